@@ -1,11 +1,9 @@
-# A rover that aborts a season's first run says that it heard no rovers
+# A rover that aborted a season's first run said that it heard no rovers
 
-**Found by** the last check from outside, by a model. It is open, and no fix has been tried.
+**Found by** a check from outside, by a model. A rover on a fence was cut off as the votes began, and said `too-few-votes` with `rovers_heard: 0`, though all 12 had entered.
 
-**How it showed.** A rover on a fence was cut off as the votes began, and said `too-few-votes` with `rovers_heard: 0`, though all 12 had entered.
+**Cause.** The report counted the motion's members and claims. A season's first motion has no members. The count was also short wherever a motion left an entry out, or put a claim off.
 
-**Cause.** `Motion::entrants` counts members and claims, and a season's first motion has no members.
+**Fix.** The drafter sends the number of entries that it heard beside the motion, as it does when it can draft none. That is one or two bytes of the spread.
 
-**Test.** `season-s-first-run-hears-no-rovers`, in `known-issues`.
-
-**Cost.** Only the diagnosis is wrong.
+**Test.** `a_rover_that_aborts_a_season_s_first_run_knows_how_many_were_heard`.

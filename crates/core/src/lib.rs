@@ -33,7 +33,7 @@ pub use algorithms::{
 pub use basics::origin::{FarFromOrigin, Origin};
 pub use basics::place::{FULL_RANGE, Place};
 pub use basics::station::{MAX_STATIONS, NotOneStation, Role, StationId, find_station};
-pub use basics::time::{LEARNABLE_RUNS, Run, Slot, Time};
+pub use basics::time::{KEPT_RUNS, LEARNABLE_RUNS, Run, Slot, Time};
 pub use book::decision::Decision;
 pub use book::order_id::OrderId;
 pub use carrier::fenced::seats::{Echo, Seating, Seats, Sign, Want};

@@ -6,8 +6,11 @@ pub type Run = u64;
 /// A slot's number, counted from its run's start.
 pub type Slot = u64;
 
-/// How many runs back a station can learn a decision that it missed.
+/// A station that comes back learns the decisions that it missed of at least so many runs.
 pub const LEARNABLE_RUNS: Run = 32;
+
+/// How long a decision is passed on along a fence. Long ones may take many runs each to arrive.
+pub const KEPT_RUNS: Run = 768;
 
 /// A reading of the radio's clock: every slot before this one is over. From a run's deadline to
 /// the next run's start, the slot stays at [`Timing::slots_per_run`](crate::Timing).

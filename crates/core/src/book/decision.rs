@@ -27,14 +27,14 @@ impl Decision {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PackedDecision {
     excluded: Ids,
     json: Vec<u8>,
 }
 
 /// Ascending ids, in the shorter of two forms.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Ids {
     /// From each to the next, which mostly takes one byte.
     Steps(Vec<StationId>),

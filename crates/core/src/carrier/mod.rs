@@ -10,6 +10,7 @@ use alloc::vec::Vec;
 use core::hash::Hasher;
 
 use self::fenced::Fenced;
+use self::fenced::archive::Archive;
 use self::gossip::Gossiper;
 use crate::book::{Book, Bundle, Entry, Motion};
 use crate::{Cues, Decision, Fleet, Keys, Role, Run, RunReport, Slot, StationId};
@@ -39,6 +40,11 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
 
     /// Gives it the decision of a recent run, to pass on. It asks for those that it is not given.
     fn hold_decision(&mut self, run: Run, decision: &Decision);
+
+    /// The decisions that it keeps, if they are more than a disk gives back. The next epoch takes them over.
+    fn archive(&mut self) -> Option<&mut Archive> {
+        None
+    }
 
     /// The decisions of earlier runs that have arrived since the last call.
     fn take_learned(&mut self) -> Vec<(Run, Decision)>;

@@ -91,7 +91,10 @@ impl Node {
             unpublished: _,
             events: _,
         } = self;
-        *carrier = carrier_of(&next, *id, salt);
+        let mut old = core::mem::replace(carrier, carrier_of(&next, *id, salt));
+        if let [Some(old), Some(new)] = [&mut old, carrier].map(|it| it.as_mut()?.archive()) {
+            core::mem::swap(old, new);
+        }
         (*fleet, *own_keys, *own_salt) = (next, keys, salt);
         (*own_now, *in_step) = (now, false);
         self.load_carrier(recent);

@@ -113,6 +113,12 @@ impl Blob {
         })
     }
 
+    /// The pieces that `value` is packed in.
+    pub fn pieces_for(value: &impl Serialize, piece_len: usize) -> usize {
+        let len = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+        (HASH_LEN + len.expect("plain data")).div_ceil(piece_len)
+    }
+
     /// None unless the pieces are those that were packed under `label`.
     pub fn unpack<T: DeserializeOwned>(&self, label: &impl Serialize) -> Option<T> {
         let mut rows: Vec<_> = self

@@ -478,5 +478,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.0.finalize().to_hex()[..16], "6bf13352a9be9bab");
+    assert_eq!(&frames.0.finalize().to_hex()[..16], "c73b986077ce6c5b");
 }

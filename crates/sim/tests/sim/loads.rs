@@ -1,10 +1,11 @@
 //! A fence has time for whatever its class allows: wide entries, orders, states and missed results.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Algorithm, Catalog, Change, Field, FieldKind, Input, Member, MemoryStore, PhaseKind, Role, Run,
-    Stateful, StationId,
+    Algorithm, Catalog, Change, Field, FieldKind, Fleet, Input, KEPT_RUNS, LEARNABLE_RUNS, Member,
+    MemoryStore, PhaseKind, Role, Run, Stall, Stateful, StationId,
 };
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceDuty, FenceLayout, RadioProfile, Scenario, Station};
@@ -13,7 +14,7 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 
 use crate::fence::{canyon, canyon_in, decision, play_until, relays, without_spares};
-use crate::fleets::{order, resolve};
+use crate::fleets::{delivered, fate, order, resolve, rovers};
 use crate::roots::impair;
 
 /// Keeps a state of the first length, and has a result of the second.
@@ -319,14 +320,94 @@ fn a_rover_learns_thirty_long_results() {
 }
 
 #[test]
-#[should_panic(expected = "the oldest are lost")]
-fn known_issue_on_a_slow_radio_a_rover_learns_thirty_long_results() {
+fn on_a_slow_radio_a_rover_learns_thirty_long_results() {
     let mut scenario = canyon(12, 1_000.0, 1);
     scenario.class.radio = RadioProfile::named("sx1262-sf5").unwrap().radio;
     let mut sim = fleet(&mut scenario, bulk(0, 8_000));
     sim.medium().set_cuts(&[vec![0]]);
     (0..30).for_each(|_| _ = sim.play_run(&mut ()));
     sim.medium().set_cuts(&[]);
-    (0..3).for_each(|_| _ = sim.play_run(&mut ()));
-    assert!(has_learned(&sim, 0, 0), "the oldest are lost");
+    runs_to_learn(&mut sim, 0..30);
+}
+
+/// Plays on until rover 0 has learned the `missed` results.
+fn runs_to_learn(sim: &mut Sim, missed: Range<Run>) -> Run {
+    let lacked = |sim: &Sim| Vec::from_iter(missed.clone().filter(|&it| !has_learned(sim, 0, it)));
+    let runs = (1..KEPT_RUNS).find(|_| {
+        sim.play_run(&mut ());
+        lacked(sim).is_empty()
+    });
+    runs.unwrap_or_else(|| panic!("it never learns {:?}", lacked(sim)))
+}
+
+/// A fence with no spares has the shortest parcels.
+fn fleet_without_rover_0(camp: usize, algorithm: Arc<dyn Algorithm>, runs: Run) -> Sim {
+    let mut sim = fleet(&mut without_spares(canyon(12, 500.0, camp)), algorithm);
+    sim.medium().set_cuts(&[vec![0]]);
+    (0..runs).for_each(|_| _ = sim.play_run(&mut ()));
+    sim.medium().set_cuts(&[]);
+    sim
+}
+
+fn restart_relays(sim: &mut Sim) {
+    (12..rovers(sim).end).for_each(|id| sim.restart(id).unwrap());
+}
+
+fn begin_epoch(sim: &mut Sim, season: u32) {
+    let old = sim.fleet().clone();
+    let (class, roles, map) = (old.class().clone(), old.roles().to_vec(), old.fence());
+    let next = Fleet::fenced(class, 1, roles, bulk(0, 0), map.unwrap().clone());
+    sim.begin_epoch(next.unwrap().following(Vec::new(), season));
+    rovers(sim).for_each(|id| sim.succeed(id).unwrap());
+}
+
+#[test]
+fn results_of_any_length_are_learned_though_the_relays_restart_as_the_rover_returns() {
+    for (camp, result_len, most_runs) in [(12, 0, 32), (1, 0, 32), (1, 3_000, 128)] {
+        let mut sim = fleet_without_rover_0(camp, bulk(0, result_len), LEARNABLE_RUNS);
+        restart_relays(&mut sim);
+        assert!(runs_to_learn(&mut sim, 0..LEARNABLE_RUNS) <= most_runs);
+    }
+    let mut scenario = canyon(12, 500.0, 12);
+    let mut sim = fleet(&mut scenario, bulk(0, 16_000));
+    sim.medium().set_cuts(&[vec![0]]);
+    (0..LEARNABLE_RUNS).for_each(|_| _ = sim.play_run(&mut ()));
+    sim.medium().set_cuts(&[]);
+    restart_relays(&mut sim);
+    runs_to_learn(&mut sim, 0..LEARNABLE_RUNS);
+}
+
+#[test]
+fn relays_keep_their_results_through_an_epoch() {
+    let mut sim = fleet_without_rover_0(12, bulk(0, 0), 40);
+    begin_epoch(&mut sim, 0);
+    assert!(runs_to_learn(&mut sim, 0..40) <= 4);
+}
+
+#[test]
+fn a_delivered_order_to_all_reaches_a_rover_that_was_off_for_a_day() {
+    let algorithm = resolve(Catalog::default(), "census orders");
+    let mut sim = fleet_without_rover_0(1, algorithm, 0);
+    sim.play_run(&mut ());
+    sim.crash(0);
+    sim.order(5, order("home", None, 16)).unwrap();
+    (0..144).for_each(|_| _ = sim.play_run(&mut ()));
+    assert_eq!(fate(&sim, 5, "home"), delivered(1, 1));
+    restart_relays(&mut sim);
+    sim.restart(0).unwrap();
+    runs_to_learn(&mut sim, 1..145);
+    let learned = sim.node(0).unwrap().learned(1, &sim[0].store).unwrap();
+    assert_eq!(learned.unwrap().result["orders"][0]["from"], 5);
+}
+
+#[test]
+fn a_rover_that_aborts_a_season_s_first_run_knows_how_many_were_heard() {
+    let mut sim = fleet_without_rover_0(1, bulk(0, 0), 2);
+    begin_epoch(&mut sim, 1);
+    play_until(&mut sim, PhaseKind::Votes);
+    sim.medium().set_cuts(&[vec![7]]);
+    sim.play_run(&mut ());
+    let report = sim.node(7).unwrap().status().last_run.unwrap();
+    assert_eq!(report.stall, Some(Stall::TooFewVotes));
+    assert_eq!(report.rovers_heard, Some(12));
 }

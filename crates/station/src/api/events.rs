@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 use std::str::FromStr;
 
 use quiet_mesh_client::{CarriedOrder, RunReport, RunStatus};
-use quiet_mesh_core::{LEARNABLE_RUNS, Run, StoreError};
+use quiet_mesh_core::{KEPT_RUNS, Run, StoreError};
 use serde::Serialize;
 
 use super::records::{Bearings, Records, count};
@@ -15,7 +15,7 @@ use super::records::{Bearings, Records, count};
 pub(super) struct Cursor {
     next: Run,
     /// Bit `i` is set if run `next - 1 - i` had no result, which the station may yet learn.
-    open: u64,
+    open: Open,
     /// The first of the runs with no result that have left those bits since the last with one.
     /// However long ago a station voted for a run, it learns it once a committed run follows it.
     unproven_from: Option<Run>,
@@ -25,9 +25,55 @@ pub(super) struct Cursor {
     returns: Option<usize>,
 }
 
-const WINDOW: Run = u64::BITS as Run;
+/// One bit for each run that may yet be learned, from the lowest of the first word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Open([u64; WINDOW as usize / 64]);
 
-const _: () = assert!(LEARNABLE_RUNS < WINDOW);
+const WINDOW: Run = (KEPT_RUNS + 1).next_multiple_of(64);
+
+impl Open {
+    fn has(&self, age: Run) -> bool {
+        self.0[age as usize / 64] >> (age % 64) & 1 == 1
+    }
+
+    fn close(&mut self, age: Run) {
+        self.0[age as usize / 64] &= !(1 << (age % 64));
+    }
+
+    /// Takes a new run, and returns whether the one that leaves was open.
+    fn push(&mut self, is_open: bool) -> bool {
+        self.0.iter_mut().fold(is_open, |carry, word| {
+            std::mem::replace(word, *word << 1 | u64::from(carry)) >> 63 == 1
+        })
+    }
+}
+
+impl Display for Open {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let top = self.0.iter().rposition(|&it| it != 0).unwrap_or(0);
+        write!(f, "{:x}", self.0[top])?;
+        (self.0[..top].iter().rev()).try_for_each(|word| write!(f, "{word:016x}"))
+    }
+}
+
+impl FromStr for Open {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(mut text: &str) -> Result<Self, Self::Err> {
+        let mut open = Open::default();
+        let [lower @ .., top] = &mut open.0;
+        for word in lower {
+            let parts = text.split_at_checked(text.len().saturating_sub(16));
+            let (rest, digits) = parts.unwrap_or(("", text));
+            (*word, text) = (u64::from_str_radix(digits, 16)?, rest);
+            if text.is_empty() {
+                return Ok(open);
+            }
+        }
+        *top = u64::from_str_radix(text, 16)?;
+        Ok(open)
+    }
+}
 
 /// What one client has been told.
 pub(super) struct Events {
@@ -43,7 +89,7 @@ impl Cursor {
         let bearings = records.bearings(0, None);
         let mut cursor = Cursor {
             next: count(records.last_run()),
-            open: 0,
+            open: Open::default(),
             unproven_from: None,
             is_asked_for: false,
             returns: None,
@@ -60,9 +106,9 @@ impl Cursor {
     /// the bits no longer say which those are, so every run is open that the station did not commit.
     fn go_back(&mut self, next: Run, records: &Records) -> Result<(), StoreError> {
         let unproven_from = self.unproven_from.filter(|it| it + WINDOW < next);
-        let mut open = 0;
+        let mut open = Open::default();
         for run in next.saturating_sub(WINDOW)..next {
-            open = open << 1 | u64::from(records.report(run)?.status != RunStatus::Committed);
+            open.push(records.report(run)?.status != RunStatus::Committed);
         }
         (self.next, self.open, self.unproven_from) = (next, open, unproven_from);
         Ok(())
@@ -71,13 +117,14 @@ impl Cursor {
     /// Moves past `run`, and past any before it that the station has no record of.
     fn pass(&mut self, run: Run, has_result: bool) {
         for passed in (self.next..=run).take(WINDOW as usize) {
-            let leaving = passed
-                .checked_sub(WINDOW)
-                .filter(|_| self.open >> (WINDOW - 1) == 1);
+            let was_open = self.open.push(true);
+            let leaving = passed.checked_sub(WINDOW).filter(|_| was_open);
             self.unproven_from = leaving.map(|it| self.unproven_from.unwrap_or(it));
-            self.open = self.open << 1 | 1;
         }
-        (self.next, self.open) = (run + 1, self.open ^ u64::from(has_result));
+        if has_result {
+            self.open.close(0);
+        }
+        self.next = run + 1;
         self.is_asked_for = false;
     }
 
@@ -94,10 +141,10 @@ impl Cursor {
 
     fn take_news(&mut self, records: &Records) -> Result<Option<RunReport>, StoreError> {
         for age in (0..self.next.min(WINDOW)).rev() {
-            if self.open >> age & 1 == 1 {
+            if self.open.has(age) {
                 let report = records.report(self.next - 1 - age)?;
                 if report.decision().is_some() {
-                    self.open ^= 1 << age;
+                    self.open.close(age);
                     return Ok(Some(report));
                 }
             }
@@ -133,7 +180,7 @@ impl Display for Cursor {
         if self.is_asked_for {
             return write!(f, "{}", self.next);
         }
-        write!(f, "{}-{:x}", self.next, self.open)?;
+        write!(f, "{}-{}", self.next, self.open)?;
         (self.unproven_from).map_or(Ok(()), |run| write!(f, "-{run}"))?;
         (self.returns).map_or(Ok(()), |count| write!(f, ".{count}"))
     }
@@ -148,7 +195,7 @@ impl FromStr for Cursor {
         let mut parts = place.unwrap_or(text).splitn(3, '-');
         Ok(Cursor {
             next: parts.next().unwrap_or_default().parse()?,
-            open: u64::from_str_radix(parts.next().unwrap_or("0"), 16)?,
+            open: parts.next().unwrap_or("0").parse()?,
             unproven_from: parts.next().map(str::parse).transpose()?,
             is_asked_for: !text.contains(['-', '.']),
             returns: returns.map(str::parse).transpose()?,
@@ -192,4 +239,19 @@ impl Events {
 fn event(name: &str, data: &impl Serialize, id: Cursor) -> String {
     let data = serde_json::to_string(data).expect("plain data");
     format!("event: {name}\nid: {id}\ndata: {data}\n\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_remembers_a_missed_run_for_as_long_as_it_can_be_learned() {
+        let mut cursor: Cursor = "3-4".parse().unwrap();
+        for run in 3..=KEPT_RUNS {
+            cursor.pass(run, true);
+            cursor = cursor.to_string().parse().unwrap();
+            assert!((0..WINDOW).all(|age| cursor.open.has(age) == (age == run)));
+        }
+    }
 }

@@ -37,7 +37,7 @@ pub(super) fn draft(
     let list_len = relays_down.len().min(fleet.class().stations / 8);
     let motion = Motion::draft(fleet, run, papers, fleet.class().motion_room() + list_len);
     let (stall, awaited) = match motion {
-        Ok(motion) => return Text::Motion(motion.to_bytes(fleet)),
+        Ok(motion) => return Text::Motion(motion.to_bytes(fleet), papers.entries.len()),
         Err(why) => why.into_stall(),
     };
     Text::Report(RunReport {

@@ -3,8 +3,9 @@
 use alloc::vec::Vec;
 
 use super::Codec;
+use super::ages::{Ask, Page};
 use super::items::{self, Item};
-use super::library::{Label, Recent};
+use super::library::Label;
 use super::naming::{Name, Standing};
 use super::seats::{Echo, Request, Sign, Want};
 use super::spread::Proposal;
@@ -25,8 +26,8 @@ pub(super) struct RollCall {
     pub standing: Standing,
     /// That of the sender's start, and so of its draws.
     pub salt: u64,
-    /// The decisions that the sender can pass on.
-    pub holds: Recent,
+    /// The slot's page of the decisions that the sender can pass on.
+    pub holds: Page,
     pub has_notice: bool,
     /// For each relay near the sender, whether it is known to be up.
     pub up: Vec<bool>,
@@ -65,7 +66,7 @@ impl Codec<'_> {
 
     pub fn put_request(&self, bits: &mut BitWriter, request: &Request) {
         bits.put(request.want.map_or(0, |it| it as u64), 2);
-        bits.put(request.missed.into(), Recent::BITS);
+        bits.put(request.missed.into(), Ask::BITS);
         request.entry.write(self.fields, self.run, bits);
     }
 
@@ -77,7 +78,7 @@ impl Codec<'_> {
                 Some(Want::Orders),
                 Some(Want::Urgent),
             ][bits.take(2) as usize],
-            missed: bits.take(Recent::BITS) as Recent,
+            missed: bits.take(Ask::BITS) as Ask,
             entry: Entry::read(self.fields, self.run, bits)?,
         })
     }
@@ -230,7 +231,7 @@ impl RollCall {
     pub fn write(&self, bits: &mut BitWriter) {
         self.standing.write(bits);
         bits.put(self.salt, u64::BITS);
-        bits.put(self.holds.into(), Recent::BITS);
+        bits.put(self.holds.into(), Page::BITS);
         bits.put(self.has_notice.into(), 1);
         self.up.iter().for_each(|&it| bits.put(it.into(), 1));
     }
@@ -239,7 +240,7 @@ impl RollCall {
         RollCall {
             standing: Standing::read(bits),
             salt: bits.take(u64::BITS),
-            holds: bits.take(Recent::BITS) as Recent,
+            holds: bits.take(Page::BITS) as Page,
             has_notice: bits.take_flag(),
             up: (0..reported).map(|_| bits.take_flag()).collect(),
         }

@@ -11,7 +11,6 @@ use super::frames::Load;
 use super::items::Item;
 use super::library::{Label, Library};
 use crate::book::Entry;
-use crate::wire::blob::Blob;
 use crate::wire::mix::mix;
 
 /// How much it adds to a thing's score that it was sent by a peer, by the relay itself, and by a
@@ -165,7 +164,7 @@ impl Gather {
         self.cargo.iter().flat_map(|(&label, scores)| {
             let is_better = |it: &Label| matches!(label, Label::Orders { .. }) && *it > label;
             let wait = BY_PEER * self.cargo().filter(is_better).count() as u32;
-            let rows = library.get(label).into_iter().flat_map(Blob::rows);
+            let rows = library.rows(label);
             rows.map(move |row| (wait + scores.get(&row).unwrap_or(&0), label, row))
         })
     }

@@ -113,7 +113,7 @@ impl Round {
         };
         self.seating.hear(sign, request.want.map(claim));
         self.gather.add((sign.id.into(), Some(request.entry)));
-        self.lessons.asked |= request.missed;
+        self.lessons.asked.add(request.missed);
     }
 
     fn hear_load(&mut self, nearer: i8, load: Load, library: &mut Library) {
@@ -162,6 +162,12 @@ impl Round {
             PhaseKind::RollCall if self.roll.block == Some(block.index) => {
                 let frame = RollCall::read(bits, map.near(from).len());
                 self.roll.hear(map, from, &frame);
+                let (of, page) = self.page_at(block, slot);
+                let shelves = match of == self.run {
+                    true => &mut self.lessons.shelves,
+                    false => &mut self.next_shelves,
+                };
+                shelves.hear(page, frame.holds, map.colour(from).is_some());
                 if self.is_naming() && leads_back {
                     self.naming.hear(map, from, frame.standing);
                 }

@@ -1,5 +1,6 @@
 //! What a station keeps in memory from run to run: the newest book, and recent decisions.
 
+use alloc::borrow::Cow;
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -7,14 +8,11 @@ use core::hash::{Hash, Hasher};
 
 use serde::Serialize;
 
+use super::archive::Archive;
 use crate::book::decision::PackedDecision;
 use crate::book::{Book, Edition};
 use crate::wire::blob::{Blob, Share};
-use crate::{Decision, Fleet, LEARNABLE_RUNS, Run, StationId};
-
-/// One bit for each of the runs before this one, from the latest.
-pub(super) type Recent = u32;
-const _: () = assert!(Recent::BITS as Run == LEARNABLE_RUNS);
+use crate::{Decision, Fleet, KEPT_RUNS, Run, StationId};
 
 /// Names something that travels in pieces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -28,7 +26,8 @@ pub(super) enum Label {
 pub(super) struct Library {
     pub book: Arc<Book>,
     pub edition: Option<Edition>,
-    /// Decisions, and any book that is on its way to the root. Pieces may take runs to arrive.
+    pub archive: Archive,
+    /// Orders, any book that is on its way to the root, and decisions whose pieces are still arriving.
     blobs: BTreeMap<Label, Blob>,
     pub learned: Vec<(Run, Decision)>,
     piece_len: usize,
@@ -39,6 +38,7 @@ impl Library {
         Library {
             book: Arc::new(Book::new(fleet)),
             edition: None,
+            archive: Archive::default(),
             blobs: BTreeMap::new(),
             learned: Vec::new(),
             piece_len,
@@ -57,14 +57,20 @@ impl Library {
         self.blobs.retain(|label, _| match *label {
             Label::Book(of) => Some(of) > newest,
             Label::Orders { .. } => false,
-            Label::Decision(of) => of + LEARNABLE_RUNS >= run,
+            Label::Decision(of) => of + KEPT_RUNS >= run,
         });
+        self.archive.start_run(run);
     }
 
     pub fn hold(&mut self, label: Label, value: &impl Serialize) {
         if let Some(blob) = Blob::pack(&label, value, self.piece_len) {
             self.blobs.insert(label, blob);
         }
+    }
+
+    pub fn hold_decision(&mut self, run: Run, decision: PackedDecision) {
+        self.blobs.remove(&Label::Decision(run));
+        self.archive.keep(run, decision);
     }
 
     /// Cuts the book into pieces, and returns their label.
@@ -74,8 +80,32 @@ impl Library {
         Some(label)
     }
 
-    pub fn get(&self, label: Label) -> Option<&Blob> {
-        self.blobs.get(&label)
+    /// Most decisions are far shorter than a piece, so each is cut only when it is sent.
+    pub fn get(&self, label: Label) -> Option<Cow<'_, Blob>> {
+        match self.archived(label) {
+            Some(decision) => Blob::pack(&label, decision, self.piece_len).map(Cow::Owned),
+            None => self.blobs.get(&label).map(Cow::Borrowed),
+        }
+    }
+
+    /// The rows that it holds of a book or of orders.
+    pub fn rows(&self, label: Label) -> impl Iterator<Item = usize> {
+        self.blobs.get(&label).into_iter().flat_map(Blob::rows)
+    }
+
+    /// How many rows it holds of a blob.
+    pub fn rows_of(&self, label: Label) -> usize {
+        match self.archived(label) {
+            Some(decision) => Blob::pieces_for(decision, self.piece_len),
+            None => self.blobs.get(&label).map_or(0, |it| it.rows().count()),
+        }
+    }
+
+    fn archived(&self, label: Label) -> Option<&PackedDecision> {
+        match label {
+            Label::Decision(run) => self.archive.get(run),
+            _ => None,
+        }
     }
 
     /// The books of which it has some pieces.
@@ -84,13 +114,12 @@ impl Library {
         labels.filter(|it| matches!(it, Label::Book(_)))
     }
 
-    /// The decisions that it holds, of the runs before `run`.
-    pub fn recent(&self, run: Run) -> Recent {
-        let ages = self.blobs.iter().filter_map(|(label, blob)| match *label {
-            Label::Decision(of) if blob.is_whole() => run.checked_sub(of + 1),
+    /// The decisions of which it has only some pieces.
+    pub fn partial_decisions(&self) -> impl Iterator<Item = Run> {
+        self.blobs.keys().filter_map(|label| match *label {
+            Label::Decision(run) => Some(run),
             _ => None,
-        });
-        (ages.filter(|&age| age < LEARNABLE_RUNS)).fold(0, |all, age| all | 1 << age)
+        })
     }
 
     /// Hashes the book, and how much has arrived of each blob that a motion may need.
@@ -108,10 +137,10 @@ impl Library {
         let is_past = |of| of < run;
         let is_kept = match label {
             Label::Book(of) => is_past(of.run) && Some(of) > self.edition,
-            Label::Decision(of) => is_past(of) && of + LEARNABLE_RUNS >= run,
+            Label::Decision(of) => is_past(of) && of + KEPT_RUNS >= run,
             Label::Orders { .. } => true,
         };
-        if !is_kept {
+        if !is_kept || self.archived(label).is_some() {
             return false;
         }
         let blob = self.blobs.entry(label).or_default();
@@ -133,7 +162,10 @@ impl Library {
             }
             Label::Decision(run) => {
                 let packed: PackedDecision = blob.unpack(&label)?;
-                (self.learned).push((run, packed.unpack(fleet.class().stations)?));
+                let sought = Some(packed.clone()).filter(|_| self.archive.seeks(run));
+                let decision = sought.and_then(|it| it.unpack(fleet.class().stations));
+                self.learned.extend(decision.map(|it| (run, it)));
+                self.hold_decision(run, packed);
             }
             Label::Orders { .. } => {}
         }

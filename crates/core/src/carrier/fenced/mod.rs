@@ -2,6 +2,8 @@
 //!
 //! One [`Fenced`] serves a relay, a rover, and a parked rover that is both.
 
+mod ages;
+pub(crate) mod archive;
 mod count;
 mod deputy;
 mod draft;
@@ -29,10 +31,11 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
+use self::archive::Archive;
 use self::count::Count;
 use self::deputy::Deputy;
 use self::gather::Gather;
-use self::lessons::Lessons;
+use self::lessons::{Lessons, Shelves};
 use self::library::{Label, Library};
 use self::lookout::Lookout;
 use self::naming::Naming;
@@ -60,6 +63,8 @@ pub(super) struct Fenced {
     library: Library,
     round: Option<Box<Round>>,
     last_report: Option<RunReport>,
+    /// What the run of that report told the next.
+    shelves: Shelves,
 }
 
 /// What stays the same from run to run.
@@ -100,6 +105,8 @@ struct Round {
     lookout: Option<Lookout>,
     vigil: Option<Vigil>,
     lessons: Lessons,
+    /// What the later roll calls tell the next run.
+    next_shelves: Shelves,
     spread: Spread,
     deputy: Option<Deputy>,
     endorsements: Count,
@@ -173,6 +180,7 @@ impl Fenced {
             station,
             round: None,
             last_report: None,
+            shelves: Shelves::default(),
         }
     }
 }
@@ -228,7 +236,7 @@ impl Round {
                 None if self.roll.heard.is_empty() => Some(Stall::NoRollCall),
                 None => Some(Stall::NoWordFromRoot),
             },
-            rovers_heard: motion.map(|it| it.entrants(fleet)),
+            rovers_heard: motion.map(|_| self.spread.rovers_heard),
             rovers_needed: fleet.quorum(),
             relays_down: motion.map(|it| it.relays_down().to_vec()),
             awaited: Vec::new(),
@@ -241,6 +249,11 @@ impl Carrier for Fenced {
     fn start_run(&mut self, keys: &Keys, under_way_at_boot: bool) {
         let (station, run) = (self.station.clone(), keys.run());
         self.library.start_run(run);
+        let follows = self
+            .last_report
+            .as_ref()
+            .is_some_and(|it| it.run + 1 == run);
+        let shelves = Some(self.shelves).filter(|_| follows).unwrap_or_default();
         let own = station.relay.filter(|_| !under_way_at_boot);
         let count_len = station.timetable().body_len(PhaseKind::Count);
         let count = Count::new(station.fleet.class().stations, count_len);
@@ -266,7 +279,8 @@ impl Carrier for Fenced {
                 silences: Silences::default(),
                 lookout: None,
                 vigil: None,
-                lessons: Lessons::default(),
+                lessons: Lessons::new(shelves),
+                next_shelves: Shelves::default(),
                 endorsements: count.clone(),
                 votes: count,
                 has_voted: false,
@@ -278,6 +292,7 @@ impl Carrier for Fenced {
     fn end_run(&mut self) {
         if let Some(round) = self.round.take() {
             self.last_report = Some(round.report());
+            self.shelves = round.next_shelves;
         }
     }
 
@@ -287,8 +302,12 @@ impl Carrier for Fenced {
 
     fn hold_decision(&mut self, run: Run, decision: &Decision) {
         if let Some(packed) = PackedDecision::of(decision) {
-            self.library.hold(Label::Decision(run), &packed);
+            self.library.hold_decision(run, packed);
         }
+    }
+
+    fn archive(&mut self) -> Option<&mut Archive> {
+        Some(&mut self.library.archive)
     }
 
     fn take_learned(&mut self) -> Vec<(Run, Decision)> {

@@ -1,18 +1,19 @@
 //! What a station does as each block begins.
 
 use super::Round;
+use super::ages::Ages;
 use super::deputy::{Deputy, PATIENCE_PERIODS};
 use super::draft::draft;
 use super::gather::Gather;
 use super::lessons::Lesson;
-use super::library::{Label, Library, Recent};
+use super::library::{Label, Library};
 use super::lookout::Lookout;
 use super::naming::Naming;
 use super::roll::Roll;
 use super::seats::{Request, Want};
 use super::spread::{Spread, Text};
 use super::vigil::Vigil;
-use crate::wire::mix::mix;
+use crate::fleet::timetable::ROLL_CALL_PERIODS;
 use crate::{Block, Cues, News, PhaseKind, Run, Slot};
 
 /// The last echoes say who has the parcels. One alone might be lost.
@@ -20,6 +21,9 @@ const GRANTING_ECHOES: u64 = 2;
 
 /// The further parcels that an announcement needs, to enter the fence as fast as `rekey` allows for.
 const URGENT_PARCELS: usize = 4;
+
+/// The cells that a rover can mostly use.
+const CELLS_OF_A_CAMP: usize = 3;
 
 impl Round {
     /// A station that was paused may skip any blocks.
@@ -80,15 +84,28 @@ impl Round {
     }
 
     /// The missed decision that has the relay's next turn.
-    pub(super) fn lesson<'a>(&self, library: &'a Library) -> Option<Lesson<'a>> {
-        let turns = 2 * self.station.timetable().turns_in(PhaseKind::Gather);
-        let lesson = self.lessons.next(self.run, library, turns);
+    pub(super) fn lesson(&self, library: &Library) -> Option<Lesson> {
+        let lesson = self.lessons.next(self.run, library);
         lesson.filter(|_| self.gather.spares(library))
     }
 
     /// The decisions that the station lacks and a listener in range has.
-    pub(super) fn missed(&self, library: &Library) -> Recent {
-        self.roll.held & !library.recent(self.run)
+    pub(super) fn missed(&self, library: &Library) -> Ages {
+        self.lessons.shelves.offered(&library.archive.sought)
+    }
+
+    /// The page of decisions that a roll call tells in `slot`, after the run whose ages it goes by.
+    /// A station may lose the same frames in every run, so all but the first period vary by run.
+    pub(super) fn page_at(&self, block: &Block, slot: Slot) -> (Run, usize) {
+        let timetable = self.station.timetable();
+        let earlier = [PhaseKind::Entries, PhaseKind::Endorsements].into_iter();
+        let nth = (earlier.filter(|&it| timetable.last_block(it) < block.index)).count();
+        let period = (slot - block.first_slot) / timetable.period as Slot;
+        let page = (period + self.run * period.min(1)) as usize % ROLL_CALL_PERIODS;
+        (
+            self.run + Run::from(nth > 0),
+            nth * ROLL_CALL_PERIODS + page,
+        )
     }
 
     pub(super) fn make_request(&mut self, library: &mut Library) {
@@ -131,13 +148,13 @@ impl Round {
                 Want::Orders
             })
         } else {
-            self.parcel = self.hand_back(0, library).map(|it| it.0);
+            self.parcel = self.hand_back(0, 0, library).map(|it| it.0);
             self.parcel.map(|_| Want::Idle)
         };
         let request = Request {
             entry: *entry,
             want,
-            missed: self.missed(library),
+            missed: self.missed(library).ask(),
         };
         self.request = Some(request);
         if self.station.relay.is_some() {
@@ -148,27 +165,21 @@ impl Round {
     }
 
     /// The decision for the `nth` share of a rover's parcels, of those that no listener in range has, and
-    /// how many shares of it come before. The oldest that fits is forgotten first, so it goes first. Each
-    /// rover takes the rest in an order of its own, so that many cells bring many.
-    pub(super) fn hand_back(&self, nth: usize, library: &Library) -> Option<(Label, usize)> {
-        let lacked = !self.roll.held & library.recent(self.run);
-        let labels = |from: u32| {
-            let ages = (0..Recent::BITS)
-                .rev()
-                .map(move |it| (from + it) % Recent::BITS);
-            (ages.filter(move |age| lacked >> age & 1 == 1))
-                .map(|age| Label::Decision(self.run - 1 - Run::from(age)))
+    /// how many shares of it come before. Cells of neighbouring colours begin with different ones.
+    pub(super) fn hand_back(
+        &self,
+        nth: usize,
+        colour: usize,
+        library: &Library,
+    ) -> Option<(Label, usize)> {
+        let wanted = self.lessons.shelves.wanted(&library.archive.held);
+        let shares = || {
+            let labels = || wanted.runs(self.run).map(Label::Decision);
+            let first = (colour + self.run as usize) % CELLS_OF_A_CAMP;
+            let labels = labels().skip(first).chain(labels().take(first));
+            labels.flat_map(|label| (0..library.rows_of(label)).map(move |before| (label, before)))
         };
-        let oldest = labels(0).find(|&it| self.fits_in_parcels(it, library));
-        let rest = labels(mix(self.run, self.station.id.into()) as u32 % Recent::BITS);
-        let shares = |label| {
-            let pieces = library.get(label).map_or(0, |it| it.pieces());
-            (0..pieces).map(move |before| (label, before))
-        };
-        let all = oldest
-            .into_iter()
-            .chain(rest.filter(|&it| Some(it) != oldest));
-        all.flat_map(shares).cycle().nth(nth)
+        shares().nth(nth.checked_rem(shares().take(nth + 1).count())?)
     }
 
     pub(super) fn fits_in_parcels(&self, label: Label, library: &Library) -> bool {
@@ -177,12 +188,12 @@ impl Round {
 
     /// The parcels in which each piece of a blob goes once.
     pub(super) fn parcels_of(&self, label: Label, library: &Library) -> usize {
-        let pieces = library.get(label).map_or(0, |it| it.pieces());
-        pieces.div_ceil(self.station.shares_a_parcel())
+        library
+            .rows_of(label)
+            .div_ceil(self.station.shares_a_parcel())
     }
 
     fn start_gathering(&mut self, library: &mut Library) {
-        self.lessons.lacked = self.roll.lacked;
         let Some(name) = self.naming.standing.name.filter(|_| self.gathers()) else {
             return;
         };
@@ -228,7 +239,7 @@ impl Round {
             if (has_gap || was_deaf) && !is_second_attempt && !is_long(&self.spread) {
                 self.spread = Spread::default();
             }
-        } else if let (Text::Motion(_), Some(root)) = (&text, self.naming.root(self.station.map()))
+        } else if let (Text::Motion(..), Some(root)) = (&text, self.naming.root(self.station.map()))
         {
             let seniors = self.naming.seniors(self.station.map(), relay);
             let periods = self.silences.patience(root, PATIENCE_PERIODS);
@@ -329,7 +340,7 @@ impl Round {
         let awaits_notice = self.roll.has_notice;
         match phase {
             PhaseKind::RollCall => true,
-            PhaseKind::Gather => awaits_notice || self.missed(library) != 0,
+            PhaseKind::Gather => awaits_notice || !self.missed(library).is_empty(),
             PhaseKind::Spread => awaits_notice || self.spread.motion.is_none(),
             PhaseKind::Certificate => !self.endorsements.is_carried,
             PhaseKind::Decision => !self.votes.is_carried,

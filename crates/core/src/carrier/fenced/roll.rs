@@ -3,7 +3,6 @@
 use alloc::vec::Vec;
 
 use super::frames::RollCall;
-use super::library::Recent;
 use crate::FenceMap;
 use crate::fleet::timetable::ROLL_CALL_PERIODS;
 
@@ -15,9 +14,6 @@ pub(super) struct Roll {
     pub up: Vec<usize>,
     /// Those that it heard itself, with their salts. Ascending.
     pub heard: Vec<(usize, u64)>,
-    /// The decisions that some listener in range can pass on, and those that some relay cannot.
-    pub held: Recent,
-    pub lacked: Recent,
     /// Whether a relay in range has an announcement to pass on.
     pub has_notice: bool,
     frames: usize,
@@ -49,10 +45,6 @@ impl Roll {
         let reported = map.near(from).iter().zip(&frame.up);
         (reported.filter(|it| *it.1)).for_each(|(&relay, _)| insert(&mut self.up, relay));
         self.has_notice |= frame.has_notice;
-        if map.colour(from).is_some() {
-            self.held |= frame.holds;
-        }
-        self.lacked |= !frame.holds;
     }
 }
 

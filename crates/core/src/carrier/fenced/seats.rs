@@ -7,7 +7,7 @@
 
 use alloc::vec::Vec;
 
-use super::library::Recent;
+use super::ages::Ask;
 use crate::book::Entry;
 use crate::{Seat, StationId, Timetable};
 
@@ -44,7 +44,7 @@ pub(super) struct Request {
     pub entry: Entry,
     pub want: Option<Want>,
     /// The decisions that it asks for.
-    pub missed: Recent,
+    pub missed: Ask,
 }
 
 pub struct Echo {

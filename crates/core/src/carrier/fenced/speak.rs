@@ -75,14 +75,16 @@ impl Round {
             (_, None) if block.kind == PhaseKind::Parcels => {
                 let (parcel, shares) = (self.parcel?, self.station.shares_a_parcel());
                 let turn = self.parcel_due(block, slot)?;
+                let offset = (slot - block.first_slot) as usize;
+                let (colour, _) = self.station.timetable().cell_slot(block, offset)?;
                 for nth in turn * shares..(turn + 1) * shares {
                     let draw = mix(self.draw(slot), nth as u64);
                     let (label, nth) = match parcel {
-                        Label::Decision(_) => self.hand_back(nth, library)?,
+                        Label::Decision(_) => self.hand_back(nth, colour, library)?,
                         // Orders may come in every run, so old results take what they leave.
                         Label::Orders { .. } => nth
                             .checked_sub(shares * self.parcels_for_orders(parcel, library))
-                            .and_then(|nth| self.hand_back(nth, library))
+                            .and_then(|nth| self.hand_back(nth, colour, library))
                             .unwrap_or((parcel, nth)),
                         Label::Book(_) => (parcel, nth),
                     };
@@ -142,10 +144,11 @@ impl Round {
             PhaseKind::Naming if period == 0 => Standing::GREETING.write(bits),
             PhaseKind::Naming => standing.write(bits),
             PhaseKind::RollCall if self.roll.block == Some(block.index) => {
+                let (of, page) = self.page_at(block, slot);
                 let frame = RollCall {
                     standing,
                     salt: self.station.salt,
-                    holds: library.recent(self.run),
+                    holds: library.archive.page(of, page),
                     has_notice: self.station.news.is_some(),
                     up: map
                         .near(relay)
@@ -157,7 +160,7 @@ impl Round {
             }
             PhaseKind::Gather if standing.name.is_some() => {
                 let load = match self.lesson(library) {
-                    Some(lesson) => lesson.load(self.draw(slot))?,
+                    Some(lesson) => lesson.load(library, self.draw(slot))?,
                     None => self.gather.load(&codec, library),
                 };
                 let (start, period) = (block.first_slot, map.shape().period as Slot);

@@ -25,7 +25,8 @@ pub(super) struct Proposal {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Text {
-    Motion(Vec<u8>),
+    /// With the rovers that its drafter heard, which may be more than it counts.
+    Motion(Vec<u8>, usize),
     Report(RunReport),
 }
 
@@ -36,6 +37,7 @@ pub(super) struct Spread {
     blob: Blob,
     /// What the blob held, once it was whole.
     pub motion: Option<Arc<Motion>>,
+    pub rovers_heard: usize,
     pub report: Option<RunReport>,
     /// The neighbours that lack something: each one's index, its gap, and when it said so.
     gaps: Vec<(usize, Gap, Slot)>,
@@ -45,7 +47,7 @@ impl Spread {
     /// Offers the station's own draft.
     pub fn propose(&mut self, fleet: &Fleet, text: &Text, attempt: u8, piece_len: usize) {
         let proposal = Proposal {
-            is_motion: matches!(text, Text::Motion(_)),
+            is_motion: matches!(text, Text::Motion(..)),
             attempt,
             digest: hash(text),
         };
@@ -134,8 +136,9 @@ impl Spread {
             return;
         };
         match self.blob.unpack(&proposal.digest) {
-            Some(Text::Motion(bytes)) => {
-                self.motion = Motion::from_bytes(fleet, &bytes).map(Arc::new)
+            Some(Text::Motion(bytes, rovers_heard)) => {
+                self.motion = Motion::from_bytes(fleet, &bytes).map(Arc::new);
+                self.rovers_heard = rovers_heard;
             }
             Some(Text::Report(report)) => self.report = Some(report),
             None => self.blob.reject(),
