@@ -1,13 +1,17 @@
-# The mend of a lost epoch takes another station's folder, and outlasts a later epoch
+# The mend of a lost epoch took another station's folder, and outlasted a later epoch
 
-**Found by** an independent test of the last fixes, by a model. It is fixed in part.
+**Found by** an independent test of the last fixes, by a model.
 
 **How it showed.** A stopped rover 3 that had lost `keys` took the folder of station 4, and then refused its own. A running rover that was mended with epoch 1 began it alone, though epoch 2 had superseded it.
 
-**Cause.** Both come with [the mend](bug-a-lost-epoch-took-no-new-one.md). `replace_lost_epochs` asked only a running station for its id, and never read a card that survived. The new epoch is then the folder's earliest, so it passes for the one in force. We kept the mend, since without it such a station takes no epoch at all.
+**Cause.** Both came with [the mend](bug-a-lost-epoch-took-no-new-one.md). `replace_lost_epochs` asked only a running station for its id. The new epoch is then the folder's earliest, so it passed for the one in force.
 
-**Fix.** The new folder must now match every `station.json` that is left. `a_station_that_has_lost_its_epoch_takes_a_new_one_by_hand_and_keeps_its_other_files` tests that, and the finder's case failed before it.
+**Fix.** The new folder must match everything that says whose the old one is: every `station.json` that is left, and the running station or else its store. Release 0.7.0 asked no store.
+The check is that of a start, so it holds for every format, and also refuses another fleet's folder. A running station now treats an epoch that it has not entered like any that waits.
 
-**What stays open.** A stopped station that has lost `station.json` too, and the superseded epoch: `rekey-turns-a-stopped-station-into-another` and `mended-station-begins-a-superseded-epoch`, in `known-issues`.
+**Tests.** Both in `tests/epochs/lost_files.rs` failed before the fix, and the finder's two cases now pass.
 
-**Cost.** The fix costs nothing. With no `station.json` an operator's slip is not caught, and can make a clone. The mended rover is out until the later epoch begins.
+**What is left.** A folder in which nothing has an id takes any station's, as blank hardware does. That is a stopped relay with no `station.json`, since a relay saves nothing, or a rover that has no sound store either.
+We wrote a test for the relay before we saw that, and dropped it.
+
+**Cost.** `rekey` opens the store once, and only when it mends.

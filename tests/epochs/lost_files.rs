@@ -11,10 +11,10 @@ fn a_station_that_has_lost_its_epoch_takes_a_new_one_by_hand_and_keeps_its_other
     let mut fleet = Fleet::huddled();
     let identity = |fleet: &Fleet, id| fleet.dir().join(format!("fleet/station-{id}/identity"));
     // Rovers 1 and 2 go on running.
-    for id in [3, 4] {
+    for id in [3, 4, 5] {
         fleet.stations.remove(&id);
     }
-    for (id, file) in [(1, "station.json"), (3, "keys")] {
+    for (id, file) in [(1, "station.json"), (3, "keys"), (5, "station.json")] {
         fs::remove_file(identity(&fleet, id).join("epoch-0").join(file)).unwrap();
     }
     for id in [2, 4] {
@@ -29,9 +29,20 @@ fn a_station_that_has_lost_its_epoch_takes_a_new_one_by_hand_and_keeps_its_other
         "rekey fleet/station-1 --from next/station-2",
         "is station 1",
     );
+    for (id, words) in [
+        (3, "is station 3"),
+        (4, "to station 4"),
+        (5, "to station 5"),
+    ] {
+        fleet.refuses(
+            &format!("rekey fleet/station-{id} --from next/station-6"),
+            words,
+        );
+    }
+    fleet.run("provision mesh --out other --unfenced");
     fleet.refuses(
-        "rekey fleet/station-3 --from next/station-4",
-        "is station 3",
+        "rekey fleet/station-4 --from other/station-4",
+        "another fleet",
     );
     for id in 0..ROVERS {
         fleet.give([id], &format!("next/station-{id}"));
@@ -39,14 +50,30 @@ fn a_station_that_has_lost_its_epoch_takes_a_new_one_by_hand_and_keeps_its_other
     }
     fleet.run("submit fleet/station-1 --add 1000");
     fleet.play(1..=2);
-    assert_eq!(fleet.result(0, 2)["count"], ROVERS - 2);
+    assert_eq!(fleet.result(0, 2)["count"], ROVERS - 3);
     wait_until(|| [1, 2].map(|id| alarms(&fleet, id)) == ["[]"; 2]);
     fleet.play_through(3);
     (fleet.stations.keys()).for_each(|&id| fleet.await_epoch(id, 1));
-    for id in [3, 4] {
+    for id in [3, 4, 5] {
         fleet.start_station(id);
         fleet.await_epoch(id, 1);
     }
     fleet.play_until(4..10, |run| fleet.result(0, run)["sum"] == 1255);
     assert!((0..ROVERS).all(|id| !identity(&fleet, id).join("epoch-0").exists()));
+}
+
+#[test]
+fn a_running_station_does_not_begin_the_epoch_that_mended_it_if_a_later_one_supersedes_that() {
+    let fleet = Fleet::huddled();
+    let card = "fleet/station-3/identity/epoch-0/station.json";
+    fs::remove_file(fleet.dir().join(card)).unwrap();
+    for (out, after, first_run) in [("early", "fleet", 3), ("late", "early", 6)] {
+        fleet.make(out, after, first_run, "");
+        (0..ROVERS).for_each(|id| fleet.give([id], &format!("{out}/station-{id}")));
+    }
+    for run in 1..=7 {
+        fleet.play_through(run);
+        assert_eq!(fleet.result(0, run)["count"], ROVERS, "run {run}");
+    }
+    assert_eq!(fleet.status(3)["epoch"], 2);
 }

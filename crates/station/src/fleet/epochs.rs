@@ -195,11 +195,11 @@ pub(super) fn replace_lost(
     if lost.is_empty() && !kept.is_empty() {
         return Ok(());
     }
-    check()?;
     for (card, _) in (lost.iter().chain(&kept)).flat_map(|&it| Card::load(&folder.epoch(it))) {
         let fleet_id = card.roster.fleet_id.as_deref().unwrap_or_default();
         new.check_is_for(fleet_id, card.station)?;
     }
+    check()?;
     let epoch = new.fleet.epoch();
     ensure!(
         lost.iter()

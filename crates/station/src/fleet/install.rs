@@ -2,8 +2,10 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{Catalog, Role, Run, Serial, Site, StationId, erasing_stack};
+use anyhow::{Context, Result, bail, ensure};
+use quiet_mesh_core::{
+    Catalog, Role, Run, Serial, Site, StationId, StoreError, erasing_stack, taken_back_from,
+};
 
 use super::announcement::{Announcement, Recipient};
 use super::courier::BEGUN;
@@ -12,8 +14,8 @@ use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::terrain::Terrain;
 use super::{Identity, Roster, ShutOut};
-use crate::Folder;
 use crate::folder::{create_private_file, replace_file};
+use crate::{FileVolume, Folder, RedbStore};
 
 /// An epoch that a station has been given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -39,7 +41,7 @@ pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Resul
 }
 
 /// Makes way for [`install_epoch`] at a station that has lost an epoch's files. Those may have been all
-/// that said whose `folder` it is, so a `running` station's fleet and id are asked instead.
+/// that said whose `folder` it is, so a `running` station's fleet and id are asked too, or else its store.
 pub fn replace_lost_epochs(
     folder: &Folder,
     from: &Folder,
@@ -47,8 +49,27 @@ pub fn replace_lost_epochs(
     catalog: &Catalog,
 ) -> Result<()> {
     let new = epochs::current(from, catalog)?;
-    let check = || running.map_or(Ok(()), |(fleet_id, id)| new.check_is_for(&fleet_id, id));
+    let check = || match running {
+        Some((fleet_id, id)) => new.check_is_for(&fleet_id, id),
+        None => check_store_is_for(folder, &new),
+    };
     epochs::replace_lost(folder, &new, catalog, check)
+}
+
+/// Fails if the stopped station's store is not one that `new` could start from. It writes nothing.
+fn check_store_is_for(folder: &Folder, new: &Identity) -> Result<()> {
+    let store = RedbStore::open(FileVolume(folder.store()), new.fleet_id());
+    match store.and_then(|it| taken_back_from(new.fleet.clone(), new.id(), &it)) {
+        Err(error @ StoreError::Foreign(_)) => {
+            bail!(
+                "{} is for station {}, but {error}",
+                new.path.display(),
+                new.id()
+            )
+        }
+        // One that is damaged says nothing, and must not bar the mend.
+        _ => Ok(()),
+    }
 }
 
 /// Installs the epoch of an announcement in the place of any that it supersedes, if the operator

@@ -90,9 +90,13 @@ impl Outlook {
                         ),
                     },
                 });
+        // An epoch that has mended the folder is its earliest, and still waits like any other.
+        let is_superseded = standing.latest.is_some()
+            && !in_force.is_entered()
+            && !in_force.card.roster.leads_to(&last.card.roster);
         let mut waiting = Vec::from_iter(epochs.waiting.into_iter().map(Some));
         let mut take = |place: Option<usize>| waiting[place?].take();
-        let next = match epochs.in_force.fleet.epoch() > running.fleet.epoch() {
+        let next = match epochs.in_force.fleet.epoch() > running.fleet.epoch() && !is_superseded {
             true => Some(epochs.in_force),
             false => take(standing.next),
         };
