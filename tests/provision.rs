@@ -383,3 +383,26 @@ fn each_fleet_draws_its_own_ground_secret_and_keeps_it_until_a_station_is_shut_o
     let line = "provision mesh --out lost --after other --first-run 5";
     dir.refuses(line, "other/site.json");
 }
+
+#[test]
+fn a_radio_that_cannot_be_bought_and_a_fence_that_was_never_surveyed_are_named() {
+    let dir = &Scratch::new();
+    write_mesh(dir, ROWS, "", "");
+    dir.write(
+        "mesh/ground.csv",
+        "line,x_m,y_m,width_m\n0,0,0,20\n0,200,0,20\n",
+    );
+    let warns = |scenario: &str, out: &str| {
+        let output = run(dir, &format!("provision {scenario} --out {out}"));
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{said}");
+        ["`reference`", "--built"].map(|it| said.contains(it))
+    };
+    printed(dir, "plan mesh --fence sides --out usual");
+    assert_eq!(warns("usual", "a"), [true, true]);
+    assert_eq!(warns("usual", "b --after a --first-run 9"), [false, false]);
+    printed(dir, "plan mesh --fence sides --radio lr2021 --out real");
+    assert_eq!(warns("real", "c"), [false, true]);
+    printed(dir, "plan real --built real/relays.csv --out surveyed");
+    assert_eq!(warns("surveyed", "d"), [false, false]);
+}

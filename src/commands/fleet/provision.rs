@@ -12,7 +12,7 @@ use quiet_mesh_testbed::roster_of;
 use serde_json::json;
 
 use super::changes::EpochDifference;
-use super::warnings::warnings;
+use super::warnings::{field_warnings, warnings};
 use crate::commands::terminal::{counted, print};
 
 const UNFENCED: &str = "this fleet has no fence. A post then hears nothing where no rover is in \
@@ -104,7 +104,8 @@ impl Provision {
             }
         }
         let fleet = roster.fleet(catalog)?;
-        for warning in warnings(&scenario, &roster)? {
+        let unfit = field_warnings(&self.scenario, &roster, last.as_ref().map(|it| &it.roster));
+        for warning in [warnings(&scenario, &roster)?, unfit].concat() {
             eprintln!("warning: {warning}");
         }
         let (out, site) = (&self.out, site.as_ref());
