@@ -16,6 +16,7 @@ mod algorithms;
 mod basics;
 mod book;
 mod carrier;
+pub mod chain;
 mod crypto;
 mod fence;
 mod fleet;

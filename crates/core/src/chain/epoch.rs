@@ -1,0 +1,120 @@
+//! What the operator signs, and which of those a station plays.
+
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Run, StationId, quorum_of};
+
+/// All of an epoch that bears on consensus. It stands alone: a station needs none before it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Its place in the chain. No number is given twice.
+    pub number: u32,
+    /// When its runs are.
+    pub start: Start,
+    /// The season. A book that is in a later one stays there.
+    pub season: u32,
+    /// The oldest rovers that can still have the vote. They are the fleet's first, or have been seen to
+    /// commit alone, or have been given the vote by the operator, which begins an era.
+    pub floor: Electorate,
+    /// By id. A relay and a retired id have none.
+    pub rovers: Vec<Option<Tenure>>,
+}
+
+/// The number and time of an epoch's first run. Times are the radio's, and a run has a whole period,
+/// in whichever part of it the run is on the air.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Start {
+    /// The first run.
+    pub run: Run,
+    /// When its period starts.
+    pub ns: u64,
+    /// The length of a period.
+    pub period_ns: u64,
+}
+
+/// The rovers of one epoch, as voters. Any later epoch can tell which of its own are among them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Electorate {
+    /// That epoch.
+    pub epoch: u32,
+    /// How many of them make a quorum.
+    pub quorum: u16,
+}
+
+/// The epochs in which one machine has been a rover. It may leave some out, and never has one too many.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tenure {
+    /// The first.
+    pub since: u32,
+    /// From the first that shut it out, until the last that let it back in.
+    pub gap: Range<u32>,
+}
+
+impl Start {
+    /// The first run that starts at `ns` or later.
+    pub fn next_run(&self, ns: u64) -> Run {
+        self.run + ns.saturating_sub(self.ns).div_ceil(self.period_ns)
+    }
+
+    /// When `runs` whole runs have been played since `ns`.
+    pub fn after(&self, ns: u64, runs: u64) -> u64 {
+        self.ns + (self.next_run(ns) - self.run + runs) * self.period_ns
+    }
+}
+
+impl Tenure {
+    fn includes(&self, epoch: u32) -> bool {
+        self.since <= epoch && !self.gap.contains(&epoch)
+    }
+
+    /// The epoch that last let the machine in.
+    pub fn hardware(&self) -> u32 {
+        self.since.max(self.gap.end)
+    }
+}
+
+impl Epoch {
+    /// Its own rovers.
+    pub fn electorate(&self) -> Electorate {
+        Electorate {
+            epoch: self.number,
+            quorum: quorum_of(self.ids().count()) as u16,
+        }
+    }
+
+    /// The ids of its rovers.
+    pub fn ids(&self) -> impl Iterator<Item = StationId> + Clone {
+        (0..)
+            .zip(&self.rovers)
+            .filter_map(|(id, it)| it.as_ref().and(Some(id)))
+    }
+
+    /// By how many these distinct rovers of this epoch exceed a quorum of `voters`.
+    pub fn margin(&self, voters: Electorate, ids: impl Iterator<Item = StationId>) -> isize {
+        debug_assert!(voters.epoch <= self.number);
+        let tenures = ids.filter_map(|id| self.rovers.get(usize::from(id))?.as_ref());
+        let votes = tenures.filter(|it| it.includes(voters.epoch)).count();
+        votes as isize - voters.quorum as isize
+    }
+}
+
+/// The epoch that a station plays at `now_ns`: the highest of those it has `held` that has started. If it
+/// has no keys for that one, it is silent.
+pub fn in_force<'a>(held: impl IntoIterator<Item = &'a Epoch>, now_ns: u64) -> Option<&'a Epoch> {
+    let started = held.into_iter().filter(|it| it.start.ns <= now_ns);
+    started.max_by_key(|it| it.number)
+}
+
+/// Whether a station that has `held` these would ever play `epoch`, from `now_ns` on. It takes, keeps and
+/// passes on every such epoch, and erases the rest.
+pub fn is_wanted<'a>(
+    epoch: &Epoch,
+    held: impl IntoIterator<Item = &'a Epoch>,
+    now_ns: u64,
+) -> bool {
+    let due_ns = epoch.start.ns.max(now_ns);
+    in_force(held, due_ns).is_none_or(|it| it.number <= epoch.number)
+}

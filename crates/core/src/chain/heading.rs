@@ -1,0 +1,137 @@
+//! Whose entries and votes a motion needs. The book says, by joint consensus.
+
+use core::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Electorate, Epoch};
+use crate::{Run, StationId};
+
+/// What a book says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Heading {
+    /// The run that wrote it.
+    pub run: Run,
+    /// That run's epoch.
+    pub epoch: u32,
+    /// It never falls.
+    pub season: u32,
+    /// Its motion needed a quorum of these.
+    pub voters: Electorate,
+    /// And of these, who take over once it has committed.
+    pub joining: Option<Electorate>,
+}
+
+/// Names a book in an entry. The greater is the newer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Edition {
+    /// Whether it was written in the [floor's](Epoch::floor) epoch or since. An earlier era may have
+    /// gone on by itself, to any run.
+    pub is_current: bool,
+    /// The run that wrote it.
+    pub run: Run,
+}
+
+/// What a rover's entry says to these rules.
+#[derive(Clone, Copy, Debug)]
+pub struct Entrant {
+    /// The rover.
+    pub id: StationId,
+    /// The newest book that it holds.
+    pub book: Option<Edition>,
+    /// Whether it has committed that book's run.
+    pub has_committed: bool,
+    /// What it knows of its disk.
+    pub disk: Disk,
+}
+
+/// A rover's disk is sound again once it has held a motion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Disk {
+    /// It has every motion that the rover has voted for, as far as the rover can tell.
+    Sound,
+    /// Its store is gone or old.
+    Behind,
+    /// Its folder is a copy, and the original may be voting.
+    Copied,
+}
+
+/// Whether a rover may enter, endorse or save in `run`. `endorsed` is the last run in which it may have
+/// endorsed a motion. That is ahead of the fleet's only if it has kept a shorter period than theirs.
+pub fn may_enter(run: Run, endorsed: Option<Run>) -> bool {
+    endorsed < Some(run)
+}
+
+impl Heading {
+    /// Whether these distinct rovers of `epoch` are enough to endorse its motion, or to commit it.
+    pub fn is_quorum(&self, epoch: &Epoch, ids: impl Iterator<Item = StationId> + Clone) -> bool {
+        let mut all = [self.voters].into_iter().chain(self.joining);
+        all.all(|voters| epoch.margin(voters, ids.clone()) >= 0)
+    }
+}
+
+impl Epoch {
+    /// What this epoch's entries call a book.
+    pub fn edition(&self, book: &Heading) -> Edition {
+        Edition {
+            is_current: book.epoch >= self.floor.epoch,
+            run: book.run,
+        }
+    }
+
+    /// The heading of the motion that lays `entrants` on `base` in `run`, if they are enough. They are
+    /// distinct rovers of this epoch, and none has a newer book than `base`.
+    pub fn draft(&self, run: Run, base: Option<&Heading>, entrants: &[Entrant]) -> Option<Heading> {
+        // A store that is later than its identity can have voters whom this epoch cannot count.
+        if base.is_some_and(|it| it.run >= run || it.epoch > self.number) {
+            return None;
+        }
+        let edition = base.map(|it| self.edition(it));
+        debug_assert!(entrants.iter().all(|it| it.book <= edition));
+        let is_committed = (entrants.iter()).any(|it| it.has_committed && it.book == edition);
+        let (voters, joining) = self.voters_after(base, is_committed);
+
+        // A rover that is behind may have voted for a newer book, unless there can be none, or nobody is
+        // left to hold it. Another epoch may have had any run, so only this one's last shows the former.
+        let is_newest = base.is_some_and(|it| it.epoch == self.number && it.run + 1 == run);
+        let are_all_here = entrants.len() == self.ids().count();
+        let counts = |it: &&Entrant| match it.disk {
+            Disk::Sound => true,
+            Disk::Behind => are_all_here || is_newest,
+            Disk::Copied => are_all_here,
+        };
+        let counted = entrants.iter().filter(counts).map(|it| it.id);
+
+        // New rovers may still be in their crates, so the vote moves only if it can then spare as many.
+        let own = self.electorate();
+        let margin = |voters| self.margin(voters, counted.clone());
+        let has_come = voters != own && margin(own) >= margin(voters);
+        let heading = Heading {
+            run,
+            epoch: self.number,
+            season: base.map_or(self.season, |it| it.season.max(self.season)),
+            voters,
+            joining: joining.or(has_come.then_some(own)),
+        };
+        heading.is_quorum(self, counted).then_some(heading)
+    }
+
+    /// One change of the voters must commit before the next begins.
+    fn voters_after(
+        &self,
+        base: Option<&Heading>,
+        is_committed: bool,
+    ) -> (Electorate, Option<Electorate>) {
+        let (voters, joining) = match base.map(|it| (it.voters, it.joining)) {
+            Some((_, Some(joining))) if is_committed => (joining, None),
+            Some(both) => both,
+            None => (self.floor, None),
+        };
+        match voters.epoch.cmp(&self.floor.epoch) {
+            Ordering::Less => (self.floor, None),
+            // A floor may ask for more than the usual quorum, but only until that has been met once.
+            Ordering::Equal => (voters.min(self.floor), joining),
+            Ordering::Greater => (voters, joining),
+        }
+    }
+}

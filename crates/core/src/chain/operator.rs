@@ -1,0 +1,145 @@
+//! How the operator adds an epoch, with no need to know which have begun.
+
+use alloc::vec::Vec;
+
+use super::{Electorate, Epoch, Heading, Start, Tenure, in_force, is_wanted};
+
+/// Every epoch that was ever made for a fleet, in the order of their numbers. Any may begin somewhere.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Chain(Vec<Epoch>);
+
+/// The machine that is to be the rover of an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holder {
+    /// One that has never been in the fleet.
+    New,
+    /// The one that was in this epoch. That is the last, unless a change is undone.
+    AsIn(u32),
+}
+
+/// What the next epoch is to be.
+#[derive(Clone, Debug)]
+pub struct Change {
+    /// By id.
+    pub rovers: Vec<Option<Holder>>,
+    /// When its first run starts.
+    pub start_ns: u64,
+    /// From the start of one run to that of the next.
+    pub period_ns: u64,
+    /// An earlier epoch's, or the [next](Chain::next_season).
+    pub season: u32,
+    /// Whether its rovers get the vote with no quorum of the earlier ones. That can undo runs.
+    pub is_new_era: bool,
+}
+
+/// An epoch that might never commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the rovers of epoch {epoch} may have the vote, so keep {lacking} more of them for now")]
+pub struct TooFewLeft {
+    /// Its rovers may have the vote.
+    pub epoch: u32,
+    /// The new epoch is this many short of their quorum.
+    pub lacking: usize,
+}
+
+impl Chain {
+    /// A chain of at least one epoch.
+    pub fn new(epochs: Vec<Epoch>) -> Self {
+        assert!(!epochs.is_empty() && epochs.is_sorted_by(|a, b| a.number < b.number));
+        Chain(epochs)
+    }
+
+    /// In the order of their numbers.
+    pub fn epochs(&self) -> &[Epoch] {
+        &self.0
+    }
+
+    /// The one that was made last.
+    pub fn last(&self) -> &Epoch {
+        self.0.last().expect("a chain is never empty")
+    }
+
+    /// The number of a season that no epoch has had.
+    pub fn next_season(&self) -> u32 {
+        self.0.iter().fold(0, |most, it| most.max(it.season)) + 1
+    }
+
+    /// The earliest start of an epoch that is handed over at `now_ns`, and takes `runs` to spread. It
+    /// waits its turn behind any that starts sooner, and cancels the others.
+    pub fn earliest_start_ns(&self, now_ns: u64, runs: u64) -> u64 {
+        let after = |ns| (in_force(&self.0, ns).unwrap_or(self.last()).start).after(ns, runs);
+        let waiting =
+            (self.0.iter()).filter(|it| it.start.ns > now_ns && is_wanted(it, &self.0, now_ns));
+        waiting.fold(after(now_ns), |start_ns, it| match it.start.ns < start_ns {
+            true => after(it.start.ns),
+            false => start_ns,
+        })
+    }
+
+    /// The epoch that makes `change`. `committed` is any book that a station has committed. A later one
+    /// only lets more be changed.
+    pub fn next(&self, change: &Change, committed: Option<&Heading>) -> Result<Epoch, TooFewLeft> {
+        let (last, number) = (self.last(), self.last().number + 1);
+        let seen = committed.map(|it| it.joining.unwrap_or(it.voters));
+        let floor = (seen.filter(|it| it.epoch >= last.floor.epoch)).unwrap_or(last.floor);
+        let tenure = |(id, holder): (usize, &Option<Holder>)| match (*holder)? {
+            Holder::New => Some(Tenure {
+                since: number,
+                gap: 0..0,
+            }),
+            Holder::AsIn(epoch) => self.tenure(id, epoch),
+        };
+        let mut next = Epoch {
+            number,
+            start: self.start(change, floor),
+            season: change.season,
+            floor,
+            rovers: change.rovers.iter().enumerate().map(tenure).collect(),
+        };
+        if change.is_new_era {
+            next.floor = next.electorate();
+        }
+        let later = self.since(next.floor).map(Epoch::electorate);
+        for voters in [next.floor].into_iter().chain(later) {
+            if let margin @ ..0 = next.margin(voters, next.ids()) {
+                let (epoch, lacking) = (voters.epoch, margin.unsigned_abs());
+                return Err(TooFewLeft { epoch, lacking });
+            }
+        }
+        Ok(next)
+    }
+
+    /// The fleet may be in any of these, and their rovers may have the vote.
+    fn since(&self, floor: Electorate) -> impl Iterator<Item = &Epoch> {
+        self.0.iter().filter(move |it| it.number >= floor.epoch)
+    }
+
+    /// The first run gets a number that none of those has used by then.
+    fn start(&self, change: &Change, floor: Electorate) -> Start {
+        let ns = change.start_ns;
+        let started = self.since(floor).filter(|it| it.start.ns <= ns);
+        let run = started.map(|it| it.start.next_run(ns)).max();
+        Start {
+            run: run.unwrap_or(self.last().start.run),
+            ns,
+            period_ns: change.period_ns,
+        }
+    }
+
+    /// That in the next epoch of the machine which was rover `id` in `epoch`.
+    fn tenure(&self, id: usize, epoch: u32) -> Option<Tenure> {
+        let held = |it: &Epoch| it.rovers.get(id)?.clone();
+        let since = held(self.0.iter().find(|it| it.number == epoch)?)?.since;
+        let its_own = |it: &Epoch| Some((it.number, held(it).filter(|it| it.since == since)?.gap));
+        let (last_in, mut gap) = self.0.iter().rev().find_map(its_own)?;
+        if last_in < self.last().number {
+            let start = if gap.is_empty() {
+                last_in + 1
+            } else {
+                gap.start
+            };
+            gap = start..self.last().number + 1;
+        }
+        Some(Tenure { since, gap })
+    }
+}

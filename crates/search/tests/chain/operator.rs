@@ -1,0 +1,99 @@
+//! The operator makes the story's next epoch.
+
+use quiet_mesh_core::chain::{
+    Chain, Change, Electorate, Epoch, Heading, Holder, Start, Tenure, TooFewLeft,
+};
+use quiet_mesh_core::quorum_of;
+
+use crate::story::{Broken::*, Story, members};
+
+const IDS: usize = 8;
+
+impl Story {
+    pub fn first_epoch(&self) -> Epoch {
+        let tenure = |id| {
+            (self.ids(self.rosters[0]).any(|it| it == id)).then_some(Tenure {
+                since: 0,
+                gap: 0..0,
+            })
+        };
+        let quorum = quorum_of(self.rosters[0].count_ones() as usize) as u16;
+        Epoch {
+            number: 0,
+            start: Start {
+                run: 0,
+                ns: 0,
+                period_ns: self.period(0),
+            },
+            season: 0,
+            floor: Electorate { epoch: 0, quorum },
+            rovers: (0..IDS as u16).map(tenure).collect(),
+        }
+    }
+
+    fn period(&self, epoch: usize) -> u64 {
+        1 + u64::from(self.is_marked(epoch, '+'))
+    }
+
+    /// The epoch after those that were `made`, for one who has seen `committed`.
+    pub fn next_epoch(
+        &self,
+        made: &[Epoch],
+        start_ns: u64,
+        committed: Option<&Heading>,
+    ) -> Result<Epoch, TooFewLeft> {
+        let index = made.len();
+        let known = if self.breaks(NumberGivenTwice) {
+            &made[..1]
+        } else {
+            made
+        };
+        let chain = Chain::new(known.to_vec());
+        let mut rovers = vec![None; IDS];
+        for machine in members(self.rosters[index]) {
+            let first_in = (0..known.len()).find(|&it| self.rosters[it] >> machine & 1 == 1);
+            rovers[usize::from(self.id(machine))] =
+                Some(first_in.map_or(Holder::New, |it| Holder::AsIn(it as u32)));
+        }
+        let is_released = self.is_marked(index, '~');
+        let change = Change {
+            rovers,
+            start_ns,
+            period_ns: self.period(index),
+            season: if self.is_marked(index, '*') {
+                chain.next_season()
+            } else {
+                0
+            },
+            is_new_era: self.is_marked(index, '!')
+                || is_released
+                || self.breaks(NoOldQuorum)
+                || self.breaks(AnyRosterMayFollow),
+        };
+        let mut epoch = chain.next(&change, committed)?;
+        if self.breaks(AnyRosterMayFollow) {
+            epoch.floor = chain.last().floor;
+        }
+        if is_released && !self.breaks(ReleasedEpochsNeedOwnQuorum) {
+            epoch.floor.quorum = self.quorum_for_all_before(index);
+        }
+        for tenure in epoch.rovers.iter_mut().flatten() {
+            if self.breaks(NewHardwareHasOldVotes) {
+                tenure.since = 0;
+            }
+            if is_released || self.breaks(ReturningHardwareHasAllVotes) {
+                tenure.gap = 0..0;
+            }
+        }
+        Ok(epoch)
+    }
+
+    /// So many of an epoch's rovers include a quorum of each earlier roster, even of one that was taken back.
+    fn quorum_for_all_before(&self, epoch: usize) -> u16 {
+        let own = self.rosters[epoch];
+        let needed = |other: &u8| {
+            quorum_of(other.count_ones() as usize) as u32 + (own & !other).count_ones()
+        };
+        self.rosters[..=epoch].iter().map(needed).max().unwrap() as u16
+    }
+}

@@ -1,0 +1,312 @@
+//! Every history within a story's bounds.
+
+use quiet_mesh_core::chain::{Chain, Disk, in_force, is_wanted};
+use stateright::{Checker, HasDiscoveries, Model, Path, Property};
+
+use crate::fleet::{Breach, Fleet, Motion};
+use crate::story::{Bounds, Broken::*, FAR, RUNS_TO_SPREAD, Set, Story, members, set_of, subsets};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Move {
+    /// The operator makes the next epoch. He may have looked at a station's last commit.
+    Make {
+        start: u64,
+        has_looked: bool,
+    },
+    Hear {
+        machine: usize,
+        epoch: usize,
+    },
+    SwitchOn(usize),
+    BackUp,
+    LoseStore {
+        machine: usize,
+        has_backup: bool,
+    },
+    PutBackImage(usize),
+    Play {
+        motion: Motion,
+        endorsers: Set,
+        savers: Set,
+    },
+    EndorseTwo,
+    Tick,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Point {
+    fleet: Fleet,
+    /// The epochs whose runs of this tick are over. Nothing else happens between those.
+    played: Set,
+    lost_stores: u8,
+    images: u8,
+    has_backup: bool,
+    /// In a calm fleet: the epochs that have reached everyone, and the one under way with its runs so far.
+    spread: Set,
+    spreading: Option<(usize, u64)>,
+    /// In a calm fleet: the stolen machines, and the runs since the theft.
+    theft: Option<(Set, u64)>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    /// No history has a breach, and in some the last epoch commits.
+    Sound,
+    /// None has a breach, but the last epoch is refused or comes too late.
+    Idle,
+    Breached(Breach),
+}
+
+impl Bounds {
+    pub fn search(self) -> Verdict {
+        let checker = Story::new(self)
+            .checker()
+            .finish_when(HasDiscoveries::AnyFailures);
+        let checker = checker.spawn_dfs().join();
+        let path = checker.discovery("no breach");
+        let verdict = match path.as_ref().and_then(|it| it.last_state().fleet.breach) {
+            Some(breach) => Verdict::Breached(breach),
+            None if checker.discovery("the last epoch commits").is_some() => Verdict::Sound,
+            None => Verdict::Idle,
+        };
+        println!(
+            "{} states, {verdict:?}: {self:?}",
+            checker.unique_state_count()
+        );
+        // Machines that can be exchanged are sorted after each move, so their places change.
+        (path.into_iter().flat_map(Path::into_actions)).for_each(|it| println!("  {it:?}"));
+        verdict
+    }
+}
+
+impl Story {
+    fn operator_moves(&self, Point { fleet, .. }: &Point, moves: &mut Vec<Move>) {
+        let chain = || Chain::new(fleet.epochs.to_vec());
+        let starts = match self.bounds.calm {
+            _ if fleet.epochs.len() == self.rosters.len() => return,
+            _ if self.is_marked(fleet.epochs.len(), '>') => vec![fleet.now + FAR],
+            Some(_) if self.breaks(NoTurnsToSpread) => vec![fleet.now + RUNS_TO_SPREAD],
+            Some(_) => vec![chain().earliest_start_ns(fleet.now, RUNS_TO_SPREAD)],
+            None => self.bounds.leads.iter().map(|it| fleet.now + it).collect(),
+        };
+        for start in starts {
+            moves.extend([false, true].map(|has_looked| Move::Make { start, has_looked }));
+        }
+    }
+
+    fn machine_moves(&self, point: &Point, machine: usize, moves: &mut Vec<Move>) {
+        let (fleet, bounds) = (&point.fleet, &self.bounds);
+        for epoch in (0..fleet.epochs.len()).filter(|&it| fleet.wants(self, machine, it)) {
+            // One that is shut out need only stay away, which it may do anyhow.
+            let is_audible = self.rosters[epoch] >> machine & 1 == 1
+                && match bounds.calm {
+                    Some(_) => point.spreading.is_some_and(|it| it.0 == epoch),
+                    None => bounds.hears_early || fleet.epochs[epoch].start.ns <= fleet.now,
+                };
+            moves.extend(is_audible.then_some(Move::Hear { machine, epoch }));
+        }
+        moves.extend((!fleet.machines[machine].is_on).then_some(Move::SwitchOn(machine)));
+        if point.lost_stores < bounds.lost_stores {
+            moves.extend([false, true].map(|has_backup| Move::LoseStore {
+                machine,
+                has_backup,
+            }));
+        }
+        moves.extend((point.images < bounds.images).then_some(Move::PutBackImage(machine)));
+    }
+
+    fn run_moves(&self, point: &Point, epoch: usize, moves: &mut Vec<Move>) {
+        let (fleet, players) = (&point.fleet, point.fleet.players(self, epoch));
+        let has_lost_the_run = point.lost_stores > 0 && !fleet.has_a_sound_book(self, epoch);
+        let entrants =
+            subsets(players).filter(|&it| it != self.rosters[epoch] || !has_lost_the_run);
+        let motions = |it| [false, true].map(|shows| fleet.motions(self, epoch, it, shows));
+        let mut motions = Vec::from_iter(entrants.flat_map(motions).flatten());
+        motions.sort_unstable();
+        motions.dedup();
+        moves.extend(
+            fleet
+                .can_endorse_two(self, &motions, players)
+                .then_some(Move::EndorseTwo),
+        );
+        for motion in motions {
+            let do_endorsers_matter = motion.heading.run >= fleet.lowest_run_after(fleet.now + 1);
+            let endorsers = subsets(players).filter(|&it| do_endorsers_matter || it == players);
+            for endorsers in endorsers.filter(|&it| fleet.is_quorum(self, &motion, it)) {
+                moves.extend(subsets(players).map(|savers| Move::Play {
+                    motion,
+                    endorsers,
+                    savers,
+                }));
+            }
+        }
+    }
+
+    /// Plays a run with no fault, in which the earliest waiting announcement spreads.
+    fn play_calmly(&self, point: &mut Point) {
+        let fleet = &mut point.fleet;
+        let epochs = fleet.epochs.clone();
+        let epoch = in_force(&*epochs, fleet.now).unwrap().number as usize;
+        if fleet.run_at(epoch, fleet.now).is_none() {
+            return;
+        }
+        let mut waiting = (0..epochs.len()).filter(|&it| {
+            point.spread >> it & 1 == 0 && is_wanted(&epochs[it], &*epochs, fleet.now)
+        });
+        let carried = if self.breaks(LaterEpochSupersedes) {
+            waiting.next_back()
+        } else {
+            waiting.next()
+        };
+        let stolen = point.theft.map_or(0, |it| it.0);
+        let has_stayed = self.rosters[epoch] & self.rosters[0];
+        if let Some((_, runs)) = &mut point.theft {
+            let is_open = |it: usize| self.rosters[it] & stolen != 0;
+            let mut others = members(has_stayed & !stolen);
+            let is_shut_out = others.all(|it| !fleet.in_force(self, it).is_some_and(is_open));
+            fleet.judge(*runs < 3 || is_shut_out, Breach::ThiefStillIn);
+            *runs = 3.min(*runs + 1);
+        }
+        fleet.hear_notices(self);
+        let committers = fleet.play_calmly(self);
+        let on = set_of((0..fleet.machines.len()).filter(|&it| fleet.machines[it].is_on));
+        fleet.judge(committers & has_stayed == has_stayed, Breach::RunLost);
+        let runs = |epoch| {
+            point
+                .spreading
+                .filter(|it| it.0 == epoch)
+                .map_or(1, |it| it.1 + 1)
+        };
+        point.spreading = carried.map(|it| (it, runs(it)));
+        if let Some((epoch, _)) = point.spreading.take_if(|it| it.1 == RUNS_TO_SPREAD) {
+            members(on & !stolen).for_each(|it| fleet.give(self, it, epoch));
+            point.spread |= 1 << epoch;
+        }
+    }
+}
+
+impl Model for Story {
+    type State = Point;
+    type Action = Move;
+
+    fn init_states(&self) -> Vec<Point> {
+        vec![Point {
+            fleet: Fleet::new(self),
+            played: 0,
+            lost_stores: 0,
+            images: 0,
+            has_backup: false,
+            spread: 1,
+            spreading: None,
+            theft: None,
+        }]
+    }
+
+    fn actions(&self, point: &Point, moves: &mut Vec<Move>) {
+        let (fleet, bounds) = (&point.fleet, &self.bounds);
+        if fleet.now == bounds.ticks {
+            return;
+        }
+        if point.played == 0 {
+            self.operator_moves(point, moves);
+            (0..fleet.machines.len()).for_each(|it| self.machine_moves(point, it, moves));
+            let may_restore =
+                point.lost_stores < bounds.lost_stores || point.images < bounds.images;
+            moves.extend(
+                (may_restore && !point.has_backup && fleet.now > 0).then_some(Move::BackUp),
+            );
+        }
+        let unplayed = (0..fleet.epochs.len()).filter(|&it| point.played >> it & 1 == 0);
+        (unplayed.filter(|_| bounds.calm.is_none()))
+            .for_each(|it| self.run_moves(point, it, moves));
+        moves.push(Move::Tick);
+    }
+
+    fn next_state(&self, last: &Point, step: Move) -> Option<Point> {
+        let mut point = last.clone();
+        let fleet = &mut point.fleet;
+        match step {
+            Move::Make { start, has_looked } => {
+                let (index, seen) = (
+                    fleet.epochs.len(),
+                    fleet.last_commit().filter(|_| has_looked),
+                );
+                fleet.add(self, self.next_epoch(&fleet.epochs, start, seen).ok()?);
+                if self.is_marked(index, '$') {
+                    point.theft = Some((self.rosters[index - 1] & !self.rosters[index], 0));
+                }
+            }
+            Move::Hear { machine, epoch } => fleet.give(self, machine, epoch),
+            Move::SwitchOn(machine) => fleet.machines[machine].is_on = true,
+            Move::BackUp => {
+                fleet.machines.iter_mut().for_each(|it| it.backup = it.book);
+                point.has_backup = true;
+            }
+            Move::LoseStore {
+                machine,
+                has_backup,
+            } => {
+                let it = &mut fleet.machines[machine];
+                (it.book, it.disk, it.endorsed) =
+                    (it.backup.filter(|_| has_backup), Disk::Behind, None);
+                point.lost_stores += 1;
+            }
+            Move::PutBackImage(machine) => {
+                let first = self.rosters.iter().position(|it| it >> machine & 1 == 1)?;
+                let it = fleet.machines.get_mut(machine).filter(|it| it.held != 0)?;
+                (it.book, it.disk, it.endorsed, it.held) =
+                    (it.backup, Disk::Sound, None, 1 << first);
+                point.images += 1;
+            }
+            Move::Play {
+                motion,
+                endorsers,
+                savers,
+            } => {
+                fleet.play(self, &motion, endorsers, savers);
+                point.played |= 1 << motion.epoch;
+            }
+            Move::EndorseTwo => fleet.judge(false, Breach::TwoResults),
+            Move::Tick => {
+                if self.bounds.calm.is_some() {
+                    self.play_calmly(&mut point);
+                }
+                point.fleet.tick(self);
+                point.played = 0;
+                // A broken rule is to show its own breach, which this one could hide.
+                if let None | Some(AnyRosterMayFollow | NoticeKeepsTheEpochsCalendar) =
+                    self.bounds.broken
+                {
+                    let converges = point.fleet.clone().converges(self);
+                    point.fleet.judge(converges, Breach::NoConvergence);
+                }
+            }
+        }
+        if (point.lost_stores, point.images) == (self.bounds.lost_stores, self.bounds.images) {
+            point
+                .fleet
+                .machines
+                .iter_mut()
+                .for_each(|it| it.backup = None);
+            point.has_backup = false;
+        }
+        // Machines that are in the same epochs can be exchanged.
+        let mut rest = &mut point.fleet.machines[..];
+        for kind in self.kinds.chunk_by(|a, b| a == b) {
+            rest.split_off_mut(..kind.len()).unwrap().sort_unstable();
+        }
+        Some(point)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("no breach", |_, it: &Point| it.fleet.breach.is_none()),
+            Property::sometimes("the last epoch commits", |story: &Story, it: &Point| {
+                let last = story.rosters.len() - 1;
+                it.fleet
+                    .last_commit()
+                    .is_some_and(|it| it.epoch as usize == last)
+            }),
+        ]
+    }
+}
