@@ -664,5 +664,8 @@ fn under_shadowing_no_fence_is_said_to_hide_from_all_posts() {
     let hides = |options| {
         printed(folder, &format!("plan planned --runs 0 {options}")).contains("posts anywhere")
     };
-    assert_eq!([hides(""), hides("--shadowing 0.15")], [true, false]);
+    assert_eq!(
+        [hides("--shadowing 0"), hides("--shadowing 0.15")],
+        [true, false]
+    );
 }
