@@ -27,9 +27,9 @@ impl Default for Rows {
     fn default() -> Rows {
         Rows {
             colours: 12,
-            listeners_m: 207.0,
-            guards_m: 1300.0,
-            off_m: 400.0,
+            listeners_m: 211.0,
+            guards_m: 1380.0,
+            off_m: 450.0,
         }
     }
 }
