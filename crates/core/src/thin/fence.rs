@@ -84,6 +84,20 @@ impl Design {
         }
     }
 
+    /// The same for a radio with steps of `step_db`. Covers go at least as far past a listener, and
+    /// back off at least as far.
+    #[must_use]
+    pub fn with_steps_of(self, step_db: f64) -> Design {
+        let steps = |old: u8| libm::ceil(f64::from(old) * self.step_db / step_db) as u8;
+        let backoff = steps(self.backoff.min(self.muffle));
+        Design {
+            step_db,
+            muffle: steps(self.muffle.saturating_sub(self.backoff)).saturating_add(backoff),
+            backoff: steps(self.backoff),
+            ..self
+        }
+    }
+
     /// A fixed station's steps.
     pub fn ladder(&self) -> Ladder {
         Ladder::new(self.reach_m, LOWEST * self.range_m, self.step_db)
