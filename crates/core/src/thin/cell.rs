@@ -93,7 +93,7 @@ pub struct Cell {
     roll: Vec<Index>,
     standby: Vec<Standby>,
     threats: Vec<Threat>,
-    /// Nothing is known of the ground beyond.
+    /// No speaker may go further from the listener than this.
     extent_m: f64,
     /// How far the open listener hears a rover.
     heard_m: f64,
@@ -120,7 +120,7 @@ impl Fence {
             covers.push((bit, at, ladder.ratio(cover.over(sent_at))));
             losses_db.push(decibels(ladder.range_m(sent_at) / at.length()));
             if may_call.contains(&station) {
-                // The step under its cover was clear when it was measured, and may have drifted since.
+                // Its cover was set from a step that was clear, and may have drifted since.
                 let over_clear =
                     sent_at.over(cover) + i32::from(design.muffle) - i32::from(design.backoff);
                 let overshoot = ladder.ratio(over_clear.max(1)) * range_ratio(DRIFT_DB);
@@ -141,6 +141,10 @@ impl Fence {
         let call_m = (furthest_m + design.range_m / 2.0 + 4.0 * design.error_m()) / deaf;
         let extent_m =
             (furthest_m + call_m * overshoot).max(2.0 * design.range_m * ladder.ratio(1));
+        // Another open listener must not hear this cell, though no weak ground may mark its place.
+        let others = open.iter().filter(|&&it| it != listener);
+        let others_m = others.map(|&it| self.offset(it, listener).length() - design.error_m());
+        let extent_m = others_m.fold(extent_m, f64::min);
         let threat = |(hearing, k): (f64, u8)| {
             let sure = |&(bit, at, share): &(u32, Vector, f64)| {
                 Some((

@@ -4,8 +4,8 @@
 //! A [`Fence`] is public. In each block some listeners are open, and every other station covers.
 //! An open listener calls its roll, builds a [`Cell`] from the [`Answer`]s, and gets an [`Opening`].
 //!
-//! The invariant: with any `k` more stations gone, ground under no cover is reached by all of a
-//! cell's speakers or by none. Nothing here takes any input from a rover.
+//! The invariant, on flat ground: with any `k` more stations gone, ground under no cover is reached
+//! by all of a cell's speakers or by none. Nothing here takes any input from a rover.
 
 mod cell;
 mod fence;

@@ -153,3 +153,11 @@ fn covers_count_for_more_only_where_most_answers_disagree_with_the_survey() {
     );
     assert_eq!(hole_m(|it| it % 5 * 12), 0.0);
 }
+
+#[test]
+fn no_rover_of_a_cell_reaches_another_open_listener() {
+    let fence = rows(Design::default(), 12, 490.0, 0.0);
+    let open = |other| fence.cell_on_flat_ground(14, &[14, other]).open(u32::MAX);
+    assert_eq!(open(15), Err(Shut::NoRoom));
+    assert!(open(16).unwrap().invitation_m + 250.0 < 430.0);
+}

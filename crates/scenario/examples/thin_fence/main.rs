@@ -4,9 +4,9 @@
 //!
 //! `search` finds the rows with the fewest stations that serve 99% of the floor. `rough` says what
 //! given rows serve and tell under shadowing and odd receivers, and `failing` what they tell over
-//! 300 runs in which stations lose power. `day` plays the measuring under drift, and `speed` times the rule.
-//! Each `key=value` sets a field of `Design` or of `Rows`,
-//! and `reference=2` starts from `Design::reference(2)` in place of the default.
+//! 300 runs in which stations lose power. `day` plays the measuring under drift, and `speed` times
+//! the rule. Each `key=value` sets a field of `Design` or of `Rows`, and `reference=2` starts from
+//! `Design::reference(2)` in place of the default.
 
 mod day;
 mod failing;
