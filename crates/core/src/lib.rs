@@ -16,6 +16,7 @@ mod algorithms;
 mod basics;
 mod book;
 mod carrier;
+pub mod chain;
 mod crypto;
 mod fence;
 mod fleet;
@@ -34,7 +35,7 @@ pub use algorithms::{
 pub use basics::origin::{FarFromOrigin, Origin};
 pub use basics::place::{FULL_RANGE, Place};
 pub use basics::station::{MAX_STATIONS, NotOneStation, Role, StationId, find_station};
-pub use basics::time::{LEARNABLE_RUNS, Run, Slot, Time};
+pub use basics::time::{KEPT_RUNS, LEARNABLE_RUNS, Run, Slot, Time};
 pub use book::decision::Decision;
 pub use book::order_id::OrderId;
 pub use carrier::fenced::seats::{Echo, Seating, Seats, Sign, Want};
