@@ -458,7 +458,7 @@ fn of_copies_that_claim_in_one_run_only_one_gets_the_row() {
         turns.restart(X);
         turns.copy(X);
         turns.add(COPY, 5);
-        assert_eq!(turns.play(unheard), unheard.first().map(|_| 15));
+        assert_eq!(turns.play(unheard), Some(15));
         // Where the two hear of each other, both are reported at once, and must claim again.
         assert_eq!(turns.has_reported(X), unheard.is_empty());
         turns.play(&[X]);

@@ -439,8 +439,7 @@ fn a_key_that_both_machines_took_is_told_by_neither_taking_alone() {
             Fate::Counted { .. } => assert!(is_counted, "no run has it"),
             fate => assert!(!is_counted && matches!(fate, Fate::Lost { .. }), "{fate:?}"),
         }
-        let repeat = fleet.offer(input).unwrap().receipt;
-        assert!(matches!(fleet.track_key(&repeat), Fate::Unknown { .. }));
+        assert_eq!(fleet.offer(input), Err(Refusal::Unsettled));
     }
 }
 
