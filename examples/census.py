@@ -86,19 +86,20 @@ def persist(attempt: Callable[[], Any]) -> Any:
 
 def offer(folder: str, body: dict[str, Any]) -> str | None:
     """Sends the input once, if the station has a clock. Returns the receipt to follow."""
-    clock = call(folder, "GET", "/v1/status")["clock"]
-    if clock is None:
+    status = call(folder, "GET", "/v1/status")
+    if (clock := status["clock"]) is None:
         return None
     sent = dict(body)
     # Unless this attempt gets an answer, the station may have taken it.
     body.setdefault("unanswered", 0 if clock["run"] is None else clock["run"] + 1)
+    body.setdefault("epoch", status["epoch"])
     try:
         ack = call(folder, "POST", "/v1/inputs", sent)
     except Refused as refusal:
         if refusal.error == "unsettled":
             return str(sent["unanswered"])
         if refusal.error != "not-saved" and "unanswered" not in sent:
-            del body["unanswered"]
+            del body["unanswered"], body["epoch"]
         raise
     advise(folder, body, "--receipt", ack["receipt"])
     say(f"saved; run {ack['first_run']} is the first that can count it")
@@ -127,7 +128,7 @@ def deliver(folder: str, amount: int) -> Any:
         if fate["fate"] != "lost":
             return fate
         say("the station does not have the input; sending it again")
-        body.pop("unanswered")
+        del body["unanswered"], body["epoch"]
         first_run, has_number, _ = fate["receipt"].partition("-")
         if has_number:
             body["replaces"] = int(first_run)

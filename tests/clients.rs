@@ -174,6 +174,8 @@ fn an_old_result_reads_the_same_after_rovers_are_retired() {
     for id in [0, 2, 3] {
         processes[id].0.kill().unwrap();
         processes[id].0.wait().unwrap();
+        // With no store it sits a run out.
+        std::fs::remove_file(dir.join(format!("fleet/station-{id}/state/store.redb"))).unwrap();
         processes[id] = Process::station(dir, id);
     }
     assert_eq!(play_through(dir, 1)["result"]["count"], 1);

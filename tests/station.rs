@@ -44,6 +44,8 @@ fn an_operator_provisions_runs_kills_exports_and_rekeys() {
     drop(processes.remove(0));
     assert!(dir.join("fleet/station-0/api.sock").exists());
     dir.refuses("status fleet/station-0", "no station is running");
+    // With no store it sits a run out.
+    fs::remove_file(dir.join("fleet/station-0/state/store.redb")).unwrap();
     processes.insert(0, Process::station(dir, 0));
     play_through(dir, 1);
     await_log(dir, "wait.log", "run 1 excluded the station");
@@ -118,7 +120,7 @@ fn submit_and_the_python_client_send_again_what_a_wipe_lost() {
     await_both("run 1 is the first");
 
     drop(processes.remove(0));
-    fs::remove_dir_all(dir.join("fleet/station-0/state")).unwrap();
+    Folder::new(dir.join("fleet/station-0")).wipe().unwrap();
     processes.insert(0, Process::station(dir, 0));
     play_through(dir, 2);
     for (amount, earlier, first_run) in [(1, counted, 0), (10, lost, 3)] {

@@ -671,10 +671,11 @@ fn on_apertures_less_time_than_rekey_allows_is_enough_for_a_forced_epoch() {
 }
 
 /// Rover 3 takes 500 out of reach, and is replaced through run `last`. Returns the first run with it back.
-fn take_a_replacement_back(last: u64) -> (Fleet, u64) {
+fn take_a_replacement_back(last: u64, [before, meanwhile]: [fn(&Fleet); 2]) -> (Fleet, u64) {
     let mut fleet = Fleet::huddled();
     fleet.run("steer air cut 3");
     fleet.run("submit fleet/station-3 --add 500 --key k");
+    before(&fleet);
     fleet.play(1..=1);
     fleet.stations.remove(&3);
     fleet.run("steer air heal");
@@ -684,14 +685,16 @@ fn take_a_replacement_back(last: u64) -> (Fleet, u64) {
     fleet.rename("fleet/station-3", "original");
     fleet.rename("wrong/station-3", "fleet/station-3");
     fleet.start_station(3);
-    fleet.play(6..=last);
+    fleet.play(6..=last.min(8));
+    meanwhile(&fleet);
+    fleet.play(9..=last);
     assert_eq!(fleet.result(0, last)["count"] == ROVERS, last > 6);
     let alarms = fleet.status(3)["alarms"].to_string();
     assert!(alarms.contains("or this is new hardware"), "{alarms}");
 
     fleet.stations.remove(&3);
     fleet.erase("wrong");
-    fleet.erase("fleet/station-3");
+    fleet.rename("fleet/station-3", "replacement");
     fleet.rename("original", "fleet/station-3");
     fleet.make("right", "fleet", 14, AIR);
     fleet.give([0], "right");
@@ -704,17 +707,17 @@ fn take_a_replacement_back(last: u64) -> (Fleet, u64) {
 
 #[test]
 fn a_rover_whose_replacement_was_never_counted_keeps_its_uncounted_input() {
-    let (fleet, run) = take_a_replacement_back(6);
+    let (fleet, run) = take_a_replacement_back(6, [|_| (); 2]);
     let sum = &fleet.result(0, run)["sum"];
     assert_eq!(sum, 755, "the original's input is dropped");
 }
 
 #[test]
 fn a_rover_whose_replacement_was_counted_has_its_uncounted_input_sent_again() {
-    let (fleet, run) = take_a_replacement_back(9);
+    let (fleet, run) = take_a_replacement_back(9, [|_| (); 2]);
     assert_eq!(fleet.result(0, run)["sum"], 255);
     let alarms = fleet.status(3)["alarms"].to_string();
-    assert!(alarms.contains("other hardware was counted") && !alarms.contains("wiped"));
+    assert!(alarms.contains("has dropped 1 of") && !alarms.contains("wiped"));
     let client = Client::new(fleet.dir().join("fleet/station-3"));
     assert_eq!(client.fate(1, Some("k")).unwrap(), Fate::Lost { run });
     let mut again = Submission::add(500).key("k");
@@ -722,4 +725,66 @@ fn a_rover_whose_replacement_was_counted_has_its_uncounted_input_sent_again() {
     assert!(!client.submit(&again).unwrap().repeat);
     fleet.play(run + 1..=run + 1);
     assert_eq!(fleet.result(0, run + 1)["sum"], 755);
+    assert_eq!(fleet.status(3)["alarms"], json!([]));
+}
+
+#[test]
+fn one_command_sends_dropped_inputs_again_so_that_each_counts_once() {
+    let before = |fleet: &Fleet| {
+        fleet.run("submit fleet/station-3 --add 1000 --key resent");
+        let client = Client::new(fleet.dir().join("fleet/station-3"));
+        client.submit(&Submission::add(2000)).unwrap();
+    };
+    let meanwhile = |fleet: &Fleet| _ = fleet.run("submit fleet/station-3 --add 1000 --key resent");
+    let (mut fleet, joined) = take_a_replacement_back(9, [before, meanwhile]);
+    fleet.restart(3);
+    let dropped = |options: &str| {
+        let output = run(
+            fleet.dir(),
+            &format!("dropped fleet/station-3 --json {options}").trim_end(),
+        );
+        let rows: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
+        let rows = rows
+            .iter()
+            .map(|it| json!([it["key"], it["add"], it["now"]]));
+        (Value::from_iter(rows), output.status.success())
+    };
+    let listed = json!([
+        ["k", 500, "listed"],
+        ["resent", 1000, "listed"],
+        [null, 2000, "listed"]
+    ]);
+    assert_eq!(dropped(""), (listed, false));
+    assert!(
+        fleet.status(3)["alarms"]
+            .to_string()
+            .contains("has dropped 3 of")
+    );
+    fleet.refuses("dropped fleet/station-3 --resend", "--other");
+    for other in ["fleet/station-2", "fleet/station-3"] {
+        fleet.refuses(
+            &format!("dropped fleet/station-3 --resend --other {other}"),
+            "another machine",
+        );
+    }
+
+    // Only the replacement's log can show what was sent there, and only by a key.
+    let checked = "--resend --other replacement";
+    let done = json!([
+        ["k", 500, "resent"],
+        ["resent", 1000, "counted-elsewhere"],
+        [null, 2000, "doubted"]
+    ]);
+    assert_eq!(dropped(checked), (done, false));
+    assert_eq!(dropped(checked), (json!([[null, 2000, "doubted"]]), false));
+    assert_eq!(
+        dropped("--resend --unchecked"),
+        (json!([[null, 2000, "resent"]]), true)
+    );
+    assert_eq!(dropped("--resend --unchecked"), (json!([]), true));
+    fleet.play(joined + 1..=joined + 2);
+    // Its own client comes back to it too.
+    fleet.run("submit fleet/station-3 --add 500 --key k --wait");
+    assert_eq!(fleet.result(0, joined + 2)["sum"], 255 + 3500);
+    assert_eq!(fleet.status(3)["alarms"], json!([]));
 }

@@ -87,7 +87,7 @@ impl Journal {
             .algorithm_failed
             .map(|run| format!("the algorithm failed on the inputs of run {run}, which aborted"));
         let loss = self.loss.map(|run| {
-            format!("the disk was wiped or rolled back before run {run}, or another machine has had this id: any input that its log lacks, and that no run had counted, is lost until its client sends it again")
+            format!("the disk was wiped or rolled back before run {run}, or this is new hardware under an id that had run, or other hardware has had the id: any input that its log lacks, and that no run had counted, is lost until its client sends it again")
         });
         let aborts = self.aborts.filter(|&(count, _)| count >= ALARMING_ABORTS);
         let aborts = aborts.map(|(_, first)| {

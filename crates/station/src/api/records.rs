@@ -168,9 +168,16 @@ impl<'a> Records<'a> {
         }
     }
 
-    /// Whether `run` dropped any input, which the station then lists.
-    pub fn has_dropped(&self, run: Run) -> Result<bool, StoreError> {
-        Ok(Outcome::load(run, self.store)?.is_some_and(|it| it.dropped > 0))
+    /// Whether a run between these two dropped any input, which the station then lists.
+    pub fn has_dropped(&self, first_run: Run, last: Run) -> Result<bool, StoreError> {
+        let mut from = first_run.saturating_sub(1);
+        while let Some(run) = self.store.next_run(from)?.filter(|&run| run <= last) {
+            if Outcome::load(run, self.store)?.is_some_and(|it| it.dropped > 0) {
+                return Ok(true);
+            }
+            from = run + 1;
+        }
+        Ok(false)
     }
 
     fn inquiry(&self) -> Inquiry {

@@ -173,8 +173,9 @@ fn find_log(volume: impl Volume) -> Result<(Seat, Found), Fault> {
 }
 
 /// A store with these records, which is on no disk yet.
-fn in_memory(records: Vec<(Key, Vec<u8>)>, fleet_id: &str) -> Result<Tape, Fault> {
+fn in_memory(mut records: Vec<(Key, Vec<u8>)>, fleet_id: &str) -> Result<Tape, Fault> {
     let mut draft = Draft::new(Arc::new(RwLock::new(Vec::new())));
+    records.sort_unstable_by_key(|it| it.0);
     let mut records = records.into_iter().chain([(OWNER, fleet_id.into())]);
     records.try_for_each(|(key, value)| draft.push(key, &value))?;
     Tape::read(draft.finish()?.0, |_| true)

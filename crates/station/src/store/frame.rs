@@ -20,8 +20,6 @@ const MAGIC: &[u8] = b"quiet-mesh frames\n";
 pub(super) const FRAME_HEAD: usize = size_of::<Sum>() + 4;
 pub(super) const RECORD_HEAD: usize = 17;
 
-pub(super) const MAX_VALUE: usize = (1 << 24) - 1;
-
 /// A record's kind and index.
 pub(super) type Key = (u8, u64);
 
@@ -56,13 +54,19 @@ fn first_in(bytes: &[u8]) -> Option<(Key, &[u8])> {
     ))
 }
 
-/// The value in the `record` that was read for `key`.
-pub(super) fn value_in(key: Key, record: &[u8]) -> Result<&[u8], Fault> {
-    let is_sound = record.starts_with(&crc32fast::hash(&record[4..]).to_le_bytes());
-    match first_in(record) {
-        Some((found, value)) if is_sound && found == key => Ok(value),
-        _ => Err(Fault::Damaged(format!("at record {key:?}"))),
+/// The records that fill `bytes`, each verified, since a damaged key must not pass for another.
+pub(super) fn verified(mut bytes: &[u8]) -> Result<Vec<(Key, &[u8])>, Fault> {
+    let mut records = Vec::new();
+    while !bytes.is_empty() {
+        let is_sound = |(_, value): &(Key, &[u8])| {
+            bytes.starts_with(&crc32fast::hash(&bytes[4..RECORD_HEAD + value.len()]).to_le_bytes())
+        };
+        let record = first_in(bytes).filter(is_sound);
+        let record = record.ok_or_else(|| Fault::Damaged("a record has changed".into()))?;
+        bytes = &bytes[RECORD_HEAD + record.1.len()..];
+        records.push(record);
     }
+    Ok(records)
 }
 
 impl Default for Frame {
@@ -97,10 +101,6 @@ impl Frame {
 
     /// An empty value erases the record.
     pub fn push(&mut self, (kind, index): Key, value: &[u8]) {
-        assert!(
-            value.len() <= MAX_VALUE,
-            "a record is at most a few motions"
-        );
         let start = self.0.len();
         self.0.extend([0, 0, 0, 0, kind]);
         self.0.extend(index.to_le_bytes());

@@ -12,6 +12,7 @@ mod seat;
 mod tape;
 mod volume;
 
+use std::ops::{ControlFlow, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard};
 
@@ -21,16 +22,13 @@ pub(crate) use fault::Fault;
 use frame::{Frame, Key};
 pub(crate) use notes::{Notes, RunNote};
 use seat::Seat;
-use tape::{Draft, Tape};
+use tape::{Draft, OWNER, Tape};
 pub use volume::{Bytes, FileVolume, Volume};
 
 const NO_PANIC: &str = "no thread has panicked";
 
-/// Holds the fleet's id. A file that is written afresh ends with it, so one without it is not whole.
-const OWNER: Key = (u8::MAX, 0);
-
-/// In the middle of a run a file must be so many times as bloated before a save waits for it.
-const PATIENCE_IN_A_RUN: u64 = 8;
+/// In the middle of a run a file must be so many times as untidy before a save waits for it.
+const PATIENCE_IN_A_RUN: usize = 4;
 
 /// A station's store. It only reads its files until the first write, so a damaged one stays as it
 /// was found. Reads go on whether a write succeeds or not.
@@ -69,13 +67,14 @@ impl View {
 
     /// Copies the records of the `wanted` kinds.
     fn copy_to(&self, draft: &mut Draft, wanted: fn(u8) -> bool) -> Result<(), Fault> {
-        for tape in self.log.iter().chain([&self.store]) {
-            let is_its_own = |kind| std::ptr::eq(self.tape(kind), tape);
-            tape.copy_to(draft, |key| {
-                key != OWNER && wanted(key.0) && is_its_own(key.0)
-            })?;
+        for kind in (0..=u8::MAX).filter(|&it| wanted(it)) {
+            self.tape(kind)
+                .walk((kind, 0)..=(kind, u64::MAX), |key, value| {
+                    draft.push(key, value)?;
+                    Ok(ControlFlow::<()>::Continue(()))
+                })?;
         }
-        Ok(draft.push(OWNER, &self.store.get(OWNER)?.unwrap_or_default())?)
+        Ok(())
     }
 }
 
@@ -116,7 +115,8 @@ impl DiskStore {
         let (mut writer, times) = (self.writer(), [PATIENCE_IN_A_RUN, 1][between_runs as usize]);
         let live = |wanted| self.view().store.live(wanted);
         let [all, logged] = [|_| true, is_logged as fn(_) -> _].map(live);
-        if self.condemned().is_none() && writer.store.is_bloated(all, times) {
+        let is_crowded = self.view().store.is_crowded(times) && !writer.store.is_resting();
+        if self.condemned().is_none() && (is_crowded || writer.store.is_bloated(all, times)) {
             (self.rewrite(&mut writer)).unwrap_or_else(|fault| self.report(&fault));
         }
         if (writer.log.as_ref()).is_some_and(|it| it.is_bloated(logged, times)) {
@@ -190,14 +190,23 @@ impl DiskStore {
         (log.rewrite(fill, |_| Ok(()))).inspect_err(|fault| self.report(fault))
     }
 
-    fn read(&self, key: Key) -> Result<Option<Vec<u8>>, Fault> {
-        let read = self.view().tape(key.0).reader(key);
-        (read.map(|read| read()).transpose()).inspect_err(|fault| self.report(fault))
+    /// Visits the records of `kind` with these `indices` in order, until a visit gives something.
+    fn find<T>(
+        &self,
+        kind: u8,
+        indices: RangeInclusive<u64>,
+        mut visit: impl FnMut(u64, &[u8]) -> Option<T>,
+    ) -> Result<Option<T>, Fault> {
+        let keys = (kind, *indices.start())..=(kind, *indices.end());
+        let found = self.view().tape(kind).walk(keys, |key, value| {
+            Ok(visit(key.1, value).map_or(ControlFlow::Continue(()), ControlFlow::Break))
+        });
+        found.inspect_err(|fault| self.report(fault))
     }
 
     /// The first index from this one on that has a record of this kind.
-    fn first(&self, (kind, from): Key) -> Option<u64> {
-        self.view().tape(kind).indices(kind, from..=u64::MAX).next()
+    fn first(&self, (kind, from): Key) -> Result<Option<u64>, Fault> {
+        self.find(kind, from..=u64::MAX, |index, _| Some(index))
     }
 
     fn view(&self) -> RwLockReadGuard<'_, View> {
@@ -211,7 +220,8 @@ impl DiskStore {
 
 impl Store for DiskStore {
     fn get(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(self.read(record.key())?)
+        let (kind, index) = record.key();
+        Ok(self.find(kind, index..=index, |_, value| Some(value.into()))?)
     }
 
     fn put(&mut self, write: &Write) -> Result<(), StoreError> {
@@ -219,7 +229,12 @@ impl Store for DiskStore {
     }
 
     fn next_run(&self, from: Run) -> Result<Option<Run>, StoreError> {
-        let kinds = [Record::Outcome(from), Record::Learned(from)];
-        Ok(kinds.iter().filter_map(|it| self.first(it.key())).min())
+        let own = self.first(Record::Outcome(from).key())?;
+        let learned = self.find(
+            Record::Learned(from).key().0,
+            from..=own.unwrap_or(Run::MAX),
+            |run, _| Some(run),
+        )?;
+        Ok(learned.or(own))
     }
 }

@@ -35,7 +35,7 @@ impl DiskStore {
     /// The start of the frame that saves `notes`.
     pub(super) fn frame_of(&self, notes: &Notes) -> Result<Frame, StoreError> {
         let (mut frame, mut from) = (Frame::default(), notes.taken_back_from);
-        while let Some(run) = from.and_then(|it| self.first(Record::Outcome(it).key())) {
+        while let Some(run) = from.map_or(Ok(None), |it| self.first(Record::Outcome(it).key()))? {
             if Outcome::load(run, self)?.is_some_and(|it| it.decision.is_none()) {
                 frame.push(Record::Outcome(run).key(), &[]);
                 frame.push((NOTES, run), &[]);
@@ -54,10 +54,12 @@ impl DiskStore {
         &self,
         runs: RangeInclusive<Run>,
     ) -> Result<Option<(Run, RunNote)>, StoreError> {
-        let run = self.view().store.indices(NOTES, runs).next_back();
-        let json = run.map(|run| self.read((NOTES, run))).transpose()?;
-        let note = json.flatten().map(|it| serde_json::from_slice(&it));
-        let note = (note.transpose()).map_err(|error| Fault::Damaged(error.to_string()))?;
-        Ok(run.zip(note))
+        let mut last = None;
+        self.find(NOTES, runs, |run, json| {
+            last = Some((run, serde_json::from_slice(json)));
+            None::<()>
+        })?;
+        let note = last.map(|(run, note)| note.map(|it| (run, it))).transpose();
+        Ok(note.map_err(|error| Fault::Damaged(error.to_string()))?)
     }
 }

@@ -15,6 +15,8 @@ const SLACK: u64 = 1 << 20;
 /// sync needs no commit of the file system's journal, and if it fails it does not abort that.
 const ROOM: u64 = 32 << 10;
 
+static ZEROS: [u8; 16 << 10] = [0; _];
+
 pub(super) struct Seat {
     volume: Box<dyn Volume>,
     /// That of the file, or none if there is no file. It is not known after a failed change of name.
@@ -148,18 +150,20 @@ impl Seat {
     }
 
     /// Whether the file is due to be written afresh, if its `live` records were `times` as large.
-    pub fn is_bloated(&self, live: u64, times: u64) -> bool {
+    pub fn is_bloated(&self, live: u64, times: usize) -> bool {
         !self.is_resting()
             && self
                 .tip
-                .is_some_and(|it| it.end > times * (3 * live + SLACK))
+                .is_some_and(|it| it.end > times as u64 * (3 * live + SLACK))
     }
 }
 
 /// Adds zeros to a `file` that is `len` long, and syncs it.
 fn add_room(file: &dyn Bytes, len: u64, tip: Tip) -> std::io::Result<()> {
     let room = (tip.end / 4).clamp(2 * ROOM, SLACK);
-    file.write(len, &vec![0; room as usize])?;
+    for offset in (len..len + room).step_by(ZEROS.len()) {
+        file.write(offset, &ZEROS)?;
+    }
     file.sync()
 }
 

@@ -1,22 +1,33 @@
-//! One file of [frames](super::frame), and where each of its records lies.
+//! One file of [frames](super::frame), and where its records lie.
+//!
+//! A file that is written afresh has its records in the order of their keys, up to the [`OWNER`]. Of
+//! those, memory holds only the first key of each page. It holds the place of each later one.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read};
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use super::frame::{self, Frame, Key, PAGE, RECORD_HEAD, Sum};
 use super::{Bytes, Fault};
 
+/// Holds the fleet's id. It is the greatest key, so a file without it is not whole.
+pub(super) const OWNER: Key = (u8::MAX, 0);
+
 /// A file is read, and written afresh, in parts of this size.
-const STRIDE: u64 = 128 << 10;
+const STRIDE: u64 = 32 << 10;
+
+/// Memory holds the places of so many records, or of an eighth as many as are in order.
+const MOST_RECENT: usize = 2048;
 
 pub(super) struct Tape {
     pub file: Arc<dyn Bytes>,
     pub tip: Tip,
-    /// By kind, and then by index.
-    places: BTreeMap<u8, BTreeMap<u64, Place>>,
-    /// The bytes of each kind's records.
+    /// Stretches of the records that are in order, by their first keys.
+    sorted: Vec<(Key, Place)>,
+    sorted_count: usize,
+    recent: BTreeMap<Key, Place>,
+    /// The bytes of each kind's records. One that is in order counts though a later one replaces it.
     live: [u64; 256],
 }
 
@@ -28,29 +39,17 @@ pub(super) struct Tip {
     last: (u64, Sum),
 }
 
-/// A record's offset, above 24 bits for its value's length. A million keys have one each.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Place(u64);
+#[derive(Clone, Copy)]
+struct Place {
+    offset: u64,
+    len: u64,
+}
 
-/// Fills an empty file.
+/// Fills an empty file, in the order of the keys.
 pub(super) struct Draft {
     file: Arc<dyn Bytes>,
     tip: Tip,
     frame: Frame,
-}
-
-impl Place {
-    fn new(offset: u64, value: &[u8]) -> Self {
-        Place(offset << 24 | value.len() as u64)
-    }
-
-    fn value_len(self) -> u64 {
-        self.0 & 0xff_ffff
-    }
-
-    fn len(self) -> u64 {
-        RECORD_HEAD as u64 + self.value_len()
-    }
 }
 
 impl Tip {
@@ -84,97 +83,136 @@ impl Tip {
 }
 
 impl Tape {
-    /// Verifies the frames of `file`, up to the first that is torn or damaged, and finds its records
-    /// of the kinds that are `wanted`.
-    pub fn read(file: Arc<dyn Bytes>, wanted: impl Fn(u8) -> bool) -> Result<Self, Fault> {
-        let mut found = BTreeMap::<u8, Vec<(u64, Place)>>::new();
-        let tip = scan(&*file, file.len()?, |offset, (kind, index), value| {
-            if wanted(kind) {
-                (found.entry(kind).or_default()).push((index, Place::new(offset, value)));
+    /// Verifies the frames of `file`, up to the first that is torn or damaged. Only its records of the
+    /// kinds that are `wanted` can be looked up.
+    pub fn read(file: Arc<dyn Bytes>, wanted: fn(u8) -> bool) -> Result<Self, Fault> {
+        let mut tape = Tape {
+            file: file.clone(),
+            tip: Tip::EMPTY,
+            sorted: Vec::new(),
+            sorted_count: 0,
+            recent: BTreeMap::new(),
+            live: [0; 256],
+        };
+        let (len, mut frame, mut is_sorted) = (file.len()?, Frame::default(), true);
+        let mut rest = BufReader::with_capacity(STRIDE as usize, Stretch(&*file, PAGE..len));
+        let mut read = |out: &mut [u8]| rest.read_exact(out);
+        while let Some(sum) =
+            frame.read(len.saturating_sub(tape.tip.end), tape.tip.last.1, &mut read)?
+        {
+            for (key, place) in places(&frame, tape.tip.end) {
+                if is_sorted {
+                    tape.note_sorted(key, place);
+                    is_sorted = key != OWNER;
+                } else if wanted(key.0) {
+                    tape.note_recent(key, place);
+                }
             }
-            Ok(())
-        })?;
-        let mut live = [0; 256];
-        // Sorting is several times as fast as inserting each.
-        let places = found.into_iter().map(|(kind, mut places)| {
-            places.sort_unstable_by_key(|&(index, place)| (index, std::cmp::Reverse(place)));
-            places.dedup_by_key(|it| it.0);
-            places.retain(|it| it.1.value_len() > 0);
-            live[usize::from(kind)] = places.iter().map(|it| it.1.len()).sum();
-            (kind, BTreeMap::from_iter(places))
-        });
-        Ok(Tape {
-            places: places.collect(),
-            file,
-            tip,
-            live,
-        })
+            tape.tip = tape.tip.after(&frame, sum);
+        }
+        Ok(tape)
     }
 
     /// Takes in the `frame` that has brought the file to `tip`.
     pub fn note(&mut self, frame: &Frame, tip: Tip) {
-        for (offset, (kind, index), value) in frame.records() {
-            let places = self.places.entry(kind).or_default();
-            let live = &mut self.live[usize::from(kind)];
-            let replaced = if value.is_empty() {
-                places.remove(&index)
-            } else {
-                let place = Place::new(self.tip.end + offset, value);
-                *live += place.len();
-                places.insert(index, place)
-            };
-            *live -= replaced.map_or(0, Place::len);
-        }
+        places(frame, self.tip.end).for_each(|(key, place)| self.note_recent(key, place));
         self.tip = tip;
     }
 
-    /// What reads the value of `key`, if it has one. The read needs no lock on the tape.
-    pub fn reader(&self, key: Key) -> Option<impl FnOnce() -> Result<Vec<u8>, Fault> + use<>> {
-        let (place, file) = (self.place(key)?, self.file.clone());
-        Some(move || {
-            let mut record = vec![0; place.len() as usize];
-            file.read(place.0 >> 24, &mut record)?;
-            frame::value_in(key, &record).map(<[u8]>::to_vec)
-        })
+    fn note_sorted(&mut self, key: Key, place: Place) {
+        match self.sorted.last_mut() {
+            Some((_, last))
+                if last.offset + last.len == place.offset && last.len + place.len <= PAGE =>
+            {
+                last.len += place.len
+            }
+            _ => self.sorted.push((key, place)),
+        }
+        self.sorted_count += 1;
+        self.live[usize::from(key.0)] += place.len;
+    }
+
+    fn note_recent(&mut self, key: Key, place: Place) {
+        let replaced = self.recent.insert(key, place).map_or(0, |it| it.len);
+        let live = &mut self.live[usize::from(key.0)];
+        *live = *live + place.len - replaced;
     }
 
     pub fn get(&self, key: Key) -> Result<Option<Vec<u8>>, Fault> {
-        self.reader(key).map(|read| read()).transpose()
+        self.walk(key..=key, |_, value| Ok(ControlFlow::Break(value.into())))
     }
 
-    /// Those among `indices` that have a record of `kind`, in order.
-    pub fn indices(
+    /// Visits the records with these `keys` in order, until a visit breaks off.
+    pub fn walk<T>(
         &self,
-        kind: u8,
-        indices: RangeInclusive<u64>,
-    ) -> impl DoubleEndedIterator<Item = u64> {
-        let places = self.places.get(&kind).filter(|_| !indices.is_empty());
-        (places.map(|it| it.range(indices)).into_iter().flatten()).map(|it| *it.0)
+        keys: RangeInclusive<Key>,
+        mut visit: impl FnMut(Key, &[u8]) -> Result<ControlFlow<T>, Fault>,
+    ) -> Result<Option<T>, Fault> {
+        let mut recent = self.recent.range(keys.clone()).peekable();
+        let (mut bytes, mut own) = (Vec::new(), Vec::new());
+        // An empty value stands for a record that is erased.
+        let mut visit = |key, value: &[u8]| match value {
+            [] => Ok(None),
+            _ => visit(key, value).map(ControlFlow::break_value),
+        };
+        let first = self
+            .sorted
+            .partition_point(|it| it.0 <= *keys.start())
+            .saturating_sub(1);
+        let stretches = self.sorted[first..]
+            .iter()
+            .take_while(|it| it.0 <= *keys.end());
+        // Most reads are of one recent record, and need no stretch.
+        let is_recent = keys.start() == keys.end() && recent.peek().is_some();
+        for stretch in stretches.filter(|_| !is_recent).map(Some).chain([None]) {
+            let sorted = stretch.map(|it| self.records_at(it.1, &mut bytes));
+            let sorted = sorted.transpose()?.unwrap_or_default().into_iter();
+            let sorted = sorted.filter(|it| keys.contains(&it.0));
+            let end = stretch.is_none().then_some((*keys.end(), &[][..]));
+            for (key, mut value) in sorted.chain(end) {
+                while let Some((&recent_key, &place)) = recent.next_if(|it| *it.0 <= key) {
+                    value = if recent_key == key { &[] } else { value };
+                    if let Some(found) = visit(recent_key, self.records_at(place, &mut own)?[0].1)?
+                    {
+                        return Ok(Some(found));
+                    }
+                }
+                if let Some(found) = visit(key, value)? {
+                    return Ok(Some(found));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn records_at<'a>(
+        &self,
+        place: Place,
+        bytes: &'a mut Vec<u8>,
+    ) -> Result<Vec<(Key, &'a [u8])>, Fault> {
+        bytes.resize(place.len as usize, 0);
+        self.file.read(place.offset, bytes)?;
+        frame::verified(bytes)
     }
 
     /// The bytes of the records whose kinds are `wanted`.
-    pub fn live(&self, wanted: impl Fn(u8) -> bool) -> u64 {
+    pub fn live(&self, wanted: fn(u8) -> bool) -> u64 {
         let kinds = (0..=u8::MAX).zip(self.live);
         kinds.filter(|it| wanted(it.0)).map(|it| it.1).sum()
     }
 
-    /// Copies the records whose keys are `wanted`. They are verified, so no damage gets a new checksum.
-    pub fn copy_to(&self, draft: &mut Draft, wanted: impl Fn(Key) -> bool) -> Result<(), Fault> {
-        let tip = scan(&*self.file, self.tip.end, |offset, key, value| {
-            if wanted(key) && self.place(key) == Some(Place::new(offset, value)) {
-                draft.push(key, value)?;
-            }
-            Ok(())
-        })?;
-        match tip == self.tip {
-            true => Ok(()),
-            false => Err(Fault::Damaged(format!("at byte {}", tip.end))),
-        }
+    /// Whether memory holds `times` too many places.
+    pub fn is_crowded(&self, times: usize) -> bool {
+        self.recent.len() > times * MOST_RECENT.max(self.sorted_count / 8)
     }
+}
 
-    fn place(&self, (kind, index): Key) -> Option<Place> {
-        self.places.get(&kind)?.get(&index).copied()
-    }
+/// Where the records of a `frame` lie, if that begins at `start`.
+fn places(frame: &Frame, start: u64) -> impl Iterator<Item = (Key, Place)> {
+    frame.records().map(move |(offset, key, value)| {
+        let (offset, len) = (start + offset, (RECORD_HEAD + value.len()) as u64);
+        (key, Place { offset, len })
+    })
 }
 
 impl Draft {
@@ -199,23 +237,6 @@ impl Draft {
         self.file.write(0, &frame::head(tip.end))?;
         Ok((self.file, tip))
     }
-}
-
-/// Visits each record, with its offset, in the sound frames among the first `len` bytes of `file`.
-fn scan(
-    file: &dyn Bytes,
-    len: u64,
-    mut visit: impl FnMut(u64, Key, &[u8]) -> Result<(), Fault>,
-) -> Result<Tip, Fault> {
-    let (mut tip, mut frame) = (Tip::EMPTY, Frame::default());
-    let mut rest = BufReader::with_capacity(STRIDE as usize, Stretch(file, PAGE..len));
-    let mut read = |out: &mut [u8]| rest.read_exact(out);
-    while let Some(sum) = frame.read(len.saturating_sub(tip.end), tip.last.1, &mut read)? {
-        (frame.records())
-            .try_for_each(|(offset, key, value)| visit(tip.end + offset, key, value))?;
-        tip = tip.after(&frame, sum);
-    }
-    Ok(tip)
 }
 
 struct Stretch<'a>(&'a dyn Bytes, std::ops::Range<u64>);

@@ -117,6 +117,8 @@ fn a_store_that_is_written_afresh_has_the_last_value_of_each_record_and_no_more(
         }
         for record in (0..RUNS).map(Record::Outcome) {
             assert_eq!(store.get(record).unwrap().as_ref(), model.get(&record));
+            let next = model.range(record..).next().map(|it| it.0.key().1);
+            assert_eq!(store.next_run(record.key().1).unwrap(), next);
         }
     }
     assert!(longest < 5 << 19, "{longest}");

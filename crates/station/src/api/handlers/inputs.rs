@@ -1,7 +1,7 @@
 //! Inputs, and what has become of them.
 
 use quiet_mesh_client::Settlement;
-use quiet_mesh_core::{Fate, Input, Refusal, Screened, Tracked};
+use quiet_mesh_core::{Fate, Input, Refusal, Run, Screened, Tracked};
 
 use super::{Answer, FATE_KEY, Handlers};
 use crate::api::call::FateQuery;
@@ -85,14 +85,14 @@ impl Handlers {
                 let has_news = |it: &Tracked| has_news(&it.fate) || it.receipt != receipt;
                 let tracked = self.watch(query.wait, look, has_news).await?;
                 if tracked.receipt.number.is_some() {
-                    self.note_fate(&tracked.fate);
+                    self.note_fate(tracked.receipt.first_run, &tracked.fate);
                 }
                 Ok(Response::json(&tracked))
             }
             (None, Some(first_run)) => {
                 let look = || self.read(|records| records.fate(first_run, key));
                 let fate = self.watch(query.wait, look, has_news).await?;
-                self.note_fate(&fate);
+                self.note_fate(first_run, &fate);
                 Ok(Response::json(&fate))
             }
             _ => Err(bad_request(
@@ -102,9 +102,9 @@ impl Handlers {
     }
 
     /// A rollback that took only uncounted inputs shows in nothing but a client's question.
-    fn note_fate(&self, fate: &Fate) {
+    fn note_fate(&self, first_run: Run, fate: &Fate) {
         if let Fate::Lost { run } = *fate
-            && self.read(|records| records.has_dropped(run)) == Ok(false)
+            && self.read(|records| records.has_dropped(first_run, run)) == Ok(false)
         {
             self.journal.borrow_mut().note_loss(run);
             self.publish();
