@@ -12,6 +12,10 @@ use crate::book::claim::Salt;
 use crate::book::rows::{Name, RowSalt};
 use crate::{Run, Stamp};
 
+/// No term is this late. A client may check a receipt's grammar, so all that follows the number is
+/// written as marks are, in ascending order.
+const FIRST_PART: u64 = 10_000_000_000;
+
 /// Names one input for good. No other has it, whatever becomes of the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct InputNumber {
@@ -118,24 +122,44 @@ impl Receipt {
         };
     }
 
+    /// Its marks, and each other part as a mark from [`FIRST_PART`] on, whose last digit says which part it is.
+    fn parts(&self) -> BTreeMap<u64, bool> {
+        let (since, key) = (self.since, self.key);
+        let values = [
+            self.epoch.map(u64::from),
+            since.map(|it| it.epoch.into()),
+            since.map(|it| it.run),
+            self.last_run,
+            key.map(|it| it >> u32::BITS),
+            key.map(|it| (it as u32).into()),
+        ];
+        let values = (0..)
+            .zip(values)
+            .filter_map(|(kind, it)| Some((kind, it?, true)));
+        let claims = (self.claims.iter()).map(|(&salt, &holds)| (6, salt.into(), holds));
+        let numbered = |(kind, value, holds): (u64, u64, _)| {
+            (FIRST_PART + 10 * value.min(u32::MAX.into()) + kind, holds)
+        };
+        let parts = values.chain(claims).map(numbered);
+        parts.chain(self.marks.clone()).collect()
+    }
+
     fn read_part(&mut self, part: &str) -> Option<()> {
-        match part.split_at_checked(1)? {
-            ("e", epoch) => self.epoch = epoch.parse().ok(),
-            ("l", run) => self.last_run = run.parse().ok(),
-            ("k", key) => self.key = u64::from_str_radix(key, 16).ok(),
-            (kind @ ("c" | "d"), salt) => {
-                self.claims
-                    .insert(Salt::from_str_radix(salt, 16).ok()?, kind == "c");
-            }
-            ("s", since) => {
-                let (epoch, run) = since.split_once('_')?;
-                let (epoch, run) = (epoch.parse().ok()?, run.parse().ok()?);
-                self.since = Some(Stamp { epoch, run });
-            }
-            _ => {
-                let term = part.strip_suffix(['y', 'n'])?.parse().ok()?;
-                self.marks.insert(term, part.ends_with('y'));
-            }
+        let number: u64 = part.strip_suffix(['y', 'n'])?.parse().ok()?;
+        let holds = part.ends_with('y');
+        let Some(part) = number.checked_sub(FIRST_PART) else {
+            self.marks.insert(number, holds);
+            return Some(());
+        };
+        let value = u32::try_from(part / 10).ok()?;
+        match part % 10 {
+            0 => self.epoch = Some(value),
+            1 => self.since.get_or_insert_default().epoch = value,
+            2 => self.since.get_or_insert_default().run = value.into(),
+            3 => self.last_run = Some(value.into()),
+            4 => *self.key.get_or_insert(0) |= u64::from(value) << u32::BITS,
+            5 => *self.key.get_or_insert(0) |= u64::from(value),
+            _ => drop(self.claims.insert(value.try_into().ok()?, holds)),
         }
         Some(())
     }
@@ -148,15 +172,9 @@ impl fmt::Display for Receipt {
             let repeat = if self.is_firsthand { "" } else { "-r" };
             write!(f, "-{session:016x}-{serial}{repeat}")?;
         }
-        self.epoch.iter().try_for_each(|it| write!(f, ".e{it}"))?;
-        (self.since.iter()).try_for_each(|it| write!(f, ".s{}_{}", it.epoch, it.run))?;
-        (self.last_run.iter()).try_for_each(|it| write!(f, ".l{it}"))?;
-        self.key.iter().try_for_each(|it| write!(f, ".k{it:x}"))?;
-        for (salt, &holds) in &self.claims {
-            write!(f, ".{}{salt:x}", if holds { 'c' } else { 'd' })?;
-        }
-        let mut marks = self.marks.iter();
-        marks.try_for_each(|(term, &holds)| write!(f, ".{term}{}", if holds { 'y' } else { 'n' }))
+        let mut parts = self.parts().into_iter();
+        parts
+            .try_for_each(|(number, holds)| write!(f, ".{number}{}", if holds { 'y' } else { 'n' }))
     }
 }
 
@@ -207,7 +225,7 @@ mod tests {
             "7.9n",
             "7-00000000000000ab-3",
             "7-00000000000000ab-3-r.9y.12n",
-            "7-00000000000000ab-3.e2.s1_5.l9.kbeef.c1f.da00.9y",
+            "7-00000000000000ab-3.9y.10000000011y.10000000020y.10000000034y.10000000045y.10000000052y.10000000093y.10000000316n",
         ] {
             assert_eq!(text.parse::<Receipt>().unwrap().to_string(), text);
         }
@@ -220,7 +238,9 @@ mod tests {
             "7.9y.9n",
             "7.e",
             "7.é",
-            "7.c10000",
+            "7.10000655366y",
+            "7.10000000007y",
+            "7.10000000020n",
         ] {
             assert_eq!(text.parse::<Receipt>(), Err(BadReceipt), "{text}");
         }
