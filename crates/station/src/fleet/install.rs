@@ -15,7 +15,7 @@ use super::key_file::secret_bytes;
 use super::terrain::Terrain;
 use super::{Identity, Roster, ShutOut};
 use crate::folder::{create_private_file, replace_file};
-use crate::{FileVolume, Folder, RedbStore};
+use crate::{DiskStore, FileVolume, Folder};
 
 /// An epoch that a station has been given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -58,7 +58,7 @@ pub fn replace_lost_epochs(
 
 /// Fails if the stopped station's store is not one that `new` could start from. It writes nothing.
 fn check_store_is_for(folder: &Folder, new: &Identity) -> Result<()> {
-    let store = RedbStore::open(FileVolume(folder.store()), new.fleet_id());
+    let store = DiskStore::open_in(FileVolume(folder.store()), folder, new);
     match store.and_then(|it| taken_back_from(new.fleet.clone(), new.id(), &it)) {
         Err(error @ StoreError::Foreign(_)) => {
             bail!(

@@ -13,7 +13,7 @@ use super::frame::{Key, PAGE, synced_by};
 use super::seat::{Seat, forget_folios};
 use super::tape::{Draft, Tape};
 use super::{
-    Bytes, DiskStore, Fault, FileVolume, NO_PANIC, OWNER, View, Volume, Writer, is_logged,
+    Bytes, DiskStore, Fault, FileVolume, NO_PANIC, OWNER, View, Volume, Writer, is_logged, packed,
 };
 use crate::Folder;
 use crate::fleet::Identity;
@@ -177,7 +177,7 @@ fn in_memory(mut records: Vec<(Key, Vec<u8>)>, fleet_id: &str) -> Result<Tape, F
     let mut draft = Draft::new(Arc::new(RwLock::new(Vec::new())));
     records.sort_unstable_by_key(|it| it.0);
     let mut records = records.into_iter().chain([(OWNER, fleet_id.into())]);
-    records.try_for_each(|(key, value)| draft.push(key, &value))?;
+    records.try_for_each(|(key, value)| draft.push(key, &packed(key, &value)))?;
     Tape::read(draft.finish()?.0, |_| true)
 }
 

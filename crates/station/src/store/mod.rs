@@ -12,6 +12,7 @@ mod seat;
 mod tape;
 mod volume;
 
+use std::borrow::Cow;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard};
@@ -60,6 +61,14 @@ fn is_logged(kind: u8) -> bool {
     kind == OWNER.0 || Record::from_key((kind, 0)).is_some_and(is_log)
 }
 
+/// A book is saved twice a run, and most of a fenced fleet's rows are the empty ones of its relays.
+fn packed(key: Key, value: &[u8]) -> Cow<'_, [u8]> {
+    match key == Record::Book.key() && !value.is_empty() {
+        true => lz4_flex::compress_prepend_size(value).into(),
+        false => value.into(),
+    }
+}
+
 impl View {
     fn tape(&self, kind: u8) -> &Tape {
         (self.log.as_ref().filter(|_| is_logged(kind))).unwrap_or(&self.store)
@@ -86,7 +95,8 @@ impl DiskStore {
 
     pub(crate) fn save_noted(&self, write: &Write, notes: &Notes) -> Result<(), StoreError> {
         let mut frame = self.frame_of(notes)?;
-        (write.iter()).for_each(|(record, value)| frame.push(record.key(), value));
+        (write.iter())
+            .for_each(|(record, value)| frame.push(record.key(), &packed(record.key(), value)));
         let mut writer = self.writer();
         let mut append = || {
             self.bring_up_to_date(&mut writer)?;
@@ -221,7 +231,14 @@ impl DiskStore {
 impl Store for DiskStore {
     fn get(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
         let (kind, index) = record.key();
-        Ok(self.find(kind, index..=index, |_, value| Some(value.into()))?)
+        let unpacked = |value: &[u8]| match record {
+            Record::Book => lz4_flex::decompress_size_prepended(value).ok(),
+            _ => Some(value.into()),
+        };
+        let value = self.find(kind, index..=index, |_, value| Some(unpacked(value)))?;
+        value
+            .map(|it| it.ok_or(StoreError::Damaged(record)))
+            .transpose()
     }
 
     fn put(&mut self, write: &Write) -> Result<(), StoreError> {

@@ -89,7 +89,7 @@ fn a_page_that_goes_bad_under_an_open_store_is_reported_and_ends_its_writes() {
 /// Leaves over a mebibyte of dead records.
 pub fn bloat(store: &DiskStore) {
     for len in [1 << 21, 0] {
-        store.save(&vec![(Record::Book, vec![1; len])]).unwrap();
+        store.save(&vec![(Record::Outbox, vec![1; len])]).unwrap();
     }
 }
 
