@@ -28,8 +28,6 @@ pub(crate) struct Saver {
     pub sure_run: Option<Run>,
     waiting: Cargo,
     in_flight: Option<Cargo>,
-    /// After a failed write the disk may hold an input that was refused.
-    failed: bool,
     retry: bool,
 }
 
@@ -81,7 +79,13 @@ pub(crate) struct Saved {
 impl Hash for Saver {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (&self.keeper, self.head.committed, &self.lineage).hash(state);
-        (&self.waiting, &self.in_flight, self.failed, self.retry).hash(state);
+        (
+            &self.waiting,
+            &self.in_flight,
+            self.keeper.has_failed,
+            self.retry,
+        )
+            .hash(state);
     }
 }
 
@@ -148,7 +152,6 @@ impl Saver {
             sure_run: None,
             waiting: Cargo::default(),
             in_flight: None,
-            failed: false,
             retry: false,
         }
     }
@@ -261,7 +264,7 @@ impl Saver {
     }
 
     pub fn has_failed(&self) -> bool {
-        self.failed
+        self.keeper.has_failed
     }
 
     pub fn unsaved(&self) -> impl Iterator<Item = &Outcome> {
@@ -282,7 +285,7 @@ impl Saver {
 
     pub fn start(&mut self, now: Time) -> Option<Save> {
         // A learned result rides with the run's next write, or the motion's would wait for it.
-        let is_due = if self.failed {
+        let is_due = if self.keeper.has_failed {
             self.retry
         } else {
             self.waiting.is_due
@@ -304,7 +307,7 @@ impl Saver {
     /// Ends the write in flight, and takes what comes `after` it if it was synced.
     pub fn finish(&mut self, after: Option<After>) -> Option<Saved> {
         let mut cargo = self.in_flight.take()?;
-        self.failed = after.is_none();
+        self.keeper.has_failed = after.is_none();
         if let Some(After {
             keeper,
             head,

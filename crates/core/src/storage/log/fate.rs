@@ -1,16 +1,15 @@
 //! What has become of an input.
 
-use alloc::string::String;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
 use super::keeper::Keeper;
-use super::records::{Key, Logged, State, hash_key};
+use super::records::{Logged, State, hash_key};
 use super::{Stamp, Writer};
 use crate::book::handovers::Handover;
 use crate::book::rows::Name;
-use crate::{Change, Decision, Input, Outcome, Receipt, Run, Screened, Store, StoreError};
+use crate::{Decision, Input, Outcome, Receipt, Run, Screened, Store, StoreError};
 
 /// What has become of an acknowledged input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,44 +52,6 @@ pub struct Tracked {
     pub fate: Fate,
     /// It holds what the station would forget with its disk.
     pub receipt: Receipt,
-}
-
-/// An acknowledged input that the station will never enter. It stays listed until it is
-/// [settled](crate::Node::settle_dropped), or sent again with [`Input::replaces`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Dropped {
-    /// Its place in the log.
-    pub place: u64,
-    /// Its key, if it has one and the station knows the text.
-    pub key: Option<String>,
-    /// Its field's name.
-    pub field: String,
-    /// What it does to the field.
-    pub change: Change,
-    /// When it was first sent.
-    pub since: Stamp,
-    /// What to ask for its fate with, and to send it again with.
-    pub receipt: Receipt,
-    /// The run that dropped it.
-    pub run: Run,
-    /// Whether it is a correction that nothing covers, or a reading that a later one may have replaced.
-    pub is_void: bool,
-}
-
-impl Dropped {
-    /// Sends it afresh to the station that lists it, by [`Node::submit_screened`](crate::Node::submit_screened).
-    /// The caller vouches that no other log has had it counted. It keeps its key, and leaves the list in
-    /// the same write. If it has left already, the answer is [`Refusal::Unsettled`](crate::Refusal).
-    pub fn again(&self) -> Screened {
-        let input = Input {
-            replaces: Some(self.receipt.first_run),
-            ..Input::new(&self.field, self.change)
-        };
-        Screened {
-            dropped: Some(self.place),
-            ..Screened::new(input)
-        }
-    }
 }
 
 /// What a station's memory says of its inputs at one moment. The rest is in the store, which a
@@ -151,11 +112,6 @@ impl Inquiry {
         })
     }
 
-    /// Whether the log has an input with `key`.
-    pub fn knows(&self, key: &str, store: &dyn Store) -> Result<bool, StoreError> {
-        Ok(self.keeper.log.find_key(key, store)?.is_some())
-    }
-
     /// What has become here of the key of another log's input, which has `receipt`. None if this log is
     /// sure never to have had that key.
     pub fn fate_of_key(
@@ -181,46 +137,7 @@ impl Inquiry {
         }
     }
 
-    /// The first `most` of the dropped inputs that are not settled, from place `from` on.
-    pub fn dropped(
-        &self,
-        from: u64,
-        most: usize,
-        store: &dyn Store,
-    ) -> Result<Vec<Dropped>, StoreError> {
-        let (log, mut listed) = (&self.keeper.log, Vec::new());
-        for place in from.max(log.dropped_places.start)..log.dropped_places.end {
-            if listed.len() == most {
-                break;
-            }
-            if let Some(input) = log.get(place, store)?.filter(Logged::is_listed)
-                && let State::Dropped { run, is_void, .. } = input.state
-            {
-                let field = log.place_of(&input.field).map(|it| &log.fields[it]);
-                listed.push(Dropped {
-                    receipt: self.receipt_as_told(&input),
-                    key: match input.key {
-                        Key::Text(key) => Some(key),
-                        Key::None | Key::Hash(_) => None,
-                    },
-                    change: match input.change {
-                        Change::Set(it) => {
-                            Change::Set(it - u32::from(field.is_some_and(|it| it.optional)))
-                        }
-                        change => change,
-                    },
-                    field: input.field,
-                    since: input.since,
-                    place,
-                    run,
-                    is_void,
-                });
-            }
-        }
-        Ok(listed)
-    }
-
-    fn receipt_as_told(&self, input: &Logged) -> Receipt {
+    pub(super) fn receipt_as_told(&self, input: &Logged) -> Receipt {
         let receipt = Receipt {
             number: Some(input.number),
             is_firsthand: input.since.run == input.told,
@@ -240,19 +157,19 @@ impl Inquiry {
         let (log, mut receipt) = (&self.keeper.log, Receipt::unanswered(first_run));
         receipt.key = key.map(hash_key);
         let known = key.map_or(Ok(None), |key| log.find_key(key, store))?;
-        let known = known.map(|it| it.1).filter(|it| it.since.run <= first_run);
-        match (known, log.has_all(first_run, store)?) {
-            (Some(it), _) => self.of(
-                &mut self.receipt_as_told(&it),
-                Some((it.state, it.due)),
-                store,
-            ),
-            (None, true) if key.is_none() && !self.is_in_gap(first_run) => {
-                self.of_held(first_run, store)
+        let is_whole = !self.is_in_gap(first_run) && !log.void_runs.contains(&first_run);
+        match (known.map(|it| it.1), log.has_all(first_run, store)?) {
+            (Some(it), _) if [it.told, it.due].contains(&first_run) => {
+                let state = Some((it.state, it.due));
+                self.of(&mut self.receipt_as_told(&it), state, store)
             }
+            (Some(it), _) if it.state == State::Held && it.since.run <= first_run => {
+                self.of_held(self.due_of_twin(&it, first_run), store)
+            }
+            (_, true) if key.is_none() && is_whole => self.of_held(first_run, store),
             // No input was acknowledged under that key, and `lost` would have it sent.
-            (None, true) => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
-            (None, false) => {
+            (_, true) => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
+            (_, false) => {
                 receipt.is_firsthand = true;
                 self.of(&mut receipt, None, store)
             }
@@ -286,13 +203,20 @@ impl Inquiry {
         let is_meant = |it: &Logged| receipt.number.is_none() || it.since.run <= receipt.last().run;
         let keyed = hash.map_or(Ok(None), |it| log.find(it, store))?;
         let known = keyed.map(|it| it.1).filter(is_meant).or(numbered);
+        let is_same = |it: &Logged| match receipt.number {
+            Some(_) => place.is_some() || it.state == State::Held && it.due >= receipt.first_run,
+            None => it.told.min(it.due) >= receipt.since().run,
+        };
         match known {
-            Some(it) if place.is_some() || it.told.min(it.due) >= receipt.since().run => {
+            Some(it) if is_same(&it) => {
                 *receipt = self.keeper.receipt(&it, receipt.clone());
                 return Ok(Some((it.state, it.due)));
             }
-            // An earlier attempt leaves the receipt as it is, and speaks for it only while it is held.
-            Some(it) if it.state == State::Held => return Ok(Some((it.state, it.due))),
+            // An earlier taking speaks for it only while it is held, and the receipt keeps its marks.
+            Some(it) if it.state == State::Held => {
+                receipt.mark(self.keeper.standing.writer(), true);
+                return Ok(Some((it.state, self.due_of_twin(&it, receipt.first_run))));
+            }
             _ => {}
         }
         // Only a held input's record expires.
@@ -312,6 +236,14 @@ impl Inquiry {
             receipt.last_run = Some(self.open_run.saturating_sub(1).max(receipt.first_run));
         }
         Ok(None)
+    }
+
+    /// The run from which a held input with the same key stands for one with `first_run`.
+    fn due_of_twin(&self, twin: &Logged, first_run: Run) -> Run {
+        match Some(twin.due) <= self.keeper.log.row.run {
+            true => twin.due,
+            false => twin.due.max(first_run),
+        }
     }
 
     /// Whether a row of another log may have taken the place of an input that was due in `run`.
@@ -340,13 +272,14 @@ impl Inquiry {
         if let Some(gap) = log.gaps.iter().find(|it| is_in(it.row)) {
             return match gap.row.run.filter(|_| gap.named_from <= first_run) {
                 Some(run) => {
+                    receipt.mark(Writer::Term(gap.row.term), true);
                     receipt.mark(self.keeper.standing.writer(), true);
                     Ok(Fate::Counted { run })
                 }
                 None => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
             };
         }
-        if !self.is_in_no_row(receipt) {
+        if !self.is_in_no_row(receipt, state.map(|it| it.0)) {
             return self.when_member(receipt.last(), |run| Fate::Unknown { run }, store);
         }
         self.mark_as_lacking(receipt);
@@ -370,16 +303,25 @@ impl Inquiry {
     }
 
     /// Whether the row is sure to lack an input that the log does not hold.
-    fn is_in_no_row(&self, receipt: &Receipt) -> bool {
+    fn is_in_no_row(&self, receipt: &Receipt, state: Option<State>) -> bool {
         let (log, since) = (&self.keeper.log, receipt.since());
         let last_gap = log.gaps.last().map(|it| it.row);
         let at_horizon = last_gap.filter(|it| it.run == log.horizon.map(|it| it.run));
+        // An operator may have sent a dropped input again. That shows only in this log, and by its key.
+        let may_be_resent = |until| match state {
+            Some(State::Dropped {
+                is_settled: false, ..
+            }) => false,
+            Some(_) if receipt.key.is_none() => true,
+            _ => last_gap.is_some_and(|it| it.run > until),
+        };
         // Only the earlier hardware has had it, and no entry of that has counted since.
         let was_left = |it: &Handover| {
             receipt.is_firsthand
                 && receipt.epoch.is_some_and(|epoch| epoch < it.epoch)
                 && it.left.run < Some(since.run)
                 && Some(since.run) <= it.until
+                && !may_be_resent(it.until)
         };
         let is_named = receipt.number.is_some() || receipt.key.is_some();
         is_named && !log.is_within_horizon(since)

@@ -1,6 +1,7 @@
 //! All of recovery: after a commit, the log either has its row or it has a gap.
 
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use super::records::{Given, Logged, State};
 use super::{Gap, Log, Stamp};
@@ -221,23 +222,18 @@ impl Log {
                 followed.dropped += 1;
                 followed.void += u64::from(is_void);
                 dropped.push(place);
+                if is_void {
+                    widen(&mut self.void_runs, input.due);
+                }
             }
             // Even one that is unchanged, since a write that failed may have changed it.
             edit.set(Record::Input(place), &input);
         }
-        dropped.into_iter().for_each(|place| self.list(place, run));
+        for place in dropped {
+            widen(&mut self.dropped_places, place);
+            (self.dropped, self.dropped_in) = (self.dropped + 1, Some(run));
+        }
         Ok(true)
-    }
-
-    fn list(&mut self, place: u64, run: Run) {
-        let places = &mut self.dropped_places;
-        places.start = if self.dropped == 0 {
-            place
-        } else {
-            places.start.min(place)
-        };
-        places.end = places.end.max(place + 1);
-        (self.dropped, self.dropped_in) = (self.dropped + 1, Some(run));
     }
 
     /// Has no input wait beyond `next_run`, after a wrong clock. Any of them may truly have been sent as
@@ -274,6 +270,13 @@ impl Log {
         );
         replayed.map(|fits| assert!(fits, "they fitted in this order"))
     }
+}
+
+fn widen(range: &mut Range<u64>, to: u64) {
+    *range = match range.is_empty() {
+        true => to..to + 1,
+        false => range.start.min(to)..range.end.max(to + 1),
+    };
 }
 
 fn keep_last<T>(items: &mut Vec<T>, most: usize) {

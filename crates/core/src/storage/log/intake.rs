@@ -160,7 +160,7 @@ impl Keeper {
     ) -> Result<Answers, StoreError> {
         self.open_session(edit);
         self.log.session.sole_runs.end = next_run;
-        let (len, mut answers, mut has_settled) = (self.log.len, Vec::new(), false);
+        let (len, mut answers) = (self.log.len, Vec::new());
         for (ticket, screened) in requests {
             let known = match (screened.dropped, &screened.input.key) {
                 (Some(place), _) => (self.log.get(place, edit)?)
@@ -176,11 +176,10 @@ impl Keeper {
             };
             if let Some((place, _)) = known.filter(|it| it.1.is_listed() && answer.is_ok()) {
                 self.log.settle(place, edit)?;
-                has_settled = true;
             }
             answers.push((ticket, answer));
         }
-        if has_settled {
+        if core::mem::take(&mut self.has_failed) {
             self.log.count_dropped(edit)?;
         }
         // A wrong clock must not make a day of it. One that has jumped leaves a station claiming.
@@ -271,6 +270,7 @@ impl Keeper {
         edit.set(Record::Input(log.len), &logged);
         if let Some(hash) = logged.key.hash() {
             edit.set(Record::Key(hash), &log.len);
+            log.keys += 1;
         }
         (log.len, log.session.taken) = (log.len + 1, log.session.taken + 1);
         let receipt = Receipt {

@@ -27,6 +27,8 @@ pub(crate) struct Keeper {
     pub sole_from: Run,
     /// Whether the store was older than the log at this start, until the rover has recovered.
     pub was_put_back: bool,
+    /// Whether a write has failed since the last that succeeded. It may have landed.
+    pub has_failed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -115,6 +117,7 @@ impl Keeper {
             standing: Standing::Owner(0),
             sole_from: Run::MAX,
             was_put_back: false,
+            has_failed: false,
         };
         keeper.claim_after(None, is_first);
         keeper
@@ -232,7 +235,6 @@ impl Keeper {
                         self.log.settle(place, edit)?;
                     }
                 }
-                self.log.count_dropped(edit)?;
                 ended.settled.push(ticket);
             }
         }

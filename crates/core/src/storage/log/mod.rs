@@ -11,6 +11,7 @@
 //! 3. A start that drops an input never writes the row again under the same term or salt. So a
 //!    receipt's mark stays true.
 
+pub(crate) mod dropped;
 pub(crate) mod fate;
 pub(crate) mod follow;
 pub(crate) mod input;
@@ -103,6 +104,10 @@ pub struct Log {
     pub kept_from: u64,
     /// Those before this one are erased.
     pub erased_to: u64,
+    /// How many keys it has taken from `kept_from` on, or fewer.
+    pub keys: u64,
+    /// The counted inputs before this place that have no key are erased.
+    pub keyless_from: u64,
     /// The latest session.
     pub session: Session,
     /// Covers each input that a row may have, and whose key the log may lack.
@@ -123,7 +128,9 @@ pub struct Log {
     pub dropped: u64,
     /// The last commit that dropped any.
     pub dropped_in: Option<Run>,
-    /// They are all among these places.
+    /// Every void input was due in one of these runs.
+    pub void_runs: core::ops::Range<Run>,
+    /// The listed ones are all among these places.
     pub dropped_places: core::ops::Range<u64>,
 }
 

@@ -227,27 +227,31 @@ impl Log {
         if let Some(mut logged) = self.get(place, edit)?
             && let State::Dropped { is_settled, .. } = &mut logged.state
         {
+            self.dropped = self.dropped.saturating_sub((!*is_settled).into());
             *is_settled = true;
             edit.set(Record::Input(place), &logged);
+        }
+        while !self.dropped_places.is_empty() && !self.is_listed(self.dropped_places.start, edit)? {
+            self.dropped_places.start += 1;
         }
         Ok(())
     }
 
     /// Counts the listed inputs afresh, since a write that failed may have settled some.
     pub(crate) fn count_dropped(&mut self, store: &dyn Store) -> Result<(), StoreError> {
-        let (mut first, mut listed) = (None, 0);
+        self.dropped = 0;
         for place in self.dropped_places.clone() {
-            if self.get(place, store)?.is_some_and(|it| it.is_listed()) {
-                (first, listed) = (first.or(Some(place)), listed + 1);
-            }
+            self.dropped += u64::from(self.is_listed(place, store)?);
         }
-        self.dropped_places.start = first.unwrap_or(self.dropped_places.end);
-        self.dropped = listed;
         Ok(())
     }
 
+    fn is_listed(&self, place: u64, store: &dyn Store) -> Result<bool, StoreError> {
+        Ok(self.get(place, store)?.is_some_and(|it| it.is_listed()))
+    }
+
     /// Lets up to `most` counted inputs go that were due before run `before`, and that `kept` others
-    /// have followed. Dropped ones stay, so that their numbers are not taken for counted.
+    /// have followed, which for a key must be keys. Dropped ones stay, so that their numbers are not taken for counted.
     pub(crate) fn expire(
         &mut self,
         (before, kept): (Run, u64),
@@ -266,13 +270,26 @@ impl Log {
             }
         }
         self.erased_to = self.kept_from;
-        for place in self.kept_from..self.len.saturating_sub(kept).min(self.kept_from + most) {
+        let end = self.len.saturating_sub(kept);
+        for place in self.keyless_from..end.min(self.keyless_from + most) {
             if let Some(logged) = self.get(place, edit)?.filter(|it| it.state == State::Held) {
                 if logged.due >= before || Some(logged.due) > self.row.run {
                     break;
+                } else if logged.key == Key::None {
+                    edit.erase(Record::Input(place));
                 }
-                let (epoch, run) = (logged.since.epoch, logged.due);
-                self.raise_horizon(Stamp { epoch, run });
+            }
+            self.keyless_from = place + 1;
+        }
+        for place in self.kept_from..self.keyless_from.min(self.kept_from + most) {
+            if let Some(logged) = self.get(place, edit)?.filter(|it| it.key != Key::None) {
+                if self.keys <= kept {
+                    break;
+                } else if logged.state == State::Held {
+                    let (epoch, run) = (logged.since.epoch, logged.due);
+                    self.raise_horizon(Stamp { epoch, run });
+                }
+                self.keys -= 1;
             }
             self.kept_from = place + 1;
         }
@@ -294,9 +311,10 @@ mod tests {
     const KEPT: u64 = 50;
     const DAY: Run = 10;
 
-    /// Logs so many keys in each of 100 runs, which are counted up to `counted`. Returns the age of the
+    /// Logs so many inputs in each of 100 runs, which are counted up to `counted`. The first have `keys`.
+    /// Returns the age of the
     /// youngest that is gone, and how many records are left.
-    fn forget(per_run: u64, counted: Run) -> (Option<Run>, usize) {
+    fn forget(per_run: u64, counted: Run, keys: u64) -> (Option<Run>, usize) {
         let (mut log, mut store) = (Log::default(), MemoryStore::default());
         for run in 0..100 {
             let mut edit = Edit::of(&store);
@@ -306,7 +324,11 @@ mod tests {
                         session: 0,
                         serial: place,
                     },
-                    key: Key::Text(format!("{place}")),
+                    key: if place < keys {
+                        Key::Text(format!("{place}"))
+                    } else {
+                        Key::None
+                    },
                     field: String::new(),
                     change: Change::Add(1),
                     since: Stamp { epoch: 0, run },
@@ -316,7 +338,10 @@ mod tests {
                     state: State::Held,
                 };
                 edit.set(Record::Input(place), &input);
-                edit.set(Record::Key(hash_key(&format!("{place}"))), &place);
+                if let Some(hash) = input.key.hash() {
+                    edit.set(Record::Key(hash), &place);
+                    log.keys += 1;
+                }
             }
             (log.len, log.row.run) = (log.len + per_run, Some(run.min(counted)));
             let saved = log.clone();
@@ -336,7 +361,7 @@ mod tests {
                     run: place / per_run,
                 })
             };
-            assert!((0..log.len).all(|place| is_known(place) || is_refused(place)));
+            assert!((0..log.len.min(keys)).all(|place| is_known(place) || is_refused(place)));
         }
         let youngest = log.erased_to.checked_sub(1).map(|it| 99 - it / per_run);
         (youngest, store.0.len())
@@ -344,8 +369,15 @@ mod tests {
 
     #[test]
     fn a_key_goes_only_once_it_is_counted_and_a_day_and_many_others_have_followed() {
-        assert_eq!(forget(1, 99), (Some(KEPT + 1), 2 * (KEPT as usize + 1)));
-        assert_eq!(forget(20, 99), (Some(DAY + 2), 2 * 20 * (DAY as usize + 2)));
-        assert_eq!(forget(20, 30).0, Some(69));
+        assert_eq!(
+            forget(1, 99, u64::MAX),
+            (Some(KEPT + 1), 2 * (KEPT as usize + 1))
+        );
+        assert_eq!(
+            forget(20, 99, u64::MAX),
+            (Some(DAY + 2), 2 * 20 * (DAY as usize + 2))
+        );
+        assert_eq!(forget(20, 30, u64::MAX).0, Some(69));
+        assert_eq!(forget(20, 99, 5), (None, 2 * 5 + 20 * (DAY as usize + 1)));
     }
 }

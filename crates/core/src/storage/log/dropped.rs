@@ -1,0 +1,89 @@
+//! The acknowledged inputs that a log will never enter.
+
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::Stamp;
+use super::records::{Key, Logged, State};
+use crate::{Change, Input, Inquiry, Receipt, Run, Screened, Store, StoreError};
+
+/// An acknowledged input that the station will never enter. It stays listed until it is
+/// [settled](crate::Node::settle_dropped), or sent again with [`Input::replaces`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dropped {
+    /// Its place in the log.
+    pub place: u64,
+    /// Its key, if it has one and the station knows the text.
+    pub key: Option<String>,
+    /// Its field's name.
+    pub field: String,
+    /// What it does to the field.
+    pub change: Change,
+    /// When it was first sent.
+    pub since: Stamp,
+    /// What to ask for its fate with, and to send it again with.
+    pub receipt: Receipt,
+    /// The run that dropped it.
+    pub run: Run,
+    /// Whether it is a correction that nothing covers, or a reading that a later one may have replaced.
+    pub is_void: bool,
+}
+
+impl Dropped {
+    /// Sends it afresh to the station that lists it, by [`Node::submit_screened`](crate::Node::submit_screened).
+    /// The caller vouches that no other log has had it counted. It keeps its key, and leaves the list in
+    /// the same write. If it has left already, the answer is [`Refusal::Unsettled`](crate::Refusal).
+    pub fn again(&self) -> Screened {
+        let input = Input {
+            replaces: Some(self.receipt.first_run),
+            ..Input::new(&self.field, self.change)
+        };
+        Screened {
+            dropped: Some(self.place),
+            ..Screened::new(input)
+        }
+    }
+}
+
+impl Inquiry {
+    /// The first `most` of the dropped inputs that are not settled, from place `from` on.
+    pub fn dropped(
+        &self,
+        from: u64,
+        most: usize,
+        store: &dyn Store,
+    ) -> Result<Vec<Dropped>, StoreError> {
+        let (log, mut listed) = (&self.keeper.log, Vec::new());
+        for place in from.max(log.dropped_places.start)..log.dropped_places.end {
+            if listed.len() == most {
+                break;
+            }
+            if let Some(input) = log.get(place, store)?.filter(Logged::is_listed)
+                && let State::Dropped { run, is_void, .. } = input.state
+            {
+                let field = log.place_of(&input.field).map(|it| &log.fields[it]);
+                listed.push(Dropped {
+                    receipt: self.receipt_as_told(&input),
+                    key: match input.key {
+                        Key::Text(key) => Some(key),
+                        Key::None | Key::Hash(_) => None,
+                    },
+                    change: match input.change {
+                        Change::Set(it) => {
+                            Change::Set(it.wrapping_sub(field.is_some_and(|it| it.optional).into()))
+                        }
+                        change => change,
+                    },
+                    field: input.field,
+                    since: input.since,
+                    place,
+                    run,
+                    is_void,
+                });
+            }
+        }
+        Ok(listed)
+    }
+}
