@@ -30,7 +30,8 @@ impl Fleet {
         let line = format!("station fleet/station-3 --channel {channel}");
         (self.stations).insert(3, Process::start(self.dir(), &line, "3.log"));
         wait_until(|| !run(self.dir(), "status fleet/station-3").stdout.is_empty());
-        wait_until(|| self.status(3)["radio"] != "down");
+        // It is refused until it has tried another epoch, and the virtual clock would not wait for that.
+        wait_until(|| self.status(3)["radio"] == "attached");
     }
 }
 
@@ -54,7 +55,6 @@ fn an_earlier_take_back_does_not_let_a_rover_return_without_its_input_to_a_new_f
         fleet.run("submit fleet/station-3 --field tally --add 1000");
         fleet.rename("aside", former);
     });
-    wait_until(|| fleet.status(3)["radio"] == "attached");
     let run = fleet.play_until(3..20, |run| run >= 6 && fleet.result(0, run)["sum"] == 1255);
     assert_eq!(fleet.result(0, run)["max:ore_tally"]["value"], 70);
 
