@@ -552,7 +552,7 @@ fn planning_a_folder_again_keeps_its_polygons_and_its_antennas() {
             &format!("x_m,y_m\n{x},{y}\n{east},{y}\n{east},{north}\n{x},{north}"),
         );
     };
-    plan_survey(folder, "--fence sides --radio lr2021 --antenna 0.75");
+    plan_survey(folder, "--fence sides --radio lr2021 --antenna 0.6");
     square("camp.csv", [20, 0]);
     square("cliff.csv", [-200, 0]);
     let polygons = "--runs 0 --area camp.csv --keep-out cliff.csv";
@@ -567,7 +567,7 @@ fn planning_a_folder_again_keeps_its_polygons_and_its_antennas() {
     assert_eq!((built.areas.len(), built.keep_out.len()), (2, 1));
     assert_eq!(
         (built.antenna_m, built.relays.power_span_db),
-        (Some(0.75), Some(21.0))
+        (Some(0.6), Some(22.0))
     );
 
     let span_db = |options: &str, out: &str| {
@@ -582,10 +582,10 @@ fn planning_a_folder_again_keeps_its_polygons_and_its_antennas() {
     // As 0.3.0 wrote it.
     let settings = folder
         .read("built/scenario.toml")
-        .replace("antenna_m = 0.75\n", "");
+        .replace("antenna_m = 0.6\n", "");
     folder.write("built/scenario.toml", &settings);
-    assert_eq!(span_db("--period 900", "old"), Some(21.0));
-    assert_eq!(load(folder, "old").antenna_m, Some(0.75));
+    assert_eq!(span_db("--period 900", "old"), Some(22.0));
+    assert_eq!(load(folder, "old").antenna_m, Some(0.6));
 }
 
 #[test]

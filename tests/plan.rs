@@ -301,7 +301,7 @@ fn a_radio_that_falls_short_of_the_range_does_not_fit() {
             &format!("provision at-{antenna_m} --out fleet-{antenna_m}"),
         );
         assert!(output.status.success());
-        String::from_utf8_lossy(&output.stderr).contains("reaches 133 m")
+        String::from_utf8_lossy(&output.stderr).contains("reaches 116 m")
     };
     assert_eq!([0.5, 2.0].map(is_warned), [true, false]);
 }

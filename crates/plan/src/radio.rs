@@ -1,7 +1,5 @@
 //! How far a radio reaches, and whether Europe lets it transmit as much as the fleet does.
 
-use std::f64::consts::PI;
-
 use quiet_mesh_core::Timing;
 use quiet_mesh_scenario::{Band, RadioProfile, Scenario};
 use serde::Serialize;
@@ -60,27 +58,18 @@ impl RadioReach {
         shortest_share: f64,
     ) -> Option<Self> {
         let sensitivity_dbm = profile.usable?.sensitivity_dbm;
-        let wavelength_m = match profile.band {
-            Band::Mhz868 => 0.345,
-            Band::Mhz2400 => 0.123,
-        };
-        // As in free space, until the ray off the ground begins to cancel the direct one.
-        let loss = |far_m: f64| (4.0 * PI * far_m / wavelength_m).max((far_m / antenna_m).powi(2));
-        let budget = 10_f64.powf((profile.output_dbm - sensitivity_dbm) / 20.0);
-        let reach_from_m = |height_m: f64| {
-            (budget * wavelength_m / (4.0 * PI)).min((height_m * antenna_m * budget).sqrt())
-        };
-        let reach_m = reach_from_m(antenna_m);
+        let (band, budget_db) = (profile.band, profile.output_dbm - sensitivity_dbm);
+        let reach_m = band.reach_m(budget_db, [antenna_m; 2]);
         let relays = (relay_range_m > range_m).then(|| {
-            let reach_m = reach_from_m(TALLEST_MAST_M.max(antenna_m));
-            let mast_m = (relay_range_m.powi(2) / (antenna_m * budget)).max(antenna_m);
+            let reach_m = band.reach_m(budget_db, [TALLEST_MAST_M.max(antenna_m), antenna_m]);
+            let mast_m = band.mast_m(budget_db, relay_range_m, antenna_m);
             RelayReach {
                 range_m: relay_range_m,
                 reach_m,
-                mast_m: (reach_m >= relay_range_m).then_some(mast_m),
+                mast_m: mast_m.filter(|_| reach_m >= relay_range_m),
             }
         });
-        let needed_dbm = sensitivity_dbm + 20.0 * loss(range_m).log10();
+        let needed_dbm = sensitivity_dbm + band.loss_db(range_m, [antenna_m; 2]);
         let quietest_dbm =
             needed_dbm - RadioProfile::backoff_db(shortest_share.max(profile.shortest_share()));
         Some(RadioReach {
@@ -154,13 +143,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn reach_follows_the_nearer_of_free_space_and_two_rays() {
+    fn reach_follows_the_nearer_of_free_space_and_the_law() {
         let bare = RadioProfile::named("nrf54l15").unwrap();
         let reach = |antenna_m| RadioReach::of(bare, [250.0; 2], antenna_m, 1.0).unwrap();
-        // 97 dB are 133 m between antennas at 0.5 m, and 693 m in free space.
+        // 97 dB are 116 m between antennas at 0.5 m, and 693 m in free space.
         assert_eq!(
             (reach(0.5).reach_m.round(), reach(30.0).reach_m.round()),
-            (133.0, 693.0)
+            (116.0, 693.0)
         );
         assert_eq!(
             (reach(0.5).needed_dbm.round(), reach(0.5).is_enough),
@@ -180,7 +169,7 @@ mod tests {
         // 111 dB are 3,470 m in free space.
         assert_eq!(
             [mast_m(3.0, 3_000.0), mast_m(3.0, 4_000.0)],
-            [Some(8.0), None]
+            [Some(4.0), None]
         );
         assert_eq!(
             [mast_m(0.5, 1_000.0), mast_m(0.5, 3_000.0)],
@@ -194,7 +183,7 @@ mod tests {
         let reach = |range_m, shortest| RadioReach::of(lora, [range_m; 2], 0.5, shortest).unwrap();
         // 250 m take -3 dBm, and a cover of a quarter of that -23, where the lowest is -9.
         assert_eq!(reach(250.0, 0.25).attenuator_db.round(), 7.0);
-        assert_eq!(reach(600.0, 0.25).attenuator_db, 0.0);
+        assert_eq!(reach(700.0, 0.25).attenuator_db, 0.0);
     }
 
     #[test]

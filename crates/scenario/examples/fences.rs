@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p quiet-mesh-scenario --example fences -- TABLE [GROUND.csv]...
 //!
-//! `TABLE` is `grounds`, `colours`, `designs` or `failures`. The grounds are files with the columns
+//! `TABLE` is `grounds`, `colours`, `designs`, `failures` or `kits`. The grounds are files with the columns
 //! `line,x_m,y_m,width_m`, or else generated ones. With `RAYON_NUM_THREADS=1`, the time is the CPU's.
 
 use std::time::Instant;
@@ -10,8 +10,9 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use quiet_mesh_core::thin::Design;
 use quiet_mesh_core::{Ground, GroundPoint, Place};
+use quiet_mesh_scenario::RadioProfile;
 use quiet_mesh_scenario::generate::CanyonRecipe;
-use quiet_mesh_scenario::placer::{Aim, Disaster, Terrain, Trial};
+use quiet_mesh_scenario::placer::{Aim, Disaster, Kit, Region, Terrain, Trial, walk_m};
 
 /// The placer judges by seed 0.
 const FRESH: Trial = Trial {
@@ -90,7 +91,8 @@ fn main() -> Result<()> {
                     failures(&format!("{name}, {} m", design.reach_m), terrain, design)?;
                 }
             }
-            _ => bail!("choose a table: grounds, colours, designs or failures"),
+            "kits" => kits(terrain, design)?,
+            _ => bail!("choose a table: grounds, colours, designs, failures or kits"),
         }
     }
     Ok(())
@@ -147,6 +149,39 @@ fn failures(name: &str, terrain: &Terrain, design: Design) -> Result<()> {
             100.0 * verdict.joined_share,
             100.0 * verdict.break_chance,
         );
+    }
+    Ok(())
+}
+
+fn kits(terrain: &Terrain, design: Design) -> Result<()> {
+    for radio in RadioProfile::ALL {
+        for (region, tallest_m) in [Region::Europe, Region::UnitedStates]
+            .into_iter()
+            .flat_map(|it| [(it, 0.5), (it, 30.0)])
+        {
+            let Some(kit) = Kit::of(radio, design, region, 0.5, tallest_m) else {
+                continue;
+            };
+            print!(
+                "{}, {region:?}: {:.0} m at {:.1} dBm from {:.1} m up: ",
+                radio.name, kit.design.reach_m, kit.output_dbm, kit.mast_m
+            );
+            match terrain.lay(kit.design, &Aim::default()) {
+                Err(why) => println!("{why}"),
+                Ok(laid) => {
+                    let draws_mw = kit.draws_mw(&laid.fence).unwrap_or_default();
+                    let mean_mw = draws_mw.iter().sum::<f64>() / draws_mw.len() as f64;
+                    let most_mw = draws_mw.into_iter().fold(0.0, f64::max);
+                    println!(
+                        "a walk of {:.0} km, and {mean_mw:.0} mW, or {most_mw:.0} at most",
+                        walk_m(&laid.fence) / 1e3
+                    );
+                    kit.parts(&laid.fence)
+                        .iter()
+                        .for_each(|it| println!("    {} × {}", it.count, it.name));
+                }
+            }
+        }
     }
     Ok(())
 }

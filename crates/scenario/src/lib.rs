@@ -17,6 +17,7 @@ mod map;
 mod measures;
 mod mesh;
 mod outline;
+mod path_loss;
 pub mod placer;
 mod proposal;
 mod radios;

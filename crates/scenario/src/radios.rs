@@ -1,9 +1,8 @@
 //! The radios that a fleet could carry. `docs/radios.md` has the source of each figure.
 
 use quiet_mesh_core::RadioRate;
+use quiet_mesh_core::thin::{decibels, range_ratio};
 use serde::Serialize;
-
-use quiet_mesh_core::PATH_LOSS_EXPONENT;
 
 /// A kind of radio that a fleet could carry.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -84,7 +83,7 @@ impl RadioProfile {
         Self::new("nrf54l15", rate(4_000_000, 75, 2, 255), Band::Mhz2400, [7.0, -10.0, 1.0]).usable(-90.0, true).drawing(3.0, [10.0, 3.4, 0.5, 0.003]),
         Self::new("nrf54l15-pa", rate(4_000_000, 90, 2, 255), Band::Mhz2400, [20.0, 3.0, 1.0]).usable(-90.0, true).drawing(3.0, [115.0, 5.0, 0.5, 0.003]),
         Self::new("nrf52840", rate(2_000_000, 90, 2, 255), Band::Mhz2400, [0.0, -20.0, 4.0]).drawing(3.0, [4.8, 4.6, 0.5, 0.0015]),
-        Self::new("lr2021", rate(1_950_000, 180, 2, 511), Band::Mhz2400, [12.0, -19.5, 0.5]).usable(-99.0, true).drawing(3.3, [22.5, 10.4, 1.8, 0.0014]),
+        Self::new("lr2021", rate(1_950_000, 180, 2, 511), Band::Mhz2400, [12.0, -17.0, 0.5]).usable(-99.0, true).drawing(3.3, [22.5, 10.4, 1.8, 0.0014]),
         Self::new("sx1280", rate(1_300_000, 100, 2, 127), Band::Mhz2400, [12.5, -18.0, 1.0]),
         Self::new("halow", rate(650_000, 400, 2, 1_500), Band::Mhz868, [14.0, 0.0, 1.0]),
         Self::new("sx1262-fsk", rate(300_000, 1_750, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).usable(-102.0, false).drawing(3.3, [45.0, 4.2, 1.6, 0.0006]),
@@ -132,12 +131,12 @@ impl RadioProfile {
 
     /// How far under full power a transmission is that reaches this share of the range.
     pub fn backoff_db(range_share: f64) -> f64 {
-        -10.0 * PATH_LOSS_EXPONENT * range_share.log10()
+        -decibels(range_share)
     }
 
     /// The reach of its lowest power, as a share of the reach of its greatest.
     pub fn shortest_share(&self) -> f64 {
-        10_f64.powf((self.lowest_dbm - self.output_dbm) / (10.0 * PATH_LOSS_EXPONENT))
+        range_ratio(self.lowest_dbm - self.output_dbm)
     }
 
     /// The profile called `name`, in any letter case.

@@ -18,6 +18,7 @@
 mod bridges;
 mod colours;
 mod forecast;
+mod kit;
 mod odds;
 mod search;
 mod terrain;
@@ -29,6 +30,7 @@ use anyhow::{Result, ensure};
 use quiet_mesh_core::thin::{Design, Fence, Station};
 use quiet_mesh_core::{MAX_STATIONS, Place};
 
+pub use self::kit::{Kit, Part, Region, walk_m};
 use self::search::Search;
 pub use self::terrain::Terrain;
 pub use self::trial::{Disaster, Trial, Unserved, Verdict};

@@ -1,5 +1,7 @@
 //! The thin fence's placer, judged by the core's rule on draws that it has not seen.
 
+mod kits;
+
 use std::sync::LazyLock;
 
 use quiet_mesh_core::thin::{Design, Fence};

@@ -1,0 +1,208 @@
+//! The hardware that gives a fixed station its reach, and what a fence takes to buy, lay and run.
+
+use quiet_mesh_core::thin::{Design, Fence, Index, Step, decibels, range_ratio};
+use serde::Serialize;
+
+use crate::path_loss::{height_gain_db, height_m};
+use crate::{Band, RadioProfile};
+
+/// The rule counts on each step changing a range by the law, down to this share of a rover's.
+const LAWFUL_FROM: f64 = 0.8;
+/// The share of its draw that an amplifier radiates. It is an estimate.
+const EFFICIENCY: f64 = 0.3;
+
+/// Whose rules a fleet's radios must keep. This is no certification.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Region {
+    /// EN 300 328 and EN 300 220-2, with no listening first.
+    Europe,
+    /// FCC 15.247, on one channel of 500 kHz or more. 915 MHz stands in for 868.
+    UnitedStates,
+}
+
+impl Region {
+    /// The most that a fixed station may send at. Covers are too long for the bursts that Europe
+    /// allows from 10 dBm at 2.4 GHz.
+    pub fn most_dbm(self, band: Band) -> f64 {
+        match (self, band) {
+            (Region::Europe, Band::Mhz2400) => 9.9,
+            (Region::Europe, Band::Mhz868) => 14.0,
+            (Region::UnitedStates, _) => 30.0,
+        }
+    }
+
+    /// The share of any hour for which it may send.
+    pub fn most_duty(self, band: Band) -> f64 {
+        match (self, band) {
+            (Region::Europe, Band::Mhz868) => 0.01,
+            _ => 1.0,
+        }
+    }
+}
+
+/// What each fixed station carries. A mast comes first, since it takes no energy; then the
+/// radio's own output, and last an amplifier.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Kit {
+    /// The design that was asked for, with the reach that this kit gives. Lay the fence for it.
+    pub design: Design,
+    /// Its radio, which is the rovers' too.
+    pub radio: &'static RadioProfile,
+    /// The height of the antenna that it sends from. A listener must still hear at a rover's
+    /// height, or it would push the covers away.
+    pub mast_m: f64,
+    /// The height of a rover's antenna.
+    pub antenna_m: f64,
+    /// What goes into the antenna at the top step.
+    pub output_dbm: f64,
+    /// How much of that an amplifier must add to the radio's own.
+    pub amplifier_db: f64,
+    /// The span of the attenuator that gives the steps which the radio lacks.
+    pub attenuator_db: f64,
+}
+
+/// A line of a parts list.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Part {
+    /// How many.
+    pub count: usize,
+    /// What it is.
+    pub name: String,
+}
+
+impl Kit {
+    /// The kit that comes nearest to the design's reach, within the region's rules and with no
+    /// mast over `tallest_m`. There is none if the radio is only a yardstick, or if a rover could
+    /// not span its range.
+    pub fn of(
+        radio: &'static RadioProfile,
+        design: Design,
+        region: Region,
+        antenna_m: f64,
+        tallest_m: f64,
+    ) -> Option<Kit> {
+        let (band, most_dbm) = (radio.band, region.most_dbm(radio.band));
+        let rover_dbm =
+            radio.usable?.sensitivity_dbm + band.loss_db(design.range_m, [antenna_m; 2]);
+        if rover_dbm > radio.output_dbm.min(most_dbm) {
+            return None;
+        }
+        let tallest_m = band
+            .lawful_mast_m(LAWFUL_FROM * design.range_m, antenna_m)
+            .min(tallest_m);
+        let wanted_db = decibels(design.reach_m / design.range_m);
+        let mast_db = (height_gain_db(tallest_m) - height_gain_db(antenna_m))
+            .min(wanted_db)
+            .max(0.0);
+        let wanted_dbm = rover_dbm + wanted_db - mast_db;
+        let output_dbm = wanted_dbm.min(most_dbm);
+        let reach_m = design.reach_m * range_ratio(output_dbm - wanted_dbm);
+        let design = Design { reach_m, ..design };
+        let span_db = f64::from(design.ladder().top().0) * design.step_db;
+        let own_db = output_dbm.min(radio.output_dbm) - radio.lowest_dbm;
+        let finer_db = if radio.power_step_db > design.step_db {
+            radio.power_step_db
+        } else {
+            0.0
+        };
+        Some(Kit {
+            design,
+            radio,
+            mast_m: height_m(height_gain_db(antenna_m) + mast_db),
+            antenna_m,
+            output_dbm,
+            amplifier_db: (output_dbm - radio.output_dbm).max(0.0),
+            attenuator_db: (span_db - own_db).max(finer_db),
+        })
+    }
+
+    /// What to buy for a fence.
+    pub fn parts(&self, fence: &Fence) -> Vec<Part> {
+        let Kit {
+            mast_m,
+            antenna_m,
+            output_dbm,
+            amplifier_db,
+            attenuator_db,
+            ..
+        } = *self;
+        let (all, step_db) = (fence.stations.len(), self.design.step_db);
+        let listeners = fence
+            .stations
+            .iter()
+            .filter(|it| it.colour.is_some())
+            .count();
+        let has_mast = mast_m > antenna_m + 0.05;
+        let parts = [
+            (
+                true,
+                all,
+                format!("{} radio, with an antenna", self.radio.name),
+            ),
+            (
+                attenuator_db > 0.0,
+                all,
+                format!(
+                    "attenuator of {:.0} dB, in steps of {step_db} dB",
+                    attenuator_db.ceil()
+                ),
+            ),
+            (
+                amplifier_db > 0.0,
+                all,
+                format!("amplifier of {amplifier_db:.1} dB, to {output_dbm:.1} dBm"),
+            ),
+            (has_mast, all, format!("mast of {mast_m:.1} m")),
+            (
+                has_mast,
+                listeners,
+                format!("antenna to listen on, {antenna_m} m up, with a switch"),
+            ),
+        ];
+        parts
+            .into_iter()
+            .filter(|it| it.0)
+            .map(|(_, count, name)| Part { count, name })
+            .collect()
+    }
+
+    /// Each station's mean draw while cells are open, in milliwatts, on flat ground. It covers in
+    /// every colour but its own, and the radio is taken to draw its full current at every step.
+    pub fn draws_mw(&self, fence: &Fence) -> Option<Vec<f64>> {
+        let (power, ladder) = (self.radio.power?, fence.design.ladder());
+        let opens = Vec::from_iter((0..fence.colours()).map(|it| fence.listeners(it)));
+        let amplifier_mw = |step: Step| match self.amplifier_db > 0.0 {
+            true => {
+                let dbm =
+                    self.output_dbm + f64::from(step.over(ladder.top())) * fence.design.step_db;
+                10_f64.powf(dbm / 10.0) / EFFICIENCY
+            }
+            false => 0.0,
+        };
+        let draws = fence.stations.iter().map(|station| {
+            let clear = |&it: &Index| {
+                ladder.short_of(
+                    station
+                        .place()
+                        .distance(fence.stations[usize::from(it)].place()),
+                )
+            };
+            let covers = opens
+                .iter()
+                .map(|open| fence.design.cover(open.iter().map(clear)));
+            let draws_mw = covers
+                .map(|it| it.map_or(power.listen_mw, |it| power.transmit_mw + amplifier_mw(it)));
+            draws_mw.sum::<f64>() / opens.len() as f64
+        });
+        Some(draws.collect())
+    }
+}
+
+/// The length of the crew's walk, which takes a fence's stations in their order. It knows of no
+/// cliff or river.
+pub fn walk_m(fence: &Fence) -> f64 {
+    (fence.stations.windows(2))
+        .map(|it| it[0].place().distance(it[1].place()))
+        .sum()
+}

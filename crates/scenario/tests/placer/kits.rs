@@ -1,0 +1,125 @@
+//! The hardware that a fence needs.
+
+use quiet_mesh_core::thin::{Design, Fence, Station};
+use quiet_mesh_scenario::RadioProfile;
+use quiet_mesh_scenario::placer::{Kit, Region, walk_m};
+
+use crate::{WINDING, at};
+
+fn kit(radio: &str, region: Region, tallest_m: f64) -> Option<Kit> {
+    Kit::of(
+        RadioProfile::named(radio).unwrap(),
+        Design::reference(2),
+        region,
+        0.5,
+        tallest_m,
+    )
+}
+
+#[test]
+fn a_kit_reaches_as_far_as_it_says_and_keeps_its_region_s_limit() {
+    let mut found = 0;
+    for radio in RadioProfile::ALL {
+        for region in [Region::Europe, Region::UnitedStates] {
+            for kit in [0.5, 2.0, 30.0]
+                .into_iter()
+                .filter_map(|it| kit(radio.name, region, it))
+            {
+                let budget_db = kit.output_dbm - radio.usable.unwrap().sensitivity_dbm;
+                let reach_m =
+                    |under_db: f64| radio.band.reach_m(budget_db - under_db, [kit.mast_m, 0.5]);
+                assert!((reach_m(0.0) - kit.design.reach_m).abs() < 0.01, "{kit:?}");
+                assert!(kit.output_dbm <= region.most_dbm(radio.band));
+                // However tall a mast may be, a step still does to an invitation what the rule takes it to.
+                let ladder = kit.design.ladder();
+                let step = ladder.reaching(205.0).unwrap();
+                let under_db = 0.25 * f64::from(ladder.top().over(step));
+                assert!(
+                    (reach_m(under_db) - ladder.range_m(step)).abs() < 0.01,
+                    "{kit:?}"
+                );
+                found += 1;
+            }
+        }
+    }
+    assert_eq!(found, 21);
+}
+
+#[test]
+fn one_watt_needs_a_mast_to_reach_1500_m_and_europe_allows_less() {
+    let figures = |region, tallest_m| {
+        let kit = kit("lr2021", region, tallest_m).unwrap();
+        [
+            kit.design.reach_m,
+            10.0 * kit.mast_m,
+            kit.output_dbm,
+            kit.amplifier_db,
+        ]
+        .map(f64::round)
+    };
+    // A rover takes 9 dBm, and six times its range 25.7 dB more. A mast can give 18.6 of those.
+    assert_eq!(
+        figures(Region::UnitedStates, 0.5),
+        [1_082.0, 5.0, 30.0, 18.0]
+    );
+    assert_eq!(
+        figures(Region::UnitedStates, 30.0),
+        [1_500.0, 43.0, 16.0, 4.0]
+    );
+    assert_eq!(figures(Region::Europe, 30.0), [974.0, 43.0, 10.0, 0.0]);
+    assert_eq!(kit("nrf54l15", Region::UnitedStates, 30.0), None);
+    assert_eq!(kit("nrf54l15-pa", Region::Europe, 30.0), None);
+}
+
+#[test]
+fn only_what_is_needed_is_listed_and_only_a_listener_has_a_second_antenna() {
+    let fence = &WINDING.fence;
+    let list = |region, tallest_m| {
+        let parts = kit("lr2021", region, tallest_m)
+            .unwrap()
+            .parts(fence)
+            .into_iter();
+        Vec::from_iter(parts.map(|it| (it.count, it.name.split(' ').next().unwrap().to_owned())))
+    };
+    let all = |name: &str| (fence.stations.len(), name.to_owned());
+    let listeners = (0..fence.colours())
+        .map(|it| fence.listeners(it).len())
+        .sum();
+    assert_eq!(
+        list(Region::UnitedStates, 0.5),
+        ["lr2021", "attenuator", "amplifier"].map(all)
+    );
+    assert_eq!(
+        list(Region::Europe, 30.0),
+        [
+            all("lr2021"),
+            all("attenuator"),
+            all("mast"),
+            (listeners, "antenna".into())
+        ]
+    );
+}
+
+#[test]
+fn a_guard_s_draw_follows_its_distance_from_the_listeners() {
+    let kit = kit("lr2021", Region::UnitedStates, 0.5).unwrap();
+    let places = [
+        ([0.0, 0.0], Some(0)),
+        ([0.0, 541.0], None),
+        ([0.0, 3_000.0], None),
+    ];
+    let stations = (0..)
+        .zip(places)
+        .map(|(id, (place, colour))| Station::new(id, at(place), colour));
+    let fence = Fence {
+        design: kit.design,
+        stations: stations.collect(),
+    };
+    // Half the reach is 10 dB under one watt. The radio takes 34 mW to listen, and 74 to send.
+    let draws_mw = kit.draws_mw(&fence).unwrap();
+    assert_eq!(
+        Vec::from_iter(draws_mw.iter().map(|it| it.round())),
+        [34.0, 408.0, 3_408.0]
+    );
+    assert_eq!(walk_m(&fence), 3_000.0);
+}
