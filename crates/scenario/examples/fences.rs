@@ -33,27 +33,29 @@ fn main() -> Result<()> {
         grounds = generated();
         grounds.truncate(if table == "grounds" { usize::MAX } else { 1 });
     }
-    let (design, aim) = (Design::reference(2), Aim::default());
-    let radio = |reach_m, step_db| Design {
-        reach_m,
-        step_db,
-        ..design
+    let (design, aim) = (Design::default(), Aim::default());
+    let radio = |reach_m, step_db: f64| {
+        let steps = |usual: u8| (f64::from(usual) * design.step_db / step_db).ceil() as u8;
+        Design {
+            reach_m,
+            step_db,
+            muffle: steps(design.muffle),
+            backoff: steps(design.backoff),
+            ..design
+        }
     };
     for (terrain, name) in &grounds {
         match table.as_str() {
             "grounds" => row(name, terrain, design, &aim)?,
             "colours" => {
-                for (k, colours) in (0..=2).rev().flat_map(|k| (6..=12).map(move |it| (k, it))) {
-                    let aim = Aim {
-                        colours: colours..=colours,
-                        ..aim
-                    };
-                    row(
-                        &format!("{name}, k = {k}"),
-                        terrain,
-                        Design::reference(k),
-                        &aim,
-                    )?;
+                for (design, rule) in [(design, "muffled"), (Design::reference(2), "plain")] {
+                    for colours in 6..=12 {
+                        let aim = Aim {
+                            colours: colours..=colours,
+                            ..aim
+                        };
+                        row(&format!("{name}, {rule}"), terrain, design, &aim)?;
+                    }
                 }
             }
             "designs" => {
@@ -67,7 +69,7 @@ fn main() -> Result<()> {
                         )?;
                     }
                 }
-                for deaf_db in [0.5, 0.75, 1.5] {
+                for deaf_db in [2.25, 3.0] {
                     row(
                         &format!("{name}, posts {deaf_db} dB deaf"),
                         terrain,

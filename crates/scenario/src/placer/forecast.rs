@@ -59,7 +59,7 @@ pub(super) struct Forecast {
     near: Vec<Vec<usize>>,
     near_listeners: Vec<Vec<usize>>,
     colours: usize,
-    /// By station and colour: the distance that its cover must stay short of.
+    /// By station and colour: the distance to the nearest open listener, or the reach.
     limits_m: Vec<f32>,
     cells: Vec<Misses>,
     /// The distance of each listener's last standby caller.
@@ -249,7 +249,7 @@ impl Forecast {
     }
 
     fn is_useful(&self, cover: &Cover) -> bool {
-        cover.away_m - cover.limit_m < USEFUL_GAP * self.design.range_m as f32
+        cover.away_m - self.odds.cover_m(cover) < USEFUL_GAP * self.design.range_m as f32
     }
 
     fn limit_anew(&mut self, station: usize, colour: usize, undo: &mut Undo) {

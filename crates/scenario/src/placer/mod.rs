@@ -11,7 +11,7 @@
 //!
 //! let ground = CanyonRecipe::new(40).ground();
 //! let terrain = Terrain::new(Some(&ground), &[], &[]);
-//! let laid = terrain.lay(Design::reference(2), &Aim::default()).unwrap();
+//! let laid = terrain.lay(Design::default(), &Aim::default()).unwrap();
 //! assert!(laid.meets_aim);
 //! ```
 
@@ -53,7 +53,7 @@ pub struct Aim {
 impl Default for Aim {
     fn default() -> Self {
         Aim {
-            colours: 10..=32,
+            colours: 12..=32,
             down_share: 0.05,
             served_share: 0.99,
         }

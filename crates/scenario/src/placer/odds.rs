@@ -9,9 +9,14 @@ use wide::f32x8;
 
 /// The holes at which the odds are worked out, as shares of a rover's range.
 const HOLES: [f32; 5] = [0.055, 0.095, 0.15, 0.25, 0.5];
+/// What stands in for them where a muffled listener's hearing bounds the invitation. Its edge is
+/// blurred by how far off the crew may lay it.
+const MUFFLED: [f32; 1 + HOLES.len()] = [0.024, -0.024, -0.05, -0.09, -0.16, -0.3];
 /// The hole that a caller is taken to reach across, and the width of a cover's blurred edge.
 const USUAL_HOLE: f32 = 0.12;
 const BLUR: f32 = 0.04;
+/// Where a circle is weak so seldom, those that ask for less are not worked out.
+const SLIGHT: f32 = 3e-4;
 const LANES: usize = 8;
 
 /// A station's cover, seen from a listener at the origin.
@@ -19,7 +24,7 @@ const LANES: usize = 8;
 pub(super) struct Cover {
     pub(super) at: [f32; 2],
     pub(super) away_m: f32,
-    /// The distance that it must stay short of.
+    /// The distance to the nearest open listener, or the reach.
     pub(super) limit_m: f32,
 }
 
@@ -40,6 +45,9 @@ pub(super) struct Odds {
     /// What one step does to a range, and what the doubt about a caller's step does.
     step: f32,
     doubt: f32,
+    /// The share of the way to its limit that a cover surely goes, and the most that it can.
+    over: f32,
+    longest_m: f32,
     /// The invitation that no hole leaves, and then each of `HOLES`.
     invites_m: [f32; 1 + HOLES.len()],
 }
@@ -49,8 +57,6 @@ struct Threat {
     k: u8,
     /// The share of a rover's range at which such posts hear one.
     hearing: f32,
-    /// The share of the way to its limit at which they surely hear a cover.
-    covered: f32,
 }
 
 /// Covers whose edges lie anywhere in a band, a column for each figure.
@@ -72,18 +78,26 @@ type Column = [f32; ROLL.next_multiple_of(LANES)];
 impl Odds {
     pub(super) fn new(design: &Design, down_share: f64) -> Self {
         let (step, range_m) = (range_ratio(design.step_db) as f32, design.range_m as f32);
-        let muffle_db = f64::from(design.muffle) * design.step_db;
         let threat = |k, deaf_db: f64| Threat {
             k,
             hearing: range_ratio(-deaf_db) as f32,
-            covered: range_ratio(muffle_db - deaf_db - design.step_db) as f32,
         };
-        let deaf = threat(design.deaf_k, design.deaf_db.max(muffle_db));
+        let deaf = threat(design.deaf_k, design.deaf_db);
+        let muffled_m = design.range_m * range_ratio(-f64::from(design.muffle) * design.step_db);
+        let ladder = design.ladder();
+        let most = ladder.short_of(muffled_m - design.travel_m);
+        let most_m = most.map_or(0.0, |it| ladder.range_m(it)) as f32;
         let invite_m = |nth: usize| {
             let hole = nth.checked_sub(1).map_or(0.0, |it| HOLES[it]);
-            (range_m * (deaf.hearing - hole).max(0.05 / (1.0 + hole)) - design.travel_m as f32)
-                / step.sqrt()
+            let by_hole_m =
+                (range_m * (deaf.hearing - hole) - design.travel_m as f32) / step.sqrt();
+            let by_muffle_m = most_m + range_m * MUFFLED[nth];
+            // They must fall, however little is left.
+            by_hole_m
+                .min(by_muffle_m)
+                .max(range_m * 0.05 * (1.0 - hole))
         };
+        let over = i32::from(design.muffle) - i32::from(design.backoff) - 1;
         Odds {
             up: 1.0 - down_share as f32,
             threats: [
@@ -94,6 +108,8 @@ impl Odds {
             range_m,
             error_m: 2.0 * design.survey_m as f32,
             step,
+            over: step.powi(over),
+            longest_m: design.reach_m as f32 / step.sqrt(),
             doubt: (range_ratio(1.0) as f32).max(step * step),
             invites_m: std::array::from_fn(invite_m),
         }
@@ -101,7 +117,14 @@ impl Odds {
 
     /// A cell whose hole is about `hole_m`, for placing listeners before there are guards.
     pub(super) fn usual(&self, hole_m: f32) -> Misses {
-        Misses(HOLES.map(|it| 1.0 / (1.0 + (it * self.range_m / hole_m).powi(4))))
+        let left_m = |nth: usize| self.range_m - self.invites_m[nth + 1];
+        Misses(std::array::from_fn(|it| {
+            1.0 / (1.0 + (left_m(it) / hole_m).powi(4))
+        }))
+    }
+
+    pub(super) fn cover_m(&self, cover: &Cover) -> f32 {
+        (self.over * cover.limit_m).min(self.longest_m)
     }
 
     pub(super) fn miss(&self, Misses(misses): &Misses, away_m: f32) -> f32 {
@@ -142,7 +165,7 @@ impl Odds {
                     found[it] += (one_fewer - found[it]) * self.up;
                 }
             }
-            self.add(&mut discs, cover, threat.covered, self.up - calls[nth]);
+            self.add(&mut discs, cover, threat.hearing, self.up - calls[nth]);
         }
         let broken = match threat.k {
             0 => Discs::broken::<1>,
@@ -154,9 +177,10 @@ impl Odds {
 
         // A caller must reach across the hole, and no other weak ground.
         let mut shut = found.iter().sum::<f32>();
-        if usize::from(threat.k) > self.callers {
-            // With so few callers there may be no hole at all.
-            shut = either(shut, about_listener(0.01 * self.range_m));
+        // With too few callers there may be no hole at all.
+        let bears_a_hole = usize::from(threat.k) <= self.callers;
+        if !bears_a_hole {
+            shut = about_listener(0.4 * self.range_m).max(about_listener(self.range_m));
         }
         for (cover, chance) in covers.iter().zip(calls).take(standby) {
             let (away_m, error_m) = (cover.away_m, self.error_m);
@@ -171,26 +195,33 @@ impl Odds {
         }
 
         // An invited rover must not be heard on weak ground outside either.
-        let [near_m, far_m] = [self.invites_m[HOLES.len()], self.invites_m[2]];
-        let [near, far] = [near_m, far_m].map(|it| about_listener((self.range_m + it) * self.step));
-        let (mut misses, mut least) = ([0.0; HOLES.len()], 0.0_f32);
-        for it in (0..HOLES.len()).rev() {
-            let share = ((self.invites_m[it + 1] - near_m) / (far_m - near_m)).min(1.0);
-            let outside = near + (far - near).max(0.0) * share;
-            let hole = about_listener(
-                threat.hearing * self.range_m - self.invites_m[it + 1] * self.step.sqrt(),
-            );
-            least = least.max(either(hole, either(outside, shut)));
-            misses[it] = least;
-        }
+        let [near_m, far_m] = [
+            self.invites_m[HOLES.len()],
+            self.invites_m[1].min(0.9 * self.range_m),
+        ];
+        let outside = |invite_m: f32| about_listener((self.range_m + invite_m) * self.step);
+        let far = outside(far_m);
+        let near = if far > SLIGHT { outside(near_m) } else { 0.0 };
+        let mut hole = f32::from(bears_a_hole);
+        let mut misses: [f32; HOLES.len()] = std::array::from_fn(|it| {
+            let invite_m = self.invites_m[it + 1];
+            if hole > SLIGHT {
+                hole = about_listener(threat.hearing * self.range_m - invite_m * self.step.sqrt());
+            }
+            let share = ((invite_m - near_m) / (far_m - near_m)).min(1.0);
+            either(hole, either(near + (far - near).max(0.0) * share, shut))
+        });
+        (1..HOLES.len())
+            .rev()
+            .for_each(|it| misses[it - 1] = misses[it - 1].max(misses[it]));
         Misses(misses)
     }
 
     /// Adds about the disc that the rule would credit a cover with. The survey's error costs it
     /// little at the listener, and most at its back.
-    fn add(&self, discs: &mut Discs, cover: &Cover, covered: f32, live: f32) {
+    fn add(&self, discs: &mut Discs, cover: &Cover, hearing: f32, live: f32) {
         let drawn_m = (4.0 * self.error_m).min(cover.away_m / 2.0);
-        let radius_m = covered * cover.limit_m - drawn_m - self.error_m / 8.0;
+        let radius_m = hearing * self.cover_m(cover) - drawn_m - self.error_m / 8.0;
         if live < 1e-3 || radius_m < 1.0 {
             return;
         }

@@ -1,9 +1,12 @@
 //! Moves, adds and takes away stations, one at a time, by the forecast.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 
 use anyhow::Result;
 use geo::{Coord, MultiPolygon};
+use quiet_mesh_core::Place;
 use quiet_mesh_core::thin::{Design, Fence, Station};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
@@ -24,7 +27,7 @@ const SAMPLE_SETS: usize = 8;
 /// The share of the allowed loss that goes to listeners being down, or too far away.
 const LISTENERS_PART: f64 = 0.6;
 /// The holes that listeners are laid for, as shares of a rover's range.
-const HOLES: [f64; 5] = [0.2, 0.16, 0.135, 0.115, 0.1];
+const HOLES: [f64; 5] = [0.21, 0.17, 0.14, 0.12, 0.105];
 /// From the floor to a first row of guards, as shares of the reach.
 const OFFSETS: [f64; 4] = [0.18, 0.28, 0.4, 0.52];
 /// At first, a move is kept that loses up to this much of one station's share of the allowed loss.
@@ -78,8 +81,8 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Spreads too many listeners, and thins them as if each had a hole of each of `HOLES` in
-    /// turn. Returns their places for each, fewest first.
+    /// Spreads too many listeners, and thins them before there are guards. Returns their
+    /// places after each thinning, fewest first.
     pub(super) fn listeners(&self) -> Vec<Vec<Coord>> {
         let (mut alone, range_m) = (self.clone(), self.setting.design.range_m);
         let mut places =
@@ -97,9 +100,11 @@ impl<'a> Search<'a> {
             }
         }
         alone.allowed_m2 *= LISTENERS_PART;
-        let mut rows = Vec::from_iter(HOLES.map(|hole| {
+        // A muffled listener has no large hole.
+        let holes = &HOLES[if self.setting.design.muffle > 0 { 2 } else { 0 }..];
+        let mut rows = Vec::from_iter(holes.iter().map(|hole| {
             alone.setting.hole_m = Some(hole * range_m);
-            alone.improve(40, HEAT);
+            alone.improve(200 / holes.len(), HEAT);
             alone.spots.iter().map(|it| it.at).collect()
         }));
         rows.reverse();
@@ -184,18 +189,13 @@ impl<'a> Search<'a> {
     /// one more attempt tries to spend that.
     pub(super) fn finish(mut self) -> Result<Laid> {
         let mut kept: Option<(bool, Fence, Verdict)> = None;
+        let mut shortfalls = 0;
         for attempt in 0..8 {
+            let has_gaps = self.close_gaps();
             let fence = self.fence();
             let verdict = self.judge(&self.servable, &fence, 20);
-            let gaps = Vec::from_iter(
-                self.servable
-                    .unserved(&fence)
-                    .outlines()
-                    .flatten()
-                    .map(coord),
-            );
             let spent = (1.0 - verdict.served_share) / (1.0 - self.aim.served_share);
-            let is_met = spent <= MARGIN && gaps.is_empty();
+            let is_met = spent <= MARGIN && !has_gaps;
             if let Some((true, met, _)) = &kept {
                 if is_met && fence.stations.len() < met.stations.len() {
                     kept = Some((is_met, fence, verdict));
@@ -207,8 +207,8 @@ impl<'a> Search<'a> {
             if is_met && spent > MARGIN - 0.04 || attempt > 1 && is_hopeless {
                 break;
             }
-            self.calibrate(verdict, MARGIN - 0.01 * f64::from(1 + attempt * attempt));
-            self.insist_on(&gaps);
+            shortfalls += u8::from(spent > MARGIN);
+            self.calibrate(verdict, MARGIN - 0.01 * f64::from(shortfalls.pow(2).max(1)));
             self.improve(
                 if is_hopeless {
                     15
@@ -243,10 +243,13 @@ impl<'a> Search<'a> {
                 .into_iter()
                 .map(|at| Spot::new(at, None)),
         );
+        // A short fence may have lost every listener of some colour.
+        let used = BTreeSet::from_iter(self.spots.iter().filter_map(|it| it.colour));
+        let number = |it: usize| if self.standing.is_empty() { used.range(..it).count() } else { it } as u8;
         let order = walking_order(&Vec::from_iter(new.iter().map(|it| place(it.at))));
         let ids = self.standing.iter().map(|it| it.id + 1).max().unwrap_or(0)..;
         let station = |(nth, id): (usize, _)| {
-            Station::new(id, place(new[nth].at), new[nth].colour.map(|it| it as u8))
+            Station::new(id, place(new[nth].at), new[nth].colour.map(number))
         };
         let new = order.into_iter().zip(ids).map(station);
         Fence {
@@ -274,23 +277,43 @@ impl<'a> Search<'a> {
             margin * bias * (1.0 - self.aim.served_share) * self.servable.floor.area_m2();
     }
 
-    /// Makes it worth a station that these places are served.
-    fn insist_on(&mut self, places: &[Coord]) {
-        let stake_m2 = (20.0 * self.share_m2()) as f32;
-        let mut more: Vec<Sample> = Vec::new();
-        for &at in places {
-            let is_near = |it: &Sample| apart_m(it.at, at) < PITCH * self.setting.design.range_m;
-            if !more.iter().rev().take(8).any(is_near) {
-                more.push(Sample {
-                    at,
-                    area_m2: 0.0,
-                    stake_m2,
-                });
+    /// Makes it worth a station that the rule's gaps are served, and nudges the stations about
+    /// them. Most are slivers of the rim, between two samples. Returns whether any is left.
+    fn close_gaps(&mut self) -> bool {
+        for _ in 0..8 {
+            let unserved = self.servable.unserved(&self.fence());
+            let corners = |it: Vec<Place>| {
+                Vec::from_iter(it.iter().step_by(it.len().div_ceil(4)).copied().map(coord))
+            };
+            let gaps = Vec::from_iter(unserved.outlines().flat_map(corners));
+            if gaps.is_empty() {
+                return false;
             }
+            let stake_m2 = (5.0 * self.share_m2()) as f32;
+            let more = gaps.iter().map(|&at| Sample {
+                at,
+                area_m2: 0.0,
+                stake_m2,
+            });
+            for samples in &mut self.samples {
+                *samples = samples.iter().copied().chain(more.clone()).collect();
+            }
+            let near_m = 1.3 * self.setting.design.range_m;
+            let is_near = |it: &usize| {
+                gaps.iter()
+                    .any(|&gap| apart_m(gap, self.spots[*it].at) < near_m)
+            };
+            let near = Vec::from_iter(self.free().filter(is_near));
+            let mut forecast = self.forecast(self.spots.clone());
+            self.shake(&mut forecast, near.repeat(30), 0.0);
+            self.spots = forecast.standing();
         }
-        for samples in &mut self.samples {
-            *samples = samples.iter().chain(&more).copied().collect();
-        }
+        self.servable.unserved(&self.fence()).area_m2() > 0.0
+    }
+
+    /// The stations that may change.
+    fn free(&self) -> Range<usize> {
+        self.standing.len()..self.spots.len()
     }
 
     /// One station's share of the allowed loss.
@@ -308,9 +331,11 @@ impl<'a> Search<'a> {
         let mut best = None;
         for round in (0..rounds).rev() {
             let mut forecast = self.forecast(self.spots.clone());
+            let heat_m2 = heat * self.share_m2() * round as f64 / rounds as f64;
             self.shake(
                 &mut forecast,
-                heat * self.share_m2() * round as f64 / rounds as f64,
+                Vec::from_iter(self.free()).repeat(4),
+                heat_m2,
             );
             let spare_m2 = self.allowed_m2 - forecast.lost_m2();
             if spare_m2 >= 0.0 {
@@ -325,12 +350,11 @@ impl<'a> Search<'a> {
         self.spots = best.unwrap_or_else(|| self.spots.clone());
     }
 
-    /// Tries to move each station a few times.
-    fn shake(&mut self, forecast: &mut Forecast, heat_m2: f64) {
-        let free = self.standing.len()..forecast.spots().len();
-        for station in (0..4).flat_map(|_| free.clone()) {
+    /// Tries to move each of `stations`, and keeps a move that costs under about `heat_m2`.
+    fn shake(&mut self, forecast: &mut Forecast, stations: Vec<usize>, heat_m2: f64) {
+        for station in stations {
             let spot = forecast.spots()[station];
-            let at = spot.at + offset(0.6 * forecast.leash_m(station), &mut self.rng);
+            let at = spot.at + offset(0.85 * forecast.leash_m(station), &mut self.rng);
             if !forecast.may_move(station, at) || !self.terrain.may_stand(at) {
                 continue;
             }
@@ -344,7 +368,7 @@ impl<'a> Search<'a> {
     /// Takes away the cheapest stations, until there is no floor to spare.
     fn thin(&mut self, forecast: &mut Forecast, mut spare_m2: f64) {
         let count = forecast.spots().len();
-        for (price_m2, station) in prices(forecast, self.standing.len()..count)
+        for (price_m2, station) in prices(forecast, self.free())
             .into_iter()
             .take(count.div_ceil(25))
         {

@@ -79,7 +79,7 @@ impl Terrain {
     pub(super) fn samples(&self, pitch_m: f64, turn: usize) -> Vec<Sample> {
         let inside = self.inside(pitch_m, turn);
         let area_m2 = (self.floor.area_m2() / inside.len() as f64) as f32;
-        let stake_m2 = area_m2;
+        let stake_m2 = 4.0 * area_m2;
         let inside = inside.into_iter().map(|at| Sample {
             at,
             area_m2,

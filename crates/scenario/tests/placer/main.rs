@@ -41,7 +41,7 @@ fn rectangle([west, south]: [f64; 2], [east, north]: [f64; 2]) -> Vec<Place> {
 }
 
 fn lay(terrain: &Terrain) -> Laid {
-    terrain.lay(Design::reference(2), &Aim::default()).unwrap()
+    terrain.lay(Design::default(), &Aim::default()).unwrap()
 }
 
 fn keeping(fence: &Fence, keep: impl Fn(Place, Option<u8>) -> bool) -> Fence {
@@ -68,11 +68,11 @@ fn winding() -> Terrain {
 static WINDING: LazyLock<Laid> = LazyLock::new(|| lay(&winding()));
 
 #[test]
-fn a_winding_floor_is_served_by_ten_stations_a_kilometre_and_its_ends() {
+fn a_winding_floor_is_served_by_seven_stations_a_kilometre_and_its_ends() {
     let (terrain, fence) = (winding(), &WINDING.fence);
     assert!(WINDING.meets_aim);
-    assert!(fence.stations.len() <= 60 + 15, "{}", fence.stations.len());
-    assert_eq!(fence.colours(), 10);
+    assert!(fence.stations.len() <= 42 + 10, "{}", fence.stations.len());
+    assert_eq!(fence.colours(), 12);
     let verdict = terrain.try_fence(fence, &FIVE_DOWN);
     assert!(verdict.joined_share > 0.989, "{verdict:?}");
 
@@ -200,7 +200,7 @@ fn a_basin_takes_more_colours_only_if_it_may() {
     let lay = |colours| {
         basin
             .lay(
-                Design::reference(1),
+                Design::default(),
                 &Aim {
                     colours,
                     ..Aim::default()
@@ -214,14 +214,14 @@ fn a_basin_takes_more_colours_only_if_it_may() {
 }
 
 #[test]
-fn a_shorter_reach_or_a_smaller_k_changes_the_price() {
+fn a_shorter_reach_or_a_listener_that_does_not_muffle_costs_stations() {
     let terrain = Terrain::new(Some(&ground(&[&[[0.0, 0.0], [3_000.0, 0.0]]])), &[], &[]);
     let short = Design {
         reach_m: 750.0,
         step_db: 1.0,
         ..Design::reference(2)
     };
-    let counts = [Design::reference(0), Design::reference(2), short].map(|design| {
+    let counts = [Design::default(), Design::reference(2), short].map(|design| {
         let laid = terrain.lay(design, &Aim::default()).unwrap();
         assert!(laid.meets_aim, "{design:?}");
         laid.fence.stations.len()
@@ -248,7 +248,7 @@ fn what_cannot_be_laid_is_refused_with_the_reason() {
     let line = |length_m| ground(&[&[[0.0, 0.0], [length_m, 0.0]]]);
     let why = |terrain: Terrain, design, aim| terrain.lay(design, &aim).unwrap_err().to_string();
     let plain = |length_m| Terrain::new(Some(&line(length_m)), &[], &[]);
-    let (design, aim) = (Design::reference(2), Aim::default);
+    let (design, aim) = (Design::default(), Aim::default);
     let drowned = Terrain::new(
         Some(&line(100.0)),
         &[],
