@@ -52,7 +52,7 @@ fn main() -> Result<()> {
                     for colours in 6..=12 {
                         let aim = Aim {
                             colours: colours..=colours,
-                            ..aim
+                            ..aim.clone()
                         };
                         row(&format!("{name}, {rule}"), terrain, design, &aim)?;
                     }

@@ -7,6 +7,7 @@ use quiet_mesh_core::thin::{Design, ROLL};
 
 use super::TOLERANCE;
 use super::odds::{Cover, Misses, Odds};
+use super::partings::Partings;
 use super::terrain::{Sample, apart_m, within};
 
 /// How far a listener and a guard may move before the forecast must be made anew, in rovers' ranges.
@@ -70,6 +71,8 @@ pub(super) struct Forecast {
     served: Vec<Vec<usize>>,
     costs: Vec<f32>,
     undo: Undo,
+    /// With what it costs that the network is sure to part at one site.
+    partings: Option<(Partings, f64)>,
     /// The distances from which a station is on a roll, however the crew lays the two.
     heard_m: std::ops::Range<f32>,
 }
@@ -136,6 +139,7 @@ impl Forecast {
                 ..Undo::default()
             },
             anchors,
+            partings: None,
             heard_m: (6.0 * design.survey_m + slack_m) as f32..(design.reach_m - slack_m) as f32,
             spots,
         };
@@ -146,6 +150,11 @@ impl Forecast {
         (0..it.spots.len()).for_each(|listener| it.work_out(listener));
         it.costs = (0..samples.len()).map(|nth| it.cost(nth)).collect();
         it
+    }
+
+    /// Makes changes pay for what they do to the network too.
+    pub(super) fn weigh(&mut self, partings: Partings, stake_m2: f64) {
+        self.partings = Some((partings, stake_m2));
     }
 
     pub(super) fn spots(&self) -> &[Spot] {
@@ -197,7 +206,9 @@ impl Forecast {
             }
         }
         undo.cells.iter().for_each(|it| self.work_out(it.0));
-        let mut change_m2 = 0.0;
+        let partings = self.partings.as_mut();
+        let mut change_m2 =
+            partings.map_or(0.0, |(it, stake_m2)| *stake_m2 * it.change(station, new));
         for &(listener, ..) in &undo.cells {
             for &sample in &self.served[listener] {
                 if std::mem::replace(&mut undo.sample_seen[sample], undo.change) != undo.change {
@@ -214,6 +225,7 @@ impl Forecast {
 
     /// Takes back the last change.
     pub(super) fn undo(&mut self) {
+        self.partings.iter_mut().for_each(|it| it.0.undo());
         if let Some((station, spot)) = self.undo.spot.take() {
             self.spots[station] = spot;
         }

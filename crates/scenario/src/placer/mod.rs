@@ -20,6 +20,7 @@ mod colours;
 mod forecast;
 mod kit;
 mod odds;
+mod partings;
 mod search;
 mod terrain;
 mod trial;
@@ -48,6 +49,8 @@ pub struct Aim {
     pub down_share: f64,
     /// The mean share of the floor that must then be served.
     pub served_share: f64,
+    /// The stations should stay one network through any one of these, with that share down too.
+    pub disasters: Vec<Disaster>,
 }
 
 impl Default for Aim {
@@ -56,6 +59,7 @@ impl Default for Aim {
             colours: 12..=32,
             down_share: 0.05,
             served_share: 0.99,
+            disasters: vec![Disaster::Flood(1_500.0), Disaster::Rockfall(1_000.0)],
         }
     }
 }
@@ -111,6 +115,12 @@ impl Terrain {
         ensure!(
             (0.0..=0.3).contains(&aim.down_share) && (0.5..=0.999).contains(&aim.served_share),
             "a fence can be laid for 0 to 30% down, and to serve 50 to 99.9% of the floor"
+        );
+        ensure!(
+            aim.disasters
+                .iter()
+                .all(|it| (0.0..=5_000.0).contains(&it.radius_m())),
+            "a disaster may be up to 10 km across"
         );
         ensure!(self.floor.area_m2() > 0.0, "there is no floor to fence");
         // Each station serves at most a rover's disc, or two ranges of a thin floor.

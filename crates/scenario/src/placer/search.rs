@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use rstar::RTree;
 
 use super::forecast::{Forecast, Setting, Spot};
+use super::partings::Partings;
 use super::terrain::{Sample, Terrain, along, apart_m, offset};
 use super::{Aim, Laid, TOLERANCE, Trial, Verdict, colours};
 use crate::outline::{coord, place};
@@ -32,6 +33,8 @@ const HOLES: [f64; 5] = [0.21, 0.17, 0.14, 0.12, 0.105];
 const OFFSETS: [f64; 4] = [0.18, 0.28, 0.4, 0.52];
 /// At first, a move is kept that loses up to this much of one station's share of the allowed loss.
 const HEAT: f64 = 0.2;
+/// What it costs that a disaster at one site parts the network, in stations' shares of the loss.
+const PARTING: f64 = 25.0;
 /// A verdict is good to about 2% of the loss, so the rule must find this share of what is allowed.
 const MARGIN: f64 = 0.98;
 
@@ -304,7 +307,7 @@ impl<'a> Search<'a> {
                     .any(|&gap| apart_m(gap, self.spots[*it].at) < near_m)
             };
             let near = Vec::from_iter(self.free().filter(is_near));
-            let mut forecast = self.forecast(self.spots.clone());
+            let mut forecast = self.wary_forecast(self.spots.clone());
             self.shake(&mut forecast, near.repeat(30), 0.0);
             self.spots = forecast.standing();
         }
@@ -326,11 +329,34 @@ impl<'a> Search<'a> {
         Forecast::new(self.setting, spots, self.samples[0].clone())
     }
 
+    /// A forecast that also weighs the aim's disasters, at places all along the floor.
+    fn wary_forecast(&mut self, spots: Vec<Spot>) -> Forecast {
+        let mut forecast = self.forecast(spots);
+        if self.setting.hole_m.is_none() {
+            let rim = self.samples[0].iter().filter(|it| it.area_m2 == 0.0);
+            let sites = self
+                .aim
+                .disasters
+                .iter()
+                .copied()
+                .cycle()
+                .zip(rim.step_by(5).map(|it| it.at));
+            let partings = Partings::new(
+                self.servable.clone(),
+                self.setting,
+                forecast.spots(),
+                sites.collect(),
+            );
+            forecast.weigh(partings, PARTING * self.share_m2());
+        }
+        forecast
+    }
+
     /// Anneals the draft, and ends with the last one that lost no more than is allowed.
     fn improve(&mut self, rounds: usize, heat: f64) {
         let mut best = None;
         for round in (0..rounds).rev() {
-            let mut forecast = self.forecast(self.spots.clone());
+            let mut forecast = self.wary_forecast(self.spots.clone());
             let heat_m2 = heat * self.share_m2() * round as f64 / rounds as f64;
             self.shake(
                 &mut forecast,
@@ -412,7 +438,7 @@ impl<'a> Search<'a> {
             });
         }
         let candidates = count..spots.len();
-        let mut forecast = self.forecast(spots);
+        let mut forecast = self.wary_forecast(spots);
         let mut over_m2 = forecast.lost_m2() - self.allowed_m2;
         for (price_m2, station) in prices(&mut forecast, candidates)
             .into_iter()

@@ -51,6 +51,11 @@ impl Terrain {
             .sum()
     }
 
+    /// The nearest place of the floor.
+    pub(super) fn foot(&self, at: Coord) -> Coord {
+        self.floor.nearest(place(at)).map_or(at, coord)
+    }
+
     pub(super) fn may_stand(&self, at: Coord) -> bool {
         !self.keep_out.contains(place(at))
     }

@@ -30,6 +30,23 @@ pub enum Disaster {
     Cut(f64),
 }
 
+impl Disaster {
+    pub(super) fn radius_m(self) -> f64 {
+        let (Self::Rockfall(m) | Self::Flood(m) | Self::Cut(m)) = self;
+        m / 2.0
+    }
+
+    /// Whether it takes the station at `at`, whose nearest place of the floor is `foot`.
+    pub(super) fn strikes(self, middle: Coord, at: Coord, foot: Coord) -> bool {
+        let is_in = |it| apart_m(it, middle) <= self.radius_m();
+        match self {
+            Self::Rockfall(_) => is_in(at),
+            Self::Flood(_) => is_in(at) && apart_m(at, foot) <= 50.0,
+            Self::Cut(_) => is_in(foot),
+        }
+    }
+}
+
 /// What a fence is tried against.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Trial {
@@ -133,7 +150,7 @@ impl Terrain {
                     .map(|&it| (it, apart_m(places[cells[it].0], at))),
             ));
         }
-        let feet = Vec::from_iter(all().map(|at| self.floor.nearest(place(at)).map_or(at, coord)));
+        let feet = Vec::from_iter(all().map(|at| self.foot(at)));
 
         // Each station is down in the same number of draws, which lessens the noise.
         let downs = (trial.down_share * DRAWS as f64).round() as usize;
@@ -146,13 +163,10 @@ impl Terrain {
         let mut sums = [0.0; 3];
         for down in downs_in {
             let struck = floor.choose(rng).copied().unwrap_or_default();
-            let is_spared = |it: usize| match trial.disaster {
-                None => true,
-                Some(Disaster::Rockfall(m)) => apart_m(places[it], struck) > m / 2.0,
-                Some(Disaster::Flood(m)) => {
-                    apart_m(places[it], struck) > m / 2.0 || apart_m(places[it], feet[it]) > 50.0
-                }
-                Some(Disaster::Cut(m)) => apart_m(feet[it], struck) > m / 2.0,
+            let is_spared = |it: usize| {
+                !trial
+                    .disaster
+                    .is_some_and(|disaster| disaster.strikes(struck, places[it], feet[it]))
             };
             let mut up = Vec::from_iter((0..places.len()).map(is_spared));
             down.into_iter().for_each(|it| up[it] = false);
