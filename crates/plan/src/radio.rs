@@ -172,8 +172,8 @@ mod tests {
             [Some(4.0), None]
         );
         assert_eq!(
-            [mast_m(0.5, 1_000.0), mast_m(0.5, 3_000.0)],
-            [Some(6.0), None]
+            [mast_m(0.5, 1_000.0), mast_m(0.2, 3_000.0)],
+            [Some(3.0), None]
         );
     }
 

@@ -34,15 +34,9 @@ fn main() -> Result<()> {
         grounds.truncate(if table == "grounds" { usize::MAX } else { 1 });
     }
     let (design, aim) = (Design::default(), Aim::default());
-    let radio = |reach_m, step_db: f64| {
-        let steps = |usual: u8| (f64::from(usual) * design.step_db / step_db).ceil() as u8;
-        Design {
-            reach_m,
-            step_db,
-            muffle: steps(design.muffle),
-            backoff: steps(design.backoff),
-            ..design
-        }
+    let radio = |reach_m, step_db| Design {
+        reach_m,
+        ..design.with_steps_of(step_db)
     };
     for (terrain, name) in &grounds {
         match table.as_str() {

@@ -246,8 +246,9 @@ impl Forecast {
         }
     }
 
-    /// Marks the cells that count on a station.
+    /// Marks the cells that count on a station, or stop short of it.
     fn touch(&self, station: usize, undo: &mut Undo) {
+        self.rivals(station).for_each(|it| self.mark(it.0, undo));
         for &listener in &self.near_listeners[station] {
             if self.counts_on(listener, station) {
                 self.mark(listener, undo);
@@ -310,6 +311,18 @@ impl Forecast {
         (limit_m > 0.0 && self.heard_m.contains(&away_m)).then_some(cover)
     }
 
+    /// The other listeners of its colour that are near enough to bound its cell, with their distances.
+    fn rivals(&self, listener: usize) -> impl Iterator<Item = (usize, f64)> {
+        let Spot { at, colour, .. } = self.spots[listener];
+        let near = self.near_listeners[listener].iter().copied();
+        let rivals = near.filter(move |&it| {
+            it != listener && colour.is_some() && self.spots[it].open_in() == colour
+        });
+        rivals
+            .map(move |it| (it, apart_m(at, self.spots[it].at)))
+            .filter(|it| it.1 < 2.2 * self.design.range_m)
+    }
+
     fn work_out(&mut self, listener: usize) {
         if !self.weighs_covers || self.spots[listener].open_in().is_none() {
             return;
@@ -340,7 +353,11 @@ impl Forecast {
                 .select_nth_unstable_by(ROLL - standby, |a, b| gap_m(a).total_cmp(&gap_m(b)));
             covers.truncate(ROLL);
         }
-        self.cells[listener] = self.odds.cell(&covers, standby);
+        let rival_m = self
+            .rivals(listener)
+            .map(|it| it.1)
+            .fold(f64::INFINITY, f64::min);
+        self.cells[listener] = (self.odds).beside(self.odds.cell(&covers, standby), rival_m as f32);
     }
 
     /// The chance that a sample is not served, and that its best cell misses it while it is up.

@@ -152,6 +152,14 @@ impl Odds {
         each.reduce(both).expect("the deafest posts are a threat")
     }
 
+    /// A cell must also stop short of the next listener of its colour, which is `rival_m` away.
+    pub(super) fn beside(&self, Misses(misses): Misses, rival_m: f32) -> Misses {
+        let most_m = (rival_m - self.error_m) / self.step - self.range_m;
+        let over =
+            |it: usize| 0.5 + (self.invites_m[it + 1] - most_m) / (4.0 * BLUR * self.range_m);
+        Misses(std::array::from_fn(|it| misses[it].max(over(it).min(1.0))))
+    }
+
     fn against(&self, threat: &Threat, covers: &[Cover], standby: usize) -> Misses {
         // The chance that so many of the nearer standbys are up, while more are wanted.
         let mut found = [1.0, 0.0, 0.0];

@@ -116,15 +116,27 @@ fn guards_carry_the_network_past_a_rockfall_or_a_flood() {
     let breaks = |fence: &Fence, disaster| {
         let trial = Trial {
             disaster: Some(disaster),
-            layings: 10,
+            layings: 30,
             ..FIVE_DOWN
         };
         winding().try_fence(fence, &trial).break_chance
     };
-    let unguarded = keeping(&WINDING.fence, |_, colour| colour.is_some());
+    let plain = winding()
+        .lay(Design::reference(2), &Aim::default())
+        .unwrap()
+        .fence;
+    assert!(breaks(&plain, Disaster::Rockfall(1_000.0)) < 0.002);
+    assert!(breaks(&plain, Disaster::Flood(1_500.0)) < 0.002);
+
+    // The usual fence has a third of those guards, so it matters where they stand.
+    let aim = Aim {
+        disasters: Vec::new(),
+        ..Aim::default()
+    };
+    let heedless = winding().lay(Design::default(), &aim).unwrap().fence;
+    let floods = [&WINDING.fence, &heedless].map(|it| breaks(it, Disaster::Flood(1_500.0)));
+    assert!(floods[0] < 0.03 && floods[1] > 0.06, "{floods:?}");
     assert!(breaks(&WINDING.fence, Disaster::Rockfall(1_000.0)) < 0.002);
-    assert!(breaks(&WINDING.fence, Disaster::Flood(1_500.0)) < 0.002);
-    assert!(breaks(&unguarded, Disaster::Flood(1_500.0)) > 0.3);
 }
 
 #[test]
