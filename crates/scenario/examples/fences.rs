@@ -43,7 +43,7 @@ fn main() -> Result<()> {
             "grounds" => row(name, terrain, design, &aim)?,
             "colours" => {
                 for (design, rule) in [(design, "muffled"), (Design::reference(2), "plain")] {
-                    for colours in 6..=12 {
+                    for colours in 5..=12 {
                         let aim = Aim {
                             colours: colours..=colours,
                             ..aim.clone()

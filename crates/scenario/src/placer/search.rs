@@ -36,7 +36,7 @@ const HEAT: f64 = 0.2;
 /// What it costs that a disaster at one site parts the network, in stations' shares of the loss.
 const PARTING: f64 = 25.0;
 /// A verdict is good to about 2% of the loss, so the rule must find this share of what is allowed.
-const MARGIN: f64 = 0.98;
+const MARGIN: f64 = 0.96;
 
 #[derive(Clone)]
 pub(super) struct Search<'a> {
