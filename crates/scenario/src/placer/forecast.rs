@@ -7,6 +7,7 @@ use quiet_mesh_core::thin::{Design, ROLL};
 
 use super::TOLERANCE;
 use super::odds::{Cover, Misses, Odds};
+use super::partings::Partings;
 use super::terrain::{Sample, apart_m, within};
 
 /// How far a listener and a guard may move before the forecast must be made anew, in rovers' ranges.
@@ -59,7 +60,7 @@ pub(super) struct Forecast {
     near: Vec<Vec<usize>>,
     near_listeners: Vec<Vec<usize>>,
     colours: usize,
-    /// By station and colour: the distance that its cover must stay short of.
+    /// By station and colour: the distance to the nearest open listener, or the reach.
     limits_m: Vec<f32>,
     cells: Vec<Misses>,
     /// The distance of each listener's last standby caller.
@@ -70,6 +71,8 @@ pub(super) struct Forecast {
     served: Vec<Vec<usize>>,
     costs: Vec<f32>,
     undo: Undo,
+    /// With what it costs that the network is sure to part at one site.
+    partings: Option<(Partings, f64)>,
     /// The distances from which a station is on a roll, however the crew lays the two.
     heard_m: std::ops::Range<f32>,
 }
@@ -136,6 +139,7 @@ impl Forecast {
                 ..Undo::default()
             },
             anchors,
+            partings: None,
             heard_m: (6.0 * design.survey_m + slack_m) as f32..(design.reach_m - slack_m) as f32,
             spots,
         };
@@ -146,6 +150,11 @@ impl Forecast {
         (0..it.spots.len()).for_each(|listener| it.work_out(listener));
         it.costs = (0..samples.len()).map(|nth| it.cost(nth)).collect();
         it
+    }
+
+    /// Makes changes pay for what they do to the network too.
+    pub(super) fn weigh(&mut self, partings: Partings, stake_m2: f64) {
+        self.partings = Some((partings, stake_m2));
     }
 
     pub(super) fn spots(&self) -> &[Spot] {
@@ -197,7 +206,9 @@ impl Forecast {
             }
         }
         undo.cells.iter().for_each(|it| self.work_out(it.0));
-        let mut change_m2 = 0.0;
+        let partings = self.partings.as_mut();
+        let mut change_m2 =
+            partings.map_or(0.0, |(it, stake_m2)| *stake_m2 * it.change(station, new));
         for &(listener, ..) in &undo.cells {
             for &sample in &self.served[listener] {
                 if std::mem::replace(&mut undo.sample_seen[sample], undo.change) != undo.change {
@@ -214,6 +225,7 @@ impl Forecast {
 
     /// Takes back the last change.
     pub(super) fn undo(&mut self) {
+        self.partings.iter_mut().for_each(|it| it.0.undo());
         if let Some((station, spot)) = self.undo.spot.take() {
             self.spots[station] = spot;
         }
@@ -234,8 +246,9 @@ impl Forecast {
         }
     }
 
-    /// Marks the cells that count on a station.
+    /// Marks the cells that count on a station, or stop short of it.
     fn touch(&self, station: usize, undo: &mut Undo) {
+        self.rivals(station).for_each(|it| self.mark(it.0, undo));
         for &listener in &self.near_listeners[station] {
             if self.counts_on(listener, station) {
                 self.mark(listener, undo);
@@ -249,7 +262,7 @@ impl Forecast {
     }
 
     fn is_useful(&self, cover: &Cover) -> bool {
-        cover.away_m - cover.limit_m < USEFUL_GAP * self.design.range_m as f32
+        cover.away_m - self.odds.cover_m(cover) < USEFUL_GAP * self.design.range_m as f32
     }
 
     fn limit_anew(&mut self, station: usize, colour: usize, undo: &mut Undo) {
@@ -298,6 +311,18 @@ impl Forecast {
         (limit_m > 0.0 && self.heard_m.contains(&away_m)).then_some(cover)
     }
 
+    /// The other listeners of its colour that are near enough to bound its cell, with their distances.
+    fn rivals(&self, listener: usize) -> impl Iterator<Item = (usize, f64)> {
+        let Spot { at, colour, .. } = self.spots[listener];
+        let near = self.near_listeners[listener].iter().copied();
+        let rivals = near.filter(move |&it| {
+            it != listener && colour.is_some() && self.spots[it].open_in() == colour
+        });
+        rivals
+            .map(move |it| (it, apart_m(at, self.spots[it].at)))
+            .filter(|it| it.1 < 2.2 * self.design.range_m)
+    }
+
     fn work_out(&mut self, listener: usize) {
         if !self.weighs_covers || self.spots[listener].open_in().is_none() {
             return;
@@ -328,7 +353,11 @@ impl Forecast {
                 .select_nth_unstable_by(ROLL - standby, |a, b| gap_m(a).total_cmp(&gap_m(b)));
             covers.truncate(ROLL);
         }
-        self.cells[listener] = self.odds.cell(&covers, standby);
+        let rival_m = self
+            .rivals(listener)
+            .map(|it| it.1)
+            .fold(f64::INFINITY, f64::min);
+        self.cells[listener] = (self.odds).beside(self.odds.cell(&covers, standby), rival_m as f32);
     }
 
     /// The chance that a sample is not served, and that its best cell misses it while it is up.

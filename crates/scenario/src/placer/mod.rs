@@ -11,14 +11,16 @@
 //!
 //! let ground = CanyonRecipe::new(40).ground();
 //! let terrain = Terrain::new(Some(&ground), &[], &[]);
-//! let laid = terrain.lay(Design::reference(2), &Aim::default()).unwrap();
+//! let laid = terrain.lay(Design::default(), &Aim::default()).unwrap();
 //! assert!(laid.meets_aim);
 //! ```
 
 mod bridges;
 mod colours;
 mod forecast;
+mod kit;
 mod odds;
+mod partings;
 mod search;
 mod terrain;
 mod trial;
@@ -29,6 +31,7 @@ use anyhow::{Result, ensure};
 use quiet_mesh_core::thin::{Design, Fence, Station};
 use quiet_mesh_core::{MAX_STATIONS, Place};
 
+pub use self::kit::{Kit, Part, Region, walk_m};
 use self::search::Search;
 pub use self::terrain::Terrain;
 pub use self::trial::{Disaster, Trial, Unserved, Verdict};
@@ -46,14 +49,17 @@ pub struct Aim {
     pub down_share: f64,
     /// The mean share of the floor that must then be served.
     pub served_share: f64,
+    /// The stations should stay one network through any one of these, with that share down too.
+    pub disasters: Vec<Disaster>,
 }
 
 impl Default for Aim {
     fn default() -> Self {
         Aim {
-            colours: 10..=32,
+            colours: 12..=32,
             down_share: 0.05,
             served_share: 0.99,
+            disasters: vec![Disaster::Flood(1_500.0), Disaster::Rockfall(1_000.0)],
         }
     }
 }
@@ -109,6 +115,12 @@ impl Terrain {
         ensure!(
             (0.0..=0.3).contains(&aim.down_share) && (0.5..=0.999).contains(&aim.served_share),
             "a fence can be laid for 0 to 30% down, and to serve 50 to 99.9% of the floor"
+        );
+        ensure!(
+            aim.disasters
+                .iter()
+                .all(|it| (0.0..=5_000.0).contains(&it.radius_m())),
+            "a disaster may be up to 10 km across"
         );
         ensure!(self.floor.area_m2() > 0.0, "there is no floor to fence");
         // Each station serves at most a rover's disc, or two ranges of a thin floor.
