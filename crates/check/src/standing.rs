@@ -68,7 +68,8 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
     }
     let season_closed = |told: ClockReading| {
         let next = counted_in.unwrap_or(told.run.max(0) as Run);
-        facts.season_start(next) > first_run
+        // One whose first run begins a season was taken in the season before.
+        facts.season_start(next) >= first_run.max(1)
     };
     // A season can end on a run that counts though nobody told it.
     let is_hidden = |told: ClockReading| {
