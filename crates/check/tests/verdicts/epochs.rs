@@ -87,3 +87,16 @@ fn a_correction_can_be_lost_only_with_its_season() {
     lost(1, [[0, 0], [3, 3]]).breaks(&[]);
     lost(0, [[0, 15], [14, 14]]).breaks(&[Rule::Reported]);
 }
+
+#[test]
+fn a_correction_can_be_lost_if_its_first_run_begins_a_season_and_not_after() {
+    let correct = |story: Story| {
+        let (offer, first_run) = (3, story.next_run());
+        let offered = story.offer(2, "tally", OfferedChange::Subtract(2));
+        offered.event(RecordedEvent::Taken { offer, first_run })
+    };
+    let open = |story| play(epoch(story, &ALL, 1), &ALL, &ALL, [0, 0]);
+    let lost = |story| play(story, &ALL, &[], [3, 3]).fate(3, ToldFate::Lost);
+    lost(open(correct(begun()))).breaks(&[]);
+    lost(correct(open(begun()))).breaks(&[Rule::Exact, Rule::Reported]);
+}

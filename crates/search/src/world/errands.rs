@@ -256,6 +256,7 @@ impl<D: Drive> World<D> {
         let (fate, has_it) = (tracked.fate.clone(), self.has_taken(machine, mark));
         let digit = self.stories[mark].digit;
         let is_listed = self.lists(machine, mark);
+        let is_first_log = self.away.is_empty() && self.machine(0).0.disk == 0;
         (self.witness).note(format_args!("machine {machine}, mark {digit}: {tracked:?}"));
         let (errand, story) = (&mut self.errands[mark], &mut self.stories[mark]);
         let was_sent_once = story.sendings.len() == 1;
@@ -272,11 +273,8 @@ impl<D: Drive> World<D> {
             Fate::Lost { .. } => "marks called lost",
             Fate::Unknown { .. } => "marks called unknown",
         };
-        if matches!(fate, Fate::Unknown { .. })
-            && was_sent_once
-            && has_it
-            && is_listed == Some(false)
-        {
+        let must_know = is_first_log || was_sent_once && has_it && is_listed == Some(false);
+        if matches!(fate, Fate::Unknown { .. }) && must_know {
             let station = self.marked.expect("it has marks");
             (self.witness).flaw(
                 station,
