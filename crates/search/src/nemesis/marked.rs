@@ -81,14 +81,16 @@ impl<D: Drive> Nemesis<'_, D> {
 
     fn turn(&mut self, id: StationId) {
         let (end, machines) = (self.end(), self.world.machines());
+        // A fleet's only rover is a quorum wherever it runs.
+        let has_room = machines < MAX_MACHINES && self.world.rovers().len() > 1;
         match self.turns.choose(&mut self.rng) {
             Some(Turn::Fall(FaultKind::Cut)) => {
                 self.until(Action::Cut(vec![vec![id]]), end, Action::Cut(Vec::new()));
             }
             Some(&Turn::Fall(kind)) => self.fell(kind, id, end),
             Some(Turn::Backup) => self.world.act(Action::Backup(id)),
-            Some(Turn::Spare) if machines < MAX_MACHINES => self.world.act(Action::Spare),
-            Some(Turn::Copy) if machines < MAX_MACHINES => self.world.act(Action::Copy),
+            Some(Turn::Spare) if has_room => self.world.act(Action::Spare),
+            Some(Turn::Copy) if has_room => self.world.act(Action::Copy),
             Some(Turn::RestartAway) if machines > 1 => {
                 let number = self.rng.random_range(1..machines);
                 self.world.act(Action::RestartAway(number));
