@@ -48,7 +48,7 @@ impl Delivery {
     /// this very input, and takes it only if no run can have counted it.
     pub fn resume(mut submission: Submission, receipt: Receipt) -> Self {
         // A station that does not go by the receipt must take it to have been sent before any run.
-        submission.unanswered = Some(receipt.number.map_or(receipt.first_run, |_| 0));
+        submission.unanswered = Some(receipt.number.map_or(receipt.since().run, |_| 0));
         submission.receipt = receipt.number.map(|_| receipt.clone());
         submission.epoch =
             Some(receipt.since().epoch).filter(|&it| it > 0 && receipt.number.is_none());
