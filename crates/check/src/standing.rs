@@ -73,10 +73,16 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
     };
     // A season can end on a run that counts though nobody told it.
     let is_hidden = |told: ClockReading| {
-        let start = facts.season_start(told.run.max(0) as Run);
         let mut followed = (facts.decisions.keys()).filter_map(|&run| followed(facts, run));
-        first_run < start
-            && followed.any(|it| it >= first_run && !facts.decisions.contains_key(&it))
+        followed.any(|untold| {
+            let next_told = facts.decisions.range(untold..).next().map(|it| *it.0);
+            let start = facts.season_start(next_told.unwrap_or(untold));
+            let last_told = facts.decisions.range(..start).next_back().map(|it| *it.0);
+            (first_run..=told.run.max(0) as Run).contains(&untold)
+                && next_told != Some(untold)
+                && first_run < start
+                && last_told < Some(untold)
+        })
     };
     let is_correction = matches!(input.change, OfferedChange::Subtract(_));
     match input.fate {

@@ -100,3 +100,13 @@ fn a_correction_can_be_lost_if_its_first_run_begins_a_season_and_not_after() {
     lost(open(correct(begun()))).breaks(&[]);
     lost(correct(open(begun()))).breaks(&[Rule::Exact, Rule::Reported]);
 }
+
+#[test]
+fn only_a_season_that_ends_untold_can_have_counted_an_input_unseen() {
+    let opened = |story| play(epoch(story, &ALL, 1), &ALL, &ALL, [0, 0]);
+    let counted = |story: Story| story.fate(2, ToldFate::Counted);
+    counted(opened(begun().play(abort))).breaks(&[]);
+    counted(opened(begun())).breaks(&[Rule::Reported]);
+    let untold_later = opened(begun()).play(abort);
+    counted(play(untold_later, &ALL, &ALL, [0, 0])).breaks(&[Rule::Reported]);
+}

@@ -150,6 +150,7 @@ impl<D: Drive> Nemesis<'_, D> {
             1 if self.turns.contains(&Turn::Resume) => Visit::Resume(0),
             2 if self.turns.contains(&Turn::Resume) => Visit::Resume(self.rng.random_range(0..3)),
             3 if self.turns.contains(&Turn::Bare) && knows_key => Visit::Bare,
+            4 => Visit::ByKey,
             _ => Visit::Next,
         };
         Action::Visit(mark, machine, visit)

@@ -1,7 +1,7 @@
 //! The clients of marks, which go to any machine of the marked id. Each is the client library's logic.
 
 use quiet_mesh_client::{Delivery, Submission};
-use quiet_mesh_core::{Ack, Event, Fate, Input, Receipt, Refusal, Run, Stamp};
+use quiet_mesh_core::{Ack, Event, Fate, Input, Receipt, Refusal, Run, Stamp, Tracked};
 
 use quiet_mesh_sim::Host;
 
@@ -21,6 +21,8 @@ pub enum Visit {
     Unanswered,
     /// A new process goes on from the key and the receipt that was kept so many before the latest.
     Resume(usize),
+    /// It asks by the key and the first run, with no receipt, and does nothing about the answer.
+    ByKey,
     /// The key is sent again with nothing else, as from a shell.
     Bare,
 }
@@ -36,6 +38,8 @@ pub(super) struct Errand {
     takers: Vec<(u64, Run)>,
     /// The epoch that let in the machine that it first went to.
     joined: u32,
+    /// Whether that machine was recovering.
+    went_to_claimant: bool,
 }
 
 /// A sending that waits for its answer.
@@ -85,6 +89,7 @@ impl<D: Drive> World<D> {
             request: None,
             takers: Vec::new(),
             joined,
+            went_to_claimant: self.machine(to).1.node.status().recovering,
         });
         self.stories.push(story);
         self.visit(self.stories.len() - 1, to, visit);
@@ -110,7 +115,7 @@ impl<D: Drive> World<D> {
         } else if errand.is_refused {
             return;
         } else if errand.delivery.receipt().is_some() {
-            return self.ask_after(mark, machine);
+            return self.ask_after(mark, machine, visit == Visit::ByKey);
         } else {
             errand.delivery.sending(Stamp {
                 epoch,
@@ -245,29 +250,39 @@ impl<D: Drive> World<D> {
         (self.marked).map_or(Vec::new(), |station| judge(station).wrongs())
     }
 
-    fn ask_after(&mut self, mark: usize, machine: usize) {
+    fn ask_after(&mut self, mark: usize, machine: usize, is_by_key: bool) {
         let (now, who) = (self.moment(), self.role(machine));
         let (Errand { delivery, .. }, host) = (&self.errands[mark], self.machine(machine).1);
         let receipt = delivery.receipt().expect("it has one").clone();
         let inquiry = host.node.inquiry(None);
-        let Ok(tracked) = inquiry.track(receipt, Some(delivery.key()), &host.store) else {
+        let (key, is_by_key) = (Some(delivery.key()), is_by_key && receipt.number.is_some());
+        let tracked = match is_by_key {
+            true => (inquiry.fate(receipt.first_run, key, &host.store))
+                .map(|fate| Tracked { fate, receipt }),
+            false => inquiry.track(receipt, key, &host.store),
+        };
+        let Ok(tracked) = tracked else {
             return;
         };
         let (fate, has_it) = (tracked.fate.clone(), self.has_taken(machine, mark));
         let digit = self.stories[mark].digit;
         let is_listed = self.lists(machine, mark);
+        let is_same_hardware = self.errands[mark].joined == self.machine(machine).0.joined;
+        let is_of_a_copy = self.has_copies && is_same_hardware && !has_it;
         let is_first_log = self.away.is_empty() && self.machine(0).0.disk == 0;
         (self.witness).note(format_args!("machine {machine}, mark {digit}: {tracked:?}"));
         let (errand, story) = (&mut self.errands[mark], &mut self.stories[mark]);
         let was_sent_once = story.sendings.len() == 1;
-        if !errand.delivery.is_over() {
+        if !errand.delivery.is_over() && !is_by_key {
             errand.delivery.tracked(tracked);
             errand.keep_receipt();
         }
         let what = match fate {
             Fate::Waiting { .. } => return,
-            // The promises leave out what one copy says of another's input.
-            Fate::Counted { .. } if self.has_copies && was_sent_once && !has_it => return,
+            // The promises leave out what a copy says of an input that another took before its first commit.
+            Fate::Counted { .. } if is_of_a_copy && was_sent_once && errand.went_to_claimant => {
+                return;
+            }
             Fate::Counted { .. } => "marks called counted",
             Fate::Lost { .. } if story.is_stale => return,
             Fate::Lost { .. } => "marks called lost",

@@ -633,3 +633,22 @@ fn a_third_machine_keeps_calling_counted_what_the_second_took_in_its_recovery() 
         assert!(matches!(fleet.track(&mut receipt), Fate::Counted { .. }));
     }
 }
+
+#[test]
+fn a_rover_that_has_missed_a_season_takes_no_lost_correction_from_the_next() {
+    let mut fleet = Fleet::new();
+    let lost = fleet.add(-40);
+    fleet.wipe(Lost);
+    fleet.play(2);
+    let mut unaware = fleet.0[X].clone();
+    fleet.cut_off(true);
+    fleet.new_season();
+    fleet.play_without(&mut unaware, 3);
+    fleet.0[X] = unaware;
+    fleet.0.take_events();
+    fleet.add(50);
+    fleet.offer(again(by(-40), &lost)).unwrap();
+    fleet.cut_off(false);
+    fleet.new_epoch(1);
+    assert_eq!(fleet.play(3), 50);
+}
