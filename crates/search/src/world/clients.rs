@@ -31,6 +31,10 @@ pub(super) struct Client {
     /// While it waits for one: the next run when it was sent.
     sent_before: Option<Run>,
     pub has_lost_disk: bool,
+    /// The logs that its station has lost since it was last seen to have recovered, and whether that has
+    /// been two. The one between may have had a claim counted, and has told nobody what that held.
+    losses_in_a_row: u32,
+    has_missed_a_log: bool,
     /// The latest answer on its fate.
     pub fate: Option<Fate>,
 }
@@ -45,6 +49,8 @@ impl Client {
             is_due: true,
             sent_before: None,
             has_lost_disk: false,
+            losses_in_a_row: 0,
+            has_missed_a_log: false,
             fate: None,
         }
     }
@@ -114,6 +120,8 @@ impl Client {
     /// The station died. Keys go with a lost disk, so a client that has only its key gives up.
     pub fn hang_up(&mut self, has_lost_disk: bool) {
         self.has_lost_disk |= has_lost_disk;
+        self.losses_in_a_row += u32::from(has_lost_disk);
+        self.has_missed_a_log |= self.losses_in_a_row > 1;
         match (self.sent_before.take(), &mut self.delivery) {
             (Some(run), Some((delivery, _))) => delivery.unanswered(run),
             (_, None) => self.is_due &= !has_lost_disk,
@@ -148,6 +156,9 @@ impl Client {
         witness.note(format_args!("station {station}, offer {id}: {tracked:?}"));
         let fate = tracked.fate.clone();
         delivery.tracked(tracked);
+        self.losses_in_a_row *= u32::from(host.node.status().recovering);
+        let must_know =
+            waits && !self.has_missed_a_log && self.first_run >= Some(witness.season_from);
         if matches!(fate, Fate::Counted { .. }) && self.first_run.is_none() {
             let first_run = delivery.receipt().expect("it is not lost").first_run;
             self.acknowledge(first_run, witness);
@@ -169,9 +180,7 @@ impl Client {
         };
         witness.count(what, true);
         match fate {
-            Fate::Unknown { .. }
-                if waits && self.first_run >= Some(witness.season_from) || !self.has_lost_disk =>
-            {
+            Fate::Unknown { .. } if must_know || !self.has_lost_disk => {
                 witness.flaw(station, "could not tell a delivery's fate");
             }
             Fate::Lost { .. } => {
