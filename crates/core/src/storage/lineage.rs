@@ -78,10 +78,11 @@ impl Lineage {
         (log.len > 0 || self.newest_book.is_some(), self.version())
     }
 
-    /// Takes the run of the keys at a start, unless the last write was on a clock beyond them.
-    pub(crate) fn note_keys(&mut self, run: Run) {
+    /// Takes the run of the keys at a start, unless the last write was on a clock beyond them. New keys
+    /// may be those of a run that has yet to start.
+    pub(crate) fn note_keys(&mut self, run: Run, may_be_new: bool) {
         if self.saved_at.and_then(Time::run) <= Some(run) {
-            self.sure_next_run = run + 1;
+            self.sure_next_run = run + Run::from(!may_be_new);
         }
     }
 

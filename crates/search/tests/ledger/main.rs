@@ -1,5 +1,6 @@
 //! One rover's inputs through new seasons, and through stores that are lost or put back.
 
+mod attempts;
 mod histories;
 mod late_wipes;
 mod replacements;

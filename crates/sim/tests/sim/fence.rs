@@ -479,5 +479,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.0.finalize().to_hex()[..16], "c9b5d5acd6ad05ff");
+    assert_eq!(&frames.0.finalize().to_hex()[..16], "df6fcd73bcb9dfd2");
 }

@@ -107,7 +107,7 @@ impl Inquiry {
         let known =
             (input.key.as_ref()).map_or(Ok(None), |it| self.keeper.log.find_key(it, store))?;
         Ok(Screened {
-            repeat: known.and_then(|it| self.keeper.repeat(&input, &it.1)),
+            repeat: known.and_then(|it| self.keeper.repeat(&input, &it.1, self.next_run)),
             ..Screened::new(input)
         })
     }
@@ -186,16 +186,23 @@ impl Inquiry {
         receipt.key = receipt.key.or(key.map(hash_key));
         let state = self.look_up(&mut receipt, store)?;
         let fate = self.of(&mut receipt, state, store)?;
+        // Its client now sends it again, and may come back with this receipt.
+        if let Fate::Lost { .. } = fate {
+            receipt.forget_lacking();
+        }
         Ok(Tracked { fate, receipt })
     }
 
-    /// The state of the input with `receipt` and the run that it is due in, if the log has it. The receipt is brought up to date.
+    /// The state of the input with `receipt` and the run that it is due in, if the log has it. The
+    /// receipt is brought up to date.
     fn look_up(
         &self,
         receipt: &mut Receipt,
         store: &dyn Store,
     ) -> Result<Option<(State, Run)>, StoreError> {
         let log = &self.keeper.log;
+        // A run that is still ahead came from a wrong clock.
+        receipt.last_run = (receipt.last_run).map(|it| it.min(self.next_run.unwrap_or(it)));
         let place = (receipt.number).map_or(Ok(None), |it| log.place_of_number(it, store))?;
         let numbered = place.map_or(Ok(None), |it| log.get(it, store))?;
         let hash = (receipt.key).or(numbered.as_ref().and_then(|it| it.key.hash()));
@@ -223,9 +230,9 @@ impl Inquiry {
         if place.is_some() && !self.is_in_gap(receipt.first_run) {
             return Ok(Some((State::Held, receipt.first_run)));
         }
-        // A run that is still ahead came from a wrong clock, and could have been any.
-        if let Some(next_run) = self.next_run.filter(|&it| receipt.last().run > it) {
-            (receipt.first_run, receipt.last_run) = (receipt.first_run.min(next_run), None);
+        // A first sending on a wrong clock could have been at any time.
+        if let Some(next_run) = self.next_run.filter(|&it| receipt.first_run > it) {
+            (receipt.first_run, receipt.last_run) = (next_run, None);
             receipt.set_since(Stamp::default());
             receipt.is_firsthand = false;
             receipt.marks.clear();
@@ -263,7 +270,6 @@ impl Inquiry {
         match state {
             Some((State::Held, due)) => return self.of_held(due, store),
             Some((State::Dropped { run, is_void, .. }, _)) if is_void && run < self.open_run => {
-                self.mark_as_lacking(receipt);
                 return Ok(Fate::Lost { run });
             }
             _ => {}
@@ -282,23 +288,31 @@ impl Inquiry {
         if !self.is_in_no_row(receipt, state.map(|it| it.0)) {
             return self.when_member(receipt.last(), |run| Fate::Unknown { run }, store);
         }
-        self.mark_as_lacking(receipt);
+        // A process that has slept does not know what its term has taken since. Nor does a mark stay
+        // true if an operator may send the input again, or a client that has had no answer.
+        if !self.is_stale && state.is_none() && receipt.number.is_some() {
+            receipt.mark(self.keeper.standing.writer(), false);
+        }
         self.when_member(receipt.last(), |run| Fate::Lost { run }, store)
     }
 
     /// Whether the writer of `row` acknowledged an input whose receipt has no term: a claimant does not
     /// know its own yet. The writer ran from before its term until the row's run, so only other hardware or
-    /// a copy that ran beside it can have answered then. The promises leave out what one copy says of another's input.
+    /// a copy that ran beside it can have answered then. The promises leave out what one copy says
+    /// of another's input.
     fn was_taken_by(&self, row: Name, receipt: &Receipt) -> bool {
         let Keeper { fleet, id, log, .. } = &self.keeper;
         let is_only_hardware = fleet.joined(*id) == 0 && log.handovers.is_empty();
+        // Any later epoch may be that of hardware which never joined.
+        let epoch = receipt.epoch.unwrap_or(0);
         let first_runs = match receipt.number {
             Some(_) => Some(row.term)..=Some(row.term).min(row.run),
             None => Some(row.term)..=row.run,
         };
         receipt.is_firsthand
             && receipt.marks.is_empty()
-            && (is_only_hardware || receipt.epoch == Some(row.epoch))
+            && !receipt.claims.values().any(|holds| !holds)
+            && (receipt.epoch == Some(row.epoch) || is_only_hardware && epoch == 0)
             && first_runs.contains(&Some(receipt.first_run))
     }
 
@@ -307,34 +321,20 @@ impl Inquiry {
         let (log, since) = (&self.keeper.log, receipt.since());
         let last_gap = log.gaps.last().map(|it| it.row);
         let at_horizon = last_gap.filter(|it| it.run == log.horizon.map(|it| it.run));
-        // An operator may have sent a dropped input again. That shows only in this log, and by its key.
-        let may_be_resent = |until| match state {
-            Some(State::Dropped {
-                is_settled: false, ..
-            }) => false,
-            Some(_) if receipt.key.is_none() => true,
-            _ => last_gap.is_some_and(|it| it.run > until),
-        };
+        // An operator may have sent it again, which shows only in the log that dropped it, and by its key.
+        let is_accounted_for = matches!(state, Some(State::Dropped { is_settled, .. })
+            if !is_settled || receipt.key.is_some());
         // Only the earlier hardware has had it, and no entry of that has counted since.
         let was_left = |it: &Handover| {
             receipt.is_firsthand
                 && receipt.epoch.is_some_and(|epoch| epoch < it.epoch)
                 && it.left.run < Some(since.run)
                 && Some(since.run) <= it.until
-                && !may_be_resent(it.until)
         };
         let is_named = receipt.number.is_some() || receipt.key.is_some();
         is_named && !log.is_within_horizon(since)
             || at_horizon.is_some_and(|it| receipt.is_not_in(it))
-            || log.handovers.iter().any(was_left)
-    }
-
-    fn mark_as_lacking(&self, receipt: &mut Receipt) {
-        // A process that has slept does not know what its term has taken since. An input with no answer
-        // may be sent again by a client that leaves its receipt as it is.
-        if !self.is_stale && receipt.number.is_some() {
-            receipt.mark(self.keeper.standing.writer(), false);
-        }
+            || is_accounted_for && log.handovers.iter().any(was_left)
     }
 
     /// The fate of an input that the log holds from run `due` on.

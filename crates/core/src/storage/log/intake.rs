@@ -135,16 +135,27 @@ impl Input {
 
 impl Keeper {
     /// The answer to `input`, if the log has the `known` one under its key and that is not replaced.
-    pub fn repeat(&self, input: &Input, known: &Logged) -> Option<Result<Ack, Refusal>> {
+    pub fn repeat(
+        &self,
+        input: &Input,
+        known: &Logged,
+        next_run: Option<Run>,
+    ) -> Option<Result<Ack, Refusal>> {
         let change = input.resolve(&self.log.fields).map(|it| it.1);
         let is_replaced = Some(known.told.min(known.due)) <= input.replaces;
+        // A client that began after this one was taken may have sent its own elsewhere until now.
+        let later = input.unanswered.filter(|&it| it > known.due);
+        let receipt = Receipt {
+            last_run: later.map(|it| next_run.unwrap_or(it)),
+            ..Receipt::default()
+        };
         Some(match known.state {
             _ if known.field != input.field || change != Ok(known.change) => {
                 Err(Refusal::KeyReused)
             }
             // This log may be a backup from before the loss. Its next commit tells.
             State::Held if is_replaced && Some(known.due) > self.log.row.run => Err(Refusal::Busy),
-            State::Held => Ok(Ack::new(self.receipt(known, Receipt::default()), true)),
+            State::Held => Ok(Ack::new(self.receipt(known, receipt), true)),
             State::Dropped { is_void, .. } if is_void || is_replaced => return None,
             State::Dropped { .. } => Err(Refusal::Unsettled),
         })
@@ -170,7 +181,11 @@ impl Keeper {
                 (None, None) => None,
             };
             let answer = match known.as_ref().map(|it| &it.1) {
-                Some(known) if let Some(repeat) = self.repeat(&screened.input, known) => repeat,
+                Some(known)
+                    if let Some(repeat) = self.repeat(&screened.input, known, Some(next_run)) =>
+                {
+                    repeat
+                }
                 None if screened.dropped.is_some() => Err(Refusal::Unsettled),
                 known => self.take(screened, known, next_run, edit),
             };
@@ -337,5 +352,36 @@ fn overflow(field: &Field) -> Refusal {
     Refusal::Overflow {
         field: field.name.clone(),
         max: field.max(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloc::sync::Arc;
+
+    use super::*;
+    use crate::storage::log::Log;
+    use crate::{Census, Class, Fleet, MemoryStore, Role};
+
+    #[test]
+    fn no_key_expires_on_a_clock_that_is_not_proven() {
+        let roles = vec![Role::Rover; 3];
+        let fleet = Fleet::new(Class::new(3, 1, 2, 2), 0, roles, Arc::new(Census)).unwrap();
+        let is_refused = [3, 900].map(|sure_run| {
+            let mut log = Log::default();
+            log.adopt(fleet.fields());
+            let mut keeper = Keeper::new(fleet.clone(), 0, log, 1, false);
+            let store = MemoryStore::default();
+            let mut edit = Edit::of(&store);
+            let mut offer = |keeper: &mut Keeper, key: &str, next_run| {
+                let requests = vec![(0, Screened::new(Input::add(1).key(key)))];
+                (keeper.take_inputs(requests, (next_run, Some(sure_run)), &mut edit)).unwrap();
+            };
+            offer(&mut keeper, "first", 1);
+            (keeper.log.row.run, keeper.log.len, keeper.log.keys) = (Some(1), KEYS_KEPT, KEYS_KEPT);
+            offer(&mut keeper, "later", 901);
+            keeper.log.is_within_horizon(Stamp { epoch: 0, run: 1 })
+        });
+        assert_eq!(is_refused, [false, true]);
     }
 }

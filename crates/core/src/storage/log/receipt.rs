@@ -85,6 +85,10 @@ impl Receipt {
         (self.epoch, self.last_run) = (Some(last.epoch), Some(last.run));
         self.set_since(since);
         self.is_firsthand = false;
+        self.forget_lacking();
+    }
+
+    pub(crate) fn forget_lacking(&mut self) {
         self.marks.retain(|_, &mut holds| holds);
         self.claims.retain(|_, &mut holds| holds);
     }

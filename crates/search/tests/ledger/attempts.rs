@@ -1,0 +1,120 @@
+//! One key that is sent more than once, by its client or by an operator.
+
+use quiet_mesh_core::{Fate, Input, MemoryStore};
+
+use crate::{Fleet, Lost, X, again, by};
+
+fn swap(fleet: &mut Fleet) -> MemoryStore {
+    let original = fleet.0[X].store.clone();
+    fleet.replace(true);
+    fleet.wipe(Lost);
+    original
+}
+
+fn back(fleet: &mut Fleet, original: &MemoryStore) {
+    fleet.0.crash(X);
+    fleet.replace(false);
+    fleet.put_back(X, original, Lost);
+}
+
+fn by_run(fleet: &Fleet, run: u64, key: Option<&str>) -> Fate {
+    fleet.0[X].node.fate(run, key, &fleet.0[X].store).unwrap()
+}
+
+#[test]
+fn a_later_attempt_is_not_called_lost_for_an_earlier_one() {
+    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
+    let first = fleet.offer(input.clone()).unwrap().receipt;
+    let original = swap(&mut fleet);
+    fleet.play(2);
+    assert!(fleet.is_lost(&first));
+    let second = fleet.offer(again(input.clone(), &first)).unwrap();
+    assert_eq!(fleet.play(1), 600);
+    back(&mut fleet, &original);
+    fleet.play(3);
+    let fate = by_run(&fleet, second.first_run, Some("k"));
+    if let Fate::Lost { .. } = fate {
+        _ = fleet.offer(Input {
+            replaces: Some(second.first_run),
+            ..input
+        });
+    }
+    assert_eq!(fleet.play(1), 600, "{fate:?}");
+}
+
+#[test]
+fn a_void_correction_is_not_called_counted_by_its_first_run() {
+    let mut fleet = Fleet::new();
+    fleet.cut_off(true);
+    let correction = fleet.add(-40);
+    fleet.play(1);
+    fleet.new_season();
+    fleet.cut_off(false);
+    fleet.play(4);
+    assert!(fleet.is_lost(&correction));
+    let fate = by_run(&fleet, correction.first_run, None);
+    assert!(!matches!(fate, Fate::Counted { .. }), "{fate:?}");
+}
+
+#[test]
+fn an_input_that_the_operator_has_resent_is_not_called_lost() {
+    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
+    let receipt = fleet.offer(input.clone()).unwrap().receipt;
+    let original = swap(&mut fleet);
+    fleet.play(2);
+    back(&mut fleet, &original);
+    fleet.play(3);
+    let listed = fleet.0[X]
+        .node
+        .inquiry(None)
+        .dropped(0, 9, &fleet.0[X].store)
+        .unwrap();
+    fleet.0[X].call(|node, _| node.submit_screened(9, listed[0].again()));
+    fleet.0.take_events();
+    assert_eq!(fleet.play(1), 600);
+    swap(&mut fleet);
+    fleet.play(2);
+    let fate = fleet.fate(&receipt);
+    if let Fate::Lost { .. } = fate {
+        _ = fleet.offer(again(input, &receipt));
+    }
+    assert_eq!(fleet.play(1), 600, "{fate:?}");
+}
+
+#[test]
+fn a_receipt_with_the_replacement_s_mark_stays_counted() {
+    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
+    let run = fleet.offer(input.clone()).unwrap().first_run; // The answer is lost.
+    let original = swap(&mut fleet);
+    fleet.play(2);
+    let mut receipt = fleet
+        .offer(Input {
+            unanswered: Some(run),
+            ..input
+        })
+        .unwrap()
+        .receipt;
+    assert_eq!(fleet.play(1), 600);
+    assert!(matches!(fleet.track(&mut receipt), Fate::Counted { .. }));
+    back(&mut fleet, &original);
+    fleet.play(3);
+    assert!(
+        fleet.is_counted(&receipt),
+        "{receipt} {:?}",
+        fleet.fate(&receipt)
+    );
+}
+
+#[test]
+fn a_counted_input_is_not_lost_to_a_stale_receipt() {
+    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
+    let mut first = fleet.offer(input.clone()).unwrap();
+    fleet.wipe(Lost);
+    fleet.play(2);
+    assert!(matches!(fleet.track(&mut first.receipt), Fate::Lost { .. }));
+    fleet.offer(again(input.clone(), &first.receipt)).unwrap();
+    assert_eq!(fleet.play(1), 600);
+    fleet.wipe(Lost);
+    fleet.play(2);
+    assert!(!fleet.is_lost(&first.receipt));
+}
