@@ -7,7 +7,7 @@ use quiet_mesh_client::{Client, Fate, Submission};
 use serde_json::{Value, json};
 
 use crate::common::run;
-use crate::fleet::{Fleet, ROVERS};
+use crate::fleet::{Fleet, ROVERS, copy_folder};
 use crate::history::AIR;
 
 impl Fleet {
@@ -721,6 +721,7 @@ fn a_rover_whose_replacement_was_counted_has_its_uncounted_input_sent_again() {
     let client = Client::new(fleet.dir().join("fleet/station-3"));
     assert_eq!(client.fate(1, Some("k")).unwrap(), Fate::Lost { run });
     let mut again = Submission::add(500).key("k");
+    assert!(client.submit(&again).is_err());
     again.replaces = Some(1);
     assert!(!client.submit(&again).unwrap().repeat);
     fleet.play(run + 1..=run + 1);
@@ -735,7 +736,13 @@ fn one_command_sends_dropped_inputs_again_so_that_each_counts_once() {
         let client = Client::new(fleet.dir().join("fleet/station-3"));
         client.submit(&Submission::add(2000)).unwrap();
     };
-    let meanwhile = |fleet: &Fleet| _ = fleet.run("submit fleet/station-3 --add 1000 --key resent");
+    let meanwhile = |fleet: &Fleet| {
+        copy_folder(
+            &fleet.dir().join("fleet/station-3"),
+            &fleet.dir().join("early-copy"),
+        );
+        fleet.run("submit fleet/station-3 --add 1000 --key resent");
+    };
     let (mut fleet, joined) = take_a_replacement_back(9, [before, meanwhile]);
     fleet.restart(3);
     let dropped = |options: &str| {
@@ -767,6 +774,13 @@ fn one_command_sends_dropped_inputs_again_so_that_each_counts_once() {
             "another machine",
         );
     }
+
+    // A copy from before the replacement's last run may lack a key that was counted.
+    let (rows, _) = dropped("--resend --other early-copy");
+    assert!(
+        rows.as_array().unwrap().iter().all(|it| it[2] == "doubted"),
+        "{rows}"
+    );
 
     // Only the replacement's log can show what was sent there, and only by a key.
     let checked = "--resend --other replacement";

@@ -136,7 +136,9 @@ impl Delivery {
 
     /// The station has said `unsettled`, or can take no input and may still tell a fate.
     pub fn unsettled(&mut self) {
-        self.receipt = self.earlier.take().or_else(|| self.stand_in());
+        // A first sending is unsettled if the station has dropped an earlier input with its key.
+        let stand_in = self.stand_in().or(self.last_sent.map(Receipt::sent));
+        self.receipt = self.earlier.take().or(stand_in);
         if let Some((receipt, now)) = self.receipt.as_mut().zip(self.last_sent) {
             receipt.sent_again(now);
         }

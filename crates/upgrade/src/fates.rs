@@ -248,7 +248,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// The last of the runs `first..=last` with which a season may have begun. The book knows the latest.
-    fn season_start(&self, first: Run, last: Run) -> Option<Run> {
+    pub fn season_start(&self, first: Run, last: Run) -> Option<Run> {
         let latest = self.season.from.filter(|&it| it >= first)?;
         if latest <= last {
             return Some(latest);
@@ -278,5 +278,91 @@ impl Subject {
     fn is_among(self, listed: &[(Run, Number)]) -> Option<bool> {
         let is_known = listed.iter().any(|it| it.0 == self.first_run);
         is_known.then(|| listed.contains(&(self.first_run, self.number)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quiet_mesh_core::Change;
+    use serde_json::json;
+
+    use super::*;
+    use crate::keys::Keyed;
+
+    /// The verdict on the last of a session's `inputs`, by outcomes of format 5. The rover was a member
+    /// of the runs with `true`, and committed or learned each. Its book is of `season`.
+    fn verdict(season: (u32, Run), runs: &[(Run, bool, u8)], inputs: &[(Run, i64)]) -> Verdict {
+        let mut records = Records::default();
+        for &(run, is_member, kind) in runs {
+            let excluded = Vec::from_iter((!is_member).then_some(0));
+            let sum = u8::from(run != season.1);
+            let decision = json!({ "excluded": excluded, "result": { "season_sum": sum } });
+            let outcome = json!({ "decision": decision, "counted": is_member.then_some([0]) });
+            records.put(
+                5,
+                (kind, run),
+                if kind == OUTCOME { &outcome } else { &decision },
+            );
+        }
+        let session = (9u64, inputs.len(), 0..0, None::<u64>);
+        records.put(5, crate::records::INDEX, &(session, 0, (0, 0, 0), 0));
+        let mut takings = Takings::read(&records, &[]).unwrap();
+        takings.keyed.extend(
+            (0..)
+                .zip(inputs)
+                .map(|(serial, &(first_run, amount))| Keyed {
+                    key: [0; 16],
+                    field: [0; 16],
+                    change: Change::by(amount).unwrap(),
+                    first_run,
+                    number: Number { session: 9, serial },
+                }),
+        );
+        let (head, (number, from)) = (Head::default(), (season.0, Some(season.1)));
+        let evidence = Evidence::read(&records, (&head, Season { number, from }), &takings);
+        let last = takings.keyed[inputs.len() - 1];
+        evidence.unwrap().verdict(Subject {
+            number: last.number,
+            first_run: last.first_run,
+            is_correction: Some(matches!(last.change, Change::Subtract(_))),
+        })
+    }
+
+    #[test]
+    fn an_input_of_a_missed_run_is_placed_in_its_season_by_a_learned_result_or_is_unknown() {
+        // Run 2 began the latest season, or may have begun an earlier one.
+        for (season, entered) in [((1, 2), 2), ((2, 8), 3), ((1, 2), 4)] {
+            let own = [(entered, false, OUTCOME), (entered + 1, true, OUTCOME)];
+            let verdict = |learned: &[_]| verdict(season, &[learned, &own].concat(), &[(1, 5)]);
+            assert_eq!(verdict(&[(1, true, LEARNED)]), Verdict::Counted(1));
+            assert_eq!(
+                verdict(&[(1, false, LEARNED)]),
+                Verdict::Counted(entered + 1)
+            );
+            assert_eq!(verdict(&[]), Verdict::Unknown);
+        }
+    }
+
+    #[test]
+    fn a_correction_is_unknown_only_if_a_new_season_may_have_cut_it_short() {
+        let runs = [(0, true, OUTCOME), (1, false, OUTCOME), (2, true, OUTCOME)];
+        assert_eq!(
+            verdict((1, 1), &runs, &[(0, 100), (1, -30)]),
+            Verdict::Unknown
+        );
+        assert_eq!(
+            verdict((1, 1), &runs, &[(2, 20), (2, -30)]),
+            Verdict::Unknown
+        );
+        assert_eq!(
+            verdict((1, 1), &runs, &[(2, 50), (2, -30)]),
+            Verdict::Counted(2)
+        );
+        for later in [(1, 9), (2, 9)] {
+            assert_eq!(
+                verdict(later, &runs, &[(0, 100), (1, -30)]),
+                Verdict::Counted(2)
+            );
+        }
     }
 }

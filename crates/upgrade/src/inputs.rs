@@ -261,11 +261,7 @@ impl Builder<'_> {
             is_settled: true,
         };
         self.has_dropped = true;
-        // No run had started that could count a missing one, so a repeat of its key takes its place.
-        self.push(
-            input,
-            (verdict != Verdict::Missing).then_some(u8::from(!is_void)),
-        );
+        self.push(input, Some(u8::from(!is_void)));
     }
 
     /// A repeat of its key finds it, unless it has no `rank` or another with that key has a higher.

@@ -67,6 +67,7 @@ pub fn convert(
         Some(value) => Head::read(value, season)?,
         None => Head {
             station,
+            fields: fleet.fields().into(),
             ..Head::default()
         },
     };
@@ -76,8 +77,8 @@ pub fn convert(
         // It was synced only about once a second, so a power cut may have torn it.
         let _ = head.catch_up(&file, season, fleet.season());
     }
-    if head.lineage.saved_at.is_some() || head.vouched.is_some() {
-        let takings = Takings::read(&records, &files.taken_keys)?;
+    let takings = Takings::read(&records, &files.taken_keys)?;
+    if head.lineage.saved_at.is_some() || head.vouched.is_some() || !takings.keyed.is_empty() {
         let evidence = Evidence::read(&records, (&head, season), &takings)?;
         let (mut log, ledger) = opening::log(&evidence, book.as_ref(), fleet);
         write.extend(inputs::records(&evidence, &ledger, &mut log));

@@ -169,12 +169,17 @@ fn note_losses(evidence: &Evidence, epoch: u32, log: &mut Log) {
         let Some(recovery) = &outcome.recovery else {
             continue;
         };
-        let restored = recovery.restored_through.filter(|_| recovery.disk_was_old);
+        // Up to format 5, a disk was old only if its totals differed from the row's.
+        let is_sound = !recovery.disk_was_old
+            && recovery.unbroken_from.is_none()
+            && recovery.disk_through.is_some();
+        let restored = recovery.restored_through.filter(|_| !is_sound);
         last = last.max(restored).max(recovery.replaced_through);
         if let Some(term) = recovery
             .unbroken_from
             .filter(|_| restored.is_some() && recovery.vouched.is_none())
         {
+            let season_start = (outcome.format < 6).then(|| evidence.season_start(0, restored?));
             log.last_rows.extend(restored);
             log.gaps.push(Gap {
                 row: Name {
@@ -187,11 +192,36 @@ fn note_losses(evidence: &Evidence, epoch: u32, log: &mut Log) {
                 named_from: if recovery.may_be_a_copys {
                     Run::MAX
                 } else {
-                    recovery.seasons_from
+                    recovery
+                        .seasons_from
+                        .max(season_start.flatten().unwrap_or(0))
                 },
                 is_handover: false,
             });
         }
     }
     log.horizon = last.map(|run| Stamp { epoch, run });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The log takes a row for its own only in these runs, and in the last only if the values match.
+    #[test]
+    fn a_new_rover_with_no_birthmark_owns_no_row_that_a_copy_of_its_folder_may_have_written() {
+        let (mut head, mut ledger) = (Head::default(), Ledger::default());
+        ledger.anchor.run = Some(5);
+        let runs = |head: &Head, counted| {
+            Vec::from_iter(
+                stints(head, &ledger, counted, 0)
+                    .iter()
+                    .map(|it| it.first..=it.last),
+            )
+        };
+        assert_eq!(runs(&head, None), [5..=5]);
+        assert_eq!(runs(&head, Some(1)), [2..=5]);
+        head.lineage.birthmark = Some(0x8001);
+        assert_eq!(runs(&head, None), [0..=5]);
+    }
 }

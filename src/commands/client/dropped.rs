@@ -72,6 +72,9 @@ impl Dropped {
         };
         let others: Vec<_> = self.other.iter().map(open).collect::<Result<_>>()?;
         let mut inputs = client.dropped()?;
+        let own =
+            (!others.is_empty()).then(|| StoppedLog::open(&Folder::new(&self.folder), catalog));
+        let own = own.transpose()?;
         for key in &self.key {
             let is_listed = inputs.iter().any(|it| it.key.as_ref() == Some(key));
             ensure!(is_listed, "no input with the key {key:?} is listed");
@@ -79,7 +82,7 @@ impl Dropped {
         inputs.retain(|it| self.key.is_empty() || it.key.iter().any(|key| self.key.contains(key)));
         let (mut rows, limit) = (Vec::new(), || Limit::after(Some(OFFER_S)));
         for input in inputs {
-            let mut now = self.step(&input, &client, &others)?;
+            let mut now = self.step(&input, &client, (own.as_ref(), &others))?;
             if now == Step::Resent {
                 match limit().persist(|| client.resend(input.id)) {
                     Err(Error::Refused(problem)) if !problem.retry => {
@@ -105,7 +108,12 @@ impl Dropped {
         Ok(verdict(!rows.iter().any(stays)))
     }
 
-    fn step(&self, input: &DroppedInput, client: &Client, others: &[StoppedLog]) -> Result<Step> {
+    fn step(
+        &self,
+        input: &DroppedInput,
+        client: &Client,
+        (own, others): (Option<&StoppedLog>, &[StoppedLog]),
+    ) -> Result<Step> {
         if self.dismiss {
             return Ok(Step::Dismissed);
         } else if !self.resend {
@@ -113,8 +121,9 @@ impl Dropped {
         } else if self.unchecked {
             return Ok(Step::Resent);
         }
-        let own = client.track(&input.receipt, None, 0, Duration::ZERO)?;
-        let mut is_safe = matches!(own.fate, Fate::Lost { .. });
+        let here = client.track(&input.receipt, None, 0, Duration::ZERO)?;
+        let mut is_safe = matches!(here.fate, Fate::Lost { .. })
+            && (input.void || own.is_some_and(|it| it.is_accounted_for(&input.receipt, others)));
         for other in others {
             match other.fate_of_key(&input.receipt)? {
                 Some(Fate::Counted { .. }) => return Ok(Step::CountedElsewhere),

@@ -77,6 +77,13 @@ impl StoppedLog {
         (self.identity.fleet_id(), self.identity.id()) == (fleet, station)
     }
 
+    /// Whether the `others` include each machine that was counted in this one's place, since it took the
+    /// input with `receipt`.
+    pub fn is_accounted_for(&self, receipt: &Receipt, others: &[StoppedLog]) -> bool {
+        let others = Vec::from_iter(others.iter().map(|it| &it.inquiry));
+        self.inquiry.is_accounted_for(receipt, &others)
+    }
+
     /// What has become here of the key of another log's input. None if this machine has never had it.
     pub fn fate_of_key(&self, receipt: &Receipt) -> Result<Option<Fate>> {
         Ok(self.inquiry.fate_of_key(receipt, &self.store)?)

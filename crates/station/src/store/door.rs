@@ -46,14 +46,14 @@ impl DiskStore {
             let log = scope.spawn(|| find_log(FileVolume(folder.log())));
             (find_store(volume), log.join().expect(NO_PANIC))
         });
-        let ((seat, found), (log_seat, log)) = (store?, log?);
+        let ((seat, found), (log_seat, log)) = (store?, log);
         let store = Self::of(seat, found, identity.fleet_id(), |file| {
             let is_older = |file| start_of(file).map(|it| is_older_store(&it));
             if file.map(is_older).transpose()? == Some(false) {
                 return Err(no_store().into());
             }
             let own_entry = match &log {
-                Found::Other(file) => Some(whole(&**file).map_err(of_log)?),
+                Ok(Found::Other(file)) => Some(whole(&**file).map_err(of_log)?),
                 _ => None,
             };
             let files = Files {
@@ -72,13 +72,24 @@ impl DiskStore {
 
     /// Keeps a second copy of the log on `volume`, and goes by the later of the two.
     pub fn with_log(self, volume: impl Volume) -> Result<Self, StoreError> {
-        self.take_log(find_log(volume)?)
+        self.take_log(find_log(volume))
     }
 
-    fn take_log(mut self, (mut seat, found): (Seat, Found)) -> Result<Self, StoreError> {
+    fn take_log(
+        mut self,
+        (mut seat, found): (Seat, Result<Found, Fault>),
+    ) -> Result<Self, StoreError> {
         let view = self.view.get_mut().expect(NO_PANIC);
         let writer = self.writer.get_mut().expect(NO_PANIC);
-        if let Found::Frames(log) = found {
+        let has_copy = view.store.get(Record::Log.key())?.is_some();
+        let found = found.or_else(|fault| match has_copy {
+            true => {
+                log::warn!("{fault}. It will be made again from the store");
+                Ok(Found::Nothing)
+            }
+            false => Err(fault),
+        });
+        if let Found::Frames(log) = found? {
             if log.get(OWNER).map_err(of_log)? != view.store.get(OWNER)? {
                 return Err(StoreError::Foreign(
                     "another fleet than identity/own-entry".into(),
@@ -89,16 +100,26 @@ impl DiskStore {
             let lineage = |head: &Vec<u8>| Record::Log.decode::<(Lineage, Log)>(head);
             let [of_own, of_copy] = [&own, &copy].map(|it| it.as_ref().map(lineage).transpose());
             // The core refuses another station's store by the log in it.
-            let is_later = match (of_own?, of_copy?) {
+            let (of_own, of_copy) = (of_own?, of_copy?);
+            let is_later = match (&of_own, &of_copy) {
                 (Some(own), Some(copy)) => {
                     own.0.station == copy.0.station && own.0.rank(&own.1) >= copy.0.rank(&copy.1)
                 }
                 (own, _) => own.is_some(),
             };
+            let taken_log = is_later && own != copy;
+            let whole = taken_log.then(|| Tape::read(log.file.clone(), is_logged).map_err(of_log));
+            let whole = whole.transpose()?;
+            if let Some((own, copy)) = of_own.zip(of_copy) {
+                self.has_passed_over_inputs = match &whole {
+                    Some(tape) => has_other_inputs(&copy.1, (&own.1, tape))?,
+                    None => has_other_inputs(&own.1, (&copy.1, &view.store))?,
+                };
+            }
             if own == copy {
                 seat.tip = Some(log.tip);
             } else if is_later {
-                view.log = Some(Tape::read(log.file.clone(), is_logged).map_err(of_log)?);
+                view.log = whole;
                 (writer.store.tip, seat.tip) = (None, Some(log.tip));
             }
             forget_folios(&*log.file);
@@ -135,15 +156,15 @@ impl DiskStore {
             writer: writer.into(),
             condemned: Default::default(),
             log_error: Default::default(),
+            has_passed_over_inputs: false,
         })
     }
 }
 
 /// Also tells how far its head says that it was synced.
-fn find(volume: impl Volume, wanted: fn(u8) -> bool) -> Result<(Seat, Found, Option<u64>), Fault> {
-    let (seat, file) = Seat::open(volume)?;
-    let Some(file) = file else {
-        return Ok((seat, Found::Nothing, None));
+fn find(seat: &mut Seat, wanted: fn(u8) -> bool) -> Result<(Found, Option<u64>), Fault> {
+    let Some(file) = seat.open()? else {
+        return Ok((Found::Nothing, None));
     };
     // In this order, since a station may be adding to it.
     let synced = synced_by(&start_of(&*file)?);
@@ -153,23 +174,34 @@ fn find(volume: impl Volume, wanted: fn(u8) -> bool) -> Result<(Seat, Found, Opt
         Some(_) => Found::Frames(tape.into()),
         None => Found::Other(tape.file),
     };
-    Ok((seat, found, synced))
+    Ok((found, synced))
 }
 
 fn find_store(volume: impl Volume) -> Result<(Seat, Found), Fault> {
-    match find(volume, |_| true)? {
-        (_, Found::Frames(tape), synced) if synced > Some(tape.tip.end) => {
+    let mut seat = Seat::new(volume);
+    match find(&mut seat, |_| true)? {
+        (Found::Frames(tape), synced) if synced > Some(tape.tip.end) => {
             Err(Fault::Damaged(format!("at byte {}", tape.tip.end)))
         }
-        (seat, found, _) => Ok((seat, found)),
+        (found, _) => Ok((seat, found)),
     }
 }
 
-/// A damaged log counts as far as it is sound, as an old one would. The store has the rest.
-fn find_log(volume: impl Volume) -> Result<(Seat, Found), Fault> {
+/// A damaged log counts as far as it is sound, as an old one would. The store has the rest, and
+/// without a store a log that cannot be read is the only copy.
+fn find_log(volume: impl Volume) -> (Seat, Result<Found, Fault>) {
     let is_compared = |kind| kind == OWNER.0 || kind == Record::Log.key().0;
-    let (seat, found, _) = find(volume, is_compared).map_err(of_log)?;
-    Ok((seat, found))
+    let mut seat = Seat::new(volume);
+    let found = find(&mut seat, is_compared).map(|it| it.0);
+    (seat, found.map_err(of_log))
+}
+
+/// Whether the `other` log has uncounted inputs, and is no earlier state of the one that is `taken`.
+fn has_other_inputs(other: &Log, (taken, tape): (&Log, &Tape)) -> Result<bool, Fault> {
+    let session = Some(other.session.id).filter(|_| other.session.taken > 0);
+    let session = (session.or(other.session.previous)).filter(|&it| it != taken.session.id);
+    let known = session.map(|id| tape.get(Record::Session(id).key()));
+    Ok(other.totals != other.base && known.transpose()? == Some(None))
 }
 
 /// A store with these records, which is on no disk yet.

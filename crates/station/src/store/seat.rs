@@ -32,9 +32,20 @@ pub(super) struct Seat {
 }
 
 impl Seat {
-    /// Also gives the file, as its disk holds it.
-    pub fn open(volume: impl Volume) -> Result<(Self, Option<Arc<dyn Bytes>>), Fault> {
-        let file = volume.open()?;
+    pub fn new(volume: impl Volume) -> Self {
+        Seat {
+            volume: Box::new(volume),
+            inode: None,
+            tip: None,
+            len: 0,
+            is_settled: false,
+            rests_until: Instant::now(),
+        }
+    }
+
+    /// The file, as its disk holds it.
+    pub fn open(&mut self) -> Result<Option<Arc<dyn Bytes>>, Fault> {
+        let file = self.volume.open()?;
         if let Some(file) = &file {
             // A killed process may have left its last write unsynced. After a failed sync, here or
             // in an earlier process, the cache holds pages that the disk will never get.
@@ -43,15 +54,8 @@ impl Seat {
             }
             file.forget_cache()?;
         }
-        let seat = Seat {
-            inode: Some(file.as_ref().map(|it| it.inode()).transpose()?),
-            volume: Box::new(volume),
-            tip: None,
-            len: 0,
-            is_settled: false,
-            rests_until: Instant::now(),
-        };
-        Ok((seat, file))
+        self.inode = Some(file.as_ref().map(|it| it.inode()).transpose()?);
+        Ok(file)
     }
 
     /// Opens the file by its name, so that nothing is saved where the next start would not find it.

@@ -433,11 +433,37 @@ fn a_key_that_two_logs_took_counts_once_whichever_comes_back() {
 }
 
 #[test]
+fn a_store_with_uncounted_inputs_of_another_log_raises_an_alarm_and_an_earlier_one_does_not() {
+    for is_of_another_log in [false, true] {
+        let mut site = Site::start(&rovers(4));
+        site.play_through(0);
+        let mut first = Delivery::new(Submission::add(500));
+        attend(&site, &mut first);
+        site.back_up();
+        match is_of_another_log {
+            true => site.restart_wiped(0),
+            false => site.start_stations([0]),
+        }
+        site.add(0, 1, "later");
+        site.play_through(1);
+        replace_store(&mut site, "backup");
+        let alarms = site.status(0).alarms.concat();
+        assert_eq!(alarms.contains("two different logs"), is_of_another_log);
+        for run in 2..=5 {
+            attend(&site, &mut first);
+            site.play_through(run);
+        }
+        assert_eq!(site.census(1, 5), (4, 501));
+    }
+}
+
+#[test]
 fn a_log_that_cannot_be_written_raises_an_alarm_and_is_brought_up_to_date_once_it_can() {
     let mut site = Site::start(&rovers(4));
     fs::remove_file(log_of(&site)).unwrap();
     fs::create_dir_all(log_of(&site).join("in the way")).unwrap();
     site.add(0, 5, "k");
+    site.start_stations([0]);
     await_alarm(&site.client(0), "own-entry is not up to date");
     fs::remove_dir_all(log_of(&site)).unwrap();
     wait_until(|| {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use quiet_mesh_client::{Fate, Receipt, RunStatus, Submission};
+use quiet_mesh_client::{Delivery, Fate, Receipt, RunStatus, Submission};
 use quiet_mesh_core::FORMAT_VERSION;
 use quiet_mesh_station::Roster;
 
@@ -219,4 +219,17 @@ fn a_conversion_that_is_cut_short_at_any_step_loses_nothing() {
     site.start_stations(0..7);
     site.play_through(15);
     assert_eq!(site.census(0, 15), (7, 7338));
+}
+
+#[test]
+fn keys_of_format_9_that_alone_are_left_still_count_once() {
+    let (mut site, _) = fleet_of_format_9();
+    fs::remove_file(site.folder(1).path().join("identity/own-entry")).unwrap();
+    site.start_air_after(13);
+    site.start_stations(0..7);
+    site.play_through(15);
+    let mut again = Delivery::new(Submission::add(1000).key("new season"));
+    site.client(1).deliver(&mut again, LONG).unwrap();
+    site.play_through(16);
+    assert_eq!(site.census(0, 16), (7, 7338));
 }

@@ -137,6 +137,14 @@ impl Inquiry {
         }
     }
 
+    /// Whether the `others` include each log that has written the row in this one's place, since it took
+    /// the input with `receipt`.
+    pub fn is_accounted_for(&self, receipt: &Receipt, others: &[&Inquiry]) -> bool {
+        let is_since = |it: &&Gap| it.row.run >= Some(receipt.since().run);
+        let mut gaps = self.keeper.log.gaps.iter().filter(is_since).peekable();
+        gaps.peek().is_some() && gaps.all(|gap| others.iter().any(|it| it.keeper.log.has(gap.row)))
+    }
+
     pub(super) fn receipt_as_told(&self, input: &Logged) -> Receipt {
         let receipt = Receipt {
             number: Some(input.number),
