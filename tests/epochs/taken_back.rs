@@ -748,7 +748,7 @@ fn one_command_sends_dropped_inputs_again_so_that_each_counts_once() {
     let dropped = |options: &str| {
         let output = run(
             fleet.dir(),
-            &format!("dropped fleet/station-3 --json {options}").trim_end(),
+            format!("dropped fleet/station-3 --json {options}").trim_end(),
         );
         let rows: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
         let rows = rows

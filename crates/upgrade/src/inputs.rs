@@ -62,6 +62,7 @@ pub(crate) fn records(evidence: &Evidence, ledger: &Ledger, log: &mut Log) -> Wr
         ..
     } = builder;
     log.dropped_places = log.len..log.len;
+    log.keys = keys.len() as u64;
     log.last_rows.sort_unstable();
     log.last_rows.dedup();
     write.extend(keys.into_iter().map(|(record, (_, place))| (record, place)));
@@ -217,6 +218,12 @@ impl Builder<'_> {
         match verdict {
             Verdict::Pending if Some(first_run) > self.log.row.run => {
                 self.pending.push((first_run, keyed));
+                // Its number leads here, and from here its key to the end of the log.
+                input.state = State::Dropped {
+                    run: first_run,
+                    is_void: false,
+                    is_settled: true,
+                };
                 self.push(input, None);
             }
             Verdict::Counted(_) | Verdict::Pending => {
@@ -301,8 +308,9 @@ impl Builder<'_> {
                 dues.get(at + 1).map_or(Run::MAX, |&it| it)
             };
             let keyed = pending.drain(..pending.partition_point(|it| it.0 < end));
-            let mut changes =
-                Vec::from_iter(keyed.map(|(run, it)| (run, run.min(due), self.parts(it))));
+            let mut changes = Vec::from_iter(
+                keyed.map(|(run, it)| (run, run.min(due), self.parts(it), Some(it))),
+            );
             since = if is_entry { since } else { due };
             for (field, total) in ledger
                 .totals_through(Some(due), self.names.len())
@@ -323,16 +331,17 @@ impl Builder<'_> {
                         Change::Add(_) => changes.partition_point(|it| it.1 < due),
                         _ => changes.len(),
                     };
-                    changes.insert(place, (since, due, (Key::None, field, rest)));
+                    changes.insert(place, (since, due, (Key::None, field, rest), None));
                 }
                 totals[field] = total;
             }
-            for (first_run, due, parts) in changes {
-                let number = InputNumber {
-                    session: id,
-                    serial: self.log.len - first,
-                };
-                let input = self.logged(number, parts, first_run);
+            for (first_run, due, parts, keyed) in changes {
+                let own = (id, self.log.len - first);
+                let (session, serial) =
+                    keyed.map_or(own, |it| (it.number.session, it.number.serial));
+                let mut input = self.logged(InputNumber { session, serial }, parts, first_run);
+                input.told = keyed.map_or(first_run, |it| it.first_run);
+                input.since.run = first_run.min(input.told);
                 self.push(Logged { due, ..input }, Some(3));
             }
         }

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use quiet_mesh_client::{Client, DroppedInput, Error, Fate};
+use quiet_mesh_client::{DroppedInput, Error, Fate};
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{Folder, StoppedLog};
 use serde::Serialize;
@@ -54,6 +54,8 @@ enum Step {
 struct Row {
     #[serde(flatten)]
     input: DroppedInput,
+    /// Otherwise a run may have counted it from this very station.
+    is_lost: bool,
     now: Step,
 }
 
@@ -70,11 +72,11 @@ impl Dropped {
             );
             Ok(log)
         };
-        let others: Vec<_> = self.other.iter().map(open).collect::<Result<_>>()?;
+        let mut logs: Vec<_> = self.other.iter().map(open).collect::<Result<_>>()?;
         let mut inputs = client.dropped()?;
-        let own =
-            (!others.is_empty()).then(|| StoppedLog::open(&Folder::new(&self.folder), catalog));
-        let own = own.transpose()?;
+        if !logs.is_empty() {
+            logs.insert(0, StoppedLog::open(&Folder::new(&self.folder), catalog)?);
+        }
         for key in &self.key {
             let is_listed = inputs.iter().any(|it| it.key.as_ref() == Some(key));
             ensure!(is_listed, "no input with the key {key:?} is listed");
@@ -82,7 +84,9 @@ impl Dropped {
         inputs.retain(|it| self.key.is_empty() || it.key.iter().any(|key| self.key.contains(key)));
         let (mut rows, limit) = (Vec::new(), || Limit::after(Some(OFFER_S)));
         for input in inputs {
-            let mut now = self.step(&input, &client, (own.as_ref(), &others))?;
+            let mut now = self.step(&input, &logs)?;
+            let fate = client.track(&input.receipt, None, 0, Duration::ZERO)?.fate;
+            let is_lost = matches!(fate, Fate::Lost { .. });
             if now == Step::Resent {
                 match limit().persist(|| client.resend(input.id)) {
                     Err(Error::Refused(problem)) if !problem.retry => {
@@ -92,7 +96,11 @@ impl Dropped {
                     sent => sent?,
                 }
             }
-            rows.push(Row { input, now });
+            rows.push(Row {
+                input,
+                is_lost,
+                now,
+            });
         }
         let given_up = rows
             .iter()
@@ -108,34 +116,27 @@ impl Dropped {
         Ok(verdict(!rows.iter().any(stays)))
     }
 
-    fn step(
-        &self,
-        input: &DroppedInput,
-        client: &Client,
-        (own, others): (Option<&StoppedLog>, &[StoppedLog]),
-    ) -> Result<Step> {
-        if self.dismiss {
-            return Ok(Step::Dismissed);
-        } else if !self.resend {
-            return Ok(Step::Listed);
-        } else if self.unchecked {
-            return Ok(Step::Resent);
-        }
-        let here = client.track(&input.receipt, None, 0, Duration::ZERO)?;
-        let mut is_safe = matches!(here.fate, Fate::Lost { .. })
-            && (input.void || own.is_some_and(|it| it.is_accounted_for(&input.receipt, others)));
-        for other in others {
-            match other.fate_of_key(&input.receipt)? {
-                Some(Fate::Counted { .. }) => return Ok(Step::CountedElsewhere),
-                None | Some(Fate::Lost { .. }) => {}
-                Some(Fate::Waiting { .. } | Fate::Unknown { .. }) => is_safe = false,
-            }
-        }
-        Ok(if is_safe { Step::Resent } else { Step::Doubted })
+    fn step(&self, input: &DroppedInput, logs: &[StoppedLog]) -> Result<Step> {
+        Ok(match (self.dismiss, self.resend, self.unchecked) {
+            (true, ..) => Step::Dismissed,
+            (_, false, _) => Step::Listed,
+            (.., true) => Step::Resent,
+            _ => match StoppedLog::was_counted_by_any(&input.receipt, logs)? {
+                Some(true) => Step::CountedElsewhere,
+                Some(false) => Step::Resent,
+                None => Step::Doubted,
+            },
+        })
     }
 }
 
-fn describe(Row { input, now }: &Row) -> String {
+fn describe(
+    Row {
+        input,
+        is_lost,
+        now,
+    }: &Row,
+) -> String {
     let key = (input.key.as_ref()).map_or("no key".to_owned(), |it| format!("key {it:?}"));
     let change = match (input.add, input.set.flatten()) {
         (Some(amount), _) => format!("{amount:+}"),
@@ -144,7 +145,8 @@ fn describe(Row { input, now }: &Row) -> String {
     };
     let now = match now {
         Step::Listed if input.void => ": void",
-        Step::Listed => "",
+        Step::Listed if *is_lost => ": lost",
+        Step::Listed => ": a run may have counted it, so compare your own total with the tally",
         Step::Doubted => {
             ": not sent, since a run may have counted it. Compare your own total with the tally"
         }

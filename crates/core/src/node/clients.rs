@@ -5,8 +5,8 @@ use alloc::vec::Vec;
 use super::{Event, Node};
 use crate::storage::log::keeper::Step;
 use crate::{
-    Decision, Fate, Input, InputNumber, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome,
-    Refusal, Run, Screened, Store, StoreError, Time,
+    Decision, Fate, Input, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome, Refusal, Run,
+    Screened, Store, StoreError, Time,
 };
 
 impl Node {
@@ -40,10 +40,10 @@ impl Node {
         self.events.push_back(Event::Answer { ticket, answer });
     }
 
-    /// Takes [dropped](crate::Dropped) inputs off their list. An [`Event::DroppedSettled`] with the same
+    /// Takes [dropped](crate::Dropped) inputs off their list, by their places. An [`Event::DroppedSettled`] with the same
     /// `ticket` follows once the station has a clock, and the disk has that.
-    pub fn settle_dropped(&mut self, ticket: u64, numbers: Vec<InputNumber>) {
-        self.account.saver.step(Step::Settle(ticket, numbers));
+    pub fn settle_dropped(&mut self, ticket: u64, places: Vec<u64>) {
+        self.account.saver.step(Step::Settle(ticket, places));
     }
 
     /// Offers an order. It is acknowledged once it has a [fate](Self::order_fate).

@@ -159,9 +159,9 @@ fn a_dropped_input_stays_listed_until_it_is_sent_again_or_settled() {
     });
     assert_eq!(is_taken, [true, false]);
     assert!(offer(&mut sim, &Input::add(1).key("a")).unwrap().repeat);
-    let numbers = Vec::from_iter(bare.receipt.number);
+    let places = vec![bare.place];
     assert_eq!(dropped(&sim), [bare]);
-    sim[X].call(|node, _| node.settle_dropped(7, numbers));
+    sim[X].call(|node, _| node.settle_dropped(7, places));
     assert!(sim[X].events.contains(&Event::DroppedSettled(7)));
     assert_eq!((dropped(&sim), census(&mut sim)), (vec![], [8, 5]));
 }

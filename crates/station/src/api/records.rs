@@ -121,17 +121,9 @@ impl<'a> Records<'a> {
         self.inquiry().track(receipt, key, self.store)
     }
 
-    /// The dropped inputs that are listed under these `ids`.
-    pub fn listed(&self, ids: &[u64]) -> Result<Vec<Dropped>, StoreError> {
-        let (inquiry, mut listed) = (self.inquiry(), Vec::new());
-        for &id in ids {
-            listed.extend(
-                inquiry
-                    .dropped(id, 1, self.store)?
-                    .pop_if(|it| it.place == id),
-            );
-        }
-        Ok(listed)
+    /// The dropped input that is listed under `id`.
+    pub fn listed(&self, id: u64) -> Result<Option<Dropped>, StoreError> {
+        Ok((self.inquiry().dropped(id, 1, self.store)?).pop_if(|it| it.place == id))
     }
 
     pub fn dropped(&self, from: u64) -> Result<DroppedPage, StoreError> {

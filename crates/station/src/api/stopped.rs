@@ -3,7 +3,7 @@
 use anyhow::Result;
 use quiet_mesh_client::{RunHistory, RunReport, RunStatus};
 use quiet_mesh_core::{
-    Boot, Catalog, Fate, Inquiry, Node, Receipt, Run, StationId, Store, Time, taken_back_from,
+    Boot, Catalog, Inquiry, Node, Receipt, Run, StationId, Store, Time, taken_back_from,
 };
 
 use super::records::saved_report;
@@ -77,15 +77,10 @@ impl StoppedLog {
         (self.identity.fleet_id(), self.identity.id()) == (fleet, station)
     }
 
-    /// Whether the `others` include each machine that was counted in this one's place, since it took the
-    /// input with `receipt`.
-    pub fn is_accounted_for(&self, receipt: &Receipt, others: &[StoppedLog]) -> bool {
-        let others = Vec::from_iter(others.iter().map(|it| &it.inquiry));
-        self.inquiry.is_accounted_for(receipt, &others)
-    }
-
-    /// What has become here of the key of another log's input. None if this machine has never had it.
-    pub fn fate_of_key(&self, receipt: &Receipt) -> Result<Option<Fate>> {
-        Ok(self.inquiry.fate_of_key(receipt, &self.store)?)
+    /// Whether any run has counted the key of the input with `receipt`, which the first of `logs` has
+    /// dropped. None if they cannot tell.
+    pub fn was_counted_by_any(receipt: &Receipt, logs: &[StoppedLog]) -> Result<Option<bool>> {
+        let logs = Vec::from_iter(logs.iter().map(|it| (&it.inquiry, &it.store as &dyn Store)));
+        Ok(Inquiry::was_counted_by_any(receipt, &logs)?)
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Stamp;
 use super::records::{Key, Logged, State};
+use crate::book::rows::Name;
 use crate::{Change, Input, Inquiry, Receipt, Run, Screened, Store, StoreError};
 
 /// An acknowledged input that the station will never enter. It stays listed until it is
@@ -48,6 +49,40 @@ impl Dropped {
 }
 
 impl Inquiry {
+    /// Whether any run has counted the key of the dropped input with `receipt`. That can be told only if
+    /// the `logs` include each one that has written the row since its first sending. The first lists it.
+    pub fn was_counted_by_any(
+        receipt: &Receipt,
+        logs: &[(&Inquiry, &dyn Store)],
+    ) -> Result<Option<bool>, StoreError> {
+        let (since, Some(key)) = (receipt.since(), receipt.key) else {
+            return Ok(None);
+        };
+        let gaps = logs.iter().flat_map(|it| &it.0.keeper.log.gaps);
+        let rows = Vec::from_iter(gaps.map(|it| it.row).filter(|it| it.run >= Some(since.run)));
+        let mut is_sure = (rows.iter()).all(|&row| logs.iter().any(|it| it.0.has_written(row)));
+        for &(inquiry, store) in logs {
+            let log = &inquiry.keeper.log;
+            match log.find(key, store)?.map(|it| it.1) {
+                Some(input) if input.state == State::Held => {
+                    let written = rows.iter().filter(|&&it| inquiry.has_written(it));
+                    if Some(input.due) <= written.fold(log.row.run, |last, it| last.max(it.run)) {
+                        return Ok(Some(true));
+                    }
+                    // Its log keeps it, unless a row has been written since.
+                    is_sure &= logs[0].0.keeper.log.is_within_horizon(input.since);
+                }
+                Some(_) => {}
+                None => is_sure &= !log.is_within_horizon(since) || log.has_lost_no_key(),
+            }
+        }
+        Ok(is_sure.then_some(false))
+    }
+
+    fn has_written(&self, row: Name) -> bool {
+        self.keeper.log.has(row) && row.run.is_some_and(|run| !self.is_in_gap(run))
+    }
+
     /// The first `most` of the dropped inputs that are not settled, from place `from` on.
     pub fn dropped(
         &self,

@@ -112,39 +112,6 @@ impl Inquiry {
         })
     }
 
-    /// What has become here of the key of another log's input, which has `receipt`. None if this log is
-    /// sure never to have had that key.
-    pub fn fate_of_key(
-        &self,
-        receipt: &Receipt,
-        store: &dyn Store,
-    ) -> Result<Option<Fate>, StoreError> {
-        let log = &self.keeper.log;
-        match receipt.key.map(|hash| log.find(hash, store)).transpose()? {
-            Some(Some((_, input))) => self
-                .of(
-                    &mut self.receipt_as_told(&input),
-                    Some((input.state, input.due)),
-                    store,
-                )
-                .map(Some),
-            Some(None) if log.followed.is_some() && !log.is_within_horizon(receipt.since()) => {
-                Ok(None)
-            }
-            _ => Ok(Some(Fate::Unknown {
-                run: receipt.first_run,
-            })),
-        }
-    }
-
-    /// Whether the `others` include each log that has written the row in this one's place, since it took
-    /// the input with `receipt`.
-    pub fn is_accounted_for(&self, receipt: &Receipt, others: &[&Inquiry]) -> bool {
-        let is_since = |it: &&Gap| it.row.run >= Some(receipt.since().run);
-        let mut gaps = self.keeper.log.gaps.iter().filter(is_since).peekable();
-        gaps.peek().is_some() && gaps.all(|gap| others.iter().any(|it| it.keeper.log.has(gap.row)))
-    }
-
     pub(super) fn receipt_as_told(&self, input: &Logged) -> Receipt {
         let receipt = Receipt {
             number: Some(input.number),
@@ -262,7 +229,7 @@ impl Inquiry {
     }
 
     /// Whether a row of another log may have taken the place of an input that was due in `run`.
-    fn is_in_gap(&self, run: Run) -> bool {
+    pub(super) fn is_in_gap(&self, run: Run) -> bool {
         let mut gaps = self.keeper.log.gaps.iter();
         gaps.any(|it| it.after < Some(run) && Some(run) <= it.row.run)
     }

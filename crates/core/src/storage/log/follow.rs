@@ -66,6 +66,12 @@ impl Sight {
 }
 
 impl Log {
+    /// Whether its gaps alone have raised the horizon.
+    pub(super) fn has_lost_no_key(&self) -> bool {
+        let by_gaps = self.gaps.last().and_then(|it| it.row.run) == self.horizon.map(|it| it.run);
+        by_gaps && self.kept_from == 0 && self.gaps.len() < MOST_GAPS
+    }
+
     /// Whether it has the row in `sight`. Two copies of one process's memory sign alike, so the values
     /// are compared where they are known.
     pub(crate) fn has_row(&self, sight: &Sight) -> bool {

@@ -12,7 +12,7 @@ use crate::book::claim::{Basis, Claim, EarlierClaims, Salt, named};
 use crate::book::{Book, count};
 use crate::storage::store::Edit;
 use crate::wire::mix::mix;
-use crate::{Fleet, InputNumber, Outcome, Recovery, Run, StationId, StoreError, Time};
+use crate::{Fleet, Outcome, Recovery, Run, StationId, StoreError, Time};
 
 /// The log, and how the process stands with its row. It changes only by a write.
 #[derive(Clone)]
@@ -60,7 +60,7 @@ pub(crate) enum Step {
     /// A run's end, with what it says of the rover if it committed.
     End(Box<Outcome>, Option<Box<Sight>>),
     /// Takes dropped inputs off the list, for the client with this ticket.
-    Settle(u64, Vec<InputNumber>),
+    Settle(u64, Vec<u64>),
 }
 
 /// What the steps of one write leave to be told.
@@ -229,12 +229,8 @@ impl Keeper {
                 self.end(&mut outcome, sight.as_deref(), edit, ended)?;
                 ended.outcomes.push(*outcome);
             }
-            Step::Settle(ticket, numbers) => {
-                for number in numbers {
-                    if let Some(place) = self.log.place_of_number(number, edit)? {
-                        self.log.settle(place, edit)?;
-                    }
-                }
+            Step::Settle(ticket, places) => {
+                (places.into_iter()).try_for_each(|place| self.log.settle(place, edit))?;
                 ended.settled.push(ticket);
             }
         }

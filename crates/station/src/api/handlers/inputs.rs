@@ -48,15 +48,13 @@ impl Handlers {
         self.check_store()?;
         match settlement {
             Settlement::Resend(id) => {
-                if let Some(dropped) = self.read(|records| records.listed(&[id]))?.pop() {
+                if let Some(dropped) = self.read(|records| records.listed(id))? {
                     self.offer(ticket, dropped.again()).await?;
                 }
                 Ok(Response::json(&self.status()))
             }
             Settlement::Dismiss(ids) => {
-                let listed = self.read(|records| records.listed(&ids))?;
-                let numbers = listed.iter().filter_map(|it| it.receipt.number).collect();
-                (self.shared).update(|state| state.node.settle_dropped(ticket, numbers));
+                (self.shared).update(|state| state.node.settle_dropped(ticket, ids));
                 self.saved(ticket).await
             }
         }
