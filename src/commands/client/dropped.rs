@@ -137,7 +137,7 @@ fn describe(
         now,
     }: &Row,
 ) -> String {
-    let key = (input.key.as_ref()).map_or("no key".to_owned(), |it| format!("key {it:?}"));
+    let key = (input.key.as_ref()).map_or("no known key".to_owned(), |it| format!("key {it:?}"));
     let change = match (input.add, input.set.flatten()) {
         (Some(amount), _) => format!("{amount:+}"),
         (None, Some(value)) => format!("= {value}"),
