@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use geo::{Coord, MultiPolygon};
 use quiet_mesh_core::Place;
 use quiet_mesh_core::thin::{Design, Fence, Station};
@@ -226,6 +226,10 @@ impl<'a> Search<'a> {
         if self.servable.floor.area_m2() < self.terrain.floor.area_m2() - 1.0 {
             verdict = self.judge(self.terrain, &fence, 20);
         }
+        ensure!(
+            verdict.served_share > 0.0,
+            "no fence was found in which any cell opens: allow more colours or reach, or finer steps"
+        );
         let unserved = self.terrain.unserved(&fence);
         Ok(Laid {
             meets_aim: verdict.served_share >= self.aim.served_share && unserved.area_m2() == 0.0,

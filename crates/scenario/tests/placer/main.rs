@@ -210,18 +210,16 @@ fn floors_that_lie_apart_are_joined_round_what_lies_between() {
 fn a_basin_takes_more_colours_only_if_it_may() {
     let basin = Terrain::new(None, &[rectangle([0.0, 0.0], [1_000.0, 1_000.0])], &[]);
     let lay = |colours| {
-        basin
-            .lay(
-                Design::default(),
-                &Aim {
-                    colours,
-                    ..Aim::default()
-                },
-            )
-            .unwrap()
+        basin.lay(
+            Design::default(),
+            &Aim {
+                colours,
+                ..Aim::default()
+            },
+        )
     };
-    let (few, enough) = (lay(2..=2), lay(2..=32));
-    assert!(!few.meets_aim && few.fence.colours() == 2);
+    assert!(lay(2..=2).unwrap_err().to_string().contains("more colours"));
+    let enough = lay(2..=32).unwrap();
     assert!(enough.meets_aim && enough.fence.colours() > 2);
 }
 
@@ -268,6 +266,18 @@ fn what_cannot_be_laid_is_refused_with_the_reason() {
     );
     for (why, word) in [
         (why(Terrain::new(None, &[], &[]), design, aim()), "no floor"),
+        (
+            why(
+                plain(1e2),
+                Design {
+                    muffle: 0,
+                    backoff: 0,
+                    ..design
+                },
+                aim(),
+            ),
+            "any cell opens",
+        ),
         (why(drowned, design, aim()), "keep-out"),
         (why(plain(9e6), design, aim()), "roster"),
         (
