@@ -1,6 +1,6 @@
 //! Every history of a few rovers under the core's rules for a chain of epochs, checked with stateright.
 //!
-//! The deep cases take an hour of one core: `cargo test -p quiet-mesh-search --test chain -- --ignored --nocapture`.
+//! The deep cases take three hours of one core: `cargo test -p quiet-mesh-search --test chain -- --ignored --nocapture`.
 
 mod fleet;
 mod operator;
