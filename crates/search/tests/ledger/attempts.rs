@@ -118,3 +118,48 @@ fn a_counted_input_is_not_lost_to_a_stale_receipt() {
     fleet.play(2);
     assert!(!fleet.is_lost(&first.receipt));
 }
+
+#[test]
+fn a_backup_that_lists_an_input_does_not_call_it_lost_once_it_was_resent() {
+    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
+    fleet.offer(input).unwrap();
+    let original = swap(&mut fleet);
+    fleet.play(2);
+    back(&mut fleet, &original);
+    fleet.play(3);
+    let backup = fleet.0[X].store.clone();
+    for _ in 0..2 {
+        let listed = fleet.0[X]
+            .node
+            .inquiry(None)
+            .dropped(0, 9, &fleet.0[X].store)
+            .unwrap();
+        // As `dropped --resend --other` does.
+        if fleet.is_lost(&listed[0].receipt) {
+            fleet.0[X].call(|node, _| node.submit_screened(9, listed[0].again()));
+        }
+        assert_eq!(fleet.play(1), 600);
+        fleet.put_back(X, &backup, Lost);
+        fleet.play(2);
+    }
+}
+
+#[test]
+fn a_keyless_input_that_was_resent_is_not_lost_by_a_mark() {
+    let mut fleet = Fleet::new();
+    let mut receipt = fleet.add(500);
+    let original = swap(&mut fleet);
+    fleet.play(1);
+    assert!(matches!(fleet.track(&mut receipt), Fate::Waiting { .. }));
+    fleet.play(1);
+    back(&mut fleet, &original);
+    fleet.play(3);
+    let listed = fleet.0[X]
+        .node
+        .inquiry(None)
+        .dropped(0, 9, &fleet.0[X].store)
+        .unwrap();
+    fleet.0[X].call(|node, _| node.submit_screened(9, listed[0].again()));
+    assert_eq!(fleet.play(1), 600);
+    assert!(!fleet.is_lost(&receipt));
+}

@@ -260,8 +260,25 @@ impl Inquiry {
                 None => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
             };
         }
-        if !self.is_in_no_row(receipt, state.map(|it| it.0)) {
+        let state = state.map(|it| it.0);
+        // An operator may have sent it again, and with no key nothing shows that.
+        let is_settled = matches!(
+            state,
+            Some(State::Dropped {
+                is_settled: true,
+                ..
+            })
+        );
+        if is_settled && receipt.key.is_none() {
             return self.when_member(receipt.last(), |run| Fate::Unknown { run }, store);
+        } else if !self.is_in_no_row(receipt) {
+            let fate = match (self.was_left(receipt, state), self.is_recovering()) {
+                (false, _) => |run| Fate::Unknown { run },
+                (true, false) => |run| Fate::Lost { run },
+                // This may be a backup from before it was sent again.
+                (true, true) => return Ok(self.waiting(Vec::new())),
+            };
+            return self.when_member(receipt.last(), fate, store);
         }
         // A process that has slept does not know what its term has taken since. Nor does a mark stay
         // true if an operator may send the input again, or a client that has had no answer.
@@ -292,24 +309,33 @@ impl Inquiry {
     }
 
     /// Whether the row is sure to lack an input that the log does not hold.
-    fn is_in_no_row(&self, receipt: &Receipt, state: Option<State>) -> bool {
+    fn is_in_no_row(&self, receipt: &Receipt) -> bool {
         let (log, since) = (&self.keeper.log, receipt.since());
         let last_gap = log.gaps.last().map(|it| it.row);
         let at_horizon = last_gap.filter(|it| it.run == log.horizon.map(|it| it.run));
-        // An operator may have sent it again, which shows only in the log that dropped it, and by its key.
-        let is_accounted_for = matches!(state, Some(State::Dropped { is_settled, .. })
-            if !is_settled || receipt.key.is_some());
-        // Only the earlier hardware has had it, and no entry of that has counted since.
-        let was_left = |it: &Handover| {
-            receipt.is_firsthand
-                && receipt.epoch.is_some_and(|epoch| epoch < it.epoch)
-                && it.left.run < Some(since.run)
-                && Some(since.run) <= it.until
-        };
         let is_named = receipt.number.is_some() || receipt.key.is_some();
         is_named && !log.is_within_horizon(since)
             || at_horizon.is_some_and(|it| receipt.is_not_in(it))
-            || is_accounted_for && log.handovers.iter().any(was_left)
+    }
+
+    /// Whether the log dropped the input, and a handover shows that no row had it: it
+    /// went only to the earlier hardware, and no entry of that has counted since.
+    fn was_left(&self, receipt: &Receipt, state: Option<State>) -> bool {
+        let (log, since) = (&self.keeper.log, Some(receipt.since().run));
+        // After any other gap it may be a backup, from before it sent the input again.
+        let is_latest = |run| (log.gaps.iter()).all(|it| it.is_handover || it.row.run < Some(run));
+        let shows = |it: &Handover| {
+            receipt.epoch.is_some_and(|epoch| epoch < it.epoch)
+                && it.left.run < since
+                && since <= it.until
+        };
+        matches!(state, Some(State::Dropped { run, .. }) if is_latest(run))
+            && receipt.is_firsthand
+            && log.handovers.iter().any(shows)
+    }
+
+    fn is_recovering(&self) -> bool {
+        self.is_stale || self.keeper.standing.term().is_none()
     }
 
     /// The fate of an input that the log holds from run `due` on.
@@ -320,7 +346,7 @@ impl Inquiry {
         let runs = self.runs(due, last_row.unwrap_or(self.open_run), store)?;
         Ok(match runs.member_of.or(last_row) {
             Some(run) if Some(due) <= log.row.run => Fate::Counted { run },
-            _ => self.waiting(runs),
+            _ => self.waiting(runs.excluded_from),
         })
     }
 
@@ -334,13 +360,14 @@ impl Inquiry {
     ) -> Result<Fate, StoreError> {
         let runs = self.runs(last.run, self.open_run, store)?;
         let is_final = self.keeper.log.member.is_some_and(|it| it.covers(last));
-        Ok((runs.member_of.filter(|_| is_final)).map_or_else(|| self.waiting(runs), fate))
+        Ok((runs.member_of.filter(|_| is_final))
+            .map_or_else(|| self.waiting(runs.excluded_from), fate))
     }
 
-    fn waiting(&self, runs: Runs) -> Fate {
+    fn waiting(&self, excluded_from: Vec<Run>) -> Fate {
         Fate::Waiting {
-            excluded_from: runs.excluded_from,
-            recovering: self.is_stale || self.keeper.standing.term().is_none(),
+            excluded_from,
+            recovering: self.is_recovering(),
         }
     }
 
