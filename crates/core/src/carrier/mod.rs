@@ -3,6 +3,7 @@
 pub(crate) mod fenced;
 mod gossip;
 pub(crate) mod report;
+pub mod thin;
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;

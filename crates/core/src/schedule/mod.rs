@@ -14,6 +14,7 @@ mod one_speaker;
 pub(crate) mod plan;
 pub(crate) mod radio_use;
 mod speakers;
+pub mod thin;
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;

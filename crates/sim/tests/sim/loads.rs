@@ -327,7 +327,7 @@ fn on_a_slow_radio_a_rover_learns_thirty_long_results() {
     sim.medium().set_cuts(&[vec![0]]);
     (0..30).for_each(|_| _ = sim.play_run(&mut ()));
     sim.medium().set_cuts(&[]);
-    runs_to_learn(&mut sim, 0..30);
+    assert!(runs_to_learn(&mut sim, 0..30) <= 96);
 }
 
 /// Plays on until rover 0 has learned the `missed` results.
@@ -374,7 +374,7 @@ fn results_of_any_length_are_learned_though_the_relays_restart_as_the_rover_retu
     (0..LEARNABLE_RUNS).for_each(|_| _ = sim.play_run(&mut ()));
     sim.medium().set_cuts(&[]);
     restart_relays(&mut sim);
-    runs_to_learn(&mut sim, 0..LEARNABLE_RUNS);
+    assert!(runs_to_learn(&mut sim, 0..LEARNABLE_RUNS) <= 192);
 }
 
 #[test]
@@ -395,7 +395,7 @@ fn a_delivered_order_to_all_reaches_a_rover_that_was_off_for_a_day() {
     assert_eq!(fate(&sim, 5, "home"), delivered(1, 1));
     restart_relays(&mut sim);
     sim.restart(0).unwrap();
-    runs_to_learn(&mut sim, 1..145);
+    assert!(runs_to_learn(&mut sim, 1..145) <= 48);
     let learned = sim.node(0).unwrap().learned(1, &sim[0].store).unwrap();
     assert_eq!(learned.unwrap().result["orders"][0]["from"], 5);
 }

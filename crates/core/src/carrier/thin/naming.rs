@@ -1,0 +1,87 @@
+//! How a run gets its root and its deputies, and each relay its way to them.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use super::Sign;
+use crate::book::hash;
+use crate::schedule::thin::widths::{DISTANCE, INDEX, LEN};
+use crate::schedule::thin::{DEPUTIES, Layout};
+use crate::thin::Index;
+use crate::wire::bits::{BitReader, BitWriter};
+
+/// In reaches. Deputies stand so far apart if they can, so that one rockfall takes few of them.
+const DEPUTIES_APART: f64 = 0.2;
+
+/// Stands for one list of deputies. It begins with its root's rank, and the least is the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name(pub u64);
+
+/// The best list that a relay has met.
+#[derive(Clone)]
+pub(super) struct Naming {
+    pub name: Name,
+    /// Each is one start of a station, so neither a later start nor a copy can act for it. The root is first.
+    pub deputies: Vec<Sign>,
+    /// To the root, by links that were heard, in tens of metres.
+    pub distance: u16,
+}
+
+impl Naming {
+    /// What a listener proposes, from the stations that have `answered` its roll call.
+    pub fn of_root(
+        layout: &Layout,
+        root: Index,
+        own: Sign,
+        answered: &BTreeMap<Index, Sign>,
+    ) -> Option<Naming> {
+        let apart_m = DEPUTIES_APART * layout.fence().design.reach_m;
+        let mut chosen = vec![(root, own)];
+        while chosen.len() < DEPUTIES {
+            let others = answered.iter().map(|(&index, &sign)| (index, sign));
+            let cost = |&(index, _): &(Index, Sign)| {
+                let is_close = chosen
+                    .iter()
+                    .any(|it| layout.apart_m(it.0, index) < apart_m);
+                (is_close, layout.apart_m(root, index) as u64)
+            };
+            match others.filter(|it| !chosen.contains(it)).min_by_key(cost) {
+                Some(next) => chosen.push(next),
+                None => break,
+            }
+        }
+        // A listener that hears nobody would draw every entry to itself, and lose them.
+        let deputies = Vec::from_iter(chosen.into_iter().map(|it| it.1));
+        Naming::new(layout, deputies, 0).filter(|it| 2 * it.deputies.len() > DEPUTIES)
+    }
+
+    fn new(layout: &Layout, deputies: Vec<Sign>, distance: u16) -> Option<Naming> {
+        let rank = layout.rank(deputies.first()?.number(layout.shape().stations)?);
+        Some(Naming {
+            name: Name(u64::from(rank) << (u64::BITS - INDEX) | hash(&deputies) >> INDEX),
+            deputies,
+            distance,
+        })
+    }
+
+    pub fn write(&self, bits: &mut BitWriter) {
+        bits.put(self.distance.into(), DISTANCE);
+        bits.put(self.deputies.len() as u64, LEN);
+        self.deputies.iter().for_each(|it| it.write(bits));
+    }
+
+    /// As it stands for a relay that is `apart_m` from the sender.
+    pub fn read(layout: &Layout, bits: &mut BitReader, apart_m: f64) -> Option<Naming> {
+        let distance = (bits.take(DISTANCE) as u16).saturating_add(1 + (apart_m / 10.0) as u16);
+        let count = DEPUTIES.min(bits.take(LEN) as usize);
+        Naming::new(
+            layout,
+            (0..count).map(|_| Sign::read(bits)).collect(),
+            distance,
+        )
+    }
+
+    pub fn is_better_than(&self, other: &Naming) -> bool {
+        (self.name, self.distance) < (other.name, other.distance)
+    }
+}

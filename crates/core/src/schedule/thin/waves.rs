@@ -1,0 +1,107 @@
+//! The order in which fixed stations pass news along the fence.
+//!
+//! Speakers stand in **waves** that move one long hop outward in each slot. Every wave falls on other
+//! stations than the one before it, so one that fails in mid-run costs little. Played
+//! backward, the waves move inward. They follow from the fence alone.
+
+use alloc::vec::Vec;
+
+use crate::Place;
+
+/// The slots after which the waves repeat. A station's turns are the bits of one word.
+pub(super) const CYCLE: usize = u64::BITS as usize;
+
+/// How many waves pass a place in a cycle. It is odd, so no two slots have the waves in one place.
+const WAVES: u64 = 23;
+
+/// In reaches: from one wave to the next, and the least between two speakers of a slot.
+const WAVELENGTH: f64 = 2.2;
+const APART: f64 = 1.8;
+
+/// In reaches: how much nearer a wave a station must stand to be chosen over one with a turn fewer.
+const FAIRNESS: f64 = 0.1;
+
+/// The same for a guard over a listener. It stands off the floor, so it reaches less far along it.
+const OFF_THE_FLOOR: f64 = 0.15;
+
+/// In reaches. A longer link is not counted on.
+const LINK: f64 = 0.9;
+
+pub(super) struct Waves {
+    /// Bit `i` is set if the station speaks in slot `i` of an outward cycle.
+    pub turns: Vec<u64>,
+    /// How far each station is from the centre, along the fence.
+    pub depths_m: Vec<f64>,
+    /// The slots in which a wave goes from the centre to the furthest.
+    pub crossing: usize,
+}
+
+impl Waves {
+    /// A radio that needs `turnaround` slots to pass a frame on gets waves that much slower.
+    pub fn new(
+        places: &[Place],
+        is_guard: impl Fn(usize) -> bool,
+        reach_m: f64,
+        turnaround: u64,
+    ) -> Waves {
+        let depths_m = depths_from_the_centre(places, LINK * reach_m);
+        let wavelength_m = WAVELENGTH * reach_m;
+        let hop_m = wavelength_m * ((WAVES / turnaround) | 1) as f64 / CYCLE as f64;
+        let mut turns = vec![0u64; places.len()];
+        for slot in 0..CYCLE {
+            let cost = |&station: &usize| {
+                let off_m = libm::remainder(depths_m[station] - slot as f64 * hop_m, wavelength_m);
+                let handicap = FAIRNESS * f64::from(turns[station].count_ones())
+                    + OFF_THE_FLOOR * f64::from(is_guard(station));
+                (off_m.abs() + handicap * reach_m) as u64
+            };
+            let mut keen = Vec::from_iter(0..places.len());
+            keen.sort_by_cached_key(cost);
+            let mut speakers: Vec<Place> = Vec::new();
+            for station in keen {
+                let place = places[station];
+                if (speakers.iter()).all(|it| it.distance(place) >= APART * reach_m) {
+                    speakers.push(place);
+                    turns[station] |= 1 << slot;
+                }
+            }
+        }
+        let deepest_m = depths_m.iter().copied().fold(0.0, f64::max);
+        Waves {
+            turns,
+            depths_m,
+            crossing: libm::ceil(deepest_m / hop_m) as usize,
+        }
+    }
+}
+
+/// The centre is half way between the two stations that are furthest apart along the fence.
+fn depths_from_the_centre(places: &[Place], link_m: f64) -> Vec<f64> {
+    let from = |station| distances(places, link_m, station);
+    let least = |key: &dyn Fn(usize) -> f64| {
+        let stations = (0..places.len()).min_by(|&a, &b| key(a).total_cmp(&key(b)));
+        stations.expect("a fence has a station")
+    };
+    let furthest = |distances_m: &[f64]| least(&|it| -distances_m[it]);
+    let one_end = from(furthest(&from(0)));
+    let other_end = from(furthest(&one_end));
+    from(least(&|it| one_end[it].max(other_end[it])))
+}
+
+/// Dijkstra's. A gap counts ten times over, so a fence in several parts has finite distances.
+fn distances(places: &[Place], link_m: f64, from: usize) -> Vec<f64> {
+    let mut distances_m = vec![f64::INFINITY; places.len()];
+    distances_m[from] = 0.0;
+    let mut left = Vec::from_iter(0..places.len());
+    while let Some(nth) =
+        (0..left.len()).min_by(|&a, &b| distances_m[left[a]].total_cmp(&distances_m[left[b]]))
+    {
+        let nearest = left.swap_remove(nth);
+        for &other in &left {
+            let apart_m = places[nearest].distance(places[other]);
+            let way_m = if apart_m <= link_m { 1.0 } else { 10.0 } * apart_m;
+            distances_m[other] = distances_m[other].min(distances_m[nearest] + way_m);
+        }
+    }
+    distances_m
+}
