@@ -13,7 +13,8 @@
 
 **Cost.** Nothing.
 
-## What stays open
+## It was blamed for the runs in which it was down
 
-A test of this fix, by a model, found that `check` also blames the rover for the runs in which it was down, if the cluster ends while it is refused.
-The likely cause is that its clock stands at its crash, so it answers the last questions with `pending`. No fix has been tried. `known_issue_a_refused_rover_owes_…` shows it.
+A test of this fix, by a model, found that `check` also blamed the rover for the runs in which it was down, if the cluster ended while it was refused. Its clock stands at its crash, so it answers the last questions with `pending`.
+`check` now passes over such an answer while the rover has told no later outcome. It still fails the record for the runs that the rover was up for. Recording the refusal as a fault would have excused those too.
+The tests are `a_refused_rover_owes_no_outcome_…` and `a_rover_that_finds_no_clock_…`.

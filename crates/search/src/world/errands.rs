@@ -6,6 +6,7 @@ use quiet_mesh_core::{Ack, Event, Fate, Input, Receipt, Refusal, Run, Stamp, Tra
 use quiet_mesh_sim::Host;
 
 use super::World;
+use super::machines::SPARE;
 use crate::Drive;
 use crate::marks::{MarkJudge, MarkKind, Moment, Story};
 
@@ -115,7 +116,9 @@ impl<D: Drive> World<D> {
         } else if errand.is_refused {
             return;
         } else if errand.delivery.receipt().is_some() {
-            return self.ask_after(mark, machine, visit == Visit::ByKey);
+            // A first run has no epoch, so only a receipt can name a spare's input.
+            let is_spares = self.stories[mark].sendings.iter().any(|it| it.1 == SPARE);
+            return self.ask_after(mark, machine, visit == Visit::ByKey && !is_spares);
         } else {
             errand.delivery.sending(Stamp {
                 epoch,

@@ -11,6 +11,8 @@ use rand::Rng;
 use super::{Action, World};
 use crate::Drive;
 
+pub(super) const SPARE: &str = "a spare";
+
 /// Which machine an epoch gives the id to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Heir {
@@ -67,7 +69,7 @@ impl<D: Drive> World<D> {
     pub(super) fn role(&self, number: usize) -> &'static str {
         match (number, self.machine(number).0.serves_from) {
             (0, _) => "the machine in service",
-            (_, None) => "a spare",
+            (_, None) => SPARE,
             _ if self.away[number - 1].fleet.epoch() == self.sim.fleet().epoch() => "a copy",
             _ => "a replaced machine",
         }

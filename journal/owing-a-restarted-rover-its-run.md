@@ -1,0 +1,19 @@
+# Owing a restarted rover its run
+
+**The problem.** A rover that restarted sat out its next whole run, and both judges excused that. So `check` printed 100% of members while a fleet counted 93% of the rovers that were up.
+
+**The change.** `check` and `faults verify` excuse a run only after a lost disk, in a new season, or at a third start with no commit between. The last is the log's limit: a claim has room to name one earlier start.
+
+`simulate` of a canyon with 200 rovers on cells (`generate canyon --stations 200 --runs 20 --faults 0 --seed 1`). In each run each rover crashes with the given chance, for a twentieth of a run. The share is of the rovers that were up and joined for all of runs 2 to 18.
+
+| Restarts in a run | 0.7.0 | The log | Of those that had just restarted |
+|---|---|---|---|
+| 7% | 92.5% of 3,152 | 100% | 0 of 235, then all |
+| 30% | 71.4% of 2,399 | 100% | 0 of 687, then all |
+
+**What was tried.** With no excuse at all, the search's calm runs had 96% of their members, since its storms restart one rover many times between commits. With the third start excused they have 99.9%.
+The rest are second starts whose claim had no room or no commit to begin from, and they count against the 99%.
+
+A share of its own for restarted rovers would be sharper. It was left out: a short play has ten restarts, and one entry lost on the air would fail it by luck. `faults verify` prints the two numbers.
+
+**What it costs.** A record that 0.7.0 made with many restarts now fails on progress. And a claim that counts writes the row before any client has heard of a recovery, so two logs that are lost in a row can leave `unknown` where 0.7.0 knew.
