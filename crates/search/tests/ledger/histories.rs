@@ -1,6 +1,6 @@
-//! Random histories of one rover that keeps its log, in which no fate may be unknown.
-//! `HISTORIES=5000` plays more seeds.
+//! Random histories of one rover. `HISTORIES=5000` plays more seeds.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use quiet_mesh_core::{Fate, Input, MemoryStore, Receipt};
@@ -11,6 +11,179 @@ use crate::{Fleet, Kept, Lost, X, again, by};
 
 fn seeds(usual: u64) -> Range<u64> {
     0..std::env::var("HISTORIES").map_or(usual, |it| it.parse().unwrap())
+}
+
+/// Whatever befalls X, its inputs that are called counted are what the seasons end with.
+#[test]
+fn the_seasons_add_up_to_the_inputs_that_are_called_counted() {
+    let mut void = 0;
+    for seed in seeds(60) {
+        let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
+        let (mut inputs, mut backups) = (Vec::new(), vec![MemoryStore::default()]);
+        let mut sums = BTreeMap::from([(0, 100)]);
+        let loses_stores = seed % 2 == 0;
+        let has_seasons = seed % 4 != 2;
+        for _ in 0..40 {
+            let amount = rng.random_range(-2..=2) * if loses_stores { 1 } else { 30 };
+            match rng.random_range(0..12) {
+                0..4 => inputs.extend(fleet.offer(by(amount)).map(|it| (amount, it.receipt))),
+                4 => fleet.cut_off(rng.random()),
+                5 => fleet.restart(X),
+                6 if has_seasons => fleet.new_season(),
+                7 => backups.push(fleet.0[X].store.clone()),
+                8 if loses_stores => {
+                    fleet.put_back(X, &backups[rng.random_range(0..backups.len())], Kept);
+                }
+                9 => {
+                    fleet.0.step(&mut ());
+                    fleet.restart(X);
+                    sums.insert(fleet.0.fleet().season(), fleet.play(1));
+                }
+                _ => _ = sums.insert(fleet.0.fleet().season(), fleet.play(1)),
+            }
+        }
+        fleet.cut_off(false);
+        sums.insert(fleet.0.fleet().season(), fleet.play(4));
+        let mut counted = 100;
+        for (amount, receipt) in &inputs {
+            match fleet.fate(receipt) {
+                Fate::Counted { .. } => counted += amount,
+                Fate::Lost { .. } if loses_stores => {}
+                Fate::Lost { .. } if *amount < 0 => void += 1,
+                fate => panic!("seed {seed}: {amount} with {receipt} is {fate:?}"),
+            }
+        }
+        assert_eq!(sums.values().sum::<u64>(), counted as u64, "seed {seed}");
+    }
+    assert!(void > 0);
+}
+
+/// X's id goes to other hardware and comes back, and neither loses a disk.
+#[test]
+fn the_seasons_add_up_to_the_inputs_of_both_machines_when_a_replacement_is_taken_back() {
+    for seed in seeds(60) {
+        let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
+        let (mut sums, mut counted) = (BTreeMap::from([(0, 100)]), 100);
+        let mut work = |fleet: &mut Fleet, settles: bool| {
+            let mut inputs = Vec::new();
+            for _ in 0..12 {
+                let amount = 30 * rng.random_range(-2..=3);
+                match rng.random_range(0..12) {
+                    0..5 => inputs.extend(fleet.offer(by(amount)).map(|it| (amount, it.receipt))),
+                    5 => fleet.cut_off(rng.random()),
+                    6 => fleet.restart(X),
+                    7 if seed % 2 == 0 => fleet.new_season(),
+                    8 => {
+                        fleet.0.step(&mut ());
+                        fleet.restart(X);
+                        sums.insert(fleet.0.fleet().season(), fleet.play(1));
+                    }
+                    _ => _ = sums.insert(fleet.0.fleet().season(), fleet.play(1)),
+                }
+            }
+            fleet.cut_off(false);
+            if settles {
+                sums.insert(fleet.0.fleet().season(), fleet.play(4));
+            }
+            inputs
+        };
+        let mut tally = |fleet: &Fleet, inputs: &[(i64, Receipt)], may_be_lost: bool| {
+            for (amount, receipt) in inputs {
+                match fleet.fate(receipt) {
+                    Fate::Counted { .. } => counted += amount,
+                    Fate::Lost { .. } if *amount < 0 || may_be_lost => {}
+                    fate => panic!("seed {seed}: {amount} with {receipt} is {fate:?}"),
+                }
+            }
+        };
+        let before = work(&mut fleet, false);
+        let original = fleet.0[X].store.clone();
+        fleet.replace(true);
+        fleet.wipe(Lost);
+        let others = work(&mut fleet, true);
+        tally(&fleet, &others, false);
+        fleet.replace(false);
+        fleet.put_back(X, &original, Lost);
+        let after = work(&mut fleet, true);
+        tally(&fleet, &before, true);
+        tally(&fleet, &after, false);
+        assert_eq!(sums.values().sum::<u64>(), counted as u64, "seed {seed}");
+    }
+}
+
+/// X's id goes back and forth between machines, which lose their stores or are given each other's.
+/// Each input is one digit of the sum, in base 4.
+#[test]
+fn no_input_counts_twice_or_against_its_fate_whichever_machine_and_store_has_the_id() {
+    for seed in seeds(40) {
+        let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
+        let (mut inputs, mut counted, mut lost) = (Vec::<Receipt>::new(), 0, 0);
+        // The machines that can come back, each with the epoch in which it joined.
+        let mut earlier = Vec::<(Option<u32>, MemoryStore)>::new();
+        for step in 0..70 {
+            let kind = if step < 64 {
+                rng.random_range(0..20)
+            } else {
+                19
+            };
+            println!("seed {seed}: {kind} before run {}", fleet.next_run());
+            match kind {
+                0..3 if inputs.len() < 11 => inputs.push(fleet.add(256 << (2 * inputs.len()))),
+                3 => fleet.cut_off(rng.random()),
+                4 => fleet.restart(X),
+                5 => fleet.wipe(Kept),
+                6 => (0..rng.random_range(0..200)).for_each(|_| fleet.0.step(&mut ())),
+                7 | 8 => {
+                    fleet.play(1);
+                    fleet.0.crash(X);
+                    earlier.push((fleet.1, fleet.0[X].store.clone()));
+                    let store = match rng.random_ratio(1, 4) {
+                        true => fleet.0[X].store.clone(),
+                        false => MemoryStore::default(),
+                    };
+                    fleet.replace(true);
+                    fleet.put_back(X, &store, Lost);
+                }
+                9 if seed % 2 == 0 && !earlier.is_empty() => {
+                    let store = earlier[rng.random_range(0..earlier.len())].1.clone();
+                    fleet.put_back(X, &store, Kept);
+                }
+                10 | 11 if !earlier.is_empty() => {
+                    fleet.play(1);
+                    fleet.0.crash(X);
+                    let later = fleet.0[X].store.clone();
+                    let (joined, store) = earlier.pop().unwrap();
+                    fleet.1 = joined;
+                    fleet.new_epoch(0);
+                    fleet.lose_store(X, &store, Lost);
+                    if seed % 4 == 0 && rng.random() {
+                        fleet.lose_store(X, &later, Kept);
+                    }
+                    fleet.restart(X);
+                }
+                _ => {
+                    if step >= 64 {
+                        fleet.cut_off(false);
+                    }
+                    let sum = fleet.play(1) - 100;
+                    assert_eq!(sum & !0x5555_5500, 0, "seed {seed}: counted twice");
+                    assert_eq!((sum & counted, sum & lost), (counted, 0), "seed {seed}");
+                    counted = sum;
+                    let asks = step >= 68 || seed % 3 != 0 && rng.random_ratio(1, 3);
+                    for (at, receipt) in inputs.iter_mut().enumerate().filter(|_| asks) {
+                        let digit = 256 << (2 * at);
+                        match fleet.track(receipt) {
+                            Fate::Counted { .. } => assert_ne!(sum & digit, 0, "seed {seed}: {at}"),
+                            Fate::Lost { .. } => lost |= digit,
+                            Fate::Waiting { .. } => assert!(step < 68, "seed {seed}: {at} waits"),
+                            Fate::Unknown { .. } => {}
+                        }
+                    }
+                    assert_eq!(sum & lost, 0, "seed {seed}: counted, and called lost");
+                }
+            }
+        }
+    }
 }
 
 /// X's id goes back and forth between machines that keep their own disks. Each knows the fate of each
