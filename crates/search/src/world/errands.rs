@@ -258,7 +258,10 @@ impl<D: Drive> World<D> {
         let (Errand { delivery, .. }, host) = (&self.errands[mark], self.machine(machine).1);
         let receipt = delivery.receipt().expect("it has one").clone();
         let inquiry = host.node.inquiry(None);
-        let (key, is_by_key) = (Some(delivery.key()), is_by_key && receipt.number.is_some());
+        let (key, is_by_key) = (
+            Some(delivery.key()),
+            is_by_key && receipt.number.is_some() && receipt.since().run == receipt.first_run,
+        );
         let tracked = match is_by_key {
             true => (inquiry.fate(receipt.first_run, key, &host.store))
                 .map(|fate| Tracked { fate, receipt }),
@@ -283,7 +286,9 @@ impl<D: Drive> World<D> {
         let what = match fate {
             Fate::Waiting { .. } => return,
             // The promises leave out what a copy says of an input that another took before its first commit.
-            Fate::Counted { .. } if is_of_a_copy && was_sent_once && errand.went_to_claimant => {
+            Fate::Counted { .. }
+                if is_of_a_copy && errand.takers.len() == 1 && errand.went_to_claimant =>
+            {
                 return;
             }
             Fate::Counted { .. } => "marks called counted",
