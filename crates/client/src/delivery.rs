@@ -136,6 +136,14 @@ impl Delivery {
 
     /// The station has said `unsettled`, or can take no input and may still tell a fate.
     pub fn unsettled(&mut self) {
+        // The station has dropped the sending that was called lost, whose number the client never heard.
+        if let Some(Fate::Lost { run }) = self.fate
+            && self.submission.unanswered.is_none()
+            && self.submission.replaces < Some(run)
+        {
+            self.submission.replaces = Some(run);
+            return;
+        }
         // A first sending is unsettled if the station has dropped an earlier input with its key.
         let stand_in = self.stand_in().or(self.last_sent.map(Receipt::sent));
         self.receipt = self.earlier.take().or(stand_in);

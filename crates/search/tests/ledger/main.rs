@@ -627,6 +627,18 @@ fn an_own_entry_from_a_wrong_time_does_not_call_an_input_lost_that_a_later_store
 }
 
 #[test]
+#[should_panic(expected = "the later log is gone")]
+fn known_issue_a_store_from_a_wrong_time_leaves_a_log_that_was_begun_since() {
+    let mut fleet = Fleet::new();
+    let backup = fleet.mislead(|it| (it.add(0), it.0[X].store.clone()).1);
+    fleet.wipe(Lost);
+    fleet.play(2);
+    fleet.add(7);
+    fleet.put_back(X, &backup, Kept);
+    assert_eq!(fleet.play(2), 107, "the later log is gone");
+}
+
+#[test]
 fn a_wrong_clock_after_a_lost_store_leaves_counted_inputs_counted() {
     let mut fleet = Fleet::new();
     fleet.play(2);

@@ -1,6 +1,7 @@
 //! X's id goes to other hardware, and that epoch is taken back.
 
-use quiet_mesh_core::{Change, Fate, Input, MemoryStore, Receipt, Refusal, Time};
+use quiet_mesh_client::Delivery;
+use quiet_mesh_core::{Change, Fate, Input, MemoryStore, Receipt, Refusal, Stamp, Time};
 use quiet_mesh_search::{clique, refit};
 use quiet_mesh_sim::{Host, Sim};
 
@@ -651,4 +652,37 @@ fn a_rover_that_has_missed_a_season_takes_no_lost_correction_from_the_next() {
     fleet.cut_off(false);
     fleet.new_epoch(1);
     assert_eq!(fleet.play(3), 50);
+}
+
+#[test]
+fn an_unanswered_input_that_the_replacement_calls_lost_is_delivered_to_the_hardware_that_dropped_it()
+ {
+    let (mut fleet, input) = (Fleet::new(), by(5).key("k"));
+    let mut delivery = Delivery::new((&input).into());
+    delivery.unanswered(fleet.offer(input).unwrap().first_run);
+    let original = fleet.swap_hardware();
+    let advance = |fleet: &mut Fleet, delivery: &mut Delivery| {
+        let Host { node, store, .. } = &fleet.0[X];
+        if let Some(receipt) = delivery.receipt().cloned() {
+            return delivery.tracked(node.inquiry(None).track(receipt, Some("k"), store).unwrap());
+        }
+        let (epoch, run) = (fleet.0.fleet().epoch(), fleet.next_run());
+        delivery.sending(Stamp { epoch, run });
+        match fleet.offer(delivery.submission().try_into().unwrap()) {
+            Ok(ack) => delivery.acknowledged(ack),
+            Err(_) => delivery.unsettled(),
+        }
+    };
+    for _ in 0..2 {
+        advance(&mut fleet, &mut delivery);
+        fleet.play(2);
+    }
+    assert!(matches!(delivery.fate(), Some(Fate::Lost { .. })));
+    fleet.take_back(&original);
+    for _ in 0..4 {
+        fleet.play(2);
+        advance(&mut fleet, &mut delivery);
+    }
+    assert!(matches!(delivery.fate(), Some(Fate::Counted { .. })));
+    assert_eq!((fleet.play(1), fleet.dropped()), (105, Vec::new()));
 }
