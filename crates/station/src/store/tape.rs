@@ -1,7 +1,7 @@
 //! One file of [frames](super::frame), and where its records lie.
 //!
 //! A file that is written afresh has its records in the order of their keys, up to the [`OWNER`]. Of
-//! those, memory holds only the first key of each page. It holds the place of each later one.
+//! those, memory holds only the first key of each frame. It holds the place of each later one.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read};
@@ -14,8 +14,8 @@ use super::{Bytes, Fault};
 /// Holds the fleet's id. It is the greatest key, so a file without it is not whole.
 pub(super) const OWNER: Key = (u8::MAX, 0);
 
-/// A file is read, and written afresh, in parts of this size.
-const STRIDE: u64 = 32 << 10;
+/// A file is read, and written afresh, in parts of this size. Larger ones would stay in the heap.
+const STRIDE: u64 = 8 << 10;
 
 /// Memory holds the places of so many records, or of an eighth as many as are in order.
 const MOST_RECENT: usize = 2048;
@@ -122,7 +122,7 @@ impl Tape {
     fn note_sorted(&mut self, key: Key, place: Place) {
         match self.sorted.last_mut() {
             Some((_, last))
-                if last.offset + last.len == place.offset && last.len + place.len <= PAGE =>
+                if last.offset + last.len == place.offset && last.len + place.len <= STRIDE =>
             {
                 last.len += place.len
             }
@@ -225,7 +225,7 @@ impl Draft {
     }
 
     pub fn push(&mut self, key: Key, value: &[u8]) -> io::Result<()> {
-        if self.frame.room() > STRIDE {
+        if self.frame.room() + (RECORD_HEAD + value.len()) as u64 > STRIDE {
             self.tip = (self.tip).write(&*self.file, &std::mem::take(&mut self.frame))?;
         }
         self.frame.push(key, value);
