@@ -97,7 +97,8 @@ def offer(folder: str, body: dict[str, Any]) -> str | None:
         ack = call(folder, "POST", "/v1/inputs", sent)
     except Refused as refusal:
         if refusal.error == "unsettled":
-            return str(sent["unanswered"])
+            # With no earlier attempt, the station has dropped an input with this key.
+            return str(sent.get("unanswered", 0))
         if refusal.error != "not-saved" and "unanswered" not in sent:
             del body["unanswered"], body["epoch"]
         raise

@@ -43,11 +43,11 @@ the failed commit aborted the journal, and the file system was gone until the ne
 That writes each byte twice, which is why frames begin on sectors and no longer on pages. A sync that fails just as zeros are added still meets the journal.
 
 **An index in memory.** We thought 17 bytes a record too few to matter. The test that holds memory flat over 1,000 runs failed, and a million keys took 38 MiB more.
-Now a file that is written afresh is sorted, and memory holds one key for each 8 KiB of it, and the places of what came later.
+Now a file that is written afresh is sorted, and memory holds one key for each page of it, and the places of what came later.
 
 ## What it costs
 
-- A key's lookup reads 8 KiB. With 200 clients the station took 7,700 inputs a second before, and 6,300 to 7,900 after, all bound by the clients and the load.
+- A key's lookup reads a page. With 200 clients the station took 7,700 inputs a second before, and 6,300 to 7,900 after, all bound by the clients and the load.
 - Writing a file afresh holds up saves, for about a second here with a million keys, and longer on a card. It waits for a run's outcome unless it is four times overdue. In a flood of keys each is written about nine times.
 - A million keys take 266 MB, against 210.
 - A start with a million keys and no store takes 2 to 7 s, and 134 MiB at its peak, since the log is mostly not in order.

@@ -40,7 +40,7 @@ pub(crate) fn log(evidence: &Evidence, book: Option<&Book>, fleet: &Fleet) -> (L
         true => log.totals,
         false => values(log.last_due.checked_sub(1)),
     };
-    log.stints = stints(head, &ledger, row.run, epoch);
+    log.stints = stints(head, &ledger, row.run);
     log.entered = log.stints.last().map(|it| it.last);
     log.entry = values(log.entered);
     let is_sound = !head.is_recovering && head.vouched.is_none() && !ledger.may_lack_entry;
@@ -55,38 +55,28 @@ pub(crate) fn log(evidence: &Evidence, book: Option<&Book>, fleet: &Fleet) -> (L
 }
 
 /// The entries that the rover has made, or may have, since it was `counted`.
-fn stints(head: &Head, ledger: &Ledger, counted: Option<Run>, epoch: u32) -> Vec<Stint> {
+fn stints(head: &Head, ledger: &Ledger, counted: Option<Run>) -> Vec<Stint> {
     let birthmark = head.lineage.birthmark;
-    let writer = birthmark.map_or(Writer::Term(ledger.term()), |it| Writer::Claim(it << 1));
-    let stint = |epoch, after: Option<Run>, last: Option<Run>| {
-        let (first, last) = (
-            after.map_or(0, |run| run + 1),
-            last.filter(|_| last > after)?,
-        );
-        Some(Stint {
-            writer,
-            epoch,
-            first,
-            last,
-        })
-    };
-    let saved = stint(epoch, counted, ledger.anchor.run);
-    // It is of no epoch, or the rover's own next claim would pass for a clone's.
-    let open_run = head.open_run.filter(|_| ledger.may_lack_entry);
-    let unsaved = stint(u32::MAX, counted.max(ledger.anchor.run), open_run);
-    let mut stints = Vec::from_iter(
-        saved
-            .into_iter()
-            .chain(unsaved)
-            .filter(|_| !head.is_displaced),
-    );
+    let unsaved = head.open_run.filter(|_| ledger.may_lack_entry);
     // A copy of a new folder has its term too. With no birthmark only the values tell the two apart,
     // and those of one entry are all that the log keeps.
-    if counted.is_none() && ledger.term() == 0 && birthmark.is_none() {
-        stints.truncate(1);
-        stints.iter_mut().for_each(|it| it.first = it.last);
-    }
-    stints
+    let (first, last) = match counted.is_none() && ledger.term() == 0 && birthmark.is_none() {
+        true => (ledger.anchor.run.or(unsaved), ledger.anchor.run.or(unsaved)),
+        false => (
+            Some(counted.map_or(0, |run| run + 1)),
+            ledger.anchor.run.max(unsaved),
+        ),
+    };
+    let runs = first
+        .zip(last)
+        .filter(|it| it.0 <= it.1 && !head.is_displaced);
+    Vec::from_iter(runs.map(|(first, last)| Stint {
+        writer: birthmark.map_or(Writer::Term(ledger.term()), |it| Writer::Claim(it << 1)),
+        // The rover may have claimed in some of these runs. In a real epoch that would pass for a clone.
+        epoch: u32::MAX,
+        first,
+        last,
+    }))
 }
 
 fn values(totals: &[i64]) -> [u32; MAX_FIELDS] {
@@ -214,7 +204,7 @@ mod tests {
         ledger.anchor.run = Some(5);
         let runs = |head: &Head, counted| {
             Vec::from_iter(
-                stints(head, &ledger, counted, 0)
+                stints(head, &ledger, counted)
                     .iter()
                     .map(|it| it.first..=it.last),
             )

@@ -15,10 +15,12 @@ use super::{Bytes, Fault};
 pub(super) const OWNER: Key = (u8::MAX, 0);
 
 /// A file is read, and written afresh, in parts of this size. Larger ones would stay in the heap.
-const STRIDE: u64 = 8 << 10;
+const STRIDE: u64 = 4 << 10;
 
-/// Memory holds the places of so many records, or of an eighth as many as are in order.
-const MOST_RECENT: usize = 2048;
+/// Memory holds the places of so many records, and of one more for every eight that are in order
+/// beyond a [`SMALL_STORE`], which costs little to write afresh.
+const MOST_RECENT: usize = 1024;
+const SMALL_STORE: usize = 16 << 10;
 
 pub(super) struct Tape {
     pub file: Arc<dyn Bytes>,
@@ -89,7 +91,8 @@ impl Tape {
         let mut tape = Tape {
             file: file.clone(),
             tip: Tip::EMPTY,
-            sorted: Vec::new(),
+            // One allocation, since each that it outgrew would stay in the heap.
+            sorted: Vec::with_capacity((file.len()? / STRIDE) as usize),
             sorted_count: 0,
             recent: BTreeMap::new(),
             live: [0; 256],
@@ -203,7 +206,8 @@ impl Tape {
 
     /// Whether memory holds `times` too many places.
     pub fn is_crowded(&self, times: usize) -> bool {
-        self.recent.len() > times * MOST_RECENT.max(self.sorted_count / 8)
+        self.recent.len()
+            > times * (MOST_RECENT + self.sorted_count.saturating_sub(SMALL_STORE) / 8)
     }
 }
 
