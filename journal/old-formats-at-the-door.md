@@ -38,6 +38,7 @@ rover now counts a run sooner, because the log says `unknown`, or in one case by
 - **A false `counted`.** Pending inputs must lie at the log's end, and we left a held copy under each old number. Once the input was dropped and sent again, the old receipt found that copy. An independent test, by a model, found it.
 - **A false clone.** Before format 7 a rover may have entered a run that it did not save. With a stint for that run, its own next claim looked like another's.
 - **Keys that alone were left.** With the store and the own entry gone we converted nothing, and removed `taken-keys`. A second reader, a model, found it.
+- **A test that passed by waiting.** For such a key a first sending is `unsettled`. The client then asked as if it had first sent it just now, heard `lost`, and had it counted twice. Its test ran out of patience before the run that would have shown that. The client now asks from run 0.
 
 ## What it costs
 

@@ -145,8 +145,9 @@ impl Delivery {
             return;
         }
         // A first sending is unsettled if the station has dropped an earlier input with its key.
-        let stand_in = self.stand_in().or(self.last_sent.map(Receipt::sent));
-        self.receipt = self.earlier.take().or(stand_in);
+        // That may have been sent at any time.
+        let stand_in = self.stand_in().unwrap_or(Receipt::unanswered(0));
+        self.receipt = self.earlier.take().or(Some(stand_in));
         if let Some((receipt, now)) = self.receipt.as_mut().zip(self.last_sent) {
             receipt.sent_again(now);
         }

@@ -229,7 +229,10 @@ fn keys_of_format_9_that_alone_are_left_still_count_once() {
     site.start_stations(0..7);
     site.play_through(15);
     let mut again = Delivery::new(Submission::add(1000).key("new season"));
-    site.client(1).deliver(&mut again, LONG).unwrap();
-    site.play_through(16);
-    assert_eq!(site.census(0, 16), (7, 7338));
+    for run in 16..=19 {
+        (0..4).for_each(|_| site.client(1).advance(&mut again, Duration::ZERO).unwrap());
+        site.play_through(run);
+    }
+    assert_eq!(site.census(0, 19), (7, 7338));
+    assert!(matches!(again.fate(), Some(Fate::Unknown { .. })));
 }
