@@ -50,7 +50,7 @@ A claimant does not know its term, so it marks a receipt with its salt, and the 
 Release 0.7.0 said `counted`, and its promise says so. Two rules keep that: a first start has term 0, and an acknowledgement with no mark belongs to the term that its first run lies in, on the same hardware. Both are proofs unless two copies of one folder run side by side,
 which 0.7.0 left out too. Keeping salts in rows for 8 runs would close that for about 900 bytes a motion, by estimate, and only for those 8 runs.
 
-## What the search found in the first build
+## What the search and two outside checks found in the first build
 
 | Fault | Cause | Cure |
 |---|---|---|
@@ -59,6 +59,11 @@ which 0.7.0 left out too. Keeping salts in rows for 8 runs would close that for 
 | Counted twice by a client of 0.7.0's rules | A receipt with no number kept its "lacks" mark over a resend | Such a receipt gets none |
 | `unknown` to a client that waited, in 9 of 400 seeds | An input that an unseen claim had counted got only the later term's mark | It gets the row's too |
 | A store's inputs vanished on new hardware | Its blank log was the later of the two copies | A blank log ranks last |
+| Counted twice after an operator's resend, on real processes | `lost` is true of one attempt, but lets a client send the *key* again, and the operator's resend is an attempt that no receipt knows of | Only the log that dropped an input calls it lost by a handover. `lost` takes the "lacks" marks off. A `replaces` is refused once the earlier hardware may have been back |
+| A later attempt was called `lost` for an earlier one | Asked by first run and key, any older record answered | Only that run's own record does |
+| Inputs with no key made keys expire | One window counted both | Each has its own |
+
+The model has no operator, and its clients never resend late, so it could find none of the resend's faults. Giving a replacement the lost attempt's since would have cured the last of them with no new refusal, but every second loss of a log would then be `unknown`.
 
 ## The model's four limits, against 0.7.0
 

@@ -72,10 +72,13 @@ impl Lineage {
         }
     }
 
-    /// A start takes the copy of its `log` that ranks higher: the later one, unless that has no input and
-    /// has seen no book.
-    pub fn rank(&self, log: &Log) -> (bool, LogVersion) {
-        (log.len > 0 || self.newest_book.is_some(), self.version())
+    /// Whether a start takes the `own` copy of the log, from beside the identity, over the one that is
+    /// `stored`. It does if that has held a newer book, which no wrong clock can fake, or is no earlier.
+    /// A copy with no input and no book is the earliest.
+    pub fn prefers(own: &(Lineage, Log), stored: &(Lineage, Log)) -> bool {
+        let rank =
+            |(it, log): &(Lineage, Log)| (log.len > 0 || it.newest_book.is_some(), it.version());
+        own.0.newest_book > stored.0.newest_book || rank(own) >= rank(stored)
     }
 
     /// Takes the run of the keys at a start, unless the last write was on a clock beyond them. New keys
@@ -121,13 +124,10 @@ impl MemoryStore {
         copy
     }
 
-    /// Takes the log in `other` whole if that [ranks](Lineage::rank) higher, as a start does.
+    /// Takes the log in `other` whole if a start [prefers](Lineage::prefers) that.
     pub fn take_log(&mut self, other: &MemoryStore) {
-        let rank = |it: &MemoryStore| {
-            let (lineage, log): (Lineage, Log) = load(it, Record::Log).ok()??;
-            Some(lineage.rank(&log))
-        };
-        if rank(other) > rank(self) {
+        let head = |it: &MemoryStore| load(it, Record::Log).ok().flatten();
+        if head(other).is_some_and(|own| head(self).is_none_or(|it| Lineage::prefers(&own, &it))) {
             self.0.retain(|&record, _| !is_of_log(record));
             self.0.extend(other.log().0);
         }

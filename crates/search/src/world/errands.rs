@@ -165,6 +165,7 @@ impl<D: Drive> World<D> {
         };
         let Request { machine, visit, .. } = self.errands[mark].request.expect("it has asked");
         let (now, disk) = (self.moment(), self.machine(machine).0.disk);
+        let has_others = self.machines() > 1;
         let (errand, story) = (&mut self.errands[mark], &mut self.stories[mark]);
         let digit = story.digit;
         (self.witness).note(format_args!(
@@ -186,7 +187,9 @@ impl<D: Drive> World<D> {
             (_, Err(refusal)) if refusal.is_temporary() => {}
             (_, Err(refusal)) => {
                 errand.is_refused = true;
-                if story.kind == MarkKind::Addition {
+                // Only a second machine can have sent it meanwhile.
+                let is_excused = refusal == Refusal::ChangedHands && has_others;
+                if story.kind == MarkKind::Addition && !is_excused {
                     let station = self.marked.expect("it has marks");
                     (self.witness).flaw(station, format!("refused a mark: {refusal}"));
                 }
@@ -239,7 +242,8 @@ impl<D: Drive> World<D> {
             self.take_events();
         }
         let mut all = self.errands.iter().zip(&self.stories);
-        all.all(|(errand, story)| story.kind != MarkKind::Addition || errand.delivery.is_over())
+        let has_ended = |it: &Errand| it.is_refused || it.delivery.is_over();
+        all.all(|(errand, story)| story.kind != MarkKind::Addition || has_ended(errand))
     }
 
     /// What is wrong with the marks.

@@ -1,6 +1,6 @@
 //! One key that is sent more than once, by its client or by an operator.
 
-use quiet_mesh_core::{Fate, Input, MemoryStore};
+use quiet_mesh_core::{Fate, Input, MemoryStore, Refusal};
 
 use crate::{Fleet, Lost, X, again, by};
 
@@ -162,4 +162,27 @@ fn a_keyless_input_that_was_resent_is_not_lost_by_a_mark() {
     fleet.0[X].call(|node, _| node.submit_screened(9, listed[0].again()));
     assert_eq!(fleet.play(1), 600);
     assert!(!fleet.is_lost(&receipt));
+}
+
+#[test]
+fn a_client_that_was_told_lost_does_not_replace_what_the_operator_has_resent_since() {
+    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
+    let receipt = fleet.offer(input.clone()).unwrap().receipt;
+    let original = swap(&mut fleet);
+    fleet.play(2);
+    assert!(fleet.is_lost(&receipt));
+    let replacement = fleet.0[X].store.clone();
+    back(&mut fleet, &original);
+    fleet.play(3);
+    let inquiry = fleet.0[X].node.inquiry(None);
+    let listed = inquiry.dropped(0, 9, &fleet.0[X].store).unwrap();
+    fleet.0[X].call(|node, _| node.submit_screened(9, listed[0].again()));
+    fleet.0.take_events();
+    assert_eq!(fleet.play(1), 600);
+    swap(&mut fleet);
+    fleet.put_back(X, &replacement, Lost);
+    for refusal in [Refusal::Busy, Refusal::ChangedHands] {
+        assert_eq!(fleet.offer(again(input.clone(), &receipt)), Err(refusal));
+        assert_eq!(fleet.play(2), 600);
+    }
 }

@@ -627,8 +627,7 @@ fn an_own_entry_from_a_wrong_time_does_not_call_an_input_lost_that_a_later_store
 }
 
 #[test]
-#[should_panic(expected = "the later log is gone")]
-fn known_issue_a_store_from_a_wrong_time_leaves_a_log_that_was_begun_since() {
+fn a_store_from_a_wrong_time_leaves_a_log_that_was_begun_since() {
     let mut fleet = Fleet::new();
     let backup = fleet.mislead(|it| (it.add(0), it.0[X].store.clone()).1);
     fleet.wipe(Lost);

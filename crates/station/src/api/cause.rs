@@ -87,7 +87,9 @@ impl From<Refusal> for Failure {
             Refusal::NotARover => Cause::NotARover,
             Refusal::Unsettled => Cause::Unsettled,
             Refusal::ShutOut => Cause::ShutOut,
-            Refusal::Superseded | Refusal::SeasonClosed => Cause::Superseded,
+            Refusal::Superseded | Refusal::SeasonClosed | Refusal::ChangedHands => {
+                Cause::Superseded
+            }
             Refusal::KeyReused => Cause::KeyReused,
             Refusal::UnknownField { .. } => Cause::UnknownField,
             Refusal::WrongChange { .. } => Cause::WrongChange,

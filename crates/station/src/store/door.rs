@@ -103,7 +103,7 @@ impl DiskStore {
             let (of_own, of_copy) = (of_own?, of_copy?);
             let is_later = match (&of_own, &of_copy) {
                 (Some(own), Some(copy)) => {
-                    own.0.station == copy.0.station && own.0.rank(&own.1) >= copy.0.rank(&copy.1)
+                    own.0.station == copy.0.station && Lineage::prefers(own, copy)
                 }
                 (own, _) => own.is_some(),
             };

@@ -195,6 +195,11 @@ pub enum Refusal {
     /// A lost correction came again, after its season.
     #[error("the season whose tally the lost input corrects is over, so it is not taken again")]
     SeasonClosed,
+    /// An input that was lost with replaced hardware came again, after yet another log has had the id.
+    #[error(
+        "the id has changed hands again since the input was lost, and its own hardware may have sent it again, so it is not taken: see that hardware's dropped inputs"
+    )]
+    ChangedHands,
     /// The key came before with another input.
     #[error("`key` was already used for a different input")]
     KeyReused,

@@ -245,6 +245,9 @@ impl Keeper {
         if since.is_some_and(|since| self.is_unsettled(since, now, (field, change, given))) {
             return Err(Refusal::Unsettled);
         }
+        if let Some(lost) = input.replaces.filter(|_| dropped.is_none()) {
+            self.check_replacement(lost)?;
+        }
         self.check_use(&screened, (field, given), run)?;
         let (total, log) = (self.log.totals[field], &mut self.log);
         match changed(total, change) {
@@ -315,6 +318,26 @@ impl Keeper {
             || since.epoch > now.epoch
             || is_past && self.standing.term().is_none()
             || given.is_none() && Some(since.run) <= overtaken_in
+    }
+
+    /// Refuses to replace an input of run `lost` that replaced hardware may have come back with since, and
+    /// sent again. Only that hardware's log would know.
+    fn check_replacement(&self, lost: Run) -> Result<(), Refusal> {
+        let mut handovers = self.log.handovers.iter();
+        let Some(first) = handovers.find(|it| it.left.run < Some(lost) && Some(lost) <= it.until)
+        else {
+            return Ok(());
+        };
+        // Nobody came back while the row passed from one new machine to the next.
+        let until = handovers.fold(first.until, |until, it| match it.left.run == until {
+            true => it.until,
+            false => until,
+        });
+        match self.log.gaps.last() {
+            _ if self.standing.term().is_none() => Err(Refusal::Busy),
+            Some(gap) if gap.row.run > until => Err(Refusal::ChangedHands),
+            _ => Ok(()),
+        }
     }
 
     /// Refuses an input that no run should count.
