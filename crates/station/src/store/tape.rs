@@ -1,7 +1,7 @@
 //! One file of [frames](super::frame), and where its records lie.
 //!
 //! A file that is written afresh has its records in the order of their keys, up to the [`OWNER`]. Of
-//! those, memory holds only the first key of each page. It holds the place of each later one.
+//! those, memory holds only the first key of each frame. It holds the place of each later one.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read};
@@ -14,11 +14,13 @@ use super::{Bytes, Fault};
 /// Holds the fleet's id. It is the greatest key, so a file without it is not whole.
 pub(super) const OWNER: Key = (u8::MAX, 0);
 
-/// A file is read, and written afresh, in parts of this size.
-const STRIDE: u64 = 32 << 10;
+/// A file is read, and written afresh, in parts of this size. Larger ones would stay in the heap.
+const STRIDE: u64 = 4 << 10;
 
-/// Memory holds the places of so many records, or of an eighth as many as are in order.
-const MOST_RECENT: usize = 2048;
+/// Memory holds the places of so many records, and of one more for every eight that are in order
+/// beyond a [`SMALL_STORE`], which costs little to write afresh.
+const MOST_RECENT: usize = 1024;
+const SMALL_STORE: usize = 16 << 10;
 
 pub(super) struct Tape {
     pub file: Arc<dyn Bytes>,
@@ -89,7 +91,8 @@ impl Tape {
         let mut tape = Tape {
             file: file.clone(),
             tip: Tip::EMPTY,
-            sorted: Vec::new(),
+            // One allocation, since each that it outgrew would stay in the heap.
+            sorted: Vec::with_capacity((file.len()? / STRIDE) as usize),
             sorted_count: 0,
             recent: BTreeMap::new(),
             live: [0; 256],
@@ -122,7 +125,7 @@ impl Tape {
     fn note_sorted(&mut self, key: Key, place: Place) {
         match self.sorted.last_mut() {
             Some((_, last))
-                if last.offset + last.len == place.offset && last.len + place.len <= PAGE =>
+                if last.offset + last.len == place.offset && last.len + place.len <= STRIDE =>
             {
                 last.len += place.len
             }
@@ -203,7 +206,8 @@ impl Tape {
 
     /// Whether memory holds `times` too many places.
     pub fn is_crowded(&self, times: usize) -> bool {
-        self.recent.len() > times * MOST_RECENT.max(self.sorted_count / 8)
+        self.recent.len()
+            > times * (MOST_RECENT + self.sorted_count.saturating_sub(SMALL_STORE) / 8)
     }
 }
 
@@ -225,7 +229,7 @@ impl Draft {
     }
 
     pub fn push(&mut self, key: Key, value: &[u8]) -> io::Result<()> {
-        if self.frame.room() > STRIDE {
+        if self.frame.room() + (RECORD_HEAD + value.len()) as u64 > STRIDE {
             self.tip = (self.tip).write(&*self.file, &std::mem::take(&mut self.frame))?;
         }
         self.frame.push(key, value);
