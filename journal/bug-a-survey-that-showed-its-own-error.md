@@ -16,8 +16,14 @@
 
 My first version tried every step. By calculation, a sound survey of 18 relays with five decimals then lands on thousandths of a minute about one time in ten, since each cell has a chance of 0.6. So only steps of about ten last digits or more are tried.
 
-**The receiver's notes** are `fix`, `sat`, `hdop` and `accuracy`, in any of the three formats, and in a GPX extension too. An `hdop` is a ratio and no length, so it refuses only over 5, and over the bound in metres: a corrected fix with an `hdop` of 1.5 is good to centimetres.
+That missed one row typed with three decimals among rows with seven, which passed for a row that had lost its last zeros. Each row's two cells are now weighed too, at odds
+divided by the number of rows. A row that repeats its planned place is exempt, since that may be round. The first version reckoned from the digits, and refused a sound survey of five decimals that was padded to eight. It now reckons from the column's lattice,
+and a row must also stand out from those with one decimal more. A lone row of five decimals among finer ones is still refused one time in a hundred.
 
-**Cost.** A survey with a poor fix needs that relay visited again. Metres that were rounded are not looked for, since a planned place may be round. A file that hides its error still passes.
+**The receiver's notes** were first four columns with lists of names. A second model wrote 37 poor surveys with makers' headings and units from memory, and 27 passed: `Lateral RMS`, `Horz_Prec`,
+`±45m`, `2D/DGPS`. Six still pass. The lists also made any table with two columns `accuracy` an error, which 0.7.0 took. Now every column that is not otherwise read is judged by the words of its
+heading (`doubts.rs`), in any of the three formats, and in a GPX extension too. Bare numbers under `fix` mean different things to different makers, so only 0 refuses. An `hdop` is a ratio and no length, so it refuses only over 5, and over the bound in metres: a corrected fix with an `hdop` of 1.5 is good to centimetres.
 
-**Tests:** `more_digits_do_not_mend_a_survey_that_was_rounded` and `a_fix_that_its_receiver_doubted_is_no_survey`.
+**Cost.** A survey with a poor fix needs that relay visited again. Metres that were rounded are not looked for, since a planned place may be round. A file that hides its error still passes, as does one whose converter dropped the notes: GPSBabel's GeoJSON has none.
+
+**Tests:** `more_digits_do_not_mend_a_survey_that_was_rounded`, `one_rounded_row_is_found_among_fine_ones`, `a_fix_that_its_receiver_doubted_is_no_survey` and `a_receiver_s_doubt_is_read_under_its_own_headings_and_units`.

@@ -13,6 +13,10 @@
 
 For the waypoints I first thought of skipping a column called `desc`. Each converter has another name for it, so the guard itself was what had to go.
 
+A second model put the crew's files through GDAL and GPSBabel, and three more sound ones were refused. GDAL's CSV heads its degrees `X` and `Y`, which were read as metres: a survey now takes them
+as degrees if that puts most rows near the origin. A shapefile cuts `tolerance_m` to `tolerance_`, which looked like a slip. And rows could mix metres and degrees only under `x_m` and `y_m`, not under `easting`.
+A CSV with its points as WKT is still not read.
+
 **Cost.** A search for two meshes plays twice the runs. The limit of 30 m on a mast is a judgement.
 
 **Bare `x,y` in feet** that make one mesh either way [cannot be told from metres](bug-feet-and-split-cells.md). That is now one of the promises' assumptions, and its test pins the warning.

@@ -402,6 +402,33 @@ fn more_digits_do_not_mend_a_survey_that_was_rounded() {
 }
 
 #[test]
+fn one_rounded_row_is_found_among_fine_ones() {
+    let folder = &Scratch::new();
+    let relays = planned_degrees(folder);
+    let ((id, lat, lon), others) = relays.split_first().unwrap();
+    let row = |(id, lat, lon): &(u16, f64, f64)| format!("{id},{lat:.7},{lon:.7}\n");
+    let fine = String::from_iter(others.iter().map(row));
+    for typed in [
+        format!("{lat:.3},{lon:.3}"),
+        format!("{lat:.4}000,{lon:.4}000"),
+    ] {
+        folder.write("built.csv", &format!("id,lat,lon\n{fine}{id},{typed}"));
+        folder.refuses("plan planned --runs 0 --built built.csv", "so few decimals");
+    }
+    // Among rows with five decimals, those zeros are luck.
+    let round = |degrees: f64| (degrees * 1e5).round() / 1e5;
+    let fair = others
+        .iter()
+        .map(|it| row(&(it.0, round(it.1), round(it.2))));
+    let sheet = format!(
+        "id,lat,lon\n{}{id},{lat:.4}000,{lon:.4}000",
+        String::from_iter(fair)
+    );
+    folder.write("built.csv", &sheet);
+    printed(folder, "plan planned --runs 0 --built built.csv");
+}
+
+#[test]
 fn a_fix_that_its_receiver_doubted_is_no_survey() {
     let folder = &Scratch::new();
     let (id, lat, lon) = planned_degrees(folder)[0];
@@ -435,15 +462,48 @@ fn a_fix_that_its_receiver_doubted_is_no_survey() {
 }
 
 #[test]
+fn a_receiver_s_doubt_is_read_under_its_own_headings_and_units() {
+    let folder = &Scratch::new();
+    let (id, lat, lon) = planned_degrees(folder)[0];
+    let notes = [
+        ("Lateral RMS", "18.4", "0.014"),
+        ("ESRIGNSS_H_RMS", "34", "1.2"),
+        ("Horz_Prec", "31", "0.8"),
+        ("osmand_accuracy", "48", "3"),
+        ("Accuracy", "±45m", "±12 ft"),
+        ("Accuracy", "9 m", "90 cm"),
+        ("hAcc (mm)", "30000", "1200"),
+        ("Satellites in Use", "2", "12"),
+        ("Max_PDOP", "22", "6"),
+        ("GPS Fix Type", "2D/DGPS", "3D/DGPS"),
+        ("Solution status", "Dead reckoning", "FIX"),
+        ("Fix quality", "6", "4"),
+        ("Vertical Accuracy (m)", "", "40"),
+        ("Fix time", "", "0"),
+    ];
+    let save = |headings: &str, cells: &str| {
+        let sheet = format!("id,lat,lon,{headings}\n{id},{lat},{lon},{cells}");
+        folder.write("built.csv", &sheet);
+        "plan planned --runs 0 --built built.csv"
+    };
+    for (heading, poor, _) in notes.into_iter().filter(|it| !it.1.is_empty()) {
+        folder.refuses(save(heading, poor), "survey this relay again");
+    }
+    let [headings, good] = [notes.map(|it| it.0), notes.map(|it| it.2)].map(|it| it.join(","));
+    printed(folder, save(&headings, &good));
+}
+
+#[test]
 fn the_crew_s_waypoints_come_back_through_a_map_program() {
     let folder = &Scratch::new();
     let row = |(id, lat, lon)| {
         format!(
-            "{lon},{lat},1204.5,2027/01/08 10:00,{id},,\"Stop 1: a listener, within 5 m\",,Flag,,3d,8,0.9\n"
+            "{lon},{lat},1204.5,2027/01/08 10:00,{id},6,\"Stop 1: a listener, within 5 m\",,Flag,,3d,8,0.9\n"
         )
     };
     let rows = String::from_iter(planned_degrees(folder).into_iter().map(row));
-    let header = "lon,lat,ele,time,name,cmt,desc,src,sym,type,fix,sat,hdop";
+    // As GDAL heads its coordinates, and as a shapefile cuts `tolerance_m` short.
+    let header = "X,Y,ele,time,name,tolerance_,desc,src,sym,type,fix,sat,hdop";
     folder.write("built.csv", &format!("{header}\n{rows}"));
     let said = printed(folder, "plan planned --runs 0 --built built.csv");
     assert!(said.contains("No relay has to be moved"), "{said}");

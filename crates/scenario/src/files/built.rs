@@ -7,15 +7,19 @@ use anyhow::Result;
 use quiet_mesh_core::{MAX_STATIONS, NotOneStation, Role, StationId, find_station};
 
 use super::Reader;
-use super::frame::{FAR_M, has_degrees};
-use super::precision::{check_fixes, check_rounding};
+use super::doubts::check_fixes;
+use super::frame::{FAR_M, LAT, LON, X, Y, has_degrees, x_and_y_are_degrees};
+use super::precision::check_rounding;
 use super::roster::{DUTIES, DUTY, ID, NAME, label, unescaped};
 use super::table::{Column, Row, Schema};
 use super::text::{fold, quote};
 use crate::{Station, Survey};
 
-/// Written for the crew, and of no use on the way back.
-const NOTES: [Column; 2] = [Column::plain(&["order"]), Column::plain(&["tolerance_m"])];
+/// Written for the crew, and of no use on the way back. A shapefile cuts a heading short.
+const NOTES: [Column; 2] = [
+    Column::plain(&["order"]),
+    Column::plain(&["tolerance_m", "tolerance"]),
+];
 /// The plan has each relay's duty, so another column that speaks of duties hides nothing.
 const SCHEMA: Schema = Schema::of_places(
     &[ID, NAME, DUTY.with_signs(&[]), NOTES[0], NOTES[1]],
@@ -31,7 +35,14 @@ impl Survey {
     /// The positions must be fine enough for `error_m`, or else for the scenario's bound or the usual one.
     pub fn take_built(&mut self, path: &Path, error_m: Option<f64>) -> Result<()> {
         let reader = Reader::default();
-        let table = reader.table(path, SCHEMA)?;
+        let mut table = reader.table(path, SCHEMA)?;
+        let is_in_degrees =
+            |row| (self.frame.origin).is_some_and(|it| x_and_y_are_degrees(row, it));
+        let in_degrees = table.rows().filter(|&it| is_in_degrees(it)).count();
+        if !has_degrees(&table) && !table.has_unit(X) && 2 * in_degrees > table.len() {
+            table.reread(X, LON);
+            table.reread(Y, LAT);
+        }
         table.require(&[if table.has(NAME) { NAME } else { ID }])?;
         if self.frame.origin.is_none() && has_degrees(&table) {
             return Err(table.error(
@@ -54,7 +65,7 @@ impl Survey {
         let bound_m = error_m.unwrap_or(planned.real_survey_error_m());
         check_fixes(&table, bound_m)?;
         if let Some(origin) = self.frame.origin {
-            check_rounding(&table, &places, origin, bound_m)?;
+            check_rounding(&table, (&places, &had), origin, bound_m)?;
         }
 
         let stations = &mut self.scenario.stations;

@@ -39,6 +39,8 @@ const HEAP_SAMPLES: usize = 101;
 pub(super) const MISSING_FIX_M: f64 = 500_000.0;
 /// What lies this far from all else is in another frame, or has a slip in a leading digit.
 pub(super) const FAR_M: f64 = 20_000.0;
+/// No fleet stands further from its origin.
+const WIDEST_M: f64 = 100_000.0;
 
 /// How a scenario's files may give positions.
 #[derive(Clone, Copy, Debug)]
@@ -165,9 +167,11 @@ fn by_degrees(
 ) -> Result<Vec<Place>> {
     table.require(&[LAT, LON])?;
     check_hemispheres(table)?;
-    let has_metres = is_stated && table.has_unit(X) && table.has_unit(Y);
+    let has_units = table.has_unit(X) && table.has_unit(Y);
+    let has_metres =
+        is_stated && table.has(X) && table.has(Y) && (has_units || !table.mentions_feet());
     let place = |row: Row| {
-        if has_metres && !gives_degrees(&row) {
+        if has_metres && !gives_degrees(&row) && (has_units || !x_and_y_are_degrees(row, origin)) {
             return in_metres(row);
         }
         let [lat, lon] = lat_lon(row)?;
@@ -176,6 +180,15 @@ fn by_degrees(
     let mut places: Vec<Place> = table.rows().map(place).collect::<Result<_>>()?;
     sources::reconcile(table, &mut places, (origin, is_stated), had)?;
     Ok(places)
+}
+
+/// A map program calls its degrees X and Y. Metres could pass for them only on a few square metres.
+pub(super) fn x_and_y_are_degrees(row: Row, origin: Origin) -> bool {
+    let [lon, lat] = [X, Y].map(|it| row.number(it, -180.0, 180.0).ok());
+    let place = lat
+        .zip(lon)
+        .and_then(|(lat, lon)| origin.place(lat, lon).ok());
+    place.is_some_and(|it| it.x_m.hypot(it.y_m) < WIDEST_M)
 }
 
 /// The median is not drawn away by a bad fix, nor by the antimeridian.

@@ -11,8 +11,8 @@ use xml::common::Position;
 use xml::reader::{ErrorKind, XmlEvent};
 
 use super::delimited::tidy;
+use super::doubts::Note;
 use super::json::Properties;
-use super::precision::QUALITIES;
 use super::roster::NAME;
 use super::shapes::{Feature, Shapes};
 use super::text::{error_at, quote};
@@ -112,7 +112,7 @@ fn items(path: &Path, bytes: &[u8]) -> Result<(Vec<Item>, Vec<Item>)> {
             }
             XmlEvent::Characters(text) if is_read(&open) => {
                 let texts = &mut waypoints.last_mut().expect("one is open").texts;
-                *texts.entry(open[open.len() - 1].clone()).or_default() += &text;
+                *texts.entry(open[2..].join("_")).or_default() += &text;
             }
             XmlEvent::EndElement { .. } => drop(open.pop()),
             XmlEvent::EndDocument => return Ok((waypoints, ways)),
@@ -126,8 +126,7 @@ fn is_read(open: &[String]) -> bool {
     let [_, item, between @ .., tag] = open else {
         return false;
     };
-    let is_quality = QUALITIES.iter().any(|it| it.rank(tag).is_some());
-    item == "wpt" && (is_quality || between.is_empty() && tag == NAME.name())
+    item == "wpt" && (Note::under(tag).is_some() || between.is_empty() && tag == NAME.name())
 }
 
 fn position(attributes: &[OwnedAttribute]) -> Result<Coord, String> {

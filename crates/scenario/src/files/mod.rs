@@ -7,6 +7,7 @@ mod built;
 mod crew;
 mod crs;
 mod delimited;
+mod doubts;
 mod events;
 mod feet;
 mod folder;

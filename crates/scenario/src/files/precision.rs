@@ -1,4 +1,4 @@
-//! Whether a survey can be as good as its fence needs, by what the file itself shows.
+//! Whether a survey's degrees were rounded more coarsely than its fence allows.
 
 use anyhow::Result;
 use quiet_mesh_core::{Origin, Place};
@@ -6,70 +6,40 @@ use quiet_mesh_core::{Origin, Place};
 use super::frame::{LAT, LON, gives_degrees, lat_lon, median};
 use super::sources::{DEGREE_M, SLACK_M, last_digit};
 use super::table::{Column, Row, Table};
-use super::text::{fold, quote};
 
-const FIX: Column = Column::plain(&["fix", "fix_type", "fix_quality", "fix_status", "gps_fix"]);
-const SATELLITES: Column = Column::plain(&["sat", "sats", "satellites", "num_sats", "sats_used"]);
-const HDOP: Column = Column::decimal(&["hdop"]);
-const ACCURACY: Column = Column::decimal(&[
-    "accuracy_m",
-    "accuracy",
-    "horizontal_accuracy",
-    "horizontal_accuracy_m",
-    "h_acc",
-    "hrms",
-    "eph",
-]);
-/// What a receiver notes of each fix. Any table of positions may have them.
-pub(super) const QUALITIES: [Column; 4] = [FIX, SATELLITES, HDOP, ACCURACY];
-
-/// Folded. A fix in two dimensions assumes a height, whose error moves it sideways.
-const POOR_FIXES: [&str; 8] = [
-    "none", "no", "nofix", "0", "false", "invalid", "2d", "2dfix",
-];
-const LEAST_SATELLITES: f64 = 4.0;
-/// Above this, a fix is out by at least as many metres.
-const FAIR_HDOP: f64 = 5.0;
 /// What degrees are rounded to: decimals of a degree, of a minute and of a second.
 const ROUNDINGS: [f64; 3] = [1.0, 1.0 / 60.0, 1.0 / 3600.0];
 /// Degrees were rounded if luck puts so many of them on round numbers less often than this.
 const LUCK: f64 = 1e-3;
 
-/// Refuses a position that its receiver did not trust to `bound_m`.
-pub(super) fn check_fixes(table: &Table, bound_m: f64) -> Result<()> {
-    for row in table.rows() {
-        let noted = |column| row.number(column, 0.0, f64::MAX).ok();
-        let is_poor = [
-            POOR_FIXES.contains(&fold(row.text(FIX)).as_str()),
-            // Some programs write 0 for what they do not know.
-            noted(SATELLITES).is_some_and(|it| it > 0.0 && it < LEAST_SATELLITES),
-            noted(HDOP).is_some_and(|it| it > FAIR_HDOP.max(bound_m)),
-            noted(ACCURACY).is_some_and(|it| it > bound_m.max(SLACK_M)),
-        ];
-        if let Some((column, _)) = QUALITIES.into_iter().zip(is_poor).find(|it| it.1) {
-            return Err(row.error(column, format!(
-                "{} says that this position may be over the {bound_m} m out that the fence allows for; \
-                 survey this relay again",
-                quote(row.text(column))
-            )));
-        }
-    }
-    Ok(())
-}
-
 /// Refuses `places` that are read from degrees whose rounding alone can put them over `bound_m` out.
+/// The place that a row `had` in the plan may be round by design.
 pub(super) fn check_rounding(
     table: &Table,
-    places: &[Place],
+    (places, had): (&[Place], &[Option<Place>]),
     origin: Origin,
     bound_m: f64,
 ) -> Result<()> {
-    let rows = table.rows().zip(places).filter(|it| gives_degrees(&it.0));
+    let rows = (table.rows().zip(places.iter().zip(had))).filter(|it| gives_degrees(&it.0));
     let column = |axis| Vec::from_iter(rows.clone().map(|(row, _)| Angle::of(row, axis)));
-    let axes = [LAT, LON].map(|axis| (axis, usual_step(&column(axis))));
-    for (row, &place) in rows.clone() {
-        let [north_m, east_m] =
-            axes.map(|(axis, usual)| DEGREE_M * Angle::of(row, axis).step(usual) / 2.0);
+    let usual = [LAT, LON].map(|axis| usual_step(&column(axis)));
+    let pair = |row| {
+        [(LAT, usual[0]), (LON, usual[1])].map(|(axis, last_digit)| Angle {
+            last_digit,
+            ..Angle::of(row, axis)
+        })
+    };
+    let is_new = |place, had: &Option<Place>| had.is_none_or(|it| it.distance(place) > SLACK_M);
+    let surveyed = rows
+        .clone()
+        .filter(|(_, (place, had))| is_new(**place, had));
+    let odd = odd_steps(&Vec::from_iter(surveyed.map(|it| pair(it.0))), usual);
+    for (row, (&place, had)) in rows.clone() {
+        let is_own = |&step: &f64| is_new(place, had) && are_multiples(&pair(row), step);
+        let own = odd.iter().copied().filter(is_own).fold(0.0, f64::max);
+        let steps = [(LAT, usual[0]), (LON, usual[1])]
+            .map(|(axis, usual)| Angle::of(row, axis).step(usual));
+        let [north_m, east_m] = steps.map(|it| DEGREE_M * it.max(own) / 2.0);
         let off_m = north_m.hypot(east_m * origin.lat.to_radians().cos());
         let [lat, lon] = lat_lon(row)?;
         if off_m > bound_m.max(SLACK_M) && origin.place(lat, lon).is_ok_and(|it| it == place) {
@@ -114,6 +84,15 @@ impl Angle {
     }
 }
 
+fn are_multiples(pair: &[Angle; 2], step: f64) -> bool {
+    pair.iter().all(|it| it.is_multiple(step))
+}
+
+fn steps() -> impl Iterator<Item = f64> {
+    let decimals = |unit: f64| (0..7).map(move |count| unit / 10_f64.powi(count));
+    ROUNDINGS.into_iter().flat_map(decimals)
+}
+
 /// What most of a column was rounded to. Its digits do not show that: a cell may have lost its last
 /// zeros, been padded with more, or been converted from whole seconds.
 fn usual_step(column: &[Angle]) -> f64 {
@@ -123,10 +102,20 @@ fn usual_step(column: &[Angle]) -> f64 {
         let chance = |it: &&Angle| (2.0 * it.blur().min(written / 2.0).max(1e-9) / step).min(1.0);
         4 * round.len() >= 3 * column.len() && round.iter().map(chance).product::<f64>() < LUCK
     };
-    let decimals = |unit: f64| (0..7).map(move |count| unit / 10_f64.powi(count));
-    let steps = ROUNDINGS.into_iter().flat_map(decimals);
-    steps
+    steps()
         .filter(|&it| it > 9.0 * written)
         .filter(is_usual)
         .fold(written, f64::max)
+}
+
+/// What some rows were rounded to, where the others have the `usual` steps.
+fn odd_steps(rows: &[[Angle; 2]], usual: [f64; 2]) -> Vec<f64> {
+    let count = |step| rows.iter().filter(|it| are_multiples(it, step)).count();
+    let tries = (ROUNDINGS.len() * rows.len()) as f64;
+    let is_odd = |&step: &f64| {
+        let chance: f64 = usual.iter().map(|it| it.max(2e-9) / step).product();
+        // Of many rows with one decimal more, a few end in zeros by luck.
+        tries * chance < LUCK && 2 * count(step) > count(step / 10.0)
+    };
+    steps().filter(is_odd).collect()
 }

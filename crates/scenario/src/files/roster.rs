@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::Result;
 use quiet_mesh_core::{MAX_STATIONS, Origin, Place, Role, StationId, find_station};
 
-use super::frame::{Frame, X, has_degrees, largest_pile};
+use super::frame::{Frame, X, gives_degrees, largest_pile};
 use super::table::{Column, Row, Schema, Table};
 use super::text::{fold, quote};
 use super::{Reader, feet, ground, numbers, summaries};
@@ -98,7 +98,7 @@ impl Roster {
         } else if spacing_m.is_some() {
             reader.warn(path, "most stations are under a hundredth of the range from another; are the units right?");
         }
-        if table.has(X) && !table.has_unit(X) && !has_degrees(&table) {
+        if table.has(X) && !table.has_unit(X) && !table.rows().all(|it| gives_degrees(&it)) {
             let advice = "call the columns `x_ft` and `y_ft`, or `x_m` and `y_m`";
             if feet::would_join(&places, range_m) {
                 return Err(table.error(format!(

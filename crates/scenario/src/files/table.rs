@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Error, Result, anyhow, ensure};
 
+use super::doubts::Note;
 use super::frame::{LAT, LON, PLACING};
 use super::numbers::{self, Mark};
-use super::precision::QUALITIES;
 use super::roster::NAME;
 use super::sources::{NOTED_LAT, NOTED_LON};
 use super::text::{error_at, fold, quote, resembles};
@@ -169,8 +169,7 @@ impl Table {
             cells,
             indices: Vec::new(),
         };
-        let qualities = QUALITIES.into_iter().filter(|_| schema.has_positions);
-        for column in (schema.columns().chain([NOTED_LAT, NOTED_LON])).chain(qualities) {
+        for column in schema.columns().chain([NOTED_LAT, NOTED_LON]) {
             table.locate(column)?;
         }
         table.check_unread_columns(reader, schema)?;
@@ -228,7 +227,9 @@ impl Table {
                     )));
                 }
             }
-            skipped.push(quote(heading));
+            if !schema.has_positions || Note::under(heading).is_none() {
+                skipped.push(quote(heading));
+            }
         }
         if !skipped.is_empty() {
             reader.warn(
@@ -241,24 +242,33 @@ impl Table {
 
     /// The heading and the filled cells of each column that is neither read, empty nor called notes.
     pub(super) fn unread(&self) -> impl Iterator<Item = (&str, Vec<&str>)> {
-        let headings = self.cells.headings.iter().enumerate();
-        let others =
-            headings.filter(move |&(index, heading)| !self.reads(index) && !is_notes(heading));
+        let others = self.other_headings().filter(|it| !is_notes(it.1));
         others.filter_map(|(index, heading)| {
             let cells = self.rows().filter_map(|row| row.cells.get(index));
             let filled: Vec<&str> = cells
                 .map(String::as_str)
                 .filter(|it| !it.is_empty())
                 .collect();
-            (!filled.is_empty()).then_some((heading.as_str(), filled))
+            (!filled.is_empty()).then_some((heading, filled))
         })
+    }
+
+    /// The index and the heading of each column that is not read.
+    pub(super) fn other_headings(&self) -> impl Iterator<Item = (usize, &str)> {
+        let headings = self.cells.headings.iter().map(String::as_str).enumerate();
+        headings.filter(|it| !self.reads(it.0))
+    }
+
+    /// Takes the column that was found as `found` for `meant`.
+    pub(super) fn reread(&mut self, found: Column, meant: Column) {
+        self.indices.retain(|it| it.0 != meant);
+        (self.indices.iter_mut().filter(|it| it.0 == found)).for_each(|it| it.0 = meant);
     }
 
     /// A decimal comma makes two cells of one, and pushes the row's numbers a column on. So the row
     /// has two whole numbers side by side, and a number just past the last that is read.
     fn check_shifted_rows(&self) -> Result<()> {
-        let decimals =
-            (self.indices.iter()).filter(|(it, _)| it.has_decimals && !QUALITIES.contains(it));
+        let decimals = self.indices.iter().filter(|(it, _)| it.has_decimals);
         let last = decimals.map(|&(_, index)| index).max();
         let Some(last) = last.filter(|_| self.cells.split_at_commas) else {
             return Ok(());
@@ -392,8 +402,11 @@ fn is_notes(heading: &str) -> bool {
 impl<'a> Row<'a> {
     /// The cell's text, which is empty if the table lacks the column.
     pub(super) fn text(self, column: Column) -> &'a str {
-        let cell = self.table.index(column).and_then(|it| self.cells.get(it));
-        cell.map_or("", String::as_str)
+        self.table.index(column).map_or("", |it| self.cell(it))
+    }
+
+    pub(super) fn cell(self, index: usize) -> &'a str {
+        self.cells.get(index).map_or("", String::as_str)
     }
 
     /// What the file calls a column, folded.

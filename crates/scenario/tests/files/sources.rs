@@ -137,4 +137,9 @@ fn beside_an_origin_each_row_may_give_degrees_or_metres() {
     assert_eq!((places[1].x_m, places[2].y_m.round()), (40.0, 223.0));
     let refusal = stations(&rows.replace("60.002,8", ",")).unwrap_err();
     assert!(refusal.to_string().contains("line 4"), "{refusal}");
+
+    let bare = rows.replace("x_m,y_m", "easting,northing");
+    assert_eq!(stations(&bare).unwrap().scenario.positions(), places);
+    let refusal = stations(&bare.replace("40,100", "8.001,60.001")).unwrap_err();
+    assert!(refusal.to_string().contains("line 3"), "{refusal}");
 }
