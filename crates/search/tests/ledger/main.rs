@@ -4,6 +4,7 @@ mod attempts;
 mod histories;
 mod late_wipes;
 mod replacements;
+mod two_logs;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
