@@ -163,7 +163,8 @@ impl Delivery {
         if let Fate::Lost { .. } = fate {
             let lost = receipt.number.map(|_| receipt.first_run);
             self.submission.replaces = self.submission.replaces.max(lost);
-            if lost.is_some() && self.submission.set.is_some() {
+            // The first loss keeps a reading in its place, and a correction in its season.
+            if lost.is_some() && self.submission.add.is_none_or(|it| it < 0) {
                 self.submission.receipt.get_or_insert(receipt.clone());
             }
             // No input is known to be lost before its first run has ended.
@@ -176,5 +177,26 @@ impl Delivery {
             self.receipt = Some(receipt);
         }
         self.fate = Some(fate);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_correction_that_is_lost_twice_is_sent_with_its_first_receipt() {
+        let mut delivery = Delivery::new(Submission {
+            add: Some(-5),
+            ..Submission::add(0)
+        });
+        for run in [7, 14] {
+            let receipt = format!("{run}-00000000000000ab-0").parse().unwrap();
+            let fate = Fate::Lost { run };
+            delivery.tracked(Tracked { fate, receipt });
+        }
+        let sent = delivery.submission();
+        let first_run = sent.receipt.as_ref().map(|it| it.first_run);
+        assert_eq!((sent.replaces, first_run), (Some(14), Some(7)));
     }
 }
