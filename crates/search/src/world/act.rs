@@ -226,10 +226,8 @@ impl<D: Drive> World<D> {
     fn lose_store(&mut self, station: StationId, kind: RecordedFault, mut image: D::Image) {
         let name = ["rollbacks", "wipes"][usize::from(kind == RecordedFault::Wipe)];
         self.ail(station, kind, name);
-        // A station goes on when it cannot write the second copy of its log. And a backup from a wrong
-        // time passes for later than a log that was begun since.
-        let own = &self.dossiers[usize::from(station)];
-        let is_whole = !(own.was_torn || own.was_misled && own.machine.disk != 0);
+        // A station goes on when it cannot write the second copy of its log.
+        let is_whole = !self.dossiers[usize::from(station)].was_torn;
         let keeps_log = self.logs_kept > 0.0 && self.rng.random_bool(self.logs_kept) && is_whole;
         if keeps_log {
             image = D::beside(image, self.sim[station].store.image(self.rng.random()));

@@ -225,7 +225,6 @@ impl<D: Drive> World<D> {
         started.expect("a sound disk boots");
         self.sim[id].advance(Time::At { run, slot });
         self.sim[id].keys = keys;
-        self.dossiers[usize::from(id)].was_misled = true;
         self.witness.count("clocks that ran ahead", true);
         self.act_all(actions);
         self.act_all([Action::Crash(id), Action::Start(id)]);

@@ -73,7 +73,6 @@ struct Dossier<Image> {
     ailments: Vec<RecordedFault>,
     has_bad_disk: bool,
     was_torn: bool,
-    was_misled: bool,
     /// The latest run in which it was not up with a sound disk throughout.
     troubled_in: Option<Run>,
     /// The run of its latest wipe or rollback.
