@@ -163,7 +163,8 @@ impl Delivery {
         if let Fate::Lost { .. } = fate {
             let lost = receipt.number.map(|_| receipt.first_run);
             self.submission.replaces = self.submission.replaces.max(lost);
-            if lost.is_some() && self.submission.set.is_some() {
+            // The first receipt keeps a reading in its place, and a correction in its season.
+            if lost.is_some() && self.submission.add.is_none_or(|it| it < 0) {
                 self.submission.receipt.get_or_insert(receipt.clone());
             }
             // No input is known to be lost before its first run has ended.

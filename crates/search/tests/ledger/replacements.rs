@@ -1,7 +1,7 @@
 //! X's id goes to other hardware, and that epoch is taken back.
 
 use quiet_mesh_client::Delivery;
-use quiet_mesh_core::{Change, Fate, Input, MemoryStore, Receipt, Refusal, Stamp, Time};
+use quiet_mesh_core::{Change, Fate, Input, MemoryStore, Receipt, Refusal, Stamp, Time, Tracked};
 use quiet_mesh_search::{clique, refit};
 use quiet_mesh_sim::{Host, Sim};
 
@@ -685,4 +685,26 @@ fn an_unanswered_input_that_the_replacement_calls_lost_is_delivered_to_the_hardw
     }
     assert!(matches!(delivery.fate(), Some(Fate::Counted { .. })));
     assert_eq!((fleet.play(1), fleet.dropped()), (105, Vec::new()));
+}
+
+#[test]
+fn a_correction_that_is_lost_twice_stays_in_the_season_that_first_took_it() {
+    let (mut fleet, input) = (Fleet::new(), by(-40).key("k"));
+    let mut delivery = Delivery::new((&input).into());
+    let first = fleet.offer(input).unwrap().receipt;
+    fleet.wipe(Lost);
+    fleet.new_season();
+    fleet.add(50);
+    fleet.play(3);
+    // A machine that had missed the season took it again, and lost it too.
+    let mut second = first.clone();
+    second.first_run = fleet.next_run() - 1;
+    for receipt in [first, second] {
+        let fate = Fate::Lost {
+            run: receipt.first_run,
+        };
+        delivery.tracked(Tracked { fate, receipt });
+    }
+    let resent = fleet.offer(delivery.submission().try_into().unwrap());
+    assert_eq!(resent, Err(Refusal::SeasonClosed));
 }
