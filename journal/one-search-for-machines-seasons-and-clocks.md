@@ -46,4 +46,52 @@ The simulator has no daemon, whose gate refuses inputs at hardware that knows it
 **What it cannot reach.** Over 64 starts that each took an input, since a history has 20 marks. The five rows about stores of earlier releases, since it plays one build. Images on both sides of a cut, since one machine of an id is on the air at a time.
 The rows about `rekey`, `rovers_heard`, the stand-in's clock, `check`, exports and feet, which are not about inputs. A run that all abort and that counts is reached in about one seed in four, and allowed.
 
-**A fault of the judge.** `check` called a true `counted` false, if the run that counted the input was the last of its season and nobody had told it.
+## What it found in the log
+
+The log's rules had passed a model. The first build of them failed 94 seeds of 600, mostly in what the model had left out: two attempts with one key, and a wrong clock. Each of these is mended.
+
+| Fault | How often |
+|---|---|
+| A machine that held a lost attempt rewrote the receipt of the resend. That gave a false `lost`, and a double count | 30 of 600 |
+| The same after a wrong clock, and the same by a repeat's answer | 1 of 1,000; 3 of 8,000 |
+| Hardware that was replaced before run 0 shared term 0 with its replacement, which gave a false `counted` | 1 of 600 |
+| A spare's input was called counted by the first hardware, after a lost log | 3 of 8,000 |
+| A wrong clock before run 0 dated an input a run late, and a backup then counted it twice | 1 of 500 |
+| A client resumed an unanswered input from the wrong run, which counted it twice | Up to 4 of 8,000 |
+| A receipt from a wrong clock waited for 900 runs | Up to 14 of 8,000 |
+| A client that was told `lost` with no number got `unsettled` for ever from hardware that came back | 1 of 6,000 |
+| A correction that was lost twice took from a later season | 3 of 10,000 |
+| `unknown` to a waiting client where 0.7.0 knew, in three ways | 9 of 400 |
+
+**Faults of the judges.** `check` called a true `counted` false if nobody had told the run that counted the input, and a true `lost` false for a correction just before a season. The search let a fleet's only rover have a spare, which is a quorum by itself.
+
+**A wrong turn.** One failing history, a backup from a wrong time beside a newer log, was at first taken out of the search as allowed. A second reader, a model, objected. It is played again, and mostly mended.
+Three older generators of histories were folded into the search, and put back for the same reason: each plays something that the search does not.
+
+## What is left
+
+With `--machines --own-entries --stations 4 --runs 16`, 9 seeds of 10,000 failed. Three were the correction above. Only the first two rows were traced.
+
+| Seed | What happens | Seeds |
+|---|---|---|
+| 8567 | A lost input is sent again to a spare, with no answer. A new process resumes from the last receipt, and the machine in service takes it. It counts twice when the spare joins | 1 |
+| 3768 | Hardware that is back is asked by first run and key, and calls its dropped attempt `lost`. The replacement had counted the key | 2 |
+| 8359 | An input leaves a kept log unlisted. The likely cause is a backup from a wrong time, beside a log that has held no newer book | 2 |
+| 7838 | A false `counted`, with a copy | 1 |
+| 914, with `--cells --orders --epochs` too | A false `lost`, with a spare | 1 of 1,500 |
+| 1818, with no options | `unknown` to a client that waits | 1 of 2,000 |
+
+The search also excuses three things: `unknown` after two lost logs in one recovery or across a season, a copy's word on an input that another took while it claimed, and a spare's input that is asked after with no receipt, which it does not play.
+
+## Its controls
+
+25 of `plant-bugs`' bugs are new or refitted for the log and its files. They were played from one build in which each could be switched on, and not by the script, whose builds take hours. Each was found.
+
+| Found by | Bugs |
+|---|---|
+| The search, within 20 seeds | 13 |
+| Within 100 | An entry that brings the last season's tally, a lost correction that is taken in the next season, a loss that is told of a spare's input, an acknowledgement before the sync |
+| At seed 472 | A dropped key that is taken afresh |
+| A scripted test alone | 7. The search was tried on two, and missed both in 1,000 seeds: stamps that are runs alone, which only drop a spare's inputs and list them, and a correction that the next season's inputs cover |
+
+`check` also found a recovery that trusts its own log in records of `simulate` and of `cluster`, with and without load.

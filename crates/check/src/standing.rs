@@ -71,18 +71,11 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
         // One whose first run begins a season was taken in the season before.
         facts.season_start(next) >= first_run.max(1)
     };
-    // A season can end on a run that counts though nobody told it.
+    // A run can count though nobody told it. Later sums of its season must then have the input.
     let is_hidden = |told: ClockReading| {
-        let mut followed = (facts.decisions.keys()).filter_map(|&run| followed(facts, run));
-        followed.any(|untold| {
-            let next_told = facts.decisions.range(untold..).next().map(|it| *it.0);
-            let start = facts.season_start(next_told.unwrap_or(untold));
-            let last_told = facts.decisions.range(..start).next_back().map(|it| *it.0);
-            (first_run..=told.run.max(0) as Run).contains(&untold)
-                && next_told != Some(untold)
-                && first_run < start
-                && last_told < Some(untold)
-        })
+        let followed = (facts.decisions.keys()).filter_map(|&run| followed(facts, run));
+        let mut untold = followed.filter(|run| !facts.decisions.contains_key(run));
+        untold.any(|run| first_run <= run && run as i64 <= told.run)
     };
     let is_correction = matches!(input.change, OfferedChange::Subtract(_));
     match input.fate {

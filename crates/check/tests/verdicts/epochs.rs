@@ -102,11 +102,13 @@ fn a_correction_can_be_lost_if_its_first_run_begins_a_season_and_not_after() {
 }
 
 #[test]
-fn only_a_season_that_ends_untold_can_have_counted_an_input_unseen() {
+fn only_an_untold_run_before_the_answer_can_have_counted_an_input_unseen() {
     let opened = |story| play(epoch(story, &ALL, 1), &ALL, &ALL, [0, 0]);
     let counted = |story: Story| story.fate(2, ToldFate::Counted);
     counted(opened(begun().play(abort))).breaks(&[]);
     counted(opened(begun())).breaks(&[Rule::Reported]);
-    let untold_later = opened(begun()).play(abort);
-    counted(play(untold_later, &ALL, &ALL, [0, 0])).breaks(&[Rule::Reported]);
+    opened(counted(begun()).play(abort)).breaks(&[Rule::Reported]);
+    let without_2 = || counted(play(begun().play(abort), &ALL, &[2], [10, 18]));
+    play(without_2(), &ALL, &[], [18, 18]).breaks(&[]);
+    play(without_2(), &ALL, &[], [15, 15]).breaks(&[Rule::Counted]);
 }

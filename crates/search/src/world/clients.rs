@@ -112,6 +112,8 @@ impl Client {
             (Err(refusal), _) if refusal.is_temporary() => return,
             // An earlier try may be on the disk, so it stays unanswered.
             (Err(Refusal::Underflow { .. }), None) if self.first_run.is_none() => {}
+            // A correction that its season's end has made void.
+            (Err(Refusal::SeasonClosed), None) if witness.season_from > 0 => {}
             (Err(refusal), _) => witness.flaw(station, format!("refused an input: {refusal}")),
         }
         self.is_due = false;
