@@ -208,3 +208,14 @@ fn a_seed_replays_step_for_step() {
     assert_eq!(trace(1), trace(1));
     assert_ne!(trace(1), trace(2));
 }
+
+/// Fails with what the judge says of one seed of machines that come and go.
+#[track_caller]
+fn machines_pass(seed: u64, own_entries: bool) {
+    let trial = Trial {
+        own_entries,
+        ..MACHINES
+    };
+    let sweep = Sweep::of::<MemoryStore>(trial, seed..seed + 1, || ());
+    assert!(sweep.passed(), "{sweep}");
+}
