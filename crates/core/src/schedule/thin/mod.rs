@@ -12,6 +12,7 @@ mod guest;
 mod law;
 mod layout;
 mod roll_call;
+mod stand_ins;
 mod timetable;
 mod waves;
 
