@@ -4,7 +4,6 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::stand_ins::turns_of;
 use super::{Act, Block, DEPUTIES, KeyedDice, Layout, RollCall, Stage, Thrower, Timetable};
 use crate::thin::{Gauges, Index, Opening, Step};
 use crate::{Draws, Run, Slot};
@@ -36,8 +35,8 @@ pub struct Duty {
     gauges: Gauges,
     roll_call: RollCall,
     pledges: Pledges,
-    /// The stations in whose turns it speaks, outward and inward.
-    turns_of: [Vec<Index>; 2],
+    /// The stations whose turns it has: itself, and those near it that are down.
+    turns_of: Vec<Index>,
     /// Its place among the deputies.
     deputy: Option<usize>,
     is_author: bool,
@@ -65,7 +64,7 @@ impl Duty {
         Duty {
             roll_call: RollCall::missed(layout.clone(), station),
             pledges: Pledges::default(),
-            turns_of: [vec![station], vec![station]],
+            turns_of: vec![station],
             deputy: None,
             is_author: false,
             layout,
@@ -89,8 +88,7 @@ impl Duty {
             self.roll_call = RollCall::new(layout.clone(), station, self.run, &self.gauges);
         }
         if block.stage == Stage::Naming {
-            let is_up = self.roll_call.is_up();
-            self.turns_of = [false, true].map(|it| turns_of(layout, station, is_up, it));
+            self.turns_of.extend(self.roll_call.bequeathers());
         }
         if let Some(colour) = layout.colour(station)
             && block.index == block.roll_call + 1
@@ -236,12 +234,11 @@ impl Duty {
                 | Stage::Spread
                 | Stage::Count
                 | Stage::Decision => {
-                    let is_inward = block.stage.is_inward();
-                    let is_first = is_inward && offset < shape.first_turns();
-                    let mut stations = match is_first {
-                        true => core::slice::from_ref(&self.station).iter(),
-                        false => self.turns_of[usize::from(is_inward)].iter(),
-                    };
+                    let is_first = block.stage.is_inward() && offset < shape.first_turns();
+                    let mut stations =
+                        self.turns_of
+                            .iter()
+                            .take(if is_first { 1 } else { usize::MAX });
                     let has_turn = stations.any(|&it| layout.has_turn(it, block.stage, offset));
                     or_listen(has_turn.then_some(if is_first { half_way } else { top }))
                 }

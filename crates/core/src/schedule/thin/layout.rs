@@ -141,9 +141,11 @@ impl Layout {
         self.places[usize::from(a)].distance(self.places[usize::from(b)])
     }
 
-    /// How far a station is from the centre, along the fence.
-    pub(super) fn depth_m(&self, station: Index) -> f64 {
-        self.depths_m[usize::from(station)]
+    /// How ill one station would do in another's turns. To be as far along the fence counts most, so
+    /// that guards bridge a flood.
+    pub(super) fn unlikeness_m(&self, a: Index, b: Index) -> f64 {
+        let [depth_a, depth_b] = [a, b].map(|it| self.depths_m[usize::from(it)]);
+        (depth_a - depth_b).abs() + self.apart_m(a, b) / 4.0
     }
 
     /// 0 at the centre, and higher further out.

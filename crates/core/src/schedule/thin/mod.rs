@@ -12,7 +12,6 @@ mod guest;
 mod law;
 mod layout;
 mod roll_call;
-mod stand_ins;
 mod timetable;
 mod waves;
 

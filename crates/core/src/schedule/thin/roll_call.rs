@@ -149,8 +149,18 @@ impl RollCall {
         }
     }
 
-    /// Whether any verdict has each station up, of those that have it on their roll.
-    pub(super) fn is_up(&self) -> &BTreeMap<Index, bool> {
-        &self.is_up
+    /// Those that are down, and that no station which is up stands in for better than this one. It takes their turns.
+    pub(super) fn bequeathers(&self) -> impl Iterator<Item = Index> {
+        let others = |is_up| {
+            (self.is_up.iter())
+                .filter(move |it| *it.1 == is_up)
+                .map(|it| *it.0)
+        };
+        others(false).filter(move |&down| {
+            let claim = |it| (self.layout.unlikeness_m(down, it) as u64, it);
+            let is_near =
+                self.layout.apart_m(down, self.station) < self.layout.fence().design.reach_m;
+            is_near && others(true).all(|it| claim(it) >= claim(self.station))
+        })
     }
 }
