@@ -30,7 +30,7 @@ No fleet plays it yet. [What is left](#what-is-left-to-build) is at the end, in 
 
 The colours take turns slot by slot, so a camp shares itself among its cells all along, and one roll call serves them all. No block is borrowed.
 
-A fixed station's plan is made by `Duty`, which is told only what other fixed stations said of themselves. So the author is chosen by how many frames it heard, and not by how many entries: it has slots of its own. A rover's plan is made by `Guest`. A rover speaks for two contests after an invitation or an echo, so a design's `travel_m` must allow for 35 ms here, and for seconds on LoRa.
+A fixed station's plan is made by `Duty`, which is told only what other fixed stations said of themselves. So the author is chosen by how many frames it heard, and not by how many entries: it has slots of its own. A rover's plan is made by `Guest`. A rover speaks for two contests after an invitation or an echo, so a design's `travel_m` must allow for those and for the whole poll: 75 ms here, and 5 s on LoRa. Nothing checks that yet.
 
 ## Figures
 
@@ -46,6 +46,30 @@ The share of live rovers that commit as members, with 5% of all stations down an
 | 12 | 198 | 835 | 98.9% | 98.8% | 96.3% |
 
 So it is under 1 s, and short of 99%. Nearly every rover that is invited is counted, so the first two columns are the fence's: it is laid to serve 99% before any frame is lost. Packed camps lose two points more where one cell has two camps.
+
+These have no parcels and no notice, which should add about 40 ms. The channel has an exact survey, no drift, and posts that hear as rovers do. Other cases, at 10 colours and with rovers spread evenly:
+
+| Case | Runs | Invited | Counted | Aborts |
+|---|---|---|---|---|
+| None down, and 5% die in mid-run | 100 | 99.9% | 99.8% | 0 |
+| The station at the centre dies in every run | 60 | 98.7% | 98.7% | 0 |
+| A fork, a loop and a hairpin, in 777, 742 and 801 ms | 12 each | 98.3, 98.9, 98.9% | 98.3, 98.9, 97.8% | 0 |
+| `Design::reference(2)`, with two callers: 286 stations, 846 ms | 24 | 97.9% | 97.9% | 0 |
+| LoRa at SF5: 56 s | 4 | 98.9% | 98.9% | 0 |
+| A rockfall of 500 m | 24 | 95.6% | 95.6% | 0 |
+| Shadowing of 15%, drawn alone for each path, after 60 runs of measuring | 24 | 97.2% | 97.2% | 0 |
+| **The same at 50%** | 24 | 96.8% | **53%** | 3 |
+| **A flood of 1.5 km** | 24 | 90.2% | **70%** | 4 |
+
+For 10,000 rovers on 150 km the timetable has 2.3 s, with 1,020 stations. One such run did not end in four minutes of our player, so that is not played.
+
+### What does not work yet
+
+- **A flood.** Guards still join the fence in 98 of 100, mostly by a single one. But each station works out its stand-ins from the verdicts that it has heard, so two often take one turn, and the aborts that we looked at had the flood at the centre. Giving more turns to the gap's edges, and to the guard that reaches both, counted 68% and 66%; it is the commit "Try to bridge a flood by giving turns to its edges and its guards".
+  All must go by one list. We would gather the verdicts' list of who is down to the root, in frames that no rover affects, flood it with the next naming, and lay the waves on the live stations from the true root.
+- **Shadowing of 50%.** Listeners open, and then hear few rovers. Answers that collide read as steps that do not reach, so covers probably rise until they jam. On an earlier fence, margins of 1.25, 2.5 and 4 in the packing had 29%, 78% and 83% heard, and the last cost 300 ms. The margin should follow from the ground. We did not find what loses the rest.
+- **A rover has one seat.** If most of a small fleet stands in three cells and two of their listeners die, the run lacks votes and aborts. A second seat, sought only in a cell whose last echo had nobody new, is not tried.
+- **With no callers, the law holds only while the listener lives.** A post that is deaf enough to find a hole hears rovers alone for two contests after it dies.
 
 ## Waves in place of a chain
 
@@ -98,12 +122,12 @@ The first four make the census run, and can be built side by side.
 | Job | How |
 |---|---|
 | 1. Class and timing | `Class` holds a `Shape`, and `Fleet` a `Layout`. `Timing` takes its blocks from `Timetable`, which moves to `fleet` with `Law` and `Layout`. `Load` is `rovers()`, `max_degree`, the entry's bytes and `motion_room()`. A motion must be cut to that room, since the launch has no more |
-| 2. Plans | `Plan` gains a mask for muffled slots, and takes its ranges from `Ladder`. `Noise` is a cover, from rovers too. A relay's plan now follows from what it has heard, so the driver asks the carrier for each block's, and `Cues`, `Gate` and the fix go. The channel and the audit need a receiver's hearing in each slot |
+| 2. Plans | `Plan` gains a mask for muffled slots, and takes its ranges from `Ladder`. `Noise` is a cover, from rovers too. A relay's plan now follows from what it has heard, so the driver asks the carrier for each block's, and `Cues`, `Gate` and the fix go. The channel and the audit need a receiver's hearing in each slot. At a roll call or a muster the radio must be given the covers and calls up to the last contest or the poll, as it is today, or every crash is a loss of power |
 | 3. `Carrier` | One adapter holds a `Relay`, a `Rover`, or both for a parked rover, which gives its row and vote to its own relay and never speaks as a rover. It seals for `binding()`, fills where `frame` gives none, calls `note_sent` for each past turn before the next `hear` or `frame`, and keeps the last block for a slow radio's late frames. Its `Clerk` is `Motion::draft` and `is_quorum`. A spare's greeting becomes a row of no bytes for each station that a verdict has down, numbered after the rovers, which gives `relays_down` |
 | 4. Gauges | One record in a relay's store, written when they change |
 | 5. Parcels | Below. Until then a fleet whose relays have all lost the book cannot go on, so this is needed before a release |
 | 6. Notice | One block of outward waves at the end, as long as the naming, with the courier's frames. `Courier` also takes the parcels that no rover wants |
-| 7. The audit | It plays `Duty` and `Guest` themselves, as `air.rs` does |
+| 7. The audit | It plays `Duty` and `Guest` themselves, as `air.rs` does. On the default fence only posts that hear a fifth less far can show a broken law |
 
 ### Parcels
 
