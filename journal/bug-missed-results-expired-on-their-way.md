@@ -25,7 +25,9 @@ Twelve rovers. The figures are runs until the last result is learned, which in 0
 
 A fence with no spares has one parcel a cell. Four took only 14 ms more, but a fleet whose run nearly fills its period then could not take back an epoch, so we left every length as it was.
 
-**Tests.** `results_of_any_length_are_learned_though_the_relays_restart_as_the_rover_returns`, `relays_keep_their_results_through_an_epoch`, `a_delivered_order_to_all_reaches_a_rover_that_was_off_for_a_day` and `on_a_slow_radio_a_rover_learns_thirty_long_results`.
+A start at first read only 32 results from its disk. A second check from outside then lost the older ones whenever the rover restarted as it caught up, or all the others did while it was away. It now reads all 768.
+
+**Tests.** `a_long_absence_is_made_up_though_every_station_restarts_meanwhile`, `results_of_any_length_are_learned_though_the_relays_restart_as_the_rover_returns`, `relays_keep_their_results_through_an_epoch`, `a_delivered_order_to_all_reaches_a_rover_that_was_off_for_a_day` and `on_a_slow_radio_a_rover_learns_thirty_long_results`.
 
 **Cost.** A captured relay's memory has 768 results, where it had 32. They take about 100 kB for a census, and 12 MB at their longest. A page is told once a run, not eight times, so a lost frame can delay an ask by a run. An event's id has up to 208 digits while a run is open.
 
@@ -37,4 +39,4 @@ A fence with no spares has one parcel a cell. Four took only 14 ms more, but a f
 | A relay fetches only what a rover asks for | A rover cannot tell a run that all aborted from one that it missed, so asks for those would block the rest. [The next carrier](the-thin-carrier.md) has each result name the one before |
 | An order to all is `delivered` only once every rover says so | With one rover dead it never would be, and `order --wait` would never end |
 
-**What is left.** With no spares, results of over about 14 KB still come back too slowly for all 32. A rover that restarts while it is catching up seeks only the last 32 runs again, since a start reads no more from its disk. With no fence the window is still 32 runs. A rover that is away for longer misses an order to all, and is among its `unconfirmed`.
+**What is left.** With no spares, results of over about 14 KB still come back too slowly for all 32. With no fence the window is still 32 runs. A rover that is away for longer misses an order to all, and is among its `unconfirmed`.

@@ -7,7 +7,9 @@ use core::ops::RangeInclusive;
 use super::Node;
 use crate::account::Account;
 use crate::carrier::carrier_of;
-use crate::{Decision, Fleet, Keys, LEARNABLE_RUNS, Run, StationId, Store, StoreError, Time};
+use crate::{
+    Decision, Fleet, KEPT_RUNS, Keys, LEARNABLE_RUNS, Run, StationId, Store, StoreError, Time,
+};
 
 /// The decisions that a station passes on to those who missed them.
 pub struct Recent {
@@ -39,8 +41,9 @@ impl Node {
     /// away from its node.
     pub fn recent(&self) -> Recent {
         let latest = self.account.saved_at().and_then(Time::run);
+        let kept = self.fleet.fence().map_or(LEARNABLE_RUNS, |_| KEPT_RUNS);
         Recent {
-            runs: latest.map(|run| run.saturating_sub(LEARNABLE_RUNS)..=run),
+            runs: latest.map(|run| run.saturating_sub(kept)..=run),
             decisions: self.account.saver.unsaved_decisions().collect(),
         }
     }

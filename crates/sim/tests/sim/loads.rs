@@ -14,7 +14,7 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 
 use crate::fence::{canyon, canyon_in, decision, play_until, relays, without_spares};
-use crate::fleets::{delivered, fate, order, resolve, rovers};
+use crate::fleets::{delivered, fate, order, resolve, restart_all, rovers};
 use crate::roots::impair;
 
 /// Keeps a state of the first length, and has a result of the second.
@@ -398,6 +398,19 @@ fn a_delivered_order_to_all_reaches_a_rover_that_was_off_for_a_day() {
     assert!(runs_to_learn(&mut sim, 1..145) <= 48);
     let learned = sim.node(0).unwrap().learned(1, &sim[0].store).unwrap();
     assert_eq!(learned.unwrap().result["orders"][0]["from"], 5);
+}
+
+#[test]
+fn a_long_absence_is_made_up_though_every_station_restarts_meanwhile() {
+    let mut sim = fleet_without_rover_0(1, bulk(0, 0), 0);
+    sim.play_run(&mut ());
+    sim.crash(0);
+    (0..50).for_each(|_| _ = sim.play_run(&mut ()));
+    for _ in 0..2 {
+        restart_all(&mut sim);
+        sim.play_run(&mut ());
+    }
+    assert!(runs_to_learn(&mut sim, 1..51) <= 48);
 }
 
 #[test]

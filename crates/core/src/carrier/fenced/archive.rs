@@ -10,7 +10,7 @@ use crate::{KEPT_RUNS, LEARNABLE_RUNS, Run};
 #[derive(Clone, Default)]
 pub(crate) struct Archive {
     decisions: BTreeMap<Run, PackedDecision>,
-    /// A rover's disk may have earlier ones than it was given at its start, so it asks for none.
+    /// A new or wiped rover asks only for those that it is owed at its start, and any later.
     first_sought: Option<Run>,
     now: Run,
     pub(super) held: Ages,
