@@ -36,6 +36,8 @@ rover now counts a run sooner, because the log says `unknown`, or in one case by
 
 - **A false `lost`.** We raised the horizon wherever a recovery said `disk_was_old`. Format 5 said that only if the totals differed, so a wipe just after a new season passed for a sound disk. The random histories found it.
 - **A false `counted`.** Pending inputs must lie at the log's end, and we left a held copy under each old number. Once the input was dropped and sent again, the old receipt found that copy. An independent test, by a model, found it.
+- **Two tallies that crossed a season.** We had judged it too rare to matter that a row may have part of the sum of inputs with no key. A further 24 random histories met it: 177 was counted in both seasons. Before it replays, the log
+  now trims such a sum to what its totals have beyond the row. The other was an own entry of format 5, which names no season, and which we took for the fleet's latest.
 - **A false clone.** Before format 7 a rover may have entered a run that it did not save. With a stint for that run, its own next claim looked like another's.
 - **Keys that alone were left.** With the store and the own entry gone we converted nothing, and removed `taken-keys`. A second reader, a model, found it.
 - **A test that passed by waiting.** For such a key a first sending is `unsettled`. The client then asked as if it had first sent it just now, heard `lost`, and had it counted twice. Its test ran out of patience before the run that would have shown that. The client now asks from run 0.
@@ -44,6 +46,5 @@ rover now counts a run sooner, because the log says `unknown`, or in one case by
 
 - After a store was lost under an old release, an input with no key from that start is `unknown` if others of the start may have been lost. Release 0.7.0 told them apart by the receipt.
 - An input of formats 1 to 3 whose key had left their ring of 4,096 is `unknown`.
-- The inputs with no key in entries that no known run counted are one sum, due in the last of those runs. If an earlier one did count, and a season begins before the upgraded rover's first commit, its part goes into the new season too.
-  If a gap drops that sum, the receipt of one whose first run is after the gap's row says `counted`. Neither was played.
+- The inputs with no key in entries that no known run counted are one sum. If a gap drops that, the receipt of one whose first run is after the gap's row says `counted`. We have not played this.
 - The converter holds the old store in memory, twice over.

@@ -125,9 +125,9 @@ impl Head {
         Ok(head)
     }
 
-    /// Takes what the `file` of an own entry says, if that is later than the store. The fleet is in
-    /// the season with the number `latest`, and the store's book in `season`.
-    pub fn catch_up(&mut self, file: &[u8], season: Season, latest: u32) -> Result<()> {
+    /// Takes what the `file` of an own entry says, if that is later than the store. The store's book
+    /// is of `season`.
+    pub fn catch_up(&mut self, file: &[u8], season: Season) -> Result<()> {
         // From format 6 on the record follows a zero and its length.
         let record = match file {
             [0, a, b, c, d, rest @ ..] => rest.get(..u32::from_le_bytes([*a, *b, *c, *d]) as usize),
@@ -145,11 +145,9 @@ impl Head {
                 return Ok(());
             }
             self.open_run = None;
-            // The row names no season. One that began after the store's book is taken to have come first.
-            let number = match row.run < season.from {
-                true => season.number - 1,
-                false => latest,
-            };
+            // The row names no season. If it is of a later one than the book's, the log tells so by its
+            // run as it enters that.
+            let number = season.number - u32::from(row.run < season.from);
             let mut ledger = Ledger::unnumbered(row, Vec::new(), Season { number, ..season });
             // It is the row in a motion that the rover saved.
             ledger.counted = ledger.anchor.clone();

@@ -75,7 +75,7 @@ pub fn convert(
     let mut stored = head.lineage.version();
     if let Some(file) = files.own_entry {
         // It was synced only about once a second, so a power cut may have torn it.
-        let _ = head.catch_up(&file, season, fleet.season());
+        let _ = head.catch_up(&file, season);
     }
     let takings = Takings::read(&records, &files.taken_keys)?;
     if head.lineage.saved_at.is_some() || head.vouched.is_some() || !takings.keyed.is_empty() {

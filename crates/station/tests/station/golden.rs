@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use quiet_mesh_client::{Delivery, Fate, Receipt, RunStatus, Submission};
 use quiet_mesh_core::FORMAT_VERSION;
-use quiet_mesh_station::Roster;
+use quiet_mesh_station::{Folder, Roster, RosterChanges};
 
+use crate::epochs::install;
 use crate::fixture::*;
 
 fn golden(format: u8) -> PathBuf {
@@ -235,4 +236,26 @@ fn keys_of_format_9_that_alone_are_left_still_count_once() {
     }
     assert_eq!(site.census(0, 19), (7, 7338));
     assert!(matches!(again.fate(), Some(Fate::Unknown { .. })));
+}
+
+/// Rover 5's inputs with no key are one sum, of which run 11 counted 23.
+#[test]
+fn a_season_that_begins_with_the_upgrade_gets_only_the_inputs_that_no_run_counted() {
+    let (mut site, _) = fleet_of_format_9();
+    let mut next = site.roster.clone();
+    next.first_run = 14;
+    let changes = RosterChanges {
+        new_season: true,
+        ..Default::default()
+    };
+    let next = next.after(&site.roster, &changes).unwrap();
+    let out = site.provision_in("next", &next, 9).unwrap();
+    (0..7).for_each(|id| _ = install(&site, id, Folder::of(&out, id)).unwrap());
+    site.start_air_after(13);
+    site.start_stations(0..7);
+    site.play_through(17);
+    assert_eq!(
+        site.report(5, 17).counted.unwrap()["tally"],
+        Some(31 + 37 + 41 + 61)
+    );
 }

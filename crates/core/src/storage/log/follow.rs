@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use super::records::{Given, Logged, State};
+use super::records::{Given, Key, Logged, State};
 use super::{Gap, Log, Stamp};
 use crate::algorithms::Values;
 use crate::book::claim::Salt;
@@ -92,6 +92,13 @@ impl Log {
         let (is_own, is_new_season) = (self.has_row(sight), sight.season > self.season);
         let needs_replay = !is_own || is_new_season;
         let first = needs_replay.then(|| self.first_pending(edit)).transpose()?;
+        if let Some(first) = first.filter(|_| is_own) {
+            let row = match name.run > self.row.run {
+                true => (name.run, sight.row.values),
+                false => (self.row.run, self.base),
+            };
+            self.trim_sums(first, row, edit)?;
+        }
         if !is_own {
             followed.gap = Some(self.open_gap(sight));
         } else if name.run > self.row.run {
@@ -135,6 +142,38 @@ impl Log {
         self.followed = Some(sight.run);
         self.is_new &= name.run.is_none();
         Ok(Some(followed))
+    }
+
+    /// An input with no key may stand for those of several entries, of which the log's own row, with this
+    /// run and these values, has some. Only what the totals have beyond the row is pending.
+    fn trim_sums(
+        &self,
+        first: u64,
+        (run, values): (Option<Run>, Values),
+        edit: &mut Edit,
+    ) -> Result<(), StoreError> {
+        let mut excess: [i64; MAX_FIELDS] =
+            core::array::from_fn(|at| i64::from(values[at]) - i64::from(self.totals[at]));
+        let is_pending = |it: &Logged| it.state == State::Held && Some(it.due) > run;
+        for is_trimming in [false, true] {
+            for place in first..self.len {
+                let input = self.get(place, edit)?.filter(is_pending);
+                let field = input.as_ref().and_then(|it| self.place_of(&it.field));
+                let Some((mut input, field)) = input.zip(field) else {
+                    continue;
+                };
+                if !is_trimming {
+                    excess[field] += input.change.amount().unwrap_or(0);
+                } else if let (Key::None, Change::Add(amount)) = (&input.key, &mut input.change)
+                    && excess[field] > 0
+                {
+                    let counted = excess[field].min((*amount).into());
+                    (*amount, excess[field]) = (*amount - counted as u32, excess[field] - counted);
+                    edit.set(Record::Input(place), &input);
+                }
+            }
+        }
+        Ok(())
     }
 
     fn open_gap(&mut self, sight: &Sight) -> Gap {
@@ -259,6 +298,7 @@ impl Log {
         sole_runs.end = sole_runs.end.min(earliest.run);
         (self.readings.iter_mut().flatten()).for_each(|it| it.run = it.run.min(next_run));
         let first = self.first_pending(edit)?;
+        self.trim_sums(first, (self.row.run, self.base), edit)?;
         for place in first..self.len {
             if let Some(mut input) = self.get(place, edit)?.filter(|it| it.state == State::Held) {
                 input.due = input.due.min(next_run.max(count(self.row.run)));
