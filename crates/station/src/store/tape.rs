@@ -1,7 +1,7 @@
 //! One file of [frames](super::frame), and where its records lie.
 //!
 //! A file that is written afresh has its records in the order of their keys, up to the [`OWNER`]. Of
-//! those, memory holds only the first key of each frame. It holds the place of each later one.
+//! those, memory holds only the first key of each page. It holds the place of each later one.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read};
@@ -14,8 +14,11 @@ use super::{Bytes, Fault};
 /// Holds the fleet's id. It is the greatest key, so a file without it is not whole.
 pub(super) const OWNER: Key = (u8::MAX, 0);
 
-/// A file is read, and written afresh, in parts of this size. Larger ones would stay in the heap.
-const STRIDE: u64 = 4 << 10;
+/// A file that is `len` long is read, and written afresh, in parts of this size. Large ones are
+/// faster, but stay in the heap.
+fn stride(len: u64) -> u64 {
+    (len / 1024).clamp(PAGE, 64 << 10)
+}
 
 /// Memory holds the places of so many records, and of one more for every eight that are in order
 /// beyond a [`SMALL_STORE`], which costs little to write afresh.
@@ -92,13 +95,13 @@ impl Tape {
             file: file.clone(),
             tip: Tip::EMPTY,
             // One allocation, since each that it outgrew would stay in the heap.
-            sorted: Vec::with_capacity((file.len()? / STRIDE) as usize),
+            sorted: Vec::with_capacity((file.len()? / PAGE) as usize),
             sorted_count: 0,
             recent: BTreeMap::new(),
             live: [0; 256],
         };
         let (len, mut frame, mut is_sorted) = (file.len()?, Frame::default(), true);
-        let mut rest = BufReader::with_capacity(STRIDE as usize, Stretch(&*file, PAGE..len));
+        let mut rest = BufReader::with_capacity(stride(len) as usize, Stretch(&*file, PAGE..len));
         let mut read = |out: &mut [u8]| rest.read_exact(out);
         while let Some(sum) =
             frame.read(len.saturating_sub(tape.tip.end), tape.tip.last.1, &mut read)?
@@ -125,7 +128,7 @@ impl Tape {
     fn note_sorted(&mut self, key: Key, place: Place) {
         match self.sorted.last_mut() {
             Some((_, last))
-                if last.offset + last.len == place.offset && last.len + place.len <= STRIDE =>
+                if last.offset + last.len == place.offset && last.len + place.len <= PAGE =>
             {
                 last.len += place.len
             }
@@ -229,7 +232,7 @@ impl Draft {
     }
 
     pub fn push(&mut self, key: Key, value: &[u8]) -> io::Result<()> {
-        if self.frame.room() + (RECORD_HEAD + value.len()) as u64 > STRIDE {
+        if self.frame.room() + (RECORD_HEAD + value.len()) as u64 > stride(self.tip.end) {
             self.tip = (self.tip).write(&*self.file, &std::mem::take(&mut self.frame))?;
         }
         self.frame.push(key, value);
