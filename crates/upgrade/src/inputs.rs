@@ -341,7 +341,8 @@ impl Builder<'_> {
                     keyed.map_or(own, |it| (it.number.session, it.number.serial));
                 let mut input = self.logged(InputNumber { session, serial }, parts, first_run);
                 input.told = keyed.map_or(first_run, |it| it.first_run);
-                input.since.run = first_run.min(input.told);
+                // Its next receipt names `due`, and would not find an input that was sent later.
+                input.since.run = due.min(input.told);
                 self.push(Logged { due, ..input }, Some(3));
             }
         }
