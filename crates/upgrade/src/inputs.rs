@@ -383,3 +383,45 @@ impl Builder<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::head::Head;
+    use crate::keys::Takings;
+    use crate::ledger::{Batch, Season};
+    use crate::records::{INDEX, Records};
+
+    #[test]
+    fn an_input_that_a_recovery_put_in_an_earlier_batch_is_sent_no_later_than_it_is_due() {
+        let mut stored = Records::default();
+        let session = (9u64, 1u64, 0..0, None::<u64>);
+        stored.put(9, INDEX, &(session, 0, (0, 0, 0), 0));
+        let mut takings = Takings::read(&stored, &[]).unwrap();
+        takings.keyed.push(Keyed {
+            key: [1; 16],
+            field: [0; 16],
+            change: Change::Add(10),
+            first_run: 5,
+            number: Number {
+                session: 9,
+                serial: 0,
+            },
+        });
+        let mut head = Head::default();
+        head.ledger.holdings.from = Run::MAX;
+        head.ledger.batches.push(Batch {
+            first_run: 4,
+            claimed_through: Some(5),
+            changes: Vec::new(),
+        });
+        let evidence = Evidence::read(&stored, (&head, Season::default()), &takings).unwrap();
+        let write = records(&evidence, &head.ledger, &mut Log::default());
+        let held = (write.iter())
+            .filter(|it| matches!(it.0, Record::Input(_)))
+            .map(|(record, bytes)| record.decode::<Logged>(bytes).unwrap())
+            .filter(|it| it.state == State::Held);
+        let runs = held.map(|it| (it.since.run, it.due, it.told));
+        assert_eq!(Vec::from_iter(runs), [(4, 4, 5)]);
+    }
+}
