@@ -1,7 +1,7 @@
 # The tests that changed in 0.8.0
 
 **The problem.** The log changed what many tests expect, and a test that is eased along with its code hides what it was there to find. So a model that had written none of the changes read
-every test, judge, CI step and promise that differs between 1f723c0 and 820178dd. The verdicts are model-labelled, and come from reading. New tests of new parts were only skimmed for luck.
+every test, judge, CI step and promise that differs between 1f723c0 and ec0c9428. The verdicts are model-labelled, and come from reading. New tests of new parts were only skimmed for luck.
 
 ## Eased, and still so
 
@@ -72,7 +72,7 @@ These read weaker, but state what 0.7.0 did too:
 | Sentence | Before |
 |---|---|
 | A key alone is a new input at any log that never had it | Only the loss of the store and `taken-keys` was named. Other hardware did not know the key then either |
-| A run with no epoch does not show that an input went to hardware that has yet to join | A known issue |
+| A run with no epoch does not show that an input went to hardware that has yet to join. Nor does a receipt from before that sending, so a process that resumes from it can have the input counted twice | A known issue, with any receipt |
 | An image from a wrong clock tells that clock's aborts, and can count an input twice | A known issue |
 | An aborted run may count, replaced hardware may drop inputs, and a correction may be void, each as an assumption | Known issues, and the last two were exceptions in promise 3 |
 | A receipt from before a resend can be `lost` at returning hardware | Not stated |

@@ -43,7 +43,7 @@ Each fixed one was played again and passed. Their tests are in `crates/search/te
 - **Rows, terms and salts.** We found no claim that counts on a row which its log lacks, short of equal salts, and no path to an assertion.
 - **The air.** An entry with a claim is cut to the same room as any other, and a rewrite of a file is on the thread of the saves. The carriers were not read.
 
-**Wrong guesses.** We expected faults in the files, where the code is most delicate, and in the converter's netting of inputs with no key. A correction always has a key, so a net never hides a void one. We passed the netting, but its author then [found two faults in it](old-formats-at-the-door.md#what-it-costs), which are open.
+**Wrong guesses.** We expected faults in the files, where the code is most delicate, and in the converter's netting of inputs with no key. A correction always has a key, so a net never hides a void one. We passed the netting, but its author then [found two faults in it](old-formats-at-the-door.md).
 
 **Lesson.** Every find that was played lies where the search did not go: a question with no receipt, the operator's resend, and a store beside another log. The first two are sendings or questions that no
 receipt records, and the third breaks the rule that one copy is an earlier state of the other. List what a search leaves out, and read there first.
