@@ -341,7 +341,8 @@ impl Builder<'_> {
                     keyed.map_or(own, |it| (it.number.session, it.number.serial));
                 let mut input = self.logged(InputNumber { session, serial }, parts, first_run);
                 input.told = keyed.map_or(first_run, |it| it.first_run);
-                input.since.run = first_run.min(input.told);
+                // Its next receipt names `due`, and would not find an input that was sent later.
+                input.since.run = due.min(input.told);
                 self.push(Logged { due, ..input }, Some(3));
             }
         }
@@ -380,5 +381,47 @@ impl Builder<'_> {
             due: run,
             state: State::Held,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::head::Head;
+    use crate::keys::Takings;
+    use crate::ledger::{Batch, Season};
+    use crate::records::{INDEX, Records};
+
+    #[test]
+    fn an_input_that_a_recovery_put_in_an_earlier_batch_is_sent_no_later_than_it_is_due() {
+        let mut stored = Records::default();
+        let session = (9u64, 1u64, 0..0, None::<u64>);
+        stored.put(9, INDEX, &(session, 0, (0, 0, 0), 0));
+        let mut takings = Takings::read(&stored, &[]).unwrap();
+        takings.keyed.push(Keyed {
+            key: [1; 16],
+            field: [0; 16],
+            change: Change::Add(10),
+            first_run: 5,
+            number: Number {
+                session: 9,
+                serial: 0,
+            },
+        });
+        let mut head = Head::default();
+        head.ledger.holdings.from = Run::MAX;
+        head.ledger.batches.push(Batch {
+            first_run: 4,
+            claimed_through: Some(5),
+            changes: Vec::new(),
+        });
+        let evidence = Evidence::read(&stored, (&head, Season::default()), &takings).unwrap();
+        let write = records(&evidence, &head.ledger, &mut Log::default());
+        let held = (write.iter())
+            .filter(|it| matches!(it.0, Record::Input(_)))
+            .map(|(record, bytes)| record.decode::<Logged>(bytes).unwrap())
+            .filter(|it| it.state == State::Held);
+        let runs = held.map(|it| (it.since.run, it.due, it.told));
+        assert_eq!(Vec::from_iter(runs), [(4, 4, 5)]);
     }
 }
