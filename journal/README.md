@@ -5,7 +5,7 @@ it was written, so its figures, commands and terms are those of its day. [The ma
 a commit in this repository.
 
 For the reasons behind today's design, read [a fence that relays](a-fence-that-relays.md), [the book](the-book.md) and
-[counting each input once](counting-each-input-once.md) first.
+[one log](one-log.md) first.
 
 | State | Means |
 |---|---|
@@ -35,6 +35,21 @@ For the reasons behind today's design, read [a fence that relays](a-fence-that-r
 | [Two attempts and an endorsement](two-attempts-and-an-endorsement.md) | Rovers endorse the motion, and a run rests on no one relay | Stands |
 | [Spares for each relay](spares-for-each-relay.md) | Two more stations at each place cover and call when a relay loses power | Stands |
 | [A relay on its radio's thread](a-relay-on-its-radios-thread.md) | Whether what a relay holds can delay its radio | Record |
+
+## The thin fence
+
+It is built beside the fence above, and no command uses it yet. Read its second reader first, and then its carrier, which ends with what is left to build.
+
+| Entry | Decides | State |
+|---|---|---|
+| [Read by a second reader](thin-fence-read-by-a-second-reader.md) | Single deaf posts beat a muffled cell with no callers, and muffling is outside the brief's channel | Record |
+| [Muffled listeners](thin-fence-muffled-listeners.md) | A listener attenuates its own receiver, so covers go past it and leave no hole | Not wired in |
+| [In rough terrain](thin-fence-in-rough-terrain.md) | Covers count for more where the answers show shadowing | Not wired in |
+| [Measuring](thin-fence-measuring.md) | Every colour is measured in every run | Not wired in |
+| [Where its stations stand](thin-fence-placing.md) | Annealing under a smooth forecast, judged by the rule | Not wired in |
+| [What gives the reach](thin-fence-hardware.md) | One law of path loss, and the mast, amplifier and attenuator for each radio | Not wired in, but for the law |
+| [The laws of speaking](the-laws-of-speaking-on-the-thin-fence.md) | Contests and polls with callers, and their floor | Not wired in |
+| [Its carrier](the-thin-carrier.md) | Waves of speakers, and deputies that lock the motion | Not wired in |
 
 ## Hiding with rovers alone
 
@@ -72,20 +87,23 @@ These apply to a fleet with no fence.
 | Entry | Decides | State |
 |---|---|---|
 | [The book](the-book.md) | A quorum saves all that a result depends on, and one motion a run | Stands |
+| [One log in the place of three sums](one-log.md) | A fate is looked up in a log with one horizon, and a claim carries values | Stands |
+| [Old formats stay at the door](old-formats-at-the-door.md) | One converter, in a crate that the core never imports | Stands |
 | [What a run takes over](what-a-run-takes-over.md) | A run builds on the newest commit that its entries name | Replaced by [the book](the-book.md) and [receipts for orders](receipts-for-orders.md) |
 | [Receipts for orders](receipts-for-orders.md) | The next run's entries show who has an order | Stands |
-| [Recovering from a lost disk](recovering-from-a-lost-disk.md) | Entries rank by their run, and later inputs stay apart on the disk | In part. The ledger stands, and [the book](the-book.md) replaced the archive |
+| [Recovering from a lost disk](recovering-from-a-lost-disk.md) | Entries rank by their run, and later inputs stay apart on the disk | Replaced by [the book](the-book.md) and [one log](one-log.md) |
 | [A copy that runs in turn](a-copy-that-runs-in-turn.md) | Terms in entries shut out an older copy | Replaced by [the book](the-book.md)'s claims |
 | [Telling a fate after a flood](telling-a-fate-after-a-flood.md) | Lists of inputs around each restart | Replaced by [counting each input once](counting-each-input-once.md) |
-| [A station that keeps restarting](a-station-that-keeps-restarting.md) | A bound on the ledger's batches, and on those lists | In part. The first stands, and [numbered inputs](counting-each-input-once.md) replaced the lists |
-| [Counting each input once](counting-each-input-once.md) | Numbered inputs, receipts, and keys on the disk | In part. Those stand, and a row's term in [the book](the-book.md#what-a-row-holds) replaced streaks |
-| [Old data that looks current](old-data-that-looks-current.md) | A copy of the station's own entry beside its identity; no empty run at an epoch | In part. [Asking the clock](asking-the-clock.md) replaced the wait after a pause |
+| [A station that keeps restarting](a-station-that-keeps-restarting.md) | A bound on the ledger's batches, and on those lists | Replaced by [one log](one-log.md) |
+| [Counting each input once](counting-each-input-once.md) | Numbered inputs, receipts, and keys on the disk | In part. Those stand, and [one log](one-log.md) replaced the working out of fates |
+| [Old data that looks current](old-data-that-looks-current.md) | A copy of the station's own entry beside its identity; no empty run at an epoch | In part. [One log](one-log.md) replaced the own entry, and [asking the clock](asking-the-clock.md) the wait after a pause |
 | [Running a user's algorithm](running-a-users-algorithm.md) | Readings that are not set; a panic aborts the run | Stands. [A thread of its own](keeping-an-algorithm-off-the-air.md) has since answered its last section |
 
 ## Keys, epochs and nonces
 
 | Entry | Decides | State |
 |---|---|---|
+| [One chain of epochs](one-chain-of-epochs.md) | Keys change by the clock, and voters in the book | Checked, and not wired in |
 | [Keys and epochs on disk](keys-and-epochs-on-disk.md) | Two copies overwritten in turn; the next epoch waits beside the current one | Stands, but for planned places |
 | [An epoch over the air](an-epoch-over-the-air.md) | A signed announcement, encrypted for all but the retired | In part. [Both rosters count](superseding-an-epoch.md#both-rosters-count) replaced its limit on retirements |
 | [Epochs that keep apart](epochs-that-keep-apart.md) | A new fence or timing takes a part of the period that no earlier epoch used | Stands |
@@ -105,7 +123,8 @@ These apply to a fleet with no fence.
 | [One station must not drag the fleet](one-station-must-not-drag-the-fleet.md) | Doubt a long step of the clock; the channel follows a majority | Stands. [Asking the clock](asking-the-clock.md) doubts shorter steps too |
 | [Asking the clock](asking-the-clock.md) | The radio confirms the time before a station names the latest run | Stands |
 | [A store that says when it is damaged](a-store-that-says-when-it-is-damaged.md) | Two syncs a write, and a guard on redb's flags | Replaced by [one sync a save](one-sync-a-save.md) |
-| [One sync a save](one-sync-a-save.md) | A count of commits in the store's first page | In part: [a save has two syncs again](bug-a-damaged-last-commit.md) |
+| [One sync a save](one-sync-a-save.md) | A count of commits in the store's first page | Replaced by [a store that only appends](a-store-that-only-appends.md) |
+| [A store that only appends](a-store-that-only-appends.md) | Frames in one file, in the place of redb | Stands |
 | [HTTP from a library](http-from-a-library.md) | `hyper` on one thread, where the oldest connection makes way | Stands |
 | [What a station tells its crew](what-a-station-tells-its-crew.md) | Corrections, a stream that resumes, and which relay to mend | Stands. [A trial](a-trial-from-the-docs.md#what-did-not) found a way to correct a retired rover's tally |
 | [A way onto hardware](a-way-onto-hardware.md) | A second driver, and a core without `std` | Stands |
@@ -171,6 +190,11 @@ These apply to a fleet with no fence.
 | [The tests that changed in 0.5.0](tests-that-changed-in-0.5.0.md) | The same | Record |
 | [The tests that changed in 0.6.0](tests-that-changed-in-0.6.0.md) | The same | Record |
 | [The tests that changed in 0.7.0](tests-that-changed-in-0.7.0.md) | The same | Record |
+| [The tests that changed in 0.8.0](tests-that-changed-in-0.8.0.md) | The same | Record |
+| [One search for machines, seasons and clocks](one-search-for-machines-seasons-and-clocks.md) | One seed plays replacements beside every other fault | Stands |
+| [Owing a restarted rover its run](owing-a-restarted-rover-its-run.md) | The judges no longer excuse a restart | Stands |
+| [The log, read by a second reader](the-log-read-by-a-second-reader.md) | Its finds, and their fates | Record |
+| [The log, checked from outside](the-log-checked-from-outside.md) | Real processes, and a checker of its own | Record |
 | [Checking the checks of 0.6.0](checking-the-checks-of-0.6.0.md) | Which tests held their fixes, and why four old cases cannot be set up | Record |
 | [Checking 0.7.0 from outside](checking-0.7.0-from-outside.md) | The last check of the four promises | Record |
 | [A leak that was a missing relay](a-leak-that-was-a-missing-relay.md) | The likeliest cause of a leak that was seen once | Record |
@@ -222,7 +246,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [With `taken-keys` lost too, inputs that were plainly lost were `unknown`](bug-a-lost-log-made-lost-inputs-unknown.md)
 - [A lost reading was sent again over a newer one](bug-a-lost-reading-overwrote-a-newer.md)
 - [A lost store took its keys and its inputs' fates with it](bug-a-lost-store-took-its-keys-and-fates.md)
-- [The mend of a lost epoch takes another station's folder, and outlasts a later epoch](bug-a-mend-takes-any-folder.md)
+- [The mend of a lost epoch took another station's folder, and outlasted a later epoch](bug-a-mend-takes-any-folder.md)
 - [`plan --built` sent a mended relay back to the wrong place](bug-a-mended-relay-was-sent-back.md)
 - [A million keys held up the start after a lost store for minutes](bug-a-million-keys-held-up-a-start.md)
 - [A rover that missed the motion that first counted it was excluded from the next run](bug-a-missed-first-motion-cost-a-run.md)
@@ -265,7 +289,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A station that planned no more runs kept its last schedule's key](bug-a-silent-station-kept-its-last-schedule.md)
 - [A run that a station was away for ran the algorithm under its lock](bug-a-skipped-run-called-the-algorithm.md)
 - [A slow algorithm held up every client, and SIGTERM](bug-a-slow-algorithm-held-up-clients.md)
-- [A slow algorithm can silence an epoch's first run](bug-a-slow-algorithm-silenced-an-epoch-s-first-run.md)
+- [A slow algorithm could silence an epoch's first run](bug-a-slow-algorithm-silenced-an-epoch-s-first-run.md)
 - [A slow disk made an outcome late](bug-a-slow-disk-makes-an-outcome-late.md)
 - [A fleet that has lost most stores stalls if its book takes over a run to hand back](bug-a-slow-hand-back-after-many-lost-stores.md)
 - [On apertures, a rover with a stale fix jams its neighbours](bug-a-stale-fix-jams-its-neighbours.md)
@@ -274,13 +298,16 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A station did not start on a read-only folder, and never made a removed socket again](bug-a-station-could-lose-its-socket.md)
 - [A station ended when the system had no thread to give](bug-a-station-ended-for-want-of-a-thread.md)
 - [A station that was off for two epochs by hand never got on the air](bug-a-station-two-epochs-behind-never-attached.md)
+- [A step of the clock of under 150 s was believed](bug-a-step-of-under-150-s-was-believed.md)
 - [On the virtual clock, a stopped station refused a true take-back](bug-a-stopped-station-refused-a-true-take-back.md)
 - [`rekey` took a stopped station's last run for the present](bug-a-stopped-station-took-a-past-run.md)
+- [A store in memory was acknowledged as saved](bug-a-store-in-memory-was-acknowledged.md)
 - [A store that was lost after its hardware came back left counted inputs `unknown`](bug-a-store-lost-after-the-return-forgets-fates.md)
 - [An input was `unknown` if its store was lost before a wrong clock was right again](bug-a-store-lost-on-a-wrong-clock.md)
 - [A power cut could put an older file back under the store's name](bug-a-store-s-name-that-was-not-synced.md)
 - [An announcement that superseded another did not leave its rover](bug-a-superseding-announcement-stayed-at-its-rover.md)
 - [An epoch that superseded a waiting one shared the air with the epoch in force](bug-a-superseding-epoch-shared-air-with-the-one-in-force.md)
+- [A survey was trusted though its file showed that it was poor](bug-a-survey-that-showed-its-own-error.md)
 - [A survey was rounded beyond its bound](bug-a-survey-was-rounded-beyond-its-bound.md)
 - [`plan --built` took a survey for exact](bug-a-survey-was-taken-for-exact.md)
 - [The take-back of a longer period could start inside the run before it](bug-a-take-back-cut-into-the-run-before.md)
@@ -290,6 +317,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A take-back shared the air with the epoch in force](bug-a-take-back-shared-air-with-the-begun-epoch.md)
 - [A take-back with the same period can start inside the run before it](bug-a-take-back-with-the-same-period-cuts-in.md)
 - [A test of the real clock gave the machine 50 ms to play a run](bug-a-test-gave-the-machine-50-ms.md)
+- [A test of epochs outran a station that the channel had refused](bug-a-test-outran-a-refused-station.md)
 - [A third machine called an input counted that the first had taken out of reach](bug-a-third-machine-counted-a-shut-out-input.md)
 - [A guard with a poor antenna split a run between two motions](bug-a-weak-guard-split-the-motion.md)
 - [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
@@ -299,6 +327,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Events and exports kept to a wrong clock that the station had taken back](bug-a-wrong-clock-outlived-its-going-back.md)
 - [A station could not return from two epochs, or from one whose new field had an input](bug-a-wrong-reading-began-two-epochs.md)
 - [One wrong reading of the clock still erased a few keys, or a whole epoch](bug-a-wrong-reading-ended-an-epoch.md)
+- [Alarms that the log never had](bug-alarms-that-the-log-never-had.md)
 - [After an upgrade from 0.1.3, `season_sum` had an input that no run had counted](bug-an-aborted-entry-counted-after-an-upgrade.md)
 - [The alarm about decoys outlived the epoch that cured it](bug-an-alarm-outlived-its-epoch.md)
 - [A run that the algorithm aborted had no reason in its report](bug-an-algorithms-abort-had-no-reason.md)
@@ -336,9 +365,11 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`check` called sound results wrong after an epoch](bug-check-knew-one-roster.md)
 - [`check` passed an order that was called delivered to a rover that was down](bug-check-passed-a-delivery-to-a-dead-rover.md)
 - [A motion that just fitted with no claim granted none, run after run](bug-claim-put-off-for-good.md)
+- [Clients took the store's descriptors, and the API's thread](bug-clients-starved-the-api-and-the-store.md)
 - [Clients that had hung up kept their places, and pushed live ones out](bug-clients-that-had-gone-kept-their-places.md)
 - [`cluster` hung on a stopped station, and Ctrl-C could leave out a run that had ended](bug-cluster-did-not-end-with-a-whole-record.md)
 - [On `802.15.4`, one relay that was down left rovers with no cell](bug-coarse-steps-left-no-spare-guard.md)
+- [`submit` gave up at once on a station that was restarting](bug-commands-gave-up-at-once.md)
 - [Copies of a folder could give a run two results, or displace a counted tally unreported](bug-copies-of-a-folder.md)
 - [An outline that crossed itself was turned inside out](bug-crossed-outlines.md)
 - [A coordinator that had been deposed got its seat back](bug-deposed-coordinator.md)
@@ -358,6 +389,8 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Hardware that came back with no restart took a key that its replacement had counted](bug-hardware-that-never-stopped-took-an-unanswered-key.md)
 - [`inbox` listed an older order last, and an expired one as live](bug-inbox-order-and-age.md)
 - [Inputs that cancelled made an old image look sound, and one that had counted was called lost](bug-inputs-that-cancel-hid-an-old-image.md)
+- [Keys could reach swap](bug-keys-could-reach-swap.md)
+- [Keys on exFAT were open to all](bug-keys-on-exfat-were-open.md)
 - [Any waypoint whose name began with "new" became a relay](bug-landmark-becomes-relay.md)
 - [Late readings made a right clock seem to leap](bug-late-readings-made-a-right-clock-leap.md)
 - [A station whose readings have all been late doubted the first timely one](bug-late-readings-since-the-start.md)
@@ -368,6 +401,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Longer phases ran into the air of an epoch that 0.5.0 had placed](bug-longer-phases-overlapped-the-next-epoch.md)
 - [Rovers that had lost their stores counted toward a quorum, and so undid committed runs](bug-lost-disks-count-toward-a-quorum.md)
 - [`order --to '#5'` was refused as ambiguous when a rover was named "#5"](bug-marked-id-taken-for-a-name.md)
+- [Missed results expired on their way to a rover](bug-missed-results-expired-on-their-way.md)
 - [A rover on a fence could fail to learn a result that it had missed](bug-missed-results-on-a-fence.md)
 - [The modem's driver took it on trust that the modem had the timing, and that its last reading was the time](bug-modem-line-taken-on-trust.md)
 - [New hardware said `waiting` of a lost input until a run after the first question](bug-new-hardware-says-waiting-once-more.md)
@@ -398,6 +432,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Planning a folder again dropped its polygons and its span of power](bug-planning-again-forgets.md)
 - [Several polygons were read as one, and a walked outline as its landmarks](bug-polygons-run-together.md)
 - [`check` held later epochs to what the first one's fence could serve](bug-progress-was-owed-by-the-first-epoch.md)
+- [`provision` made a fleet that could not be fielded, without a word](bug-provision-said-nothing-of-radio-or-survey.md)
 - [`provision` signed a statistic of `priority` that every station refused](bug-provision-signed-what-stations-refuse.md)
 - [`provision` was silent on a fence that would not serve or hide](bug-provision-was-silent-on-a-fence-that-fails.md)
 - [Some reference systems were converted to a place far away](bug-reference-systems.md)
@@ -433,6 +468,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Shredding the folder of one epoch wiped the history in every folder](bug-shredding-a-folder-wiped-the-history.md)
 - [`sites` outgrew the room for its state, in a fleet and in `check`](bug-sites-state-and-its-room.md)
 - [Sound outlines and grounds were refused, and one that was named by side was cut in two](bug-sound-outlines-were-refused.md)
+- [`plan` and `audit` refused sound requests, and passed an unsound one](bug-sound-plans-refused-and-unsound-ones-passed.md)
 - [Spares hid their relay on the map](bug-spares-hid-their-relay-on-the-map.md)
 - [Spares fell silent while an algorithm overran, which showed an input](bug-spares-showed-a-slow-algorithm.md)
 - [A survey's corrected metres were dropped for its stale degrees](bug-stale-degrees-win.md)
@@ -447,6 +483,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`check` took a relay that had lost its disk for a rover](bug-the-judge-took-a-wiped-relay-for-a-rover.md)
 - [On the real clock, `cluster` left out the stations whose outcomes came late](bug-the-launcher-left-out-late-outcomes.md)
 - [The live page ended by saying that the posts heard nothing](bug-the-live-page-ended-with-nothing-heard.md)
+- [The live page lost clicks, and painted live relays dead](bug-the-live-page-lost-clicks-and-misnamed-relays.md)
 - [The log of keys lost a key, kept the wrong taking of one, or kept a rover from starting](bug-the-log-of-keys-missed-some.md)
 - [The model check took a settled book for a second motion](bug-the-model-took-a-settled-book-for-a-motion.md)
 - [The order of a tap's rows named the mesh](bug-the-order-of-a-tap-s-rows.md)

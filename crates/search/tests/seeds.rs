@@ -219,3 +219,39 @@ fn machines_pass(seed: u64, own_entries: bool) {
     let sweep = Sweep::of::<MemoryStore>(trial, seed..seed + 1, || ());
     assert!(sweep.passed(), "{sweep}");
 }
+
+#[test]
+#[should_panic(expected = "counts twice")]
+fn known_issue_a_resend_to_a_spare_and_a_resume_from_an_older_receipt_count_once() {
+    machines_pass(8567, false);
+}
+
+#[test]
+#[should_panic(expected = "said `lost`")]
+fn known_issue_returned_hardware_calls_no_key_lost_that_its_replacement_counted() {
+    machines_pass(3768, false);
+}
+
+#[test]
+#[should_panic(expected = "said `counted`")]
+fn known_issue_a_copy_s_input_is_not_called_counted_after_a_lost_log() {
+    machines_pass(3474, false);
+}
+
+#[test]
+#[should_panic(expected = "said `counted`")]
+fn known_issue_an_input_of_a_copy_and_a_replaced_machine_is_not_called_counted() {
+    machines_pass(7838, false);
+}
+
+#[test]
+#[should_panic(expected = "left a sound disk unlisted")]
+fn known_issue_no_input_leaves_a_kept_log_unlisted() {
+    machines_pass(8359, true);
+}
+
+#[test]
+#[should_panic(expected = "could not tell a delivery's fate")]
+fn known_issue_a_waiting_client_is_told_a_fate() {
+    machines_pass(9412, false);
+}
