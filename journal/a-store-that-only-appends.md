@@ -31,6 +31,8 @@ The figures are from `benches/disk`, with 12 rovers on a fence, on 32 cores unde
 | Frames over zeros, with every record's place in memory (46c5c323) | 60 KB | 14 KB | 0.42 to 0.62 s | 54 MiB |
 | Records in order on the disk (37bdbdb4) | 60 KB | 13 KB | 0.21 to 0.44 s | 16 MiB |
 | The book compressed (ae6f86ea) | 58 KB | 13 KB | | |
+| Frames of 4 KiB, for the heap's sake | 58 KB | 13 KB | 0.64 to 1.94 s | |
+| Frames that grow with the file, up to 64 KiB | 60 KB | 13 KB | 0.36 to 0.38 s | 16 MiB |
 
 We take the spread of 0.7.0 to be large folios: after a long read or write, one dirty byte counts as its whole folio. So the new store drops its files from the cache after either.
 The book of 800 rovers and 1,530 relays has 20,288 bytes, and 4,256 with LZ4. Three saves of that fleet's records, repeated 6,000 times, cost 62 KB a run in the two files.
@@ -49,6 +51,6 @@ Now a file that is written afresh is sorted, and memory holds one key for each p
 
 - A key's lookup reads a page. With 200 clients the station took 7,700 inputs a second before, and 6,300 to 7,900 after, all bound by the clients and the load.
 - Writing a file afresh holds up saves, for about a second here with a million keys, and longer on a card. It waits for a run's outcome unless it is four times overdue. In a flood of keys each is written about nine times.
-- A million keys take 266 MB, against 210.
-- A start with a million keys and no store takes 2 to 7 s, and 134 MiB at its peak, since the log is mostly not in order.
+- A million keys take 253 MB, against 210.
+- A start with a million keys and no store takes 4 s (2 to 12 s in earlier plays), and 137 MiB at its peak, since the log is mostly not in order.
 - Of two logs that are not one history, a start takes one. It raises an alarm if the other had uncounted inputs, but cannot list them.

@@ -42,6 +42,9 @@ rover now counts a run sooner, because the log says `unknown`, or in one case by
 - **Keys that alone were left.** With the store and the own entry gone we converted nothing, and removed `taken-keys`. A second reader, a model, found it.
 - **A test that passed by waiting.** For such a key a first sending is `unsettled`. The client then asked as if it had first sent it just now, heard `lost`, and had it counted twice. Its test ran out of patience before the run that would have shown that. The client now asks from run 0.
 
+A tester found a false `lost` that those histories missed. A recovering rover of 0.7.0 put inputs of several first runs in one batch, so a converted input can be due before the run that it was told.
+Its new receipt named the earlier run, and no longer found it. Its first sending is now no later than the run in which it is due.
+
 ## What it costs
 
 - After a store was lost under an old release, an input with no key from that start is `unknown` if others of the start may have been lost. Release 0.7.0 told them apart by the receipt.
