@@ -1,8 +1,9 @@
 # The log, checked from outside
 
 A model that wrote none of the log, and read neither its design nor its code, played it on real processes against the brief, the manual of 0.7.0 and the manual of 0.8.0.
-The last whole play, at `6a2e28e4`, found no input lost, doubled or falsely told. Ten more fleets on new seeds, at `95b35a08` with 2,150 inputs, then found **a false `lost` after an upgrade, and one input that it doubled**.
-One scripted history also counts an input twice, as it does in 0.7.0. See [what is left](#what-is-left).
+The last whole play, at `6a2e28e4`, found no input lost, doubled or falsely told. Ten more fleets on new seeds, at `95b35a08` with 2,150 inputs, then found a false `lost` after an upgrade, and one input that it doubled.
+After its fix, eight upgraded fleets at `26ba1bd6` were right, with the two seeds that had failed. So late a find suggests that more seeds would find more.
+**One scripted history still counts an input twice,** as it does in 0.7.0. See [what is left](#what-is-left).
 
 ## What was held to
 
@@ -58,14 +59,14 @@ On the real clock it says nine times that a rover was counted while down. Each h
 | At returning hardware a receipt of 0.7.0 was `unknown`, and then `counted` in a run that lacked it | No: `lost` | Fixed |
 | After an image was put back, counted inputs were listed as dropped, with no word that a run may have them | No list | The list now says so |
 | A false alarm of a clone after an upgrade from 0.3.0 | No | Fixed |
+| A rover that was recovering under 0.7.0 took inputs for two runs that did not count it, and was upgraded. The later input was `lost` on a sound disk though it counted, and its resend counted again at a replacement. It showed in 2 of 37 upgrades under load | No | Fixed |
 
-The three double counts have one cause. `lost` is about one sending, but it licenses a resend of the key, and the operator's command is a second sender that the client does not know of. None showed until the command ran in the middle of a play.
+The first three double counts have one cause. `lost` is about one sending, but it licenses a resend of the key, and the operator's command is a second sender that the client does not know of. None showed until the command ran in the middle of a play.
 
 ## What is left
 
 | What happens | In 0.7.0 |
 |---|---|
-| **A false `lost` on a sound disk.** A start of 0.7.0 that is recovering takes inputs with two first runs, both pass with no count, and the rover is upgraded. The later input's receipt comes back with the earlier first run, and is then `lost` though it counts, with a false alarm of a wiped disk. The resend is a repeat there, but counts twice at a replacement. It showed in 2 of 37 upgrades under load. A first fix, in `bf008d07`, did not cure it | No |
 | **An input counts twice** if it is sent again and counted at the replacement, the first machine returns, and a holder of the first receipt asks there and sends `replaces`. The rules for a new process avoid it, and `submit --receipt` follows them. [The assumptions](../docs/promises.md#what-the-promises-assume) name the false `lost` | Yes |
 | The price of the third fix: a client that was told `lost` can get `superseded` for an add that no run has. That happened to 2 of about 10,000 inputs since | No |
 | A rover on a sound disk misses a run at its third start with no commit between, or at an upgrade if it was recovering under 0.7.0. At `6a2e28e4` that was 1 and 8 of 460 restarts | Every restart did |
@@ -82,7 +83,7 @@ The three double counts have one cause. `lost` is about one sending, but it lice
 | A copy | 2 |
 | None of these | 36 |
 
-No station that had kept its log and its id said `unknown`. About a third of the 36 were read one by one. They were answers of 0.7.0 before an upgrade, stale receipts that the rule took for fresh, and one input of returning hardware that had been sent twice. The rest, and 11 more in the last fleets, were not traced.
+No station that had kept its log and its id said `unknown`. About a third of the 36 were read one by one. They were answers of 0.7.0 before an upgrade, stale receipts that the rule took for fresh, and one input of returning hardware that had been sent twice. The rest, and 13 more in the last fleets, were not traced.
 
 The other flags were the tester's own. The clock went on before a station had attached in a new epoch, `submit` was aimed at a stopped copy, or every store had been lost, after which a run may be undone.
 
