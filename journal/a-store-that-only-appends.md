@@ -47,6 +47,17 @@ That writes each byte twice, which is why frames begin on sectors and no longer 
 **An index in memory.** We thought 17 bytes a record too few to matter. The test that holds memory flat over 1,000 runs failed, and a million keys took 38 MiB more.
 Now a file that is written afresh is sorted, and memory holds one key for each page of it, and the places of what came later.
 
+**The test of memory then failed by luck.** Over its last 500 runs a station grew by 12 to 48 KiB in 40 plays, of the 52 allowed, which suggests one failure in 50 to 100.
+
+| Tried | Growth, KiB | Plays |
+|---|---|---|
+| Half as many places in memory | 24 to 60, and one failure | 20 |
+| An index of one fixed size | 16 to 48 | 10 |
+| One arena | 48 to 56 | 6 |
+| No caches of freed blocks in glibc | 4 to 8 | 6 |
+
+So the station holds next to nothing more, and the test was watching each thread's cache fill. Those are bounded. It now turns them off, allows 32 KiB in place of 52, and takes half a MiB off its limit on the peak.
+
 ## What it costs
 
 - A key's lookup reads a page. With 200 clients the station took 7,700 inputs a second before, and 6,300 to 7,900 after, all bound by the clients and the load.

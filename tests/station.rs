@@ -281,7 +281,9 @@ fn over_5000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys() {
 
 fn memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(runs: u64) {
     let dir = &Scratch::new();
-    let processes = start_fleet(dir);
+    // glibc's caches of freed blocks are bounded, but fill slowly and at random, and would hide a leak.
+    let no_caches = [("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")];
+    let processes = common::fleet::start_fleet_in(&no_caches, dir, "");
     let folder = Folder::new(dir.join("fleet/station-0"));
     let mut marks = Vec::new();
     // The keys in memory stop growing at 2,048, before the first mark that is judged.
@@ -297,7 +299,9 @@ fn memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(runs: u64) {
         marks.push((private, peak, disk));
     }
     let (half, end) = (marks[marks.len() / 2 - 1], marks[marks.len() - 1]);
-    assert!(end.0 <= half.0 + 52 * runs / 1000 && end.1 <= 16 << 10);
+    assert!(end.0 <= half.0 + 32 * runs / 1000);
+    // Half a MiB is left for those caches.
+    assert!(end.1 <= (16 << 10) - 512);
     // With the room that is left in their pages, a run's records take 630 bytes, and a key 120.
     assert!(end.2 - half.2 <= runs / 2 * (630 + 5 * 120) * 5 / 4 / 1024);
 }

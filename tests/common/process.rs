@@ -12,9 +12,14 @@ pub struct Process(pub Child);
 
 impl Process {
     pub fn start(dir: &Path, line: &str, log: &str) -> Self {
+        Self::start_in(&[], dir, line, log)
+    }
+
+    fn start_in(environment: &[(&str, &str)], dir: &Path, line: &str, log: &str) -> Self {
         let log = File::create(dir.join(log)).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"));
         command.args(line.split(' ')).current_dir(dir);
+        command.envs(environment.iter().copied());
         Process(
             command
                 .stdout(log.try_clone().unwrap())
@@ -25,8 +30,12 @@ impl Process {
     }
 
     pub fn station(dir: &Path, id: usize) -> Self {
+        Self::station_in(&[], dir, id)
+    }
+
+    pub fn station_in(environment: &[(&str, &str)], dir: &Path, id: usize) -> Self {
         let line = format!("station fleet/station-{id} --channel air --debuggable");
-        let process = Process::start(dir, &line, &format!("{id}.log"));
+        let process = Process::start_in(environment, dir, &line, &format!("{id}.log"));
         let status = format!("status fleet/station-{id}");
         wait_until(|| String::from_utf8_lossy(&run(dir, &status).stdout).contains("attached"));
         process
