@@ -16,7 +16,7 @@ every test, judge, CI step and promise that differs between 1f723c0 and ec0c9428
 | A motion at 32-bit tallies | Fits its room | An eighth more, and the first motion is left out | Terms are never cut. Its members are now compared from run 1, not 11 |
 | First salts | Whole with tallies of 24 bits | Of 23 | |
 | An unanswered input, asked after with no key | `lost` | The test gives the key, since it is `unknown` without | |
-| `check`, a `counted` that no told run shows | A breach | Allowed if the season ended on an untold run | The checker was wrong. It has a control |
+| `check`, a `counted` that no told run shows | A breach | Allowed if a run that nobody told lies between the input and the answer | The checker was wrong. It has a control |
 | `check`, a `lost` correction whose first run begins a season | A breach | Allowed | The same |
 | `check`, `pending` from a rover that finds no clock | A breach | Allowed for the runs that it was down in | The same |
 | `faults`, a restarted rover sits out a run | After any restart | After a wipe | The opposite is now owed after the others |
@@ -40,6 +40,16 @@ every test, judge, CI step and promise that differs between 1f723c0 and ec0c9428
 | Planted bugs | Two were dropped whose rules remain, and no loss was owed to `simulate`, `cluster` or `stress` |
 | Long results on a slow radio | Any of 768 runs would do. The bounds are now 96, 192 and 48 |
 | The fates of format 5's seasons | The converter had no test of its own |
+
+## Read later, by another model
+
+| Test or judge | Verdict |
+|---|---|
+| The test of flat memory | Stricter: 32 KiB for 52, and a lower peak. It [turns the allocator's caches off](a-store-that-only-appends.md), and the half MiB that it leaves for them is not measured |
+| The live page's run with no members | As strict. It comes from lost stores, not restarts |
+| The search's refusal for a closed season | Eased: any input could get it once a season had begun. It was then narrowed to corrections |
+| A whole run on the thin fence, which is new | Loosened twice after it failed. It asks for 99% of the rovers that are invited, who need be only 95%, and its packed camps have no deaths |
+| The placer's flood, which is new | Loosened after it failed: the default fence may break in 3% of floods, where the plain rule is held to 0.2% |
 
 ## Luck and load
 

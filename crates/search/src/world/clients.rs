@@ -2,7 +2,7 @@
 
 use quiet_mesh_check::RecordedEvent;
 use quiet_mesh_client::{Delivery, Submission};
-use quiet_mesh_core::{Ack, Fate, Input, NodeStatus, Refusal, Run, Stamp, Store};
+use quiet_mesh_core::{Ack, Change, Fate, Input, NodeStatus, Refusal, Run, Stamp, Store};
 use quiet_mesh_sim::Host;
 use quiet_mesh_sim::player::Offer;
 
@@ -113,7 +113,9 @@ impl Client {
             // An earlier try may be on the disk, so it stays unanswered.
             (Err(Refusal::Underflow { .. }), None) if self.first_run.is_none() => {}
             // A correction that its season's end has made void.
-            (Err(Refusal::SeasonClosed), None) if witness.season_from > 0 => {}
+            (Err(Refusal::SeasonClosed), None)
+                if witness.season_from > 0
+                    && matches!(self.offer.input.change, Change::Subtract(_)) => {}
             (Err(refusal), _) => witness.flaw(station, format!("refused an input: {refusal}")),
         }
         self.is_due = false;
