@@ -195,6 +195,7 @@ These apply to a fleet with no fence.
 | [Owing a restarted rover its run](owing-a-restarted-rover-its-run.md) | The judges no longer excuse a restart | Stands |
 | [The log, read by a second reader](the-log-read-by-a-second-reader.md) | Its finds, and their fates | Record |
 | [The log, checked from outside](the-log-checked-from-outside.md) | Real processes, and a checker of its own | Record |
+| [The outside cases, played on the log](the-shared-cases-on-the-log.md) | Which still pass, and which lost their set-up | Record |
 | [Checking the checks of 0.6.0](checking-the-checks-of-0.6.0.md) | Which tests held their fixes, and why four old cases cannot be set up | Record |
 | [Checking 0.7.0 from outside](checking-0.7.0-from-outside.md) | The last check of the four promises | Record |
 | [A leak that was a missing relay](a-leak-that-was-a-missing-relay.md) | The likeliest cause of a leak that was seen once | Record |
