@@ -18,14 +18,13 @@ mod book;
 mod carrier;
 pub mod chain;
 mod crypto;
-mod fence;
+pub mod fence;
 mod fleet;
 pub mod layout;
 mod node;
 mod rekey;
 mod schedule;
 mod storage;
-pub mod thin;
 mod wire;
 
 pub use algorithms::{
@@ -38,18 +37,11 @@ pub use basics::station::{MAX_STATIONS, NotOneStation, Role, StationId, find_sta
 pub use basics::time::{KEPT_RUNS, LEARNABLE_RUNS, Run, Slot, Time};
 pub use book::decision::Decision;
 pub use book::order_id::OrderId;
-pub use carrier::fenced::seats::{Echo, Seating, Seats, Sign, Want};
-pub use carrier::fenced::understudy::Understudy;
 pub use carrier::report::{RunReport, Stall};
-pub use carrier::thin::{self as thin_carrier};
+pub use carrier::fenced;
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, erasing_stack, insecure_secret};
 pub use crypto::seal::Seal;
-pub use fence::{
-    Direction, DownRelay, Fence, FenceCells, FenceDuty, FenceError, FenceMap, FenceRelay,
-    FenceShape, FoundTurns, MAX_SPARES, PATH_LOSS_EXPONENT, Spare, Spares, Stretch, Upkeep,
-    WeakRelay,
-};
 pub use fleet::calendar::Calendar;
 pub use fleet::class::{Class, RadioRate, ScheduleKind};
 pub use fleet::commons::{Commons, Shared};
@@ -74,12 +66,10 @@ pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, Ground, GroundError,
     GroundPoint, LINK_BOUNDS, Site, SiteError, Standpoint, Unsuited, advised_cover_backoff,
 };
-pub use schedule::cells::cues::{Cues, Gate, Seat};
-pub use schedule::cells::open::{CellRule, OpenCell};
 pub use schedule::draws::Draws;
 pub use schedule::plan::Plan;
 pub use schedule::radio_use::{FleetUse, RadioUse};
-pub use schedule::thin::{self as thin_schedule};
+pub use schedule::cells;
 pub use schedule::{FleetPlanner, Planner, aloha_share};
 pub use storage::lineage::LogVersion;
 pub use storage::log::Stamp;

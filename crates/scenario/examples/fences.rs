@@ -1,4 +1,4 @@
-//! Prints what thin fences cost, and how they bear failures.
+//! Prints what fences cost, and how they bear failures.
 //!
 //!     cargo run --release -p quiet-mesh-scenario --example fences -- TABLE [GROUND.csv]...
 //!
@@ -8,7 +8,7 @@
 use std::time::Instant;
 
 use anyhow::{Result, bail};
-use quiet_mesh_core::thin::Design;
+use quiet_mesh_core::fence::Design;
 use quiet_mesh_core::{Ground, GroundPoint, Place};
 use quiet_mesh_scenario::RadioProfile;
 use quiet_mesh_scenario::generate::CanyonRecipe;

@@ -2,7 +2,7 @@
 
 use std::f64::consts::PI;
 
-use quiet_mesh_core::thin::{decibels, range_ratio};
+use quiet_mesh_core::fence::{decibels, range_ratio};
 
 use crate::Band;
 

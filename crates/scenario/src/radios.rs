@@ -1,7 +1,7 @@
 //! The radios that a fleet could carry. `docs/radios.md` has the source of each figure.
 
 use quiet_mesh_core::RadioRate;
-use quiet_mesh_core::thin::{decibels, range_ratio};
+use quiet_mesh_core::fence::{decibels, range_ratio};
 use serde::Serialize;
 
 /// A kind of radio that a fleet could carry.

@@ -1,9 +1,8 @@
 //! How a run travels: over the [fence](fenced), or by [gossip] among rovers alone.
 
-pub(crate) mod fenced;
+pub mod fenced;
 mod gossip;
 pub(crate) mod report;
-pub mod thin;
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;

@@ -1,139 +1,263 @@
-//! The gate: how far a rover must reach to be heard exactly where its listener is.
-//!
-//! Ground that no guard surely covers is *bare*. The *hole* is the bare ground that the listener's
-//! call reaches. Bare ground is bounded by arcs that bulge into it, so the furthest point of the
-//! hole is a corner, and the nearest point of other bare ground is a corner or the foot of an arc.
-//! Nothing is sampled.
+//! What a listener decides from its roll call.
 
 use alloc::vec::Vec;
 
-use super::ladder::{Ladder, Rung};
-use crate::basics::vector::{Disc, Vector};
+use super::luck::luck;
+use super::weak::{ORIGIN, Witnesses, surely_covered};
+use super::{Design, Fence, Index, Ladder, MAX_CALLERS, Step, decibels, range_ratio};
+use crate::basics::vector::Vector;
 
-/// A set of a cell's guards.
-pub(super) type Guards = u64;
+/// A caller's power may have risen by this much since it was measured.
+const DRIFT_DB: f64 = 0.5;
 
-/// A point counts as covered only this far inside a cover, so that rounding leaves it bare.
-const HAIR_M: f64 = 1e-4;
-
-/// A cell, with its listener at the origin.
-pub(super) struct Cell {
-    /// What each guard surely covers.
-    covers: Vec<Disc>,
-    /// What the call surely reaches.
-    call_m: f64,
-    /// What it may reach.
-    call_at_most_m: f64,
-    /// Where a cover's edge crosses the call's, and one point of the call's edge for a start.
-    rim: Vec<Corner>,
-    /// Where the edges of two covers cross, within the call.
-    inner: Vec<Corner>,
-    /// The same, beyond it.
-    outer: Vec<Corner>,
+/// A station's answer to a roll call.
+///
+/// That it was heard proves that `sent_at` spans the path. The cover's size follows from that, so
+/// the listener trusts no earlier measurement, and no radio's stated power but its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The step at which this answer was sent.
+    pub sent_at: Step,
+    /// The step at which the station covers until the block ends, unless it is asked to call.
+    pub cover: Step,
 }
 
-struct Corner {
-    place: Vector,
-    /// The guards whose edges make it.
-    made_by: Guards,
-    covered_by: Guards,
+/// A station that calls beside the listener. It does not cover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Caller {
+    /// Which it is.
+    pub station: Index,
+    /// Its step, which reaches all of the hole and no other weak ground.
+    pub call: Step,
+}
+
+/// How a cell opens.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Opening {
+    /// A rover that hears a frame at this step may speak. No louder frame may invite.
+    pub invitation: Step,
+    /// How far that is on flat ground.
+    pub invitation_m: f64,
+    /// The listener's own step, which goes as far as any invited rover is heard.
+    pub call: Step,
+    /// How far the weak ground round the listener goes.
+    pub hole_m: f64,
+    /// No other weak ground is nearer than this.
+    pub room_m: f64,
+    callers: ([Caller; MAX_CALLERS], u8),
+}
+
+impl Opening {
+    /// The stations that must acknowledge before the invitation is sent.
+    pub fn callers(&self) -> &[Caller] {
+        &self.callers.0[..self.callers.1.into()]
+    }
+}
+
+/// Why a cell stays shut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shut {
+    /// Too few stations can call: `k` failures could leave rovers alone in a hole.
+    TooFewCallers,
+    /// The covers do not close round the hole.
+    Unclosed,
+    /// A caller has no step that reaches all of the hole and no other weak ground.
+    Caller,
+    /// Even the lowest invitation would go too far.
+    NoRoom,
+}
+
+/// Posts of one kind, and the covers as they hear them.
+struct Threat {
+    /// Their range is at least this share of a rover's, and at most all of it.
+    hearing: f64,
+    k: u8,
+    witnesses: Witnesses,
+}
+
+/// A station that may be asked to call, and has answered.
+#[derive(Clone, Copy)]
+struct Standby {
+    bit: u32,
+    station: Index,
+    at: Vector,
+    sent_at: Step,
+    /// Its answer went at most so many times as far as the listener.
+    overshoot: f64,
+}
+
+/// A listener's surroundings in one block.
+pub struct Cell {
+    design: Design,
+    ladder: Ladder,
+    roll: Vec<Index>,
+    standby: Vec<Standby>,
+    threats: Vec<Threat>,
+    /// No speaker may go further from the listener than this.
+    extent_m: f64,
+    /// How far the open listener hears a rover.
+    heard_m: f64,
+}
+
+impl Fence {
+    /// The cell of `listener` in a block where `open` are open, from each `answer` on its roll.
+    pub fn cell(
+        &self,
+        listener: Index,
+        open: &[Index],
+        mut answer: impl FnMut(Index) -> Option<Answer>,
+    ) -> Cell {
+        let (design, ladder) = (self.design, self.design.ladder());
+        let roll = self.roll(listener, open);
+        let (mut standby, mut covers) = (Vec::new(), Vec::with_capacity(roll.len()));
+        let mut losses_db = Vec::with_capacity(roll.len());
+        let may_call = self.standby(listener, open);
+        for (nth, &station) in roll.iter().enumerate() {
+            let Some(Answer { sent_at, cover }) = answer(station) else {
+                continue;
+            };
+            let (bit, at) = (1 << nth, self.offset(station, listener));
+            covers.push((bit, at, ladder.ratio(cover.over(sent_at))));
+            losses_db.push(decibels(ladder.range_m(sent_at) / at.length()));
+            if may_call.contains(&station) {
+                // Its cover was set from a step that was clear, and may have drifted since.
+                let over_clear =
+                    sent_at.over(cover) + i32::from(design.muffle) - i32::from(design.backoff);
+                let overshoot = ladder.ratio(over_clear.max(1)) * range_ratio(DRIFT_DB);
+                standby.push(Standby {
+                    bit,
+                    station,
+                    at,
+                    sent_at,
+                    overshoot,
+                });
+            }
+        }
+        let luck = luck(&design, &mut losses_db);
+        let deaf = range_ratio(-design.deaf_db);
+        let overshoot = ladder.ratio(3) * range_ratio(DRIFT_DB);
+        // Far enough for the long call, and for any caller that reaches a hole of half a range.
+        let furthest_m = standby.iter().map(|it| it.at.length()).fold(0.0, f64::max);
+        let call_m = (furthest_m + design.range_m / 2.0 + 4.0 * design.error_m()) / deaf;
+        let extent_m =
+            (furthest_m + call_m * overshoot).max(2.0 * design.range_m * ladder.ratio(1));
+        // Another open listener must not hear this cell, though no weak ground may mark its place.
+        let others = open.iter().filter(|&&it| it != listener);
+        let others_m = others.map(|&it| self.offset(it, listener).length() - design.error_m());
+        let extent_m = others_m.fold(extent_m, f64::min);
+        let threat = |(hearing, k): (f64, u8)| {
+            let sure = |&(bit, at, share): &(u32, Vector, f64)| {
+                Some((
+                    bit,
+                    surely_covered(at, design.error_m(), luck * hearing * share)?,
+                ))
+            };
+            let discs = Vec::from_iter(covers.iter().filter_map(sure));
+            let speakers = standby.iter().map(|it| it.at);
+            Threat {
+                hearing,
+                k,
+                witnesses: Witnesses::new(&discs, design.range_m, extent_m, speakers),
+            }
+        };
+        let ordinary = (design.deaf_k < design.k).then_some((1.0, design.k));
+        let threats = [(deaf, design.deaf_k)].into_iter().chain(ordinary);
+        Cell {
+            threats: threats.map(threat).collect(),
+            design,
+            ladder,
+            roll,
+            standby,
+            extent_m,
+            heard_m: design.range_m / ladder.ratio(design.muffle.into()),
+        }
+    }
 }
 
 impl Cell {
-    pub fn new(covers: Vec<Disc>, call_m: f64, call_at_most_m: f64) -> Cell {
-        let corner = |place, made_by| Corner {
-            place,
-            made_by,
-            covered_by: covering(&covers, place),
-        };
-        let call = Disc {
-            centre: Vector(0.0, 0.0),
-            radius_m: call_m,
-        };
-        let mut rim = vec![corner(Vector(call_m, 0.0), 0)];
-        let mut corners = Vec::new();
-        for (a, cover) in covers.iter().enumerate() {
-            rim.extend(crossings(cover, &call).map(|it| corner(it, 1 << a)));
-            for (b, other) in covers[..a].iter().enumerate() {
-                corners.extend(crossings(cover, other).map(|it| corner(it, 1 << a | 1 << b)));
+    /// The stations that were asked to answer.
+    pub fn roll(&self) -> &[Index] {
+        &self.roll
+    }
+
+    /// Decides, counting only on the answers whose places on the roll are bits of `up`.
+    pub fn open(&self, mut up: u32) -> Result<Opening, Shut> {
+        let (design, ladder) = (&self.design, &self.ladder);
+        let mut willing = self.standby.iter();
+        let mut callers = [None; MAX_CALLERS];
+        for caller in &mut callers[..design.callers.into()] {
+            let chosen = willing.find(|it| up & it.bit != 0);
+            let chosen = chosen.ok_or(Shut::TooFewCallers)?;
+            up ^= chosen.bit;
+            *caller = Some(chosen);
+        }
+        let callers = callers.iter().flatten();
+
+        let (mut hole_m, mut room_m, mut heard_m) = (0.0, self.extent_m, self.heard_m);
+        // How far each caller must be heard, and how far it must not.
+        let mut calls_m = [(0.0, f64::INFINITY); MAX_CALLERS];
+        for threat in &self.threats {
+            let weak = threat.witnesses.weak(up, threat.k).ok_or(Shut::Unclosed)?;
+            // Squares of distances, to the hole's furthest point and to the nearest beyond.
+            let mut spans = [(0.0, f64::INFINITY); 1 + MAX_CALLERS];
+            for (span, caller) in spans[1..].iter_mut().zip(callers.clone()) {
+                span.0 = caller.at.dot(caller.at);
+            }
+            for point in weak {
+                let is_hole = point.is_within(design.range_m, ORIGIN);
+                if is_hole && threat.k > design.callers {
+                    return Err(Shut::TooFewCallers);
+                }
+                let speakers = [ORIGIN].into_iter().chain(callers.clone().map(|it| it.at));
+                for ((far, near), speaker) in spans.iter_mut().zip(speakers) {
+                    let squared = (point - speaker).dot(point - speaker);
+                    match is_hole {
+                        true => *far = squared.max(*far),
+                        false => *near = squared.min(*near),
+                    }
+                }
+            }
+            let [own, others @ ..] = spans.map(|(far, near)| (libm::sqrt(far), libm::sqrt(near)));
+            (hole_m, room_m) = (own.0.max(hole_m), own.1.min(room_m));
+            heard_m = heard_m.min(threat.hearing * design.range_m - own.0);
+            for ((least_m, most_m), (far_m, near_m)) in calls_m.iter_mut().zip(others) {
+                *least_m = ((far_m + design.error_m()) / threat.hearing).max(*least_m);
+                *most_m = near_m.min(*most_m);
             }
         }
-        let (inner, outer) = (corners.into_iter()).partition(|it| call.is_within(0.0, it.place));
-        Cell {
-            covers,
-            call_m,
-            call_at_most_m,
-            rim,
-            inner,
-            outer,
+
+        let mut chosen = [Caller::default(); MAX_CALLERS];
+        for ((chosen, caller), span_m) in chosen.iter_mut().zip(callers).zip(calls_m) {
+            *chosen = self.caller(caller, span_m).ok_or(Shut::Caller)?;
         }
+        let loudest = ladder.short_of(room_m).ok_or(Shut::NoRoom)?;
+        let furthest_m = heard_m.min(ladder.range_m(loudest) - design.range_m) - design.travel_m;
+        let invitation = ladder.short_of(furthest_m).ok_or(Shut::NoRoom)?;
+        let invitation_m = ladder.range_m(invitation);
+        let call = ladder.reaching(invitation_m + design.travel_m + design.range_m);
+        debug_assert!(invitation_m + hole_m <= design.range_m);
+        debug_assert!(invitation_m + design.range_m <= room_m);
+        Ok(Opening {
+            invitation,
+            invitation_m,
+            call: call.map_or(loudest, |it| it.min(loudest)),
+            hole_m,
+            room_m,
+            callers: (chosen, design.callers),
+        })
     }
 
-    /// The lowest step at which a rover within `error_m` of `fix` reaches all of the hole, if it
-    /// reaches no other bare ground there.
-    pub fn speaking_rung(
-        &self,
-        up: Guards,
-        fix: Vector,
-        error_m: f64,
-        ladder: &Ladder,
-    ) -> Option<Rung> {
-        if bare(&self.rim, up).next().is_some() {
-            return None;
-        }
-        let furthest = bare(&self.inner, up).map(|it| (it - fix).dot(it - fix));
-        let rung = ladder.reaching(libm::sqrt(furthest.reduce(f64::max)?) + error_m)?;
-        let discs = [
-            Disc {
-                centre: fix,
-                radius_m: rung.at_most_m + error_m,
-            },
-            Disc {
-                centre: Vector(0.0, 0.0),
-                radius_m: self.call_at_most_m,
-            },
-        ];
-        (!self.spills(up, &discs)).then_some(rung)
+    /// The lowest step that surely goes `least_m`, if it surely does not go `most_m`. It is counted
+    /// from the answer's step, which spanned the path.
+    fn caller(&self, caller: &Standby, (least_m, most_m): (f64, f64)) -> Option<Caller> {
+        let (apart_m, error_m) = (caller.at.length(), self.design.error_m());
+        let steps = self.ladder.steps_for(least_m / (apart_m - error_m));
+        let at_most_m = (apart_m + error_m) * caller.overshoot * self.ladder.ratio(steps);
+        let is_clear = at_most_m + error_m < most_m.min(self.extent_m - apart_m);
+        let call = self.ladder.shifted(caller.sent_at, steps);
+        call.filter(|_| is_clear).map(|call| Caller {
+            station: caller.station,
+            call,
+        })
     }
-
-    /// Whether a disc that holds the hole holds other bare ground too.
-    fn spills(&self, up: Guards, discs: &[Disc]) -> bool {
-        let spills_over = |cover: &Disc, disc: &Disc| {
-            let foot = cover.centre + (disc.centre - cover.centre).unit() * cover.radius_m;
-            disc.is_within(0.0, foot)
-                && foot.dot(foot) >= self.call_m * self.call_m
-                && covering(&self.covers, foot) & up == 0
-        };
-        let mut live = (self.covers.iter().enumerate()).filter(|(guard, _)| up >> guard & 1 == 1);
-        bare(&self.outer, up).any(|corner| discs.iter().any(|it| it.is_within(0.0, corner)))
-            || live.any(|(_, cover)| discs.iter().any(|it| spills_over(cover, it)))
-    }
-}
-
-/// The corners of the bare ground, while only these guards are up.
-fn bare(corners: &[Corner], up: Guards) -> impl Iterator<Item = Vector> {
-    let is_bare = move |it: &&Corner| (it.made_by & !up) | (it.covered_by & up) == 0;
-    corners.iter().filter(is_bare).map(|it| it.place)
-}
-
-fn covering(covers: &[Disc], place: Vector) -> Guards {
-    let bit = |cover: &Disc| Guards::from(cover.is_within(-HAIR_M, place));
-    covers
-        .iter()
-        .rev()
-        .fold(0, |set, cover| set << 1 | bit(cover))
-}
-
-/// Where the edges of two discs cross.
-fn crossings(a: &Disc, b: &Disc) -> impl Iterator<Item = Vector> {
-    let gap = b.centre - a.centre;
-    let (apart, radius) = (gap.length(), a.radius_m);
-    let along = (apart * apart + radius * radius - b.radius_m * b.radius_m) / (2.0 * apart);
-    let (middle, across) = (
-        a.centre + gap.unit() * along,
-        radius * radius - along * along,
-    );
-    let half = (across >= 0.0).then(|| gap.unit().left() * libm::sqrt(across));
-    half.into_iter()
-        .flat_map(move |half| [middle + half, middle - half])
 }

@@ -1,67 +1,85 @@
-//! The ranges that a radio can send at.
+//! The law of path loss, and a fixed station's steps of power.
 
-use alloc::vec::Vec;
+use serde::{Deserialize, Serialize};
 
-use super::Fence;
-use crate::FULL_RANGE;
-pub use crate::thin::PATH_LOSS_EXPONENT;
+/// Power falls with this power of the distance near the ground, so 1 dB is 7% of the range.
+pub const PATH_LOSS_EXPONENT: f64 = 3.3;
 
-/// The step that is used on a radio that can send at any power.
-const FINE_STEP_DB: f64 = 0.25;
-
-/// How far a range may be off through rounding, in parts of [`FULL_RANGE`].
-const ROUNDING: f64 = 4.0;
-
-/// One step of power.
-#[derive(Clone, Copy)]
-pub(super) struct Rung {
-    /// The range as a plan gives it: just over the step's, so that a radio rounds down to the step.
-    pub code: u16,
-    /// It reaches everything this near.
-    pub surely_m: f64,
-    /// It reaches nothing further than this.
-    pub at_most_m: f64,
+/// What so many decibels do to a range.
+pub fn range_ratio(db: f64) -> f64 {
+    libm::exp10(db / (10.0 * PATH_LOSS_EXPONENT))
 }
 
-/// A radio's steps, from the lowest.
-pub(super) struct Ladder(Vec<Rung>);
+/// The decibels that multiply a range by `ratio`.
+pub fn decibels(ratio: f64) -> f64 {
+    10.0 * PATH_LOSS_EXPONENT * libm::log10(ratio)
+}
+
+/// A step of power. The lowest is 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Step(pub u8);
+
+impl Step {
+    /// The steps by which this is louder than `other`.
+    pub fn over(self, other: Step) -> i32 {
+        i32::from(self.0) - i32::from(other.0)
+    }
+}
+
+/// A radio's steps, evenly spaced in decibels.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ladder {
+    reach_m: f64,
+    /// The natural logarithm of one step's ratio of ranges.
+    rise: f64,
+    top: Step,
+}
 
 impl Ladder {
-    pub fn new(fence: &Fence, full_range_m: f64) -> Ladder {
-        let step_db = match fence.power_step_db {
-            0.0 => FINE_STEP_DB,
-            step_db => step_db,
-        };
-        let full = f64::from(FULL_RANGE);
-        let rung = |down: u32| {
-            let parts =
-                full * libm::exp10(-f64::from(down) * step_db / (10.0 * PATH_LOSS_EXPONENT));
-            Rung {
-                code: (parts + 2.0) as u16,
-                surely_m: (parts - ROUNDING) / full * full_range_m,
-                at_most_m: (parts + ROUNDING) / full * full_range_m,
-            }
-        };
-        let rungs = (0..=(fence.power_span_db / step_db) as u32).map(rung);
-        // Further down, a plan's ranges are too coarse to tell one step from the next.
-        let mut rungs: Vec<Rung> = rungs.take_while(|it| it.code > FULL_RANGE / 50).collect();
-        rungs.reverse();
-        Ladder(rungs)
+    /// Steps of `step_db` from `reach_m` down to `lowest_m`, or the highest 256 of them.
+    pub fn new(reach_m: f64, lowest_m: f64, step_db: f64) -> Ladder {
+        Ladder {
+            reach_m,
+            rise: libm::log(range_ratio(step_db)),
+            top: Step((decibels(reach_m / lowest_m) / step_db) as u8),
+        }
     }
 
-    /// The lowest step that surely spans `distance_m`.
-    pub fn reaching(&self, distance_m: f64) -> Option<Rung> {
-        let short = self.0.partition_point(|it| it.surely_m < distance_m);
-        self.0.get(short).copied()
+    /// Full power.
+    pub fn top(&self) -> Step {
+        self.top
     }
 
-    /// The highest step that surely does not.
-    pub fn short_of(&self, distance_m: f64) -> Option<Rung> {
-        let short = self.0.partition_point(|it| it.at_most_m < distance_m);
-        self.0[..short].last().copied()
+    /// How far `step` reaches on flat ground.
+    pub fn range_m(&self, step: Step) -> f64 {
+        self.reach_m * self.ratio(step.over(self.top))
     }
 
-    pub fn lowest(&self) -> Rung {
-        self.0[0]
+    /// The lowest step that spans `distance_m`.
+    pub fn reaching(&self, distance_m: f64) -> Option<Step> {
+        let steps = self.steps_for(distance_m / self.reach_m);
+        self.shifted(self.top, steps.max(-i32::from(self.top.0)))
+    }
+
+    /// The highest step that does not.
+    pub fn short_of(&self, distance_m: f64) -> Option<Step> {
+        let reaching = self.reaching(distance_m);
+        reaching.map_or(Some(self.top), |it| self.shifted(it, -1))
+    }
+
+    /// The step so many above `step`, if there is one.
+    pub fn shifted(&self, step: Step, by: i32) -> Option<Step> {
+        let shifted = u8::try_from(by.saturating_add(step.0.into())).ok()?;
+        Some(Step(shifted)).filter(|&it| it <= self.top)
+    }
+
+    /// What so many steps do to a range.
+    pub(super) fn ratio(&self, steps: i32) -> f64 {
+        libm::exp(self.rise * f64::from(steps))
+    }
+
+    /// The fewest steps that multiply a range by `ratio` or more.
+    pub(super) fn steps_for(&self, ratio: f64) -> i32 {
+        libm::ceil(libm::log(ratio.max(0.0)) / self.rise) as i32
     }
 }

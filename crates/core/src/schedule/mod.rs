@@ -5,7 +5,7 @@
 
 mod aloha;
 pub(crate) mod apertures;
-pub(crate) mod cells;
+pub mod cells;
 mod coins;
 pub(crate) mod draws;
 #[cfg(test)]
@@ -14,7 +14,6 @@ mod one_speaker;
 pub(crate) mod plan;
 pub(crate) mod radio_use;
 mod speakers;
-pub mod thin;
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;

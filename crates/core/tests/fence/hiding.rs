@@ -1,308 +1,332 @@
-//! Every speaker of a cell reaches the same bare ground. The stations' own plans say who sends and
-//! how far. All else is worked out here, from where they truly stand.
+//! Brute force: with any `k` stations gone, each post hears all of a cell's speakers or none.
+//!
+//! The rule only says who sends at which step. Ranges, covers and what a post hears are worked out
+//! here from true places, with no code of the rule's. `TRIALS=5000` makes a long run of it.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::f64::consts::TAU;
 
-use quiet_mesh_core::{
-    Cues, FULL_RANGE, Fence, Fleet, PATH_LOSS_EXPONENT, PhaseKind, Place, Plan, Planner,
-};
+use quiet_mesh_core::Place;
+use quiet_mesh_core::fence::{Answer, Design, Fence, Index, Opening, Shut, Station, Step};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::{fleet, hairpin, towards};
-
-const ROVERS: usize = 60;
-
-/// The posts along the edge of each transmission.
-const POSTS: u32 = 1_000;
-
-/// A way to break the rules.
+/// A way to break the rule, which must leak.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Control {
-    None,
-    FixBeyondItsBound,
-    SurveyBeyondItsBound,
-    OneStepTooQuiet,
-    OneStepTooLoud,
-    DeadGuardBelievedUp,
+enum Fault {
+    OneMoreFails,
+    AnEchoInvites,
+    CoversDropAStep,
+    RoversTravelFurther,
+    StationsWereMoved,
+    PostsAreDeafer,
+    CallersAreQuieter,
+    CallersAreLouder,
+    AnotherCellTakesItsCallers,
+    ABorrowerHasTheUsualCovers,
 }
 
+/// A transmission.
 #[derive(Clone, Copy)]
-struct Transmission {
-    from: Place,
-    reach_m: f64,
+struct Sound(Place, f64);
+
+impl Sound {
+    fn reaches(&self, post: Place, hearing: f64) -> bool {
+        (self.0.x_m - post.x_m).powi(2) + (self.0.y_m - post.y_m).powi(2)
+            <= (hearing * self.1).powi(2)
+    }
 }
 
-impl Transmission {
-    fn reaches(&self, place: Place) -> bool {
-        let (east, north) = (place.x_m - self.from.x_m, place.y_m - self.from.y_m);
-        east * east + north * north <= self.reach_m * self.reach_m
+fn toward(from: Place, turns: f64, distance_m: f64) -> Place {
+    let (north, east) = (TAU * turns).sin_cos();
+    Place {
+        x_m: from.x_m + distance_m * east,
+        y_m: from.y_m + distance_m * north,
+    }
+}
+
+fn ratio(db: f64) -> f64 {
+    10f64.powf(db / 33.0)
+}
+
+/// A fence as it truly stands.
+struct World {
+    fence: Fence,
+    places: Vec<Place>,
+    /// How far each radio's power is off, in dB. The rule relies only on the listener's own.
+    errors_db: Vec<f64>,
+    up: Vec<bool>,
+}
+
+impl World {
+    fn draw(random: &mut SmallRng, moved: bool) -> World {
+        let k = random.random_range(0..=2);
+        let deaf_k = random.random_range(0..=k);
+        let design = Design {
+            step_db: *[0.25, 0.25, 0.5, 1.0].choose(random).unwrap(),
+            survey_m: *[0.0, 5.0, 15.0].choose(random).unwrap(),
+            muffle: *[0, 0, 1, 3, 6, 10].choose(random).unwrap(),
+            backoff: *[0, 0, 2].choose(random).unwrap(),
+            deaf_db: *[0.0, 0.0, 0.5, 0.75].choose(random).unwrap(),
+            deaf_k,
+            callers: random.random_range(0..=3),
+            ..Design::reference(k)
+        };
+        let (design, sparsest_m) = match random.random_bool(0.3) {
+            true => (Design::default(), 1600.0),
+            false => (design, 800.0),
+        };
+        let (colours, guards_m) = (
+            random.random_range(4..=14),
+            random.random_range(200.0..sparsest_m),
+        );
+        let mut fence = super::rows(design, colours, guards_m, random.random_range(0.0..500.0));
+        if random.random_bool(0.4) {
+            // Stations anywhere in a basin meet the shapes that rows never make.
+            for it in &mut fence.stations {
+                let away_m = 1800.0 * random.random::<f64>().sqrt();
+                *it = Station::new(
+                    it.id,
+                    toward(Place::default(), random.random(), away_m),
+                    it.colour,
+                );
+            }
+        }
+        let off_m = if moved { 150.0 } else { design.survey_m };
+        let down = *[0.0, 0.05, 0.15].choose(random).unwrap();
+        let stations = fence.stations.iter();
+        World {
+            places: Vec::from_iter(
+                stations
+                    .clone()
+                    .map(|it| toward(it.place(), random.random(), off_m)),
+            ),
+            errors_db: Vec::from_iter(stations.clone().map(|_| random.random_range(-1.0..1.0))),
+            up: Vec::from_iter(stations.map(|_| !random.random_bool(down))),
+            fence,
+        }
     }
 
-    /// Any sliver of ground lies along some edge, so this is where posts go.
-    fn edge(self, beyond_m: f64) -> impl Iterator<Item = Place> {
-        (0..POSTS).map(move |nth| {
-            towards(
-                self.from,
-                f64::from(nth) / f64::from(POSTS),
-                self.reach_m + beyond_m,
-            )
+    fn sound(&self, station: Index, step: Step) -> Sound {
+        let (design, station) = (self.fence.design, usize::from(station));
+        let under_db = design.step_db * f64::from(design.ladder().top().0 - step.0);
+        let range_m = design.reach_m * ratio(self.errors_db[station] - under_db);
+        Sound(self.places[station], range_m)
+    }
+
+    /// The steps that reach `listener`, and those that do not, each from the lowest.
+    fn steps(&self, station: Index, listener: Index) -> (Vec<Step>, Vec<Step>) {
+        let steps = (0..=self.fence.design.ladder().top().0).map(Step);
+        steps.partition(|&it| {
+            self.sound(station, it)
+                .reaches(self.places[usize::from(listener)], 1.0)
         })
     }
-}
 
-/// Stations, each with the range in its plan.
-type Senders = BTreeMap<usize, u16>;
-
-/// The stations of one run, where they truly are.
-struct Scene<'a> {
-    fence: &'a Fence,
-    control: Control,
-    places: Vec<Place>,
-    /// Who speaks under each set of covers, at any time. Under none, listeners echo.
-    slots: BTreeMap<Senders, Senders>,
-    echoes: Vec<Senders>,
-}
-
-#[derive(Debug, Default)]
-struct Findings {
-    speakers: usize,
-    /// Those that some post hears without their listener, or the reverse.
-    leaks: usize,
-    /// Those that their listener cannot hear, or that cannot hear its echo.
-    unheard: usize,
-}
-
-impl<'a> Scene<'a> {
-    /// Up to 30% of the relays are down, rovers miss some of the roll call, and every fix and
-    /// survey is out by all of its bound.
-    fn play(fleet: &'a Arc<Fleet>, control: Control, rng: &mut SmallRng) -> Self {
-        let fence = fleet.fence().unwrap().fence();
-        let relays = fence.relays.len();
-        let times = |broken| if control == broken { 4.0 } else { 1.0 };
-        let survey_m = fence.survey_error_m * times(Control::SurveyBeyondItsBound);
-        let fix_m = fence.fix_error_m * times(Control::FixBeyondItsBound);
-        let down = *[0.0, 0.05, 0.3].choose(rng).unwrap();
-        let answered: Vec<usize> = (0..relays).filter(|_| !rng.random_bool(down)).collect();
-        let mut guards = answered.iter().filter(|&&it| !fence.relays[it].listens());
-        let dead = guards
-            .nth(5)
-            .filter(|_| control == Control::DeadGuardBelievedUp);
-
-        let (key, mut places, mut plans) = (rng.random(), Vec::new(), Vec::new());
-        for id in 0..relays + ROVERS {
-            let mut cues = Cues {
-                contends: true,
-                ..Cues::default()
-            };
-            let fix = match fence.relays.get(id) {
-                Some(relay) => relay.place,
-                None => {
-                    let near = fence.relays.choose(rng).unwrap().place;
-                    towards(
-                        near,
-                        rng.random(),
-                        rng.random_range(0.0..0.6) * fence.range_m,
-                    )
-                }
-            };
-            places.push(towards(
-                fix,
-                rng.random(),
-                if id < relays { survey_m } else { fix_m },
-            ));
-            if id < relays && (!answered.contains(&id) || dead == Some(&id)) {
-                continue;
-            }
-            let missed = *[0.0, 0.2].choose(rng).unwrap();
-            cues.up = answered
-                .iter()
-                .copied()
-                .filter(|_| !rng.random_bool(missed))
-                .collect();
-            cues.heard = cues.up.iter().map(|&it| (it, it as u64)).collect();
-            cues.heard
-                .retain(|&(it, _)| fence.relays[it].place.distance(fix) < fence.range_m);
-            plans.push((id, entries_of(fleet, id, &key, fix, cues)));
-        }
-
-        let (mut slots, mut echoes) = (BTreeMap::<_, Senders>::new(), Vec::new());
-        for slot in 0..plans[0].1.len() {
-            let senders = |speaking: bool| -> Senders {
-                let sent = plans.iter().map(|(id, plan)| (*id, plan[slot]));
-                let sent = sent.filter(|(_, (range, speaks))| *range > 0 && *speaks == speaking);
-                sent.map(|(id, (range, _))| (id, range)).collect()
-            };
-            let (covers, speakers) = (senders(false), senders(true));
-            if covers.is_empty() && speakers.keys().all(|&it| it < relays) {
-                echoes.push(speakers);
-            } else {
-                slots.entry(covers).or_default().extend(speakers);
-            }
-        }
-        Scene {
-            fence,
-            control,
-            places,
-            slots,
-            echoes,
-        }
+    fn cover(&self, station: Index, open: &[Index]) -> Option<Step> {
+        let clear = open.iter().map(|&it| self.steps(station, it).1.pop());
+        let cover = self.fence.design.cover(clear);
+        cover.filter(|_| self.up[usize::from(station)])
     }
 
-    /// A radio rounds its power down to a step.
-    fn transmission(&self, (&id, &range): (&usize, &u16)) -> Transmission {
-        let step = self.fence.power_step_db / (10.0 * PATH_LOSS_EXPONENT);
-        let (full_m, slip) = match self.control {
-            _ if id < self.fence.relays.len() => (self.fence.relay_range_m, 0.0),
-            Control::OneStepTooQuiet => (self.fence.range_m, -1.0),
-            Control::OneStepTooLoud => (self.fence.range_m, 1.0),
-            _ => (self.fence.range_m, 0.0),
-        };
-        let mut share = f64::from(range) / f64::from(FULL_RANGE);
-        if step > 0.0 {
-            share = 10_f64.powf(step * ((share.log10() / step).floor() + slip));
-        }
-        Transmission {
-            from: self.places[id],
-            reach_m: share * full_m,
-        }
-    }
-
-    fn judge(&self, findings: &mut Findings) {
-        for (covers, speakers) in &self.slots {
-            let covers: Vec<_> = covers.iter().map(|it| self.transmission(it)).collect();
-            let is_bare = |post: &Place| !covers.iter().any(|it| it.reaches(*post));
-            let edges = covers.iter().flat_map(|it| it.edge(0.001));
-            let posts: Vec<Place> = edges.filter(is_bare).collect();
-            let relays = self.fence.relays.len();
-            let listeners = speakers
-                .range(..relays)
-                .map(|it| (*it.0, self.transmission(it)));
-            let listeners: Vec<_> = listeners.collect();
-            for rover in speakers.range(relays..).map(|it| self.transmission(it)) {
-                findings.speakers += 1;
-                let Some(&(id, listener)) = listeners.iter().find(|it| rover.reaches(it.1.from))
-                else {
-                    findings.leaks += 1;
-                    continue;
-                };
-                let edges = [rover, listener].into_iter().flat_map(|it| it.edge(-0.001));
-                let mut posts = posts.iter().copied().chain(edges.filter(is_bare));
-                let calls = |post| listeners.iter().filter(|it| it.1.reaches(post)).count();
-                let tells = |post| {
-                    rover.reaches(post) != listener.reaches(post)
-                        || rover.reaches(post) && calls(post) > 1
-                };
-                findings.leaks += usize::from(posts.any(tells));
-
-                let echoes = self.echoes.iter().find(|it| it.contains_key(&id)).unwrap();
-                let heard = echoes
-                    .iter()
-                    .filter(|&it| self.transmission(it).reaches(rover.from));
-                let hears_echo = heard.map(|it| *it.0).eq([id]);
-                findings.unheard += usize::from(!is_bare(&listener.from) || !hears_echo);
-            }
-        }
+    /// What `listener` decides from `covers`. An answer is up to `slack` steps louder than it need be.
+    fn opening(
+        &self,
+        listener: Index,
+        open: &[Index],
+        covers: &[Option<Step>],
+        slack: usize,
+    ) -> Option<Opening> {
+        let cell = self.fence.cell(listener, open, |station| {
+            Some(Answer {
+                sent_at: *self.steps(station, listener).0.get(slack)?,
+                cover: covers[usize::from(station)]?,
+            })
+        });
+        cell.open(u32::MAX)
+            .ok()
+            .filter(|_| self.up[usize::from(listener)])
     }
 }
 
-/// A station's range in each slot for entries, and whether it speaks there.
-fn entries_of(
-    fleet: &Arc<Fleet>,
-    id: usize,
-    key: &[u8; 32],
-    fix: Place,
-    mut cues: Cues,
-) -> Vec<(u16, bool)> {
-    let (mut planner, mut plan) = (Planner::cells(fleet, id as u16, id as u64), Plan::default());
-    planner.start_run(key);
-    let blocks = (0..fleet.timing().blocks_per_run()).map(|it| fleet.timing().block(it));
-    let mut slots = Vec::new();
-    for block in blocks.filter(|it| it.kind == PhaseKind::Entries) {
-        cues.block = block.index;
-        planner.plan_cued(block.index, Some(fix), Some(&cues), &mut plan);
-        let range = |slot: u32| plan.ranges.get(slot as usize).copied().unwrap_or(0);
-        slots.extend((0..block.slots as u32).map(|it| (range(it), plan.speak.contains(&it))));
+/// Whether some post tells in one cell of a drawn fence, or nothing if that cell stays shut.
+fn leaks(seed: u64, fault: Option<Fault>) -> Option<bool> {
+    let is = |it| fault == Some(it);
+    let when = |it, value: f64| if is(it) { value } else { 0.0 };
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let mut world = World::draw(random, is(Fault::StationsWereMoved));
+    let design = world.fence.design;
+    let owner: Index = random.random_range(8..20);
+    let usual = world
+        .fence
+        .listeners(world.fence.stations[usize::from(owner)].colour?);
+    let borrows = random.random_bool(0.3) || is(Fault::ABorrowerHasTheUsualCovers);
+    let listener = owner + Index::from(borrows);
+    let open = Vec::from_iter(
+        usual
+            .iter()
+            .map(|&it| if it == owner { listener } else { it }),
+    );
+    world.errors_db[usize::from(listener)] = 0.0;
+
+    let stations = 0..world.places.len() as Index;
+    let covers_for = |open| Vec::from_iter(stations.clone().map(|it| world.cover(it, open)));
+    let (promised, slack) = (covers_for(&open), random.random_range(0..2));
+    let known = match is(Fault::AnotherCellTakesItsCallers) {
+        true => &[listener][..],
+        false => &open,
+    };
+    let opening = world.opening(listener, known, &promised, slack)?;
+    let mut covers = match is(Fault::ABorrowerHasTheUsualCovers) {
+        true => covers_for(&usual),
+        false => promised.clone(),
+    };
+    // Every other cell takes each station that it might ask to call.
+    let others = open.iter().filter(|&&it| it != listener);
+    let taken = others.flat_map(|&it| world.fence.standby(it, &open));
+    for station in taken.chain(opening.callers().iter().map(|it| it.station)) {
+        covers[usize::from(station)] = None;
     }
-    slots
-}
+    let louder = |Sound(place, range_m), db: f64| Sound(place, range_m * ratio(db));
+    let dropped_db = when(Fault::CoversDropAStep, -design.step_db);
+    let covers = stations
+        .zip(covers)
+        .filter_map(|(it, step)| Some(world.sound(it, step?)));
+    let mut covers = Vec::from_iter(covers.map(|it| louder(it, dropped_db)));
 
-fn findings(fence: Fence, control: Control, runs: usize) -> Findings {
-    let (fleet, mut rng) = (fleet(fence, ROVERS).unwrap(), SmallRng::seed_from_u64(1));
-    let mut findings = Findings::default();
-    (0..runs).for_each(|_| Scene::play(&fleet, control, &mut rng).judge(&mut findings));
-    findings
-}
-
-fn surveyed(fence: Fence) -> Fence {
-    Fence {
-        survey_error_m: 2.0,
-        ..fence
-    }
-}
-
-#[test]
-fn every_speaker_reaches_the_same_bare_ground_as_its_listener() {
-    let straight = || Fence::straight(1_200.0, 250.0, 0);
-    let fences = [
-        ("straight", straight()),
-        ("surveyed", surveyed(straight())),
-        ("hairpin", surveyed(hairpin())),
-        (
-            "masts",
-            Fence {
-                relay_range_m: 500.0,
-                ..hairpin()
-            },
-        ),
-        (
-            "any power",
-            Fence {
-                power_step_db: 0.0,
-                fix_error_m: 0.0,
-                ..hairpin()
-            },
-        ),
-        (
-            "coarse steps",
-            Fence {
-                power_step_db: 4.0,
-                power_span_db: 20.0,
-                ..straight()
-            },
-        ),
-        (
-            "poor fixes",
-            Fence {
-                fix_error_m: 20.0,
-                ..straight()
-            },
-        ),
-        ("long range", Fence::straight(20_000.0, 4_000.0, 0)),
+    let centre = world.places[usize::from(listener)];
+    covers.retain(|it| it.0.distance(centre) - it.1 < 1200.0);
+    covers.sort_by_key(|it| (it.0.distance(centre) - it.1) as i64);
+    let invitation = world.sound(listener, opening.invitation);
+    let invited_m = louder(invitation, when(Fault::AnEchoInvites, 2.0)).1;
+    let furthest_m = invited_m + design.travel_m + when(Fault::RoversTravelFurther, 20.0);
+    let turn: f64 = random.random();
+    let rovers = (0..16).map(|nth| toward(centre, turn + f64::from(nth) / 16.0, furthest_m));
+    let off_db = when(Fault::CallersAreLouder, 8.0) - when(Fault::CallersAreQuieter, 2.0);
+    let callers = opening
+        .callers()
+        .iter()
+        .map(|it| world.sound(it.station, it.call));
+    let mut speakers = vec![
+        world.sound(listener, opening.call),
+        Sound(centre, design.range_m),
     ];
-    for (name, fence) in fences {
-        let found = findings(fence, Control::None, 30);
-        println!("{name}: {found:?}");
-        assert!(
-            found.speakers > 300 && found.leaks == 0 && found.unheard == 0,
-            "{name}: {found:?}"
-        );
+    speakers.extend(rovers.map(|it| Sound(it, design.range_m)));
+    speakers.extend(callers.map(|it| louder(it, off_db)));
+
+    let muffled = ratio(-design.step_db * f64::from(design.muffle));
+    assert!(
+        fault.is_some() || furthest_m <= muffled * design.range_m,
+        "a rover is not heard"
+    );
+    assert!(
+        fault.is_some() || furthest_m + design.range_m <= speakers[0].1 + 1e-6,
+        "a short call"
+    );
+    let jams = |it: &Sound| it.reaches(centre, muffled);
+    assert!(
+        fault.is_some() || !covers.iter().any(jams),
+        "a cover jams the listener"
+    );
+
+    let deafest = ratio(-design.deaf_db) * ratio(when(Fault::PostsAreDeafer, -1.0));
+    let between = random.random_range(deafest..=1.0);
+    let threats = [
+        (deafest, design.deaf_k),
+        (between, design.deaf_k),
+        (1.0, design.k),
+    ];
+    Some(threats.into_iter().any(|(hearing, k)| {
+        let k = usize::from(k) + usize::from(is(Fault::OneMoreFails));
+        let tells = |post| {
+            let over = covers.iter().filter(|it| it.reaches(post, hearing));
+            let Some(failures_left) = k.checked_sub(over.take(k + 1).count()) else {
+                return false;
+            };
+            let heard = speakers
+                .iter()
+                .filter(|it| it.reaches(post, hearing))
+                .count();
+            let rovers_may_be_alone = failures_left > opening.callers().len();
+            heard > 0 && (heard < speakers.len() || rovers_may_be_alone)
+        };
+        // Posts a millimetre to each side of a speaker's edge find slivers that a grid misses.
+        let edges = speakers
+            .iter()
+            .flat_map(|it| [-1e-3, 1e-3].map(|side| (it.0, hearing * it.1 + side)));
+        let circles = edges.chain((0..150).map(|nth| (centre, 6.0 * f64::from(nth))));
+        let round = |(at, radius_m)| {
+            (0..1500).map(move |nth| toward(at, f64::from(nth) / 1500.0, radius_m))
+        };
+        circles.flat_map(round).any(tells)
+    }))
+}
+
+#[test]
+fn no_post_tells_with_any_k_stations_gone() {
+    let trials = std::env::var("TRIALS").map_or(200, |it| it.parse().unwrap());
+    let opened = Vec::from_iter((0..trials).filter_map(|seed| Some((seed, leaks(seed, None)?))));
+    println!("{} of {trials} cells opened", opened.len());
+    assert!(opened.len() as u64 > trials / 4, "too few cells open");
+    assert_eq!(opened.iter().find(|it| it.1), None, "this seed leaks");
+}
+
+#[test]
+fn each_way_to_break_the_rule_leaks() {
+    use Fault::*;
+    let faults = [
+        OneMoreFails,
+        AnEchoInvites,
+        CoversDropAStep,
+        RoversTravelFurther,
+        StationsWereMoved,
+        PostsAreDeafer,
+        CallersAreQuieter,
+        CallersAreLouder,
+        AnotherCellTakesItsCallers,
+        ABorrowerHasTheUsualCovers,
+    ];
+    for fault in faults {
+        let found = (0..1000).find(|&seed| leaks(seed, Some(fault)) == Some(true));
+        println!("{fault:?} leaks at seed {found:?}");
+        assert!(found.is_some(), "{fault:?} does not leak");
     }
 }
 
 #[test]
-fn each_breach_of_the_rules_leaks() {
-    for control in [
-        Control::FixBeyondItsBound,
-        Control::SurveyBeyondItsBound,
-        Control::OneStepTooQuiet,
-        Control::OneStepTooLoud,
-        Control::DeadGuardBelievedUp,
-    ] {
-        let found = findings(surveyed(Fence::straight(1_200.0, 250.0, 0)), control, 30);
-        println!("{control:?}: {found:?}");
-        assert!(found.leaks > 0, "{control:?}: {found:?}");
-    }
+fn a_sliver_that_sampling_misses_shuts_the_cell() {
+    let design = Design {
+        survey_m: 0.0,
+        callers: 0,
+        ..Design::reference(0)
+    };
+    // Two covers overlap the listener by 1 dB from east and west, and part to its north and south.
+    let between = |apart_m: f64| {
+        let places = [0.0, apart_m, -apart_m].map(|it| toward(Place::default(), 0.0, it));
+        let stations = (0..)
+            .zip(places)
+            .map(|(id, at)| Station::new(id, at, (id == 0).then_some(0)));
+        let fence = Fence {
+            design,
+            stations: stations.collect(),
+        };
+        let answer = Answer {
+            sent_at: Step(170),
+            cover: Step(174),
+        };
+        let is_bare = |turns: f64| {
+            let post = toward(places[0], turns, design.range_m);
+            !places[1..]
+                .iter()
+                .any(|&it| Sound(it, apart_m * ratio(1.0)).reaches(post, 1.0))
+        };
+        let sampled = (0..360).any(|degree| is_bare((f64::from(degree) + 0.5) / 360.0));
+        (
+            sampled,
+            is_bare(0.25),
+            fence.cell(0, &[0], |_| Some(answer)).open(u32::MAX).err(),
+        )
+    };
+    assert_eq!(between(645.0), (false, true, Some(Shut::Unclosed)));
+    assert_eq!(between(1000.0), (false, false, None));
 }

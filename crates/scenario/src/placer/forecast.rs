@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use geo::Coord;
-use quiet_mesh_core::thin::{Design, ROLL};
+use quiet_mesh_core::fence::{Design, ROLL};
 
 use super::TOLERANCE;
 use super::odds::{Cover, Misses, Odds};

@@ -1,6 +1,6 @@
 //! The hardware that gives a fixed station its reach, and what a fence takes to buy, lay and run.
 
-use quiet_mesh_core::thin::{Design, Fence, Index, Step, decibels, range_ratio};
+use quiet_mesh_core::fence::{Design, Fence, Index, Step, decibels, range_ratio};
 use serde::Serialize;
 
 use crate::path_loss::{height_gain_db, height_m};

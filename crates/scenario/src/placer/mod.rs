@@ -1,11 +1,11 @@
-//! Places the thin fence: listeners along the floor, guards beside it, and the listeners' colours.
+//! Places the fence: listeners along the floor, guards beside it, and the listeners' colours.
 //!
 //! A fence follows from a [`Terrain`], a [`Design`] and an [`Aim`] alone, and the same ones always
 //! give the same fence. A search lays it by a smooth forecast of the floor that it would lose. The
 //! core's rule then judges it, and the search goes on until the rule is content.
 //!
 //! ```
-//! use quiet_mesh_core::thin::Design;
+//! use quiet_mesh_core::fence::Design;
 //! use quiet_mesh_scenario::generate::CanyonRecipe;
 //! use quiet_mesh_scenario::placer::{Aim, Terrain};
 //!
@@ -28,7 +28,7 @@ mod trial;
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
-use quiet_mesh_core::thin::{Design, Fence, Station};
+use quiet_mesh_core::fence::{Design, Fence, Station};
 use quiet_mesh_core::{MAX_STATIONS, Place};
 
 pub use self::kit::{Kit, Part, Region, walk_m};

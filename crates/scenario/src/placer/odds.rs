@@ -4,7 +4,7 @@
 //! equal fences apart, and a cover that nearly helps counts for nothing. This averages over who is
 //! down in one pass, with the covers' edges blurred. It only steers: the rule judges the result.
 
-use quiet_mesh_core::thin::{Design, ROLL, range_ratio};
+use quiet_mesh_core::fence::{Design, ROLL, range_ratio};
 use wide::f32x8;
 
 /// The holes at which the odds are worked out, as shares of a rover's range.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use anyhow::{Result, ensure};
 use geo::{Coord, MultiPolygon};
 use quiet_mesh_core::Place;
-use quiet_mesh_core::thin::{Design, Fence, Station};
+use quiet_mesh_core::fence::{Design, Fence, Station};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;

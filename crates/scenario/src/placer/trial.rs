@@ -3,7 +3,7 @@
 use geo::{Area, BooleanOps, Coord, MultiPolygon, Polygon, unary_union};
 use petgraph::unionfind::UnionFind;
 use quiet_mesh_core::Place;
-use quiet_mesh_core::thin::{Cell, Fence, Station};
+use quiet_mesh_core::fence::{Cell, Fence, Station};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::seq::index::sample;

@@ -1,6 +1,6 @@
 //! The hardware that a fence needs.
 
-use quiet_mesh_core::thin::{Design, Fence, Station};
+use quiet_mesh_core::fence::{Design, Fence, Station};
 use quiet_mesh_scenario::RadioProfile;
 use quiet_mesh_scenario::placer::{Kit, Region, walk_m};
 

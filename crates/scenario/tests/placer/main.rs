@@ -1,10 +1,10 @@
-//! The thin fence's placer, judged by the core's rule on draws that it has not seen.
+//! The fence's placer, judged by the core's rule on draws that it has not seen.
 
 mod kits;
 
 use std::sync::LazyLock;
 
-use quiet_mesh_core::thin::{Design, Fence};
+use quiet_mesh_core::fence::{Design, Fence};
 use quiet_mesh_core::{Ground, GroundPoint, Place};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::placer::{Aim, Disaster, Laid, Terrain, Trial};

@@ -1,147 +1,177 @@
-//! How a root's motion reaches every station.
-//!
-//! A station keeps the first motion that it holds whole, so a rover endorses one at most. Where the
-//! root can draft none, a report of the reason travels instead.
+//! How the motion reaches every station. Each frame is the XOR of a random choice of its pieces, so
+//! any frame makes up for any that was lost, and a rover need only overhear.
 
-use alloc::sync::Arc;
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use core::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
-use crate::book::{Digest, Motion, hash};
-use crate::fleet::lengths::frames::ATTEMPT_BITS;
-use crate::wire::blob::{Blob, GENERATION, Gap, Share};
-use crate::{Fleet, RunReport, Slot};
+use crate::book::hash;
+use crate::schedule::cells::widths::{self, COMBINATION, DISTANCE, PIECE_HEAD, PIECES, WORD};
+use crate::fence::Index;
+use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::blob::{Blob, Combination, GENERATION, Share};
+use crate::wire::mix::mix;
 
-/// What a frame says of the blob that it has a share of. The greatest is the best.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Proposal {
-    pub is_motion: bool,
-    /// 0 from the first root, 1 from the second, and more from each deputy that takes over.
-    pub attempt: u8,
-    pub digest: Digest,
+/// A neighbour that has been silent for so many slots holds nobody up.
+const FRESH_SLOTS: usize = 24;
+
+/// What the deputies tell the fleet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Text {
+    /// The run's one motion.
+    Motion(Vec<u8>),
+    /// Why there is none.
+    Report(Vec<u8>),
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Text {
-    /// With the rovers that its drafter heard, which may be more than it counts.
-    Motion(Vec<u8>, usize),
-    Report(RunReport),
+impl Text {
+    /// What a lock and a vote name.
+    pub fn digest(&self) -> u64 {
+        hash(self)
+    }
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Spread {
-    /// The best that the station has met.
-    pub followed: Option<Proposal>,
+    /// Whether the best text that it has met is a motion, and its digest.
+    followed: Option<(bool, u64)>,
     blob: Blob,
-    /// What the blob held, once it was whole.
-    pub motion: Option<Arc<Motion>>,
-    pub rovers_heard: usize,
-    pub report: Option<RunReport>,
-    /// The neighbours that lack something: each one's index, its gap, and when it said so.
-    gaps: Vec<(usize, Gap, Slot)>,
+    /// What has been sent from as far out as this station, so that it need not be again.
+    passed: Blob,
+    pub text: Option<Text>,
+    /// How far each neighbour had got, and when it said so.
+    progress: BTreeMap<Index, (usize, usize)>,
 }
 
 impl Spread {
-    /// Offers the station's own draft.
-    pub fn propose(&mut self, fleet: &Fleet, text: &Text, attempt: u8, piece_len: usize) {
-        let proposal = Proposal {
-            is_motion: matches!(text, Text::Motion(..)),
-            attempt,
-            digest: hash(text),
-        };
-        if let Some(blob) = Blob::pack(&proposal.digest, text, piece_len)
-            && self.meet(proposal)
-        {
-            self.blob = blob;
-            self.open(fleet);
+    /// Starts with the station's own draft, in frames of `body_len` bytes.
+    pub fn propose(&mut self, text: Text, body_len: usize) {
+        let digest = text.digest();
+        if let Some(blob) = Blob::pack(&digest, &text, piece_len(body_len)) {
+            self.followed = Some((matches!(text, Text::Motion(_)), digest));
+            (self.blob, self.text) = (blob, Some(text));
         }
     }
 
-    /// Returns whether the share is news.
-    pub fn hear(&mut self, fleet: &Fleet, proposal: Proposal, share: Share) -> bool {
-        let is_news = self.meet(proposal) && !self.blob.is_whole() && self.blob.add(share);
-        if is_news {
-            self.open(fleet);
+    /// That of the motion, as soon as one piece has come.
+    pub fn digest(&self) -> Option<u64> {
+        Some(self.followed.filter(|it| it.0)?.1)
+    }
+
+    pub fn motion(&self) -> Option<&[u8]> {
+        match &self.text {
+            Some(Text::Motion(bytes)) => Some(bytes),
+            _ => None,
         }
-        is_news
     }
 
-    /// The attempt of a deputy that takes over now.
-    pub fn next_attempt(&self) -> u8 {
-        let last = self.followed.map_or(1, |it| it.attempt.max(1));
-        (last + 1).min((1 << ATTEMPT_BITS) - 1)
+    pub fn note_sent(&mut self, offset: usize, draw: u64) {
+        if let Some(share) = self.due(offset, draw) {
+            self.passed.add(share);
+        }
     }
 
-    /// The pieces of the motion that it follows.
-    pub fn pieces(&self) -> usize {
-        self.digest().map_or(0, |_| self.blob.pieces())
+    pub fn write(
+        &self,
+        distance: u16,
+        offset: usize,
+        draw: u64,
+        bits: &mut BitWriter,
+    ) -> Option<()> {
+        self.write_share(distance, self.due(offset, draw)?, bits)
     }
 
-    pub fn note_gap(&mut self, from: usize, gap: Option<Gap>, slot: Slot) {
-        self.gaps.retain(|it| it.0 != from);
-        self.gaps.extend(gap.map(|gap| (from, gap, slot)));
-    }
-
-    pub fn fingerprint(&self, mut state: &mut dyn Hasher) {
-        (self.followed, self.motion.is_some()).hash(&mut state);
-    }
-
-    /// The digest of the motion that the station follows.
-    pub fn digest(&self) -> Option<Digest> {
-        Some(self.followed.filter(|it| it.is_motion)?.digest)
-    }
-
-    /// Whether it has the whole blob, as has every neighbour that has spoken `since`.
-    pub fn is_done(&self, since: Slot) -> bool {
-        self.blob.is_whole() && self.gaps.iter().all(|it| it.2 < since)
-    }
-
-    /// Its own gap, and a share for the neighbours that have spoken `since`.
-    pub fn share(&self, since: Slot, draw: u64) -> Option<(Option<Gap>, Share)> {
-        let fresh = self.gaps.iter().rev().filter(|it| it.2 >= since);
-        let gaps = Vec::from_iter(fresh.map(|it| it.1).filter(|&it| self.blob.fills(it)));
-        let (progress, generations) = (
-            self.blob.progress(),
-            self.blob.pieces().div_ceil(GENERATION),
-        );
-        let generation = match gaps.iter().map(|it| it.generation).min() {
-            Some(slowest) => slowest,
+    /// A sum that has not passed yet, or else one from the first generation in which it can help a neighbour.
+    fn due(&self, offset: usize, draw: u64) -> Option<Share> {
+        let mut gaps = (0..4).filter_map(|it| self.passed.gap(mix(draw, it)));
+        if let Some(gap) = gaps.find(|&it| self.blob.fills(it)) {
+            return self.blob.share_for(gap.generation, &[gap], draw);
+        }
+        let own = self.blob.progress();
+        let fresh = self
+            .progress
+            .values()
+            .filter(|it| it.1 + FRESH_SLOTS >= offset);
+        let behind = fresh.map(|it| it.0).filter(|&it| self.blob.is_ahead_of(it));
+        let generation = match behind.min() {
+            Some(slowest) => slowest / GENERATION,
             // Rovers cannot say what they lack.
-            None if self.blob.is_whole() => (draw >> 32) as usize % generations,
-            None => progress.saturating_sub(1) / GENERATION,
+            None if self.blob.is_whole() => (draw >> 32) as usize % own.div_ceil(GENERATION),
+            None => own.saturating_sub(1) / GENERATION,
         };
-        let share = |generation| self.blob.share_for(generation, &gaps, draw);
-        Some((
-            self.blob.gap(draw),
-            (generation..generations).find_map(share)?,
-        ))
+        self.blob.share(generation, draw)
     }
 
-    /// Returns whether the station now follows this proposal.
-    fn meet(&mut self, proposal: Proposal) -> bool {
-        if self.followed.is_none_or(|it| it.digest != proposal.digest) {
-            if self.motion.is_some() || self.followed > Some(proposal) {
-                return false;
-            }
+    /// Writes the `nth` piece alone.
+    pub fn write_piece(&self, nth: usize, bits: &mut BitWriter) -> Option<()> {
+        self.write_share(
+            0,
+            self.blob.row(nth.checked_rem(self.blob.pieces())?)?,
+            bits,
+        )
+    }
+
+    fn write_share(&self, distance: u16, share: Share, bits: &mut BitWriter) -> Option<()> {
+        let (is_motion, digest) = self.followed?;
+        bits.put(distance.into(), DISTANCE);
+        bits.put(is_motion.into(), 1);
+        bits.put(digest, WORD);
+        bits.put(self.blob.progress() as u64, PIECES + 1);
+        bits.put(share.count as u64 - 1, PIECES);
+        bits.put(share.generation as u64, widths::GENERATION);
+        bits.put(share.combination.pieces.into(), COMBINATION);
+        bits.put_bytes(&share.combination.bytes);
+        Some(())
+    }
+
+    /// A station keeps the first motion that it holds whole.
+    pub fn read(
+        &mut self,
+        own_distance: u16,
+        from: Index,
+        offset: usize,
+        body_len: usize,
+        bits: &mut BitReader,
+    ) -> Option<()> {
+        let is_beyond = bits.take(DISTANCE) >= own_distance.into();
+        let met = (bits.take_flag(), bits.take(WORD));
+        if Some(met) > self.followed && self.motion().is_none() {
             *self = Spread::default();
         }
-        self.followed = self.followed.max(Some(proposal));
-        true
-    }
-
-    fn open(&mut self, fleet: &Fleet) {
-        let Some(proposal) = self.followed.filter(|_| self.blob.is_whole()) else {
-            return;
-        };
-        match self.blob.unpack(&proposal.digest) {
-            Some(Text::Motion(bytes, rovers_heard)) => {
-                self.motion = Motion::from_bytes(fleet, &bytes).map(Arc::new);
-                self.rovers_heard = rovers_heard;
-            }
-            Some(Text::Report(report)) => self.report = Some(report),
-            None => self.blob.reject(),
+        if *self.followed.get_or_insert(met) != met {
+            return None;
         }
+        (self.progress).insert(from, (bits.take(PIECES + 1) as usize, offset));
+        let share = Share {
+            is_whole: true,
+            count: bits.take(PIECES) as usize + 1,
+            generation: bits.take(widths::GENERATION) as usize,
+            combination: Combination {
+                pieces: bits.take(COMBINATION) as u32,
+                bytes: bits.take_bytes(piece_len(body_len))?.to_vec(),
+            },
+        };
+        if is_beyond {
+            let combination = Combination {
+                pieces: share.combination.pieces,
+                bytes: Vec::new(),
+            };
+            self.passed.add(Share {
+                combination,
+                ..share
+            });
+        }
+        if self.text.is_none() && self.blob.add(share) && self.blob.is_whole() {
+            self.text = self.blob.unpack(&met.1);
+            if self.text.is_none() {
+                self.blob.reject();
+            }
+        }
+        Some(())
     }
+}
+
+fn piece_len(body_len: usize) -> usize {
+    body_len - PIECE_HEAD.div_ceil(8) as usize
 }

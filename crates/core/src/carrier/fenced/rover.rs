@@ -1,0 +1,214 @@
+//! One run at one rover.
+
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::seating::read_echo;
+use super::spread::Spread;
+use super::{Name, Sign, Text};
+use crate::Draws;
+use crate::schedule::cells::widths::{LEN, WORD};
+use crate::schedule::cells::{Act, Block, Guest, Layout, Stage, Timetable, Turns};
+use crate::fence::Index;
+use crate::wire::bits::{BitReader, BitWriter};
+
+/// A listener is taken to be dead once two of its echoes in a row are missing. One alone might be lost.
+const MISSED_ECHOES: usize = 2;
+
+/// A rover with no fix, no map and one power.
+#[derive(Clone)]
+pub struct Rover {
+    layout: Arc<Layout>,
+    timetable: Arc<Timetable>,
+    sign: Sign,
+    /// An earlier start may have entered this run under another name.
+    is_barred: bool,
+    block: Block,
+    guest: Guest,
+    entry: Option<Vec<u8>>,
+    /// The best of the run's first invitations. It cannot change once the rover may have spoken.
+    name: Option<Name>,
+    cells: BTreeMap<Index, Cell>,
+    has_heard_clone: bool,
+    spread: Spread,
+    has_voted: bool,
+    is_decided: bool,
+}
+
+/// One start of a listener that invited the rover to enter.
+#[derive(Clone, Copy)]
+struct Cell {
+    salt: u64,
+    name: Name,
+    /// The rover's seat, and which echo it last heard.
+    seat: Option<usize>,
+    echoed: usize,
+    /// The seats that its poll goes round.
+    seats: usize,
+}
+
+impl Rover {
+    /// Begins a run, for the start of the rover with this `number` that has this `salt`.
+    pub fn new(
+        layout: Arc<Layout>,
+        timetable: Arc<Timetable>,
+        (number, salt): (u16, u64),
+        under_way_at_boot: bool,
+    ) -> Rover {
+        Rover {
+            sign: Sign::new(number, timetable.load().rovers, salt),
+            is_barred: under_way_at_boot,
+            block: timetable.blocks()[0],
+            guest: Guest::new(number, salt, layout.shape().colours),
+            entry: None,
+            name: None,
+            cells: BTreeMap::new(),
+            has_heard_clone: false,
+            spread: Spread::default(),
+            has_voted: false,
+            is_decided: false,
+            layout,
+            timetable,
+        }
+    }
+
+    /// A rover that was paused may skip any blocks, but goes back to none.
+    pub fn begin(&mut self, block: &Block) {
+        if block.index > self.block.index {
+            self.block = *block;
+        }
+    }
+
+    /// Gives it its entry, once that is saved.
+    pub fn enter(&mut self, row: Vec<u8>) {
+        assert!(row.len() <= self.timetable.load().longest_row);
+        if !self.is_barred {
+            self.entry.get_or_insert(row);
+        }
+    }
+
+    /// The motion is on its disk.
+    pub fn cast_vote(&mut self) {
+        self.has_voted = self.spread.motion().is_some();
+    }
+
+    /// What the radio does in each slot of the block.
+    pub fn plan(&self, draws: &Draws) -> Vec<Act<()>> {
+        let block = &self.block;
+        let listens = match block.stage {
+            Stage::Contest | Stage::Poll => {
+                return (self.guest).plan(&self.timetable, block, draws, |it, salt| {
+                    self.turns(it, salt)
+                });
+            }
+            Stage::Invitations | Stage::Echoes => true,
+            Stage::Spread => self.spread.motion().is_none(),
+            Stage::Decision => self.spread.motion().is_some(),
+            _ => false,
+        };
+        vec![if listens { Act::Listen } else { Act::Sleep }; block.slots]
+    }
+
+    /// A listener may fail before it passes an entry on, so a rover contends while it hears none of its own.
+    fn turns(&self, listener: Index, salt: u64) -> Option<Turns> {
+        let cell = self.cells.get(&listener).filter(|it| it.salt == salt)?;
+        if self.block.stage == Stage::Poll {
+            let (seat, seats) = (cell.seat?, cell.seats);
+            return self.has_voted.then_some(Turns::Seated { seat, seats });
+        }
+        let is_kept = |it: &Cell| it.seat.is_some() && it.echoed + MISSED_ECHOES >= self.block.nth;
+        let contends = self.entry.is_some() && !self.cells.values().any(is_kept);
+        (contends && Some(cell.name) == self.name).then_some(Turns::Contending)
+    }
+
+    /// What the block's frames are sealed for. With none, it opens nothing.
+    pub fn binding(&self) -> Option<u64> {
+        match self.block.stage {
+            Stage::Contest | Stage::Echoes => Some(self.name?.0),
+            Stage::Poll | Stage::Decision => self.spread.digest(),
+            _ => Some(0),
+        }
+    }
+
+    /// Writes what it says in any slot that its plan gives it.
+    pub fn frame(&self, body: &mut [u8]) {
+        let bits = &mut BitWriter::new(body);
+        self.sign.write(bits);
+        if let Some(entry) = self
+            .entry
+            .as_ref()
+            .filter(|_| self.block.stage == Stage::Contest)
+        {
+            bits.put(entry.len() as u64, LEN);
+            bits.put_bytes(entry);
+        }
+    }
+
+    /// Takes a frame that has opened at `offset` in the block.
+    pub fn hear(&mut self, offset: usize, body: &[u8]) -> Option<()> {
+        let (bits, block) = (&mut BitReader::new(body), self.block);
+        let (sign, stations) = (Sign::read(bits), self.layout.shape().stations);
+        let from = sign.number(stations)?;
+        match block.stage {
+            Stage::Invitations => {
+                let (salt, word) = (bits.take(WORD), bits.take(WORD));
+                self.guest
+                    .invite(&block, self.layout.colour(from)?, from, salt);
+                if block.nth == 0 {
+                    let (name, seat, echoed, seats) = (Name(word), None, 0, 0);
+                    self.cells.insert(
+                        from,
+                        Cell {
+                            salt,
+                            name,
+                            seat,
+                            echoed,
+                            seats,
+                        },
+                    );
+                    self.name = Some(self.name.map_or(name, |it| it.min(name)));
+                } else {
+                    self.cells
+                        .get_mut(&from)
+                        .filter(|it| it.salt == salt)?
+                        .seats = word as usize;
+                }
+            }
+            Stage::Echoes => {
+                let cell = self.cells.get_mut(&from);
+                let cell = cell.filter(|it| Sign::new(from, stations, it.salt) == sign)?;
+                self.guest
+                    .invite(&block, self.layout.colour(from)?, from, cell.salt);
+                cell.echoed = block.nth;
+                let rovers = self.timetable.load().rovers;
+                for (named, seat) in read_echo(bits) {
+                    if named == self.sign {
+                        cell.seat = Some(seat);
+                    } else if named.number(rovers) == self.sign.number(rovers) {
+                        self.has_heard_clone = true;
+                    }
+                }
+            }
+            Stage::Spread => self.spread.read(u16::MAX, from, offset, body.len(), bits)?,
+            Stage::Decision => self.is_decided = true,
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// The motion or the report, once it is whole.
+    pub fn text(&self) -> Option<&Text> {
+        self.spread.text.as_ref()
+    }
+
+    /// Whether a quorum has voted for the motion that it holds.
+    pub fn is_decided(&self) -> bool {
+        self.is_decided && self.spread.motion().is_some()
+    }
+
+    /// Whether a listener has seated another start under its number.
+    pub fn has_heard_clone(&self) -> bool {
+        self.has_heard_clone
+    }
+}

@@ -1,0 +1,72 @@
+//! Where a law's luck comes from. A station's is keyed, and a proof's takes every outcome in turn.
+
+use crate::{Draws, Slot};
+
+/// Independent random choices.
+pub trait Dice {
+    /// One of `0..count`, each as likely.
+    fn below(&mut self, count: u32) -> u32;
+
+    /// True with this probability.
+    fn chance(&mut self, probability: f64) -> bool;
+
+    /// Even between 0 and 1.
+    fn fraction(&mut self) -> f64;
+}
+
+/// Whose dice they are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Thrower {
+    /// All in the cell of this listener, who throw alike.
+    Cell(crate::fence::Index),
+    /// The rover with this number, alone.
+    Rover(u16),
+}
+
+/// The dice of one slot. They follow from the run's key, and from the salt of the start of the
+/// listener or the rover, so they never sound twice whatever becomes of its clock and its disk.
+pub struct KeyedDice<'a> {
+    draws: &'a Draws,
+    counter: u128,
+    unused: Option<u64>,
+}
+
+impl<'a> KeyedDice<'a> {
+    /// No two slots, throwers or salts share a throw.
+    pub fn new(draws: &'a Draws, slot: Slot, thrower: Thrower, salt: u64) -> Self {
+        let thrower = match thrower {
+            Thrower::Cell(listener) => u128::from(listener) << 1,
+            Thrower::Rover(number) => u128::from(number) << 1 | 1,
+        };
+        assert!(slot <= u32::MAX.into(), "a run has fewer slots");
+        KeyedDice {
+            draws,
+            counter: u128::from(salt) << 64 | u128::from(slot) << 32 | thrower << 15,
+            unused: None,
+        }
+    }
+
+    fn word(&mut self) -> u64 {
+        self.unused.take().unwrap_or_else(|| {
+            let mut bits = [self.counter.to_le_bytes()];
+            self.draws.resolve(&mut bits);
+            let bits = u128::from_le_bytes(bits[0]);
+            (self.counter, self.unused) = (self.counter + 1, Some((bits >> 64) as u64));
+            bits as u64
+        })
+    }
+}
+
+impl Dice for KeyedDice<'_> {
+    fn below(&mut self, count: u32) -> u32 {
+        ((u128::from(self.word()) * u128::from(count)) >> 64) as u32
+    }
+
+    fn chance(&mut self, probability: f64) -> bool {
+        self.fraction() < probability
+    }
+
+    fn fraction(&mut self) -> f64 {
+        (self.word() >> 11) as f64 / (1u64 << 53) as f64
+    }
+}

@@ -1,0 +1,249 @@
+//! A fixed station's plan. It follows from the fence, its measured steps, and other fixed stations.
+
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::{Act, Block, DEPUTIES, KeyedDice, Layout, RollCall, Stage, Thrower, Timetable};
+use crate::fence::{Gauges, Index, Opening, Step};
+use crate::{Draws, Run, Slot};
+
+/// An order and its acknowledgement go so many steps over the answer's, which only just arrives.
+const LOUDER: u8 = 4;
+
+/// What a listener tells one of its callers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// The listener.
+    pub listener: Index,
+    /// That of the listener's start, and so of the cell's draws.
+    pub salt: u64,
+    /// The caller's place in the law, from 1.
+    pub nth: u8,
+    /// How loudly it calls.
+    pub call: Step,
+}
+
+/// What a fixed station has promised and been promised, in one run.
+#[derive(Clone)]
+pub struct Duty {
+    layout: Arc<Layout>,
+    station: Index,
+    salt: u64,
+    run: Run,
+    /// As the run began. Every step of the run follows from these, so a cover keeps to its promise.
+    gauges: Gauges,
+    roll_call: RollCall,
+    pledges: Pledges,
+    /// The stations whose turns it has: itself, and those near it that are down.
+    turns_of: Vec<Index>,
+    /// Its place among the deputies.
+    deputy: Option<usize>,
+    is_author: bool,
+}
+
+/// All that rests on one roll call or muster.
+#[derive(Clone, Default)]
+struct Pledges {
+    roll_call: usize,
+    mustered: Vec<Index>,
+    opening: Option<Opening>,
+    acknowledged: Vec<Index>,
+    /// By colour.
+    orders: BTreeMap<usize, Order>,
+}
+
+impl Duty {
+    /// For the start of `station` that has this `salt`.
+    pub fn new(
+        layout: Arc<Layout>,
+        (station, salt): (Index, u64),
+        run: Run,
+        gauges: Gauges,
+    ) -> Duty {
+        Duty {
+            roll_call: RollCall::missed(layout.clone(), station),
+            pledges: Pledges::default(),
+            turns_of: vec![station],
+            deputy: None,
+            is_author: false,
+            layout,
+            station,
+            salt,
+            run,
+            gauges,
+        }
+    }
+
+    /// Call it before anything else in a block. A station that was paused may skip any.
+    pub fn begin(&mut self, block: &Block) {
+        let (layout, station) = (&self.layout, self.station);
+        if self.pledges.roll_call != block.roll_call {
+            self.pledges = Pledges {
+                roll_call: block.roll_call,
+                ..Pledges::default()
+            };
+        }
+        if block.stage == Stage::RollCall {
+            self.roll_call = RollCall::new(layout.clone(), station, self.run, &self.gauges);
+        }
+        if block.stage == Stage::Naming {
+            self.turns_of.extend(self.roll_call.bequeathers());
+        }
+        if let Some(colour) = layout.colour(station)
+            && block.index == block.roll_call + 1
+            && !self.gauges.has_moved()
+        {
+            let is_pledged =
+                |it| block.stage == Stage::Verdicts || self.pledges.mustered.contains(&it);
+            let answer = |it| self.roll_call.answer_of(it).filter(|_| is_pledged(it));
+            let cell = layout.fence().cell(station, layout.open(colour), answer);
+            self.pledges.opening = cell.open(u32::MAX).ok();
+        }
+    }
+
+    /// The run's roll call.
+    pub fn roll_call(&self) -> &RollCall {
+        &self.roll_call
+    }
+
+    /// The same, to be told what was heard.
+    pub fn roll_call_mut(&mut self) -> &mut RollCall {
+        &mut self.roll_call
+    }
+
+    /// The start of `station` that answered the roll call is still up.
+    pub fn hear_muster(&mut self, station: Index) {
+        self.pledges.mustered.push(station);
+    }
+
+    /// How its cell opens, if its callers acknowledge.
+    pub fn opening(&self) -> Option<&Opening> {
+        self.pledges.opening.as_ref()
+    }
+
+    /// It calls for one listener of a colour, in place of its cover.
+    pub fn hear_order(&mut self, order: Order) {
+        if let Some(colour) = self.layout.colour(order.listener) {
+            self.pledges.orders.entry(colour).or_insert(order);
+        }
+    }
+
+    /// Takes what `from` has sent in this slot of the acknowledgements.
+    pub fn hear_acknowledgement(&mut self, offset: usize, from: Index) {
+        if self.layout.colour(self.station) == Some(offset % self.layout.shape().colours) {
+            self.pledges.acknowledged.push(from);
+        }
+    }
+
+    /// Takes the outcome of the naming.
+    pub fn appoint(&mut self, deputy: Option<usize>) {
+        self.deputy = deputy;
+    }
+
+    /// Takes the outcome of the offers, which goes by what each deputy has heard of fixed stations.
+    pub fn make_author(&mut self) {
+        self.is_author = true;
+    }
+
+    /// What the radio does in each slot of `block`, under the run's `draws`.
+    pub fn plan(&self, timetable: &Timetable, block: &Block, draws: &Draws) -> Vec<Act<Step>> {
+        assert_eq!(
+            block.roll_call, self.pledges.roll_call,
+            "the block has begun"
+        );
+        let (layout, shape, law) = (&self.layout, self.layout.shape(), timetable.law(block));
+        let design = layout.fence().design;
+        let (own_colour, top) = (layout.colour(self.station), design.ladder().top());
+        // To the next listener of a colour, which has the same first turns.
+        let half_way = design
+            .ladder()
+            .short_of(design.reach_m / 2.0)
+            .unwrap_or(top);
+        let louder = |step: Step| top.min(Step(step.0.saturating_add(LOUDER)));
+        let open = self.opening().filter(|it| {
+            let mut callers = it.callers().iter();
+            callers.all(|it| self.pledges.acknowledged.contains(&it.station))
+        });
+        let cover = |it| {
+            self.gauges
+                .cover(layout.open(it))
+                .filter(|_| own_colour != Some(it))
+        };
+        let covers = Vec::from_iter((0..shape.colours).map(cover));
+        let or_listen = |step: Option<Step>| step.map_or(Act::Listen, Act::Frame);
+        let calls = |offset: usize, listener, salt, nth| {
+            let slot = block.first_slot + offset as Slot;
+            let dice = &mut KeyedDice::new(draws, slot, Thrower::Cell(listener), salt);
+            law.round(dice).calls(nth)
+        };
+        let act = |offset: usize| {
+            let colour = offset % shape.colours;
+            let order = self.pledges.orders.get(&colour);
+            match block.stage {
+                Stage::Silence => Act::Sleep,
+                Stage::RollCall => match self.roll_call.sending(offset) {
+                    None if !self.roll_call.awaits(offset) => Act::Sleep,
+                    sending => or_listen(sending.map(|it| it.0)),
+                },
+                Stage::Verdicts => {
+                    or_listen((layout.verdict_slot(self.station) == Some(offset)).then_some(top))
+                }
+                Stage::Muster => or_listen(
+                    (layout.muster_slot(self.station) == offset % shape.muster_slots)
+                        .then_some(top),
+                ),
+                Stage::Orders => {
+                    let opening = self.opening().filter(|_| own_colour == Some(colour));
+                    let callers = opening.into_iter().flat_map(Opening::callers);
+                    let steps = callers
+                        .filter_map(|it| Some(self.roll_call.answer_of(it.station)?.sent_at));
+                    or_listen(steps.max().map(louder))
+                }
+                Stage::Acknowledgements => {
+                    let nth = 1 + offset / shape.colours % (shape.callers - 1);
+                    let order = order.filter(|it| usize::from(it.nth) == nth);
+                    let step = order.and_then(|it| self.gauges.answer_step(it.listener));
+                    or_listen(step.map(louder))
+                }
+                Stage::Invitations | Stage::Echoes => {
+                    let is_due = layout.echo_slot(self.station) == Some(offset % shape.echo_slots);
+                    (open.filter(|_| is_due)).map_or(Act::Sleep, |it| Act::Frame(it.invitation))
+                }
+                Stage::Contest | Stage::Poll => match (open, order) {
+                    (Some(open), _) if own_colour == Some(colour) => {
+                        match calls(offset, self.station, self.salt, 0) {
+                            true => Act::Frame(open.call),
+                            false => Act::ListenMuffled,
+                        }
+                    }
+                    (_, Some(it)) if calls(offset, it.listener, it.salt, it.nth) => {
+                        Act::Frame(it.call)
+                    }
+                    (_, Some(_)) => Act::Sleep,
+                    (_, None) => covers[colour].map_or(Act::Sleep, Act::Noise),
+                },
+                Stage::Pool | Stage::Offers | Stage::Locks => match self.deputy {
+                    Some(place) => or_listen((place == offset % DEPUTIES).then_some(top)),
+                    None => Act::Sleep,
+                },
+                Stage::Launch => or_listen(self.is_author.then_some(top)),
+                Stage::Naming
+                | Stage::Reports
+                | Stage::Gather
+                | Stage::Spread
+                | Stage::Count
+                | Stage::Decision => {
+                    let is_first = block.stage.is_inward() && offset < shape.first_turns();
+                    let mut stations =
+                        self.turns_of
+                            .iter()
+                            .take(if is_first { 1 } else { usize::MAX });
+                    let has_turn = stations.any(|&it| layout.has_turn(it, block.stage, offset));
+                    or_listen(has_turn.then_some(if is_first { half_way } else { top }))
+                }
+            }
+        };
+        (0..block.slots).map(act).collect()
+    }
+}

@@ -1,0 +1,241 @@
+//! Which slots of a block are whose. It follows from the fence, and is the same on every machine.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::cmp::Reverse;
+
+use fixedbitset::FixedBitSet;
+
+use super::roll_call::PASSES;
+use super::waves::{CYCLE, Waves};
+use super::{Shape, Stage};
+use crate::Place;
+use crate::fence::{Fence, Index};
+use crate::wire::mix::mix;
+
+/// Terrain may carry an answer this much further than to its listener.
+const ANSWER_MARGIN: f64 = 1.7;
+
+/// In rovers' ranges. Listeners that are further apart invite and echo in one slot.
+const ECHOES_APART: f64 = 3.0;
+
+/// In reaches. The same for verdicts and the muster.
+const VERDICTS_APART: f64 = 2.5;
+
+/// An answer's slot in each of the packings.
+pub(super) type Slots = [u16; PASSES];
+
+/// A fence, with all that is worked out from it.
+pub struct Layout {
+    fence: Fence,
+    places: Vec<Place>,
+    /// The listeners of each colour.
+    open: Vec<Vec<Index>>,
+    /// For each listener its roll, and for each station the listeners that it answers.
+    rolls: Vec<Vec<(Index, Slots)>>,
+    answers: Vec<Vec<(Index, Slots)>>,
+    echo_slots: BTreeMap<Index, usize>,
+    verdict_slots: BTreeMap<Index, usize>,
+    muster_slots: BTreeMap<Index, usize>,
+    turns: Vec<u64>,
+    depths_m: Vec<f64>,
+    ranks: Vec<u16>,
+    shape: Shape,
+}
+
+impl Layout {
+    /// For a [valid](Fence::validate) fence, whose radios need `turnaround` slots to pass a frame on.
+    pub fn new(fence: Fence, turnaround: u64) -> Layout {
+        let places = Vec::from_iter(fence.stations.iter().map(|it| it.place()));
+        let open = Vec::from_iter((0..fence.colours()).map(|it| fence.listeners(it)));
+        let waves = Waves::new(
+            &places,
+            |it| fence.stations[it].colour.is_none(),
+            fence.design.reach_m,
+            turnaround,
+        );
+        let mut by_depth = Vec::from_iter(0..places.len());
+        by_depth.sort_by(|&a, &b| waves.depths_m[a].total_cmp(&waves.depths_m[b]));
+        let mut ranks = vec![0; places.len()];
+        (0..)
+            .zip(&by_depth)
+            .for_each(|(rank, &it)| ranks[it] = rank);
+        let (mut rolls, mut answers) = (
+            vec![Vec::new(); places.len()],
+            vec![Vec::new(); places.len()],
+        );
+        let mut pairs = Vec::new();
+        for open in &open {
+            for &listener in open {
+                pairs.extend(
+                    fence
+                        .roll(listener, open)
+                        .into_iter()
+                        .map(|it| (it, listener)),
+                );
+            }
+        }
+        let packings: [_; PASSES] =
+            core::array::from_fn(|it| pack_answers(&fence, &places, &pairs, it));
+        for (nth, &(station, listener)) in pairs.iter().enumerate() {
+            let slots = packings.each_ref().map(|it| it[nth]);
+            rolls[usize::from(listener)].push((station, slots));
+            answers[usize::from(station)].push((listener, slots));
+        }
+        let all = Vec::from_iter(by_depth.into_iter().map(|it| it as Index));
+        let is_listener = |&it: &Index| fence.stations[usize::from(it)].colour.is_some();
+        let listeners = Vec::from_iter(all.iter().copied().filter(is_listener));
+        let echo_slots = pack(&places, &listeners, ECHOES_APART * fence.design.range_m);
+        let [verdict_slots, muster_slots] =
+            [listeners, all].map(|it| pack(&places, &it, VERDICTS_APART * fence.design.reach_m));
+        let answer_slots = packings.iter().flatten().map(|&it| usize::from(it) + 1);
+        let shape = Shape {
+            stations: places.len(),
+            colours: open.len(),
+            callers: 1 + usize::from(fence.design.callers),
+            answer_slots: answer_slots.max().unwrap_or(1),
+            echo_slots: echo_slots.values().max().map_or(1, |it| it + 1),
+            verdict_slots: verdict_slots.values().max().map_or(1, |it| it + 1),
+            muster_slots: muster_slots.values().max().map_or(1, |it| it + 1),
+            crossing: waves.crossing,
+        };
+        Layout {
+            turns: waves.turns,
+            depths_m: waves.depths_m,
+            fence,
+            places,
+            open,
+            rolls,
+            answers,
+            echo_slots,
+            verdict_slots,
+            muster_slots,
+            ranks,
+            shape,
+        }
+    }
+
+    /// The fence.
+    pub fn fence(&self) -> &Fence {
+        &self.fence
+    }
+
+    /// What a class says of it.
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
+    /// None for a guard.
+    pub fn colour(&self, station: Index) -> Option<usize> {
+        let station = self.fence.stations.get(usize::from(station))?;
+        station.colour.map(usize::from)
+    }
+
+    /// The listeners of a colour.
+    pub fn open(&self, colour: usize) -> &[Index] {
+        &self.open[colour]
+    }
+
+    /// The distance between two stations.
+    pub fn apart_m(&self, a: Index, b: Index) -> f64 {
+        self.places[usize::from(a)].distance(self.places[usize::from(b)])
+    }
+
+    /// How ill one station would do in another's turns. To be as far along the fence counts most, so
+    /// that guards bridge a flood.
+    pub(super) fn unlikeness_m(&self, a: Index, b: Index) -> f64 {
+        let [depth_a, depth_b] = [a, b].map(|it| self.depths_m[usize::from(it)]);
+        (depth_a - depth_b).abs() + self.apart_m(a, b) / 4.0
+    }
+
+    /// 0 at the centre, and higher further out.
+    pub fn rank(&self, station: Index) -> u16 {
+        self.ranks[usize::from(station)]
+    }
+
+    /// The listeners that `station` answers.
+    pub(super) fn answers(&self, station: Index) -> impl Iterator<Item = (Index, Slots)> {
+        self.answers[usize::from(station)].iter().copied()
+    }
+
+    /// The stations that answer `listener`.
+    pub(super) fn roll(&self, listener: Index) -> &[(Index, Slots)] {
+        &self.rolls[usize::from(listener)]
+    }
+
+    pub(super) fn muster_slot(&self, station: Index) -> usize {
+        self.muster_slots[&station]
+    }
+
+    pub(super) fn verdict_slot(&self, listener: Index) -> Option<usize> {
+        self.verdict_slots.get(&listener).copied()
+    }
+
+    /// A listener's slot in each round of invitations or echoes.
+    pub(super) fn echo_slot(&self, listener: Index) -> Option<usize> {
+        self.echo_slots.get(&listener).copied()
+    }
+
+    /// Whether `station` speaks in this slot of a crossing. Inward, each listener first has turns of its own.
+    pub(super) fn has_turn(&self, station: Index, stage: Stage, offset: usize) -> bool {
+        let slot = match offset.checked_sub(self.shape.first_turns()) {
+            _ if !stage.is_inward() => offset % CYCLE,
+            Some(since) => CYCLE - 1 - since % CYCLE,
+            None => return self.colour(station) == Some(offset % self.shape.colours),
+        };
+        self.turns[usize::from(station)] >> slot & 1 == 1
+    }
+}
+
+/// Gives each answer the first slot in which it reaches no listener that waits for another, and no
+/// other reaches its own. The loudest go first, and equals in an order of the `packing`'s own.
+fn pack_answers(
+    fence: &Fence,
+    places: &[Place],
+    pairs: &[(Index, Index)],
+    packing: usize,
+) -> Vec<u16> {
+    let apart_m = |a: Index, b: Index| places[usize::from(a)].distance(places[usize::from(b)]);
+    let listeners = (0..)
+        .zip(&fence.stations)
+        .filter(|it| it.1.colour.is_some());
+    let listeners = Vec::from_iter(listeners.map(|it| it.0));
+    let reach_m = fence.design.reach_m;
+    let mut due = Vec::from_iter(0..pairs.len());
+    due.sort_by_cached_key(|&nth| {
+        let tenths = (10.0 * apart_m(pairs[nth].0, pairs[nth].1) / reach_m) as u64;
+        (Reverse(tenths), mix(packing as u64, nth as u64))
+    });
+    // For each station: the slots in which it is reached, must hear, and speaks.
+    let mut busy = vec![FixedBitSet::new(); places.len()];
+    let mut waits = busy.clone();
+    let (mut speaks, mut slots) = (busy.clone(), vec![0; pairs.len()]);
+    for nth in due {
+        let (station, listener) = pairs[nth];
+        let loud_m = ANSWER_MARGIN * apart_m(station, listener).min(reach_m);
+        let is_reached = |&it: &Index| it == listener || apart_m(station, it) <= loud_m;
+        let reached = Vec::from_iter(listeners.iter().copied().filter(is_reached));
+        let mut taken = busy[usize::from(listener)].clone();
+        taken.union_with(&speaks[usize::from(station)]);
+        (reached.iter()).for_each(|&it| taken.union_with(&waits[usize::from(it)]));
+        let slot = taken.zeroes().next().unwrap_or(taken.len());
+        (reached.iter()).for_each(|&it| busy[usize::from(it)].grow_and_insert(slot));
+        waits[usize::from(listener)].grow_and_insert(slot);
+        speaks[usize::from(station)].grow_and_insert(slot);
+        slots[nth] = slot as u16;
+    }
+    slots
+}
+
+/// Gives each station the first slot that no other within `apart_m` has.
+fn pack(places: &[Place], stations: &[Index], apart_m: f64) -> BTreeMap<Index, usize> {
+    let place = |it: Index| places[usize::from(it)];
+    let mut slots = BTreeMap::new();
+    for &station in stations {
+        let near = (slots.iter()).filter(|it| place(*it.0).distance(place(station)) < apart_m);
+        let taken = Vec::from_iter(near.map(|it| *it.1));
+        let slot = (0..).find(|it| !taken.contains(it));
+        slots.insert(station, slot.expect("slots have no end"));
+    }
+    slots
+}

@@ -1,0 +1,166 @@
+//! One station's part in a roll call: what it promises, what it is promised, and what it measures.
+//!
+//! Each station sends each listener that has it on its roll an answer, a louder one, and a
+//! probe. The listeners' **verdicts** then say what they heard. That moves the gauges for the next
+//! run, and tells everyone near who is down.
+
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::Layout;
+use crate::Run;
+use crate::fence::{Answer, Gauges, Index, Step};
+
+/// The passes of a roll call, in their order.
+pub(super) const PASSES: usize = 3;
+const ANSWER: usize = 0;
+const LOUDER: usize = 1;
+const PROBE: usize = 2;
+
+/// One roll call at one station.
+#[derive(Clone)]
+pub struct RollCall {
+    layout: Arc<Layout>,
+    station: Index,
+    /// Each frame that it sends, by slot.
+    sends: BTreeMap<usize, Sending>,
+    /// The station and the pass that it waits for in each slot, if it is a listener.
+    awaits: BTreeMap<usize, (Index, usize)>,
+    /// A bit for each pass in which a station was heard.
+    heard: BTreeMap<Index, u8>,
+    answers: BTreeMap<Index, Answer>,
+    /// Whether any verdict has a station up, of those that have it on their roll.
+    is_up: BTreeMap<Index, bool>,
+}
+
+#[derive(Clone, Copy)]
+struct Sending {
+    listener: Index,
+    pass: usize,
+    step: Step,
+    /// A station that has moved, or has no cover, promises nothing.
+    cover: Option<Step>,
+}
+
+impl RollCall {
+    /// Before the roll call, and for a station that has missed it.
+    pub(super) fn missed(layout: Arc<Layout>, station: Index) -> RollCall {
+        RollCall {
+            layout,
+            station,
+            sends: BTreeMap::new(),
+            awaits: BTreeMap::new(),
+            heard: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            is_up: BTreeMap::new(),
+        }
+    }
+
+    /// Terrain may make two answers of one slot collide, so the packings take turns.
+    pub(super) fn new(layout: Arc<Layout>, station: Index, run: Run, gauges: &Gauges) -> RollCall {
+        let mut it = RollCall::missed(layout.clone(), station);
+        for pass in 0..PASSES {
+            let (packing, first) = (
+                (run as usize + pass) % PASSES,
+                pass * layout.shape().answer_slots,
+            );
+            for (listener, slots) in layout.answers(station) {
+                let open = layout.open(layout.colour(listener).expect("a listener"));
+                let answers = gauges.answers(listener, open);
+                let step = match pass {
+                    ANSWER => gauges.answer_step(listener),
+                    LOUDER => answers.map(|[_, it]| it.sent_at),
+                    _ => gauges.probe(listener),
+                };
+                let cover = answers.map(|[it, _]| it.cover).filter(|_| pass != PROBE);
+                let sending = step.map(|step| Sending {
+                    listener,
+                    pass,
+                    step,
+                    cover,
+                });
+                it.sends
+                    .extend(sending.map(|it| (first + usize::from(slots[packing]), it)));
+            }
+            for &(other, slots) in layout.roll(station) {
+                it.awaits
+                    .insert(first + usize::from(slots[packing]), (other, pass));
+            }
+        }
+        it
+    }
+
+    /// The step of its frame in this slot, and the cover that it promises.
+    pub fn sending(&self, offset: usize) -> Option<(Step, Option<Step>)> {
+        self.sends.get(&offset).map(|it| (it.step, it.cover))
+    }
+
+    pub(super) fn awaits(&self, offset: usize) -> bool {
+        self.awaits.contains_key(&offset)
+    }
+
+    /// Returns whether the frame was for this listener. One that is overheard promises nothing here.
+    pub fn hear(
+        &mut self,
+        offset: usize,
+        from: Index,
+        (sent_at, cover): (Step, Option<Step>),
+    ) -> bool {
+        let Some(&(_, pass)) = self.awaits.get(&offset).filter(|it| it.0 == from) else {
+            return false;
+        };
+        *self.heard.entry(from).or_default() |= 1 << pass;
+        if let Some(cover) = cover {
+            self.answers
+                .entry(from)
+                .or_insert(Answer { sent_at, cover });
+        }
+        true
+    }
+
+    pub(super) fn answer_of(&self, station: Index) -> Option<Answer> {
+        self.answers.get(&station).copied()
+    }
+
+    /// For each station of its roll, a bit for each pass that it heard. None if it heard nobody, since
+    /// it is then more likely deaf than alone.
+    pub fn verdict(&self) -> Option<Vec<u8>> {
+        let roll = self.layout.roll(self.station).iter();
+        let heard = roll.map(|it| self.heard.get(&it.0).copied().unwrap_or(0));
+        (!self.heard.is_empty()).then(|| heard.collect())
+    }
+
+    /// Takes the verdict of `listener`.
+    pub fn hear_verdict(
+        &mut self,
+        listener: Index,
+        mut heard: impl FnMut() -> u8,
+        gauges: &mut Gauges,
+    ) {
+        self.is_up.insert(listener, true);
+        for &(station, _) in self.layout.roll(listener) {
+            let heard = heard();
+            *self.is_up.entry(station).or_default() |= heard != 0;
+            let own = self.sends.values().filter(|_| station == self.station);
+            for it in own.filter(|it| it.listener == listener && it.pass != LOUDER) {
+                gauges.learn(listener, it.step, heard >> it.pass & 1 == 1);
+            }
+        }
+    }
+
+    /// Those that are down, and that no station which is up stands in for better than this one. It takes their turns.
+    pub(super) fn bequeathers(&self) -> impl Iterator<Item = Index> {
+        let others = |is_up| {
+            (self.is_up.iter())
+                .filter(move |it| *it.1 == is_up)
+                .map(|it| *it.0)
+        };
+        others(false).filter(move |&down| {
+            let claim = |it| (self.layout.unlikeness_m(down, it) as u64, it);
+            let is_near =
+                self.layout.apart_m(down, self.station) < self.layout.fence().design.reach_m;
+            is_near && others(true).all(|it| claim(it) >= claim(self.station))
+        })
+    }
+}

@@ -1,4 +1,0 @@
-//! The thin fence's laws of speaking and its deputies' lock, on every case.
-
-mod laws;
-mod lock;

@@ -1,0 +1,5 @@
+//! Whole runs on the fence.
+
+mod air;
+mod floors;
+mod runs;

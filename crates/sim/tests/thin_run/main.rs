@@ -1,5 +1,0 @@
-//! Whole runs on the thin fence.
-
-mod air;
-mod floors;
-mod runs;
