@@ -37,23 +37,21 @@ pub use basics::station::{MAX_STATIONS, NotOneStation, Role, StationId, find_sta
 pub use basics::time::{KEPT_RUNS, LEARNABLE_RUNS, Run, Slot, Time};
 pub use book::decision::Decision;
 pub use book::order_id::OrderId;
-pub use carrier::report::{RunReport, Stall};
 pub use carrier::fenced;
+pub use carrier::report::{RunReport, Stall};
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, erasing_stack, insecure_secret};
 pub use crypto::seal::Seal;
 pub use fleet::calendar::Calendar;
-pub use fleet::class::{Class, RadioRate, ScheduleKind};
+pub use fleet::class::{Class, FenceShape, RadioRate, ScheduleKind};
 pub use fleet::commons::{Commons, Shared};
-pub use fleet::contest::{Contest, ContestLaw};
 pub use fleet::lengths::gossip::HOPS_PER_RANGE;
 pub use fleet::levels::ContentionLevel;
 pub use fleet::limits::ClassError;
 pub use fleet::past::{OldRoster, dropped_field};
-pub use fleet::phase::{Block, Phase, PhaseKind};
-pub use fleet::timetable::{CellSlot, Timetable};
+pub use fleet::phase::{Block, Phase, PhaseKind, Phases};
 pub use fleet::timing::Timing;
-pub use fleet::{Fleet, FleetError, quorum_of};
+pub use fleet::{Fleet, FleetError, ROVER_SPEED_M_S, quorum_of};
 pub use node::epochs::{Recent, taken_back_from};
 pub use node::status::{Event, NodeStatus};
 pub use node::work::{Work, Worked};
@@ -66,10 +64,10 @@ pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, Ground, GroundError,
     GroundPoint, LINK_BOUNDS, Site, SiteError, Standpoint, Unsuited, advised_cover_backoff,
 };
+pub use schedule::cells;
 pub use schedule::draws::Draws;
 pub use schedule::plan::Plan;
 pub use schedule::radio_use::{FleetUse, RadioUse};
-pub use schedule::cells;
 pub use schedule::{FleetPlanner, Planner, aloha_share};
 pub use storage::lineage::LogVersion;
 pub use storage::log::Stamp;

@@ -9,11 +9,10 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::Hasher;
 
-use self::fenced::Fenced;
-use self::fenced::archive::Archive;
 use self::gossip::Gossiper;
 use crate::book::{Book, Bundle, Entry, Motion};
-use crate::{Cues, Decision, Fleet, Keys, Role, Run, RunReport, Slot, StationId};
+use crate::fence::Gauges;
+use crate::{Decision, Fleet, Keys, Plan, Role, Run, RunReport, Slot, StationId};
 
 /// How a run stands at one station.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,11 +39,6 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
 
     /// Gives it the decision of a recent run, to pass on. It asks for those that it is not given.
     fn hold_decision(&mut self, run: Run, decision: &Decision);
-
-    /// The decisions that it keeps, if they are more than a disk gives back. The next epoch takes them over.
-    fn archive(&mut self) -> Option<&mut Archive> {
-        None
-    }
 
     /// The decisions of earlier runs that have arrived since the last call.
     fn take_learned(&mut self) -> Vec<(Run, Decision)>;
@@ -82,10 +76,19 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
 
     fn progress(&self) -> Progress;
 
-    /// What a rover's plan for this block follows from, on the fence.
-    fn cues(&self) -> Option<Cues> {
+    /// On a fence, what the radio does in the block that has begun, or in a later one that a fixed
+    /// station [pledges](crate::Timing::pledge) in it. A fixed station always has a plan.
+    fn plan(&self, _block: u64) -> Option<Plan> {
         None
     }
+
+    /// What a fixed station had measured by the end of the last run.
+    fn gauges(&self) -> Option<&Gauges> {
+        None
+    }
+
+    /// Gives a fixed station, before its first run, what it has measured earlier.
+    fn hold_gauges(&mut self, _gauges: Gauges) {}
 
     /// What the station has to pass on of an announcement, from the next run on.
     fn ask_for_parcels(&mut self, _news: Option<crate::News>) {}
@@ -102,9 +105,6 @@ dyn_clone::clone_trait_object!(Carrier);
 /// The carrier of station `id`. None for one that only sends filler.
 pub(crate) fn carrier_of(fleet: &Arc<Fleet>, id: StationId, salt: u64) -> Option<Box<dyn Carrier>> {
     match (fleet.roles().get(usize::from(id))?, fleet.fence()) {
-        (Role::Rover | Role::Relay, Some(_)) => {
-            Some(Box::new(Fenced::new(fleet.clone(), id, salt)))
-        }
         (Role::Rover, None) => Some(Box::new(Gossiper::new(fleet.clone(), id))),
         _ => None,
     }

@@ -3,7 +3,8 @@ use core::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::lengths::room::{entry_room, motion_room};
-use crate::{Algorithm, Census, FenceShape};
+use crate::cells::{Layout, Shape};
+use crate::{Algorithm, Census, Role};
 
 /// Who transmits when.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +20,7 @@ pub enum ScheduleKind {
     /// Keyed stretches of the ground open in turn, under cover. Hides the shape from posts that
     /// share stations too, and needs a [`Site`](crate::Site).
     Apertures,
-    /// Relays carry the table in turns, and a rover speaks only where their covers hide it exactly.
+    /// Relays carry the run, and a rover speaks only where a listener has invited it, under their covers.
     /// Needs a fence.
     Cells,
 }
@@ -72,6 +73,15 @@ impl RadioRate {
     pub fn slot_ns(&self, frame_len: usize) -> u64 {
         self.overhead_us * 1_000 + (frame_len as u64 * 8_000_000_000).div_ceil(self.bits_per_s)
     }
+}
+
+/// What a class says of its fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FenceShape {
+    /// What its timetable follows from.
+    pub shape: Shape,
+    /// Those of its stations that are parked rovers.
+    pub parked: usize,
 }
 
 /// All that is public about a fleet. [`Timing`](crate::Timing) follows from it alone.
@@ -138,6 +148,14 @@ impl Class {
         }
     }
 
+    /// Makes it the class of a fleet with these `roles` that plays on a fence.
+    pub fn set_fence(&mut self, layout: &Layout, roles: &[Role]) {
+        let stations = layout.fence().stations.iter();
+        let parked = stations.filter(|it| roles.get(usize::from(it.id)) == Some(&Role::Rover));
+        let (shape, parked) = (layout.shape(), parked.count());
+        (self.schedule, self.fence) = (ScheduleKind::Cells, Some(FenceShape { shape, parked }));
+    }
+
     /// Makes room for what `algorithm` puts into a run.
     pub fn fit(&mut self, algorithm: &dyn Algorithm) {
         // Orders alone have no input, and no run is sized for none.
@@ -157,7 +175,7 @@ impl Class {
     pub fn rovers(&self) -> usize {
         let relays = self
             .fence
-            .map_or(0, |it| it.relays.saturating_sub(it.parked) + it.spares);
+            .map_or(0, |it| it.shape.stations.saturating_sub(it.parked));
         self.stations.saturating_sub(relays)
     }
 }

@@ -48,7 +48,7 @@ impl Class {
             ("save_ms", self.save_ms, 1, 600_000),
             (
                 "relays",
-                self.fence.map_or(0, |fence| fence.relays as u64),
+                self.fence.map_or(0, |fence| fence.shape.stations as u64),
                 (self.schedule == ScheduleKind::Cells).into(),
                 roster,
             ),

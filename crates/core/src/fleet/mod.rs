@@ -3,13 +3,12 @@
 pub(crate) mod calendar;
 pub(crate) mod class;
 pub(crate) mod commons;
-pub(crate) mod contest;
 pub(crate) mod lengths;
 pub(crate) mod levels;
 pub(crate) mod limits;
 pub(crate) mod past;
 pub(crate) mod phase;
-pub(crate) mod timetable;
+mod powers;
 pub(crate) mod timing;
 
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -17,11 +16,16 @@ use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use self::powers::Powers;
 use crate::algorithms::Needs;
+use crate::cells::{Layout, Timetable};
+use crate::fence::Index;
 use crate::{
-    Algorithm, Class, ClassError, FenceMap, Field, MAX_FIELDS, Role, ScheduleKind, StationId,
-    Timing,
+    Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, ScheduleKind, StationId, Timing,
 };
+
+/// Every fence allows for rovers that move at least this fast while they are invited.
+pub const ROVER_SPEED_M_S: f64 = 2.0;
 
 /// What every station of one roster epoch is provisioned with, keys and places aside.
 #[derive(Clone)]
@@ -38,7 +42,11 @@ pub struct Fleet {
     taken_back: Option<Vec<past::OldRoster>>,
     joined: BTreeMap<StationId, u32>,
     season: u32,
-    fence: Option<Arc<FenceMap>>,
+    fence: Option<Arc<Layout>>,
+    timetable: Option<Arc<Timetable>>,
+    /// Each station's place in the fence, by id.
+    indices: Vec<Option<Index>>,
+    powers: Powers,
     fingerprint: [u8; 32],
     binding: [u8; 32],
     commons: Option<Arc<dyn commons::Commons>>,
@@ -72,9 +80,16 @@ pub enum FleetError {
     /// A relay has no place in the fence, or the fence names neither a relay nor a rover.
     #[error("the fence and the roster disagree on whether station {0} is a relay")]
     NotARelay(StationId),
-    /// The fence's turns were ordered for another radio.
-    #[error("the fence was mapped for a radio with another turnaround")]
-    Turnaround,
+    /// A rover could leave its covers while it is still invited.
+    #[error(
+        "an invitation lasts {seconds:.2} s on this radio, so the fence must be laid for a `travel_m` of {needed_m} or more"
+    )]
+    Travel {
+        /// How long an invitation lasts.
+        seconds: f64,
+        /// How far a rover moves in that time, rounded up.
+        needed_m: f64,
+    },
 }
 
 impl Fleet {
@@ -97,23 +112,17 @@ impl Fleet {
         epoch: u32,
         roles: Vec<Role>,
         algorithm: Arc<dyn Algorithm>,
-        fence: Arc<FenceMap>,
+        fence: Arc<Layout>,
     ) -> Result<Arc<Self>, FleetError> {
-        if fence.turnaround_slots() != class.radio.turnaround_slots {
-            return Err(FleetError::Turnaround);
+        class.set_fence(&fence, &roles);
+        let travel_m = fence.fence().design.travel_m;
+        let fleet = Self::build(class, epoch, roles, algorithm, Some(fence))?;
+        let seconds = fleet.timing.invited_seconds();
+        let needed_m = libm::ceil(ROVER_SPEED_M_S * seconds);
+        match travel_m >= ROVER_SPEED_M_S * seconds {
+            true => Ok(fleet),
+            false => Err(FleetError::Travel { seconds, needed_m }),
         }
-        let role = |id: StationId| roles.get(usize::from(id));
-        let mut placed = fence.fence().relays.iter().map(|relay| relay.id);
-        let stranger = placed.find(|&id| !matches!(role(id), Some(Role::Relay | Role::Rover)));
-        let mut relays = (0..roles.len() as StationId).filter(|&id| role(id) == Some(&Role::Relay));
-        let spares = fence.spares();
-        let stranger = stranger.or_else(|| spares.ids().find(|&id| role(id) != Some(&Role::Relay)));
-        let is_unplaced = |&id: &StationId| fence.index_of(id).is_none() && !spares.contains(id);
-        if let Some(id) = stranger.or_else(|| relays.find(is_unplaced)) {
-            return Err(FleetError::NotARelay(id));
-        }
-        (class.schedule, class.fence) = (ScheduleKind::Cells, Some(fence.shape_among(&roles)));
-        Self::build(class, epoch, roles, algorithm, Some(fence))
     }
 
     fn build(
@@ -121,7 +130,7 @@ impl Fleet {
         epoch: u32,
         roles: Vec<Role>,
         algorithm: Arc<dyn Algorithm>,
-        fence: Option<Arc<FenceMap>>,
+        fence: Option<Arc<Layout>>,
     ) -> Result<Arc<Self>, FleetError> {
         let fields = algorithm.fields();
         let names: BTreeSet<&str> = fields.iter().map(|field| field.name.as_str()).collect();
@@ -142,10 +151,12 @@ impl Fleet {
         if rovers == 0 {
             return Err(FleetError::NoRovers);
         }
-        let timing = Timing::of(&class);
-        let mut fingerprint = hash(&(&class, timing, epoch, algorithm.name(), &fields));
+        let indices = fence.as_ref().map(|it| indices(it, &roles)).transpose()?;
+        let timetable = class.timetable();
+        let timing = Timing::with(&class, timetable.as_ref());
+        let mut fingerprint = hash(&(&class, &timing, epoch, algorithm.name(), &fields));
         if let Some(fence) = &fence {
-            fingerprint = hash(&(fingerprint, fence.essence()));
+            fingerprint = hash(&(fingerprint, fence.fence()));
         }
         Ok(Arc::new(Fleet {
             binding: hash(&(fingerprint, &roles)),
@@ -162,7 +173,13 @@ impl Fleet {
             joined: BTreeMap::new(),
             season: 0,
             commons: None,
+            powers: fence
+                .as_ref()
+                .map(|it| Powers::of(&it.fence().design))
+                .unwrap_or_default(),
             fence,
+            timetable: timetable.map(Arc::new),
+            indices: indices.unwrap_or_default(),
             fingerprint,
         }))
     }
@@ -178,8 +195,22 @@ impl Fleet {
     }
 
     /// The fence, on cells.
-    pub fn fence(&self) -> Option<&Arc<FenceMap>> {
+    pub fn fence(&self) -> Option<&Arc<Layout>> {
         self.fence.as_ref()
+    }
+
+    /// The blocks of a run on the fence.
+    pub fn timetable(&self) -> Option<&Arc<Timetable>> {
+        self.timetable.as_ref()
+    }
+
+    /// The place of station `id` in the fence, if it is a relay or a parked rover.
+    pub fn index_of(&self, id: StationId) -> Option<Index> {
+        *self.indices.get(usize::from(id))?
+    }
+
+    pub(crate) fn powers(&self) -> &Powers {
+        &self.powers
     }
 
     /// The roster epoch, from 0.
@@ -234,6 +265,20 @@ impl Fleet {
     }
 }
 
+fn indices(layout: &Layout, roles: &[Role]) -> Result<Vec<Option<Index>>, FleetError> {
+    let mut indices = vec![None; roles.len()];
+    for (index, station) in (0..).zip(&layout.fence().stations) {
+        match roles.get(usize::from(station.id)) {
+            Some(Role::Relay | Role::Rover) => indices[usize::from(station.id)] = Some(index),
+            _ => return Err(FleetError::NotARelay(station.id)),
+        }
+    }
+    match (roles.iter().zip(&indices)).position(|it| it == (&Role::Relay, &None)) {
+        Some(id) => Err(FleetError::NotARelay(id as StationId)),
+        None => Ok(indices),
+    }
+}
+
 /// The [quorum](Fleet::quorum) of a roster with this many rovers.
 pub fn quorum_of(rovers: usize) -> usize {
     (rovers + spare_disks_of(rovers)) / 2 + 1
@@ -244,6 +289,6 @@ fn spare_disks_of(rovers: usize) -> usize {
     rovers.div_ceil(20).min(rovers.saturating_sub(1))
 }
 
-fn hash(value: &impl serde::Serialize) -> [u8; 32] {
+pub(crate) fn hash(value: &impl serde::Serialize) -> [u8; 32] {
     blake3::hash(&postcard::to_allocvec(value).expect("plain data")).into()
 }

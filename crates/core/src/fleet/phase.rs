@@ -1,54 +1,14 @@
 //! A run as a sequence of phases, each a whole number of like blocks.
 
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Slot;
-
-/// What the air is used for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum PhaseKind {
-    /// The whole of a run without a fence.
-    Gossip,
-    /// Nobody transmits, while stations save.
-    Silence,
-    /// The relays agree on their root.
-    Naming,
-    /// Everyone learns which relays near it are up.
-    RollCall,
-    /// Rovers contend in their cells, and are given seats.
-    Entries,
-    /// Seated rovers hand over what is too long for an entry.
-    Parcels,
-    /// The entries travel to the root.
-    Gather,
-    /// The root's motion travels to everyone.
-    Spread,
-    /// Seated rovers endorse the motion that they hold.
-    Endorsements,
-    /// The endorsements travel to the centre.
-    Canvass,
-    /// Word that a quorum has endorsed the motion travels to everyone.
-    Certificate,
-    /// Seated rovers vote.
-    Votes,
-    /// The votes travel to the centre.
-    Count,
-    /// The decision travels to everyone.
-    Decision,
-    /// Relays repeat the current epoch for stations that were away.
-    Notice,
-}
-
-impl PhaseKind {
-    /// Whether cells open in it. In the other phases of a fence, relays take turns.
-    pub fn opens_cells(self) -> bool {
-        matches!(
-            self,
-            Self::Entries | Self::Parcels | Self::Endorsements | Self::Votes
-        )
-    }
-}
+pub use crate::cells::Stage as PhaseKind;
 
 /// A stretch of a run with one purpose and one size of frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +42,7 @@ impl Phase {
 pub struct Block {
     /// Its place in the run, from 0.
     pub index: u64,
-    /// Its place in its phase, from 0.
+    /// How many blocks of its kind come before it.
     pub in_phase: u64,
     /// Its phase's purpose.
     pub kind: PhaseKind,
@@ -94,8 +54,8 @@ pub struct Block {
     pub frame_len: usize,
     /// One slot's length.
     pub slot_ns: u64,
-    /// The block of the roll call that binds a relay to this one. A relay's radio plays this block
-    /// if and only if it began that one, whatever has become of its station since.
+    /// The roll call or muster at which a fixed station [pledges](crate::Timing::pledge) this block.
+    /// Its radio plays it as pledged, whatever has become of the station since.
     pub pledged_at: Option<u64>,
 }
 
@@ -103,5 +63,101 @@ impl Block {
     /// Where the next block starts.
     pub fn end_slot(&self) -> Slot {
         self.first_slot + self.slots
+    }
+}
+
+/// The phases of a run on a fence, which have one block each.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Phase>", into = "Vec<Phase>")]
+pub struct Phases(pub(super) Arc<[Placed]>);
+
+/// A block, and what follows from its place in the run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Placed {
+    pub block: Block,
+    pub start_ns: u64,
+    pub pledge: Range<u64>,
+}
+
+impl Phases {
+    pub(super) fn iter(&self) -> impl Iterator<Item = Phase> {
+        self.0.iter().map(|Placed { block, .. }| Phase {
+            kind: block.kind,
+            blocks: 1,
+            block_slots: block.slots,
+            frame_len: block.frame_len,
+            slot_ns: block.slot_ns,
+        })
+    }
+
+    /// The last that `has_begun`.
+    pub(super) fn last(&self, has_begun: impl FnMut(&Placed) -> bool) -> Option<&Placed> {
+        self.0[..self.0.partition_point(has_begun)].last()
+    }
+}
+
+/// The phases may come from a stranger, so no sum overflows.
+impl From<Vec<Phase>> for Phases {
+    fn from(phases: Vec<Phase>) -> Phases {
+        let (mut first_slot, mut start_ns, mut counts) = (0, 0, BTreeMap::new());
+        let mut blocks = Vec::new();
+        for (index, phase) in (0..).zip(phases) {
+            let count = counts.entry(phase.kind).or_default();
+            let block = Block {
+                index,
+                in_phase: core::mem::replace(count, *count + 1),
+                kind: phase.kind,
+                first_slot,
+                slots: phase.block_slots,
+                frame_len: phase.frame_len,
+                slot_ns: phase.slot_ns,
+                pledged_at: None,
+            };
+            let pledge = 0..0;
+            blocks.push(Placed {
+                block,
+                start_ns,
+                pledge,
+            });
+            first_slot = first_slot.saturating_add(block.slots);
+            start_ns = start_ns.saturating_add(block.slots.saturating_mul(block.slot_ns));
+        }
+        (blocks.chunk_by_mut(|_, next| !calls_roll(next.block.kind))).for_each(mark_pledges);
+        Phases(blocks.into())
+    }
+}
+
+impl From<Phases> for Vec<Phase> {
+    fn from(phases: Phases) -> Self {
+        phases.iter().collect()
+    }
+}
+
+fn calls_roll(kind: PhaseKind) -> bool {
+    matches!(kind, PhaseKind::RollCall | PhaseKind::Muster)
+}
+
+/// Of the `blocks` of one roll call. A station promises its covers as it answers, a caller its calls as
+/// it acknowledges, and a listener its own as it invites.
+fn mark_pledges(blocks: &mut [Placed]) {
+    let open = || {
+        blocks
+            .iter()
+            .map(|it| it.block)
+            .filter(|it| it.kind.opens_cells())
+    };
+    let Some((first, last)) = open().next().zip(open().next_back()) else {
+        return;
+    };
+    let (roll_call, pledge) = (blocks[0].block.index, first.index..last.index + 1);
+    for it in blocks {
+        let kind = it.block.kind;
+        let promises = calls_roll(kind)
+            || matches!(kind, PhaseKind::Acknowledgements | PhaseKind::Invitations);
+        if pledge.contains(&it.block.index) {
+            it.block.pledged_at = Some(roll_call);
+        } else if promises && it.block.index < first.index {
+            it.pledge = pledge.clone();
+        }
     }
 }

@@ -1,21 +1,20 @@
+use alloc::vec::Vec;
+use core::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-use super::lengths::fenced::{Room, timetable};
 use super::lengths::gossip::{
     APERTURE_LAP_SLOTS, body_len, needed_laps, stage_percents, state_laps, with_orders,
 };
+use crate::cells::{Load, Timetable};
 use crate::{
-    Block, Class, FenceShape, Phase, PhaseKind, Run, ScheduleKind, Slot, TAG_LEN, Time, Timetable,
+    Block, Class, Phase, PhaseKind, Phases, RadioRate, Run, ScheduleKind, Slot, TAG_LEN, Time,
 };
 
 const BLOCK_LAPS: u64 = 8;
 
-/// A slower radio may be at 868 MHz, where a station may transmit for only this share of an hour.
-const LEAST_WIDE_BAND_BITS_PER_S: u64 = 1_000_000;
-const NARROW_BAND_DUTY: f64 = 0.01;
-
 /// The sizes and times of a run. They depend on the [`Class`] alone, so they hide nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timing {
     /// The roster's size.
     pub stations: usize,
@@ -45,50 +44,43 @@ pub struct Timing {
     pub turnaround_slots: u64,
     /// The phases on cells. There `frame_len`, `block_slots` and `slot_ns` are the largest of any
     /// phase on the air, and the slots that steer gossip are 0.
-    pub timetable: Option<Timetable>,
+    pub timetable: Option<Phases>,
+}
+
+impl Class {
+    /// None with no fence. If the radio's frames are too short, it has the shortest that would do.
+    pub(super) fn timetable(&self) -> Option<Timetable> {
+        let fence = self
+            .fence
+            .filter(|_| self.schedule == ScheduleKind::Cells)?;
+        let mut load = Load::of(self);
+        let own = load.radio.max_frame_len;
+        let fits = (own..=own.max(RadioRate::REFERENCE.max_frame_len)).find_map(|len| {
+            load.radio.max_frame_len = len;
+            Timetable::new(fence.shape, load)
+        });
+        Some(fits.expect("every class fits the reference radio's frames"))
+    }
 }
 
 impl Timing {
-    /// The timing of a valid class. A save is two syncs. Saves and phases get less time where they
-    /// would change the period, and with it the numbers of a fleet's runs.
+    /// The timing of a valid class.
     pub fn of(class: &Class) -> Self {
-        match class.fence {
-            Some(fence) if class.schedule == ScheduleKind::Cells => Self::of_fence(class, &fence),
-            _ => {
-                let with = |syncs| Self::gossip(class, syncs * class.save_ms).in_periods(class);
-                let [full, least] = [2, 1].map(with);
-                if full.period_ns == least.period_ns {
-                    full
-                } else {
-                    least
-                }
-            }
-        }
+        Self::with(class, class.timetable().as_ref())
     }
 
-    fn of_fence(class: &Class, fence: &FenceShape) -> Self {
+    /// A save is two syncs. It gets less time where that would change the period, and with it the
+    /// numbers of a fleet's runs.
+    pub(super) fn with(class: &Class, timetable: Option<&Timetable>) -> Self {
         let sync = class.save_ms;
-        let with = |room, ms| Self::phased(class, fence, room, ms).in_periods(class);
-        let shortest_ms = [sync.div_ceil(2), sync];
-        let shortest = with(Room::Least, shortest_ms);
-        let idle_ms = (shortest.period_ns - shortest.run_ns()) / 1_000_000;
-        let save_ms = match (shortest_ms[0] + 2 * sync + idle_ms) / 3 {
-            ms if ms >= 2 * sync => 2 * sync,
-            ms => ms.min(sync),
+        let choices = match timetable {
+            Some(it) => {
+                Vec::from([2 * sync, sync, sync - sync / 6].map(|ms| Self::fenced(class, it, ms)))
+            }
+            None => Vec::from([2 * sync, sync].map(|ms| Self::gossip(class, ms))),
         };
-        let [ample, least] = [Room::Ample, Room::Least].map(|it| with(it, [save_ms; 2]));
-        // Two epochs keep out of each other's way only if a period holds a run of each.
-        let fit = |it: &Self| (it.period_ns, 2 * it.run_ns() <= it.period_ns);
-        // An earlier release noted the deadline of the least, and other epochs may transmit from there.
-        let is_clear = ample.ns_at(ample.guard_slot) <= least.run_ns();
-        // An upgrade must not take a relay over its band's limit.
-        let is_allowed = class.radio.bits_per_s >= LEAST_WIDE_BAND_BITS_PER_S
-            || ample.air_seconds() <= NARROW_BAND_DUTY * class.period_s.min(3_600) as f64;
-        if is_clear && is_allowed && fit(&ample) == fit(&least) {
-            ample
-        } else {
-            least
-        }
+        let choices = choices.into_iter().map(|it| it.in_periods(class));
+        choices.min_by_key(|it| it.period_ns).expect("two or three")
     }
 
     fn in_periods(self, class: &Class) -> Self {
@@ -100,14 +92,33 @@ impl Timing {
         self.ns_at(self.slots_per_run)
     }
 
-    fn phased(class: &Class, fence: &FenceShape, room: Room, save_ms: [u64; 2]) -> Self {
-        let timetable = timetable(class, fence, room, save_ms);
-        let on_air = || timetable.phases.iter().filter(|it| it.frame_len > 0);
-        let slots_per_run: Slot = timetable.phases.iter().map(Phase::slots).sum();
+    fn fenced(class: &Class, timetable: &Timetable, save_ms: u64) -> Self {
+        let phases = Vec::from_iter(timetable.blocks().iter().map(|it| {
+            let (slots, len) = (it.slots as Slot, it.body_len + TAG_LEN);
+            let (block_slots, frame_len, slot_ns) = match it.stage {
+                PhaseKind::Silence => (1, 0, save_ms * 1_000_000),
+                _ => (
+                    slots + class.radio.turnaround_slots - 1,
+                    len,
+                    class.radio.slot_ns(len),
+                ),
+            };
+            Phase {
+                kind: it.stage,
+                blocks: 1,
+                block_slots,
+                frame_len,
+                slot_ns,
+            }
+        }));
+        let on_air = || phases.iter().filter(|it| it.frame_len > 0);
+        let slots_per_run: Slot = phases.iter().map(Phase::slots).sum();
+        let last = timetable.blocks().last().map(|it| it.first_slot);
+        assert_eq!(last, Some(slots_per_run - 1), "both count slots alike");
         Timing {
             stations: class.stations,
             frame_len: on_air().map(|it| it.frame_len).fold(0, usize::max),
-            lap_slots: fence.period as Slot,
+            lap_slots: class.fence.map_or(1, |it| it.shape.colours as Slot),
             block_slots: on_air().map(|it| it.block_slots).fold(0, Slot::max),
             entry_slot: 0,
             rank_slot: 0,
@@ -118,7 +129,7 @@ impl Timing {
             slot_ns: on_air().map(|it| it.slot_ns).fold(0, u64::max),
             period_ns: 0,
             turnaround_slots: class.radio.turnaround_slots,
-            timetable: Some(timetable),
+            timetable: Some(phases.into()),
         }
     }
 
@@ -173,16 +184,15 @@ impl Timing {
             frame_len: self.frame_len,
             slot_ns: self.slot_ns,
         });
-        (self
-            .timetable
-            .iter()
-            .flat_map(|it| it.phases.iter().copied()))
-        .chain(gossip)
+        self.timetable.iter().flat_map(Phases::iter).chain(gossip)
     }
 
     /// The blocks in a run.
     pub fn blocks_per_run(&self) -> u64 {
-        self.phases().map(|phase| phase.blocks).sum()
+        match &self.timetable {
+            Some(phases) => phases.0.len() as u64,
+            None => self.slots_per_run / self.block_slots,
+        }
     }
 
     /// The block with this index.
@@ -190,13 +200,62 @@ impl Timing {
     /// # Panics
     /// If the run has no such block.
     pub fn block(&self, index: u64) -> Block {
-        self.find_block(|first, _| index - first.index)
-            .expect("a block of the run")
+        assert!(index < self.blocks_per_run(), "a block of the run");
+        match &self.timetable {
+            Some(phases) => phases.0[index as usize].block,
+            None => Block {
+                index,
+                in_phase: index,
+                kind: PhaseKind::Gossip,
+                first_slot: index * self.block_slots,
+                slots: self.block_slots,
+                frame_len: self.frame_len,
+                slot_ns: self.slot_ns,
+                pledged_at: None,
+            },
+        }
     }
 
     /// The block that holds `slot`. None from the deadline on.
     pub fn block_at(&self, slot: Slot) -> Option<Block> {
-        self.find_block(|first, phase| (slot - first.first_slot) / phase.block_slots)
+        match &self.timetable {
+            _ if slot >= self.slots_per_run => None,
+            Some(phases) => Some(phases.last(|it| it.block.first_slot <= slot)?.block),
+            None => Some(self.block(slot / self.block_slots)),
+        }
+    }
+
+    /// The later blocks that a fixed station promises in the block with this index. Its radio plays
+    /// that one only if it has plans for them all, which then replace any that it had.
+    pub fn pledge(&self, index: u64) -> Range<u64> {
+        let block = self
+            .timetable
+            .as_ref()
+            .and_then(|it| it.0.get(index as usize));
+        block.map_or(0..0, |it| it.pledge.clone())
+    }
+
+    /// The longest time from the start of an invitation or an echo to the end of what it lets a rover
+    /// say. That is two blocks, since an echo may be lost.
+    pub fn invited_seconds(&self) -> f64 {
+        let blocks = self.timetable.as_ref().map_or(&[][..], |it| &it.0);
+        let lasts_ns = |from: usize| {
+            let mut open = blocks[from..]
+                .iter()
+                .map(|it| it.block)
+                .filter(|it| it.kind.opens_cells());
+            let first = open.next()?;
+            let last = open.next().filter(|it| it.pledged_at == first.pledged_at);
+            Some(self.ns_at(last.unwrap_or(first).end_slot()) - blocks[from].start_ns)
+        };
+        let invites = |&it: &usize| {
+            matches!(
+                blocks[it].block.kind,
+                PhaseKind::Invitations | PhaseKind::Echoes
+            )
+        };
+        let longest = (0..blocks.len()).filter(invites).filter_map(lasts_ns).max();
+        longest.unwrap_or(0) as f64 / 1e9
     }
 
     /// The first run whose outcome is not decided by `time`.
@@ -222,21 +281,21 @@ impl Timing {
     }
 
     /// The time from a run's start to the start of `slot`, or to the deadline if that is sooner.
-    pub fn ns_at(&self, mut slot: Slot) -> u64 {
-        self.phases().fold(0, |ns, phase| {
-            let slots = slot.min(phase.slots());
-            slot -= slots;
-            ns + slots * phase.slot_ns
-        })
+    pub fn ns_at(&self, slot: Slot) -> u64 {
+        let slot = slot.min(self.slots_per_run);
+        match (self.timetable.as_ref()).and_then(|it| it.last(|it| it.block.first_slot <= slot)) {
+            Some(it) => it.start_ns + (slot - it.block.first_slot) * it.block.slot_ns,
+            None => slot * self.slot_ns,
+        }
     }
 
     /// The slot under way `ns` after a run's start, or [`Self::slots_per_run`] from the deadline on.
-    pub fn slot_at(&self, mut ns: u64) -> Slot {
-        self.phases().fold(0, |slot, phase| {
-            let spent = ns.min(phase.ns());
-            ns -= spent;
-            slot + spent / phase.slot_ns
-        })
+    pub fn slot_at(&self, ns: u64) -> Slot {
+        let slot = match (self.timetable.as_ref()).and_then(|it| it.last(|it| it.start_ns <= ns)) {
+            Some(it) => it.block.first_slot + (ns - it.start_ns) / it.block.slot_ns,
+            None => ns / self.slot_ns,
+        };
+        slot.min(self.slots_per_run)
     }
 
     /// The time in a run in which any station may transmit.
@@ -253,38 +312,5 @@ impl Timing {
     /// The time from a run's first slot to its deadline.
     pub fn deadline_seconds(&self) -> f64 {
         self.ns_at(self.slots_per_run) as f64 / 1e9
-    }
-
-    /// `in_phase` counts the blocks from a phase's first to the one that is sought.
-    fn find_block(&self, in_phase: impl Fn(&Block, &Phase) -> u64) -> Option<Block> {
-        let (mut index, mut first_slot, mut roll_call) = (0, 0, None);
-        for phase in self.phases() {
-            roll_call = match phase.kind {
-                PhaseKind::RollCall => Some(index),
-                kind => roll_call.filter(|_| kind.opens_cells()),
-            };
-            let first = Block {
-                index,
-                in_phase: 0,
-                kind: phase.kind,
-                first_slot,
-                slots: phase.block_slots,
-                frame_len: phase.frame_len,
-                slot_ns: phase.slot_ns,
-                pledged_at: roll_call,
-            };
-            let in_phase = in_phase(&first, &phase);
-            if in_phase < phase.blocks {
-                return Some(Block {
-                    index: index + in_phase,
-                    in_phase,
-                    first_slot: first_slot + in_phase * phase.block_slots,
-                    ..first
-                });
-            }
-            index += phase.blocks;
-            first_slot += phase.slots();
-        }
-        None
     }
 }

@@ -69,6 +69,7 @@ impl Node {
         // An epoch that arrives late ends the run under way.
         self.close();
         self.account.succeed(next.clone(), salt)?;
+        let measured = self.measured();
         let slots = next.timing().slots_per_run;
         let now = self.now.and_then(Time::run).map(|run| {
             let slot = if self.is_over(run) { slots } else { 0 };
@@ -83,6 +84,9 @@ impl Node {
             now: own_now,
             in_step,
             carrier,
+            ahead,
+            held_off_until,
+            frozen: _,
             account: _,
             playing: _,
             motion_saved: _,
@@ -95,13 +99,11 @@ impl Node {
             unpublished: _,
             events: _,
         } = self;
-        let mut old = core::mem::replace(carrier, carrier_of(&next, *id, salt));
-        if let [Some(old), Some(new)] = [&mut old, carrier].map(|it| it.as_mut()?.archive()) {
-            core::mem::swap(old, new);
-        }
+        (*carrier, *ahead, *held_off_until) = (carrier_of(&next, *id, salt), None, None);
         (*fleet, *own_keys, *own_salt) = (next, keys, salt);
         (*own_now, *in_step) = (now, false);
         self.load_carrier(recent);
+        self.take_measured(measured);
         Ok(())
     }
 
@@ -148,6 +150,9 @@ impl Node {
             salt: _,
             in_step: _,
             carrier: _,
+            ahead: _,
+            held_off_until: _,
+            frozen: _,
             playing: _,
             // No clock moves these.
             id: _,

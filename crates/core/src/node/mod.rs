@@ -1,3 +1,4 @@
+mod air;
 mod clients;
 pub(crate) mod epochs;
 mod run;
@@ -9,6 +10,7 @@ use alloc::collections::VecDeque;
 use alloc::sync::Arc;
 use core::hash::{Hash, Hasher};
 
+use self::air::Ending;
 use self::status::{Event, NodeStatus};
 use self::work::Worked;
 use crate::account::Account;
@@ -54,8 +56,13 @@ pub struct Node {
     account: Account,
     /// None for a station that only sends filler.
     carrier: Option<Box<dyn Carrier>>,
-    /// The run that the carrier is in.
+    /// The run that the station is in, until it closes.
     playing: Option<Run>,
+    /// How that run ended and where the carrier is, while that has [gone on](Self::keep_air) to a later one.
+    frozen: Option<Ending>,
+    ahead: Option<Time>,
+    /// When this start may go on the air, once it has read a clock.
+    held_off_until: Option<Time>,
     /// The last run whose motion has gone to the disk.
     motion_saved: Option<Run>,
     /// Whether that was at least the time of a save before the guard slot.
@@ -79,7 +86,14 @@ pub struct Node {
 /// so that a model checker can tell when two histories have met.
 impl Hash for Node {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.id, self.now, self.in_step).hash(state);
+        (
+            self.id,
+            self.now,
+            self.in_step,
+            self.ahead,
+            self.is_held_off(),
+        )
+            .hash(state);
         (&self.account, self.playing, &self.unpublished).hash(state);
         (self.motion_saved == self.playing).hash(state);
         (self.playing.is_some_and(|run| self.is_vote_overdue(run))).hash(state);
@@ -112,6 +126,9 @@ impl Node {
             now: None,
             in_step: false,
             playing: None,
+            frozen: None,
+            ahead: None,
+            held_off_until: None,
             motion_saved: None,
             is_motion_early: false,
             worked: None,
@@ -135,6 +152,7 @@ impl Node {
         let mut recent = node.recent();
         recent.read(store)?;
         node.load_carrier(recent);
+        node.load_gauges(store);
         Ok(node)
     }
 
@@ -153,17 +171,11 @@ impl Node {
     /// Follows the radio's clock. Returns whether the station is in step, and so may go on the
     /// air: a clock behind its last reading, its disk or its keys means silence.
     pub fn advance(&mut self, time: Time) -> bool {
-        let keys_run = self.keys.run();
-        self.in_step = Some(time) >= self.now.max(self.account.saved_at())
-            && match time.run() {
-                Some(run) => self.keys.advance_to(run),
-                None => keys_run == 0,
-            };
-        if !self.in_step {
+        if !self.step_to(time) {
             return false;
         }
-        if self.keys.run() != keys_run {
-            self.events.push_back(Event::KeysAdvanced);
+        if self.held_off_until.is_none() {
+            self.held_off_until = Some(self.end_of_earlier_pledge(time));
         }
         let before = self.now.replace(time);
         if before.is_none() {
@@ -203,11 +215,6 @@ impl Node {
         self.in_step && self.active().is_some_and(|carrier| carrier.opens(slot))
     }
 
-    /// What a rover's plan follows from on cells, in the block that the station has advanced to.
-    pub fn cues(&self) -> Option<crate::Cues> {
-        self.active()?.cues()
-    }
-
     /// Says what the station has to pass on of an announcement, for which a rover on cells needs
     /// slots.
     pub fn ask_for_parcels(&mut self, news: Option<crate::News>) {
@@ -225,7 +232,7 @@ impl Node {
     /// says in `slot` of the current run. It changes nothing, so a driver may skip the frames that
     /// nobody hears.
     pub fn frame(&self, slot: Slot, frame: &mut [u8]) {
-        match self.active() {
+        match self.active().filter(|_| !self.is_held_off()) {
             Some(carrier) => carrier.frame(slot, self.salt, frame),
             None => fill(
                 &self.keys.filler_key(),
@@ -283,6 +290,7 @@ impl Node {
         }
         if let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing)
             && saved.cargo.vote == Some(run)
+            && self.frozen.is_none()
         {
             carrier.cast_vote();
         }

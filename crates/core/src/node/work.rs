@@ -53,15 +53,6 @@ impl Work {
         Worked { motion, settled }
     }
 
-    /// What a relay or a spare takes in place of this work, if its next run cannot wait for it. It is
-    /// then as one that missed the motion. None for a rover, whose vote binds it to that book.
-    pub fn forgone(&self) -> Option<Worked> {
-        (!self.fleet.is_rover(self.id)).then(|| Worked {
-            motion: self.motion.clone(),
-            settled: None,
-        })
-    }
-
     fn memos(&self, run: Run, decision: &Decision) -> Values {
         let mut memos = Values::default();
         for (memo, field) in memos.iter_mut().zip(self.fleet.fields()) {
@@ -99,7 +90,7 @@ impl Node {
         Work {
             fleet: self.fleet.clone(),
             id: self.id,
-            motion: self.active().and_then(|it| it.motion().cloned()),
+            motion: self.ending().and_then(|it| it.motion),
             book: self.account.book.clone(),
         }
     }

@@ -305,7 +305,7 @@ impl Courier {
 }
 
 fn takes_turns(fleet: &Fleet, id: StationId) -> bool {
-    fleet.fence().is_some_and(|it| it.index_of(id).is_some())
+    fleet.index_of(id).is_some()
 }
 
 /// The pieces that a frame of this length holds.

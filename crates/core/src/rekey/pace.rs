@@ -14,9 +14,6 @@ const FRAMES_A_RUN: u64 = 4;
 /// The runs that the last piece takes to cross a fence, and rovers to hear that they should listen.
 const RUNS_TO_CROSS_A_FENCE: Run = 4;
 
-/// A spare hands over one frame a run, as a greeting, and that may be lost.
-const RUNS_A_GREETING: Run = 2;
-
 /// The whole runs to allow between handing station `id` of `fleet` an announcement of `len` bytes
 /// and that epoch's first run. None for an idle spare, which never speaks.
 pub fn runs_to_spread(fleet: &Fleet, id: StationId, len: u16) -> Option<Run> {
@@ -32,14 +29,11 @@ pub fn runs_to_spread(fleet: &Fleet, id: StationId, len: u16) -> Option<Run> {
         return Some(runs_to_cross(fleet) + passing_on);
     };
     let parcels = timing.phases().filter(|it| it.kind == PhaseKind::Parcels);
-    let parcels_a_run = parcels.map(|it| it.slots()).sum::<u64>() / (2 * fence.colours() as u64);
+    let parcels_a_run =
+        parcels.map(|it| it.slots()).sum::<u64>() / (2 * fence.shape().colours as u64);
     let handing_over = match takes_turns(fleet, id) {
         true => 0,
-        false if fence.spares().contains(id) => {
-            fence.spares().work_of(id)?;
-            frames_in(PhaseKind::Parcels) * RUNS_A_GREETING
-        }
-        false => frames_in(PhaseKind::Parcels).div_ceil(parcels_a_run),
+        false => frames_in(PhaseKind::Parcels).div_ceil(parcels_a_run.max(1)),
     };
     let passing_on = frames_in(PhaseKind::Gather).div_ceil(FRAMES_A_RUN);
     Some(handing_over.max(passing_on) + RUNS_TO_CROSS_A_FENCE)

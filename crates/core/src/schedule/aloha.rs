@@ -3,7 +3,7 @@
 use super::coins::{Biases, Coins};
 use super::draws::{Draws, Purpose, Stream};
 use super::plan::set_bits;
-use super::{Schedule, Senses};
+use super::{Fixes, Schedule};
 use crate::{Class, Plan, StationId};
 
 /// The share of slots in which a station speaks under `aloha`, in units of 2^-32: the best for a
@@ -32,7 +32,7 @@ impl Aloha {
 }
 
 impl Schedule for Aloha {
-    fn plan(&mut self, draws: &Draws, block: u64, _: &Senses, plans: &mut [Plan]) {
+    fn plan(&mut self, draws: &Draws, block: u64, _: Fixes, plans: &mut [Plan]) {
         for (id, plan) in (self.first..).zip(plans) {
             plan.clear();
             let (stream, heads) = (Stream::new(Purpose::Coin, block, id), &mut plan.transmit);

@@ -5,8 +5,10 @@ use alloc::vec::Vec;
 use aes::Aes128;
 use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
 
-pub(super) use crate::fleet::contest::WORD_VALUES;
-use crate::{Block, StationId};
+use crate::StationId;
+
+/// How many values a 32-bit draw has.
+pub(super) const WORD_VALUES: f64 = (1u64 << 32) as f64;
 
 /// One draw of 128 bits.
 pub(super) type Bits = [u8; 16];
@@ -31,12 +33,6 @@ pub(super) struct Stream(u128);
 impl Stream {
     pub(super) fn new(purpose: Purpose, block: u64, station: StationId) -> Self {
         Stream(u128::from(block) << 64 | u128::from(station) << 48 | (purpose as u128) << 40)
-    }
-
-    /// The draws that all share in the cell of the relay with the index `listener`, under its salt.
-    pub(super) fn of_cell(block: &Block, listener: usize, salt: u64) -> Self {
-        let position = block.index ^ salt.rotate_left(32);
-        Stream::new(Purpose::Level, position, listener as StationId)
     }
 
     /// The counter of draw `index`, which must be below 2^40.
@@ -67,15 +63,6 @@ impl Draws {
         out.clear();
         out.extend((0..count).map(|index| stream.counter(index)));
         self.resolve(out);
-    }
-
-    /// The draws of `stream`, each as four words, without end.
-    pub(super) fn words(&self, stream: Stream) -> impl Iterator<Item = [u32; 4]> {
-        (0..).step_by(8).flat_map(move |first| {
-            let mut bits: [Bits; 8] = core::array::from_fn(|at| stream.counter(first + at));
-            self.resolve(&mut bits);
-            bits.map(|it| core::array::from_fn(|at| u32::from_le_bytes(it.as_chunks().0[at])))
-        })
     }
 
     /// An endless row of numbers in [0, 1).

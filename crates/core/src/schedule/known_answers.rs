@@ -27,7 +27,11 @@ fn pin_plans(name: &str, mut planner: FleetPlanner) {
     planner.start_run(&[1; 32]);
     for block in [0, 41] {
         planner.plan(block, fix, &mut plans);
-        digest.update(&postcard::to_allocvec(&plans).unwrap());
+        assert!(plans.iter().all(|it| it.muffled.is_empty()));
+        let plans = plans
+            .iter()
+            .map(|it| (&it.transmit, &it.listen, &it.speak, &it.ranges));
+        digest.update(&postcard::to_allocvec(&Vec::from_iter(plans)).unwrap());
     }
     pin(name, digest.finalize().as_bytes());
 }

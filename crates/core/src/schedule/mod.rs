@@ -1,7 +1,7 @@
 //! Who speaks, covers, listens and sleeps in each slot, and how far each transmission reaches.
 //!
-//! A plan follows from the run's key, the block, the station's id and own fix, and what was
-//! provisioned. What is heard on the air reaches this module only as a rover's [`Cues`], on cells.
+//! With no fence, a plan follows from the run's key, the block, the station's id and own fix, and what
+//! was provisioned. On a fence it also follows from what was heard, as [`cells`] says.
 
 mod aloha;
 pub(crate) mod apertures;
@@ -16,25 +16,18 @@ pub(crate) mod radio_use;
 mod speakers;
 
 use alloc::boxed::Box;
-use alloc::sync::Arc;
 use core::ops::Range;
 
 use aloha::Aloha;
 pub use aloha::aloha_share;
 use apertures::ApertureSchedule;
-use cells::CellSchedule;
 use draws::Draws;
 use one_speaker::OneSpeaker;
 
-use crate::{
-    ApertureRules, Class, Cues, Fleet, Place, Plan, Role, ScheduleKind, Site, StationId, Timing,
-};
+use crate::{ApertureRules, Class, Place, Plan, Role, ScheduleKind, Site, StationId, Timing};
 
-/// What each station knows for itself.
-struct Senses<'a> {
-    fix: &'a dyn Fn(StationId) -> Option<Place>,
-    cues: &'a dyn Fn(StationId) -> Option<Cues>,
-}
+/// Each station's own fix.
+type Fixes<'a> = &'a dyn Fn(StationId) -> Option<Place>;
 
 /// A schedule, set up for some stations with consecutive ids.
 trait Schedule: dyn_clone::DynClone + Send + Sync {
@@ -42,10 +35,7 @@ trait Schedule: dyn_clone::DynClone + Send + Sync {
     fn start_run(&mut self) {}
 
     /// Replaces `plans`, one for each of its stations, with those for a block.
-    fn plan(&mut self, draws: &Draws, block: u64, senses: &Senses, plans: &mut [Plan]);
-
-    /// Takes the salt of a station's start.
-    fn set_salt(&mut self, _id: StationId, _salt: u64) {}
+    fn plan(&mut self, draws: &Draws, block: u64, fix: Fixes, plans: &mut [Plan]);
 
     /// Whether a station with this fix goes on the air.
     fn is_on_ground(&self, _fix: Option<Place>) -> bool {
@@ -55,7 +45,7 @@ trait Schedule: dyn_clone::DynClone + Send + Sync {
 
 dyn_clone::clone_trait_object!(Schedule);
 
-/// Plans one station's blocks.
+/// Plans one station's blocks, with no fence. On a fence its [node](crate::Node::plan) does.
 #[derive(Clone)]
 pub struct Planner(FleetPlanner);
 
@@ -75,14 +65,6 @@ impl Planner {
         Planner(FleetPlanner::on_ground(class, id, &[role], rules))
     }
 
-    /// The planner of station `id` in a fleet with a fence. `salt` must be that of its node's
-    /// [`Boot`](crate::Boot), since a listener tells it to the rovers.
-    pub fn cells(fleet: &Arc<Fleet>, id: StationId, salt: u64) -> Self {
-        let mut planner = FleetPlanner::on_fence(fleet, id, 1);
-        planner.set_salt(id, salt);
-        Planner(planner)
-    }
-
     /// Starts a run. The key must be fresh for each run, and the same at every station.
     pub fn start_run(&mut self, schedule_key: &[u8; 32]) {
         self.0.start_run(schedule_key);
@@ -94,7 +76,7 @@ impl Planner {
         self.0.schedule.start_run();
     }
 
-    /// Whether this fix lets the station go on the air. Apertures and cells ask for one.
+    /// Whether this fix lets the station go on the air. Apertures ask for one.
     pub fn is_on_ground(&self, fix: Option<Place>) -> bool {
         self.0.schedule.is_on_ground(fix)
     }
@@ -106,23 +88,6 @@ impl Planner {
     /// If no run has started.
     pub fn plan(&mut self, block: u64, fix: Option<Place>, plan: &mut Plan) {
         self.0.plan(block, |_| fix, core::slice::from_mut(plan));
-    }
-
-    /// The same with [`Node::cues`](crate::Node::cues) as of the block's start, without which a
-    /// rover on cells sleeps.
-    pub fn plan_cued(
-        &mut self,
-        block: u64,
-        fix: Option<Place>,
-        cues: Option<&Cues>,
-        plan: &mut Plan,
-    ) {
-        (self.0).plan_cued(
-            block,
-            |_| fix,
-            |_| cues.cloned(),
-            core::slice::from_mut(plan),
-        );
     }
 }
 
@@ -153,16 +118,6 @@ impl FleetPlanner {
         Self::on_ground(class, 0, roles, rules)
     }
 
-    /// The planner of a whole fleet with a fence.
-    pub fn cells(fleet: &Arc<Fleet>) -> Self {
-        Self::on_fence(fleet, 0, fleet.class().stations)
-    }
-
-    /// Gives station `id` the [salt](Planner::cells) of its start, which is 0 until then.
-    pub fn set_salt(&mut self, id: StationId, salt: u64) {
-        self.schedule.set_salt(id, salt);
-    }
-
     /// Starts a run. The key must be fresh for each run.
     pub fn start_run(&mut self, schedule_key: &[u8; 32]) {
         self.draws = Some(Draws::new(schedule_key));
@@ -180,30 +135,9 @@ impl FleetPlanner {
         fix: impl Fn(StationId) -> Option<Place>,
         plans: &mut [Plan],
     ) {
-        self.plan_cued(block, fix, |_| None, plans);
-    }
-
-    /// The same with each rover's [cues](Planner::plan_cued).
-    pub fn plan_cued(
-        &mut self,
-        block: u64,
-        fix: impl Fn(StationId) -> Option<Place>,
-        cues: impl Fn(StationId) -> Option<Cues>,
-        plans: &mut [Plan],
-    ) {
         assert_eq!(plans.len(), self.stations, "one plan a station");
         let draws = self.draws.as_ref().expect("a run has started");
-        let (fix, cues) = (&fix, &cues);
-        self.schedule
-            .plan(draws, block, &Senses { fix, cues }, plans);
-    }
-
-    fn on_fence(fleet: &Arc<Fleet>, first: StationId, stations: usize) -> Self {
-        FleetPlanner {
-            stations,
-            schedule: Box::new(CellSchedule::new(fleet, first, stations)),
-            draws: None,
-        }
+        self.schedule.plan(draws, block, &fix, plans);
     }
 
     fn on_ground(class: &Class, first: StationId, roles: &[Role], rules: ApertureRules) -> Self {
@@ -223,7 +157,7 @@ impl FleetPlanner {
                 ScheduleKind::OneSpeaker => Box::new(OneSpeaker::new(class.stations, slots, ids)),
                 ScheduleKind::Aloha => Box::new(Aloha::new(class, slots, ids.start as StationId)),
                 ScheduleKind::Apertures => panic!("apertures need a site"),
-                ScheduleKind::Cells => panic!("cells need a fence"),
+                ScheduleKind::Cells => panic!("on a fence, nodes make the plans"),
             },
             draws: None,
         }

@@ -6,7 +6,7 @@ use core::ops::Range;
 use super::coins::{Biases, Coins};
 use super::draws::{Draws, Purpose, Stream};
 use super::speakers::{Speakers, Speech};
-use super::{Schedule, Senses};
+use super::{Fixes, Schedule};
 use crate::{Plan, StationId};
 
 #[derive(Clone)]
@@ -31,7 +31,7 @@ impl OneSpeaker {
 }
 
 impl Schedule for OneSpeaker {
-    fn plan(&mut self, draws: &Draws, block: u64, _: &Senses, plans: &mut [Plan]) {
+    fn plan(&mut self, draws: &Draws, block: u64, _: Fixes, plans: &mut [Plan]) {
         let first = self.first;
         let levels = Biases::uniform(draws, Stream::new(Purpose::Level, block, 0), self.slots);
         for (id, plan) in (first..).zip(&mut *plans) {

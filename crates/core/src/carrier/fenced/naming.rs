@@ -5,9 +5,9 @@ use alloc::vec::Vec;
 
 use super::Sign;
 use crate::book::hash;
+use crate::fence::Index;
 use crate::schedule::cells::widths::{DISTANCE, INDEX, LEN};
 use crate::schedule::cells::{DEPUTIES, Layout};
-use crate::fence::Index;
 use crate::wire::bits::{BitReader, BitWriter};
 
 /// In reaches. Deputies stand so far apart if they can, so that one rockfall takes few of them.

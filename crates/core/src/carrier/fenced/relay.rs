@@ -8,9 +8,9 @@ use super::naming::Naming;
 use super::seating::Seating;
 use super::spread::Spread;
 use super::{Clerk, Gather, Lock, Offer, Sign, Text};
+use crate::fence::{Gauges, Index, Step};
 use crate::schedule::cells::widths::{INDEX, LEN, ROWS_HEAD, STEP, VERDICT, WORD};
 use crate::schedule::cells::{Act, Block, DEPUTIES, Duty, Layout, Order, Stage, Timetable};
-use crate::fence::{Gauges, Index, Step};
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::mix::mix;
 use crate::{Draws, Run};
@@ -199,7 +199,7 @@ impl Relay {
             }
             Stage::Count => self.votes.write(self.front(offset), bits),
             Stage::Decision if self.is_decided => {}
-            Stage::Silence | Stage::Contest | Stage::Poll | Stage::Decision => return None,
+            _ => return None,
         }
         Some(())
     }
@@ -285,7 +285,7 @@ impl Relay {
             }
             Stage::Count => self.votes.read(bits)?,
             Stage::Decision => self.is_decided = true,
-            Stage::Silence | Stage::Invitations | Stage::Echoes | Stage::Muster => {}
+            _ => {}
         }
         Some(())
     }

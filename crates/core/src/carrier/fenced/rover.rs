@@ -8,9 +8,9 @@ use super::seating::read_echo;
 use super::spread::Spread;
 use super::{Name, Sign, Text};
 use crate::Draws;
+use crate::fence::Index;
 use crate::schedule::cells::widths::{LEN, WORD};
 use crate::schedule::cells::{Act, Block, Guest, Layout, Stage, Timetable, Turns};
-use crate::fence::Index;
 use crate::wire::bits::{BitReader, BitWriter};
 
 /// A listener is taken to be dead once two of its echoes in a row are missing. One alone might be lost.

@@ -7,8 +7,8 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::book::hash;
-use crate::schedule::cells::widths::{self, COMBINATION, DISTANCE, PIECE_HEAD, PIECES, WORD};
 use crate::fence::Index;
+use crate::schedule::cells::widths::{self, COMBINATION, DISTANCE, PIECE_HEAD, PIECES, WORD};
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::blob::{Blob, Combination, GENERATION, Share};
 use crate::wire::mix::mix;

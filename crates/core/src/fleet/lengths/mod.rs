@@ -1,6 +1,4 @@
 //! How long each part of a run is. The book and the carriers fit what they send into these lengths.
 
-pub(super) mod fenced;
-pub(crate) mod frames;
 pub(crate) mod gossip;
 pub(crate) mod room;

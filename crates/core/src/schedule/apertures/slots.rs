@@ -9,7 +9,7 @@ use super::tickets::tickets;
 use super::{ApertureDuty, ApertureRules, ApertureRun, Standpoint};
 use crate::schedule::draws::{Bits, Draws, Purpose, Stream, WORD_VALUES};
 use crate::schedule::plan::set_bits;
-use crate::schedule::{Schedule, Senses};
+use crate::schedule::{Fixes, Schedule};
 use crate::wire::mix::mix;
 use crate::{FULL_RANGE, Place, Plan, Role, StationId};
 
@@ -153,13 +153,7 @@ impl Schedule for ApertureSchedule {
         }
     }
 
-    fn plan(
-        &mut self,
-        draws: &Draws,
-        block: u64,
-        &Senses { fix, .. }: &Senses,
-        plans: &mut [Plan],
-    ) {
+    fn plan(&mut self, draws: &Draws, block: u64, fix: Fixes, plans: &mut [Plan]) {
         draws.fill(
             Stream::new(Purpose::Slot, block, 0),
             self.slots / 2,

@@ -181,7 +181,7 @@ impl Duty {
             let colour = offset % shape.colours;
             let order = self.pledges.orders.get(&colour);
             match block.stage {
-                Stage::Silence => Act::Sleep,
+                Stage::Silence | Stage::Gossip | Stage::Parcels | Stage::Notice => Act::Sleep,
                 Stage::RollCall => match self.roll_call.sending(offset) {
                     None if !self.roll_call.awaits(offset) => Act::Sleep,
                     sending => or_listen(sending.map(|it| it.0)),

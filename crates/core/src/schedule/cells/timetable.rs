@@ -2,11 +2,13 @@
 
 use alloc::vec::Vec;
 
+use serde::{Deserialize, Serialize};
+
 use super::Law;
 use super::roll_call::PASSES;
 use crate::fence::ROLL;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
-use crate::{RadioRate, Slot, TAG_LEN};
+use crate::{Class, RadioRate, Slot, TAG_LEN};
 
 /// The fixed stations that lock a run's motion.
 pub const DEPUTIES: usize = 5;
@@ -62,7 +64,7 @@ pub(crate) mod widths {
 }
 
 /// What a class says of its fence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     /// The fixed stations.
     pub stations: usize,
@@ -104,13 +106,29 @@ pub struct Load {
     pub motion_len: usize,
     /// The radio.
     pub radio: RadioRate,
-    /// The time of one save.
-    pub save_ns: u64,
+}
+
+impl Load {
+    /// That of `class`.
+    pub fn of(class: &Class) -> Load {
+        let longest_row = class.entry_bits.div_ceil(8);
+        Load {
+            rovers: class.rovers().max(1),
+            crowd: class.max_degree,
+            longest_row,
+            usual_row: longest_row.min((class.input_bits + 12).div_ceil(8)),
+            motion_len: class.motion_room(),
+            radio: class.radio,
+        }
+    }
 }
 
 /// What a block is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Stage {
+    /// The whole of a run without a fence.
+    Gossip,
     /// Rovers save.
     Silence,
     /// Each fixed station promises its cover to each listener that has it on its roll.
@@ -131,6 +149,8 @@ pub enum Stage {
     Echoes,
     /// Each listener tells its neighbours its new entries, in case it fails.
     Reports,
+    /// Seated rovers hand over what is too long for an entry.
+    Parcels,
     /// The entries travel to the deputies.
     Gather,
     /// They tell each other which they lack, and hand those over.
@@ -151,9 +171,16 @@ pub enum Stage {
     Count,
     /// Word of a quorum travels to everyone.
     Decision,
+    /// Relays repeat the current epoch for stations that were away.
+    Notice,
 }
 
 impl Stage {
+    /// Whether rovers may transmit in it.
+    pub fn opens_cells(self) -> bool {
+        matches!(self, Stage::Contest | Stage::Parcels | Stage::Poll)
+    }
+
     pub(super) fn is_inward(self) -> bool {
         matches!(self, Stage::Reports | Stage::Gather | Stage::Count)
     }
@@ -297,7 +324,6 @@ impl Timetable {
 
     fn silence(&mut self) {
         self.push(Stage::Silence, 0, 0);
-        self.blocks.last_mut().expect("just pushed").ns = self.load.save_ns;
     }
 
     fn open_cells(&mut self) {
@@ -368,7 +394,10 @@ impl Timetable {
             roll_call: last
                 .filter(|_| !matches!(stage, Stage::RollCall | Stage::Muster))
                 .map_or(index, |it| it.roll_call),
-            first_slot: last.map_or(0, |it| it.first_slot + with_pause(it.slots)),
+            first_slot: last.map_or(0, |it| match it.stage {
+                Stage::Silence => it.first_slot + 1,
+                _ => it.first_slot + with_pause(it.slots),
+            }),
             slots,
             body_len,
             ns: with_pause(slots) * radio.slot_ns(body_len + TAG_LEN),

@@ -122,7 +122,7 @@ impl Round {
     }
 
     pub fn advance(&mut self, slot: Slot, book: &Book, catch_up: &mut CatchUp) {
-        let timing = *self.fleet.timing();
+        let timing = self.fleet.timing().clone();
         let before = self.slot.replace(slot);
         self.ballots.start_block();
         if before < Some(timing.rank_slot) && slot >= timing.rank_slot {

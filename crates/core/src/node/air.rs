@@ -1,0 +1,152 @@
+//! A station's plans on a fence, and what keeps a fixed station's the same whatever befalls it.
+
+use alloc::sync::Arc;
+
+use super::{Event, Node};
+use crate::book::Motion;
+use crate::fence::Gauges;
+use crate::fleet::hash;
+use crate::storage::store::{encode, load};
+use crate::{Plan, Record, Store, Time};
+
+/// How a run stood as it ended.
+#[derive(Clone)]
+pub(super) struct Ending {
+    pub motion: Option<Arc<Motion>>,
+    pub is_decided: bool,
+    pub heard_copy: bool,
+}
+
+/// Gauges, and a hash of the fence and the place that they were measured for.
+pub(super) type Measured = ([u8; 32], Gauges);
+
+impl Node {
+    /// On a fence, what the radio does in the block that the station has advanced to, or in one that a
+    /// fixed station [pledges](crate::Timing::pledge) in that block. With none it sleeps. The station
+    /// must have heard the frames of all earlier blocks before it advanced.
+    pub fn plan(&self, block: u64) -> Option<Plan> {
+        let Time::At { slot, .. } = self.air_time().filter(|_| self.in_step)? else {
+            return None;
+        };
+        let timing = self.fleet.timing();
+        let current = timing.block_at(slot).filter(|it| it.frame_len > 0)?.index;
+        let is_pledged =
+            || self.fleet.index_of(self.id).is_some() && timing.pledge(current).contains(&block);
+        if self.is_held_off() || block != current && !is_pledged() {
+            return None;
+        }
+        Some(
+            self.active()?
+                .plan(block)?
+                .padded(timing.block(block).slots),
+        )
+    }
+
+    /// Follows the clock on a fence in place of [`advance`](Self::advance), while [work](Self::work_due) is
+    /// out. The station plays later runs as it would have, but enters none. An algorithm's time depends
+    /// on the inputs, so no fixed station's plan may wait for it.
+    pub fn keep_air(&mut self, time: Time) {
+        let Time::At { run, slot } = time else {
+            return;
+        };
+        if self.fleet.fence().is_none() || self.playing.is_none_or(|it| run <= it) {
+            return;
+        }
+        let is_new_run = self.air_time().and_then(Time::run) != Some(run);
+        if !self.step_to(time) {
+            return;
+        }
+        (self.frozen, self.ahead) = (self.ending(), Some(time));
+        if let Some(carrier) = &mut self.carrier {
+            if is_new_run {
+                carrier.end_run();
+                carrier.start_run(&self.keys, false);
+            }
+            if slot < self.fleet.timing().guard_slot {
+                carrier.advance(slot);
+            }
+        }
+    }
+
+    /// Moves the keys on to `time`, and returns whether the station is in step with it.
+    pub(super) fn step_to(&mut self, time: Time) -> bool {
+        let keys_run = self.keys.run();
+        self.in_step = Some(time) >= self.air_time().max(self.account.saved_at())
+            && match time.run() {
+                Some(run) => self.keys.advance_to(run),
+                None => keys_run == 0,
+            };
+        (self.events).extend((self.keys.run() != keys_run).then_some(Event::KeysAdvanced));
+        self.in_step
+    }
+
+    /// How the run that the station has yet to close stands.
+    pub(super) fn ending(&self) -> Option<Ending> {
+        self.frozen.clone().or_else(|| {
+            self.active().map(|it| Ending {
+                motion: it.motion().cloned(),
+                is_decided: it.is_decided(),
+                heard_copy: it.has_foreign_own_entry(),
+            })
+        })
+    }
+
+    /// The end of any pledge that an earlier start of a fixed station may have given by `time`. Rovers
+    /// count on that one's draws, so this start must neither replace it nor speak in its slots.
+    pub(super) fn end_of_earlier_pledge(&self, time: Time) -> Time {
+        let end = || {
+            let (Time::At { run, slot }, timing) = (time, self.fleet.timing()) else {
+                return None;
+            };
+            self.fleet.index_of(self.id)?;
+            let begun = 0..=timing.block_at(slot)?.index;
+            let last = begun
+                .filter_map(|it| timing.pledge(it).next_back())
+                .next_back()?;
+            let slot = timing.block(last).end_slot();
+            Some(Time::At { run, slot })
+        };
+        end().unwrap_or(time)
+    }
+
+    pub(super) fn is_held_off(&self) -> bool {
+        self.air_time() < self.held_off_until
+    }
+
+    fn air_time(&self) -> Option<Time> {
+        self.ahead.or(self.now)
+    }
+
+    pub(super) fn measured(&self) -> Option<Measured> {
+        let gauges = self.carrier.as_ref()?.gauges()?.clone();
+        Some((self.post()?, gauges))
+    }
+
+    /// Gauges of another fence or place are of no use.
+    pub(super) fn take_measured(&mut self, measured: Option<Measured>) {
+        let measured = measured.filter(|it| Some(it.0) == self.post());
+        if let Some((carrier, (_, gauges))) = self.carrier.as_mut().zip(measured) {
+            carrier.hold_gauges(gauges);
+        }
+    }
+
+    /// Gauges that cannot be read are measured again.
+    pub(super) fn load_gauges(&mut self, store: &dyn Store) {
+        self.take_measured(load(store, Record::Gauges).ok().flatten());
+    }
+
+    pub(super) fn save_gauges(&mut self) {
+        if let Some(measured) = self.measured() {
+            self.account
+                .saver
+                .save_record(encode(Record::Gauges, &measured));
+        }
+    }
+
+    fn post(&self) -> Option<[u8; 32]> {
+        Some(hash(&(
+            self.fleet.index_of(self.id)?,
+            self.fleet.fence()?.fence(),
+        )))
+    }
+}
