@@ -1,8 +1,8 @@
 //! Parsers that several commands share.
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use quiet_mesh_core::{MAX_SPARES, ScheduleKind};
-use quiet_mesh_scenario::{FenceLayout, Scenario};
+use quiet_mesh_core::ScheduleKind;
+use quiet_mesh_scenario::{FenceRule, Scenario};
 
 /// Parses a share from 0 to 1.
 pub fn share(text: &str) -> Result<f64, &'static str> {
@@ -18,41 +18,58 @@ pub fn metres(text: &str) -> Result<f64, &'static str> {
 
 /// Parses a schedule's name.
 pub fn schedule_parser() -> impl TypedValueParser<Value = ScheduleKind> {
-    PossibleValuesParser::new(["cells", "apertures", "one-speaker", "aloha"])
-        .try_map(|name| serde_json::from_value(name.into()))
+    one_of(&["cells", "apertures", "one-speaker", "aloha"])
+}
+
+/// Parses a value by the name that it has in a scenario.
+pub fn one_of<T: serde::de::DeserializeOwned + Clone + Send + Sync + 'static>(
+    names: &'static [&'static str],
+) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
 }
 
 /// The values of `--fence`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FenceChoice {
-    /// Listeners along both rims
-    Sides,
-    /// Listeners down the middle: fewer relays, of which fewer may fail
-    Floor,
+    /// Listeners along the floor, and guards beside it
+    #[value(aliases = ["sides", "floor"])]
+    New,
     /// Rovers alone, which posts can find
     None,
 }
 
-impl FenceChoice {
-    pub fn layout(self) -> Option<FenceLayout> {
-        match self {
-            FenceChoice::Sides => Some(FenceLayout::Sides),
-            FenceChoice::Floor => Some(FenceLayout::Floor),
-            FenceChoice::None => None,
-        }
-    }
-}
-
-/// The spares of a fence that is laid.
+/// What a fence must withstand, and with how much reach and air.
 #[derive(Clone, Copy, Debug, Default, PartialEq, clap::Args)]
-pub struct SpareChoice {
-    /// The spares at each relay's place. With fewer than 2, a relay that loses power shows the rovers near it [default: the scenario's, or 2]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=MAX_SPARES as i64))]
-    spares: Option<u8>,
+pub struct DesignChoices {
+    /// Whether listeners attenuate what they hear; plain takes more relays, and hides less [default: the scenario's, or muffled]
+    #[arg(long, value_parser = one_of::<FenceRule>(&["muffled", "plain"]))]
+    rule: Option<FenceRule>,
+    /// The relays round a cell that may lose power in mid-run with its rovers still hidden [default: the scenario's, or 2]
+    #[arg(long, alias = "spares", value_name = "N", value_parser = clap::value_parser!(u8).range(..=3))]
+    k: Option<u8>,
+    /// Hide from posts that are up to this much deafer than a rover [default: the scenario's, or 1.5 if muffled]
+    #[arg(long, value_name = "DB", value_parser = decibels)]
+    deaf_posts: Option<f64>,
+    /// How far a relay is heard, if its radio and region allow [default: the scenario's, or six times the range]
+    #[arg(long, alias = "relay-range", value_name = "METRES", value_parser = metres)]
+    reach: Option<f64>,
+    /// The sets of cells that open in turn; fewer take less air and more relays [default: the scenario's, or 12]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(3..=32))]
+    colours: Option<u8>,
 }
 
-impl SpareChoice {
+fn decibels(text: &str) -> Result<f64, &'static str> {
+    let parsed = text.parse().ok().filter(|it| (0.0..=8.0).contains(it));
+    parsed.ok_or("expected decibels, from 0 to 8")
+}
+
+impl DesignChoices {
     pub fn apply(self, scenario: &mut Scenario) {
-        scenario.relays.spares = self.spares.map(usize::from).or(scenario.relays.spares);
+        let relays = &mut scenario.relays;
+        relays.rule = self.rule.or(relays.rule);
+        relays.k = self.k.or(relays.k);
+        relays.deaf_db = self.deaf_posts.or(relays.deaf_db);
+        relays.relay_range_m = self.reach.or(relays.relay_range_m);
+        relays.colours = self.colours.or(relays.colours);
     }
 }

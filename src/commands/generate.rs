@@ -10,7 +10,7 @@ use quiet_mesh_plan::covering_class;
 use quiet_mesh_scenario::generate::{self, Canyon, CanyonRecipe, Joint, PostLayout};
 use quiet_mesh_scenario::{Measures, Scenario};
 
-use crate::commands::arguments::{FenceChoice, SpareChoice, metres, share};
+use crate::commands::arguments::{DesignChoices, FenceChoice, metres, share};
 use crate::commands::terminal::{counted, print};
 
 /// The most rows that one generated file may need, which keeps it small enough to read back.
@@ -106,14 +106,11 @@ struct CanyonOptions {
     /// Put the rovers anywhere on the floor, this many on each spot
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), conflicts_with_all = ["stretch", "degree", "depth", "pass", "camp_spread"])]
     camps: Option<u16>,
-    /// The fence of relays [default: sides]
+    /// The fence of relays [default: new]
     #[arg(long)]
     fence: Option<FenceChoice>,
     #[command(flatten)]
-    spares: SpareChoice,
-    /// How far a relay is heard, as on a mast [default: a rover's 250]
-    #[arg(long, value_name = "METRES", value_parser = metres, conflicts_with = "no_ground")]
-    relay_range: Option<f64>,
+    design: DesignChoices,
     /// Write no ground.csv and no fence, so that the schedule is one-speaker
     #[arg(long)]
     no_ground: bool,
@@ -145,15 +142,16 @@ impl CanyonOptions {
             generate::scatter(scenario, camp.into(), seed);
             canyon.chokepoints.clear();
         }
-        scenario.relays.relay_range_m = self.relay_range;
+        self.design.apply(scenario);
+        scenario.check_settings()?;
         if self.no_ground {
-            let is_fenced = self.fence.and_then(FenceChoice::layout).is_some();
-            ensure!(!is_fenced, "a fence needs a ground");
+            ensure!(
+                self.fence != Some(FenceChoice::New),
+                "a fence needs a ground"
+            );
             scenario.set_ground(None);
-        } else if let Some(layout) = self.fence.unwrap_or(FenceChoice::Sides).layout() {
-            self.spares.apply(scenario);
-            scenario.lay_fence(layout)?;
-            scenario.staff_spares()?;
+        } else if self.fence != Some(FenceChoice::None) {
+            scenario.lay_fence()?;
             scenario.class = covering_class(scenario);
             let camp = self.camps.map_or(0, usize::from);
             scenario.class.max_degree = scenario.class.max_degree.max(camp.min(stations));

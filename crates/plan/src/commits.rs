@@ -99,7 +99,7 @@ impl Trial {
             [Role::Rover, Role::Relay].map(|role| strike(&mut one, role, asked.down_share, rng));
         let setup = setup(&one, asked.algorithm.clone(), seed)?;
         let mut meter = Meter {
-            timing: *setup.fleet.timing(),
+            timing: setup.fleet.timing().clone(),
             duties: vec![Duty::default(); if nth == 0 { one.stations.len() } else { 0 }],
             progress,
         };
@@ -117,6 +117,22 @@ impl Trial {
         }
         Ok(trial)
     }
+}
+
+/// What each station of a fence does in a run with all up. No rover changes that, so one is enough.
+pub(crate) fn fence_duties(scenario: &Scenario, asked: &PlanQuestions) -> Result<Vec<Duty>> {
+    let mut one = one_run(scenario, 0);
+    let rovers = one.stations.iter_mut().filter(|it| it.is_free_rover());
+    rovers.rev().skip(1).for_each(|it| it.role = Role::Retired);
+    (one.inputs, one.faults) = Default::default();
+    let setup = setup(&one, asked.algorithm.clone(), asked.seed)?;
+    let mut meter = Meter {
+        timing: setup.fleet.timing().clone(),
+        duties: vec![Duty::default(); one.stations.len()],
+        progress: &ProgressBar::hidden(),
+    };
+    rehearse_mid_season(one, setup, &mut meter)?;
+    Ok(meter.duties)
 }
 
 /// Counts the plans of the stations that are up.
@@ -247,7 +263,7 @@ fn strike_early(one: &mut Scenario, relays: &[StationId], share: f64) {
         .len()
         .min((share * relays.len() as f64).round() as usize)
         .div_ceil(2);
-    // Evenly, since guards and listeners have the ids before the spares'.
+    // Evenly, since ids follow the fence.
     let late = Vec::from_iter(all.difference(&early).copied());
     let lacking = due.saturating_sub(early.len());
     one.faults.extend((0..lacking).map(|nth| Fault {

@@ -2,12 +2,13 @@
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use quiet_mesh_core::{RadioRate, RadioUse, Role, ScheduleKind, Timing};
-use quiet_mesh_scenario::{PowerDraw, RadioProfile, Scenario};
+use quiet_mesh_core::{RadioRate, RadioUse, Role, ScheduleKind, StationId, Timing};
+use quiet_mesh_scenario::placer::{Kit, Part};
+use quiet_mesh_scenario::{FenceDuty, PowerDraw, RadioProfile, Scenario, Stop};
 use quiet_mesh_sim::player::setup;
 use serde::Serialize;
 
-use crate::commits::Trial;
+use crate::commits::{Trial, fence_duties};
 use crate::duty::Duty;
 use crate::{DutyLimit, PlanQuestions, RadioReach};
 
@@ -32,6 +33,20 @@ pub struct RunCost {
     /// Behind a fence a rover's radio follows what it hears, so this takes a run that was played.
     pub rover: Option<StationCost>,
     pub relay: Option<StationCost>,
+    /// What gives the relays their reach, if the radio can be bought.
+    pub kit: Option<Kit>,
+    pub parts: Vec<Part>,
+    #[serde(skip)]
+    pub each_relay: Vec<RelayEnergy>,
+}
+
+/// What one station of the fence takes, with all up.
+#[derive(Clone, Serialize)]
+pub struct RelayEnergy {
+    pub id: StationId,
+    pub fence: FenceDuty,
+    pub joules_a_run: Option<f64>,
+    pub season_watt_hours: Option<f64>,
 }
 
 /// What the radio of a rover or a relay does, as a mean over the fleet.
@@ -41,7 +56,7 @@ pub struct StationCost {
     pub transmit_seconds: f64,
     pub full_power_seconds: f64,
     pub listen_seconds: f64,
-    /// For one run, with every transmission at the current of full power.
+    /// For one run, with every transmission at the radio's current of full power, and any amplifier's draw.
     pub joules: Option<f64>,
     /// For [`SEASON_DAYS`] of runs, and the sleep between them.
     pub season_watt_hours: Option<f64>,
@@ -62,24 +77,30 @@ impl RunCost {
         asked: &PlanQuestions,
         trial: Option<&Trial>,
     ) -> Result<Self> {
-        let duties = match trial {
-            Some(trial) => &trial.duties,
-            None => &Duty::as_planned(&setup(scenario, asked.algorithm.clone(), asked.seed)?),
-        };
+        let setup = setup(scenario, asked.algorithm.clone(), asked.seed)?;
+        let duties = Duty::as_planned(&setup).map_or_else(|| fence_duties(scenario, asked), Ok)?;
+        let fence = setup.fleet.fence().map(|it| it.fence());
+        let kit = fence.and(scenario.kit());
         let class = &scenario.class;
         let (profile, timing) = (RadioProfile::of(class.radio), Timing::of(class));
-        let shortest = duties.iter().filter_map(|it| it.shortest);
-        let shortest = shortest.fold(1.0, f64::min);
-        let reach = RadioReach::of_fleet(scenario, shortest);
-        // A spare does no more than its relay.
-        let group = |in_fence| {
-            let all = scenario.stations.iter().zip(duties);
-            let members = all.filter(|(it, _)| it.role != Role::Retired && !it.is_spare());
-            let members = members.filter(|(it, _)| it.is_in_fence() == in_fence);
-            let duties = Vec::from_iter(members.map(|it| it.1));
-            let is_known = in_fence || trial.is_some() || !scenario.has_fence();
-            (is_known && !duties.is_empty())
-                .then(|| StationCost::of(&duties, &timing, profile, reach))
+        let rovers = fence.map_or(&duties[..], |_| trial.map_or(&[], |it| &it.duties));
+        let rovers = (scenario.stations.iter().zip(rovers)).filter(|it| it.0.is_free_rover());
+        let rovers = Vec::from_iter(rovers.map(|it| it.1));
+        let shortest = rovers.iter().filter_map(|it| it.shortest);
+        let reach = RadioReach::of_fleet(scenario, shortest.fold(1.0, f64::min));
+        let cost = |duties: &[&Duty], kit| {
+            (!duties.is_empty()).then(|| StationCost::of(duties, &timing, profile, reach, kit))
+        };
+        let walk = scenario.walking_order();
+        let relays = Vec::from_iter(walk.iter().map(|it| &duties[usize::from(it.0)]));
+        let energy = |(&(id, stop), &duty): (&(StationId, Stop), _)| {
+            let (cost, round) = (cost(&[duty], kit)?, |it: f64| (it * 1e3).ceil() / 1e3);
+            Some(RelayEnergy {
+                id,
+                fence: stop.duty(),
+                joules_a_run: cost.joules.map(round),
+                season_watt_hours: cost.season_watt_hours.map(round),
+            })
         };
         Ok(RunCost {
             name: profile.map(|it| it.name),
@@ -92,8 +113,11 @@ impl RunCost {
             cycle_seconds: timing.period_ns as f64 / 1e9,
             fits_period: timing.deadline_seconds() <= class.period_s as f64,
             reach,
-            rover: group(false),
-            relay: group(true),
+            rover: cost(&rovers, None),
+            relay: cost(&relays, kit),
+            kit,
+            parts: kit.zip(fence).map_or(Vec::new(), |it| it.0.parts(it.1)),
+            each_relay: walk.iter().zip(&relays).filter_map(energy).collect(),
         })
     }
 
@@ -121,6 +145,7 @@ impl StationCost {
         timing: &Timing,
         profile: Option<&RadioProfile>,
         reach: Option<RadioReach>,
+        kit: Option<Kit>,
     ) -> Self {
         let mut used = RadioUse::default();
         duties.iter().for_each(|it| used += it.radio);
@@ -130,6 +155,7 @@ impl StationCost {
         let idle_seconds = air_seconds - transmit_seconds - listen_seconds;
         let joules = |power: PowerDraw| {
             (transmit_seconds * power.transmit_mw
+                + full_power_seconds * kit.map_or(0.0, |it| it.amplifier_mw())
                 + listen_seconds * power.listen_mw
                 + idle_seconds * power.idle_mw)
                 / 1e3
@@ -140,7 +166,8 @@ impl StationCost {
         };
         let europe = |profile: &RadioProfile| {
             let dbm = reach.map_or(f64::MAX, |it| it.needed_dbm + it.attenuator_db);
-            DutyLimit::of(profile.band, dbm.min(profile.output_dbm), duties, timing)
+            let dbm = kit.map_or(dbm.min(profile.output_dbm), |it| it.output_dbm);
+            DutyLimit::of(profile.band, dbm, duties, timing)
         };
         let power = profile.and_then(|it| it.power);
         StationCost {
@@ -170,7 +197,7 @@ mod tests {
             [1, 2, 4].map(Duration::from_secs);
         let timing = Timing::of(&generate::class(100));
         let profile = RadioProfile::of(RadioRate::REFERENCE);
-        let cost = StationCost::of(&[&duty], &timing, profile, None);
+        let cost = StationCost::of(&[&duty], &timing, profile, None, None);
         let (air, joules) = (timing.air_seconds(), cost.joules.unwrap());
         assert!((joules / air - 3.3 * (0.25 * 0.310 + 0.5 * 0.063 + 0.25 * 0.014)).abs() < 1e-9);
         let season = 12_960.0 * (joules + (600.0 - air) * 3.3 * 20e-6) / 3_600.0;

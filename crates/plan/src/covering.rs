@@ -1,12 +1,15 @@
 //! The class to publish for a mesh.
 
-use quiet_mesh_core::{Class, Ground, HOPS_PER_RANGE, ScheduleKind};
+use quiet_mesh_core::{Class, Ground, HOPS_PER_RANGE, Place, ScheduleKind};
 use quiet_mesh_scenario::{Measures, Scenario, generate};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 /// Room for the detours and crowding that faults and moves bring.
 const SLACK: f64 = 1.15;
 /// How much denser than the mean the rovers behind a fence may stand by chance.
 const CROWDING: f64 = 1.5;
+const DRAWS: usize = 100_000;
 
 /// The scenario's class with new bounds. They are round, because a class is public: one drawn tight
 /// would tell a rival the mesh's depth. On cells and apertures they follow from the roster's size and the
@@ -61,13 +64,18 @@ pub fn covering_class(scenario: &Scenario) -> Class {
     }
 }
 
-/// The rovers in reach of one cell if they spread evenly. Each reaches about one of each colour.
+/// The rovers in range of the most central spot, if they spread evenly over a fenced floor.
 fn even_crowd(scenario: &Scenario) -> f64 {
-    let fence = scenario.fence().zip(scenario.class.fence);
-    fence.map_or(0.0, |(fence, shape)| {
-        let listeners = fence.relays.iter().filter(|it| it.listens()).count();
-        (scenario.rovers().len() * shape.colours) as f64 / listeners as f64
-    })
+    let count = if scenario.has_fence() { DRAWS } else { 0 };
+    let places = scenario.draw_from_floor(count, &mut StdRng::seed_from_u64(0));
+    let near = |at: &Place| {
+        (places
+            .iter()
+            .filter(|it| it.distance(*at) <= scenario.range_m))
+        .count()
+    };
+    let most = places.iter().take(20).map(near).max().unwrap_or(0);
+    (most * scenario.class.rovers()) as f64 / DRAWS as f64
 }
 
 #[cfg(test)]
@@ -103,7 +111,7 @@ mod tests {
             ..CanyonRecipe::new(400)
         };
         let mut scenario = recipe.generate(1).unwrap().scenario;
-        scenario.lay_fence(Default::default()).unwrap();
+        scenario.lay_fence().unwrap();
         generate::scatter(&mut scenario, 1, 1);
         scenario.class.max_degree = 40;
         assert!(scenario.class_warnings()[0].contains("max_degree"));

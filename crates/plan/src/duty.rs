@@ -31,21 +31,15 @@ pub(crate) struct Duty {
 }
 
 impl Duty {
-    /// Each station's, from the key alone. A rover on cells waits for cues, and so does nothing here.
-    pub fn as_planned(setup: &Setup) -> Vec<Duty> {
-        let (timing, mut planner) = (setup.fleet.timing(), setup.planner());
+    /// Each station's, from the key alone. On a fence that takes a run, so there is none.
+    pub fn as_planned(setup: &Setup) -> Option<Vec<Duty>> {
+        let (timing, mut planner) = (setup.fleet.timing(), setup.planner()?);
         let places = &setup.mesh.stations;
         let mut plans = vec![Plan::default(); places.len()];
         let mut duties = vec![Duty::default(); places.len()];
-        let is_fenced = setup.fleet.fence().is_some();
-        let is_counted = |it: &Block| {
-            is_fenced || it.index < SAMPLED_BLOCKS || timing.ns_at(it.first_slot) < 2 * SECOND_NS
-        };
-        let stride = if is_fenced {
-            1
-        } else {
-            places.len().div_ceil(SAMPLED_ROVERS)
-        };
+        let is_counted =
+            |it: &Block| it.index < SAMPLED_BLOCKS || timing.ns_at(it.first_slot) < 2 * SECOND_NS;
+        let stride = places.len().div_ceil(SAMPLED_ROVERS);
         planner.start_run(&insecure_secret(setup.seed));
         let blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
         for block in blocks.take_while(is_counted) {
@@ -53,7 +47,7 @@ impl Duty {
             let all = duties.par_iter_mut().zip(&plans).step_by(stride);
             all.for_each(|(duty, plan)| duty.count(plan, &block, timing));
         }
-        duties
+        Some(duties)
     }
 
     /// Adds the plan of the next block.

@@ -1,69 +1,84 @@
 //! What a fence serves, how it bears failures, and what its crew has to do.
 
 use anyhow::Result;
-use quiet_mesh_core::{FenceMap, Role, StationId};
-use quiet_mesh_scenario::{FenceDuty, FenceLayout, Located, Resilience, Scenario, Station};
+use quiet_mesh_core::fence::{Design, Fence};
+use quiet_mesh_core::{Role, StationId};
+use quiet_mesh_scenario::placer::{Trial, Verdict};
+use quiet_mesh_scenario::{FenceDuty, FenceRule, Located, Scenario, Station};
 use serde::Serialize;
 
+use crate::Price;
 use crate::splits::one_for_each_neighbourhood;
 
 /// The shares of relays down at which a fence is judged.
 const DOWN_SHARES: [f64; 2] = [0.01, 0.05];
-const DRAWS: usize = 10_000;
 
 /// A fence as it stands.
 #[derive(Serialize)]
 pub struct FenceSummary {
-    pub layout: Option<FenceLayout>,
-    /// Spares are among them, and parked rovers are not.
+    pub rule: FenceRule,
+    pub design: Design,
+    /// Parked rovers are not among them.
     pub relays: usize,
-    pub spares: usize,
-    /// The guards and listeners that have too few spares to keep rovers hidden when they lose power.
-    pub lacking_spares: usize,
     pub parked_rovers: usize,
     pub listeners: usize,
+    pub colours: u8,
     pub relay_range_m: f64,
-    pub fix_error_m: f64,
     pub survey_error_m: f64,
     pub tolerance_m: f64,
     /// The length of the crew's walk.
     pub walk_m: f64,
-    /// With all relays up. It is 1 only if that is proved, and absent if there is no floor.
+    /// With all relays up. It is absent if there is no floor.
     pub served_share: Option<f64>,
     /// A place in each stretch of floor that is not served.
     pub unserved: Vec<Located>,
-    pub with_relays_down: [Resilience; 2],
+    pub with_relays_down: Vec<Resilience>,
+    pub prices: Vec<Price>,
+}
+
+/// How a fence bears a share of its relays being down.
+#[derive(Clone, Copy, Serialize)]
+pub struct Resilience {
+    pub down_share: f64,
+    #[serde(flatten)]
+    pub verdict: Verdict,
 }
 
 impl FenceSummary {
-    pub(crate) fn of(scenario: &Scenario, map: &FenceMap) -> Self {
-        let (fence, unserved) = (map.fence(), scenario.unserved(map));
-        let unserved_m2: f64 = unserved.iter().map(|it| it.area_m2).sum();
-        let unserved = one_for_each_neighbourhood(unserved, |it| it.place, scenario.range_m);
+    pub(crate) fn of(scenario: &Scenario, fence: &Fence, prices: Vec<Price>) -> Self {
+        let (terrain, has_floor) = (scenario.terrain(), scenario.has_floor());
+        let unserved = terrain.unserved(fence);
+        let corners = unserved.outlines().flatten().collect();
+        let places = one_for_each_neighbourhood(corners, |&it| it, scenario.range_m);
         let walk = scenario.walking_order();
         let relays = scenario.ids_of(Role::Relay).len();
+        let resilience = |down_share| Resilience {
+            down_share,
+            verdict: terrain.try_fence(fence, &Trial::of_standing(down_share)),
+        };
         FenceSummary {
-            layout: scenario.relays.layout,
+            rule: scenario.relays.rule.unwrap_or_default(),
+            design: fence.design,
             relays,
-            spares: map.spares().ids().len(),
-            lacking_spares: map.spares().relays_lacking(),
-            parked_rovers: fence.relays.len() + map.spares().ids().len() - relays,
-            listeners: fence.relays.iter().filter(|it| it.listens()).count(),
-            relay_range_m: fence.relay_range_m,
-            fix_error_m: fence.fix_error_m,
-            survey_error_m: fence.survey_error_m,
+            parked_rovers: fence.stations.len() - relays,
+            listeners: fence.stations.iter().filter_map(|it| it.colour).count(),
+            colours: fence.colours(),
+            relay_range_m: fence.design.reach_m,
+            survey_error_m: fence.design.survey_m,
             tolerance_m: scenario.tolerance_m(),
             walk_m: walk
                 .windows(2)
                 .map(|it| it[0].1.place.distance(it[1].1.place))
                 .sum(),
-            served_share: (scenario.has_floor())
-                .then(|| (1.0 - unserved_m2 / scenario.floor_m2()).max(0.0)),
-            unserved: unserved
-                .iter()
-                .map(|it| scenario.locate(it.place))
+            served_share: has_floor
+                .then(|| (1.0 - unserved.area_m2() / scenario.floor_m2().max(1.0)).max(0.0)),
+            unserved: places.into_iter().map(|it| scenario.locate(it)).collect(),
+            with_relays_down: DOWN_SHARES
+                .into_iter()
+                .filter(|_| has_floor)
+                .map(resilience)
                 .collect(),
-            with_relays_down: DOWN_SHARES.map(|it| scenario.resilience(map, it, DRAWS)),
+            prices,
         }
     }
 }
@@ -76,7 +91,7 @@ pub struct CrewWork {
     pub additions: Vec<Errand>,
     /// Relays that are no longer needed.
     pub retired: Vec<StationId>,
-    /// The relays that a survey calls `new`, and the spares that it lacks, with the ids that they get.
+    /// The relays that a survey calls `new`, with the ids that they get.
     pub enrolled: Vec<Errand>,
     /// Whether the scenario as planned has the work done already. A fence as built does not.
     pub is_planned: bool,
@@ -114,53 +129,30 @@ impl CrewWork {
         work
     }
 
-    /// Gives a fence as `built` its spares, and adds what that takes.
-    pub fn with_spares(mut self, built: &mut Scenario) -> Result<Self> {
-        let before = built.stations.clone();
-        built.staff_spares()?;
-        let work = CrewWork::between(&before, built);
-        self.moves.extend(work.moves);
-        self.enrolled.extend(work.additions);
-        self.retired.extend(work.retired);
-        Ok(self)
-    }
-
-    /// What mends a fence as `built`. A relay goes back to its place in `planned` only if it is
-    /// beyond the tolerance, and has lost a link of its row or is near floor that is not served.
+    /// What mends a fence as `built`. Relays that are beyond the tolerance go back to their places in
+    /// `planned`, the farthest first, and only until it serves about as it would with all of them back.
     pub fn to_mend(planned: &[Station], built: &Scenario) -> Result<Self> {
-        let (range_m, tolerance_m) = (built.relay_range_m(), built.tolerance_m());
-        let fence = built
-            .fence()
-            .map(quiet_mesh_core::FenceCells::new)
-            .transpose()?;
-        let unserved = fence.map_or(Vec::new(), |it| built.gated_out(&it));
-        let pairs = || {
-            planned
-                .iter()
-                .zip(&built.stations)
-                .filter(|it| it.0.is_in_fence() && !it.0.is_spare())
-        };
-        let (mut mended, mut work) = (built.clone(), CrewWork::default());
-        for (id, (meant, stands)) in (0..).zip(planned.iter().zip(&built.stations)) {
-            let lost_link = |(other_meant, other): (&Station, &Station)| {
-                meant.place.distance(other_meant.place) <= range_m - 2.0 * tolerance_m
-                    && stands.place.distance(other.place) > range_m
-            };
-            if !meant.is_spare()
-                && meant.place.distance(stands.place) > tolerance_m
-                && (pairs().any(lost_link)
-                    || unserved
-                        .iter()
-                        .any(|it| it.place.distance(meant.place) < range_m))
-            {
-                mended.stations[usize::from(id)].place = meant.place;
-                work.moves.push(Errand {
-                    id: Some(id),
-                    duty: stands.duty,
-                    to: built.locate(meant.place),
-                });
+        let off_m = |&id: &usize| planned[id].place.distance(built.stations[id].place);
+        let mut astray =
+            Vec::from_iter((0..planned.len()).filter(|id| off_m(id) > built.tolerance_m()));
+        astray.sort_by(|a, b| off_m(b).total_cmp(&off_m(a)));
+        let sent_back = |count: usize| {
+            let mut mended = built.clone();
+            for &id in &astray[..count] {
+                mended.stations[id].place = planned[id].place;
             }
-        }
+            mended
+        };
+        let shortfall = |count| (sent_back(count).fence()).map_or(1.0, |it| built.shortfall(&it));
+        let least = shortfall(astray.len());
+        let count =
+            Vec::from_iter(0..astray.len()).partition_point(|&it| shortfall(it) > 1.1 * least);
+        let (mended, mut work) = (sent_back(count), CrewWork::default());
+        work.moves.extend(astray[..count].iter().map(|&id| Errand {
+            id: Some(id as StationId),
+            duty: built.stations[id].duty,
+            to: built.locate(planned[id].place),
+        }));
         let enrolled = (0..).zip(&built.stations).skip(planned.len());
         work.enrolled.extend(enrolled.map(|(id, it)| Errand {
             id: Some(id),
@@ -170,7 +162,7 @@ impl CrewWork {
         let missing = mended.missing_relays()?.into_iter();
         work.additions.extend(missing.map(|it| Errand {
             id: None,
-            duty: Some(it.duty),
+            duty: Some(it.duty()),
             to: built.locate(it.place),
         }));
         Ok(work)

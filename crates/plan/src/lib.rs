@@ -12,19 +12,19 @@ mod fence;
 mod long_links;
 mod map;
 mod options;
+mod prices;
 mod radio;
 mod report;
 mod splits;
 
 pub use commits::Commits;
-pub use cost::{RunCost, SEASON_DAYS, StationCost};
+pub use cost::{RelayEnergy, RunCost, SEASON_DAYS, StationCost};
 pub use covering::covering_class;
 pub use exposure::ExposedPosts;
-pub use fence::{CrewWork, Errand, FenceSummary};
+pub use fence::{CrewWork, Errand, FenceSummary, Resilience};
 pub use long_links::{LongLink, LongLinks};
 pub use options::{FenceOption, RadioOption};
-pub use radio::{
-    DutyLimit, RadioReach, RelayReach, TALLEST_MAST_M, USUAL_ANTENNA_M, power_span_db,
-};
+pub use prices::Price;
+pub use radio::{DutyLimit, RadioReach, power_span_db};
 pub use report::{GroundSummary, Instead, PlanQuestions, PlanReport, cover_backoff};
 pub use splits::{Splits, WeakSpot};

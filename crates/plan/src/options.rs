@@ -1,10 +1,10 @@
 //! The radios, fences and schedules that a fleet could have instead. Each is planned as a fleet of
 //! its own.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use quiet_mesh_audit::{Glance, glance};
 use quiet_mesh_core::ScheduleKind;
-use quiet_mesh_scenario::{FenceLayout, RadioProfile, Resilience, Scenario};
+use quiet_mesh_scenario::{RadioProfile, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -19,37 +19,35 @@ pub struct RadioOption {
     pub obstacle: Option<String>,
 }
 
-/// What a fleet would cost with one kind of fence, or with none on one schedule.
+/// What a fleet would cost with a fence, or with none on one schedule.
 #[derive(Serialize)]
 pub struct FenceOption {
-    pub layout: Option<FenceLayout>,
     #[serde(flatten)]
     pub cost: RunCost,
-    /// With 5% of the relays down.
-    pub resilience: Option<Resilience>,
     /// How well posts tell this mesh from others, by a rough audit of a fleet with no fence.
     pub told_apart: Option<Glance>,
 }
 
-const FENCES: [(Option<FenceLayout>, ScheduleKind); 5] = [
-    (Some(FenceLayout::Sides), ScheduleKind::Cells),
-    (Some(FenceLayout::Floor), ScheduleKind::Cells),
-    (None, ScheduleKind::Apertures),
-    (None, ScheduleKind::OneSpeaker),
-    (None, ScheduleKind::Aloha),
+const FENCES: [ScheduleKind; 4] = [
+    ScheduleKind::Cells,
+    ScheduleKind::Apertures,
+    ScheduleKind::OneSpeaker,
+    ScheduleKind::Aloha,
 ];
 
 /// How many options a report has at most.
 pub(crate) const COUNT: usize = RadioProfile::ALL.len() + FENCES.len();
 
 pub(crate) fn radios(scenario: &Scenario, asked: &PlanQuestions) -> Vec<RadioOption> {
-    let strays = scenario.strays().len();
     let cost = |profile: &RadioProfile| {
-        let other = (asked.instead)(Instead::Radio(profile.radio))?;
-        ensure!(
-            other.strays().len() <= strays,
-            "its power is too coarse for this fence"
-        );
+        let mut other = scenario.clone();
+        other.class.radio = profile.radio;
+        // A radio that cannot be bought is worth no search for a fence of its own.
+        if scenario.has_fence() && (profile.usable.is_none() || other == *scenario) {
+            other.fit_fence()?;
+        } else {
+            other = (asked.instead)(Instead::Radio(profile.radio))?;
+        }
         RunCost::of(&other, asked)
     };
     let option = |profile: &RadioProfile| {
@@ -64,12 +62,11 @@ pub(crate) fn radios(scenario: &Scenario, asked: &PlanQuestions) -> Vec<RadioOpt
     RadioProfile::ALL.par_iter().map(option).collect()
 }
 
-/// The radio that takes the least energy among those that keep Europe's limits, or among all if
-/// none does.
-pub(crate) fn cheapest(radios: &[RadioOption]) -> Option<&'static str> {
+/// The radio that takes the least energy. In Europe, any that keeps its limits comes first.
+pub(crate) fn cheapest(radios: &[RadioOption], in_europe: bool) -> Option<&'static str> {
     let priced = radios.iter().filter_map(|it| {
         let cost = it.cost.as_ref()?;
-        Some(((!cost.keeps_limits(), cost.price()?), it.name))
+        Some(((in_europe && !cost.keeps_limits(), cost.price()?), it.name))
     });
     let best = priced.reduce(|best, it| if it.0 < best.0 { it } else { best });
     best.map(|it| it.1)
@@ -77,16 +74,14 @@ pub(crate) fn cheapest(radios: &[RadioOption]) -> Option<&'static str> {
 
 /// The options that fit the floor, the roster and the radio.
 pub(crate) fn fences(own: &Scenario, is_audited: bool, asked: &PlanQuestions) -> Vec<FenceOption> {
-    let option = |(layout, schedule)| -> Result<FenceOption> {
-        let choice = match (layout, schedule) == (own.relays.layout, own.class.schedule) {
+    let option = |schedule| -> Result<FenceOption> {
+        let choice = match schedule == own.class.schedule {
             true => own.clone(),
-            false => (asked.instead)(Instead::Fence(layout, schedule))?,
+            false => (asked.instead)(Instead::Schedule(schedule))?,
         };
         let hides = matches!(schedule, ScheduleKind::Apertures | ScheduleKind::OneSpeaker);
         Ok(FenceOption {
-            layout,
             cost: RunCost::of(&choice, asked)?,
-            resilience: (choice.fence_map()?).map(|it| choice.resilience(&it, 0.05, 10_000)),
             told_apart: ((is_audited && hides).then(|| glance(&choice, asked.seed))).transpose()?,
         })
     };

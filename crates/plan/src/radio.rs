@@ -1,18 +1,14 @@
 //! How far a radio reaches, and whether Europe lets it transmit as much as the fleet does.
 
 use quiet_mesh_core::Timing;
-use quiet_mesh_scenario::{Band, RadioProfile, Scenario};
+use quiet_mesh_scenario::placer::Region;
+use quiet_mesh_scenario::{Band, RadioProfile, Scenario, USUAL_ANTENNA_M};
 use serde::Serialize;
 
 use crate::duty::Duty;
 
 /// EN 300 328 V2.2.2 sets no duty limit under this power.
 const FREE_DBM: f64 = 10.0;
-/// With this span, the lowest power reaches a fifth of the range, and so stays inside a cell.
-const LEAST_SPAN_DB: f64 = 20.0;
-
-/// No crew carries a taller mast.
-pub const TALLEST_MAST_M: f64 = 30.0;
 
 /// A radio over flat, open ground, with no margin for fading.
 #[derive(Clone, Copy, Serialize)]
@@ -22,20 +18,8 @@ pub struct RadioReach {
     pub needed_dbm: f64,
     /// What every antenna needs in its feed, if the shortest cover would be under the lowest power.
     pub attenuator_db: f64,
-    /// For relays that are to be heard further than rovers.
-    pub relays: Option<RelayReach>,
-    /// For rovers and relays both.
+    /// Whether rovers span the range, and relays a reach that was asked for.
     pub is_enough: bool,
-}
-
-/// What it takes for a relay to be heard at its range.
-#[derive(Clone, Copy, Serialize)]
-pub struct RelayReach {
-    pub range_m: f64,
-    /// How far it is heard from the tallest mast.
-    pub reach_m: f64,
-    /// The lowest mast that gives the range at full power, if any does.
-    pub mast_m: Option<f64>,
 }
 
 impl RadioReach {
@@ -43,32 +27,29 @@ impl RadioReach {
     /// shortest transmission, as a share of the full range.
     pub fn of_fleet(scenario: &Scenario, shortest_share: f64) -> Option<Self> {
         let profile = RadioProfile::of(scenario.class.radio)?;
-        Self::of(
+        let mut reach = Self::of(
             profile,
-            [scenario.range_m, scenario.relay_range_m()],
+            scenario.range_m,
             antenna_m(scenario),
             shortest_share,
-        )
+        )?;
+        let asked_m = scenario
+            .relays
+            .relay_range_m
+            .filter(|_| scenario.has_fence());
+        reach.is_enough &= asked_m.is_none_or(|it| scenario.relay_range_m() >= it);
+        Some(reach)
     }
 
     fn of(
         profile: &RadioProfile,
-        [range_m, relay_range_m]: [f64; 2],
+        range_m: f64,
         antenna_m: f64,
         shortest_share: f64,
     ) -> Option<Self> {
         let sensitivity_dbm = profile.usable?.sensitivity_dbm;
         let (band, budget_db) = (profile.band, profile.output_dbm - sensitivity_dbm);
         let reach_m = band.reach_m(budget_db, [antenna_m; 2]);
-        let relays = (relay_range_m > range_m).then(|| {
-            let reach_m = band.reach_m(budget_db, [TALLEST_MAST_M.max(antenna_m), antenna_m]);
-            let mast_m = band.mast_m(budget_db, relay_range_m, antenna_m);
-            RelayReach {
-                range_m: relay_range_m,
-                reach_m,
-                mast_m: mast_m.filter(|_| reach_m >= relay_range_m),
-            }
-        });
         let needed_dbm = sensitivity_dbm + band.loss_db(range_m, [antenna_m; 2]);
         let quietest_dbm =
             needed_dbm - RadioProfile::backoff_db(shortest_share.max(profile.shortest_share()));
@@ -77,26 +58,22 @@ impl RadioReach {
             needed_dbm,
             // A frame passes through the sender's and the receiver's.
             attenuator_db: (profile.lowest_dbm - quietest_dbm).max(0.0) / 2.0,
-            relays,
-            is_enough: reach_m >= range_m && relays.is_none_or(|it| it.mast_m.is_some()),
+            is_enough: reach_m >= range_m,
         })
     }
 }
-
-/// How high antennas are taken to be, unless a scenario says.
-pub const USUAL_ANTENNA_M: f64 = 0.5;
 
 pub(crate) fn antenna_m(scenario: &Scenario) -> f64 {
     scenario.antenna_m.unwrap_or(USUAL_ANTENNA_M)
 }
 
 /// The span of power that a fence may count on, if the radio has range to spare and so reaches the
-/// range below its greatest output. With too little left, attenuators must restore all of it.
+/// range below its greatest output. The relays' attenuators give the rest.
 pub fn power_span_db(scenario: &Scenario) -> Option<f64> {
     let profile = RadioProfile::of(scenario.class.radio)?;
     let needed_dbm = RadioReach::of_fleet(scenario, 1.0)?.needed_dbm;
     let span_db = (needed_dbm - profile.lowest_dbm).floor();
-    (needed_dbm < profile.output_dbm && span_db >= LEAST_SPAN_DB).then_some(span_db)
+    (needed_dbm < profile.output_dbm && span_db >= 0.0).then_some(span_db)
 }
 
 /// The strictest of Europe's limits on a radio that does not listen before it talks.
@@ -122,8 +99,15 @@ impl DutyLimit {
         // In percent, it is the mean power in milliwatts.
         let utilisation = most(|it| it.busiest_second_ns) / 1e9 * 10_f64.powf(output_dbm / 10.0);
         let burst_ms = most(|it| it.longest_burst_ns as f64) / 1e6;
+        let most_dbm = Region::Europe.most_dbm(band);
         let (measure, unit, value, limit) = match band {
-            Band::Mhz868 => ("duty in an hour", "%", 100.0 * duty, 1.0),
+            Band::Mhz868 if output_dbm > most_dbm => ("output", " dBm", output_dbm, most_dbm),
+            Band::Mhz868 => (
+                "duty in an hour",
+                "%",
+                100.0 * duty,
+                100.0 * Region::Europe.most_duty(band),
+            ),
             Band::Mhz2400 if output_dbm < FREE_DBM => ("output", " dBm", output_dbm, FREE_DBM),
             _ if utilisation > burst_ms => ("medium utilisation", "%", utilisation, 10.0),
             _ => ("longest burst", " ms", burst_ms, 10.0),
@@ -145,7 +129,7 @@ mod tests {
     #[test]
     fn reach_follows_the_nearer_of_free_space_and_the_law() {
         let bare = RadioProfile::named("nrf54l15").unwrap();
-        let reach = |antenna_m| RadioReach::of(bare, [250.0; 2], antenna_m, 1.0).unwrap();
+        let reach = |antenna_m| RadioReach::of(bare, 250.0, antenna_m, 1.0).unwrap();
         // 97 dB are 116 m between antennas at 0.5 m, and 693 m in free space.
         assert_eq!(
             (reach(0.5).reach_m.round(), reach(30.0).reach_m.round()),
@@ -158,29 +142,9 @@ mod tests {
     }
 
     #[test]
-    fn a_relay_s_range_needs_a_mast_and_ends_where_free_space_does() {
-        let radio = RadioProfile::named("lr2021").unwrap();
-        let mast_m = |antenna_m, relay_m| {
-            let reach = RadioReach::of(radio, [250.0, relay_m], antenna_m, 1.0).unwrap();
-            let mast_m = reach.relays.unwrap().mast_m;
-            assert_eq!(reach.is_enough, mast_m.is_some());
-            mast_m.map(f64::round)
-        };
-        // 111 dB are 3,470 m in free space.
-        assert_eq!(
-            [mast_m(3.0, 3_000.0), mast_m(3.0, 4_000.0)],
-            [Some(4.0), None]
-        );
-        assert_eq!(
-            [mast_m(0.5, 1_000.0), mast_m(0.2, 3_000.0)],
-            [Some(3.0), None]
-        );
-    }
-
-    #[test]
     fn a_radio_with_range_to_spare_needs_attenuators_for_short_covers() {
         let lora = RadioProfile::named("sx1262-sf5").unwrap();
-        let reach = |range_m, shortest| RadioReach::of(lora, [range_m; 2], 0.5, shortest).unwrap();
+        let reach = |range_m, shortest| RadioReach::of(lora, range_m, 0.5, shortest).unwrap();
         // 250 m take -3 dBm, and a cover of a quarter of that -23, where the lowest is -9.
         assert_eq!(reach(250.0, 0.25).attenuator_db.round(), 7.0);
         assert_eq!(reach(700.0, 0.25).attenuator_db, 0.0);

@@ -5,14 +5,16 @@ use indicatif::ProgressBar;
 use quiet_mesh_core::{
     Algorithm, Class, Origin, RadioRate, ScheduleKind, Timing, advised_cover_backoff,
 };
-use quiet_mesh_scenario::{FenceLayout, Measures, Scenario};
+use quiet_mesh_scenario::placer::Region;
+use quiet_mesh_scenario::{Measures, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::commits::{RUN_STEPS, Trial};
+use crate::prices::prices;
 use crate::{
-    Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks, RadioOption, RunCost,
-    Splits, covering_class, options,
+    Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks, RadioOption,
+    RelayEnergy, RunCost, Splits, covering_class, options,
 };
 
 /// What the user asks beyond the scenario.
@@ -31,8 +33,8 @@ pub struct PlanQuestions<'a> {
 #[derive(Clone, Copy)]
 pub enum Instead {
     Radio(RadioRate),
-    /// A new fence or none, and the schedule that goes with it.
-    Fence(Option<FenceLayout>, ScheduleKind),
+    /// With a new fence for `cells`, and otherwise none.
+    Schedule(ScheduleKind),
 }
 
 /// Everything that `plan` says.
@@ -53,6 +55,8 @@ pub struct PlanReport {
     pub ground: Option<GroundSummary>,
     pub fence: Option<FenceSummary>,
     pub crew: CrewWork,
+    /// In walking order.
+    pub energy: Vec<RelayEnergy>,
     pub fences: Vec<FenceOption>,
     pub radios: Vec<RadioOption>,
     pub long_links: LongLinks,
@@ -70,6 +74,7 @@ pub struct PlanReport {
     pub range_m: f64,
     pub shadowing: f64,
     pub antenna_m: f64,
+    pub region: Option<Region>,
     pub origin: Option<Origin>,
 }
 
@@ -99,16 +104,20 @@ impl PlanReport {
             let radios = || options::radios(scenario, asked);
             rayon::join(radios, || options::fences(scenario, is_audited, asked))
         };
-        let (trials, (radios, fences)) = rayon::join(|| trials(scenario, asked), options);
+        let is_thorough = asked.runs > 0 && Trial::is_quick(scenario);
+        let summary = |it| FenceSummary::of(scenario, &it, prices(scenario, is_thorough));
+        let own = || rayon::join(|| trials(scenario, asked), || scenario.fence().map(summary));
+        let ((trials, fence), (radios, fences)) = rayon::join(own, options);
         let trials = trials?;
         let run = match trials.first() {
             Some(first) if scenario.has_fence() => RunCost::with(scenario, asked, Some(first))?,
             _ => RunCost::of(scenario, asked)?,
         };
-        let fence = fleet.fence().map(|map| FenceSummary::of(scenario, map));
         let (mesh, covering_class) = (Measures::of(scenario), covering_class(scenario));
         let down = (asked.down_share * mesh.rovers as f64).round() as usize;
         let shadowing = scenario.impairments.shadowing;
+        // Rovers alone lose nothing by keeping Europe's limits, where a fence takes more relays.
+        let in_europe = (scenario.relays.region).map_or(fence.is_none(), |it| it == Region::Europe);
         Ok(PlanReport {
             class: scenario.class.clone(),
             outside_class: scenario.class_warnings(),
@@ -117,6 +126,7 @@ impl PlanReport {
             slots_per_run: run.slots_per_run,
             air_seconds: run.air_seconds,
             fits_radio: run.fits_period && run.reach.is_none_or(|it| it.is_enough),
+            energy: run.each_relay.clone(),
             run,
             ground: scenario.ground.as_ref().map(|ground| GroundSummary {
                 proposed: false,
@@ -135,7 +145,7 @@ impl PlanReport {
             },
             recommended_schedule: grounded.default_schedule(),
             obstacle_to_apertures: grounded.obstacle_to_apertures(),
-            recommended_radio: options::cheapest(&radios),
+            recommended_radio: options::cheapest(&radios, in_europe),
             radios,
             down,
             commits: Commits::of(&trials),
@@ -146,6 +156,7 @@ impl PlanReport {
             range_m: scenario.range_m,
             shadowing,
             antenna_m: crate::radio::antenna_m(scenario),
+            region: scenario.relays.region,
             origin: scenario.origin,
             mesh,
         })

@@ -1,6 +1,7 @@
 //! How a radio falls short of the ideal one.
 
-use quiet_mesh_core::{PATH_LOSS_EXPONENT, Place, Run, StationId};
+use quiet_mesh_core::fence::PATH_LOSS_EXPONENT;
+use quiet_mesh_core::{Place, Run, StationId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{StandardNormal, UnitDisc};

@@ -26,7 +26,7 @@ mod shadows;
 mod suitability;
 mod walk;
 
-pub use fence::{FenceDuty, FenceLayout, RelaySettings, Resilience, Stop, Unserved};
+pub use fence::{FenceDuty, FenceRule, RelaySettings, Stop, USUAL_ANTENNA_M};
 pub use files::{Located, PolygonUse, Survey, create_private, degrees};
 pub use floor::Floor;
 pub use impairments::Impairments;

@@ -3,7 +3,7 @@
 //! Posts can hear where a ground lies, so a proposal says little else: its lines are smooth, and
 //! it has one width throughout. Lengths here are in ranges.
 
-use geo::Vector2DOps;
+use geo::{ConvexHull, MultiPoint, Vector2DOps};
 use quiet_mesh_core::{Ground, GroundPoint, Place};
 
 use crate::floor::{coord, place};
@@ -23,6 +23,23 @@ const MAX_LINES: usize = 64;
 const ROUNDS: usize = 8;
 
 impl Scenario {
+    /// An outline round the rovers, for open country. Its corners lie on a grid of one range.
+    pub fn proposed_area(&self) -> Vec<Place> {
+        let corners = self.rovers().into_iter().flat_map(|id| {
+            let Place { x_m, y_m } = self.stations[usize::from(id)].place;
+            let [x, y] = [x_m, y_m].map(|it| (it / self.range_m).round());
+            [(-0.5, -0.5), (0.5, -0.5), (0.5, 0.5), (-0.5, 0.5)]
+                .map(|(east, north)| [x + east, y + north].map(|it| it * self.range_m))
+        });
+        let hull = MultiPoint::from_iter(corners).convex_hull();
+        hull.exterior()
+            .coords()
+            .skip(1)
+            .copied()
+            .map(place)
+            .collect()
+    }
+
     /// Centre lines through the rovers, if they stand along a canyon and not over open country.
     pub fn proposed_ground(&self) -> Option<Ground> {
         let range_m = self.range_m;

@@ -19,6 +19,8 @@ pub struct RadioProfile {
     pub lowest_dbm: f64,
     /// From one level of output to the next.
     pub power_step_db: f64,
+    /// Whether its steps are all that large, so that a fence can count on them.
+    pub has_even_steps: bool,
     /// What is known of a radio that can send on time, cover, and set its power for each slot.
     /// The others are only yardsticks.
     pub usable: Option<UsableRadio>,
@@ -86,9 +88,9 @@ impl RadioProfile {
         Self::new("lr2021", rate(1_950_000, 180, 2, 511), Band::Mhz2400, [12.0, -17.0, 0.5]).usable(-99.0, true).drawing(3.3, [22.5, 10.4, 1.8, 0.0014]),
         Self::new("sx1280", rate(1_300_000, 100, 2, 127), Band::Mhz2400, [12.5, -18.0, 1.0]),
         Self::new("halow", rate(650_000, 400, 2, 1_500), Band::Mhz868, [14.0, 0.0, 1.0]),
-        Self::new("sx1262-fsk", rate(300_000, 1_750, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).usable(-102.0, false).drawing(3.3, [45.0, 4.2, 1.6, 0.0006]),
+        Self::new("sx1262-fsk", rate(300_000, 1_750, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).uneven().usable(-102.0, false).drawing(3.3, [45.0, 4.2, 1.6, 0.0006]),
         Self::new("802.15.4", rate(250_000, 350, 1, 125), Band::Mhz2400, [0.0, -20.0, 4.0]).drawing(3.0, [4.8, 4.6, 0.5, 0.0015]),
-        Self::new("sx1262-sf5", rate(62_500, 3_400, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).usable(-111.0, false).drawing(3.3, [45.0, 4.6, 1.6, 0.0006]),
+        Self::new("sx1262-sf5", rate(62_500, 3_400, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).uneven().usable(-111.0, false).drawing(3.3, [45.0, 4.6, 1.6, 0.0006]),
         Self::new("lora", rate(5_470, 29_300, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).drawing(3.3, [45.0, 4.6, 1.6, 0.0006]),
     ];
 
@@ -105,6 +107,7 @@ impl RadioProfile {
             output_dbm,
             lowest_dbm,
             power_step_db,
+            has_even_steps: true,
             usable: None,
             power: None,
         }
@@ -115,6 +118,11 @@ impl RadioProfile {
             sensitivity_dbm,
             sensitivity_checked,
         });
+        self
+    }
+
+    const fn uneven(mut self) -> Self {
+        self.has_even_steps = false;
         self
     }
 

@@ -39,7 +39,7 @@ pub struct Scenario {
     pub areas: Vec<Vec<Place>>,
     /// The corners of each polygon in which no relay can be put.
     pub keep_out: Vec<Vec<Place>>,
-    /// The relays' range, and the errors that their fence allows for.
+    /// What is asked of the fence.
     pub relays: RelaySettings,
     /// What the stand-in derives the ground secret from.
     pub ground_seed: u64,
@@ -68,6 +68,8 @@ pub struct Station {
     /// What it does in the fence. A rover with a duty is parked in a relay's place. A relay with
     /// none listens if it stands on the floor or close by.
     pub duty: Option<FenceDuty>,
+    /// The colour of its cell, if it listens. It is worked out if none is stated.
+    pub colour: Option<u8>,
 }
 
 impl Station {
@@ -78,6 +80,7 @@ impl Station {
             role,
             name: None,
             duty: None,
+            colour: None,
         }
     }
 }

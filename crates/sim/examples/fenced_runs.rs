@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 
 use air::{Site, Trial, is_member, luck, play};
-use quiet_mesh_core::fence::{Design, Fence};
 use quiet_mesh_core::cells::Stage;
+use quiet_mesh_core::fence::{Design, Fence};
 use quiet_mesh_core::{Ground, GroundPoint, Place, RadioRate};
 use quiet_mesh_scenario::placer::{Aim, Terrain};
 

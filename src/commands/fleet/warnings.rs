@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use quiet_mesh_core::{FenceCells, MAX_SPARES, Role};
+use quiet_mesh_core::Role;
 use quiet_mesh_scenario::{RadioProfile, Scenario};
 use quiet_mesh_station::Roster;
 use serde_json::Value;
@@ -20,9 +20,10 @@ pub(super) fn field_warnings(folder: &Path, roster: &Roster, last: Option<&Roste
             "this fleet is timed for the radio `{name}`, which serves only in the stand-in: no hardware of that kind can play it. `quiet-mesh plan {path}` names one that can, and takes it as --radio"
         ));
     }
-    let stood =
-        |relay| (last.and_then(|it| it.fence.as_ref())).is_some_and(|it| it.relays.contains(relay));
-    let mut relays = roster.fence.iter().flat_map(|it| &it.relays);
+    let stood = |relay| {
+        (last.and_then(|it| it.fence.as_ref())).is_some_and(|it| it.stations.contains(relay))
+    };
+    let mut relays = roster.fence.iter().flat_map(|it| &it.stations);
     if !relays.all(stood) && !is_surveyed(folder) {
         warnings.push(format!(
             "nothing in {path} shows that its relays were surveyed, and the fence hides rovers only if each stands where the fleet believes. Have the crew record their places, and provision what `quiet-mesh plan {path} --built SURVEY --out FOLDER` writes"
@@ -48,26 +49,29 @@ pub(super) fn warnings(scenario: &Scenario, roster: &Roster) -> Result<Vec<Strin
         (station.role, station.duty) = (Role::Retired, None);
     }
     let mut warnings = left.class_warnings();
-    if !gone.is_empty()
-        && let Some(fence) = scenario.fence_map()?
+    if let Some((was, is)) = scenario
+        .fence()
+        .zip(left.fence())
+        .filter(|_| !gone.is_empty())
     {
-        warnings.extend(fence.upkeep(&gone).unserved.iter().map(|floor| {
-            let [from, to] = floor.ends.map(|it| format!("({:.0}, {:.0})", it.x_m, it.y_m));
+        let [before, after] = [was, is].map(|it| scenario.terrain().unserved(&it));
+        let corners = Vec::from_iter(
+            after
+                .outlines()
+                .map(|it| scenario.locate(it[0]).to_string()),
+        );
+        warnings.extend((after.area_m2() > before.area_m2()).then(|| {
             format!(
-                "without the retired relays, the fence no longer serves the floor from {from} to {to}, and rovers there stay silent. Mark them `retired` in stations.csv, for `plan` and `audit` to know"
+                "without the retired relays, the fence no longer serves {:.0} m² of floor near {}, and rovers there stay silent. Mark them `retired` in stations.csv, for `plan` and `audit` to know",
+                after.area_m2().ceil(),
+                corners[..corners.len().min(5)].join(", ")
             )
         }));
-    }
-    let cells = roster.fence.clone().map(FenceCells::new).transpose()?;
-    if let Some(lacking @ 1..) = cells.map(|it| it.spares().relays_lacking()) {
-        warnings.push(format!(
-            "the fence has fewer than {MAX_SPARES} spares at {lacking} of its places, so posts can hear the rovers near a relay that loses power. `quiet-mesh plan --spares {MAX_SPARES} --out` adds them"
-        ));
     }
     let shadowing = scenario.impairments.shadowing;
     if roster.fence.is_some() && shadowing > 0.0 {
         warnings.push(format!(
-            "the scenario states shadowing of {shadowing}, under which covers do not end where the fence expects: rovers are jammed, runs may never commit, and posts can hear some rovers. `quiet-mesh plan` and `quiet-mesh audit` measure that"
+            "the scenario states shadowing of {shadowing}, under which a few places lie outside every cover, so that posts there can hear some rovers. `quiet-mesh plan` and `quiet-mesh audit` measure that"
         ));
     }
     Ok(warnings)

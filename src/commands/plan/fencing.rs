@@ -4,29 +4,32 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use clap::ValueEnum;
 use quiet_mesh_core::{ClassError, Place, Role, ScheduleKind, find_station};
 use quiet_mesh_plan::CrewWork;
-use quiet_mesh_scenario::{FenceLayout, PolygonUse, Scenario, Station, Survey};
+use quiet_mesh_scenario::placer::Region;
+use quiet_mesh_scenario::{PolygonUse, Scenario, Station, Survey};
 
 use super::{fence_text, output};
-use crate::commands::arguments::{FenceChoice, SpareChoice, metres};
+use crate::commands::arguments::{DesignChoices, FenceChoice, metres, one_of};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Fence")]
 pub(super) struct Fencing {
-    /// Lay the whole fence again, or have none [default: keep and extend the one that stands; else sides, if there is a ground]
+    /// Lay the whole fence again, or have none [default: keep and extend the one that stands; else new, if there is a ground]
     #[arg(long)]
     fence: Option<FenceChoice>,
     #[command(flatten)]
-    spares: SpareChoice,
-    /// How far a relay is heard, as on a mast [default: the scenario's, or a rover's range]
+    design: DesignChoices,
+    /// Whose limits on power the relays keep [default: the scenario's, or any that allows their reach]
+    #[arg(long, value_parser = one_of::<Region>(&["europe", "united-states"]))]
+    region: Option<Region>,
+    /// The tallest mast that a relay may have [default: the scenario's, or 10]
     #[arg(long, value_name = "METRES", value_parser = metres)]
-    relay_range: Option<f64>,
-    /// The most that a rover's fix can be out [default: the scenario's, or a fiftieth of the range]
-    #[arg(long, value_name = "METRES", value_parser = metres)]
+    mast: Option<f64>,
+    /// Any bound is kept, since behind a fence a rover needs no fix
+    #[arg(long, hide = true, value_parser = metres)]
     fix_error: Option<f64>,
-    /// The most that a relay's surveyed place can be out [default: the scenario's, or for a new fence and with --built a fiftieth of the range]
+    /// The most that a relay's surveyed place can be out [default: the scenario's, or a fiftieth of the range]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     survey_error: Option<f64>,
     /// Polygons of floor that the rovers work, such as camps, beside the folder's: GeoJSON, GPX, or corners as CSV
@@ -47,7 +50,7 @@ pub(super) struct Fencing {
 #[derive(Clone, Copy)]
 pub(super) struct Wishes {
     pub(super) schedule: Option<ScheduleKind>,
-    pub(super) had_decoys: bool,
+    pub(super) has_old_fence: bool,
     /// Whether only positions were given, so that the rest is for `plan` to propose.
     pub(super) is_open: bool,
 }
@@ -69,13 +72,16 @@ impl fmt::Display for BrokenFence {
 impl std::error::Error for BrokenFence {}
 
 impl Fencing {
-    /// The same with another `--fence`.
-    pub(super) fn with(&self, layout: Option<FenceLayout>) -> Self {
-        let mut choices = FenceChoice::value_variants().iter().copied();
+    /// The same with the `--fence` that a schedule needs.
+    pub(super) fn on(&self, schedule: ScheduleKind) -> Self {
+        let (fence, park) = match schedule {
+            ScheduleKind::Cells => (FenceChoice::New, self.park.clone()),
+            _ => (FenceChoice::None, Vec::new()),
+        };
         Fencing {
-            fence: choices.find(|it| it.layout() == layout),
+            fence: Some(fence),
             built: None,
-            park: layout.map_or(Vec::new(), |_| self.park.clone()),
+            park,
             ..self.clone()
         }
     }
@@ -114,9 +120,12 @@ impl Fencing {
             survey.add_polygons(path, PolygonUse::KeepOut)?;
         }
         if let Some(path) = &self.built {
-            let has_fence = survey.scenario.has_fence() && !survey.had_decoys;
             ensure!(
-                has_fence,
+                !survey.has_old_fence,
+                "an earlier release laid this fence: lay it again with `plan --out`, and give --built the survey of that"
+            );
+            ensure!(
+                survey.scenario.has_fence(),
                 "--built goes with the folder that `plan --out` wrote for the crew"
             );
             survey.take_built(path, self.survey_error)?;
@@ -131,10 +140,12 @@ impl Fencing {
         before: &[Station],
         wishes: Wishes,
     ) -> Result<CrewWork> {
-        self.spares.apply(scenario);
+        let laid_for = (scenario.relays.rule.unwrap_or_default(), scenario.aim());
+        self.design.apply(scenario);
+        let is_alike = laid_for == (scenario.relays.rule.unwrap_or_default(), scenario.aim());
         let relays = &mut scenario.relays;
-        relays.relay_range_m = self.relay_range.or(relays.relay_range_m);
-        relays.fix_error_m = self.fix_error.or(relays.fix_error_m);
+        relays.region = self.region.or(relays.region);
+        relays.mast_m = self.mast.or(relays.mast_m);
         relays.survey_error_m = self.survey_error.or(relays.survey_error_m);
         scenario.check_settings()?;
         let stands = scenario.has_fence();
@@ -156,7 +167,7 @@ impl Fencing {
             is_needed || self.park.is_empty(),
             "--park puts rovers in a fence, and --fence none has none"
         );
-        let is_kept = stands && !wishes.had_decoys && self.fence.is_none();
+        let is_kept = stands && is_alike && !wishes.has_old_fence && self.fence.is_none();
         let wants_ground = match alone {
             Some(schedule) => schedule == ScheduleKind::Apertures,
             None => !is_kept && (is_needed || wishes.is_open),
@@ -171,25 +182,22 @@ impl Fencing {
             scenario.allow_for_survey();
             let work = CrewWork::to_mend(before, scenario)?;
             return match scenario.fit_fence() {
-                Ok(()) => work.with_spares(scenario),
+                Ok(()) => Ok(work),
                 Err(why) if why.is::<ClassError>() => Err(why),
                 Err(why) => Err(BrokenFence { why, work }.into()),
             };
         } else if is_kept && !scenario.has_floor() {
-            scenario.staff_spares()?;
+            scenario.fit_fence()?;
         } else {
             self.lay(scenario, is_kept)?;
-            scenario.staff_spares()?;
         }
         Ok(CrewWork::between(before, scenario))
     }
 
     fn lay(&self, scenario: &mut Scenario, is_kept: bool) -> Result<()> {
-        ensure!(
-            scenario.has_floor(),
-            "a fence needs a floor, and these rovers do not follow a canyon; \
-             draw one in ground.csv or with --area, or do without by --fence none"
-        );
+        if !scenario.has_floor() {
+            scenario.areas = vec![scenario.proposed_area()];
+        }
         for name in &self.park {
             let rovers = scenario.names(|it| it.role == Role::Rover);
             let rover = find_station(name.trim(), rovers)

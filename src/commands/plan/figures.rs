@@ -6,7 +6,7 @@ use serde::Serialize;
 /// Longer lists are left to `--json` and `--out`.
 pub(super) const MAX_LISTED: usize = 10;
 
-/// A schedule or a layout, as the options spell it.
+/// A schedule or a rule, as the options spell it.
 pub(super) fn name(choice: impl Serialize) -> String {
     let name = serde_json::to_value(choice).unwrap_or_default();
     name.as_str().unwrap_or("none").to_owned()

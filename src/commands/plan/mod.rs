@@ -100,7 +100,7 @@ impl PlanOptions {
             .iter()
             .try_for_each(|it| output::check_folder(it))?;
         let mut survey = self.survey(catalog)?;
-        let (had_ground, had_decoys) = (survey.scenario.ground.is_some(), survey.had_decoys);
+        let (had_ground, has_old_fence) = (survey.scenario.ground.is_some(), survey.has_old_fence);
         let before = self.fencing.meant(&survey.scenario, &self.scenario);
         self.fencing.read_files(&mut survey)?;
         let mut given = warned(survey);
@@ -115,9 +115,7 @@ impl PlanOptions {
         let planned = |instead| {
             let (radio, fencing, schedule) = match instead {
                 Instead::Radio(radio) => (radio, self.fencing.clone(), self.schedule),
-                Instead::Fence(layout, schedule) => {
-                    (radio, self.fencing.with(layout), Some(schedule))
-                }
+                Instead::Schedule(schedule) => (radio, self.fencing.on(schedule), Some(schedule)),
             };
             let mut scenario = given.clone();
             scenario.class.radio = radio;
@@ -126,7 +124,7 @@ impl PlanOptions {
             scenario.relays.power_span_db = spans_db.reduce(f64::min);
             let wishes = Wishes {
                 schedule,
-                had_decoys,
+                has_old_fence,
                 is_open,
             };
             let crew = fencing.apply(&mut scenario, &before, wishes)?;
@@ -268,6 +266,17 @@ fn warn_of(scenario: &Scenario, given: &Scenario, own_span_db: Option<f64>) {
     {
         eprintln!(
             "warning: power_span_db was {own}, but at this range and antenna height the radio has only {left}"
+        );
+    }
+    if !given.has_floor() && !scenario.areas.is_empty() {
+        eprintln!(
+            "warning: these rovers follow no canyon, so the fence takes their outline for its floor, which shows posts where they stood; give the floor with --area"
+        );
+    }
+    let (wanted_m, reach_m) = (scenario.wanted_design().reach_m, scenario.relay_range_m());
+    if scenario.has_fence() && scenario.relays.relay_range_m.is_some() && reach_m < wanted_m {
+        eprintln!(
+            "warning: this radio, mast and region give a reach of {reach_m:.0} m, so the fence is laid for that and not for {wanted_m} m"
         );
     }
     if let dropped @ 1.. = given.moves.len() - scenario.moves.len() {

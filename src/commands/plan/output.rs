@@ -6,8 +6,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::Place;
-use quiet_mesh_plan::{PlanReport, USUAL_ANTENNA_M};
-use quiet_mesh_scenario::{Map, Scenario, create_private};
+use quiet_mesh_plan::PlanReport;
+use quiet_mesh_scenario::{Map, Scenario, USUAL_ANTENNA_M, create_private};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -72,8 +72,19 @@ pub(crate) fn write_folder(
     writeln!(create_private(&folder.join("plan.json"))?, "{json}")?;
     if scenario.has_fence() {
         scenario.save_for_crew(folder)?;
+        write_table(&folder.join("energy.csv"), &report.energy)?;
+        write_table(&folder.join("parts.csv"), &report.run.parts)?;
     }
     write_map(&folder.join("map.svg"), map)
+}
+
+fn write_table(path: &Path, rows: &[impl Serialize]) -> Result<()> {
+    if rows.is_empty() {
+        return Ok(());
+    }
+    let mut table = csv::Writer::from_writer(create_private(path)?);
+    rows.iter().try_for_each(|it| table.serialize(it))?;
+    Ok(table.flush()?)
 }
 
 /// The antennas' height in a folder's report, which is the only place where 0.3.0 kept it.

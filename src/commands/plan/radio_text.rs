@@ -1,9 +1,8 @@
 //! What a report says of radios.
 
-use quiet_mesh_plan::{
-    DutyLimit, PlanReport, RadioOption, RunCost, SEASON_DAYS, StationCost, TALLEST_MAST_M,
-};
+use quiet_mesh_plan::{DutyLimit, PlanReport, RadioOption, RunCost, SEASON_DAYS, StationCost};
 use quiet_mesh_scenario::RadioProfile;
+use quiet_mesh_scenario::placer::Region;
 
 use super::figures::{self, duration, figure};
 
@@ -15,27 +14,18 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     );
     let mut lines = vec![match best {
         Some(cost) => format!(
-            "Recommended: {}, with a run of {}. It takes the least energy of those that fit{} Europe's limits.",
+            "Recommended: {}, with a run of {}. It takes the least energy of those that fit{}.",
             cost.name.unwrap_or_default(),
             duration(cost.air_seconds),
-            if cost.keeps_limits() {
-                " and keep"
-            } else {
-                ", none of which keeps"
+            match (cost.keeps_limits(), report.region, &report.fence) {
+                (_, Some(Region::UnitedStates), _) | (_, None, Some(_)) => "",
+                (true, ..) => " and keep Europe's limits",
+                (false, ..) => ", none of which keeps Europe's limits",
             }
         ),
         None => format!(
-            "No radio that can be bought fits the period and reaches {} m between antennas {} m up (--antenna){}.",
-            report.range_m,
-            report.antenna_m,
-            (report
-                .fence
-                .iter()
-                .find(|it| it.relay_range_m > report.range_m))
-            .map_or(String::new(), |it| format!(
-                ", and {} m from a mast",
-                it.relay_range_m
-            ))
+            "No radio that can be bought fits the period and reaches {} m between antennas {} m up (--antenna), and as far as is asked of a relay.",
+            report.range_m, report.antenna_m
         ),
     }];
     if let Some(other) = best.filter(|it| it.name != own.name) {
@@ -47,6 +37,63 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     }
     lines.extend(radio_lines(own, report));
     lines
+}
+
+/// What gives the relays their reach, where that is legal, and what to buy.
+pub(super) fn part_lines(report: &PlanReport) -> Vec<String> {
+    let (run, Some(_)) = (&report.run, &report.fence) else {
+        return Vec::new();
+    };
+    let Some(kit) = run.kit else {
+        let why = match run.reach {
+            Some(_) => "On this radio a rover cannot span the range, or may not in this region",
+            None => "No hardware of this kind can play a fence",
+        };
+        let advice = report.recommended_radio.filter(|&it| Some(it) != run.name);
+        let advice = advice.map(|it| format!(" Plan with --radio {it} before you lay it."));
+        return vec![format!(
+            "{why}, so there is no list.{}",
+            advice.unwrap_or_default()
+        )];
+    };
+    let amplifier = match kit.amplifier_db {
+        0.0 => "with no amplifier".to_owned(),
+        db => format!("of which an amplifier gives {db:.1} dB"),
+    };
+    let europe = match (run.keeps_limits(), report.region) {
+        (true, _) => "and in Europe",
+        (false, None) if kit.output_dbm > Region::Europe.most_dbm(kit.radio.band) => {
+            "but not in Europe, where --region europe lays a fence for less power"
+        }
+        (false, _) => "but not in Europe",
+    };
+    let mut lines = vec![format!(
+        "A relay reaches {:.0} m from an antenna {:.1} m up at {:.1} dBm, {amplifier}. That is legal in the United States {europe}. Buy:",
+        kit.design.reach_m, kit.mast_m, kit.output_dbm
+    )];
+    lines.extend(
+        run.parts
+            .iter()
+            .map(|it| format!("{:>5} × {}", it.count, it.name)),
+    );
+    lines
+}
+
+pub(super) fn energy_lines(report: &PlanReport) -> Vec<String> {
+    let each = report
+        .energy
+        .iter()
+        .filter_map(|it| Some((it.season_watt_hours?, it.id)));
+    let mut each = Vec::from_iter(each);
+    each.sort_by(|a, b| a.0.total_cmp(&b.0));
+    Vec::from_iter(each.first().zip(each.last()).map(|(least, most)| {
+        format!(
+            "In {SEASON_DAYS} days a relay's radio takes from {} Wh to the {} Wh of relay {}. Its computer and clock need more. --out writes each one's in energy.csv.",
+            figure(least.0),
+            figure(most.0),
+            most.1
+        )
+    }))
 }
 
 fn radio_lines(cost: &RunCost, report: &PlanReport) -> impl Iterator<Item = String> {
@@ -82,20 +129,18 @@ fn reach(cost: &RunCost, report: &PlanReport) -> Option<String> {
     let attenuators = match reach.attenuator_db {
         0.0 => String::new(),
         db => format!(
-            " Its lowest power is too much for the shortest covers, so every antenna needs an attenuator of {db:.1} dB, or else plan for a longer range."
+            " Its lowest power is too much for a rover's shortest transmission, so every rover's antenna needs an attenuator of {db:.1} dB, or else plan for a longer range."
         ),
+    };
+    let uneven = if profile.has_even_steps {
+        ""
+    } else {
+        " on paper, which measure 0.6 to 2"
     };
     let assumed = (!profile.usable?.sensitivity_checked).then_some(" at an assumed sensitivity");
     let enough = (reach.reach_m < report.range_m).then_some("which is too little:");
-    let relays = reach.relays.map_or(String::new(), |it| match it.mast_m {
-        Some(mast_m) => format!(" A relay is heard at {} m from a mast of {mast_m:.1} m.", it.range_m),
-        None => format!(
-            " No relay is heard at {} m: even from a mast of {TALLEST_MAST_M} m it reaches {:.0} m.",
-            it.range_m, it.reach_m
-        ),
-    });
     Some(format!(
-        "Between antennas {} m up it reaches {:.0} m{}, {} {} m takes {:.1} dBm. Its power has steps of {} dB.{relays}{attenuators}",
+        "Between antennas {} m up it reaches {:.0} m{}, {} {} m takes {:.1} dBm. Its power has steps of {} dB{uneven}.{attenuators}",
         report.antenna_m,
         reach.reach_m,
         assumed.unwrap_or_default(),

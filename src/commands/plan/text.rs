@@ -1,5 +1,6 @@
 //! A [`PlanReport`] for the terminal.
 
+use quiet_mesh_core::fence::Design;
 use quiet_mesh_core::{Class, Place, ScheduleKind};
 use quiet_mesh_plan::PlanReport;
 use quiet_mesh_scenario::Located;
@@ -22,6 +23,8 @@ pub(super) fn of(report: &PlanReport) -> String {
         ("Run", run_lines(report)),
         ("Schedule", schedule_lines(report)),
         ("Radio", radio_text::lines(report)),
+        ("Parts", radio_text::part_lines(report)),
+        ("Energy", radio_text::energy_lines(report)),
         ("Commits", commit_lines(report)),
         ("Exposed", exposure_lines(report)),
     ];
@@ -99,11 +102,11 @@ fn schedule_lines(report: &PlanReport) -> Vec<String> {
 }
 
 fn class_lines(report: &PlanReport) -> Vec<String> {
-    if let Some(shape) = report.class.fence {
+    if let Some(fence) = &report.fence {
         let (class, suited) = (&report.class, report.covering_class.max_degree);
         let mut lines = vec![format!(
-            "{} stations, with cells sized for a degree of {}. The fence has {} colours, a period of {} slots and a sweep of {}.",
-            class.stations, class.max_degree, shape.colours, shape.period, shape.sweep
+            "{} stations, with cells sized for a degree of {}. The fence has {} colours.",
+            class.stations, class.max_degree, fence.colours
         )];
         lines.extend(
             (report.outside_class.iter()).map(|how| format!("Rovers may be left out: {how}.")),
@@ -273,9 +276,18 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
 }
 
 fn defence_line(report: &PlanReport) -> String {
+    if let Some(Design { k, deaf_db, .. }) = report.fence.as_ref().map(|it| it.design) {
+        let places = match report.shadowing {
+            0.0 => "Posts anywhere hear nothing of the rovers,",
+            _ => {
+                "Under shadowing a few places lie outside every cover, and posts there can hear rovers. Others hear nothing of them,"
+            }
+        };
+        return format!(
+            "The fence, and which relays are down. {places} while the survey keeps its bound and at most {k} relays round a cell lose power in mid-run. Pairs of posts that are over {deaf_db} dB deafer than a rover can hear rovers beside a listener (--deaf-posts). `quiet-mesh audit` measures all that."
+        );
+    }
     match report.class.schedule {
-        ScheduleKind::Cells if report.shadowing > 0.0 => "Under shadowing the covers do not end where the fence expects: rovers are jammed, and posts can hear some of them. `quiet-mesh audit` measures that.".to_owned(),
-        ScheduleKind::Cells => "The fence, and which relays are down. Posts anywhere hear nothing of the rovers while every fix and survey keeps its bound. `quiet-mesh audit` checks that.".to_owned(),
         ScheduleKind::Apertures => "Apertures hide approximately: posts that overlap hear a little of where the rovers stand, and more on a wide floor. `quiet-mesh audit` measures how much.".to_owned(),
         _ => format!(
             "Posts under {:.0} m apart can share stations, count the rovers near them and so find the chokepoints. Apertures, which need a ground, shrink that.",

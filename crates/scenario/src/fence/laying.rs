@@ -1,146 +1,107 @@
 //! Lays a fence, with the relays that the fleet already owns.
 
-use anyhow::{Result, ensure};
-use geo::Buffer;
-use quiet_mesh_core::{MAX_STATIONS, Place, Role, StationId};
+use std::sync::Mutex;
 
-use super::mending::{STURDY, Terrain, index};
-use super::rows::{Pattern, SPACING, rows};
-use super::service::unserved;
-use super::{FenceDuty, FenceLayout, Stop};
-use crate::outline::{Outline, coord, polygons};
-use crate::walk::walking_order;
+use anyhow::{Result, bail, ensure};
+use quiet_mesh_core::fence::{Design, Fence};
+use quiet_mesh_core::{Ground, MAX_STATIONS, Place, Role, StationId};
+use rstar::RTree;
+use rstar::primitives::GeomWithData;
+
+use super::{FenceDuty, Stop, parted};
+use crate::outline::coord;
+use crate::placer::{Aim, Trial};
 use crate::{Scenario, Station};
 
-/// From this step of power on, the usual rows may be too far apart.
-const COARSE_STEP_DB: f64 = 2.0;
-/// A fence is laid a little sturdier than this, so that it is seldom under it as built.
-const STURDY_AS_BUILT: f64 = 0.99;
+/// A fence that stands is left alone until it loses this many times the floor that its aim allows,
+/// since a crew's few metres move that figure either way.
+const SLACK: f64 = 1.2;
+/// With all relays up, slivers of this many square ranges are worth no relay.
+const SLIVERS: f64 = 0.005;
+/// The fences that a process remembers.
+const REMEMBERED: usize = 32;
 
-impl Terrain<'_> {
-    /// The whole fence that `start` begins from a layout's rows. With coarse steps of power or
-    /// a rough survey, those are as close as it takes to make it sturdy, or the sturdiest.
-    fn lay(
-        &self,
-        layout: FenceLayout,
-        start: impl Fn(Vec<Stop>) -> Vec<Stop>,
-    ) -> Result<Vec<Stop>> {
-        let scenario = self.scenario;
-        let lay = |pattern| {
-            let rows = rows(scenario, pattern, &self.keep_out.polygons);
-            self.completed(start(rows), layout)
-        };
-        let patterns = Pattern::ever_closer(layout, scenario);
-        let usual = lay(&patterns[0])?;
-        let bare = scenario.fence_at(&[]);
-        if bare.power_step_db < COARSE_STEP_DB && bare.survey_error_m == 0.0 {
-            return Ok(usual);
-        }
-        let mut best = (self.sturdiness(&scenario.cells_of(&usual)?, layout), usual);
-        for pattern in &patterns[1..] {
-            if best.0 >= STURDY {
-                break;
-            }
-            let Ok(closer) = lay(pattern) else { continue };
-            let sturdiness = self.sturdiness(&scenario.cells_of(&closer)?, layout);
-            if sturdiness > best.0 {
-                best = (sturdiness, closer);
-            }
-        }
-        Ok(best.1)
-    }
+/// All that a new fence follows from: the ground, the areas, those to keep out of, and what is asked.
+type Order = (Option<Ground>, [Vec<Vec<Place>>; 2], Design, Aim);
 
-    fn completed(&self, mut stops: Vec<Stop>, layout: FenceLayout) -> Result<Vec<Stop>> {
-        self.scenario.check_room(stops.len())?;
-        ensure!(
-            stops.iter().any(|it| it.duty == FenceDuty::Listener),
-            "no listener can stand on this floor: it encloses nothing, or all of it is out of reach"
-        );
-        self.mend(&mut stops)?;
-        if layout == FenceLayout::Sides {
-            self.reinforce(&mut stops)?;
-        }
-        self.brace(&mut stops);
-        Ok(stops)
-    }
+/// A search takes seconds, and a plan asks for the same fence for most of its radios.
+static LAID: Mutex<Vec<(Order, Fence)>> = Mutex::new(Vec::new());
 
-    /// The same fence with the relays that make it sturdy, if it is frail and any do. A few metres
-    /// can change its colours, and with them which guards stand in for each other.
-    fn shored_up(&self, stops: &[Stop]) -> Option<Vec<Stop>> {
-        let is_sturdy = |stops: &[Stop]| {
-            let cells = self.scenario.cells_of(stops);
-            cells.is_ok_and(|it| self.sturdiness(&it, FenceLayout::Sides) >= STURDY_AS_BUILT)
-        };
-        if is_sturdy(stops) {
-            return None;
+impl Trial {
+    /// A fence as it stands, with this share of it down.
+    pub fn of_standing(down_share: f64) -> Trial {
+        Trial {
+            down_share,
+            disaster: None,
+            laid_within_m: 0.0,
+            layings: 20,
+            seed: 0,
         }
-        let mut more = self.completed(stops.to_vec(), FenceLayout::Sides).ok()?;
-        self.mend(&mut more).ok()?;
-        is_sturdy(&more).then_some(more)
     }
 }
 
 impl Scenario {
     /// Lays a whole fence and puts the scenario on `cells`. Its places follow from the floor, the
-    /// ranges and the radio alone.
+    /// range, the radio and the relays' settings alone.
     ///
     /// Each parked rover takes the nearest place. The fleet's relays take the others under their
     /// ids, and stay where they are if that is within the tolerance. New relays join the roster's
     /// end in walking order, and those left over retire.
-    pub fn lay_fence(&mut self, layout: FenceLayout) -> Result<()> {
-        let stops = self.terrain()?.lay(layout, |rows| rows)?;
-        self.put_up(stops, layout)
+    pub fn lay_fence(&mut self) -> Result<()> {
+        ensure!(self.has_floor(), "a fence needs a ground or an area");
+        self.check_reach()?;
+        self.put_up(&self.new_fence(self.design(), self.aim())?)
     }
 
-    /// As [`Self::lay_fence`], but no relay moves that stands by the floor and within reach. Such
-    /// a fence that serves all the floor stays as it is, however it was laid.
+    /// A fence for its floor, with ids of its own.
+    pub fn new_fence(&self, design: Design, aim: Aim) -> Result<Fence> {
+        let polygons = [self.areas.clone(), self.keep_out.clone()];
+        let order = (self.ground.clone(), polygons, design, aim);
+        // The lock is not held through the search, whose thread may take up another meanwhile.
+        let laid = || LAID.lock().expect("nothing panics under it");
+        if let Some((_, fence)) = laid().iter().find(|it| it.0 == order) {
+            return Ok(fence.clone());
+        }
+        let fence = self.terrain().lay(order.2, &order.3)?.fence;
+        let mut laid = laid();
+        laid.insert(0, (order, fence.clone()));
+        laid.truncate(REMEMBERED);
+        Ok(fence)
+    }
+
+    /// As [`Self::lay_fence`], but no relay moves that stands by the floor and outside the polygons
+    /// to keep out of. Such a fence that meets its aim stays as it is, however it was laid.
     pub fn extend_fence(&mut self) -> Result<()> {
-        let is_whole = self.fit_fence().is_ok();
-        let terrain = self.terrain()?;
-        let all: Vec<Stop> = self.stops().into_iter().map(|it| it.1).collect();
-        let out_of_reach = Outline::new(polygons(None, &self.keep_out, 0.0));
-        let can_stand = |it: &Stop| !out_of_reach.contains(it.place);
-        let serves_all = |cells| unserved(&cells, &terrain.floor).is_empty();
-        if is_whole && all.iter().all(can_stand) && self.cells_of(&all).is_ok_and(serves_all) {
-            return Ok(());
-        }
-        let mut standing = all;
-        standing.retain(|it| {
-            can_stand(it) && terrain.floor.distance_m(it.place) <= self.relay_range_m()
-        });
-        let places = index(standing.iter().map(|it| it.place).enumerate());
-        // A little over half, so that a row which stands between the new one's places stays alone.
-        let reach_m = 0.55 * SPACING * self.relay_range_m();
-        let layout = self.relays.layout.unwrap_or_default();
-        let is_open = |stop: &Stop| {
-            let mut near = places.locate_within_distance(coord(stop.place), reach_m * reach_m);
-            !near.any(|it| standing[it.data].duty == stop.duty)
+        let Some(mut fence) = self.fence().filter(|it| it.validate().is_ok()) else {
+            return self.lay_fence();
         };
-        let stops = terrain.lay(layout, |rows| {
-            let new = rows.into_iter().filter(is_open);
-            standing.iter().copied().chain(new).collect()
-        })?;
-        self.put_up(stops, layout)
+        let (floor, trespassers) = (self.floor(), self.trespassers());
+        if trespassers.is_empty() && self.shortfall(&fence) == 0.0 {
+            return self.fit_fence();
+        }
+        let Design {
+            range_m, reach_m, ..
+        } = fence.design;
+        fence.stations.retain(|it| {
+            let is_near = floor.distance_m(it.place()) <= it.colour.map_or(reach_m, |_| range_m);
+            is_near && !trespassers.contains(&it.id)
+        });
+        match fence.colours() {
+            0 => self.lay_fence(),
+            _ => self.put_up(&self.mended(fence)?),
+        }
     }
 
-    /// The relays to add to the fence as it stands, so that it serves the floor and no one relay holds it together.
-    /// On `sides` with a real survey, also those that make it sturdy.
+    /// The relays to add to the fence as it stands, so that it is one network and meets its aim.
     pub fn missing_relays(&self) -> Result<Vec<Stop>> {
-        let mut stops: Vec<Stop> = self.stops().into_iter().map(|it| it.1).collect();
-        let standing = stops.len();
-        let terrain = self.terrain()?;
-        terrain.mend(&mut stops)?;
-        let mended = stops.len();
-        terrain.brace(&mut stops);
-        if stops.len() > mended {
-            // A new guard can change the colours.
-            terrain.mend(&mut stops)?;
-        }
-        let is_rough = self.relays.survey_error_m.is_some_and(|it| it > 0.0);
-        if is_rough && self.relays.layout == Some(FenceLayout::Sides) {
-            stops = terrain.shored_up(&stops).unwrap_or(stops);
-        }
-        Ok(stops.split_off(standing))
+        let Some(fence) = self.fence().filter(|_| self.has_floor()) else {
+            return Ok(Vec::new());
+        };
+        self.check_reach()?;
+        fence.validate()?;
+        let standing = fence.stations.len();
+        let added = &self.mended(fence)?.stations[standing..];
+        Ok(added.iter().map(Stop::of).collect())
     }
 
     /// Parks a rover in the fence. The next laying gives it the nearest place.
@@ -153,86 +114,103 @@ impl Scenario {
     /// Retires the relays, frees the parked rovers, and takes the schedule of rovers alone.
     pub fn remove_fence(&mut self) {
         self.stations.iter_mut().for_each(Station::leave_fence);
-        (self.class.fence, self.relays.layout) = (None, None);
+        self.class.fence = None;
         self.set_ground(self.ground.clone());
     }
 
-    fn terrain(&self) -> Result<Terrain<'_>> {
-        ensure!(self.has_floor(), "a fence needs a ground or an area");
-        let floor = self.floor();
-        // No layout has a relay for less floor than this, so a vast one is refused before it is laid.
-        self.check_room((floor.area_m2() / self.range_m.powi(2)) as usize)?;
-        self.check_room(
-            self.ground
-                .as_ref()
-                .map_or(0, |it| (it.length_m() / self.range_m) as usize),
-        )?;
-        let keep_out = polygons(None, &self.keep_out, 0.0).buffer(self.tolerance_m());
-        Ok(Terrain {
-            scenario: self,
-            floor,
-            keep_out: Outline::new(keep_out),
-        })
-    }
-
-    fn check_room(&self, relays: usize) -> Result<()> {
-        let is_other = |it: &&Station| !it.is_in_fence() || it.is_spare();
-        let others = self.stations.iter().filter(is_other).count();
+    /// Covers must go two ranges out, and a rover has no power control to make that less.
+    pub(super) fn check_reach(&self) -> Result<()> {
+        let (reach_m, least_m) = (self.relay_range_m(), 2.0 * self.range_m);
+        let advice = match reach_m < self.wanted_design().reach_m {
+            true => "allow a taller --mast, or take another --radio or a shorter --range",
+            false => "give a longer --reach",
+        };
         ensure!(
-            others + relays <= MAX_STATIONS,
-            "the fence needs {relays} relays or more, and the roster has room for {}; \
-             is the range right?",
-            MAX_STATIONS - others
+            reach_m >= least_m,
+            "a relay must reach {least_m:.0} m, which is twice a rover's range, and these reach {reach_m:.0} m: {advice}"
         );
         Ok(())
     }
 
-    /// Staffs the stops and checks the fence once more, since relays that stay are a little off.
-    fn put_up(&mut self, stops: Vec<Stop>, layout: FenceLayout) -> Result<()> {
-        self.relays.layout = Some(layout);
-        self.staff(&stops)?;
-        for Stop { place, duty } in self.missing_relays()? {
-            self.add_stations(Role::Relay, &[place]);
-            self.stations.last_mut().expect("one was added").duty = Some(duty);
+    /// The fence with more relays, if it falls short and they mend much of that. Beside a polygon
+    /// to keep out of, some floor is lost however many there are.
+    fn mended(&self, fence: Fence) -> Result<Fence> {
+        let shortfall = self.shortfall(&fence);
+        if shortfall == 0.0 {
+            return Ok(fence);
         }
-        self.fit_fence()
+        let more = self.terrain().mend(&fence, &self.aim())?.fence;
+        Ok(match self.shortfall(&more) < 0.7 * shortfall {
+            true => more,
+            false => fence,
+        })
     }
 
-    /// Gives each stop a station.
-    fn staff(&mut self, stops: &[Stop]) -> Result<()> {
-        self.check_room(stops.len())?;
-        let places: Vec<Place> = stops.iter().map(|it| it.place).collect();
-        let mut open = index(places.iter().copied().enumerate());
+    /// The share of the floor that a fence loses, or 0 if that is near enough to its aim.
+    pub fn shortfall(&self, fence: &Fence) -> f64 {
+        if parted(fence).is_some() || fence.validate().is_err() {
+            return 1.0;
+        } else if !self.has_floor() {
+            return 0.0;
+        }
+        let (terrain, aim) = (self.terrain(), self.aim());
+        let trial = Trial::of_standing(aim.down_share);
+        let lost = 1.0 - terrain.try_fence(fence, &trial).joined_share;
+        let has_gaps = terrain.unserved(fence).area_m2() > SLIVERS * self.range_m.powi(2);
+        match has_gaps || lost > SLACK * (1.0 - aim.served_share) {
+            true => lost,
+            false => 0.0,
+        }
+    }
+
+    /// Gives each place of `fence` a station.
+    fn put_up(&mut self, fence: &Fence) -> Result<()> {
+        if let Some([_, stranded]) = parted(fence) {
+            bail!(
+                "the areas to keep out of cut off the fence round {}; leave a way through them",
+                self.locate(stranded.place())
+            );
+        }
+        let stops = Vec::from_iter(fence.stations.iter().map(Stop::of));
+        let mut owned = Vec::from_iter(0..self.stations.len());
+        owned.retain(|&id| self.stations[id].is_in_fence());
+        let room = MAX_STATIONS - (self.stations.len() - owned.len());
+        ensure!(
+            stops.len() <= room,
+            "the fence needs {} relays, and the roster has room for {room}; is the range right?",
+            stops.len()
+        );
+        let numbered = |(at, it): (usize, &Stop)| GeomWithData::new(coord(it.place), at);
+        let mut open = RTree::bulk_load(stops.iter().enumerate().map(numbered).collect());
         let mut holders: Vec<Option<(usize, Place)>> = vec![None; stops.len()];
-        let mut owned: Vec<usize> = (0..self.stations.len()).collect();
-        owned.retain(|&id| self.stations[id].is_in_fence() && !self.stations[id].is_spare());
         owned.sort_by_key(|&id| self.stations[id].role != Role::Rover);
         owned.retain(|&id| {
             let Station { place, role, .. } = self.stations[id];
             let Some(&nearest) = open.nearest_neighbor(coord(place)) else {
                 return true;
             };
-            let stays = places[nearest.data].distance(place) <= self.tolerance_m();
+            let meant = stops[nearest.data].place;
+            let stays = meant.distance(place) <= self.tolerance_m();
             if stays || role == Role::Rover {
-                let held = if stays { place } else { places[nearest.data] };
-                holders[nearest.data] = Some((id, held));
+                holders[nearest.data] = Some((id, if stays { place } else { meant }));
                 open.remove(&nearest);
             }
             holders[nearest.data].is_none()
         });
         let mut left = owned.into_iter();
-        for at in walking_order(&places) {
-            let Stop { place, duty } = stops[at];
-            let holder = holders[at].or_else(|| Some((left.next()?, place)));
+        for (stop, holder) in stops.iter().zip(holders) {
+            let holder = holder.or_else(|| Some((left.next()?, stop.place)));
             let (id, place) = holder.unwrap_or_else(|| {
-                self.add_stations(Role::Relay, &[place]);
-                (self.stations.len() - 1, place)
+                self.add_stations(Role::Relay, &[stop.place]);
+                (self.stations.len() - 1, stop.place)
             });
-            (self.stations[id].place, self.stations[id].duty) = (place, Some(duty));
+            let it = &mut self.stations[id];
+            (it.place, it.duty, it.colour) = (place, Some(stop.duty()), stop.colour);
         }
         left.for_each(|id| self.stations[id].leave_fence());
         let is_parked = |id: StationId| self.stations[usize::from(id)].is_in_fence();
         self.moves.retain(|step| !is_parked(step.station));
-        Ok(())
+        self.relays.rule.get_or_insert_default();
+        self.fit_fence()
     }
 }

@@ -1,60 +1,36 @@
 //! A scenario's fence: the stations that stand in it, and where they should stand.
 
-mod bracing;
-mod failures;
+mod design;
 mod laying;
-mod mending;
-mod rows;
-mod service;
-mod spares;
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use geo::{Distance, Euclidean, MultiPoint, Polygon};
-pub use quiet_mesh_core::FenceDuty;
-use quiet_mesh_core::{
-    Fence, FenceCells, FenceMap, FenceRelay, Place, Role, ScheduleKind, StationId,
-};
+use quiet_mesh_core::cells::Layout;
+use quiet_mesh_core::fence::{self, Fence};
+use quiet_mesh_core::{Place, ROVER_SPEED_M_S, Role, Run, ScheduleKind, StationId, Timing};
+use rand::Rng;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-pub use self::failures::Resilience;
-pub use self::service::Unserved;
+pub use self::design::{FenceRule, RelaySettings, USUAL_ANTENNA_M};
+use crate::graph::Graph;
 use crate::outline::{Outline, coord, polygons};
-use crate::{RadioProfile, Scenario};
+use crate::placer::{Terrain, colours};
+use crate::{Mesh, Scenario, Station};
 
 /// A relay of no stated duty listens if it is within this many ranges of the floor.
 const LISTENING_MARGIN: f64 = 0.25;
 
-/// The pattern of a fence. Both hide alike, from posts anywhere.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What a station does in a fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum FenceLayout {
-    /// Listeners along both rims. It bears 5% of its relays being down.
-    #[default]
-    Sides,
-    /// Listeners down the middle. It needs a fifth fewer relays, and bears 2% being down.
-    Floor,
-}
-
-/// What a scenario says about its relays, beyond their places. Each has a default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RelaySettings {
-    /// The pattern in which they were laid.
-    pub layout: Option<FenceLayout>,
-    /// How far a relay is heard, if that is further than a rover.
-    pub relay_range_m: Option<f64>,
-    /// A rover is never further than this from its fix.
-    pub fix_error_m: Option<f64>,
-    /// A relay is never further than this from its surveyed place.
-    pub survey_error_m: Option<f64>,
-    /// How far the radio's lowest power lies below the one that spans the range, if that is less
-    /// than its greatest.
-    pub power_span_db: Option<f64>,
-    /// The spares that each relay is to have, if those are fewer than hide the rovers.
-    pub spares: Option<usize>,
+pub enum FenceDuty {
+    /// It has a cell, in which it hears rovers.
+    Listener,
+    /// It only covers and passes frames on.
+    Guard,
 }
 
 /// A place in a fence.
@@ -62,24 +38,26 @@ pub struct RelaySettings {
 pub struct Stop {
     /// Where it is.
     pub place: Place,
-    /// What the relay there does.
-    pub duty: FenceDuty,
+    /// The colour of the listener there. A guard has none.
+    pub colour: Option<u8>,
 }
 
 impl Stop {
-    /// To the nearest decimetre, which keeps saved files short.
-    fn new(exact: Place, duty: FenceDuty) -> Self {
-        let place = crate::generate::place(exact.x_m, exact.y_m);
-        Stop { place, duty }
+    fn of(station: &fence::Station) -> Self {
+        let Place { x_m, y_m } = station.place();
+        Stop {
+            place: crate::generate::place(x_m, y_m),
+            colour: station.colour,
+        }
+    }
+
+    /// What the relay there does.
+    pub fn duty(&self) -> FenceDuty {
+        (self.colour).map_or(FenceDuty::Guard, |_| FenceDuty::Listener)
     }
 }
 
 impl Scenario {
-    /// How far a station of the fence is heard.
-    pub fn relay_range_m(&self) -> f64 {
-        self.relays.relay_range_m.unwrap_or(self.range_m)
-    }
-
     /// Whether there is a ground or an area to fence.
     pub fn has_floor(&self) -> bool {
         self.ground.is_some() || !self.areas.is_empty()
@@ -92,16 +70,65 @@ impl Scenario {
 
     /// The relays and parked rovers in order of id, as stations are told of them.
     pub fn fence(&self) -> Option<Fence> {
-        let stops = self.stops_and_spares();
-        (!stops.is_empty()).then(|| self.fence_of(stops))
+        let floor = std::cell::LazyCell::new(|| self.floor());
+        let listens = |it: &Station| match it.duty {
+            Some(duty) => duty == FenceDuty::Listener,
+            None if it.colour.is_some() || !self.has_floor() => true,
+            None => floor.distance_m(it.place) <= LISTENING_MARGIN * self.range_m,
+        };
+        let all = || (0..).zip(&self.stations).filter(|it| it.1.is_in_fence());
+        let listeners = Vec::from_iter(all().map(|it| it.1).filter(|it| listens(it)));
+        let mut colours = self.colours(&listeners).into_iter();
+        let stations = Vec::from_iter(all().map(|(id, it)| {
+            let colour = listens(it).then(|| colours.next()).flatten();
+            fence::Station::new(id, it.place, colour)
+        }));
+        let mut design = self.design();
+        if self.class.fence.is_some() && self.class.validate().is_ok() {
+            // A large camp has a longer poll than the places were laid for.
+            let travel_m = ROVER_SPEED_M_S * Timing::of(&self.class).invited_seconds();
+            design.travel_m = design.travel_m.max(travel_m.ceil());
+        }
+        (!stations.is_empty()).then_some(Fence { design, stations })
+    }
+
+    /// Each listener's own colour, or else the one that is least crowded there.
+    fn colours(&self, listeners: &[&Station]) -> Vec<u8> {
+        let usual = usize::from(*self.aim().colours.start());
+        let stated = |it: &&Station| Some((usize::from(it.colour?), it.place));
+        let mut given = Vec::from_iter(listeners.iter().filter_map(stated));
+        let Some(count) = given.iter().map(|it| usual.max(it.0 + 1)).max() else {
+            let places = Vec::from_iter(listeners.iter().map(|it| coord(it.place)));
+            let shared = colours::share_out(&places, usual, self.range_m);
+            return shared.into_iter().map(|it| it as u8).collect();
+        };
+        let mut freest = |place: Place| {
+            let colour =
+                colours::freest(count, given.iter().map(|it| (it.0, it.1.distance(place))));
+            given.push((colour, place));
+            colour as u8
+        };
+        let colour = |it: &&Station| it.colour.unwrap_or_else(|| freest(it.place));
+        listeners.iter().map(colour).collect()
     }
 
     /// All that follows from [`Self::fence`], if the schedule is `cells`. Each call works it out.
-    pub fn fence_map(&self) -> Result<Option<Arc<FenceMap>>> {
+    pub fn layout(&self) -> Result<Option<Arc<Layout>>> {
         let on_cells = self.class.schedule == ScheduleKind::Cells;
-        let fence = self.fence().filter(|_| on_cells);
-        let map = fence.map(|it| FenceMap::new(it, self.class.radio.turnaround_slots));
-        Ok(map.transpose()?.map(Arc::new))
+        let Some(fence) = self.fence().filter(|_| on_cells) else {
+            return Ok(None);
+        };
+        self.check_reach()?;
+        fence.validate()?;
+        if let Some([one, other]) = parted(&fence) {
+            bail!(
+                "no chain of relays joins relay {} to relay {}",
+                one.id,
+                other.id
+            );
+        }
+        let turnaround = self.class.radio.turnaround_slots;
+        Ok(Some(Layout::new(fence, turnaround).into()))
     }
 
     /// Puts a scenario with a fence on `cells`, and gives its class the fence's figures. Call it
@@ -111,102 +138,78 @@ impl Scenario {
         if self.has_fence() {
             self.class.schedule = ScheduleKind::Cells;
         }
-        self.class.fence = self.fence_map()?.map(|map| map.shape_among(&self.roles()));
+        self.class.fence = None;
+        if let Some(layout) = self.layout()? {
+            self.class.set_fence(&layout, &self.roles());
+        }
         Ok(self.class.validate()?)
     }
 
     /// The guards and listeners in the order of a short walk, from one end to the other.
     pub fn walking_order(&self) -> Vec<(StationId, Stop)> {
-        let stops = self.stops();
-        let places: Vec<Place> = stops.iter().map(|it| it.1.place).collect();
+        let stations = self.fence().map_or(Vec::new(), |it| it.stations);
+        let place = |it: &fence::Station| self.stations[usize::from(it.id)].place;
+        let places = Vec::from_iter(stations.iter().map(place));
+        let stop = |at: usize| {
+            let (place, colour) = (places[at], stations[at].colour);
+            (stations[at].id, Stop { place, colour })
+        };
         let order = crate::walk::walking_order(&places);
-        order.into_iter().map(|at| stops[at]).collect()
+        order.into_iter().map(stop).collect()
     }
 
-    /// The bound on a fix's error that the fence allows for.
-    pub fn fix_error_m(&self) -> f64 {
-        (self.relays.fix_error_m).unwrap_or(Fence::empty(self.range_m).fix_error_m)
-    }
-
-    /// Allows for a real survey of the relays' places, unless a bound is stated.
-    pub fn allow_for_survey(&mut self) {
-        self.relays.survey_error_m = Some(self.real_survey_error_m());
-    }
-
-    /// No survey is exact, and one by a handheld receiver is no better than a rover's fix.
-    pub(crate) fn real_survey_error_m(&self) -> f64 {
-        (self.relays.survey_error_m).unwrap_or(Fence::empty(self.range_m).fix_error_m)
-    }
-
-    /// How far from its place the crew may put a relay, with every link along a row kept.
-    pub fn tolerance_m(&self) -> f64 {
-        (1.0 - rows::SPACING) * self.range_m / 2.0
-    }
-
-    /// The fence's guards and listeners in order of id.
-    fn stops(&self) -> Vec<(StationId, Stop)> {
-        let mut stops = self.stops_and_spares();
-        stops.retain(|it| it.1.duty != FenceDuty::Spare);
-        stops
-    }
-
-    /// The fence's stations in order of id, each with its duty settled.
-    fn stops_and_spares(&self) -> Vec<(StationId, Stop)> {
-        let floor = std::cell::LazyCell::new(|| self.floor());
-        let usual_duty = |place| match self.has_floor() {
-            true if floor.distance_m(place) > LISTENING_MARGIN * self.range_m => FenceDuty::Guard,
-            _ => FenceDuty::Listener,
-        };
-        let in_fence = (0..).zip(&self.stations).filter(|it| it.1.is_in_fence());
-        in_fence
-            .map(|(id, it)| {
-                let (place, duty) = (it.place, it.duty.unwrap_or_else(|| usual_duty(it.place)));
-                (id, Stop { place, duty })
-            })
-            .collect()
-    }
-
-    fn fence_of(&self, stops: impl IntoIterator<Item = (StationId, Stop)>) -> Fence {
-        let relay = |(id, stop): (StationId, Stop)| FenceRelay {
-            id,
-            place: stop.place,
-            duty: stop.duty,
-        };
-        let (usual, radio) = (
-            Fence::empty(self.range_m),
-            RadioProfile::of(self.class.radio),
-        );
-        let span_db = radio.map_or(usual.power_span_db, |it| it.output_dbm - it.lowest_dbm);
-        let stated_step_db = Some(self.impairments.power_step_db).filter(|&it| it > 0.0);
-        Fence {
-            relay_range_m: self.relay_range_m(),
-            power_step_db: (stated_step_db.or(radio.map(|it| it.power_step_db)))
-                .unwrap_or(usual.power_step_db),
-            power_span_db: (self.relays.power_span_db).map_or(span_db, |it| it.min(span_db)),
-            fix_error_m: self.fix_error_m(),
-            survey_error_m: self.relays.survey_error_m.unwrap_or(usual.survey_error_m),
-            relays: stops.into_iter().map(relay).collect(),
-            ..usual
-        }
-    }
-
-    /// The fence of stops that have no ids yet.
-    fn fence_at(&self, stops: &[Stop]) -> Fence {
-        self.fence_of((0..=StationId::MAX).zip(stops.iter().copied()))
-    }
-
-    fn cells_of(&self, stops: &[Stop]) -> Result<FenceCells> {
-        Ok(FenceCells::new(self.fence_at(stops))?)
+    /// The floor to serve, and where no relay may stand.
+    pub fn terrain(&self) -> Terrain {
+        Terrain::new(self.ground.as_ref(), &self.areas, &self.keep_out)
     }
 
     /// The stations of the fence that stand in a polygon to keep out of.
     pub fn trespassers(&self) -> Vec<StationId> {
         let keep_out = Outline::new(polygons(None, &self.keep_out, 0.0));
-        let stops = self.stops().into_iter();
-        (stops
-            .filter(|it| keep_out.contains(it.1.place))
-            .map(|it| it.0))
-        .collect()
+        let found = self.names(|it| it.is_in_fence() && keep_out.contains(it.place));
+        found.into_iter().map(|it| it.0).collect()
+    }
+
+    /// Each rover, with a run, that stands or drives where no listener invites it on flat ground.
+    pub(crate) fn unserved_rovers(&self) -> Vec<(Run, StationId)> {
+        let Some(fence) = self.fence().filter(|it| it.validate().is_ok()) else {
+            return Vec::new();
+        };
+        let mut cells = Vec::new();
+        for open in (0..fence.colours()).map(|it| fence.listeners(it)) {
+            cells.extend(open.iter().filter_map(|&it| {
+                let opening = fence.cell_on_flat_ground(it, &open).open(u32::MAX).ok()?;
+                Some((
+                    fence.stations[usize::from(it)].place(),
+                    opening.invitation_m,
+                ))
+            }));
+        }
+        cells.sort_by(|a, b| a.0.x_m.total_cmp(&b.0.x_m));
+        let is_served = |place: Place| {
+            let [west, east] = [-self.range_m, self.range_m]
+                .map(|by_m| cells.partition_point(|it| it.0.x_m < place.x_m + by_m));
+            cells[west..east]
+                .iter()
+                .any(|it| it.0.distance(place) <= it.1)
+        };
+        let starts = (0..).zip(&self.stations).map(|(id, it)| (0, id, it.place));
+        let moves = self.moves.iter().map(|it| (it.run, it.station, it.place));
+        let is_unserved = |&(_, id, place): &(Run, StationId, Place)| {
+            self.stations[usize::from(id)].is_free_rover() && !is_served(place)
+        };
+        let found = starts.chain(moves).filter(is_unserved);
+        found.map(|(run, id, _)| (run, id)).collect()
+    }
+
+    /// The area of the ground's floor and of the areas, in square metres.
+    pub fn floor_m2(&self) -> f64 {
+        self.floor().area_m2()
+    }
+
+    /// Places drawn evenly from the floor, or none if there is no floor.
+    pub fn draw_from_floor(&self, count: usize, rng: &mut impl Rng) -> Vec<Place> {
+        self.floor().draw(count, rng)
     }
 
     /// How far each outline is from the floor or a station, whichever is nearer.
@@ -227,15 +230,18 @@ impl Scenario {
     }
 }
 
-impl crate::Station {
+/// Two stations that no chain of others joins, if the fence is in pieces.
+fn parted(fence: &Fence) -> Option<[fence::Station; 2]> {
+    let places = Vec::from_iter(fence.stations.iter().map(|it| it.place()));
+    let parts = Graph::new(Mesh::of(&places, fence.design.reach_m).hearers()).parts();
+    let two = parts.first_chunk::<2>()?.each_ref();
+    Some(two.map(|it| fence.stations[usize::from(it[0])]))
+}
+
+impl Station {
     /// Whether it is a relay, or a rover that is parked in a relay's place.
     pub fn is_in_fence(&self) -> bool {
         self.role == Role::Relay || (self.role == Role::Rover && self.duty.is_some())
-    }
-
-    /// Whether it stands in for the relay at its place.
-    pub fn is_spare(&self) -> bool {
-        self.role == Role::Relay && self.duty == Some(FenceDuty::Spare)
     }
 
     /// Whether it is a rover that may drive.
@@ -244,7 +250,7 @@ impl crate::Station {
     }
 
     fn leave_fence(&mut self) {
-        self.duty = None;
+        (self.duty, self.colour) = (None, None);
         if self.role == Role::Relay {
             self.role = Role::Retired;
         }

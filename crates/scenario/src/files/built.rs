@@ -62,7 +62,7 @@ impl Survey {
         }
         let had = Vec::from_iter(ids.iter().map(|&id| Some(planned.stations[id?].place)));
         let places = self.frame.places_after(&table, &had)?;
-        let bound_m = error_m.unwrap_or(planned.real_survey_error_m());
+        let bound_m = error_m.unwrap_or(planned.design().survey_m);
         check_fixes(&table, bound_m)?;
         if let Some(origin) = self.frame.origin {
             check_rounding(&table, (&places, &had), origin, bound_m)?;
@@ -100,17 +100,7 @@ impl Survey {
                 ..Station::new(place, Role::Relay)
             });
         }
-        let is_spare = |id: StationId| planned.stations[usize::from(id)].is_spare();
-        let unlisted = fence.iter().filter(|it| !lines.contains_key(&it.0));
-        let (spares, unseen): (Vec<_>, Vec<_>) = unlisted.partition(|it| is_spare(it.0));
-        // A spare shares its relay's mast, and so its survey.
-        for &(id, _) in spares {
-            let place = planned.stations[usize::from(id)].place;
-            let is_its = |it: &Station| it.place == place && it.is_in_fence() && !it.is_spare();
-            if let Some(relay) = planned.stations.iter().position(is_its) {
-                stations[usize::from(id)].place = stations[relay].place;
-            }
-        }
+        let unseen = Vec::from_iter(fence.iter().filter(|it| !lines.contains_key(&it.0)));
         if let Some((first, _)) = unseen.first() {
             let count = unseen.len();
             reader.warn(

@@ -30,19 +30,8 @@ struct Visit {
 }
 
 impl Scenario {
-    fn save_spares(&self, folder: &Path, visits: &[Visit]) -> Result<()> {
-        let mut table = csv::Writer::from_writer(create_private(&folder.join("spares.csv"))?);
-        table.write_record(["order", "relay", "spare"])?;
-        for &Visit { order, id, .. } in visits {
-            for spare in self.spares_at(self.stations[usize::from(id)].place) {
-                table.serialize((order, id, spare))?;
-            }
-        }
-        Ok(table.flush()?)
-    }
-
     /// Writes the fence's places in walking order as `relays.csv`, and with an origin as
-    /// `relays.gpx` and `relays.geojson` too. `spares.csv` says which spares go with each relay.
+    /// `relays.gpx` and `relays.geojson` too.
     pub fn save_for_crew(&self, folder: &Path) -> Result<()> {
         let visit = |(order, (id, stop)): (usize, (StationId, Stop))| {
             let Located { x_m, y_m, lat, lon } = self.locate(stop.place);
@@ -50,7 +39,7 @@ impl Scenario {
             Visit {
                 order,
                 id,
-                fence: stop.duty,
+                fence: stop.duty(),
                 tolerance_m,
                 x_m,
                 y_m,
@@ -62,7 +51,6 @@ impl Scenario {
         let mut table = csv::Writer::from_writer(create_private(&folder.join("relays.csv"))?);
         visits.iter().try_for_each(|it| table.serialize(it))?;
         table.flush()?;
-        self.save_spares(folder, &visits)?;
 
         let names = self.names(Station::is_in_fence);
         let (mut features, mut waypoints) = (Vec::new(), Vec::new());

@@ -56,8 +56,8 @@ pub struct Survey {
     pub scenario: Scenario,
     frame: Frame,
     ground_file: Option<PathBuf>,
-    /// Whether its relays were the decoys of an earlier release, whose places make no fence.
-    pub had_decoys: bool,
+    /// Whether an earlier release laid its relays, whose places then make no fence.
+    pub has_old_fence: bool,
     /// What was left unread or looks unintended.
     pub warnings: Vec<String>,
 }
@@ -77,9 +77,8 @@ impl Survey {
         let shown = path.display();
         let advice = format!("quiet-mesh plan {shown} --out NEW");
         ensure!(
-            !survey.had_decoys,
-            "{shown} has decoys, which are gone, and without them it would hide less. \
-             Lay them as the relays of a fence: {advice}"
+            !survey.has_old_fence,
+            "an earlier release laid the fence of {shown}, which must be laid again: {advice}"
         );
         let scenario = &mut survey.scenario;
         if scenario.has_fence() || scenario.class.schedule == ScheduleKind::Cells {
@@ -92,13 +91,6 @@ impl Survey {
                     true => it.context(shown.to_string()),
                     false => it.context(no_fence()),
                 })?;
-            let error_m = scenario.impairments.position_error_m;
-            if error_m > scenario.fix_error_m() {
-                survey.warnings.push(format!(
-                    "fixes are up to {error_m} m out, which is more than the fence allows for, so \
-                     runs abort and rovers are not hidden: {advice} --fix-error {error_m}"
-                ));
-            }
         }
         Ok(survey)
     }
@@ -110,7 +102,7 @@ impl Survey {
         if let Some(places) = folder.find("places", PLACE_FORMATS)? {
             bail!(
                 "{}: planned places are gone, and without them one-speaker hides less. Move this file \
-                 away, and fence the fleet: quiet-mesh plan {} --fence sides --out NEW",
+                 away, and fence the fleet: quiet-mesh plan {} --fence new --out NEW",
                 places.display(),
                 path.display()
             );
@@ -171,7 +163,10 @@ impl Survey {
                 reader.warn(path, &format!("in run {run}, station {station} is beyond the ground, where it stays silent"));
             }
         }
-        Ok(reader.finish(scenario, &roster, ground_file))
+        Ok(Survey {
+            has_old_fence: settings.has_old_fence(&roster),
+            ..reader.finish(scenario, &roster, ground_file)
+        })
     }
 
     /// Reads a file of positions, and perhaps one of links and one of a ground, with or without
@@ -285,7 +280,7 @@ impl Reader {
             scenario,
             ground_file,
             frame: roster.frame,
-            had_decoys: roster.has_decoys,
+            has_old_fence: roster.has_old_duties,
             warnings: self.warnings.into_inner(),
         }
     }

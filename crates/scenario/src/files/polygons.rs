@@ -24,8 +24,6 @@ const SCHEMA: Schema = Schema::of_places(&[ID, NAME, LINE], 10_000, "corners");
 const LOOP: (f64, f64) = (0.01, 0.02);
 /// An outline that spans less than this many ranges is in degrees or kilometres.
 const LEAST_SPAN: f64 = 0.01;
-/// No relay stands further from the floor than this many ranges, unless it joins two pieces.
-const FENCE_REACH: f64 = 2.0;
 
 /// What a file's polygons are for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,11 +65,11 @@ pub(super) fn add(
         PolygonUse::KeepOut => nearest,
     };
     let question = "are its units and axes those of the stations?";
-    if let Some(at) = judged.filter(|&at| away_m[at] > FAR_M.max(FENCE_REACH * frame.range_m)) {
+    if let Some(at) = judged.filter(|&at| away_m[at] > FAR_M.max(scenario.relay_range_m())) {
         let message = format!("this polygon is {}; {question}", how_far(at));
         return Err(runs[at][0].0.fault(message));
     }
-    if let Some(at) = farthest.filter(|&at| away_m[at] > FENCE_REACH * scenario.relay_range_m()) {
+    if let Some(at) = farthest.filter(|&at| away_m[at] > scenario.relay_range_m()) {
         let (line, how_far) = (runs[at][0].0.line, how_far(at));
         let message = format!("the polygon on line {line} is {how_far}; {question}");
         reader.warn(path, &message);

@@ -19,6 +19,7 @@ const ROLE: Column = Column::plain(&["role"])
     .with_signs(&["relay", "relays", "isrelay", "decoy", "isdecoy", "retired"]);
 pub(super) const DUTY: Column =
     Column::plain(&["fence", "fence_duty"]).with_signs(&["listens", "listener", "guard"]);
+const COLOUR: Column = Column::plain(&["cell_colour", "cell_color"]);
 const POST_ID: Column = Column::plain(&["id", "post_id", "post"]);
 
 pub(super) const ROLES: &[(&str, Role)] = &[
@@ -30,13 +31,13 @@ pub(super) const ROLES: &[(&str, Role)] = &[
 pub(super) const DUTIES: &[(&str, FenceDuty)] = &[
     ("listener", FenceDuty::Listener),
     ("guard", FenceDuty::Guard),
-    ("spare", FenceDuty::Spare),
 ];
 
 /// A spreadsheet takes a cell that starts with one of these for a formula, unless `'` leads it.
 pub(super) const FORMULA_SIGNS: [char; 5] = ['=', '+', '-', '@', '\''];
 
-const STATIONS: Schema = Schema::of_places(&[ID, NAME, ROLE, DUTY], MAX_STATIONS, "stations");
+const STATIONS: Schema =
+    Schema::of_places(&[ID, NAME, ROLE, DUTY, COLOUR], MAX_STATIONS, "stations");
 const POSTS: Schema = Schema::of_places(&[POST_ID, NAME], 10_000, "posts");
 
 /// No rovers are so small that they park closer.
@@ -55,8 +56,8 @@ pub(super) enum Ids {
 pub(super) struct Roster {
     pub(super) stations: Vec<Station>,
     pub(super) frame: Frame,
-    /// Whether any had the role `decoy` of earlier releases. Those are read as relays.
-    pub(super) has_decoys: bool,
+    /// Whether any was a decoy or a spare, as earlier releases had them. Those are read as relays.
+    pub(super) has_old_duties: bool,
     by_label: HashMap<String, StationId>,
     by_name: HashMap<String, StationId>,
 }
@@ -117,6 +118,7 @@ impl Roster {
         let numbers = numbering(reader, path, &table, ids)?;
         let mut stations = Vec::new();
         let is_decoy = |row: Row| fold(row.text(ROLE)) == "decoy";
+        let is_spare = |row: Row| fold(row.text(DUTY)) == "spare";
         for ((row, &id), place) in table.rows().zip(&numbers).zip(places) {
             let role = match is_decoy(row) {
                 true => Some(Role::Relay),
@@ -127,7 +129,11 @@ impl Roster {
             let station = Station {
                 place,
                 role: role.unwrap_or(Role::Rover),
-                duty: row.optional(DUTY, |it| row.keyword(it, DUTIES))?,
+                duty: match is_spare(row) {
+                    true => None,
+                    false => row.optional(DUTY, |it| row.keyword(it, DUTIES))?,
+                },
+                colour: row.optional(COLOUR, |it| row.parse(it, colour))?,
                 name: row
                     .optional(NAME, |it| name(row, it))?
                     .or(own_id.map(|_| name(row, ID)).transpose()?),
@@ -144,7 +150,7 @@ impl Roster {
         Ok(Roster {
             stations: stations.into_iter().map(|(_, station)| station).collect(),
             frame,
-            has_decoys: table.rows().any(is_decoy),
+            has_old_duties: table.rows().any(|it| is_decoy(it) || is_spare(it)),
             by_label: labels(reader, path, &table, &numbers)?,
             by_name: (table.rows().map(|row| label(row.text(NAME))).zip(numbers)).collect(),
         })
@@ -190,6 +196,11 @@ pub(super) fn unescaped(text: &str) -> &str {
     escaped
         .filter(|rest| rest.starts_with(FORMULA_SIGNS))
         .unwrap_or(text)
+}
+
+fn colour(text: &str) -> Result<u8, &'static str> {
+    let colour = numbers::id(text).filter(|&it| it < 64);
+    (colour.map(|it| it as u8)).ok_or("is not a whole number from 0 to 63")
 }
 
 fn name(row: Row, column: Column) -> Result<String> {

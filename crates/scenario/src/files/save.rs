@@ -42,12 +42,20 @@ impl Scenario {
             };
             let name = it.name.as_deref().unwrap_or_default();
             let duty = it.duty.map_or("", |duty| word(DUTIES, duty));
-            row![id, it.place.x_m, it.place.y_m, role, duty, inert(name)]
+            row![
+                id,
+                it.place.x_m,
+                it.place.y_m,
+                role,
+                duty,
+                inert(name),
+                or_blank(it.colour)
+            ]
         });
         write(
             folder,
             "stations",
-            "id,x_m,y_m,role?,fence?,name?",
+            "id,x_m,y_m,role?,fence?,name?,cell_colour?",
             stations,
         )?;
         let posts = self

@@ -5,12 +5,11 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Error, Result, anyhow};
-use quiet_mesh_core::{
-    Class, Ground, LINK_BOUNDS, MAX_SPARES, Origin, RadioRate, Run, ScheduleKind,
-};
+use quiet_mesh_core::fence::MAX_CALLERS;
+use quiet_mesh_core::{Class, Ground, LINK_BOUNDS, Origin, RadioRate, Run, ScheduleKind};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
-use toml::de::DeTable;
+use toml::de::{DeTable, DeValue};
 
 use super::Reader;
 use super::roster::{Ids, Roster};
@@ -18,6 +17,8 @@ use super::text::{self, error_at, line_of};
 use crate::{Impairments, RadioProfile, RelaySettings, Scenario, Station};
 
 const VERSION: u32 = 1;
+/// Keys of `[relays]` that went with the fence of earlier releases.
+const DROPPED_KEYS: [&str; 3] = ["layout", "spares", "fix_error_m"];
 pub(super) const RANGE_M: RangeInclusive<f64> = 0.001..=1e6;
 pub(super) const RANGE_RULE: &str = "must be from 0.001 to 1000000 metres";
 
@@ -75,6 +76,15 @@ enum RadioKeys {
 }
 
 impl Keys {
+    fn parse(text: &str) -> Result<Self, toml::de::Error> {
+        let mut document = DeTable::parse(text)?;
+        let relays = document.get_mut().get_mut("relays");
+        if let Some(DeValue::Table(relays)) = relays.map(|it| it.get_mut()) {
+            DROPPED_KEYS.iter().for_each(|&key| _ = relays.remove(key));
+        }
+        Keys::deserialize(toml::Deserializer::from(document))
+    }
+
     /// The first key whose value is beyond its limits, and what those are.
     fn beyond_limits(&self) -> Option<(&'static str, String)> {
         let (relays, range) = (self.relays.unwrap_or_default(), self.range_m);
@@ -88,15 +98,13 @@ impl Keys {
             ("power_step_db", Some(poor.power_step_db), 0.0..=10.0),
             ("position_error_m", Some(poor.position_error_m), 0.0..=1e3),
             ("shadowing", Some(poor.shadowing), 0.0..=0.5),
-            ("relay_range_m", relays.relay_range_m, range..=10.0 * range),
-            ("fix_error_m", relays.fix_error_m, 0.0..=range / 2.0),
+            ("relay_range_m", relays.relay_range_m, range..=20.0 * range),
             ("survey_error_m", relays.survey_error_m, 0.0..=range / 10.0),
             ("power_span_db", relays.power_span_db, 0.0..=200.0),
-            (
-                "spares",
-                relays.spares.map(|it| it as f64),
-                0.0..=MAX_SPARES as f64,
-            ),
+            ("k", relays.k.map(f64::from), 0.0..=MAX_CALLERS as f64),
+            ("deaf_db", relays.deaf_db, 0.0..=8.0),
+            ("colours", relays.colours.map(f64::from), 3.0..=32.0),
+            ("mast_m", relays.mast_m, 0.0..=100.0),
             ("lat", self.origin.map(|it| it.lat), -90.0..=90.0),
             ("lon", self.origin.map(|it| it.lon), -180.0..=180.0),
         ];
@@ -129,7 +137,7 @@ pub(super) struct Settings {
 impl Settings {
     pub(super) fn read(path: &Path) -> Result<Self> {
         let text = text::read(path, 1_000)?;
-        let keys = toml::from_str(&text).map_err(|error| {
+        let keys = Keys::parse(&text).map_err(|error| {
             let line = line_of(&text, error.span().map_or(0, |span| span.start));
             let content = text::quote(text.lines().nth(line - 1).unwrap_or_default().trim());
             let message = error.message().replace(char::is_control, " ");
@@ -147,6 +155,13 @@ impl Settings {
     /// Whether a program wrote the folder. Every release writes the version, which people need not.
     pub(super) fn is_saved(&self) -> bool {
         self.keys.version.is_some()
+    }
+
+    /// Whether an earlier release laid the roster's fence. This one names the rule of any that it saves.
+    pub(super) fn has_old_fence(&self, roster: &Roster) -> bool {
+        let has_no_rule = self.is_saved() && self.keys.relays.is_none_or(|it| it.rule.is_none());
+        let has_fence = roster.stations.iter().any(Station::is_in_fence);
+        has_fence && (roster.has_old_duties || has_no_rule)
     }
 
     fn check_limits(&self) -> Result<()> {
@@ -189,6 +204,10 @@ impl Settings {
         scenario.stations.clone_from(&roster.stations);
         scenario.origin = roster.frame.origin;
         scenario.relays = keys.relays.unwrap_or_default();
+        if self.has_old_fence(roster) {
+            // Its relays reached little further than rovers.
+            scenario.relays.relay_range_m = None;
+        }
         scenario.runs = keys.runs;
         scenario.antenna_m = keys.antenna_m;
         scenario.algorithms = keys.algorithms.clone().unwrap_or(scenario.algorithms);
@@ -219,7 +238,7 @@ impl Settings {
             ),
             (
                 "schedule",
-                on_cells || !scenario.has_fence() || roster.has_decoys,
+                on_cells || !scenario.has_fence() || roster.has_old_duties,
                 "a scenario with relays plays `cells`; remove this line",
             ),
             (
@@ -297,6 +316,10 @@ fn keys_of(scenario: &Scenario) -> Keys {
         Some(profile) => RadioKeys::Profile(profile.name.to_owned()),
         None => RadioKeys::Timing(class.radio),
     };
+    let mut relays = scenario.relays;
+    if scenario.has_fence() {
+        relays.rule.get_or_insert_default();
+    }
     Keys {
         version: Some(VERSION),
         range_m: scenario.range_m,
@@ -310,7 +333,7 @@ fn keys_of(scenario: &Scenario) -> Keys {
         impairments: Some(scenario.impairments).filter(|&it| it != Impairments::default()),
         antenna_m: scenario.antenna_m,
         origin: scenario.origin,
-        relays: Some(scenario.relays).filter(|&it| it != RelaySettings::default()),
+        relays: Some(relays).filter(|&it| it != RelaySettings::default()),
         class: ClassKeys {
             stations: class.stations,
             max_diameter: class.max_diameter,

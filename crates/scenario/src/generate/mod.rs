@@ -28,7 +28,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-pub use canyon::{Canyon, CanyonRecipe, canyon};
+pub use canyon::{Canyon, CanyonRecipe, canyon, fenced_canyon};
 pub use events::{faults, inputs};
 pub use moves::{moves, reliable_moves};
 pub use posts::{PostLayout, posts};

@@ -1,7 +1,5 @@
 //! The SVG of a map.
 
-use std::collections::HashMap;
-
 use quiet_mesh_core::{Place, StationId};
 use svg::node::element::path::Data;
 use svg::node::element::{Circle, Group, Path, Rectangle, SVG, Text, Title};
@@ -10,15 +8,13 @@ use svg::{Document, Node};
 use super::labels::{self, Labels};
 use super::strips::{PAGE_WIDTH, Strips};
 use super::{FLOOR, KEEP_OUT, Map};
-use crate::{Post, Station};
+use crate::Post;
 
 const MARGIN: f64 = 12.0;
 const AXIS_HEIGHT: f64 = 24.0;
 const LINE_HEIGHT: f64 = 20.0;
 /// More links than this would hide the stations and swell the file, so none is drawn.
 const MAX_LINKS: usize = 40_000;
-/// A spare's dot, as a share of any other station's.
-const SPARE_SIZE: f64 = 0.6;
 const INK: &str = "#444b54";
 
 type Point = (f64, f64);
@@ -131,13 +127,12 @@ impl Map {
         }
     }
 
-    /// The links between the stations that pass frames on, each once.
+    /// The links between rovers alone, each once. A fence's are so long that they would hide the floor.
     fn links(&self) -> Vec<(StationId, StationId)> {
-        let carries = match self.scenario.has_fence() {
-            true => |it: &Station| it.is_in_fence() && !it.is_spare(),
-            false => Station::is_free_rover,
-        };
-        let carries = |id: StationId| carries(&self.scenario.stations[usize::from(id)]);
+        if self.scenario.has_fence() {
+            return Vec::new();
+        }
+        let carries = |id: StationId| self.scenario.stations[usize::from(id)].is_free_rover();
         let rows = (0..).zip(self.scenario.mesh().hearers());
         let every = rows.flat_map(|(a, row)| row.into_iter().map(move |b| (b.min(a), b.max(a))));
         let mut links = Vec::from_iter(every.filter(|it| carries(it.0) && carries(it.1)));
@@ -166,19 +161,10 @@ impl Map {
 
     fn draw_pins(&self, layers: &mut Layers) {
         let radius = (0.07 * self.scenario.range_m * self.strips.pixels_per_m).clamp(1.3, 5.0);
-        let mut spares_drawn = HashMap::new();
         for (id, station) in self.scenario.stations.iter().enumerate() {
             let name = station.name.as_ref().map(|it| format!(": {it}"));
             let tooltip = Title::new(format!("station {id}{}", name.unwrap_or_default()));
-            let (mut point, mut radius) = (self.strips.point(station.place), radius);
-            if station.is_spare() {
-                // They go on either side of their relay, which they would otherwise hide.
-                let mast = [point.0, point.1].map(f64::to_bits);
-                let side = spares_drawn.entry(mast).or_insert(1.0);
-                *side *= -1.0;
-                point.0 += *side * (1.0 + SPARE_SIZE) * radius;
-                radius *= SPARE_SIZE;
-            }
+            let point = self.strips.point(station.place);
             let pin = dot(point, radius, self.stations[id]).set("class", "station");
             layers.add(&[point], 0.0, pin.set("data-station", id).add(tooltip));
         }

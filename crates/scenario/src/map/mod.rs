@@ -8,7 +8,7 @@ mod tiles;
 use quiet_mesh_core::{Place, Role, StationId};
 
 use self::strips::Strips;
-use crate::{Scenario, Station};
+use crate::{FenceDuty, Scenario, Station};
 
 const FLOOR: &str = "#e6d5b0";
 const KEEP_OUT: &str = "#c9ccd1";
@@ -47,6 +47,7 @@ pub struct Map {
 impl Map {
     const ROVER: &str = "#0072b2";
     const RELAY: &str = "#009e73";
+    const GUARD: &str = "#3d5a45";
     const POST: &str = "#8a5fb0";
     /// The colour of marks and bold links, and for whatever else needs attention.
     pub const ALERT: &str = "#d55e00";
@@ -55,12 +56,14 @@ impl Map {
     pub fn of(scenario: &Scenario) -> Self {
         let colour = |it: &Station| match it.role {
             Role::Rover => Self::ROVER,
+            Role::Relay if it.duty == Some(FenceDuty::Guard) => Self::GUARD,
             Role::Relay => Self::RELAY,
             _ => "none",
         };
         let legend = [
             (Self::ROVER, "rover", true),
-            (Self::RELAY, "relay", scenario.has_fence()),
+            (Self::RELAY, "listener", scenario.has_fence()),
+            (Self::GUARD, "guard", scenario.has_fence()),
             (Self::POST, "post and its range", !scenario.posts.is_empty()),
             (FLOOR, "floor", scenario.has_floor()),
             (KEEP_OUT, "out of reach", !scenario.keep_out.is_empty()),

@@ -12,7 +12,7 @@ pub(super) fn crowding(away_m: f64) -> f64 {
 }
 
 /// The colour that is least crowded at a place, by `others` with their distances.
-pub(super) fn freest(colours: usize, others: impl Iterator<Item = (usize, f64)>) -> usize {
+pub(crate) fn freest(colours: usize, others: impl Iterator<Item = (usize, f64)>) -> usize {
     let mut crowds = vec![0.0; colours];
     others.for_each(|(colour, away_m)| crowds[colour] += crowding(away_m));
     (0..colours)
@@ -22,7 +22,7 @@ pub(super) fn freest(colours: usize, others: impl Iterator<Item = (usize, f64)>)
 
 /// Keeps the listeners of each colour far apart, so that many stations have each as their
 /// nearest. Along a row the colours then come round in turn.
-pub(super) fn share_out(listeners: &[Coord], colours: usize, range_m: f64) -> Vec<usize> {
+pub(crate) fn share_out(listeners: &[Coord], colours: usize, range_m: f64) -> Vec<usize> {
     let all = || listeners.iter().copied();
     let near = within(all(), all().enumerate(), (colours + 4) as f64 * range_m);
     let order = walking_order(&Vec::from_iter(all().map(place)));

@@ -1,7 +1,7 @@
 //! The hardware that gives a fixed station its reach, and what a fence takes to buy, lay and run.
 
 use quiet_mesh_core::fence::{Design, Fence, Index, Step, decibels, range_ratio};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::path_loss::{height_gain_db, height_m};
 use crate::{Band, RadioProfile};
@@ -12,7 +12,7 @@ const LAWFUL_FROM: f64 = 0.8;
 const EFFICIENCY: f64 = 0.3;
 
 /// Whose rules a fleet's radios must keep. This is no certification.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Region {
     /// EN 300 328 and EN 300 220-2, with no listening first.
@@ -48,13 +48,16 @@ pub struct Kit {
     /// The design that was asked for, with the reach that this kit gives. Lay the fence for it.
     pub design: Design,
     /// Its radio, which is the rovers' too.
+    #[serde(skip)]
     pub radio: &'static RadioProfile,
     /// The height of the antenna that it sends from. A listener must still hear at a rover's
     /// height, or it would push the covers away.
     pub mast_m: f64,
     /// The height of a rover's antenna.
     pub antenna_m: f64,
-    /// What goes into the antenna at the top step.
+    /// What goes into a rover's antenna.
+    pub rover_dbm: f64,
+    /// What goes into its own at the top step.
     pub output_dbm: f64,
     /// How much of that an amplifier must add to the radio's own.
     pub amplifier_db: f64,
@@ -99,22 +102,32 @@ impl Kit {
         let output_dbm = wanted_dbm.min(most_dbm);
         let reach_m = design.reach_m * range_ratio(output_dbm - wanted_dbm);
         let design = Design { reach_m, ..design };
-        let span_db = f64::from(design.ladder().top().0) * design.step_db;
-        let own_db = output_dbm.min(radio.output_dbm) - radio.lowest_dbm;
-        let finer_db = if radio.power_step_db > design.step_db {
-            radio.power_step_db
-        } else {
-            0.0
-        };
-        Some(Kit {
+        let kit = Kit {
             design,
             radio,
             mast_m: height_m(height_gain_db(antenna_m) + mast_db),
             antenna_m,
+            rover_dbm,
             output_dbm,
             amplifier_db: (output_dbm - radio.output_dbm).max(0.0),
-            attenuator_db: (span_db - own_db).max(finer_db),
-        })
+            attenuator_db: 0.0,
+        };
+        Some(kit.with_span(rover_dbm - radio.lowest_dbm))
+    }
+
+    /// The same for a radio whose lowest power lies only `span_db` under a rover's. One whose steps
+    /// are uneven stays at one power, and leaves them all to the attenuator.
+    #[must_use]
+    pub fn with_span(mut self, span_db: f64) -> Kit {
+        let Kit { radio, design, .. } = self;
+        let ladder_db = f64::from(design.ladder().top().0) * design.step_db;
+        let own_db = match radio.has_even_steps {
+            true => self.output_dbm.min(radio.output_dbm) - (self.rover_dbm - span_db),
+            false => (self.output_dbm - radio.lowest_dbm).min(0.0),
+        };
+        let needed_db = (ladder_db - own_db).max(radio.power_step_db);
+        self.attenuator_db = self.attenuator_db.max(needed_db);
+        self
     }
 
     /// What to buy for a fence.
@@ -133,6 +146,10 @@ impl Kit {
             .iter()
             .filter(|it| it.colour.is_some())
             .count();
+        let muffling = match self.design.muffle {
+            0 => "",
+            _ => ", through which a listener must hear as well as send",
+        };
         let has_mast = mast_m > antenna_m + 0.05;
         let parts = [
             (
@@ -144,7 +161,7 @@ impl Kit {
                 attenuator_db > 0.0,
                 all,
                 format!(
-                    "attenuator of {:.0} dB, in steps of {step_db} dB",
+                    "attenuator of {:.0} dB, in steps of {step_db} dB{muffling}",
                     attenuator_db.ceil()
                 ),
             ),
@@ -167,18 +184,19 @@ impl Kit {
             .collect()
     }
 
+    /// What its amplifier draws at the top step, if it has one.
+    pub fn amplifier_mw(&self) -> f64 {
+        f64::from(self.amplifier_db > 0.0) * 10_f64.powf(self.output_dbm / 10.0) / EFFICIENCY
+    }
+
     /// Each station's mean draw while cells are open, in milliwatts, on flat ground. It covers in
     /// every colour but its own, and the radio is taken to draw its full current at every step.
     pub fn draws_mw(&self, fence: &Fence) -> Option<Vec<f64>> {
         let (power, ladder) = (self.radio.power?, fence.design.ladder());
         let opens = Vec::from_iter((0..fence.colours()).map(|it| fence.listeners(it)));
-        let amplifier_mw = |step: Step| match self.amplifier_db > 0.0 {
-            true => {
-                let dbm =
-                    self.output_dbm + f64::from(step.over(ladder.top())) * fence.design.step_db;
-                10_f64.powf(dbm / 10.0) / EFFICIENCY
-            }
-            false => 0.0,
+        let amplifier_mw = |step: Step| {
+            let under_db = f64::from(ladder.top().over(step)) * fence.design.step_db;
+            self.amplifier_mw() / 10_f64.powf(under_db / 10.0)
         };
         let draws = fence.stations.iter().map(|station| {
             let clear = |&it: &Index| {

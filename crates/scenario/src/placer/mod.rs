@@ -16,7 +16,7 @@
 //! ```
 
 mod bridges;
-mod colours;
+pub(crate) mod colours;
 mod forecast;
 mod kit;
 mod odds;

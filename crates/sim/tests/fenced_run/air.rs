@@ -3,9 +3,9 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
+use quiet_mesh_core::cells::{Act, Block, Layout, Load, Stage, Timetable};
 use quiet_mesh_core::fence::{Fence, Gauges, Index, Step, range_ratio};
 use quiet_mesh_core::fenced::{Clerk, Gather, Relay, Rover, Text};
-use quiet_mesh_core::cells::{Act, Block, Layout, Load, Stage, Timetable};
 use quiet_mesh_core::{Draws, Place, RadioRate, Slot, quorum_of};
 
 /// The census's row: a tally of 32 bits, and 12 more.

@@ -3,9 +3,9 @@
 use std::sync::LazyLock;
 
 use quiet_mesh_core::RadioRate;
+use quiet_mesh_core::cells::{Layout, Load, Shape, Stage, Timetable};
 use quiet_mesh_core::fence::{Design, Fence, Index, Station};
 use quiet_mesh_core::fenced::Text;
-use quiet_mesh_core::cells::{Layout, Load, Shape, Stage, Timetable};
 
 use crate::air::{Played, Site, Trial, is_member, luck, motion_of, play, row};
 use crate::floors::{Floor, at, floor, scatter};

@@ -67,6 +67,24 @@ pub fn canyon(stations: usize, seed: u64) -> Canyon {
     canyon
 }
 
+/// Rovers anywhere on a winding floor, behind the usual fence, which follows from the length alone.
+pub fn fenced_canyon(rovers: usize, length_m: f64, seed: u64) -> Scenario {
+    let recipe = CanyonRecipe {
+        length_m,
+        winding: true,
+        ..CanyonRecipe::new(rovers)
+    };
+    let mut scenario = Scenario::new(
+        super::class(rovers),
+        RANGE_M,
+        vec![Place::default(); rovers],
+    );
+    scenario.set_ground(Some(recipe.ground()));
+    super::scatter(&mut scenario, 1, seed);
+    scenario.lay_fence().expect("a plain floor gets a fence");
+    scenario
+}
+
 impl CanyonRecipe {
     /// A straight canyon 100 m wide and 37.5 m long for each station. Every 30 km have three sparse
     /// chokepoints, of degree 5 to 7, and three dense camps, of degree about 30.

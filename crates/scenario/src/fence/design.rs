@@ -1,0 +1,124 @@
+//! What a scenario asks of its fence, and the design and hardware that follow.
+
+use quiet_mesh_core::ROVER_SPEED_M_S;
+use quiet_mesh_core::fence::Design;
+use serde::{Deserialize, Serialize};
+
+use crate::placer::{Aim, Kit, Region, TOLERANCE};
+use crate::{RadioProfile, Scenario};
+
+/// How high antennas are taken to be, unless a scenario says.
+pub const USUAL_ANTENNA_M: f64 = 0.5;
+/// No crew carries a taller mast, unless a scenario says.
+const TALLEST_MAST_M: f64 = 10.0;
+/// One invitation lasts a whole poll, which has about so many slots, for frames of so many bytes.
+const POLL: (f64, usize) = (1_500.0, 20);
+
+/// What a listener hears while its cell is open.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FenceRule {
+    /// It attenuates what it hears, so covers go past it and leave no hole.
+    #[default]
+    Muffled,
+    /// It hears as far as a rover does. That takes a third more relays, and posts that are a little
+    /// deaf can beat it (`journal/thin-fence-muffled-listeners.md`). Choose it if no attenuator can
+    /// be put before a receiver.
+    Plain,
+}
+
+/// What a scenario says about its relays, beyond their places. Each has a default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelaySettings {
+    /// What a listener hears.
+    pub rule: Option<FenceRule>,
+    /// The relays that may lose power round an open cell, with its rovers still hidden.
+    pub k: Option<u8>,
+    /// Rovers are hidden from posts that are this much deafer than they are.
+    pub deaf_db: Option<f64>,
+    /// The fewest colours that a new fence gets.
+    pub colours: Option<u8>,
+    /// How far a relay should be heard. Its radio and region may allow less.
+    pub relay_range_m: Option<f64>,
+    /// A relay is never further than this from its surveyed place.
+    pub survey_error_m: Option<f64>,
+    /// Whose limits the relays must keep.
+    pub region: Option<Region>,
+    /// The tallest mast that they may have.
+    pub mast_m: Option<f64>,
+    /// How far the radio's lowest power lies below the one that spans a rover's range.
+    pub power_span_db: Option<f64>,
+}
+
+impl Scenario {
+    /// The fence's design, with the reach that its radio, masts and region give.
+    pub fn design(&self) -> Design {
+        self.kit().map_or(self.wanted_design(), |it| it.design)
+    }
+
+    /// The design that the settings ask for.
+    pub fn wanted_design(&self) -> Design {
+        let (asked, muffled) = (self.relays, Design::default());
+        let k = asked.k.unwrap_or(muffled.k);
+        let usual = match asked.rule.unwrap_or_default() {
+            FenceRule::Muffled => {
+                // Covers must go as much further past a listener as the posts are deafer.
+                let deafer_db = asked.deaf_db.map_or(0.0, |it| it - muffled.deaf_db);
+                let more = (deafer_db / muffled.step_db).ceil() as u8;
+                let muffle = muffled.muffle.saturating_add(more);
+                Design { muffle, ..muffled }
+            }
+            FenceRule::Plain => Design::reference(k),
+        };
+        let (range_m, scale) = (self.range_m, self.range_m / usual.range_m);
+        let poll_s = POLL.0 * self.class.radio.slot_ns(POLL.1) as f64 / 1e9;
+        let travel_m = (ROVER_SPEED_M_S * poll_s).ceil().min(range_m / 10.0);
+        let design = Design {
+            range_m,
+            reach_m: asked.relay_range_m.unwrap_or(scale * usual.reach_m),
+            survey_m: asked.survey_error_m.unwrap_or(scale * usual.survey_m),
+            travel_m,
+            k,
+            deaf_db: asked.deaf_db.unwrap_or(usual.deaf_db),
+            deaf_k: muffled.deaf_k.min(k),
+            ..usual
+        };
+        design.with_steps_of(self.impairments.power_step_db.max(usual.step_db))
+    }
+
+    /// What each relay carries. With no region, any that allows it will do.
+    pub fn kit(&self) -> Option<Kit> {
+        self.kit_in(self.relays.region.unwrap_or(Region::UnitedStates))
+    }
+
+    /// What each relay would carry in `region`, if the radio can be bought and a rover may use it there.
+    pub fn kit_in(&self, region: Region) -> Option<Kit> {
+        let (radio, asked) = (RadioProfile::of(self.class.radio)?, self.relays);
+        let antenna_m = self.antenna_m.unwrap_or(USUAL_ANTENNA_M);
+        let mast_m = asked.mast_m.unwrap_or(TALLEST_MAST_M);
+        let kit = Kit::of(radio, self.wanted_design(), region, antenna_m, mast_m)?;
+        Some(asked.power_span_db.map_or(kit, |it| kit.with_span(it)))
+    }
+
+    /// What its fence is laid to achieve.
+    pub fn aim(&self) -> Aim {
+        let usual = Aim::default();
+        let (least, most) = usual.colours.clone().into_inner();
+        let least = self.relays.colours.unwrap_or(least);
+        Aim {
+            colours: least..=most.max(least),
+            ..usual
+        }
+    }
+
+    /// How far a station of the fence is heard.
+    pub fn relay_range_m(&self) -> f64 {
+        self.design().reach_m
+    }
+
+    /// How far from its place the crew may put a relay.
+    pub fn tolerance_m(&self) -> f64 {
+        TOLERANCE * self.range_m
+    }
+}
