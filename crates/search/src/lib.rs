@@ -18,7 +18,7 @@ mod world;
 pub use drive::Drive;
 pub use lineage::{keeps_state, with_orders_and_state};
 pub use marks::MarkKind;
-pub use meshes::{clique, fenced, next_epoch, refit, with_spares};
+pub use meshes::{clique, fenced, next_epoch, refit};
 pub use sweep::{Calm, Failure, Sweep};
 pub use torn_disk::TornStore;
 pub use trial::Trial;

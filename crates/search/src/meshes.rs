@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_core::{
-    Algorithm, Census, Class, Fence, FenceDuty, FenceMap, FenceRelay, Fleet, MAX_SPARES,
-    MAX_STATIONS, OldRoster, Place, Role, ScheduleKind, StationId,
-};
+use quiet_mesh_core::cells::Layout;
+use quiet_mesh_core::fence::{Design, Fence, Index, Station};
+use quiet_mesh_core::{Algorithm, Census, Class, Fleet, OldRoster, Place, Role, ScheduleKind, StationId};
 use quiet_mesh_scenario::{Link, Measures, Mesh, generate};
 use quiet_mesh_sim::Setup;
 use rand::Rng;
@@ -67,16 +66,11 @@ pub(crate) fn draw_fenced(rovers: Option<usize>, rng: &mut impl Rng) -> Setup {
     let (turnaround, parked) = ([1, 1, 2, 4], [0, 0, 1, rovers.div_ceil(2)]);
     let [turnaround, parked] = [turnaround, parked].map(|it| it[rng.random_range(0..4)]);
     let mut setup = fenced(rovers, parked.min(12), length_m, turnaround as u64);
-    let map = setup.fleet.fence().expect("it is fenced").clone();
-    for place in &mut setup.mesh.stations[parked.min(12)..rovers] {
-        let floor = std::iter::repeat_with(|| Place {
+    for id in (0..rovers).filter(|&id| setup.fleet.index_of(id as StationId).is_none()) {
+        setup.mesh.stations[id] = Place {
             x_m: rng.random_range(0.0..length_m),
             y_m: rng.random_range(-50.0..50.0),
-        });
-        *place = floor
-            .take(100)
-            .find(|&at| map.is_served(at, |_| true))
-            .unwrap_or(*place);
+        };
     }
     setup.seed = rng.random();
     setup
@@ -85,61 +79,59 @@ pub(crate) fn draw_fenced(rovers: Option<usize>, rng: &mut impl Rng) -> Setup {
 /// Rovers spaced along a straight fence. The first so many are `parked` in every other place from
 /// its centre on.
 pub fn fenced(rovers: usize, parked: usize, length_m: f64, turnaround_slots: u64) -> Setup {
-    let map = |fence| FenceMap::new(fence, turnaround_slots).expect("a straight fence is sound");
-    let mut fence = Fence::straight(length_m, generate::RANGE_M, 0);
-    let by_rank = map(fence.clone()).by_rank().to_vec();
+    let mut fence = straight_fence(length_m);
+    let by_rank = by_rank(&Layout::new(fence.clone(), turnaround_slots));
     let along = |id| Place {
         x_m: length_m * (id as f64 + 0.5) / rovers as f64,
         y_m: 0.0,
     };
     let mut places = Vec::from_iter((0..rovers).map(along));
     for (rank, relay) in by_rank.into_iter().enumerate() {
-        let (relay, rover) = (&mut fence.relays[relay], rank / 2);
+        let (relay, rover) = (&mut fence.stations[usize::from(relay)], rank / 2);
         if rank % 2 == 0 && rover < parked {
-            (relay.id, places[rover]) = (rover as StationId, relay.place);
+            (relay.id, places[rover]) = (rover as StationId, relay.place());
         } else {
             relay.id = places.len() as StationId;
-            places.push(relay.place);
+            places.push(relay.place());
         }
     }
     let mut roles = vec![Role::Rover; rovers];
     roles.resize(places.len(), Role::Relay);
     let mut class = Class::new(roles.len(), 1, 1, rovers.min(40));
     class.radio.turnaround_slots = turnaround_slots;
-    let fleet = Fleet::fenced(class, 0, roles, Arc::new(Census), map(fence).into());
-    Setup {
-        fleet: fleet.expect("a drawn class is valid"),
-        mesh: mesh_of(places, None),
-        site: None,
-        seed: 0,
+    let layout = Arc::new(Layout::new(fence, turnaround_slots));
+    let design = layout.fence().design;
+    let fleet = Fleet::fenced(class, 0, roles, Arc::new(Census), layout).expect("a drawn class is valid");
+    let range_m = |id| fleet.index_of(id).map_or(design.range_m, |_| design.reach_m);
+    let mesh = Mesh {
+        ranges_m: (0..places.len() as StationId).map(range_m).collect(),
+        ..mesh_of(places, None)
+    };
+    Setup { fleet, mesh, site: None, seed: 0 }
+}
+
+/// It serves all of a floor 100 m wide with any one station down, which no placer promises.
+fn straight_fence(length_m: f64) -> Fence {
+    let row = |from_m: f64, to_m: f64, most_m: f64, y_m: f64| {
+        let gaps = ((to_m - from_m) / most_m).ceil();
+        (0..=gaps as u32).map(move |nth| Place { x_m: from_m + (to_m - from_m) * f64::from(nth) / gaps, y_m })
+    };
+    let listeners = row(-100.0, length_m + 100.0, 150.0, 0.0).zip((0..12).cycle().map(Some));
+    let sides = [-600.0, 600.0].map(|y_m| row(-100.0, length_m + 100.0, 450.0, y_m));
+    let ends = [-200.0, 200.0].map(|y_m| row(-600.0, length_m + 600.0, f64::MAX, y_m));
+    let guards = sides.into_iter().chain(ends).flatten().map(|it| (it, None));
+    let stations = (0..).zip(listeners.chain(guards));
+    Fence {
+        design: Design::default(),
+        stations: Vec::from_iter(stations.map(|(id, (place, colour))| Station::new(id, place, colour))),
     }
 }
 
-/// Gives a fence spares: mostly all that a place can have, and else any number at each.
-pub(crate) fn draw_spares(setup: Setup, rng: &mut impl Rng) -> Setup {
-    let least = [0, MAX_SPARES][usize::from(rng.random_ratio(3, 4))];
-    with_spares(setup, || rng.random_range(least..=MAX_SPARES))
-}
-
-/// The fenced `setup` with `count` spares at each place in turn, as far as a roster has room.
-pub fn with_spares(mut setup: Setup, mut count: impl FnMut() -> usize) -> Setup {
-    let old = setup.fleet;
-    let map = old.fence().expect("it is fenced");
-    let (mut fence, mut roles) = (map.fence().clone(), old.roles().to_vec());
-    for relay in &map.fence().relays {
-        for _ in 0..count().min(MAX_STATIONS - roles.len()) {
-            let (id, duty) = (roles.len() as StationId, FenceDuty::Spare);
-            fence.relays.push(FenceRelay { id, duty, ..*relay });
-            setup.mesh.stations.push(relay.place);
-            roles.push(Role::Relay);
-        }
-    }
-    let mut class = old.class().clone();
-    class.stations = roles.len();
-    let map = FenceMap::new(fence, map.turnaround_slots()).expect("spares leave it sound");
-    let fleet = Fleet::fenced(class, 0, roles, Arc::new(Census), map.into());
-    setup.fleet = fleet.expect("a drawn class is valid");
-    setup
+/// The ids of a fence's stations, from its centre outward.
+pub(crate) fn by_rank(layout: &Layout) -> Vec<StationId> {
+    let mut stations = Vec::from_iter((0..).zip(&layout.fence().stations));
+    stations.sort_by_key(|it: &(Index, _)| layout.rank(it.0));
+    stations.into_iter().map(|it| it.1.id).collect()
 }
 
 /// `fleet` in `epoch` with these `roles`, running the census alone or with orders and a state. None
@@ -158,7 +150,7 @@ pub(crate) fn running(
     let mut class = fleet.class().clone();
     class.fit(&*algorithm);
     match fleet.fence() {
-        Some(map) => Fleet::fenced(class, epoch, roles, algorithm, map.clone()).ok(),
+        Some(it) => Fleet::fenced(class, epoch, roles, algorithm, it.clone()).ok(),
         None => Fleet::new(class, epoch, roles, algorithm).ok(),
     }
 }

@@ -32,9 +32,6 @@ pub struct Trial {
     /// Put the rovers in a fence, whose relays fail too
     #[arg(long)]
     pub cells: bool,
-    /// Give those relays spares, which fail too
-    #[arg(long, requires = "cells")]
-    pub spares: bool,
     /// Also keep a state, and send orders, corrections and clears
     #[arg(long)]
     pub orders: bool,
@@ -64,9 +61,6 @@ impl Trial {
             true => meshes::draw_fenced(self.stations.map(usize::from), &mut rng),
             false => meshes::draw(self.stations.map(usize::from), &mut rng),
         };
-        if self.cells && self.spares {
-            setup = meshes::draw_spares(setup, &mut rng);
-        }
         if self.orders || self.machines {
             let algorithm = census_with(self.orders, self.machines);
             let fleet = meshes::running(&setup.fleet, 0, setup.fleet.roles().to_vec(), algorithm);

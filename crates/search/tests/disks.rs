@@ -78,7 +78,7 @@ fn an_input_taken_on_an_old_disk_is_laid_on_the_meshs_tally() {
 /// Plays a run in which only Y hears anything from so many `blocks` after the vote slot. All endorse
 /// in the first block, and vote in the next.
 fn let_only_y_hear(world: &mut World, blocks: Slot) -> Run {
-    let timing = *world.sim().fleet().timing();
+    let timing = world.sim().fleet().timing().clone();
     world.play_to(timing.vote_slot + blocks * timing.block_slots);
     world.act(Deafen(ROVERS.into_iter().filter(|&id| id != Y).collect()));
     let run = world.play_run();
@@ -232,7 +232,7 @@ fn a_station_enters_nothing_until_its_recovery_is_on_the_disk() {
     from_ten(|world| {
         add(world, 5);
         world.act_all([Rollback(X, 0), Start(X)]);
-        let timing = *world.sim().fleet().timing();
+        let timing = world.sim().fleet().timing().clone();
         world.play_to(timing.guard_slot);
         let two_runs = 2 * timing.blocks_per_run() as u32;
         world.act(Disk(X, Disk::new(two_runs, None)));

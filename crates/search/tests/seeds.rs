@@ -9,7 +9,6 @@ const SMALL: Trial = Trial {
     runs: 10,
     epochs: false,
     cells: false,
-    spares: false,
     orders: false,
     own_entries: false,
     machines: false,
@@ -106,11 +105,11 @@ fn small_fences_keep_it_all_while_their_relays_fail() {
 }
 
 #[test]
-fn fences_with_spares_keep_it_too() {
+fn fences_keep_it_through_epochs_and_lasting_faults() {
     let mut trial = SMALL;
-    (trial.cells, trial.spares, trial.orders, trial.epochs) = (true, true, true, true);
+    (trial.cells, trial.orders, trial.epochs) = (true, true, true);
     (trial.lasting, trial.runs) = (true, 6);
-    passes(trial, 30, &["spares killed", "roots killed in mid-run"]);
+    passes(trial, 30, &["roots killed in mid-run"]);
 }
 
 #[test]

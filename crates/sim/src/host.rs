@@ -1,13 +1,13 @@
 //! One simulated station. A [`Sim`](crate::Sim) has one for each id, and a test that plays the air
 //! itself, or a copy of a station, drives its own.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Role, Run, Slot, StationId, Store,
-    StoreError, Time, Write, first_write,
+    Block, Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Plan, Role, Run, Slot, StationId, Store,
+    StoreError, Time, Timing, Write, first_write,
 };
 
 use crate::player::RunAnswer;
@@ -74,8 +74,8 @@ pub struct Host<S = MemoryStore> {
     pub(crate) on_air: bool,
     /// What the radio has received and not passed on: each frame's slot, and where its bytes are.
     pub(crate) inbox: VecDeque<(Slot, Range<u32>)>,
-    /// The last roll call that the radio began as a relay's: its run and its block.
-    pub(crate) pledge: Option<(Run, u64)>,
+    /// The plans that a fixed station's radio holds and has yet to play, by run and block.
+    pub(crate) pledge: BTreeMap<(Run, u64), Plan>,
 }
 
 impl<S: Store> Host<S> {
@@ -103,7 +103,7 @@ impl<S: Store> Host<S> {
             power: Power::Up,
             on_air: false,
             inbox: VecDeque::new(),
-            pledge: None,
+            pledge: BTreeMap::new(),
         })
     }
 
@@ -198,6 +198,19 @@ impl<S: Store> Host<S> {
             None if !node.is_over(run) || node.is_saving(run) => RunAnswer::Pending,
             outcome => RunAnswer::of(outcome, node.learned(run, &self.store)?),
         })
+    }
+
+    /// What its radio plays in `block`, on a fence.
+    pub(crate) fn plan(&mut self, timing: &Timing, run: Run, block: &Block, is_fixed: bool) -> Option<Plan> {
+        if is_fixed && block.pledged_at.is_some() {
+            return self.pledge.remove(&(run, block.index));
+        }
+        let plan = self.on_air.then(|| self.node.plan(block.index))??;
+        if is_fixed {
+            let pledge = timing.pledge(block.index).map(|it| Some(((run, it), self.node.plan(it)?)));
+            self.pledge.extend(pledge.collect::<Option<Vec<_>>>()?);
+        }
+        Some(plan)
     }
 
     /// Passes on what the radio received in the slots before `end`.

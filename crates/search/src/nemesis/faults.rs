@@ -42,7 +42,7 @@ impl<D: Drive> Nemesis<'_, D> {
                     .rovers()
                     .iter()
                     .filter(|_| kind == Kind::Blackout);
-                let fence = self.world.relays().iter().chain(self.world.spares());
+                let fence = self.world.relays();
                 for station in Vec::from_iter(rovers.chain(fence).copied()) {
                     let start = end + u64::from(self.rng.random_ratio(1, 4));
                     self.fell(FaultKind::Crash, station, start);
@@ -180,7 +180,7 @@ fn vote_block(timing: &Timing) -> u64 {
     let mut blocks = (0..timing.blocks_per_run()).map(|index| timing.block(index));
     let is_vote = |it: &quiet_mesh_core::Block| match it.kind {
         PhaseKind::Gossip => it.first_slot >= timing.vote_slot,
-        kind => kind == PhaseKind::Votes,
+        kind => kind == PhaseKind::Poll,
     };
     blocks.find(is_vote).expect("a run has a vote").index
 }

@@ -95,7 +95,7 @@ pub(crate) struct Nemesis<'a, D: Drive> {
 impl<'a, D: Drive> Nemesis<'a, D> {
     pub fn new(world: &'a mut World<D>, mesh: &Mesh, seeds: [u64; 2]) -> Self {
         let [mut rng, mut floods] = seeds.map(SmallRng::seed_from_u64);
-        let timing = *world.sim().fleet().timing();
+        let timing = world.sim().fleet().timing().clone();
         let (rovers, share) = (world.rovers(), rng.random_range(0.2..0.9));
         let mut kinds = KINDS.to_vec();
         kinds.extend(FENCE_KINDS.iter().filter(|_| !world.relays().is_empty()));

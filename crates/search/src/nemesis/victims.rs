@@ -8,7 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::{LARGE_FLEET, Nemesis};
 use crate::{Action, Drive};
 
-/// The roots of both attempts, and those that would follow them.
+/// The root, its deputies, and those that would follow them.
 const CENTRE: usize = 7;
 
 impl<D: Drive> Nemesis<'_, D> {
@@ -41,7 +41,7 @@ impl<D: Drive> Nemesis<'_, D> {
     /// The rovers on one `side` of a cut, and the relays that are nearest to them.
     pub(super) fn with_relays(&self, mut side: Vec<StationId>) -> Vec<StationId> {
         let place = |id: &StationId| self.mesh.stations[usize::from(*id)];
-        for &relay in self.world.relays().iter().chain(self.world.spares()) {
+        for &relay in self.world.relays() {
             let apart_m = |id: &&StationId| place(id).distance(place(&relay)) as u64;
             let nearest = self.world.rovers().iter().min_by_key(apart_m);
             side.extend(nearest.is_some_and(|it| side.contains(it)).then_some(relay));
@@ -49,21 +49,12 @@ impl<D: Drive> Nemesis<'_, D> {
         side
     }
 
-    /// The first root, or a few relays at the centre, or a few anywhere. With spares, any of the
-    /// stations at their places.
+    /// The first root, or a few relays at the centre, or a few anywhere.
     pub(super) fn relays(&mut self) -> Vec<StationId> {
         let mut relays = self.world.relays().to_vec();
         relays.truncate([1, CENTRE, CENTRE, usize::MAX][self.rng.random_range(0..4)]);
         let count = self.rng.random_range(1..=4);
-        let mut struck = Vec::from_iter(relays.choose_multiple(&mut self.rng, count).copied());
-        if !self.world.spares().is_empty() {
-            let place = |id: &StationId| self.mesh.stations[usize::from(*id)];
-            let places = Vec::from_iter(struck.iter().map(place));
-            struck.extend((self.world.spares().iter()).filter(|it| places.contains(&place(it))));
-            struck.shuffle(&mut self.rng);
-            struck.truncate(self.rng.random_range(1..=struck.len()));
-        }
-        struck
+        Vec::from_iter(relays.choose_multiple(&mut self.rng, count).copied())
     }
 
     /// Whom one fault strikes.

@@ -163,7 +163,7 @@ impl<D: Drive> World<D> {
         if !self.retired().is_empty() || self.last_epoch > self.sim.fleet().epoch() {
             self.act(Action::NewEpoch(Vec::new()));
         }
-        for station in [self.rovers(), self.relays(), self.spares()].concat() {
+        for station in [self.rovers(), self.relays()].concat() {
             if self.dossiers[usize::from(station)].has_bad_disk {
                 self.act(Action::Disk(station, Disk::default()));
             }
@@ -219,7 +219,6 @@ impl<D: Drive> World<D> {
         (self.witness).count("whole fleet down", are_down(&self.rovers));
         self.witness.count("whole fence down", is_fence_down);
         self.witness.count("roots killed in mid-run", is_root);
-        (self.witness).count("spares killed", self.spares.contains(&station));
     }
 
     /// Kills `station`, and gives it a store that holds `image`. Its log may outlive that.

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use quiet_mesh_core::fenced::Sign;
 use quiet_mesh_core::{Run, ScheduleKind, Slot, StationId};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Block, Probe};
@@ -26,7 +27,7 @@ pub(super) struct Ether {
     /// The first bytes of each frame. They repeat if a keystream does, and not by chance.
     openings: HashSet<[u8; 16]>,
     /// Who has been given each seat: by run, listener, and number or None for the parcels.
-    seats: HashMap<(Run, usize, Option<usize>), usize>,
+    seats: HashMap<(Run, Sign, Option<usize>), usize>,
     /// An earlier frame, to play again.
     recorded: Vec<u8>,
     pub frames: u64,
@@ -71,14 +72,10 @@ impl Ether {
     /// Two rovers in one seat would show on the air.
     fn check_seats(&mut self, block: &Block<'_>) {
         for (rover, node) in block.nodes.iter().enumerate() {
-            let cues = node.and_then(|it| it.cues()).unwrap_or_default();
-            for seat in cues.seats {
-                let parcels = seat.has_parcels.then_some(None);
-                for number in [Some(seat.number)].into_iter().chain(parcels) {
-                    let key @ (run, ..) = (block.run, seat.listener, number);
-                    if *self.seats.entry(key).or_insert(rover) != rover {
-                        (self.faults).push(format!("station {rover} shares a seat in run {run}"));
-                    }
+            for (listener, number) in node.map(|it| it.seats()).unwrap_or_default() {
+                let key @ (run, ..) = (block.run, listener, number);
+                if *self.seats.entry(key).or_insert(rover) != rover {
+                    (self.faults).push(format!("station {rover} shares a seat in run {run}"));
                 }
             }
         }

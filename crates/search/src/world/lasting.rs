@@ -2,6 +2,7 @@
 
 use quiet_mesh_check::{RecordedEvent, joined_to_quorum};
 use quiet_mesh_core::{Run, StationId};
+use quiet_mesh_sim::air::Service;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -40,8 +41,7 @@ impl<D: Drive> World<D> {
     /// committed it as a member.
     pub(super) fn play_owed_run(&mut self, ailing: &[StationId]) -> (Run, bool) {
         let run = self.play_run();
-        let fence = [self.relays(), self.spares()].concat();
-        let [stations, up] = [&self.rovers, &fence].map(|it| without(it, ailing));
+        let [stations, up] = [&self.rovers, &self.relays].map(|it| without(it, ailing));
         let outcome = |&id| self.sim.outcome(id, run).ok().flatten();
         let is_whole =
             (stations.iter()).all(|id| outcome(id).is_some_and(|it| it.counted.is_some()));
@@ -74,21 +74,14 @@ impl<D: Drive> World<D> {
         {
             return false;
         }
-        let Some(map) = fleet.fence() else {
+        let Some(layout) = fleet.fence() else {
             let links = mesh.two_way_links().into_iter();
             let links = links.filter(|it| it.2 <= self.longest_link);
             return joined_to_quorum(1, &rovers, links.map(|it| (it.0, it.1))) == rovers;
         };
-        let id = |relay: usize| map.fence().relays[relay].id;
-        let mut relays = without(&self.relays, ailing);
-        relays.sort_unstable();
-        let links = (0..self.relays.len())
-            .flat_map(|from| map.links(from).iter().map(move |&to| (id(from), id(to))));
-        let is_served = |&rover: &StationId| {
-            let place = mesh.stations[usize::from(rover)];
-            relays.contains(&rover) || map.is_served(place, |it| relays.contains(&id(it)))
-        };
-        joined_to_quorum(1, &relays, links) == relays && rovers.iter().all(is_served)
+        let is_up = |id| !ailing.contains(&id);
+        let piece = Service::new(layout.fence(), mesh).best_piece(&rovers, is_up, |_, _| true);
+        piece.rovers == rovers && piece.relays.len() == without(&self.relays, ailing).len()
     }
 }
 

@@ -32,6 +32,7 @@ pub use self::machines::Heir;
 use self::machines::{Away, Machine};
 pub use self::witness::Coverage;
 use self::{clients::Client, duties::Duties, ether::Ether, senders::Sender, witness::Witness};
+use crate::meshes::by_rank;
 use crate::marks::Story;
 use crate::{Drive, keeps_state};
 
@@ -90,7 +91,6 @@ pub struct World<D: Drive = MemoryStore> {
     cuts: Vec<Vec<StationId>>,
     rovers: Vec<StationId>,
     relays: Vec<StationId>,
-    spares: Vec<StationId>,
     /// Each epoch so far, with its first run.
     epochs: Vec<(Run, Arc<Fleet>)>,
     /// The first run of the present roster, if an epoch has changed it.
@@ -131,8 +131,6 @@ impl<D: Drive> World<D> {
         let fleet = &setup.fleet;
         let stations = 0..fleet.class().stations as StationId;
         let empty = |_| D::open(D::Image::default()).expect("an empty store opens");
-        let fence = fleet.fence().into_iter();
-        let relays = fence.flat_map(|it| it.by_rank().iter().map(|&at| it.fence().relays[at].id));
         World {
             sim: Sim::with_stores(setup, empty).expect("a station boots on an empty store"),
             first_mesh: setup.mesh.clone(),
@@ -141,8 +139,7 @@ impl<D: Drive> World<D> {
             has_copies: false,
             cuts: Vec::new(),
             rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
-            relays: relays.collect(),
-            spares: (fleet.fence().into_iter().flat_map(|it| it.spares().ids())).collect(),
+            relays: fleet.fence().map(|it| by_rank(it)).unwrap_or_default(),
             epochs: vec![(0, fleet.clone())],
             roster_from: None,
             dossiers: stations.map(|_| Dossier::default()).collect(),
@@ -189,11 +186,6 @@ impl<D: Drive> World<D> {
     /// The stations of the fence, from its centre outward.
     pub fn relays(&self) -> &[StationId] {
         &self.relays
-    }
-
-    /// Their spares.
-    pub fn spares(&self) -> &[StationId] {
-        &self.spares
     }
 
     /// Every id on the roster.

@@ -1,6 +1,6 @@
 //! Finds the slots in which exactly one transmission reaches a receiver.
 
-use quiet_mesh_core::{Plan, StationId};
+use quiet_mesh_core::{FULL_RANGE, Plan, StationId};
 
 use super::reach::{Hop, Reach};
 
@@ -17,7 +17,10 @@ pub(super) struct Clean<'a> {
     on_air: Vec<Mask>,
     /// Each station's range in each slot, in the words in which it is on the air.
     ranges: &'a mut Vec<Ranges>,
+    /// Whether every transmission is at full power, and no receiver is muffled.
     is_all_full_power: bool,
+    /// Each station's muffled slots and its hearing in them, or nothing if none has any.
+    muffled: Vec<(Mask, u16)>,
     /// For each station and then each post.
     clean: Vec<Mask>,
 }
@@ -30,6 +33,7 @@ impl<'a> Clean<'a> {
             on_air: vec![Mask::default(); stations],
             ranges,
             is_all_full_power: true,
+ muffled: Vec::new(),
             clean: vec![Mask::default(); reach.sources.len()],
         }
     }
@@ -42,7 +46,12 @@ impl<'a> Clean<'a> {
             let listen = plan.map_or_else(Mask::default, |plan| cut_tile(&plan.listen, tile));
             *listening = std::array::from_fn(|word| listen[word] & !on_air[word]);
         }
-        self.is_all_full_power = plans.iter().flatten().all(|plan| plan.ranges.is_empty());
+        self.muffled.clear();
+        if plans.iter().flatten().any(|plan| !plan.muffled.is_empty()) {
+            let muffled = |plan: &Plan| (cut_tile(&plan.muffled, tile), plan.hearing);
+            self.muffled.extend(plans.iter().map(|it| it.map(muffled).unwrap_or_default()));
+        }
+        self.is_all_full_power = self.muffled.is_empty() && plans.iter().flatten().all(|plan| plan.ranges.is_empty());
         if self.is_all_full_power {
             return keep_lone_at_full_power(&self.reach.sources, &self.on_air, &mut self.clean);
         }
@@ -59,6 +68,7 @@ impl<'a> Clean<'a> {
             &self.reach.sources,
             &self.on_air,
             self.ranges,
+ &self.muffled,
             &mut self.clean,
         );
     }
@@ -74,14 +84,27 @@ impl<'a> Clean<'a> {
     pub fn reaches(&self, speaker: usize, hearer: StationId, offset: u32) -> bool {
         let range = self.range(speaker, offset);
         let mut hops = self.reach.hearers[speaker].iter();
-        hops.any(|hop| hop.end == hearer && hop.needs <= range)
+        hops.any(|hop| hop.end == hearer && self.spans(hop, range, offset))
+    }
+
+    fn spans(&self, hop: &Hop, range: u16, offset: u32) -> bool {
+        let muffled = self.muffled.get(usize::from(hop.end)).filter(|it| bit(&it.0, offset));
+        let hearing = muffled.map_or(FULL_RANGE, |it| it.1);
+        u32::from(hop.needs) * u32::from(FULL_RANGE) <= u32::from(range) * u32::from(hearing)
     }
 
     /// Copies to `chosen` the stations that receive a speaker's frame, and counts them.
     #[inline]
     pub fn listeners(&self, speaker: usize, offset: u32, chosen: &mut [u16]) -> usize {
         let (hops, range) = (&self.reach.hearers[speaker], self.range(speaker, offset));
-        select(hops, range, &self.clean, offset, chosen)
+        if self.muffled.is_empty() {
+            return select(hops, range, &self.clean, offset, chosen);
+        }
+        let heard = hops.iter().filter(|it| self.holds(it.end.into(), offset) && self.spans(it, range, offset));
+        heard.fold(0, |count, hop| {
+            chosen[count] = hop.end;
+            count + 1
+        })
     }
 
     /// As [`Self::listeners`], for the posts.
@@ -124,21 +147,37 @@ fn keep_lone_at_full_power(sources: &[Vec<Hop>], on_air: &[Mask], listening: &mu
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw", "x86_64+avx2"))]
-fn keep_lone(sources: &[Vec<Hop>], on_air: &[Mask], ranges: &[Ranges], listening: &mut [Mask]) {
-    for (sources, listening) in sources.iter().zip(listening) {
+fn keep_lone(sources: &[Vec<Hop>], on_air: &[Mask], ranges: &[Ranges], muffled: &[(Mask, u16)], listening: &mut [Mask]) {
+    for (receiver, (sources, listening)) in sources.iter().zip(listening).enumerate() {
         for (word, listening) in listening.iter_mut().enumerate().filter(|it| *it.1 != 0) {
-            let mut arrivals = [0u16; 64];
-            for source in sources
-                .iter()
-                .filter(|it| on_air[usize::from(it.end)][word] != 0)
-            {
-                let ranges = &ranges[usize::from(source.end)][word];
-                for slot in 0..64 {
-                    arrivals[slot] += u16::from(ranges[slot] >= source.needs);
+            let (muffled, hearing) = muffled.get(receiver).map_or((0, 0), |it| (it.0[word], it.1));
+            for (slots, hearing) in [(!muffled, FULL_RANGE), (muffled, hearing)] {
+                if *listening & slots == 0 {
+                    continue;
                 }
+                let mut arrivals = [0u16; 64];
+                for source in sources.iter().filter(|it| on_air[usize::from(it.end)][word] != 0) {
+                    let Some(needs) = needed_with(hearing, source.needs) else {
+                        continue;
+                    };
+                    let ranges = &ranges[usize::from(source.end)][word];
+                    for slot in 0..64 {
+                        arrivals[slot] += u16::from(ranges[slot] >= needs);
+                    }
+                }
+                *listening &= !slots | pack(arrivals.map(|count| u8::from(count == 1)));
             }
-            *listening &= pack(arrivals.map(|count| u8::from(count == 1)));
         }
+    }
+}
+
+/// The least range that a receiver with this `hearing` hears over a path, if there is one.
+#[inline]
+fn needed_with(hearing: u16, needs: u16) -> Option<u16> {
+    match hearing {
+        FULL_RANGE => Some(needs),
+        0 => None,
+        _ => (u32::from(needs) * u32::from(FULL_RANGE)).div_ceil(hearing.into()).try_into().ok(),
     }
 }
 

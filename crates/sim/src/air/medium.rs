@@ -8,7 +8,7 @@ use super::reach::Reach;
 /// The air between the stations of one mesh.
 ///
 /// A listening station or a post receives a frame when exactly one transmission reaches it,
-/// and that one is not a cover.
+/// and that one is not a cover. A muffled receiver is reached only by a share of each range.
 #[derive(Clone, Debug)]
 pub struct Medium {
     mesh: Mesh,

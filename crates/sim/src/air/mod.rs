@@ -7,9 +7,11 @@ mod collisions;
 mod medium;
 mod reach;
 mod receptions;
+mod service;
 mod tap;
 
 pub use medium::Medium;
 pub use quiet_mesh_core::RadioUse;
 pub use receptions::{Reception, Receptions};
+pub use service::{Piece, Service};
 pub use tap::{Tap, TapFormat, TapOptions};

@@ -20,8 +20,8 @@ pub fn setup(scenario: &Scenario, algorithm: Arc<dyn Algorithm>, seed: u64) -> R
     );
     let (class, roles) = (scenario.class.clone(), scenario.roles());
     Ok(Setup {
-        fleet: match scenario.fence_map()? {
-            Some(map) => Fleet::fenced(class, 0, roles, algorithm, map)?,
+        fleet: match scenario.layout()? {
+            Some(layout) => Fleet::fenced(class, 0, roles, algorithm, layout)?,
             None => Fleet::new(class, 0, roles, algorithm)?,
         },
         mesh: scenario.mesh(),
@@ -60,10 +60,7 @@ impl fmt::Display for Experiment {
         let fleet = &self.setup.fleet;
         write!(f, "seed {}: {} rovers", self.setup.seed, fleet.rovers())?;
         if let Some(fence) = fleet.fence() {
-            write!(f, " in a fence of {} relays", fence.shape().relays)?;
-            if fence.shape().spares > 0 {
-                write!(f, " and {} spares", fence.shape().spares)?;
-            }
+            write!(f, " in a fence of {} relays", fence.shape().stations)?;
         }
         write!(
             f,

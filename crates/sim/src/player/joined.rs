@@ -1,13 +1,14 @@
 //! Who was owed a commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use petgraph::unionfind::UnionFind;
 use quiet_mesh_check::{RecordedEvent, joined_to_quorum};
-use quiet_mesh_core::{FenceMap, Role, Run, ScheduleKind, Site, StationId};
+use quiet_mesh_core::fence::Fence;
+use quiet_mesh_core::{Role, Run, ScheduleKind, Site, StationId};
 
 use super::Player;
 use super::backend::Backend;
+use crate::air::{Piece, Service};
 
 /// The faults in force at one moment of a run.
 pub(super) struct Moment {
@@ -33,10 +34,9 @@ impl<S: Backend> Player<'_, S> {
     /// Records who was owed a commit, and who else would be if long links could be relied on.
     pub(super) fn record_joined(&self, run: Run) {
         let (fleet, site) = (self.fleet(), &self.experiment.setup.site);
-        if let Some(map) = fleet.fence() {
-            let (stations, up) = self.served(run, map);
-            let mut down = Vec::from_iter(map.fence().relays.iter().map(|it| it.id));
-            down.extend(map.spares().at_work().map(|it| it.0));
+        if let Some(fence) = fleet.fence().map(|it| it.fence()) {
+            let Piece { rovers: stations, relays: up } = self.served(run, fence);
+            let mut down = Vec::from_iter(fence.stations.iter().map(|it| it.id));
             down.sort_unstable();
             // An operator may run new hardware elsewhere.
             let is_ours =
@@ -90,55 +90,16 @@ impl<S: Backend> Player<'_, S> {
 
     /// The rovers that were up for all of `run`, and that one piece of the fence served together
     /// with a quorum, and that piece: relays that were up and uncut for all of it.
-    fn served(&self, run: Run, map: &FenceMap) -> (Vec<StationId>, Vec<StationId>) {
-        let (fleet, mesh) = (
-            self.fleet(),
-            self.experiment.scenario.mesh_at(run).working(),
-        );
-        let hearers = mesh.hearers();
+    fn served(&self, run: Run, fence: &Fence) -> Piece {
+        let mesh = self.experiment.scenario.mesh_at(run).working();
         let cuts = BTreeSet::from_iter(self.moments.iter().flat_map(|it| &it.cuts));
         let is_uncut = |a, b| cuts.iter().all(|side| has(side, a) == has(side, b));
-        let hears = |a: StationId, b| hearers.get(usize::from(a)).is_some_and(|it| has(it, b));
-        let are_linked = |a, b| hears(a, b) && hears(b, a) && is_uncut(a, b);
         let stayed_up = |id| self.moments.iter().all(|it| self.is_up_at(it, id));
-        let ids = Vec::from_iter(map.fence().relays.iter().map(|relay| relay.id));
-        let is_up = Vec::from_iter(ids.iter().map(|&id| stayed_up(id)));
-        let mut pieces = UnionFind::new(ids.len());
-        for a in (0..ids.len()).filter(|&a| is_up[a]) {
-            for &b in map.links(a) {
-                if is_up[b] && are_linked(ids[a], ids[b]) {
-                    pieces.union(a, b);
-                }
-            }
-        }
-        let mut served: BTreeMap<usize, BTreeSet<StationId>> = BTreeMap::new();
         let mut rovers = self.experiment.scenario.rovers();
-        rovers.retain(|&id| fleet.is_rover(id));
-        for rover in rovers {
-            let fix = mesh.fix(rover, run);
-            let is_known = |relay: usize| is_up[relay] && is_uncut(rover, ids[relay]);
-            let mut relays = map.listeners_for(fix);
-            relays.retain(|&it| {
-                are_linked(rover, ids[it]) && map.speaking_range(it, fix, is_known).is_some()
-            });
-            let relays = map.index_of(rover).map_or(relays, |parked| vec![parked]);
-            for relay in relays.into_iter().filter(|_| stayed_up(rover)) {
-                served.entry(pieces.find(relay)).or_default().insert(rover);
-            }
-        }
-        let most = served.into_iter().max_by_key(|it| it.1.len());
-        let most = most.map(|(piece, rovers)| (piece, Vec::from_iter(rovers)));
-        let quorum = most.filter(|it| self.is_quorum(&it.1) && !self.air_lost);
-        quorum.map_or_else(Default::default, |(piece, rovers)| {
-            let relays = (0..ids.len()).filter(|&it| pieces.find(it) == piece);
-            let spares = |relay: usize| {
-                let spares = map.spares().of(relay).iter().copied();
-                let id = ids[relay];
-                spares.filter(move |&it| stayed_up(it) && are_linked(it, id))
-            };
-            let up = BTreeSet::from_iter(relays.flat_map(|it| spares(it).chain([ids[it]])));
-            (rovers, Vec::from_iter(up))
-        })
+        rovers.retain(|&id| self.fleet().is_rover(id));
+        let piece = Service::new(fence, &mesh).best_piece(&rovers, stayed_up, is_uncut);
+        let is_owed = self.is_quorum(&piece.rovers) && !self.air_lost;
+        if is_owed { piece } else { Piece::default() }
     }
 
     fn is_up_at(&self, moment: &Moment, id: StationId) -> bool {

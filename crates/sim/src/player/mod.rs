@@ -44,7 +44,7 @@ pub use observer::Observer;
 pub use report::{PlayReport, RunSummary};
 pub use script::time_of;
 use script::{Cue, Script};
-pub use simulated::{Simulated, rehearse, rehearse_mid_season};
+pub use simulated::{Simulated, rehearse, rehearse_after, rehearse_mid_season};
 pub use unscripted::{FaultAnswer, FaultRequest, FaultSource};
 pub use usage::ProcessUsage;
 
@@ -100,7 +100,7 @@ impl<'a, S: Backend> Player<'a, S> {
             board: Scoreboard::new(epoch.fleet.clone()),
             injected: Vec::new(),
             air_lost: false,
-            script: Script::new(*experiment.timing(), &experiment.scenario.faults),
+            script: Script::new(experiment.timing().clone(), &experiment.scenario.faults),
             now: Time::BeforeFirstRun,
             conditions: stations.iter().map(condition).collect(),
             queues: stations.iter().map(|_| Queue::default()).collect(),

@@ -144,7 +144,7 @@ impl PlayReport {
         extra.extend(figures.map(|(key, value)| (key.to_owned(), value)));
         if let Some(fence) = experiment.setup.fleet.fence() {
             let figures = json!({
-                "count": fence.shape().relays,
+                "count": fence.shape().stations,
                 "transmit_seconds": seconds(relays, relays.transmit),
                 "listen_seconds": seconds(relays, relays.listen),
                 "full_power_seconds": seconds(relays, relays.full_power),

@@ -30,7 +30,8 @@ pub fn rehearse_mid_season(scenario: Scenario, setup: Setup, probe: &mut dyn Pro
     })
 }
 
-fn rehearse_after(
+/// The same for a fleet that the caller may first `prepare`.
+pub fn rehearse_after(
     scenario: Scenario,
     setup: Setup,
     probe: &mut dyn Probe,
@@ -63,7 +64,6 @@ pub struct Simulated<'a> {
 struct Posts<'a> {
     probe: &'a mut dyn Probe,
     totals: PlayTotals,
-    spares: Vec<StationId>,
     tap: Option<Tap>,
     failure: Option<std::io::Error>,
 }
@@ -71,8 +71,7 @@ struct Posts<'a> {
 impl Probe for Posts<'_> {
     fn plans(&mut self, block: Block<'_>) {
         for (id, plan) in block.plans.iter().enumerate() {
-            let is_on_air = block.nodes[id].is_some() || !plan.transmit.is_empty();
-            if is_on_air && self.spares.binary_search(&(id as StationId)).is_err() {
+            if block.nodes[id].is_some() || !plan.transmit.is_empty() {
                 *self.totals.radios.of(block.in_fence[id]) += RadioUse::of(plan, &block.layout);
             }
         }
@@ -106,7 +105,6 @@ impl<'a> Simulated<'a> {
             posts: Posts {
                 probe,
                 totals: PlayTotals::default(),
-                spares: experiment.scenario.spares(),
                 tap: None,
                 failure: None,
             },
@@ -157,7 +155,7 @@ impl Backend for Simulated<'_> {
         Ok(Tick {
             now,
             reached,
-            timing: *self.sim.fleet().timing(),
+            timing: self.sim.fleet().timing().clone(),
             exits: Vec::new(),
             warnings: Vec::new(),
         })

@@ -27,15 +27,13 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// The planner of every station.
-    pub fn planner(&self) -> FleetPlanner {
+    /// The planner of every station. On a fence there is none, since nodes make the plans.
+    pub fn planner(&self) -> Option<FleetPlanner> {
         let class = self.fleet.class();
         match (class.schedule, &self.site) {
-            (ScheduleKind::Apertures, Some(site)) => {
-                FleetPlanner::apertures(class, self.fleet.roles(), site)
-            }
-            (ScheduleKind::Cells, _) => FleetPlanner::cells(&self.fleet),
-            _ => FleetPlanner::new(class),
+            (ScheduleKind::Apertures, Some(site)) => Some(FleetPlanner::apertures(class, self.fleet.roles(), site)),
+            (ScheduleKind::Cells, _) => None,
+            _ => Some(FleetPlanner::new(class)),
         }
     }
 }
@@ -45,7 +43,7 @@ impl Setup {
 pub struct Sim<S = MemoryStore> {
     fleet: Arc<Fleet>,
     medium: Medium,
-    planner: FleetPlanner,
+    planner: Option<FleetPlanner>,
     seed: u64,
     keys: Keys,
     hosts: Vec<Host<S>>,
@@ -126,14 +124,14 @@ impl<S: Store + Send> Sim<S> {
 
     /// Plays the next block. After a run's last block, its deadline passes too.
     pub fn step(&mut self, probe: &mut (impl Probe + ?Sized)) {
-        let (timing, (run, first_slot)) = (*self.fleet.timing(), self.next_block());
+        let (timing, (run, first_slot)) = (self.fleet.timing().clone(), self.next_block());
         if first_slot == 0 {
             self.keys.advance_to(run);
             let key = self
                 .keys
                 .schedule_key(run)
                 .expect("the keys are at this run");
-            self.planner.start_run(&key);
+            self.planner.iter_mut().for_each(|it| it.start_run(&key));
         }
         let block = timing
             .block_at(first_slot)
@@ -210,7 +208,7 @@ impl<S: Store + Send> Sim<S> {
     /// Kills a station and its radio, which plays nothing out.
     pub fn cut_power(&mut self, id: StationId) {
         self[id].crash();
-        self[id].pledge = None;
+        self[id].pledge.clear();
     }
 
     /// Starts a station from its store, killing it first if need be.
@@ -231,9 +229,6 @@ impl<S: Store + Send> Sim<S> {
             let writing = host.writing.take();
             host.crash();
             (host.keys, host.writing) = (keys_for(role, &self.keys), writing);
-        }
-        if fleet.fence().is_some() {
-            self.planner = FleetPlanner::cells(&fleet);
         }
         (self.in_fence, self.fleet) = (in_fence(&fleet), commons::sharing(&fleet));
     }
@@ -301,9 +296,7 @@ impl<S> IndexMut<StationId> for Sim<S> {
 }
 
 fn in_fence(fleet: &Fleet) -> Vec<bool> {
-    let holds_place = |id| {
-        (fleet.fence()).is_some_and(|map| map.index_of(id).is_some() || map.spares().contains(id))
-    };
+    let holds_place = |id| fleet.index_of(id).is_some();
     (0..).take(fleet.roles().len()).map(holds_place).collect()
 }
 

@@ -1,6 +1,6 @@
 //! One block on the air.
 
-use quiet_mesh_core::{Block, PhaseKind, Plan, Run, Store};
+use quiet_mesh_core::{Block, PhaseKind, Run, Store};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use rayon::prelude::*;
@@ -33,19 +33,14 @@ impl<S: Store + Send> Sim<S> {
     }
 
     fn plan(&mut self, run: Run, block: Block) {
-        let fix = |id| Some(self.medium.fix(id, run));
-        let cues = |id| self.hosts[usize::from(id)].running()?.cues();
-        (self.planner).plan_cued(block.index, fix, cues, &mut self.plans);
-        let pledges = |id| (self.fleet.fence()).is_some_and(|it| it.index_of(id).is_some());
-        for (host, plan) in self.hosts.iter_mut().zip(&mut self.plans) {
-            let roll_call = block.pledged_at.filter(|_| pledges(host.id));
-            if roll_call == Some(block.index) && host.on_air {
-                host.pledge = Some((run, block.index));
-                self.planner.set_salt(host.id, host.salt);
-            }
-            if !roll_call.map_or(host.on_air, |index| host.pledge == Some((run, index))) {
-                *plan = Plan::default();
-            }
+        let hosts = self.hosts.iter_mut();
+        if let Some(planner) = &mut self.planner {
+            planner.plan(block.index, |id| Some(self.medium.fix(id, run)), &mut self.plans);
+            let silent = hosts.zip(&mut self.plans).filter(|it| !it.0.on_air);
+            return silent.for_each(|it| it.1.clear());
+        }
+        for ((host, plan), &is_fixed) in hosts.zip(&mut self.plans).zip(&self.in_fence) {
+            *plan = host.plan(self.fleet.timing(), run, &block, is_fixed).unwrap_or_default();
         }
     }
 

@@ -43,7 +43,7 @@ fn post_the_holes(scenario: &mut Scenario) {
 
 /// The frames that each post heard in each slot of a run's cells.
 fn overheard(sim: &mut Sim) -> Vec<(PhaseKind, Slot, u16)> {
-    let (timing, mut heard) = (*sim.fleet().timing(), Vec::new());
+    let (timing, mut heard) = (sim.fleet().timing().clone(), Vec::new());
     sim.play_run(&mut on_frames(|it, _| {
         let kind = timing.block_at(it.slot).unwrap().kind;
         heard.extend(it.posts.iter().map(|&post| (kind, it.slot, post)));

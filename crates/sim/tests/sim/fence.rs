@@ -72,7 +72,7 @@ pub fn counted(sim: &mut Sim, rovers: &[StationId]) -> Decision {
 
 /// Plays on until the next block is of this kind.
 pub fn play_until(sim: &mut Sim, kind: PhaseKind) {
-    let timing = *sim.fleet().timing();
+    let timing = sim.fleet().timing().clone();
     while timing.block_at(sim.next_block().1).unwrap().kind != kind {
         sim.step(&mut ());
     }

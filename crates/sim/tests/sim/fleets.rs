@@ -102,7 +102,7 @@ pub fn cut_off(sim: &mut Sim, stations: Range<StationId>) {
 
 /// Plays the next run to just before its guard slot, by when a small fleet has decided.
 pub fn play_until_decided(sim: &mut Sim) {
-    let timing = *sim.fleet().timing();
+    let timing = sim.fleet().timing().clone();
     sim.play_to(timing.guard_slot - timing.block_slots, &mut ());
     let mut nodes = rovers(sim).filter_map(|id| sim.node(id));
     assert!(nodes.all(|node| node.status().decided));
