@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::fence::{Design, Fence, Index, Station};
-use quiet_mesh_core::{Algorithm, Census, Class, Fleet, OldRoster, Place, Role, ScheduleKind, StationId};
+use quiet_mesh_core::{
+    Algorithm, Census, Class, Fleet, OldRoster, Place, Role, ScheduleKind, StationId,
+};
 use quiet_mesh_scenario::{Link, Measures, Mesh, generate};
 use quiet_mesh_sim::Setup;
 use rand::Rng;
@@ -101,20 +103,33 @@ pub fn fenced(rovers: usize, parked: usize, length_m: f64, turnaround_slots: u64
     class.radio.turnaround_slots = turnaround_slots;
     let layout = Arc::new(Layout::new(fence, turnaround_slots));
     let design = layout.fence().design;
-    let fleet = Fleet::fenced(class, 0, roles, Arc::new(Census), layout).expect("a drawn class is valid");
-    let range_m = |id| fleet.index_of(id).map_or(design.range_m, |_| design.reach_m);
+    let fleet =
+        Fleet::fenced(class, 0, roles, Arc::new(Census), layout).expect("a drawn class is valid");
+    let range_m = |id| {
+        fleet
+            .index_of(id)
+            .map_or(design.range_m, |_| design.reach_m)
+    };
     let mesh = Mesh {
         ranges_m: (0..places.len() as StationId).map(range_m).collect(),
         ..mesh_of(places, None)
     };
-    Setup { fleet, mesh, site: None, seed: 0 }
+    Setup {
+        fleet,
+        mesh,
+        site: None,
+        seed: 0,
+    }
 }
 
 /// It serves all of a floor 100 m wide with any one station down, which no placer promises.
 fn straight_fence(length_m: f64) -> Fence {
     let row = |from_m: f64, to_m: f64, most_m: f64, y_m: f64| {
         let gaps = ((to_m - from_m) / most_m).ceil();
-        (0..=gaps as u32).map(move |nth| Place { x_m: from_m + (to_m - from_m) * f64::from(nth) / gaps, y_m })
+        (0..=gaps as u32).map(move |nth| Place {
+            x_m: from_m + (to_m - from_m) * f64::from(nth) / gaps,
+            y_m,
+        })
     };
     let listeners = row(-100.0, length_m + 100.0, 150.0, 0.0).zip((0..12).cycle().map(Some));
     let sides = [-600.0, 600.0].map(|y_m| row(-100.0, length_m + 100.0, 450.0, y_m));
@@ -123,7 +138,9 @@ fn straight_fence(length_m: f64) -> Fence {
     let stations = (0..).zip(listeners.chain(guards));
     Fence {
         design: Design::default(),
-        stations: Vec::from_iter(stations.map(|(id, (place, colour))| Station::new(id, place, colour))),
+        stations: Vec::from_iter(
+            stations.map(|(id, (place, colour))| Station::new(id, place, colour)),
+        ),
     }
 }
 

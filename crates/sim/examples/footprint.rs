@@ -76,12 +76,12 @@ fn replay(setup: &Setup, host: &Host, heard: &[Heard], calls: &mut [Calls; 5]) -
     HEAP.reset_peak_usage();
     let (mut node, mut plan) = (host.node.clone(), Plan::default());
     let mut frame = vec![0; timing.frame_len];
-    let mut planner = match &setup.site {
-        _ if setup.fleet.fence().is_some() => Planner::cells(&setup.fleet, id, 0),
+    let mut planner = setup.fleet.fence().is_none().then(|| match &setup.site {
         Some(site) => Planner::apertures(class, id, setup.fleet.roles()[usize::from(id)], site),
         None => Planner::new(class, id),
-    };
-    starts.time(|| planner.start_run(&node.keys().schedule_key(RUN).expect("a later run")));
+    });
+    let key = node.keys().schedule_key(RUN).expect("a later run");
+    starts.time(|| planner.iter_mut().for_each(|it| it.start_run(&key)));
     let fix = setup.mesh.stations[usize::from(id)];
     let mut heard = heard.iter().peekable();
     for block in 0..=timing.blocks_per_run() {
@@ -95,7 +95,10 @@ fn replay(setup: &Setup, host: &Host, heard: &[Heard], calls: &mut [Calls; 5]) -
         let Some(layout) = layout else {
             break;
         };
-        plans.time(|| planner.plan_cued(block, Some(fix), node.cues().as_ref(), &mut plan));
+        plans.time(|| match &mut planner {
+            Some(it) => it.plan(block, Some(fix), &mut plan),
+            None => plan = node.plan(block).unwrap_or_default(),
+        });
         for slot in start..layout.end_slot() {
             if let Some((_, bytes)) = heard.next_if(|it| it.0 == slot) {
                 hears.time(|| node.hear(slot, bytes));

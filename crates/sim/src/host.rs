@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Block, Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Plan, Role, Run, Slot, StationId, Store,
-    StoreError, Time, Timing, Write, first_write,
+    Block, Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Plan, Role, Run, Slot,
+    StationId, Store, StoreError, Time, Timing, Write, first_write,
 };
 
 use crate::player::RunAnswer;
@@ -64,6 +64,10 @@ pub struct Host<S = MemoryStore> {
     pub keys: Keys,
     /// How the store's writes go from now on.
     pub disk: Disk,
+    /// The readings of the clock that its algorithm takes, on a fence.
+    pub algorithm_blocks: u32,
+    /// Those that it has taken so far.
+    worked_blocks: u32,
     /// What it has reported, until someone takes that.
     pub events: Vec<Event>,
     /// The write in flight, and the blocks that it has waited.
@@ -97,6 +101,8 @@ impl<S: Store> Host<S> {
             store,
             keys,
             disk: Disk::default(),
+            algorithm_blocks: 0,
+            worked_blocks: 0,
             events: Vec::new(),
             writing: None,
             salt,
@@ -170,7 +176,13 @@ impl<S: Store> Host<S> {
 
     /// Shows it a clock. Returns whether it would go on the air.
     pub fn advance(&mut self, time: Time) -> bool {
-        self.on_air = self.call(|node, _| node.advance(time)) == Some(true);
+        if self.worked_blocks < self.algorithm_blocks && self.node.work_due(time).is_some() {
+            self.worked_blocks += 1;
+            self.on_air = self.call(|node, _| node.keep_air(time)).is_some();
+        } else {
+            self.worked_blocks = 0;
+            self.on_air = self.call(|node, _| node.advance(time)) == Some(true);
+        }
         self.on_air
     }
 
@@ -201,13 +213,21 @@ impl<S: Store> Host<S> {
     }
 
     /// What its radio plays in `block`, on a fence.
-    pub(crate) fn plan(&mut self, timing: &Timing, run: Run, block: &Block, is_fixed: bool) -> Option<Plan> {
+    pub(crate) fn plan(
+        &mut self,
+        timing: &Timing,
+        run: Run,
+        block: &Block,
+        is_fixed: bool,
+    ) -> Option<Plan> {
         if is_fixed && block.pledged_at.is_some() {
             return self.pledge.remove(&(run, block.index));
         }
         let plan = self.on_air.then(|| self.node.plan(block.index))??;
         if is_fixed {
-            let pledge = timing.pledge(block.index).map(|it| Some(((run, it), self.node.plan(it)?)));
+            let pledge = timing
+                .pledge(block.index)
+                .map(|it| Some(((run, it), self.node.plan(it)?)));
             self.pledge.extend(pledge.collect::<Option<Vec<_>>>()?);
         }
         Some(plan)

@@ -11,7 +11,7 @@ use core::hash::Hasher;
 
 use self::gossip::Gossiper;
 use crate::book::{Book, Bundle, Entry, Motion};
-use crate::fence::Gauges;
+use crate::fence::{Gauges, Index};
 use crate::{Decision, Fleet, Keys, Plan, Role, Run, RunReport, Slot, StationId};
 
 /// How a run stands at one station.
@@ -80,6 +80,11 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// station [pledges](crate::Timing::pledge) in it. A fixed station always has a plan.
     fn plan(&self, _block: u64) -> Option<Plan> {
         None
+    }
+
+    /// See [`Node::seats`](crate::Node::seats).
+    fn seats(&self) -> Vec<(Index, u64, Option<usize>)> {
+        Vec::new()
     }
 
     /// What a fixed station had measured by the end of the last run.

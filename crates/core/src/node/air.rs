@@ -1,10 +1,11 @@
 //! A station's plans on a fence, and what keeps a fixed station's the same whatever befalls it.
 
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use super::{Event, Node};
 use crate::book::Motion;
-use crate::fence::Gauges;
+use crate::fence::{Gauges, Index};
 use crate::fleet::hash;
 use crate::storage::store::{encode, load};
 use crate::{Plan, Record, Store, Time};
@@ -66,6 +67,12 @@ impl Node {
                 carrier.advance(slot);
             }
         }
+    }
+
+    /// A rover's seats in the run under way, for a checker: each listener, the salt of its start, and the
+    /// seat's number, or None for the cell's parcels.
+    pub fn seats(&self) -> Vec<(Index, u64, Option<usize>)> {
+        self.active().map(|it| it.seats()).unwrap_or_default()
     }
 
     /// Moves the keys on to `time`, and returns whether the station is in step with it.

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use quiet_mesh_core::fenced::Sign;
+use quiet_mesh_core::fence::Index;
 use quiet_mesh_core::{Run, ScheduleKind, Slot, StationId};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Block, Probe};
@@ -26,8 +26,8 @@ pub(super) struct Ether {
     last_spoken: Option<(Run, Slot)>,
     /// The first bytes of each frame. They repeat if a keystream does, and not by chance.
     openings: HashSet<[u8; 16]>,
-    /// Who has been given each seat: by run, listener, and number or None for the parcels.
-    seats: HashMap<(Run, Sign, Option<usize>), usize>,
+    /// Who has been given each seat: by run, listener, its salt, and number or None for the parcels.
+    seats: HashMap<(Run, Index, u64, Option<usize>), usize>,
     /// An earlier frame, to play again.
     recorded: Vec<u8>,
     pub frames: u64,
@@ -72,8 +72,8 @@ impl Ether {
     /// Two rovers in one seat would show on the air.
     fn check_seats(&mut self, block: &Block<'_>) {
         for (rover, node) in block.nodes.iter().enumerate() {
-            for (listener, number) in node.map(|it| it.seats()).unwrap_or_default() {
-                let key @ (run, ..) = (block.run, listener, number);
+            for (listener, salt, number) in node.map(|it| it.seats()).unwrap_or_default() {
+                let key @ (run, ..) = (block.run, listener, salt, number);
                 if *self.seats.entry(key).or_insert(rover) != rover {
                     (self.faults).push(format!("station {rover} shares a seat in run {run}"));
                 }

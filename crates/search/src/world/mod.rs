@@ -32,8 +32,8 @@ pub use self::machines::Heir;
 use self::machines::{Away, Machine};
 pub use self::witness::Coverage;
 use self::{clients::Client, duties::Duties, ether::Ether, senders::Sender, witness::Witness};
-use crate::meshes::by_rank;
 use crate::marks::Story;
+use crate::meshes::by_rank;
 use crate::{Drive, keeps_state};
 
 pub(crate) const WRONG_STATE: &str = "started from another state than it follows";

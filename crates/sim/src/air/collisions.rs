@@ -33,7 +33,7 @@ impl<'a> Clean<'a> {
             on_air: vec![Mask::default(); stations],
             ranges,
             is_all_full_power: true,
- muffled: Vec::new(),
+            muffled: Vec::new(),
             clean: vec![Mask::default(); reach.sources.len()],
         }
     }
@@ -49,9 +49,11 @@ impl<'a> Clean<'a> {
         self.muffled.clear();
         if plans.iter().flatten().any(|plan| !plan.muffled.is_empty()) {
             let muffled = |plan: &Plan| (cut_tile(&plan.muffled, tile), plan.hearing);
-            self.muffled.extend(plans.iter().map(|it| it.map(muffled).unwrap_or_default()));
+            self.muffled
+                .extend(plans.iter().map(|it| it.map(muffled).unwrap_or_default()));
         }
-        self.is_all_full_power = self.muffled.is_empty() && plans.iter().flatten().all(|plan| plan.ranges.is_empty());
+        self.is_all_full_power =
+            self.muffled.is_empty() && plans.iter().flatten().all(|plan| plan.ranges.is_empty());
         if self.is_all_full_power {
             return keep_lone_at_full_power(&self.reach.sources, &self.on_air, &mut self.clean);
         }
@@ -68,7 +70,7 @@ impl<'a> Clean<'a> {
             &self.reach.sources,
             &self.on_air,
             self.ranges,
- &self.muffled,
+            &self.muffled,
             &mut self.clean,
         );
     }
@@ -88,7 +90,10 @@ impl<'a> Clean<'a> {
     }
 
     fn spans(&self, hop: &Hop, range: u16, offset: u32) -> bool {
-        let muffled = self.muffled.get(usize::from(hop.end)).filter(|it| bit(&it.0, offset));
+        let muffled = self
+            .muffled
+            .get(usize::from(hop.end))
+            .filter(|it| bit(&it.0, offset));
         let hearing = muffled.map_or(FULL_RANGE, |it| it.1);
         u32::from(hop.needs) * u32::from(FULL_RANGE) <= u32::from(range) * u32::from(hearing)
     }
@@ -100,7 +105,9 @@ impl<'a> Clean<'a> {
         if self.muffled.is_empty() {
             return select(hops, range, &self.clean, offset, chosen);
         }
-        let heard = hops.iter().filter(|it| self.holds(it.end.into(), offset) && self.spans(it, range, offset));
+        let heard = hops
+            .iter()
+            .filter(|it| self.holds(it.end.into(), offset) && self.spans(it, range, offset));
         heard.fold(0, |count, hop| {
             chosen[count] = hop.end;
             count + 1
@@ -147,16 +154,27 @@ fn keep_lone_at_full_power(sources: &[Vec<Hop>], on_air: &[Mask], listening: &mu
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw", "x86_64+avx2"))]
-fn keep_lone(sources: &[Vec<Hop>], on_air: &[Mask], ranges: &[Ranges], muffled: &[(Mask, u16)], listening: &mut [Mask]) {
+fn keep_lone(
+    sources: &[Vec<Hop>],
+    on_air: &[Mask],
+    ranges: &[Ranges],
+    muffled: &[(Mask, u16)],
+    listening: &mut [Mask],
+) {
     for (receiver, (sources, listening)) in sources.iter().zip(listening).enumerate() {
         for (word, listening) in listening.iter_mut().enumerate().filter(|it| *it.1 != 0) {
-            let (muffled, hearing) = muffled.get(receiver).map_or((0, 0), |it| (it.0[word], it.1));
+            let (muffled, hearing) = muffled
+                .get(receiver)
+                .map_or((0, 0), |it| (it.0[word], it.1));
             for (slots, hearing) in [(!muffled, FULL_RANGE), (muffled, hearing)] {
                 if *listening & slots == 0 {
                     continue;
                 }
                 let mut arrivals = [0u16; 64];
-                for source in sources.iter().filter(|it| on_air[usize::from(it.end)][word] != 0) {
+                for source in sources
+                    .iter()
+                    .filter(|it| on_air[usize::from(it.end)][word] != 0)
+                {
                     let Some(needs) = needed_with(hearing, source.needs) else {
                         continue;
                     };
@@ -177,7 +195,10 @@ fn needed_with(hearing: u16, needs: u16) -> Option<u16> {
     match hearing {
         FULL_RANGE => Some(needs),
         0 => None,
-        _ => (u32::from(needs) * u32::from(FULL_RANGE)).div_ceil(hearing.into()).try_into().ok(),
+        _ => (u32::from(needs) * u32::from(FULL_RANGE))
+            .div_ceil(hearing.into())
+            .try_into()
+            .ok(),
     }
 }
 

@@ -38,15 +38,24 @@ impl<'a> Service<'a> {
         is_uncut: impl Fn(StationId, StationId) -> bool,
     ) -> Piece {
         let ids = Vec::from_iter(self.fence.stations.iter().map(|it| it.id));
-        let relays = BTreeSet::from_iter(ids.iter().copied().filter(|&it| usize::from(it) < self.paths.len() && is_up(it)));
+        let relays = BTreeSet::from_iter(
+            ids.iter()
+                .copied()
+                .filter(|&it| usize::from(it) < self.paths.len() && is_up(it)),
+        );
         let rovers = BTreeSet::from_iter(rovers.iter().copied().filter(|&it| is_up(it)));
-        let linked = |a: StationId, among: &BTreeSet<StationId>| {
-            let near = self.paths[usize::from(a)].iter().map(|it| it.station);
-            Vec::from_iter(near.filter(|&b| among.contains(&b) && is_uncut(a, b) && self.path_m(b, a).is_finite()))
-        };
+        let linked =
+            |a: StationId, among: &BTreeSet<StationId>| {
+                let near = self.paths[usize::from(a)].iter().map(|it| it.station);
+                Vec::from_iter(near.filter(|&b| {
+                    among.contains(&b) && is_uncut(a, b) && self.path_m(b, a).is_finite()
+                }))
+            };
         let mut pieces = UnionFind::new(self.paths.len());
         for &a in &relays {
-            linked(a, &relays).into_iter().for_each(|b| _ = pieces.union(a, b));
+            linked(a, &relays)
+                .into_iter()
+                .for_each(|b| _ = pieces.union(a, b));
         }
         let design = self.fence.design;
         let heard_m = design.range_m * range_ratio(-f64::from(design.muffle) * design.step_db);
@@ -54,10 +63,13 @@ impl<'a> Service<'a> {
         for (index, &id) in (0..).zip(&ids).filter(|it| relays.contains(it.1)) {
             let invitation_m = self.invitation_m(index, &linked(id, &relays));
             let is_invited = |&it: &StationId| {
-                Some(self.path_m(id, it)) <= invitation_m && self.path_m(it, id) <= heard_m && !relays.contains(&it)
+                Some(self.path_m(id, it)) <= invitation_m
+                    && self.path_m(it, id) <= heard_m
+                    && !relays.contains(&it)
             };
             let guests = linked(id, &rovers).into_iter().filter(is_invited);
-            (served.entry(pieces.find(id)).or_default()).extend(guests.chain(rovers.get(&id).copied()));
+            (served.entry(pieces.find(id)).or_default())
+                .extend(guests.chain(rovers.get(&id).copied()));
         }
         let best = served.into_iter().max_by_key(|it| it.1.len());
         best.map_or_else(Piece::default, |(piece, rovers)| Piece {
@@ -69,12 +81,18 @@ impl<'a> Service<'a> {
     /// How far a listener invites, if the stations that are `answering` have all measured rightly.
     fn invitation_m(&self, listener: Index, answering: &[StationId]) -> Option<f64> {
         let station = |it: Index| self.fence.stations[usize::from(it)];
-        let (design, open) = (self.fence.design, self.fence.listeners(station(listener).colour?));
+        let (design, open) = (
+            self.fence.design,
+            self.fence.listeners(station(listener).colour?),
+        );
         let ladder = design.ladder();
         let answer = |from: Index| {
             let from = Some(station(from).id).filter(|it| answering.contains(it))?;
             let path_m = |to: Index| self.path_m(from, station(to).id);
-            let nearest_m = open.iter().map(|&it| path_m(it)).fold(f64::INFINITY, f64::min);
+            let nearest_m = open
+                .iter()
+                .map(|&it| path_m(it))
+                .fold(f64::INFINITY, f64::min);
             Some(Answer {
                 sent_at: ladder.reaching(path_m(listener))?,
                 cover: design.cover([ladder.short_of(nearest_m)].into_iter())?,
@@ -88,7 +106,9 @@ impl<'a> Service<'a> {
     fn path_m(&self, from: StationId, to: StationId) -> f64 {
         let paths = &self.paths[usize::from(from)];
         let found = paths.binary_search_by_key(&to, |it| it.station);
-        let share = found.map_or(f64::INFINITY, |it| f64::from(paths[it].needs) / f64::from(FULL_RANGE));
+        let share = found.map_or(f64::INFINITY, |it| {
+            f64::from(paths[it].needs) / f64::from(FULL_RANGE)
+        });
         share * self.mesh.full_range_m(from.into())
     }
 }

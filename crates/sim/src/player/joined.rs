@@ -35,7 +35,10 @@ impl<S: Backend> Player<'_, S> {
     pub(super) fn record_joined(&self, run: Run) {
         let (fleet, site) = (self.fleet(), &self.experiment.setup.site);
         if let Some(fence) = fleet.fence().map(|it| it.fence()) {
-            let Piece { rovers: stations, relays: up } = self.served(run, fence);
+            let Piece {
+                rovers: stations,
+                relays: up,
+            } = self.served(run, fence);
             let mut down = Vec::from_iter(fence.stations.iter().map(|it| it.id));
             down.sort_unstable();
             // An operator may run new hardware elsewhere.

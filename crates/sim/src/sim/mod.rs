@@ -31,7 +31,9 @@ impl Setup {
     pub fn planner(&self) -> Option<FleetPlanner> {
         let class = self.fleet.class();
         match (class.schedule, &self.site) {
-            (ScheduleKind::Apertures, Some(site)) => Some(FleetPlanner::apertures(class, self.fleet.roles(), site)),
+            (ScheduleKind::Apertures, Some(site)) => {
+                Some(FleetPlanner::apertures(class, self.fleet.roles(), site))
+            }
             (ScheduleKind::Cells, _) => None,
             _ => Some(FleetPlanner::new(class)),
         }

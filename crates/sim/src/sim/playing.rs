@@ -35,12 +35,18 @@ impl<S: Store + Send> Sim<S> {
     fn plan(&mut self, run: Run, block: Block) {
         let hosts = self.hosts.iter_mut();
         if let Some(planner) = &mut self.planner {
-            planner.plan(block.index, |id| Some(self.medium.fix(id, run)), &mut self.plans);
+            planner.plan(
+                block.index,
+                |id| Some(self.medium.fix(id, run)),
+                &mut self.plans,
+            );
             let silent = hosts.zip(&mut self.plans).filter(|it| !it.0.on_air);
             return silent.for_each(|it| it.1.clear());
         }
         for ((host, plan), &is_fixed) in hosts.zip(&mut self.plans).zip(&self.in_fence) {
-            *plan = host.plan(self.fleet.timing(), run, &block, is_fixed).unwrap_or_default();
+            *plan = host
+                .plan(self.fleet.timing(), run, &block, is_fixed)
+                .unwrap_or_default();
         }
     }
 

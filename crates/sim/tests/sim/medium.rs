@@ -31,10 +31,17 @@ fn naive(mesh: &Mesh, cuts: &[Vec<StationId>], plans: &[Option<Plan>], slots: u3
                 .iter()
                 .all(|cut| cut.contains(&from) == cut.contains(&to))
     };
-    let spans = |from: StationId, to: Place, slot: u32| {
+    let share = |parts: u16| f64::from(parts) / f64::from(u16::MAX);
+    let spans = |from: StationId, to: Place, slot: u32, hearing: f64| {
         let range = plan(from).unwrap().ranges.get(slot as usize);
-        let range = range.map_or(1.0, |&it| f64::from(it) / f64::from(u16::MAX));
-        range == 1.0 || place(from).distance(to) / range_m(from) <= range
+        let needed = (place(from).distance(to) / range_m(from) * 65_535.0)
+            .ceil()
+            .max(1.0);
+        share(needed as u16) <= hearing * range.map_or(1.0, |&it| share(it))
+    };
+    let hearing = |id: StationId, slot| {
+        let muffled = plan(id).filter(|it| !it.muffled.is_empty() && bit(&it.muffled, slot));
+        muffled.map_or(1.0, |it| share(it.hearing))
     };
     let mut heard = Vec::new();
     for slot in 0..slots {
@@ -46,13 +53,18 @@ fn naive(mesh: &Mesh, cuts: &[Vec<StationId>], plans: &[Option<Plan>], slots: u3
             };
             let listeners: Vec<u16> = ids()
                 .filter(|id| !on(id) && plan(*id).is_some_and(|plan| bit(&plan.listen, slot)))
-                .filter(|&id| alone(&|from| reaches(from, id) && spans(from, place(id), slot)))
+                .filter(|&id| {
+                    alone(&|from| {
+                        reaches(from, id) && spans(from, place(id), slot, hearing(id, slot))
+                    })
+                })
                 .collect();
             let posts: Vec<u16> = (0..)
                 .zip(&mesh.posts)
                 .filter(|(_, post)| {
                     alone(&|from| {
-                        place(from).distance(**post) <= range_m(from) && spans(from, **post, slot)
+                        place(from).distance(**post) <= range_m(from)
+                            && spans(from, **post, slot, 1.0)
                     })
                 })
                 .map(|(index, _)| index)
@@ -73,7 +85,7 @@ fn resolve(medium: &mut Medium, run: u64, plans: &[Option<Plan>]) -> Vec<Heard> 
         .collect()
 }
 
-fn random_plan(rng: &mut StdRng, slots: u32, ranged: bool) -> Plan {
+fn random_plan(rng: &mut StdRng, slots: u32, [ranged, muffled]: [bool; 2]) -> Plan {
     let mask = |rng: &mut StdRng, share: f64| -> Vec<u64> {
         let mut mask = vec![0; slots.div_ceil(64) as usize];
         for slot in 0..slots as usize {
@@ -95,6 +107,12 @@ fn random_plan(rng: &mut StdRng, slots: u32, ranged: bool) -> Plan {
             .filter(|&slot| bit(&transmit, slot) && rng.random())
             .collect(),
         transmit,
+        muffled: if muffled && rng.random() {
+            mask(rng, 0.5)
+        } else {
+            Vec::new()
+        },
+        hearing: rng.random(),
     }
 }
 
@@ -134,7 +152,7 @@ fn blocks_resolve_as_the_rule_says() {
             medium.set_cuts(&cuts);
             let plan = |_| {
                 rng.random_bool(0.9)
-                    .then(|| random_plan(rng, slots, seed % 2 == 0))
+                    .then(|| random_plan(rng, slots, [seed % 2 == 0, seed % 7 < 3]))
             };
             let plans: Vec<Option<Plan>> = (0..stations).map(plan).collect();
             let heard = resolve(&mut medium, 0, &plans);
