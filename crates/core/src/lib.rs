@@ -52,6 +52,7 @@ pub use fleet::past::{OldRoster, dropped_field};
 pub use fleet::phase::{Block, Phase, PhaseKind, Phases};
 pub use fleet::timing::Timing;
 pub use fleet::{Fleet, FleetError, ROVER_SPEED_M_S, quorum_of};
+pub use node::air::Measured;
 pub use node::epochs::{Recent, taken_back_from};
 pub use node::status::{Event, NodeStatus};
 pub use node::work::{Work, Worked};

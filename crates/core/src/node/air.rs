@@ -19,7 +19,7 @@ pub(super) struct Ending {
 }
 
 /// Gauges, and a hash of the fence and the place that they were measured for.
-pub(super) type Measured = ([u8; 32], Gauges);
+pub type Measured = ([u8; 32], Gauges);
 
 impl Node {
     /// On a fence, what the radio does in the block that the station has advanced to, or in one that a
@@ -47,6 +47,9 @@ impl Node {
     /// out. The station plays later runs as it would have, but enters none. An algorithm's time depends
     /// on the inputs, so no fixed station's plan may wait for it.
     pub fn keep_air(&mut self, time: Time) {
+        if self.fleet.fence().is_some() && self.work_due(time).is_none() {
+            self.advance(time);
+        }
         let Time::At { run, slot } = time else {
             return;
         };
@@ -124,13 +127,14 @@ impl Node {
         self.ahead.or(self.now)
     }
 
-    pub(super) fn measured(&self) -> Option<Measured> {
+    /// What a fixed station had measured by the end of its last run. It saves that by itself.
+    pub fn measured(&self) -> Option<Measured> {
         let gauges = self.carrier.as_ref()?.gauges()?.clone();
         Some((self.post()?, gauges))
     }
 
-    /// Gauges of another fence or place are of no use.
-    pub(super) fn take_measured(&mut self, measured: Option<Measured>) {
+    /// Takes those of another node, before its first run, unless they are for another fence or place.
+    pub fn take_measured(&mut self, measured: Option<Measured>) {
         let measured = measured.filter(|it| Some(it.0) == self.post());
         if let Some((carrier, (_, gauges))) = self.carrier.as_mut().zip(measured) {
             carrier.hold_gauges(gauges);

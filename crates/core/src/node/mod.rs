@@ -1,4 +1,4 @@
-mod air;
+pub(crate) mod air;
 mod clients;
 pub(crate) mod epochs;
 mod run;

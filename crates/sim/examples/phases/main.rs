@@ -1,8 +1,7 @@
-//! Plays runs on the fence, and prints each phase beside its floor, and what the runs achieved.
+//! Plays runs on the fence, and prints each phase, and what the runs achieved.
 //!
 //! `cargo run --release -p quiet-mesh-sim --example phases -- --help`
 
-mod floor;
 mod play;
 
 use std::collections::BTreeMap;
@@ -10,9 +9,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use clap::{Parser, ValueEnum};
-use quiet_mesh_core::{Census, PhaseKind, Timing};
+use quiet_mesh_core::{Census, Timing};
 use quiet_mesh_scenario::generate::CanyonRecipe;
-use quiet_mesh_scenario::{FenceLayout, RadioProfile, Scenario};
+use quiet_mesh_scenario::{RadioProfile, Scenario};
 use rayon::prelude::*;
 
 use self::play::{Sample, play};
@@ -25,12 +24,14 @@ struct Options {
     rovers: usize,
     #[arg(long, default_value_t = 30.0)]
     km: f64,
-    /// One row of listeners, down the middle.
-    #[arg(long)]
-    floor_fence: bool,
     /// The relays' own range, in metres.
     #[arg(long)]
-    masts: Option<f64>,
+    reach: Option<f64>,
+    #[arg(long)]
+    colours: Option<u8>,
+    /// The deviation of the logarithm of each path's range.
+    #[arg(long, default_value_t = 0.0)]
+    shadowing: f64,
     #[arg(long, default_value = "reference")]
     radio: String,
     /// The rovers on each spot. They drive to new spots before every run.
@@ -98,14 +99,22 @@ fn scenario(options: &Options, seed: u64) -> Result<Scenario> {
     scenario.class.radio = RadioProfile::named(&options.radio)
         .map_err(|it| anyhow!(it))?
         .radio;
-    scenario.relays.relay_range_m = options.masts;
-    scenario.impairments.position_error_m = 5.0;
-    scenario.lay_fence(match options.floor_fence {
-        true => FenceLayout::Floor,
-        false => FenceLayout::Sides,
-    })?;
-    scenario.staff_spares()?;
+    (scenario.relays.relay_range_m, scenario.relays.colours) = (options.reach, options.colours);
+    (scenario.impairments.shadowing, scenario.ground_seed) = (options.shadowing, seed);
+    scenario.lay_fence()?;
     Ok(scenario)
+}
+
+fn print_phases(timing: &Timing) {
+    let mut kinds = BTreeMap::<_, (u64, usize, u64)>::new();
+    for phase in timing.phases() {
+        let (slots, len, ns) = kinds.entry(phase.kind).or_default();
+        (*slots, *len, *ns) = (*slots + phase.slots(), phase.frame_len, *ns + phase.ns());
+    }
+    println!(" slots  frame       ms");
+    for (kind, (slots, len, ns)) in kinds {
+        println!("{slots:>6} {len:>6} {:>8.1}  {kind:?}", ns as f64 / 1e6);
+    }
 }
 
 fn main() -> Result<()> {
@@ -120,7 +129,7 @@ fn main() -> Result<()> {
     let fleets: Vec<_> = seeds.into_par_iter().map(fleet).collect::<Result<_>>()?;
     let samples = Vec::from_iter(fleets.iter().flat_map(|it| &it.1));
     if options.phases {
-        floor::print(&fleets[0].0);
+        print_phases(&Timing::of(&fleets[0].0));
     }
     let timings = Vec::from_iter(fleets.iter().map(|it| Timing::of(&it.0)));
     let span = |figure: fn(&Timing) -> f64| {
@@ -134,12 +143,12 @@ fn main() -> Result<()> {
     let total = |figure: fn(&Sample) -> f64| samples.iter().map(|it| figure(it)).sum::<f64>();
     let share = |figure| 100.0 * total(figure) / total(|it| it.up as f64);
     println!(
-        "air {} s, deadline {} s; of the rovers up in {} runs, {:.2}% commit, {:.2}% were echoed, {:.2}% are members",
+        "{} stations, air {} s, deadline {} s; of the rovers up in {} runs, {:.2}% commit, {:.2}% are members",
+        span(|it| it.stations as f64),
         span(Timing::air_seconds),
         span(Timing::deadline_seconds),
         samples.len(),
         share(|it| it.commits as f64),
-        share(|it| it.echoed as f64),
         share(|it| it.members as f64),
     );
     println!(
@@ -163,22 +172,10 @@ fn main() -> Result<()> {
         *stalls.entry(format!("{stall:?}")).or_insert(0) += 1;
     }
     let mean_ms = |figure| 1e3 * total(figure) / samples.len() as f64;
-    let used = |phase| {
-        let mut shares = Vec::from_iter(samples.iter().filter_map(|it| it.used(phase)));
-        shares.sort_by(f64::total_cmp);
-        let at = |percent: usize| {
-            shares
-                .get(shares.len() * percent / 100)
-                .map_or(0.0, |it| 100.0 * it)
-        };
-        format!("{phase:?} {:.0}/{:.0}/{:.0}%", at(50), at(90), at(99))
-    };
     println!(
-        "  a rover sends for {:.1} ms and listens for {:.0} ms; used by half, 90% and 99% of runs: {}, {}; {} runs lost; {stalls:?}",
+        "  a rover sends for {:.1} ms and listens for {:.0} ms; {} runs lost; {stalls:?}",
         mean_ms(|it| it.transmit_s),
         mean_ms(|it| it.listen_s),
-        used(PhaseKind::Entries),
-        used(PhaseKind::Spread),
         samples.iter().filter(|it| it.commits == 0).count(),
     );
     Ok(())

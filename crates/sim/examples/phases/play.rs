@@ -1,16 +1,13 @@
 //! One fleet's runs, with every answer checked.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use petgraph::unionfind::UnionFind;
 use quiet_mesh_core::{
-    Algorithm, Change, Event, Fleet, Input, PhaseKind, Place, RadioUse, Role, Run, Stall,
-    StationId, Time,
+    Algorithm, Change, Event, Input, Place, RadioUse, Role, Stall, StationId, Time,
 };
 use quiet_mesh_scenario::{Link, Mesh, Scenario};
-use quiet_mesh_sim::air::{Medium, Reception};
+use quiet_mesh_sim::air::{Medium, Reception, Service};
 use quiet_mesh_sim::{Block, Power, Probe, Sim, player};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -26,44 +23,19 @@ pub struct Sample {
     /// Those that one piece of the fence served throughout with a quorum, and those of them that committed.
     pub owed: usize,
     pub owed_commits: usize,
-    pub echoed: usize,
     pub members: usize,
     pub stalls: Vec<Stall>,
     /// A rover's mean.
     pub transmit_s: f64,
     pub listen_s: f64,
-    /// For each block: its phase, and the rovers that still waited for something of it.
-    waiting: Vec<(PhaseKind, Vec<StationId>)>,
     radios: RadioUse,
-}
-
-impl Sample {
-    /// The share of a phase's blocks after which nothing more was gained.
-    pub fn used(&self, phase: PhaseKind) -> Option<f64> {
-        let blocks = self.waiting.iter().filter(|it| it.0 == phase);
-        let counts = Vec::from_iter(blocks.map(|it| it.1.len()));
-        let settled = counts.iter().position(|it| Some(it) == counts.last())?;
-        (self.commits > 0).then(|| settled as f64 / (counts.len() - 1) as f64)
-    }
 }
 
 impl Probe for Sample {
     fn plans(&mut self, block: Block<'_>) {
-        let (phase, mut waiting) = (block.layout.kind, Vec::new());
-        for (id, node) in block
-            .nodes
-            .iter()
-            .enumerate()
-            .filter(|it| !block.in_fence[it.0])
-        {
-            self.radios += RadioUse::of(&block.plans[id], &block.layout);
-            let cues = node.and_then(|node| node.cues());
-            waiting.extend(
-                cues.filter(|it| it.contends && it.seats.is_empty() || it.listens)
-                    .map(|_| id as StationId),
-            );
+        for (plan, _) in block.plans.iter().zip(block.in_fence).filter(|it| !it.1) {
+            self.radios += RadioUse::of(plan, &block.layout);
         }
-        self.waiting.push((phase, waiting));
     }
 
     fn needs(&self, _: Reception<'_>) -> bool {
@@ -98,7 +70,13 @@ pub fn play(
                 && sim.node(id).is_some_and(|it| !it.status().recovering)
         };
         let up = Vec::from_iter(rovers.iter().copied().filter(is_up));
-        let owed = owed(&fleet, (&mesh, run), &up, &failures);
+        let service = Service::new(fleet.fence().expect("it has one").fence(), &mesh);
+        let mut owed = service
+            .best_piece(&up, |id| failures.iter().all(|it| it.0 != id), |_, _| true)
+            .rovers;
+        if owed.len() < fleet.quorum() {
+            owed.clear();
+        }
         sample.owed = owed.len();
         for block in 0..fleet.timing().blocks_per_run() {
             let end_ns = fleet.timing().ns_at(fleet.timing().block(block).end_slot());
@@ -135,9 +113,6 @@ pub fn play(
             ensure!(decision.result["sum"] == sum, "a wrong sum");
             sample.members = up.iter().filter(|id| is_member(id)).count();
         }
-        let last_contest = sample.waiting.iter().rfind(|it| it.0 == PhaseKind::Entries);
-        let unheard = &last_contest.expect("a run has entries").1;
-        sample.echoed = up.iter().filter(|id| !unheard.contains(id)).count();
         sample.stalls = (up.iter())
             .filter_map(|&id| sim.node(id)?.status().last_run?.stall)
             .collect();
@@ -153,36 +128,6 @@ pub fn play(
         Ok(sample)
     };
     (0..options.runs).map(&mut play_run).collect()
-}
-
-/// Those of the rovers that are `up` whom relays with no failure join to a quorum.
-fn owed(
-    fleet: &Fleet,
-    (mesh, run): (&Mesh, Run),
-    up: &[StationId],
-    failures: &[(StationId, u64)],
-) -> Vec<StationId> {
-    let map = fleet.fence().expect("the scenario has a fence");
-    let is_up = |relay: usize| (failures.iter()).all(|it| it.0 != map.fence().relays[relay].id);
-    let mut pieces = UnionFind::new(map.shape().relays);
-    for relay in (0..map.shape().relays).filter(|&it| is_up(it)) {
-        (map.links(relay).iter().filter(|&&it| is_up(it)))
-            .for_each(|&it| _ = pieces.union(relay, it));
-    }
-    let mut served = BTreeMap::<usize, BTreeSet<StationId>>::new();
-    for &rover in up {
-        let fix = mesh.fix(rover, run);
-        for listener in map.listeners_for(fix) {
-            if map.speaking_range(listener, fix, is_up).is_some() {
-                served
-                    .entry(pieces.find(listener))
-                    .or_default()
-                    .insert(rover);
-            }
-        }
-    }
-    let quorum = served.into_values().find(|it| it.len() >= fleet.quorum());
-    quorum.into_iter().flatten().collect()
 }
 
 /// The rovers at new places, and the links with their loss.
@@ -223,8 +168,8 @@ fn mesh(scenario: &Scenario, options: &Options, rng: &mut StdRng) -> Mesh {
 /// Who fails in the next run, and when.
 fn failures(sim: &Sim, options: &Options, rng: &mut StdRng) -> Vec<(StationId, u64)> {
     let (fleet, timing) = (sim.fleet(), sim.fleet().timing());
-    let map = fleet.fence().expect("the scenario has a fence");
-    let (relays, deadline_ns) = (&map.fence().relays, timing.ns_at(timing.slots_per_run));
+    let layout = fleet.fence().expect("the scenario has a fence");
+    let (relays, deadline_ns) = (&layout.fence().stations, timing.ns_at(timing.slots_per_run));
     let stations = Vec::from_iter(0..timing.stations as StationId);
     let count = (options.down * stations.len() as f64).round() as usize;
     let struck = Vec::from_iter(stations.choose_multiple(rng, count));
@@ -237,14 +182,19 @@ fn failures(sim: &Sim, options: &Options, rng: &mut StdRng) -> Vec<(StationId, u
     let mut failures = Vec::from_iter(struck.into_iter().map(when));
     if options.root {
         failures.push((
-            relays[map.by_rank()[0]].id,
+            (0..)
+                .zip(relays)
+                .find(|it| layout.rank(it.0) == 0)
+                .expect("a centre")
+                .1
+                .id,
             rng.random_range(0..deadline_ns),
         ));
     }
-    let rock: Place = relays.choose(rng).expect("a fence has relays").place;
+    let rock: Place = relays.choose(rng).expect("a fence has relays").place();
     let buried = relays
         .iter()
-        .filter(|it| it.place.distance(rock) < options.rockfall / 2.0);
+        .filter(|it| it.place().distance(rock) < options.rockfall / 2.0);
     failures.extend(buried.map(|it| (it.id, 0)));
     failures
 }

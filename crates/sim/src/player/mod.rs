@@ -44,7 +44,7 @@ pub use observer::Observer;
 pub use report::{PlayReport, RunSummary};
 pub use script::time_of;
 use script::{Cue, Script};
-pub use simulated::{Simulated, rehearse, rehearse_after, rehearse_mid_season};
+pub use simulated::{Simulated, rehearse, rehearse_mid_season};
 pub use unscripted::{FaultAnswer, FaultRequest, FaultSource};
 pub use usage::ProcessUsage;
 

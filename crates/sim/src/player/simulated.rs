@@ -30,8 +30,7 @@ pub fn rehearse_mid_season(scenario: Scenario, setup: Setup, probe: &mut dyn Pro
     })
 }
 
-/// The same for a fleet that the caller may first `prepare`.
-pub fn rehearse_after(
+fn rehearse_after(
     scenario: Scenario,
     setup: Setup,
     probe: &mut dyn Probe,
