@@ -85,7 +85,7 @@ impl Tap {
             post_ids: post_ids.to_vec(),
             snaplen: options.snaplen.map_or(usize::MAX, |bytes| bytes as usize),
             start: Duration::from_nanos(run.saturating_mul(timing.period_ns)),
-            timing: *timing,
+            timing: timing.clone(),
             slot: 0,
             heard: BTreeMap::new(),
         })

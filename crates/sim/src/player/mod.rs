@@ -130,7 +130,7 @@ impl<'a, S: Backend> Player<'a, S> {
             for (station, how) in tick.exits {
                 self.mourn(station, &how)?;
             }
-            let is_retimed = self.script.retime(tick.timing);
+            let is_retimed = self.script.retime(&tick.timing);
             if is_retimed {
                 let slots_per_run = tick.timing.slots_per_run;
                 self.history.event(RecordedEvent::Retimed { slots_per_run });

@@ -146,9 +146,9 @@ impl Script {
     }
 
     /// Moves the cues to the same shares of a run of `timing`. Returns whether that is a new one.
-    pub fn retime(&mut self, timing: Timing) -> bool {
-        let old = std::mem::replace(&mut self.timing, timing);
-        if old == timing {
+    pub fn retime(&mut self, timing: &Timing) -> bool {
+        let old = std::mem::replace(&mut self.timing, timing.clone());
+        if old == *timing {
             return false;
         }
         let moved = |time| match time {
@@ -212,10 +212,10 @@ impl Script {
 #[test]
 fn a_deadline_stays_a_deadline_when_an_epoch_lengthens_the_run() {
     let [short, long] = [20, 90].map(|it| Timing::of(&quiet_mesh_core::Class::new(it, it, 2, 8)));
-    let mut script = Script::new(short, &[]);
+    let mut script = Script::new(short.clone(), &[]);
     script.take(Time::BeforeFirstRun);
     script.add_run(0);
-    assert!(!script.retime(short) && script.retime(long));
+    assert!(!script.retime(&short) && script.retime(&long));
     assert!(script.next_time() < before(1, &long));
     assert_eq!(script.next_hold(false), before(1, &long));
 }
