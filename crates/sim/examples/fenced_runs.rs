@@ -56,7 +56,10 @@ fn main() {
         setting("metres", 30_000),
     );
     let design = match setting("callers", 0) {
-        0 => Design::default(),
+        0 => Design {
+            callers: setting("c", 2),
+            ..Design::default()
+        },
         k => Design::reference(k),
     };
     // A fence takes seconds to lay, so `fence=FILE` keeps it.
@@ -75,9 +78,17 @@ fn main() {
         max_frame_len: setting("longest", RadioRate::REFERENCE.max_frame_len),
     };
     let (rovers, fixed) = (setting("rovers", 800), fence.stations.len());
+    let shadowing = setting("shadowing", 0.0);
+    let fence = if shadowing > 0.0 && setting("sounded", true) {
+        fence.sounded(|a, b| {
+            a.place().distance(b.place()) / air::shadow(shadowing, 0, a.id.into(), b.id.into())
+        })
+    } else {
+        fence
+    };
     let site = Site::new(fence.clone(), rovers, radio);
     let loss = setting("loss", 0.1);
-    let site = site.rough(setting("shadowing", 0.0), setting("measured", 60), loss);
+    let site = site.rough(setting("shadowing", 0.0), setting("measured", 0), loss);
     let mut stages = BTreeMap::new();
     for it in site
         .timetable

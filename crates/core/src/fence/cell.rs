@@ -7,8 +7,8 @@ use super::weak::{ORIGIN, Witnesses, surely_covered};
 use super::{Design, Fence, Index, Ladder, MAX_CALLERS, Step, decibels, range_ratio};
 use crate::basics::vector::Vector;
 
-/// A caller's power may have risen by this much since it was measured.
-const DRIFT_DB: f64 = 0.5;
+/// A caller's power may be this much more than it was measured at, or than is stated until then.
+const DRIFT_DB: f64 = 1.0;
 
 /// A station's answer to a roll call.
 ///
@@ -27,7 +27,8 @@ pub struct Answer {
 pub struct Caller {
     /// Which it is.
     pub station: Index,
-    /// Its step, which reaches all of the hole and no other weak ground.
+    /// Its step, which reaches all of the hole and no other weak ground. Within that it goes as far as
+    /// any invited rover is heard, since a post that is deafer than was allowed for has a wider hole.
     pub call: Step,
 }
 
@@ -136,9 +137,9 @@ impl Fence {
         let luck = luck(&design, &mut losses_db);
         let deaf = range_ratio(-design.deaf_db);
         let overshoot = ladder.ratio(3) * range_ratio(DRIFT_DB);
-        // Far enough for the long call, and for any caller that reaches a hole of half a range.
+        // Far enough for the long call, and for any caller that goes as far.
         let furthest_m = standby.iter().map(|it| it.at.length()).fold(0.0, f64::max);
-        let call_m = (furthest_m + design.range_m / 2.0 + 4.0 * design.error_m()) / deaf;
+        let call_m = furthest_m + 2.0 * design.range_m;
         let extent_m =
             (furthest_m + call_m * overshoot).max(2.0 * design.range_m * ladder.ratio(1));
         // Another open listener must not hear this cell, though no weak ground may mark its place.
@@ -226,15 +227,16 @@ impl Cell {
             }
         }
 
-        let mut chosen = [Caller::default(); MAX_CALLERS];
-        for ((chosen, caller), span_m) in chosen.iter_mut().zip(callers).zip(calls_m) {
-            *chosen = self.caller(caller, span_m).ok_or(Shut::Caller)?;
-        }
         let loudest = ladder.short_of(room_m).ok_or(Shut::NoRoom)?;
         let furthest_m = heard_m.min(ladder.range_m(loudest) - design.range_m) - design.travel_m;
         let invitation = ladder.short_of(furthest_m).ok_or(Shut::NoRoom)?;
         let invitation_m = ladder.range_m(invitation);
-        let call = ladder.reaching(invitation_m + design.travel_m + design.range_m);
+        let rovers_m = invitation_m + design.travel_m + design.range_m;
+        let call = ladder.reaching(rovers_m);
+        let mut chosen = [Caller::default(); MAX_CALLERS];
+        for ((chosen, caller), span_m) in chosen.iter_mut().zip(callers).zip(calls_m) {
+            *chosen = self.caller(caller, span_m, rovers_m).ok_or(Shut::Caller)?;
+        }
         debug_assert!(invitation_m + hole_m <= design.range_m);
         debug_assert!(invitation_m + design.range_m <= room_m);
         Ok(Opening {
@@ -247,15 +249,23 @@ impl Cell {
         })
     }
 
-    /// The lowest step that surely goes `least_m`, if it surely does not go `most_m`. It is counted
-    /// from the answer's step, which spanned the path.
-    fn caller(&self, caller: &Standby, (least_m, most_m): (f64, f64)) -> Option<Caller> {
+    /// The highest step that surely does not go `most_m`, if it surely goes `least_m`. It need not go
+    /// over `rovers_m` past the listener. It is counted from the answer's step, which spanned the path.
+    fn caller(
+        &self,
+        caller: &Standby,
+        (least_m, most_m): (f64, f64),
+        rovers_m: f64,
+    ) -> Option<Caller> {
         let (apart_m, error_m) = (caller.at.length(), self.design.error_m());
-        let steps = self.ladder.steps_for(least_m / (apart_m - error_m));
-        let at_most_m = (apart_m + error_m) * caller.overshoot * self.ladder.ratio(steps);
-        let is_clear = at_most_m + error_m < most_m.min(self.extent_m - apart_m);
-        let call = self.ladder.shifted(caller.sent_at, steps);
-        call.filter(|_| is_clear).map(|call| Caller {
+        let (ladder, sent_at) = (&self.ladder, caller.sent_at);
+        let least = ladder.steps_for(least_m / (apart_m - error_m));
+        let clear_m = most_m.min(self.extent_m - apart_m) - error_m;
+        let too_loud = ladder.steps_for(clear_m / ((apart_m + error_m) * caller.overshoot));
+        let enough = ladder.reaching(apart_m + error_m + rovers_m);
+        let enough = enough.unwrap_or(ladder.top()).over(sent_at).max(least);
+        let call = ladder.shifted(sent_at, enough.min(too_loud.saturating_sub(1)))?;
+        (least < too_loud).then_some(Caller {
             station: caller.station,
             call,
         })

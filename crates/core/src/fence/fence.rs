@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ladder, Step};
+use super::{Ladder, Soundings, Step};
 use crate::basics::vector::Vector;
 use crate::{MAX_STATIONS, Place, StationId};
 
@@ -50,12 +50,12 @@ pub struct Design {
 }
 
 /// Listeners muffle, so that covers go 17% past them and an ordinary post finds no hole. Hiding is
-/// exact with any two stations gone, and with none gone for posts that hear 10% less far.
+/// exact with any two stations gone, and with none gone for posts that hear 10% less far. A deafer
+/// one finds a hole, where it learns nothing alone until the listener and both its callers are gone.
 /// `journal/thin-fence-muffled-listeners.md` has what each field costs in stations.
 impl Default for Design {
     fn default() -> Design {
         Design {
-            callers: 0,
             muffle: 11,
             backoff: 2,
             deaf_db: 1.5,
@@ -159,6 +159,8 @@ pub struct Fence {
     pub design: Design,
     /// Listeners and guards, in any order.
     pub stations: Vec<Station>,
+    /// The paths between them, if those have been measured.
+    pub soundings: Soundings,
 }
 
 /// A fence that cannot work.
@@ -188,6 +190,15 @@ pub enum FenceError {
 }
 
 impl Fence {
+    /// A fence that has been surveyed, and not [sounded](Self::sounded).
+    pub fn new(design: Design, stations: Vec<Station>) -> Fence {
+        Fence {
+            design,
+            stations,
+            soundings: Soundings::default(),
+        }
+    }
+
     /// The number of colours.
     pub fn colours(&self) -> u8 {
         let last = self.stations.iter().filter_map(|it| it.colour).max();

@@ -84,13 +84,13 @@ pub struct Gauges {
 }
 
 impl Gauges {
-    /// A station that has just been laid. It starts from what the survey leads it to expect.
+    /// A station that has just been laid. It starts from the soundings, or else from the survey.
     pub fn new(fence: &Fence, station: Index) -> Gauges {
         let ladder = fence.design.ladder();
         let stations = (0..).zip(&fence.stations);
         let listeners = stations.filter(|(index, it)| it.colour.is_some() && *index != station);
         let gauge = |listener| {
-            let clear = ladder.short_of(fence.offset(station, listener).length());
+            let clear = ladder.short_of(fence.path_m(station, listener));
             let clear = clear.map_or(-1, |it| it.0.into());
             Gauge {
                 clear,
@@ -145,8 +145,8 @@ impl Gauges {
     /// is a step louder, against drift and loss, and is not [learned](Self::learn) from.
     pub fn answers(&self, listener: Index, open: &[Index]) -> Option<[Answer; 2]> {
         let gauge = self.gauge(listener)?;
-        // A caller must not go too far, and only a step that is known to be clear bounds that.
-        let is_known = gauge.laid.is_some() && gauge.fall <= 4;
+        // A caller must not go too far, and a step that keeps being heard is no bound on that.
+        let is_known = gauge.fall <= 4;
         let (first, cover) = (self.step(gauge.reaching)?, self.cover(open)?);
         let steps = [first, self.step(gauge.reaching + 1).unwrap_or(first)];
         let answers = steps.map(|sent_at| Answer { sent_at, cover });

@@ -13,6 +13,7 @@ mod gauge;
 mod ladder;
 mod luck;
 mod roll;
+mod soundings;
 mod weak;
 
 pub use cell::{Answer, Caller, Cell, Opening, Shut};
@@ -20,3 +21,4 @@ pub use fence::{Design, Fence, FenceError, Index, MAX_CALLERS, Station};
 pub use gauge::Gauges;
 pub use ladder::{Ladder, PATH_LOSS_EXPONENT, Step, decibels, range_ratio};
 pub use roll::ROLL;
+pub use soundings::Soundings;

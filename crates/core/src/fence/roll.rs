@@ -25,11 +25,14 @@ impl Fence {
         // Then come those whose covers end closest, and last those out of reach.
         let standby = self.standby(listener, open);
         for (key, station) in &mut near {
-            let nearest_m = open.iter().map(|&it| self.apart_m(*station, it));
+            let path_m = self.path_m(*station, listener);
+            let nearest_m = open.iter().map(|&it| self.path_m(*station, it));
             if standby.contains(station) {
                 *key -= LUCK * reach_m;
-            } else if *key <= reach_m {
-                *key -= 0.99 * nearest_m.fold(*key, f64::min);
+            } else if path_m <= reach_m {
+                *key *= 1.0 - 0.99 * nearest_m.fold(path_m, f64::min) / path_m;
+            } else {
+                *key = path_m;
             }
         }
         near.sort_by(|a, b| a.0.total_cmp(&b.0));
@@ -64,6 +67,7 @@ impl Fence {
             return Vec::new();
         }
         let mut near = Vec::from_iter(self.near(listener, open));
+        near.retain(|it| self.path_m(it.1, listener) <= self.design.reach_m);
         near.sort_by(|a, b| a.0.total_cmp(&b.0));
         let nearest = near.iter().take(usize::from(self.design.callers) + 2);
         nearest.map(|it| it.1).collect()

@@ -92,7 +92,6 @@ fn a_station_finds_its_step_from_the_survey_and_again_after_a_jump_either_way() 
     ] {
         let roll_calls = (0..100).map(|seed| {
             let mut station = Station::laid(GUARD, shadowing_db, seed);
-            assert_eq!(station.gauges.answers(LISTENER, &[LISTENER]), None);
             if jump_db != 0.0 {
                 station.roll_calls(40);
                 station.losses_db[usize::from(LISTENER)] += jump_db;

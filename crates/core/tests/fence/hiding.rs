@@ -306,10 +306,7 @@ fn a_sliver_that_sampling_misses_shuts_the_cell() {
         let stations = (0..)
             .zip(places)
             .map(|(id, at)| Station::new(id, at, (id == 0).then_some(0)));
-        let fence = Fence {
-            design,
-            stations: stations.collect(),
-        };
+        let fence = Fence::new(design, stations.collect());
         let answer = Answer {
             sent_at: Step(170),
             cover: Step(174),

@@ -19,8 +19,8 @@ fn rows(design: Design, colours: u8, guards_m: f64, swing_m: f64) -> Fence {
         (place(guards_m / 2.0 * f64::from(nth), off_m), None)
     });
     let stations = listeners.chain(guards).zip(0..);
-    Fence {
+    Fence::new(
         design,
-        stations: Vec::from_iter(stations.map(|((at, colour), id)| Station::new(id, at, colour))),
-    }
+        Vec::from_iter(stations.map(|((at, colour), id)| Station::new(id, at, colour))),
+    )
 }

@@ -72,7 +72,7 @@ impl Rows {
             Station::new(id, near(Place { x_m, y_m }, 10.0, random), colour)
         };
         let stations = all.zip(0..).map(station).collect();
-        Fence { design, stations }
+        Fence::new(design, stations)
     }
 
     /// The share of the floor that is served on flat ground, over 128 roll calls for each seed.

@@ -111,7 +111,7 @@ impl Terrain {
             "a fence cannot have from {least} to {most} colours"
         );
         let stations = vec![Station::new(0, Place::default(), Some(most - 1))];
-        Fence { design, stations }.validate()?;
+        Fence::new(design, stations).validate()?;
         ensure!(
             (0.0..=0.3).contains(&aim.down_share) && (0.5..=0.999).contains(&aim.served_share),
             "a fence can be laid for 0 to 30% down, and to serve 50 to 99.9% of the floor"

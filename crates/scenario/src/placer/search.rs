@@ -259,10 +259,7 @@ impl<'a> Search<'a> {
             Station::new(id, place(new[nth].at), new[nth].colour.map(number))
         };
         let new = order.into_iter().zip(ids).map(station);
-        Fence {
-            design,
-            stations: self.standing.iter().copied().chain(new).collect(),
-        }
+        Fence::new(design, self.standing.iter().copied().chain(new).collect())
     }
 
     /// A short floor is laid more often, so that all verdicts are about as good.

@@ -111,10 +111,7 @@ fn a_guard_s_draw_follows_its_distance_from_the_listeners() {
     let stations = (0..)
         .zip(places)
         .map(|(id, (place, colour))| Station::new(id, at(place), colour));
-    let fence = Fence {
-        design: kit.design,
-        stations: stations.collect(),
-    };
+    let fence = Fence::new(kit.design, stations.collect());
     // Half the reach is 10 dB under one watt. The radio takes 34 mW to listen, and 74 to send.
     let draws_mw = kit.draws_mw(&fence).unwrap();
     assert_eq!(

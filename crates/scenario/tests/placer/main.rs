@@ -270,6 +270,7 @@ fn what_cannot_be_laid_is_refused_with_the_reason() {
             why(
                 plain(1e2),
                 Design {
+                    callers: 0,
                     muffle: 0,
                     backoff: 0,
                     ..design

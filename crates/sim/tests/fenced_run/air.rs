@@ -166,6 +166,12 @@ impl Played {
     }
 }
 
+pub fn shadow(shadowing: f64, seed: u64, from: usize, to: usize) -> f64 {
+    let [a, b] = [0, 1].map(|it| luck((seed, from.min(to), from.max(to), it)));
+    let normal = (-2.0 * a.ln()).sqrt() * (std::f64::consts::TAU * b).cos();
+    (shadowing * normal.min(4.0)).exp()
+}
+
 /// For each station, those that can reach it, each with the range that it needs.
 fn paths(site: &Site, trial: &Trial) -> Vec<Vec<(usize, f64)>> {
     let fence = site.layout.fence();
@@ -179,12 +185,10 @@ fn paths(site: &Site, trial: &Trial) -> Vec<Vec<(usize, f64)>> {
             design.range_m
         };
         let mut needed_m = places[from].distance(places[to]);
-        if site.shadowing > 0.0 && needed_m < 5.0 * reach_m {
+        if site.shadowing > 0.0 && needed_m < 8.0 * reach_m {
             // Rovers move between trials, and the fence stays.
             let seed = trial.seed * u64::from(from.max(to) >= fixed);
-            let [a, b] = [0, 1].map(|it| luck((seed, from.min(to), from.max(to), it)));
-            let normal = (-2.0 * a.ln()).sqrt() * (std::f64::consts::TAU * b).cos();
-            needed_m /= (site.shadowing * normal).exp();
+            needed_m /= shadow(site.shadowing, seed, from, to);
         }
         (from != to && needed_m <= reach_m).then_some((from, needed_m))
     };

@@ -29,7 +29,7 @@ fn fence(name: &str, design: Design) -> Fence {
     let rows: Vec<(f64, f64, Option<u8>)> = serde_json::from_value(fences[name].clone()).unwrap();
     let station = |(id, (x, y, colour))| Station::new(id, at(x / 10.0, y / 10.0), colour);
     let stations = (0..).zip(rows).map(station).collect();
-    Fence { design, stations }
+    Fence::new(design, stations)
 }
 
 fn trial(crowds: &str, seed: u64) -> Trial {
