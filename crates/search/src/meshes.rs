@@ -136,12 +136,12 @@ fn straight_fence(length_m: f64) -> Fence {
     let ends = [-200.0, 200.0].map(|y_m| row(-600.0, length_m + 600.0, f64::MAX, y_m));
     let guards = sides.into_iter().chain(ends).flatten().map(|it| (it, None));
     let stations = (0..).zip(listeners.chain(guards));
-    Fence {
-        design: Design::default(),
-        stations: Vec::from_iter(
+    Fence::new(
+        Design::default(),
+        Vec::from_iter(
             stations.map(|(id, (place, colour))| Station::new(id, place, colour)),
         ),
-    }
+    )
 }
 
 /// The ids of a fence's stations, from its centre outward.

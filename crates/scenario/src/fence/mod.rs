@@ -89,7 +89,18 @@ impl Scenario {
             let travel_m = ROVER_SPEED_M_S * Timing::of(&self.class).invited_seconds();
             design.travel_m = design.travel_m.max(travel_m.ceil());
         }
-        (!stations.is_empty()).then_some(Fence { design, stations })
+        (!stations.is_empty()).then(|| self.commissioned(Fence::new(design, stations)))
+    }
+
+    /// Measures the paths between fixed stations, as a crew would, where they are not the survey's.
+    fn commissioned(&self, fence: Fence) -> Fence {
+        if self.impairments.shadowing == 0.0 {
+            return fence;
+        }
+        fence.sounded(|a, b| {
+            let ends = [a, b].map(|it| (it.id.into(), self.stations[usize::from(it.id)].place));
+            self.impairments.path_m(ends, self.ground_seed)
+        })
     }
 
     /// Each listener's own colour, or else the one that is least crowded there.
