@@ -98,6 +98,13 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// What the station has to pass on of an announcement, from the next run on.
     fn ask_for_parcels(&mut self, _news: Option<crate::News>) {}
 
+    /// See [`Node::announce`](crate::Node::announce).
+    fn announce(&mut self, _announcements: &[&[u8]]) {}
+
+    fn take_announcements(&mut self) -> Vec<Vec<u8>> {
+        Vec::new()
+    }
+
     /// How far the last run got.
     fn last_report(&self) -> Option<&RunReport>;
 
@@ -111,6 +118,7 @@ dyn_clone::clone_trait_object!(Carrier);
 pub(crate) fn carrier_of(fleet: &Arc<Fleet>, id: StationId, salt: u64) -> Option<Box<dyn Carrier>> {
     match (fleet.roles().get(usize::from(id))?, fleet.fence()) {
         (Role::Rover, None) => Some(Box::new(Gossiper::new(fleet.clone(), id))),
+        (_, Some(_)) => Some(Box::new(fenced::Fenced::new(fleet, id, salt)?)),
         _ => None,
     }
 }

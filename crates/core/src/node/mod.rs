@@ -223,6 +223,16 @@ impl Node {
         }
     }
 
+    /// On a fence, passes these announcements on to every station, in each run until the next call.
+    pub fn announce(&mut self, announcements: &[&[u8]]) {
+        (self.carrier.iter_mut()).for_each(|it| it.announce(announcements));
+    }
+
+    /// The others that the last run on a fence has brought. Nothing has checked them.
+    pub fn take_announcements(&mut self) -> alloc::vec::Vec<alloc::vec::Vec<u8>> {
+        (self.carrier.as_mut()).map_or(vec![], |it| it.take_announcements())
+    }
+
     /// Whether the run can do without this station's frame in `slot`.
     pub fn spares(&self, slot: Slot) -> bool {
         self.active().is_none_or(|carrier| carrier.spares(slot))

@@ -10,6 +10,7 @@ use alloc::vec::Vec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::bits::{BitReader, BitWriter};
 use super::echelon::Equation;
 use super::mix::mix;
 
@@ -27,6 +28,9 @@ pub(crate) const GENERATION: usize = u32::BITS as usize;
 /// The most pieces of one blob.
 pub(crate) const MAX_PIECES: usize = 1 << 12;
 
+const COUNT_BITS: u32 = MAX_PIECES.ilog2();
+const GENERATION_BITS: u32 = (MAX_PIECES / GENERATION).ilog2();
+
 /// The XOR of some pieces of one generation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Combination {
@@ -36,7 +40,7 @@ pub(crate) struct Combination {
 }
 
 /// What one frame carries of a blob of `count` pieces.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Share {
     pub count: usize,
     /// Whether the sender holds the whole blob, and so has checked it.
@@ -70,9 +74,37 @@ pub(crate) struct Gap {
 }
 
 impl Share {
-    /// Its first piece.
-    pub fn row(&self) -> usize {
-        self.generation * GENERATION + self.combination.pieces.trailing_zeros() as usize
+    /// The bits before its bytes.
+    pub const HEAD: u32 = 1 + COUNT_BITS + GENERATION_BITS + GENERATION as u32;
+
+    /// Which sum it is, without the bytes.
+    pub fn bare(&self) -> Share {
+        let (pieces, bytes) = (self.combination.pieces, Vec::new());
+        let combination = Combination { pieces, bytes };
+        Share {
+            combination,
+            ..*self
+        }
+    }
+
+    pub fn write(&self, bits: &mut BitWriter) {
+        bits.put(self.is_whole.into(), 1);
+        bits.put(self.count as u64 - 1, COUNT_BITS);
+        bits.put(self.generation as u64, GENERATION_BITS);
+        bits.put(self.combination.pieces.into(), GENERATION as u32);
+        bits.put_bytes(&self.combination.bytes);
+    }
+
+    pub fn read(bits: &mut BitReader, piece_len: usize) -> Option<Share> {
+        Some(Share {
+            is_whole: bits.take_flag(),
+            count: bits.take(COUNT_BITS) as usize + 1,
+            generation: bits.take(GENERATION_BITS) as usize,
+            combination: Combination {
+                pieces: bits.take(GENERATION as u32) as u32,
+                bytes: bits.take_bytes(piece_len)?.to_vec(),
+            },
+        })
     }
 }
 
@@ -113,12 +145,6 @@ impl Blob {
         })
     }
 
-    /// The pieces that `value` is packed in.
-    pub fn pieces_for(value: &impl Serialize, piece_len: usize) -> usize {
-        let len = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-        (HASH_LEN + len.expect("plain data")).div_ceil(piece_len)
-    }
-
     /// None unless the pieces are those that were packed under `label`.
     pub fn unpack<T: DeserializeOwned>(&self, label: &impl Serialize) -> Option<T> {
         let mut rows: Vec<_> = self
@@ -141,12 +167,12 @@ impl Blob {
         self.count
     }
 
-    /// The rows that it holds, each by its first piece.
-    pub fn rows(&self) -> impl Iterator<Item = usize> {
-        self.rows.keys().copied()
+    /// How many independent sums it holds.
+    pub fn rank(&self) -> usize {
+        self.rows.len()
     }
 
-    /// One of those rows. In a blob that was packed here, it is that piece alone.
+    /// One of those, by its first piece. In a blob that was packed here, it is that piece alone.
     pub fn row(&self, index: usize) -> Option<Share> {
         Some(Share {
             count: self.count,
@@ -175,6 +201,27 @@ impl Blob {
     /// a neighbour that is one step behind lacks.
     pub fn share(&self, generation: usize, draw: u64) -> Option<Share> {
         self.share_for(generation, &[], draw)
+    }
+
+    /// A random combination that is news to `part`, which holds some of this blob, if any can be.
+    pub fn share_beyond(&self, part: &Blob, draw: u64) -> Option<Share> {
+        let rows = || self.rows.keys().copied();
+        let new = Vec::from_iter(rows().filter(|it| !part.rows.contains_key(it)));
+        let choice = (draw >> 32) as usize;
+        let Some(&row) = choice.checked_rem(new.len()).map(|it| &new[it]) else {
+            let row = rows().nth(choice.checked_rem(self.rank())?)?;
+            return self.share(row / GENERATION, draw);
+        };
+        let (mut share, first) = (self.share(row / GENERATION, draw)?, row - row % GENERATION);
+        if (share
+            .bare()
+            .combination
+            .eliminate(|it| part.rows.get(&(first + it))))
+        .is_none()
+        {
+            share.combination.add(&self.rows[&row]);
+        }
+        Some(share)
     }
 
     /// What it lacks of the first generation that is not whole.

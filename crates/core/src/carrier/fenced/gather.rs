@@ -1,4 +1,5 @@
-//! How rows travel to the root: rovers' entries, or their votes, which are rows of no bytes.
+//! How rows travel to the root: rovers' entries, or their votes, which are rows of no bytes. After
+//! the rovers' numbers come the places for asks, and a row of no bytes for each relay that is up.
 //!
 //! A relay keeps every row that it hears, with how near the root anyone has sent it. Each turn goes
 //! to the rows that it brings furthest. So whoever has a lost row sends it next, and no link is named.
@@ -7,8 +8,11 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 
-use crate::schedule::cells::widths::{COUNT, DISTANCE, LEN};
-use crate::wire::bits::{BitReader, BitWriter};
+use super::archive::Ask;
+use crate::book::hash;
+use crate::cells::widths::{ASKS, COUNT, EXCESS, LEN};
+use crate::fence::Index;
+use crate::wire::bits::{BitReader, BitWriter, width_of};
 
 /// In tens of metres. A row that a relay has sent counts as this much further on, so others get a turn.
 const REPEAT: i32 = 10;
@@ -17,7 +21,8 @@ const REPEAT: i32 = 10;
 #[derive(Clone)]
 pub struct Gather {
     rovers: usize,
-    rows: BTreeMap<u16, Held>,
+    numbers: usize,
+    rows: BTreeMap<usize, Held>,
 }
 
 #[derive(Clone)]
@@ -28,24 +33,63 @@ struct Held {
 }
 
 impl Gather {
-    pub(super) fn new(rovers: usize) -> Gather {
-        let rows = BTreeMap::new();
-        Gather { rovers, rows }
+    pub(super) fn of_entries(rovers: usize, stations: usize) -> Gather {
+        Gather {
+            numbers: rovers + ASKS + stations,
+            ..Gather::of_votes(rovers)
+        }
+    }
+
+    pub(super) fn of_votes(rovers: usize) -> Gather {
+        Gather {
+            rovers,
+            numbers: rovers,
+            rows: BTreeMap::new(),
+        }
     }
 
     /// In ascending order of rover.
     pub fn rows(&self) -> impl ExactSizeIterator<Item = (u16, &[u8])> {
-        self.rows.iter().map(|(&rover, it)| (rover, &*it.bytes))
+        let rows = self.rows.range(..self.rovers);
+        Vec::from_iter(rows.map(|(&rover, it)| (rover as u16, &*it.bytes))).into_iter()
+    }
+
+    /// Equal asks share a place, so they cost a few rows however many ask. The oldest keeps it.
+    pub(super) fn add_ask(&mut self, ask: Ask) {
+        let place = self.rovers + hash(&ask) as usize % ASKS;
+        self.take(place, &ask.to_bytes(), i32::MAX);
+    }
+
+    pub(super) fn asks(&self) -> impl Iterator<Item = Ask> {
+        let rows = self.rows.range(self.rovers..self.first_station());
+        rows.filter_map(|it| Ask::from_bytes(&it.1.bytes))
+    }
+
+    pub(super) fn add_station(&mut self, station: Index) {
+        self.take(self.first_station() + usize::from(station), &[], i32::MAX);
+    }
+
+    pub(super) fn has_station(&self, station: usize) -> bool {
+        self.rows.contains_key(&(self.first_station() + station))
+    }
+
+    fn first_station(&self) -> usize {
+        self.rovers + ASKS
+    }
+
+    /// Whether it has a row that nobody has sent from as near the root as this `distance`.
+    pub(super) fn has_news(&self, distance: u16) -> bool {
+        self.rows.values().any(|it| it.front > distance.into())
     }
 
     /// Takes a row from the relay's own cell.
     pub(super) fn add(&mut self, rover: u16, bytes: &[u8]) {
-        self.take(rover, bytes, i32::MAX);
+        self.take(rover.into(), bytes, i32::MAX);
     }
 
     /// Of two copies of one rover, every relay keeps the same one's row.
-    fn take(&mut self, rover: u16, bytes: &[u8], front: i32) {
-        let held = self.rows.entry(rover).or_insert_with(|| Held {
+    fn take(&mut self, number: usize, bytes: &[u8], front: i32) {
+        let held = self.rows.entry(number).or_insert_with(|| Held {
             bytes: bytes.to_vec(),
             front,
         });
@@ -55,93 +99,106 @@ impl Gather {
         }
     }
 
-    /// The rovers whose rows go in the next frame, which has `room` bits after its head. Ascending.
-    fn due(&self, room: usize) -> Vec<u16> {
+    /// The rows that go in the next frame, which has `room` bits after its head. Ascending.
+    fn due(&self, room: usize) -> Vec<usize> {
         let mut keen = Vec::from_iter(&self.rows);
         keen.sort_by_key(|it| Reverse(it.1.front));
-        let usual = keen.first().map_or(0, |it| it.1.bytes.len());
-        let (mut count, mut bytes, mut is_mixed) = (0, 0, false);
-        let fitting = keen.into_iter().take_while(|(_, it)| {
-            (count, bytes) = (count + 1, bytes + it.bytes.len());
-            is_mixed |= it.bytes.len() != usual;
-            let low = self.low_bits(count);
-            let numbers = count * (low as usize + 1) + ((self.rovers - count) >> low);
-            numbers + 8 * bytes + usize::from(is_mixed) * count * LEN as usize <= room
+        let (mut count, mut sized, mut bytes) = (0, 0, 0);
+        let (mut shortest, mut longest) = (usize::MAX, 0);
+        let fitting = keen.into_iter().take_while(|&(&number, it)| {
+            let len = it.bytes.len();
+            if number < self.first_station() {
+                (sized, shortest, longest) = (sized + 1, shortest.min(len), longest.max(len));
+            }
+            (count, bytes) = (count + 1, bytes + len);
+            let (low, excess) = (self.low_bits(count), longest.saturating_sub(shortest));
+            let numbers = count * (low as usize + 1) + ((self.numbers - count) >> low);
+            numbers + 8 * bytes + sized * width_of(excess as u64) as usize <= room
         });
         let mut due = Vec::from_iter(fitting.map(|it| *it.0));
         due.sort_unstable();
         due
     }
 
-    /// Of the Rice code for the gaps between so many rovers. With none, that is a bit for each rover.
+    /// Of the Rice code for the gaps between so many numbers. With none, that is a bit for each.
     fn low_bits(&self, count: usize) -> u32 {
-        (self.rovers / count.max(1)).max(1).ilog2()
+        (self.numbers / count.max(1)).max(1).ilog2()
     }
 
-    /// Writes the frame of a relay at this `distance` from the root.
-    pub(super) fn write(&self, distance: u16, bits: &mut BitWriter) {
-        bits.put(distance.into(), DISTANCE);
-        let due = self.due(bits.room() - (COUNT + LEN + 1) as usize);
-        let rows = || due.iter().map(|it| &self.rows[it].bytes);
-        let usual = rows().next().map_or(0, Vec::len);
-        let is_mixed = rows().any(|it| it.len() != usual);
+    pub(super) fn write(&self, bits: &mut BitWriter) {
+        let due = self.due(bits.room() - (COUNT + LEN + EXCESS) as usize);
+        let sized = due.iter().filter(|&&it| it < self.first_station());
+        let lens = sized.map(|it| self.rows[it].bytes.len() as u64);
+        let shortest = lens.clone().min().unwrap_or(0);
+        let excess = width_of(lens.max().unwrap_or(0) - shortest);
         bits.put(due.len() as u64, COUNT);
-        bits.put(usual as u64, LEN);
-        bits.put(is_mixed.into(), 1);
+        bits.put(shortest, LEN);
+        bits.put(excess.into(), EXCESS);
         let mut next = 0;
-        for (&rover, row) in due.iter().zip(rows()) {
-            bits.put_rice((rover - next).into(), self.low_bits(due.len()));
-            next = rover + 1;
-            bits.put(row.len() as u64, u32::from(is_mixed) * LEN);
-            row.iter().for_each(|&it| bits.put(it.into(), 8));
+        for &number in &due {
+            bits.put_rice((number - next) as u64, self.low_bits(due.len()));
+            next = number + 1;
+            if number < self.first_station() {
+                let row = &self.rows[&number].bytes;
+                bits.put(row.len() as u64 - shortest, excess);
+                row.iter().for_each(|&it| bits.put(it.into(), 8));
+            }
         }
     }
 
-    /// Notes that the relay has sent that frame, which had `room` bits after its head.
+    /// Notes that a relay at this `distance` has sent that frame, which had `room` bits after its head.
     pub(super) fn note_sent(&mut self, distance: u16, room: usize) {
-        for rover in self.due(room) {
-            let held = self.rows.get_mut(&rover).expect("it is due");
+        for number in self.due(room) {
+            let held = self.rows.get_mut(&number).expect("it is due");
             held.front = held.front.min(distance.into()) - REPEAT;
         }
     }
 
-    /// Writes which rovers it has no row of.
+    /// Writes which rows it lacks.
     pub(super) fn write_lacked(&self, bits: &mut BitWriter) {
-        let mut lacked = Gather::new(self.rovers);
-        let rovers = (0..self.rovers as u16).filter(|it| !self.rows.contains_key(it));
-        rovers.for_each(|it| lacked.add(it, &[]));
-        lacked.write(0, bits);
+        let mut lacked = Gather {
+            rows: BTreeMap::new(),
+            ..*self
+        };
+        let numbers = (0..self.numbers).filter(|it| !self.rows.contains_key(it));
+        numbers.for_each(|it| lacked.take(it, &[], 0));
+        lacked.write(bits);
     }
 
     /// The rows that the sender lacks go first in the next frame.
     pub(super) fn read_lacked(&mut self, bits: &mut BitReader) -> Option<()> {
-        self.read_each(bits, |gather, rover, _, _| {
-            (gather.rows.entry(rover)).and_modify(|it| it.front = i32::MAX);
+        self.read_each(bits, |gather, number, _| {
+            (gather.rows.entry(number)).and_modify(|it| it.front = i32::MAX);
         })
     }
 
-    pub(super) fn read(&mut self, bits: &mut BitReader) -> Option<()> {
-        self.read_each(bits, Gather::take)
+    /// Takes the frame of a relay at this `distance` from the root.
+    pub(super) fn read(&mut self, distance: u16, bits: &mut BitReader) -> Option<()> {
+        self.read_each(bits, |it, number, row| {
+            it.take(number, row, distance.into())
+        })
     }
 
     fn read_each(
         &mut self,
         bits: &mut BitReader,
-        take: impl Fn(&mut Self, u16, &[u8], i32),
+        take: impl Fn(&mut Self, usize, &[u8]),
     ) -> Option<()> {
-        let front = bits.take(DISTANCE) as i32;
-        let (count, usual, is_mixed) = (bits.take(COUNT), bits.take(LEN), bits.take_flag());
+        let (count, shortest) = (bits.take(COUNT) as usize, bits.take(LEN));
+        let excess = LEN.min(bits.take(EXCESS) as u32);
         let (mut next, mut row) = (0, Vec::new());
         for _ in 0..count {
-            let rover = next + bits.take_rice(self.low_bits(count as usize));
-            let len = if is_mixed { bits.take(LEN) } else { usual };
+            let number = next + bits.take_rice(self.low_bits(count)) as usize;
             row.clear();
-            row.extend((0..len).map(|_| bits.take(8) as u8));
-            if bits.is_past_end() || rover >= self.rovers as u64 {
+            if number < self.first_station() {
+                let len = shortest + bits.take(excess);
+                row.extend((0..len).map(|_| bits.take(8) as u8));
+            }
+            if bits.is_past_end() || number >= self.numbers {
                 return None;
             }
-            take(self, rover as u16, &row, front);
-            next = rover + 1;
+            take(self, number, &row);
+            next = number + 1;
         }
         Some(())
     }

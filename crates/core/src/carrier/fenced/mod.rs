@@ -1,19 +1,27 @@
-//! What stations say in a run on the fence: a [`Relay`] at each fixed station, and a [`Rover`].
+//! A run on the fence. A [`Relay`] is what a fixed station says in one run, and a [`Rover`] what a
+//! rover does.
 //!
-//! Entries and motions are bytes here, so a relay carries rows that it cannot read. Only the
-//! [`Clerk`] knows what they mean. See `journal/the-thin-carrier.md`.
+//! Entries and motions are bytes to them, so a relay carries rows that it cannot read. Only the
+//! [`Clerk`] lays them on the book.
 //!
-//! A driver calls `begin` with each block, and then takes the `plan`. It seals each `frame` for its
-//! slot and the station's `binding`, and lets a station `hear` only what opens under its own.
+//! `station.rs` drives them for a node: it calls `begin` with each block, and then takes the `plan`. It
+//! seals each `frame` for its slot and its `binding`, and lets them `hear` only what opens under that.
 
+mod archive;
+mod clerk;
+mod freight;
 mod gather;
 mod lock;
+mod member;
 mod naming;
+mod plain;
 mod relay;
 mod rover;
 mod seating;
 mod sign;
 mod spread;
+mod station;
+mod voices;
 
 pub use gather::Gather;
 pub use lock::{Lock, Offer};
@@ -22,6 +30,7 @@ pub use relay::Relay;
 pub use rover::Rover;
 pub use sign::Sign;
 pub use spread::Text;
+pub(super) use station::Fenced;
 
 /// What a relay asks of the book.
 pub trait Clerk {

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use super::Sign;
 use crate::book::hash;
 use crate::fence::Index;
-use crate::schedule::cells::widths::{DISTANCE, INDEX, LEN};
+use crate::schedule::cells::widths::{DISTANCE, INDEX, KEY, LEN};
 use crate::schedule::cells::{DEPUTIES, Layout};
 use crate::wire::bits::{BitReader, BitWriter};
 
@@ -25,6 +25,8 @@ pub(super) struct Naming {
     pub deputies: Vec<Sign>,
     /// To the root, by links that were heard, in tens of metres.
     pub distance: u16,
+    /// The key of the book that every deputy holds, or 0.
+    pub book: u64,
 }
 
 impl Naming {
@@ -52,20 +54,22 @@ impl Naming {
         }
         // A listener that hears nobody would draw every entry to itself, and lose them.
         let deputies = Vec::from_iter(chosen.into_iter().map(|it| it.1));
-        Naming::new(layout, deputies, 0).filter(|it| 2 * it.deputies.len() > DEPUTIES)
+        Naming::new(layout, deputies, 0, 0).filter(|it| 2 * it.deputies.len() > DEPUTIES)
     }
 
-    fn new(layout: &Layout, deputies: Vec<Sign>, distance: u16) -> Option<Naming> {
+    fn new(layout: &Layout, deputies: Vec<Sign>, distance: u16, book: u64) -> Option<Naming> {
         let rank = layout.rank(deputies.first()?.number(layout.shape().stations)?);
         Some(Naming {
             name: Name(u64::from(rank) << (u64::BITS - INDEX) | hash(&deputies) >> INDEX),
             deputies,
             distance,
+            book,
         })
     }
 
     pub fn write(&self, bits: &mut BitWriter) {
         bits.put(self.distance.into(), DISTANCE);
+        bits.put(self.book, KEY);
         bits.put(self.deputies.len() as u64, LEN);
         self.deputies.iter().for_each(|it| it.write(bits));
     }
@@ -73,12 +77,9 @@ impl Naming {
     /// As it stands for a relay that is `apart_m` from the sender.
     pub fn read(layout: &Layout, bits: &mut BitReader, apart_m: f64) -> Option<Naming> {
         let distance = (bits.take(DISTANCE) as u16).saturating_add(1 + (apart_m / 10.0) as u16);
-        let count = DEPUTIES.min(bits.take(LEN) as usize);
-        Naming::new(
-            layout,
-            (0..count).map(|_| Sign::read(bits)).collect(),
-            distance,
-        )
+        let (book, count) = (bits.take(KEY), DEPUTIES.min(bits.take(LEN) as usize));
+        let deputies = (0..count).map(|_| Sign::read(bits)).collect();
+        Naming::new(layout, deputies, distance, book)
     }
 
     pub fn is_better_than(&self, other: &Naming) -> bool {

@@ -3,20 +3,29 @@
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
 
+use super::archive::Ask;
+use super::freight::{Freight, Label, Way};
 use super::naming::Naming;
 use super::seating::Seating;
 use super::spread::Spread;
 use super::{Clerk, Gather, Lock, Offer, Sign, Text};
+use crate::Run;
 use crate::fence::{Gauges, Index, Step};
-use crate::schedule::cells::widths::{INDEX, LEN, ROWS_HEAD, STEP, VERDICT, WORD};
-use crate::schedule::cells::{Act, Block, DEPUTIES, Duty, Layout, Order, Stage, Timetable};
+use crate::schedule::cells::widths::{DISTANCE, INDEX, KEY, MARK, ROWS_HEAD, STEP, VERDICT, WORD};
+use crate::schedule::cells::{
+    Act, Block, CellDraws, DEPUTIES, Duty, Layout, Order, Stage, Timetable,
+};
 use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::blob::Share;
 use crate::wire::mix::mix;
-use crate::{Draws, Run};
 
 /// The grades of how well a deputy has heard. Of one grade, the earliest on the list is the author.
 const MERITS: usize = 8;
+
+/// The last echoes say who has the parcels. One alone might be lost.
+const GRANTING_ECHOES: usize = 2;
 
 /// A listener or a guard.
 #[derive(Clone)]
@@ -25,6 +34,7 @@ pub struct Relay {
     timetable: Arc<Timetable>,
     station: Index,
     salt: u64,
+    run: Run,
     sign: Sign,
     /// An earlier start may have locked a draft in this run.
     is_barred: bool,
@@ -33,6 +43,10 @@ pub struct Relay {
     /// With what this run has measured.
     gauges: Gauges,
     answered: BTreeMap<Index, Sign>,
+    /// The key of the newest book that it holds, and those of the `answered` that hold another.
+    pub(super) book: u64,
+    other_books: Vec<Sign>,
+    pub(super) freight: Freight,
     naming: Option<Naming>,
     seating: Seating,
     entries: Gather,
@@ -63,20 +77,24 @@ impl Relay {
             duty: Duty::new(layout.clone(), (station, salt), run, gauges.clone()),
             gauges,
             answered: BTreeMap::new(),
+            book: 0,
+            other_books: Vec::new(),
+            freight: Freight::default(),
             naming: None,
             seating: Seating::new(timetable.seats()),
-            entries: Gather::new(timetable.load().rovers),
+            entries: Gather::of_entries(timetable.load().rovers, layout.shape().stations),
             gathered: 0,
             merit: 0,
             draft: None,
             lock: None,
             spread: Spread::default(),
-            votes: Gather::new(timetable.load().rovers),
+            votes: Gather::of_votes(timetable.load().rovers),
             is_decided: false,
             layout,
             timetable,
             station,
             salt,
+            run,
         }
     }
 
@@ -91,6 +109,14 @@ impl Relay {
             Stage::Verdicts if !self.is_barred => {
                 self.naming =
                     Naming::of_root(&self.layout, self.station, self.sign, &self.answered);
+                if let Some(it) = &mut self.naming
+                    && !it.deputies.iter().any(|it| self.other_books.contains(it))
+                {
+                    it.book = self.book;
+                }
+            }
+            Stage::Echoes if block.nth + GRANTING_ECHOES >= self.timetable.contests() => {
+                self.seating.grant();
             }
             Stage::Pool => {
                 let deputies = self.naming.as_ref().map_or(&[][..], |it| &it.deputies);
@@ -133,8 +159,25 @@ impl Relay {
     }
 
     /// What the radio does in each slot of the block.
-    pub fn plan(&self, draws: &Draws) -> Vec<Act<Step>> {
-        self.duty.plan(&self.timetable, &self.block, draws)
+    pub fn plan(&self, draws: &dyn CellDraws) -> Vec<Act<Step>> {
+        self.plan_ahead(&self.block, draws)
+    }
+
+    /// The same for a later block that rests on the same roll call, as things stand.
+    pub(super) fn plan_ahead(&self, block: &Block, draws: &dyn CellDraws) -> Vec<Act<Step>> {
+        self.duty.plan(&self.timetable, block, draws)
+    }
+
+    /// Takes the entry of the rover that is parked as this station. The naming is over before a row
+    /// is sent, so it goes under one name.
+    pub(super) fn enter(&mut self, number: u16, row: &[u8], ask: Option<Ask>) {
+        self.entries.add(number, row);
+        ask.into_iter().for_each(|it| self.entries.add_ask(it));
+    }
+
+    /// Takes that rover's vote.
+    pub(super) fn cast_vote(&mut self, number: u16) {
+        self.votes.add(number, &[]);
     }
 
     /// What the block's frames are sealed for. With none, it sends filler and opens nothing.
@@ -143,6 +186,7 @@ impl Relay {
             Stage::Contest
             | Stage::Echoes
             | Stage::Reports
+            | Stage::Parcels
             | Stage::Gather
             | Stage::Pool
             | Stage::Offers
@@ -161,6 +205,7 @@ impl Relay {
                 let (sent_at, cover) = self.duty.roll_call().sending(offset)?;
                 bits.put(sent_at.0.into(), STEP);
                 bits.put(cover.map_or(0, |it| u64::from(it.0) + 1), STEP + 1);
+                bits.put(mark(self.book), MARK);
             }
             Stage::Verdicts => {
                 let verdict = self.duty.roll_call().verdict()?;
@@ -181,23 +226,35 @@ impl Relay {
             Stage::Invitations => {
                 bits.put(self.salt, WORD);
                 match self.block.nth {
-                    0 => bits.put(self.naming.as_ref()?.name.0, WORD),
+                    0 => {
+                        bits.put(self.naming.as_ref()?.name.0, WORD);
+                        bits.put(self.book.max(self.deputies_book()?), KEY);
+                    }
                     _ => bits.put(self.seating.given() as u64, WORD),
                 }
             }
-            Stage::Echoes => self.seating.write_echo(bits),
+            Stage::Echoes => {
+                let has_room = (self.timetable).has_room(self.block.nth, self.seating.given());
+                self.seating.write_echo(has_room, bits);
+            }
             Stage::Pool if asks(offset) => self.entries.write_lacked(bits),
-            Stage::Reports | Stage::Gather | Stage::Pool => {
-                self.entries.write(self.front(offset), bits)
+            Stage::Reports | Stage::Gather | Stage::Pool | Stage::Count | Stage::Delivery => {
+                let parcel = self.parcel(offset);
+                bits.put(self.front(offset).into(), DISTANCE);
+                bits.put(parcel.is_some().into(), 1);
+                match (parcel, self.block.stage) {
+                    (Some(it), _) => Freight::write(&it, bits),
+                    (None, Stage::Delivery) => return None,
+                    (None, Stage::Count) => self.votes.write(bits),
+                    (None, _) => self.entries.write(bits),
+                }
             }
             Stage::Offers => self.lock?.write_offer(bits)?,
             Stage::Locks => self.lock?.write_locked(bits)?,
             Stage::Launch => self.spread.write_piece(offset, bits)?,
             Stage::Spread => {
-                self.spread
-                    .write(self.distance(), offset, mix(self.salt, offset as u64), bits)?
+                (self.spread).write(self.distance(), offset, self.draw(offset), bits)?
             }
-            Stage::Count => self.votes.write(self.front(offset), bits),
             Stage::Decision if self.is_decided => {}
             _ => return None,
         }
@@ -210,11 +267,14 @@ impl Relay {
             self.front(offset),
             (8 * self.block.body_len).saturating_sub(ROWS_HEAD as usize),
         );
+        if let Some(parcel) = self.parcel(offset) {
+            return self.freight.note_sent(self.way(distance), &parcel);
+        }
         match self.block.stage {
             Stage::Echoes => self.seating.note_echoed(),
             Stage::Pool if asks(offset) => {}
             Stage::Reports | Stage::Gather | Stage::Pool => self.entries.note_sent(distance, room),
-            Stage::Spread => self.spread.note_sent(offset, mix(self.salt, offset as u64)),
+            Stage::Spread => self.spread.note_sent(offset, self.draw(offset)),
             Stage::Count => self.votes.note_sent(distance, room),
             _ => {}
         }
@@ -231,10 +291,14 @@ impl Relay {
         let from = sign.number(shape.stations);
         match self.block.stage {
             Stage::Contest => {
-                let len = bits.take(LEN) as usize;
-                self.entries.add(rover?, bits.take_bytes(len)?);
-                self.seating.hear(sign);
+                let [len, urgency] = self.timetable.load().entry_head().map(|it| bits.take(it));
+                let len =
+                    Some(len).filter(|&it| it as usize <= self.timetable.load().longest_row)?;
+                let row = Vec::from_iter((0..len).map(|_| bits.take(8) as u8));
+                self.enter(rover?, &row, Ask::read(bits));
+                self.seating.hear(sign, urgency as u8);
             }
+            Stage::Parcels => self.freight.read(None, false, bits)?,
             Stage::Poll => self.votes.add(rover?, &[]),
             Stage::RollCall => {
                 let sent_at = Step(bits.take(STEP) as u8);
@@ -245,6 +309,9 @@ impl Relay {
                     .hear(offset, from?, (sent_at, cover))
                 {
                     self.answered.insert(from?, sign);
+                    self.entries.add_station(from?);
+                    self.entries.add_station(self.station);
+                    (self.other_books).extend((bits.take(MARK) != mark(self.book)).then_some(sign));
                 }
             }
             Stage::Verdicts => {
@@ -257,7 +324,16 @@ impl Relay {
                 self.duty.hear_muster(from?)
             }
             Stage::Pool if asks(offset) => self.entries.read_lacked(bits)?,
-            Stage::Reports | Stage::Pool => self.entries.read(bits)?,
+            Stage::Reports | Stage::Gather | Stage::Pool | Stage::Count | Stage::Delivery => {
+                let (stage, distance) = (self.block.stage, bits.take(DISTANCE) as u16);
+                self.gathered += usize::from(stage == Stage::Gather);
+                let way = Some(self.way(distance));
+                match (bits.take_flag(), stage) {
+                    (true, _) => self.freight.read(way, stage == Stage::Delivery, bits)?,
+                    (false, Stage::Count) => self.votes.read(distance, bits)?,
+                    (false, _) => self.entries.read(distance, bits)?,
+                }
+            }
             Stage::Orders => {
                 let (listener, salt) = (from?, bits.take(WORD));
                 for nth in 1..shape.callers as u8 {
@@ -273,17 +349,12 @@ impl Relay {
                 }
             }
             Stage::Acknowledgements => self.duty.hear_acknowledgement(offset, from?),
-            Stage::Gather => {
-                self.gathered += 1;
-                self.entries.read(bits)?;
-            }
             Stage::Offers => self.lock.as_mut()?.read_offer(bits),
             Stage::Locks => self.lock.as_mut()?.read_locked(bits),
             Stage::Launch | Stage::Spread => {
                 self.spread
                     .read(self.distance(), from?, offset, body.len(), bits)?
             }
-            Stage::Count => self.votes.read(bits)?,
             Stage::Decision => self.is_decided = true,
             _ => {}
         }
@@ -313,9 +384,65 @@ impl Relay {
         &self.entries
     }
 
+    pub(super) fn station(&self) -> Index {
+        self.station
+    }
+
+    /// The votes that it has heard of.
+    pub(super) fn votes(&self) -> &Gather {
+        &self.votes
+    }
+
+    /// Whether a quorum has voted for the motion that it holds.
+    pub(super) fn is_decided(&self) -> bool {
+        self.is_decided && self.spread.motion().is_some()
+    }
+
+    /// The key of the book that every deputy holds, or 0.
+    pub(super) fn deputies_book(&self) -> Option<u64> {
+        Some(self.naming.as_ref()?.book)
+    }
+
+    /// The sum of a parcel that has this turn. What nobody else holds goes first, and then what the
+    /// turn brings nearer the root. Of each, rows go before parcels, for as long as they have their time.
+    fn parcel(&self, offset: usize) -> Option<(Label, Share)> {
+        let (front, draw) = (self.front(offset), self.draw(offset));
+        let reaches = 10.0 * f64::from(self.distance()) / self.layout.fence().design.reach_m;
+        let is_late = match self.block.stage {
+            Stage::Reports => false,
+            Stage::Gather => front < u16::MAX && self.timetable.rows_have_passed(offset, reaches),
+            Stage::Pool if !asks(offset) => true,
+            Stage::Delivery => return self.freight.due(Way::Outward, draw),
+            _ => return None,
+        };
+        let way = match () {
+            () if self.entries.has_news(u16::MAX) => return None,
+            () if self.freight.has_news(Way::Around) => Way::Around,
+            () if !is_late && self.entries.has_news(front) => return None,
+            () if self.freight.has_news(self.way(front)) => self.way(front),
+            () if self.block.stage == Stage::Pool || is_late && draw % 2 == 0 => Way::Around,
+            () => return None,
+        };
+        self.freight.due(way, mix(draw, 0))
+    }
+
+    /// Where a frame from this `distance` has taken a sum, as seen from here.
+    fn way(&self, distance: u16) -> Way {
+        match self.block.stage {
+            Stage::Delivery if distance >= self.distance() => Way::Outward,
+            Stage::Gather if distance <= self.distance() => Way::Inward,
+            _ => Way::Around,
+        }
+    }
+
+    fn draw(&self, offset: usize) -> u64 {
+        let own = mix(self.salt ^ self.run, self.station.into());
+        mix(own, self.block.first_slot + offset as u64)
+    }
+
     /// How near the root its frame brings a row. A first turn is quiet, and brings it no nearer.
     fn front(&self, offset: usize) -> u16 {
-        match self.block.stage != Stage::Pool && offset < self.layout.shape().first_turns() {
+        match self.block.stage.is_inward() && offset < self.layout.shape().first_turns() {
             true => u16::MAX,
             false => self.distance(),
         }
@@ -326,7 +453,22 @@ impl Relay {
     }
 }
 
-/// In the pool, the deputies ask in one round and hand over in the next.
+/// All that bears on entries, motions and votes.
+impl Hash for Relay {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.is_barred, self.naming.as_ref().map(|it| it.name)).hash(state);
+        (self.lock, self.spread.digest(), self.text().is_some()).hash(state);
+        (self.entries.rows().chain(self.votes.rows())).for_each(|it| it.hash(state));
+        (self.is_decided, &self.freight).hash(state);
+    }
+}
+
+/// Tells a book from the hundred before it, and from none.
+fn mark(book: u64) -> u64 {
+    book.min(1) + book % ((1 << MARK) - 1)
+}
+
+/// In the pool, the deputies ask in the first and the third round, and hand over in the others.
 fn asks(offset: usize) -> bool {
-    (offset / DEPUTIES).is_multiple_of(2)
+    [0, 2].contains(&(offset / DEPUTIES))
 }

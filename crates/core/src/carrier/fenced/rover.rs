@@ -3,15 +3,18 @@
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
 
-use super::seating::read_echo;
+use super::archive::Ask;
+use super::freight::{Freight, Label, Way};
+use super::seating::Echo;
 use super::spread::Spread;
 use super::{Name, Sign, Text};
-use crate::Draws;
 use crate::fence::Index;
-use crate::schedule::cells::widths::{LEN, WORD};
-use crate::schedule::cells::{Act, Block, Guest, Layout, Stage, Timetable, Turns};
+use crate::schedule::cells::widths::{DISTANCE, KEY, WORD};
+use crate::schedule::cells::{Act, Block, CellDraws, Guest, Layout, Stage, Timetable, Turns};
 use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::blob::Share;
 
 /// A listener is taken to be dead once two of its echoes in a row are missing. One alone might be lost.
 const MISSED_ECHOES: usize = 2;
@@ -27,6 +30,13 @@ pub struct Rover {
     block: Block,
     guest: Guest,
     entry: Option<Vec<u8>>,
+    /// What it says with its entry: how much it wants the parcels, and which results it lacks.
+    pub(super) urgency: u8,
+    pub(super) ask: Option<Ask>,
+    pub(super) freight: Freight,
+    pub(super) awaits_delivery: bool,
+    /// What it sends in each of its turns of the parcels.
+    parcels: BTreeMap<usize, (Label, Share)>,
     /// The best of the run's first invitations. It cannot change once the rover may have spoken.
     name: Option<Name>,
     cells: BTreeMap<Index, Cell>,
@@ -41,6 +51,10 @@ pub struct Rover {
 struct Cell {
     salt: u64,
     name: Name,
+    /// The key of the newest book that it or all deputies hold.
+    book: u64,
+    has_room: bool,
+    granted: Option<usize>,
     /// The rover's seat, and which echo it last heard.
     seat: Option<usize>,
     echoed: usize,
@@ -62,6 +76,11 @@ impl Rover {
             block: timetable.blocks()[0],
             guest: Guest::new(number, salt, layout.shape().colours),
             entry: None,
+            urgency: 0,
+            ask: None,
+            awaits_delivery: true,
+            freight: Freight::default(),
+            parcels: BTreeMap::new(),
             name: None,
             cells: BTreeMap::new(),
             has_heard_clone: false,
@@ -94,10 +113,10 @@ impl Rover {
     }
 
     /// What the radio does in each slot of the block.
-    pub fn plan(&self, draws: &Draws) -> Vec<Act<()>> {
+    pub fn plan(&self, draws: &dyn CellDraws) -> Vec<Act<()>> {
         let block = &self.block;
         let listens = match block.stage {
-            Stage::Contest | Stage::Poll => {
+            stage if stage.opens_cells() => {
                 return (self.guest).plan(&self.timetable, block, draws, |it, salt| {
                     self.turns(it, salt)
                 });
@@ -105,6 +124,9 @@ impl Rover {
             Stage::Invitations | Stage::Echoes => true,
             Stage::Spread => self.spread.motion().is_none(),
             Stage::Decision => self.spread.motion().is_some(),
+            Stage::Delivery => self.awaits_delivery,
+            // No invitation opens for a rover that has missed an epoch.
+            Stage::Notice => self.cells.is_empty(),
             _ => false,
         };
         vec![if listens { Act::Listen } else { Act::Sleep }; block.slots]
@@ -117,32 +139,74 @@ impl Rover {
             let (seat, seats) = (cell.seat?, cell.seats);
             return self.has_voted.then_some(Turns::Seated { seat, seats });
         }
+        if self.block.stage == Stage::Parcels {
+            return (cell.granted? == cell.seat?).then_some(Turns::Granted);
+        }
         let is_kept = |it: &Cell| it.seat.is_some() && it.echoed + MISSED_ECHOES >= self.block.nth;
-        let contends = self.entry.is_some() && !self.cells.values().any(is_kept);
+        // A second seat saves its vote if the first listener fails.
+        let seeks_another = cell.has_room && cell.seat.is_none();
+        let contends = self.entry.is_some() && (seeks_another || !self.cells.values().any(is_kept));
         (contends && Some(cell.name) == self.name).then_some(Turns::Contending)
     }
 
     /// What the block's frames are sealed for. With none, it opens nothing.
     pub fn binding(&self) -> Option<u64> {
         match self.block.stage {
-            Stage::Contest | Stage::Echoes => Some(self.name?.0),
+            Stage::Contest | Stage::Echoes | Stage::Parcels => Some(self.name?.0),
             Stage::Poll | Stage::Decision => self.spread.digest(),
             _ => Some(0),
         }
     }
 
-    /// Writes what it says in any slot that its plan gives it.
-    pub fn frame(&self, body: &mut [u8]) {
+    /// The listener that its frame at `offset` is for.
+    pub(super) fn listener_at(&self, offset: usize) -> Option<Index> {
+        self.guest.listener_at(offset)
+    }
+
+    /// Each seat that it holds, after its listener and that one's salt. None stands for that listener's parcels.
+    pub(super) fn seats(&self) -> impl Iterator<Item = (Index, u64, Option<usize>)> {
+        self.cells.iter().flat_map(|(&listener, it)| {
+            let seat = it.seat.filter(|&it| it < self.timetable.seats());
+            let parcels = seat
+                .filter(|_| seat == it.granted)
+                .map(|_| (listener, it.salt, None));
+            seat.map(|_| (listener, it.salt, seat))
+                .into_iter()
+                .chain(parcels)
+        })
+    }
+
+    /// The key of a book that the fence does not lack.
+    pub(super) fn fence_book(&self) -> Option<u64> {
+        self.cells.values().map(|it| it.book).max()
+    }
+
+    /// Chooses what to send at `offset` in the parcels. It hears nothing between its turns.
+    pub(super) fn wrap_parcel(&mut self, offset: usize, draw: u64) {
+        if let Some(parcel) = self.freight.due(Way::Around, draw) {
+            self.freight.note_sent(Way::Around, &parcel);
+            self.parcels.insert(offset, parcel);
+        }
+    }
+
+    /// Writes what it says at `offset` in the block, or returns None for filler.
+    pub fn frame(&self, offset: usize, body: &mut [u8]) -> Option<()> {
         let bits = &mut BitWriter::new(body);
         self.sign.write(bits);
-        if let Some(entry) = self
-            .entry
-            .as_ref()
-            .filter(|_| self.block.stage == Stage::Contest)
-        {
-            bits.put(entry.len() as u64, LEN);
-            bits.put_bytes(entry);
+        match self.block.stage {
+            Stage::Contest => {
+                let (entry, [len, urgency]) =
+                    (self.entry.as_ref()?, self.timetable.load().entry_head());
+                bits.put(entry.len() as u64, len);
+                bits.put(self.urgency.into(), urgency);
+                entry.iter().for_each(|&it| bits.put(it.into(), 8));
+                self.ask.iter().for_each(|it| it.write(bits));
+            }
+            Stage::Parcels => Freight::write(self.parcels.get(&offset)?, bits),
+            Stage::Poll if self.has_voted => {}
+            _ => return None,
         }
+        Some(())
     }
 
     /// Takes a frame that has opened at `offset` in the block.
@@ -162,6 +226,9 @@ impl Rover {
                         Cell {
                             salt,
                             name,
+                            book: bits.take(KEY),
+                            has_room: false,
+                            granted: None,
                             seat,
                             echoed,
                             seats,
@@ -180,9 +247,11 @@ impl Rover {
                 let cell = cell.filter(|it| Sign::new(from, stations, it.salt) == sign)?;
                 self.guest
                     .invite(&block, self.layout.colour(from)?, from, cell.salt);
-                cell.echoed = block.nth;
+                let echo = Echo::read(self.timetable.seats(), bits);
+                (cell.echoed, cell.has_room, cell.granted) =
+                    (block.nth, echo.has_room, echo.granted);
                 let rovers = self.timetable.load().rovers;
-                for (named, seat) in read_echo(bits) {
+                for (named, seat) in echo.seated {
                     if named == self.sign {
                         cell.seat = Some(seat);
                     } else if named.number(rovers) == self.sign.number(rovers) {
@@ -192,6 +261,10 @@ impl Rover {
             }
             Stage::Spread => self.spread.read(u16::MAX, from, offset, body.len(), bits)?,
             Stage::Decision => self.is_decided = true,
+            Stage::Delivery => {
+                bits.take(DISTANCE + 1);
+                self.freight.read(None, true, bits)?;
+            }
             _ => {}
         }
         Some(())
@@ -210,5 +283,14 @@ impl Rover {
     /// Whether a listener has seated another start under its number.
     pub fn has_heard_clone(&self) -> bool {
         self.has_heard_clone
+    }
+}
+
+/// All that bears on entries, motions and votes.
+impl Hash for Rover {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.is_barred, self.name, &self.entry).hash(state);
+        (self.cells.iter()).for_each(|(listener, it)| (listener, it.seat).hash(state));
+        (self.spread.digest(), self.text().is_some(), self.is_decided).hash(state);
     }
 }

@@ -1,23 +1,45 @@
 //! A listener's seats. Two rovers in one seat would show on the air, so one start of a listener gives
-//! each seat once, and a rover's seat holds only under that start's salt.
+//! each seat once, and its parcels once. A rover's seat holds only under that start's salt.
 
 use alloc::vec::Vec;
 
 use super::Sign;
-use crate::schedule::cells::widths::{ECHOED, SEAT};
+use crate::cells::widths::{ECHOED, seat};
 use crate::wire::bits::{BitReader, BitWriter};
 
 #[derive(Clone)]
 pub(super) struct Seating {
     seats: usize,
-    /// In the order of their seats, each with its echoes since it was last heard.
-    guests: Vec<(Sign, u32)>,
+    /// In the order of their seats.
+    guests: Vec<Seated>,
+    granted: Option<usize>,
+}
+
+#[derive(Clone)]
+struct Seated {
+    sign: Sign,
+    /// How much it wants the parcels.
+    urgency: u8,
+    /// Since it was last heard.
+    echoes: u32,
+}
+
+/// What a listener tells its cell after each contest.
+pub(super) struct Echo {
+    /// Whether rovers that have a seat elsewhere may seek one here too.
+    pub has_room: bool,
+    /// The seat that has the parcels.
+    pub granted: Option<usize>,
+    pub seated: Vec<(Sign, usize)>,
 }
 
 impl Seating {
     pub fn new(seats: usize) -> Seating {
-        let guests = Vec::new();
-        Seating { seats, guests }
+        Seating {
+            seats,
+            guests: Vec::new(),
+            granted: None,
+        }
     }
 
     /// The seats that it has given.
@@ -25,37 +47,57 @@ impl Seating {
         self.guests.len().min(self.seats)
     }
 
-    pub fn hear(&mut self, sign: Sign) {
-        match self.guests.iter_mut().find(|it| it.0 == sign) {
-            Some(known) => known.1 = 0,
-            None => self.guests.push((sign, 0)),
+    pub fn hear(&mut self, sign: Sign, urgency: u8) {
+        match self.guests.iter_mut().find(|it| it.sign == sign) {
+            Some(known) => known.echoes = 0,
+            None => self.guests.push(Seated {
+                sign,
+                urgency,
+                echoes: 0,
+            }),
         }
     }
 
+    /// Gives the parcels to the seat that wants them most, unless it has given them.
+    pub fn grant(&mut self) {
+        let keen = (0..self.given()).filter(|&it| self.guests[it].urgency > 0);
+        let keenest = keen.rev().max_by_key(|&it| self.guests[it].urgency);
+        self.granted = self.granted.or(keenest);
+    }
+
     /// All who come after the seats are gone share the next number, which no poll has.
-    pub fn write_echo(&self, bits: &mut BitWriter) {
+    pub fn write_echo(&self, has_room: bool, bits: &mut BitWriter) {
+        let width = seat(self.seats);
+        bits.put(has_room.into(), 1);
+        bits.put(self.granted.map_or(0, |it| it as u64 + 1), width);
         for place in self.due() {
-            bits.put(place.min(self.seats) as u64 + 1, SEAT);
-            self.guests[place].0.write(bits);
+            bits.put(place.min(self.seats) as u64 + 1, width);
+            self.guests[place].sign.write(bits);
         }
     }
 
     pub fn note_echoed(&mut self) {
-        self.due().into_iter().for_each(|it| self.guests[it].1 += 1);
+        (self.due().into_iter()).for_each(|it| self.guests[it].echoes += 1);
     }
 
     fn due(&self) -> Vec<usize> {
         let mut places = Vec::from_iter(0..self.guests.len());
-        places.sort_by_key(|&it| self.guests[it].1);
+        places.sort_by_key(|&it| self.guests[it].echoes);
         places.truncate(ECHOED as usize);
         places
     }
 }
 
-/// The rovers that an echo names, each with its seat.
-pub(super) fn read_echo(bits: &mut BitReader) -> impl Iterator<Item = (Sign, usize)> {
-    core::iter::from_fn(|| {
-        let seat = (bits.take(SEAT) as usize).checked_sub(1)?;
-        Some((Sign::read(bits), seat))
-    })
+impl Echo {
+    pub fn read(seats: usize, bits: &mut BitReader) -> Echo {
+        let take_seat = |bits: &mut BitReader| (bits.take(seat(seats)) as usize).checked_sub(1);
+        Echo {
+            has_room: bits.take_flag(),
+            granted: take_seat(bits),
+            seated: Vec::from_iter(core::iter::from_fn(|| {
+                let seat = take_seat(bits)?;
+                Some((Sign::read(bits), seat))
+            })),
+        }
+    }
 }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::book::hash;
 use crate::fence::Index;
-use crate::schedule::cells::widths::{self, COMBINATION, DISTANCE, PIECE_HEAD, PIECES, WORD};
+use crate::schedule::cells::widths::{DISTANCE, PIECE_HEAD, PROGRESS, WORD};
 use crate::wire::bits::{BitReader, BitWriter};
-use crate::wire::blob::{Blob, Combination, GENERATION, Share};
+use crate::wire::blob::{Blob, GENERATION, Share};
 use crate::wire::mix::mix;
 
 /// A neighbour that has been silent for so many slots holds nobody up.
@@ -117,11 +117,8 @@ impl Spread {
         bits.put(distance.into(), DISTANCE);
         bits.put(is_motion.into(), 1);
         bits.put(digest, WORD);
-        bits.put(self.blob.progress() as u64, PIECES + 1);
-        bits.put(share.count as u64 - 1, PIECES);
-        bits.put(share.generation as u64, widths::GENERATION);
-        bits.put(share.combination.pieces.into(), COMBINATION);
-        bits.put_bytes(&share.combination.bytes);
+        bits.put(self.blob.progress() as u64, PROGRESS);
+        share.write(bits);
         Some(())
     }
 
@@ -142,25 +139,10 @@ impl Spread {
         if *self.followed.get_or_insert(met) != met {
             return None;
         }
-        (self.progress).insert(from, (bits.take(PIECES + 1) as usize, offset));
-        let share = Share {
-            is_whole: true,
-            count: bits.take(PIECES) as usize + 1,
-            generation: bits.take(widths::GENERATION) as usize,
-            combination: Combination {
-                pieces: bits.take(COMBINATION) as u32,
-                bytes: bits.take_bytes(piece_len(body_len))?.to_vec(),
-            },
-        };
+        (self.progress).insert(from, (bits.take(PROGRESS) as usize, offset));
+        let share = Share::read(bits, piece_len(body_len))?;
         if is_beyond {
-            let combination = Combination {
-                pieces: share.combination.pieces,
-                bytes: Vec::new(),
-            };
-            self.passed.add(Share {
-                combination,
-                ..share
-            });
+            self.passed.add(share.bare());
         }
         if self.text.is_none() && self.blob.add(share) && self.blob.is_whole() {
             self.text = self.blob.unpack(&met.1);

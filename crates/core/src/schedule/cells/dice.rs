@@ -14,6 +14,19 @@ pub trait Dice {
     fn fraction(&mut self) -> f64;
 }
 
+/// The draws of each cell in which a station may call or speak.
+pub trait CellDraws {
+    /// None for a cell whose key it lacks.
+    fn of(&self, listener: crate::fence::Index) -> Option<&Draws>;
+}
+
+/// One key for all cells.
+impl CellDraws for Draws {
+    fn of(&self, _: crate::fence::Index) -> Option<&Draws> {
+        Some(self)
+    }
+}
+
 /// Whose dice they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Thrower {

@@ -4,9 +4,11 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::{Act, Block, DEPUTIES, KeyedDice, Layout, RollCall, Stage, Thrower, Timetable};
+use super::{
+    Act, Block, CellDraws, DEPUTIES, KeyedDice, Layout, RollCall, Stage, Thrower, Timetable,
+};
 use crate::fence::{Gauges, Index, Opening, Step};
-use crate::{Draws, Run, Slot};
+use crate::{Run, Slot};
 
 /// An order and its acknowledgement go so many steps over the answer's, which only just arrives.
 const LOUDER: u8 = 4;
@@ -147,7 +149,12 @@ impl Duty {
     }
 
     /// What the radio does in each slot of `block`, under the run's `draws`.
-    pub fn plan(&self, timetable: &Timetable, block: &Block, draws: &Draws) -> Vec<Act<Step>> {
+    pub fn plan(
+        &self,
+        timetable: &Timetable,
+        block: &Block,
+        draws: &dyn CellDraws,
+    ) -> Vec<Act<Step>> {
         assert_eq!(
             block.roll_call, self.pledges.roll_call,
             "the block has begun"
@@ -174,19 +181,19 @@ impl Duty {
         let or_listen = |step: Option<Step>| step.map_or(Act::Listen, Act::Frame);
         let calls = |offset: usize, listener, salt, nth| {
             let slot = block.first_slot + offset as Slot;
-            let dice = &mut KeyedDice::new(draws, slot, Thrower::Cell(listener), salt);
-            law.round(dice).calls(nth)
+            let dice = |draws| KeyedDice::new(draws, slot, Thrower::Cell(listener), salt);
+            (draws.of(listener)).is_some_and(|it| law.round(&mut dice(it)).calls(nth))
         };
         let act = |offset: usize| {
             let colour = offset % shape.colours;
             let order = self.pledges.orders.get(&colour);
             match block.stage {
-                Stage::Silence | Stage::Gossip | Stage::Parcels | Stage::Notice => Act::Sleep,
+                Stage::Silence | Stage::Gossip => Act::Sleep,
                 Stage::RollCall => match self.roll_call.sending(offset) {
                     None if !self.roll_call.awaits(offset) => Act::Sleep,
                     sending => or_listen(sending.map(|it| it.0)),
                 },
-                Stage::Verdicts => {
+                Stage::Verdicts | Stage::Notice => {
                     or_listen((layout.verdict_slot(self.station) == Some(offset)).then_some(top))
                 }
                 Stage::Muster => or_listen(
@@ -203,6 +210,7 @@ impl Duty {
                 Stage::Acknowledgements => {
                     let nth = 1 + offset / shape.colours % (shape.callers - 1);
                     let order = order.filter(|it| usize::from(it.nth) == nth);
+                    let order = order.filter(|it| draws.of(it.listener).is_some());
                     let step = order.and_then(|it| self.gauges.answer_step(it.listener));
                     or_listen(step.map(louder))
                 }
@@ -210,7 +218,7 @@ impl Duty {
                     let is_due = layout.echo_slot(self.station) == Some(offset % shape.echo_slots);
                     (open.filter(|_| is_due)).map_or(Act::Sleep, |it| Act::Frame(it.invitation))
                 }
-                Stage::Contest | Stage::Poll => match (open, order) {
+                Stage::Contest | Stage::Parcels | Stage::Poll => match (open, order) {
                     (Some(open), _) if own_colour == Some(colour) => {
                         match calls(offset, self.station, self.salt, 0) {
                             true => Act::Frame(open.call),
@@ -233,7 +241,8 @@ impl Duty {
                 | Stage::Gather
                 | Stage::Spread
                 | Stage::Count
-                | Stage::Decision => {
+                | Stage::Decision
+                | Stage::Delivery => {
                     let is_first = block.stage.is_inward() && offset < shape.first_turns();
                     let mut stations =
                         self.turns_of

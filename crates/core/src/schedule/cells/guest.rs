@@ -3,9 +3,9 @@
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
-use super::{Act, Block, KeyedDice, Round, Stage, Thrower, Timetable, Voice};
+use super::{Act, Block, CellDraws, KeyedDice, Round, Stage, Thrower, Timetable, Voice};
+use crate::Slot;
 use crate::fence::Index;
-use crate::{Draws, Slot};
 
 /// An invitation or an echo lets a rover speak for so many contests. A design's
 /// `travel_m` is how far a rover may move in them.
@@ -26,6 +26,8 @@ pub enum Turns {
         /// All that the listener has given.
         seats: usize,
     },
+    /// In every turn. No other rover may have been granted them.
+    Granted,
 }
 
 #[derive(Clone, Copy)]
@@ -70,13 +72,18 @@ impl Guest {
         );
     }
 
+    /// The listener whose cell it is in at this `offset` of a contest or a poll.
+    pub fn listener_at(&self, offset: usize) -> Option<Index> {
+        Some(self.invitations.get(&(offset % self.colours))?.listener)
+    }
+
     /// What the rover does in each slot of a contest or a poll. It is asked for its `turns` in the cell
     /// of each listener and salt, and may leave any out: a law holds for every crowd.
     pub fn plan(
         &self,
         timetable: &Timetable,
         block: &Block,
-        draws: &Draws,
+        draws: &dyn CellDraws,
         turns: impl Fn(Index, u64) -> Option<Turns>,
     ) -> Vec<Act<()>> {
         let (law, mut plan) = (timetable.law(block), vec![Act::Sleep; block.slots]);
@@ -89,7 +96,8 @@ impl Guest {
             };
             let is_fresh =
                 it.heard.roll_call == block.roll_call && block.nth < first + INVITED_CONTESTS;
-            let Some(turns) = turns(it.listener, it.salt).filter(|_| is_fresh) else {
+            let turns = turns(it.listener, it.salt).filter(|_| is_fresh);
+            let Some((turns, draws)) = turns.zip(draws.of(it.listener)) else {
                 continue;
             };
             let mut turn = 0;
@@ -99,6 +107,7 @@ impl Guest {
                 let round = law.round(&mut dice(Thrower::Cell(it.listener), it.salt));
                 let number = match turns {
                     Turns::Contending => Some(self.number.into()),
+                    Turns::Granted => Some(0),
                     Turns::Seated { seat, seats } => {
                         (turn < LAPS * seats && turn % seats == seat).then_some(0)
                     }

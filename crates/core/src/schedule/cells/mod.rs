@@ -15,7 +15,7 @@ mod roll_call;
 mod timetable;
 mod waves;
 
-pub use dice::{Dice, KeyedDice, Thrower};
+pub use dice::{CellDraws, Dice, KeyedDice, Thrower};
 pub use duty::{Duty, Order};
 pub use guest::{Guest, Turns};
 pub use law::{Law, Round, Voice};

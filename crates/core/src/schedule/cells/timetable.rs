@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 use super::Law;
 use super::roll_call::PASSES;
 use crate::fence::ROLL;
-use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
-use crate::{Class, RadioRate, Slot, TAG_LEN};
+use crate::fleet::lengths::room::bundle_room;
+use crate::wire::bits::width_of;
+use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD, Share};
+use crate::{Class, RadioRate, Run, Slot, TAG_LEN, quorum_of};
 
 /// The fixed stations that lock a run's motion.
 pub const DEPUTIES: usize = 5;
@@ -37,6 +39,18 @@ const SLOTS_A_HOP: usize = 3;
 const SLOTS_A_FRAME: usize = 5;
 const SPARE_SLOTS: usize = 16;
 
+/// From one of a station's turns in the waves to its next.
+const SLOTS_A_TURN: usize = 24;
+
+/// An announcement of so many bytes goes from a relay to every station in one run, and from a rover in two.
+const ANNOUNCEMENT_LEN: usize = 1_500;
+
+/// The body of a notice's frame.
+const NOTICE_LEN: usize = 112;
+
+/// A cell has time for so many, even if the class has smaller crowds: a cell is no rover's range.
+const LEAST_CROWD: usize = 24;
+
 /// The widths of the fields of frames, in bits.
 pub(crate) mod widths {
     /// A sender's number, and a hash of its start's salt in the rest.
@@ -47,17 +61,28 @@ pub(crate) mod widths {
     /// In tens of metres.
     pub const DISTANCE: u32 = 16;
     pub const VERDICT: u32 = super::PASSES as u32;
-    pub const SEAT: u32 = 8;
     pub const LEN: u32 = 8;
     pub const COUNT: u32 = 16;
-    pub const PIECES: u32 = 12;
-    pub const GENERATION: u32 = 7;
-    pub const COMBINATION: u32 = 32;
+    /// The bits by which each row of a frame says how much longer it is than the shortest.
+    pub const EXCESS: u32 = 4;
+    pub const PROGRESS: u32 = 13;
+    /// A parcel's label, and what an answer says of its sender's book.
+    pub const KIND: u32 = 3;
+    pub const KEY: u32 = 40;
+    pub const MARK: u32 = 7;
 
-    /// What comes before the rows of a gather's frame, and before the piece of a spread's.
-    pub const ROWS_HEAD: u32 = SIGN + DISTANCE + COUNT + LEN + 1;
-    pub const PIECE_HEAD: u32 =
-        SIGN + DISTANCE + 1 + WORD + 2 * PIECES + 1 + GENERATION + COMBINATION;
+    /// What comes before the rows or the parcel of a gather's frame, and before the piece of a spread's.
+    pub const ROWS_HEAD: u32 = SIGN + DISTANCE + 1 + COUNT + LEN + EXCESS;
+    pub const PARCEL_HEAD: u32 = SIGN + DISTANCE + 1 + KIND + KEY + super::Share::HEAD;
+    pub const PIECE_HEAD: u32 = SIGN + DISTANCE + 1 + WORD + PROGRESS + super::Share::HEAD;
+
+    /// The different asks for missed results that one gather carries.
+    pub const ASKS: usize = 16;
+
+    /// For one of so many seats, for the number after them, or for none.
+    pub fn seat(seats: usize) -> u32 {
+        super::width_of(seats as u64 + 1)
+    }
 
     /// The rovers that one echo names.
     pub const ECHOED: u32 = 5;
@@ -104,6 +129,10 @@ pub struct Load {
     pub usual_row: usize,
     /// The bytes of the motion that a spread has time for.
     pub motion_len: usize,
+    /// The bytes of one sender's orders, and of the states that rovers hand in.
+    pub bundle_len: usize,
+    /// The parcels have time for both in every run.
+    pub state_len: usize,
     /// The radio.
     pub radio: RadioRate,
 }
@@ -112,15 +141,46 @@ impl Load {
     /// That of `class`.
     pub fn of(class: &Class) -> Load {
         let longest_row = class.entry_bits.div_ceil(8);
+        let (rovers, shape) = (class.rovers().max(1), class.fence.map(|it| it.shape));
+        // A fleet so large that it crowds every cell is not held to a smaller bound of its class.
+        let spread_out = shape.map_or(0, |it| 3 * rovers / it.stations.max(1));
         Load {
-            rovers: class.rovers().max(1),
-            crowd: class.max_degree,
+            rovers,
+            crowd: class.max_degree.max(spread_out).max(LEAST_CROWD),
             longest_row,
             usual_row: longest_row.min((class.input_bits + 12).div_ceil(8)),
-            motion_len: class.motion_room(),
+            motion_len: class.motion_room() + class.stations / 8,
+            bundle_len: class.order_bytes.min(1) * bundle_room(class.order_bytes),
+            state_len: class.state_bytes,
             radio: class.radio,
         }
     }
+
+    /// The longest motion that the launch has time for. It gets through where the fence is whole.
+    pub fn longest_motion(&self) -> usize {
+        self.motion_len + (self.motion_len / 2).max(self.motion_len.min(ANNOUNCEMENT_LEN))
+    }
+
+    /// The widths of an entry's length, and of its claim to the parcels.
+    pub(crate) fn entry_head(&self) -> [u32; 2] {
+        let urgency = if self.bundle_len > 0 { 8 } else { 4 };
+        [width_of(self.longest_row as u64), urgency]
+    }
+}
+
+/// The lengths of the blocks that carry parcels, for one length of frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Haul {
+    pub piece_len: usize,
+    /// The pieces that a gather and a delivery have time for.
+    pub inward: usize,
+    pub outward: usize,
+    /// The slots of each block, and those of the gather in which rows go first.
+    parcels: usize,
+    rows: usize,
+    gather: usize,
+    pool: usize,
+    delivery: usize,
 }
 
 /// What a block is for.
@@ -171,7 +231,9 @@ pub enum Stage {
     Count,
     /// Word of a quorum travels to everyone.
     Decision,
-    /// Relays repeat the current epoch for stations that were away.
+    /// So do announcements and missed results.
+    Delivery,
+    /// Listeners repeat the current epoch for stations that were away.
     Notice,
 }
 
@@ -181,7 +243,7 @@ impl Stage {
         matches!(self, Stage::Contest | Stage::Parcels | Stage::Poll)
     }
 
-    pub(super) fn is_inward(self) -> bool {
+    pub(crate) fn is_inward(self) -> bool {
         matches!(self, Stage::Reports | Stage::Gather | Stage::Count)
     }
 }
@@ -214,34 +276,35 @@ pub struct Timetable {
     load: Load,
     seats: usize,
     contests: usize,
+    haul: Haul,
     blocks: Vec<Block>,
 }
 
 impl Timetable {
     /// None if the radio's frames are too short.
     pub fn new(shape: Shape, load: Load) -> Option<Timetable> {
-        use widths::{COUNT, DISTANCE, ECHOED, LEN, SEAT, SIGN, STEP, VERDICT, WORD};
+        use widths::{COUNT, DISTANCE, ECHOED, KEY, LEN, MARK, SIGN, STEP, VERDICT, WORD};
         let crowd = load.crowd.min(load.rovers);
         let mut it = Timetable {
             shape,
             load,
-            seats: crowd.min((1 << SEAT) - 2),
+            seats: crowd,
             contests: 0,
+            haul: Haul::default(),
             blocks: Vec::new(),
         };
         let frames = FRAMES_A_ROVER * crowd as f64 + SPARE_FRAMES;
         let slots_a_frame = it.contest_for(crowd as f64 / 2.0).slots_a_frame();
         it.contests = libm::ceil(frames * slots_a_frame / ROUNDS as f64) as usize;
-        let turns = it.seats as f64 + SPARE_FRAMES;
-        let poll = (turns * Law::poll(shape.callers as u32).slots_a_frame()) as usize;
-        let name = (DEPUTIES as u32 + 1) * SIGN + LEN + DISTANCE;
+        let poll = it.poll_slots(it.seats as f64 + SPARE_FRAMES);
+        let name = (DEPUTIES as u32 + 1) * SIGN + LEN + DISTANCE + KEY;
         let flood = it.crossing(1);
 
         it.silence();
         it.push(
             Stage::RollCall,
             PASSES * shape.answer_slots,
-            SIGN + 2 * STEP + 1,
+            SIGN + 2 * STEP + 1 + MARK,
         );
         it.push(
             Stage::Verdicts,
@@ -250,31 +313,40 @@ impl Timetable {
         );
         it.push(Stage::Naming, flood, name);
         it.open_cells();
-        let (gather, rows) = it.gather(8 * load.usual_row, load.longest_row)?;
+        let slots = |it: Haul| it.parcels + it.gather + it.pool + it.delivery;
+        let (_, len) = it.shortest(|len| it.haul_with(len).map(slots))?;
+        let (haul, rows, seat) = (it.haul_with(len)?, 8 * len as u32, widths::seat(it.seats));
+        it.haul = haul;
         for nth in 0..it.contests {
             if nth > 0 && nth % CONTESTS_A_REPORT == 0 {
                 it.push(Stage::Reports, shape.colours, rows);
             }
-            let entry = SIGN + LEN + 8 * load.longest_row as u32;
+            let entry = SIGN + load.entry_head().iter().sum::<u32>() + 8 * load.longest_row as u32;
             it.push(Stage::Contest, ROUNDS * shape.colours, entry);
             it.push(
                 Stage::Echoes,
                 shape.echo_slots,
-                SIGN + ECHOED * (SIGN + SEAT),
+                SIGN + 1 + seat + ECHOED * (SIGN + seat),
             );
         }
-        it.push(Stage::Gather, gather, rows);
-        it.push(Stage::Pool, 4 * DEPUTIES, rows);
+        it.push(Stage::Parcels, haul.parcels, rows);
+        it.push(Stage::Gather, haul.gather, rows);
+        it.push(Stage::Pool, haul.pool, rows);
         it.push(Stage::Offers, REPEATS * DEPUTIES, SIGN + COUNT + WORD);
         it.push(Stage::Locks, REPEATS * DEPUTIES, SIGN + LEN + WORD);
         it.spread()?;
         it.silence();
         it.push(Stage::Muster, 2 * shape.muster_slots, SIGN);
         it.open_cells();
-        it.push(Stage::Poll, poll * shape.colours, SIGN);
-        let (count, votes) = it.gather(0, 0)?;
-        it.push(Stage::Count, count, votes);
+        it.push(Stage::Poll, poll, SIGN);
+        let (count, votes) = it.shortest(|len| {
+            Some(shape.first_turns() + it.crossing(it.frames_of_rows(len, 0, 0)?))
+        })?;
+        it.push(Stage::Count, count, 8 * votes as u32);
         it.push(Stage::Decision, flood, SIGN);
+        it.push(Stage::Delivery, haul.delivery, rows);
+        let notice = NOTICE_LEN.min(load.radio.max_frame_len - TAG_LEN);
+        it.push(Stage::Notice, shape.verdict_slots, 8 * notice as u32);
         it.silence();
         let fits = |block: &Block| block.body_len + TAG_LEN <= load.radio.max_frame_len;
         (it.blocks.iter().all(fits) && load.longest_row < 1 << LEN).then_some(it)
@@ -293,6 +365,38 @@ impl Timetable {
     /// The seats of a cell.
     pub fn seats(&self) -> usize {
         self.seats
+    }
+
+    /// The contests of a run.
+    pub fn contests(&self) -> usize {
+        self.contests
+    }
+
+    /// The runs in which an announcement of `len` bytes goes from any station to all.
+    pub fn runs_to_deliver(&self, len: usize) -> Run {
+        2 * len.div_ceil(ANNOUNCEMENT_LEN) as Run
+    }
+
+    /// The index of the last block of a `stage`.
+    pub(crate) fn last(&self, stage: Stage) -> usize {
+        let index = self.blocks.iter().rposition(|it| it.stage == stage);
+        index.expect("a stage of every run")
+    }
+
+    pub(crate) fn haul(&self) -> Haul {
+        self.haul
+    }
+
+    /// Whether a cell that has `given` so many seats by its `nth` echo has time to give second ones:
+    /// it could seat the whole fleet, or it is filling at half the pace of a crowd's.
+    pub(crate) fn has_room(&self, nth: usize, given: usize) -> bool {
+        self.seats == self.load.rovers
+            || 2 * given * self.contests <= self.seats * nth && 4 * nth < 3 * self.contests
+    }
+
+    /// Whether rows have had their time by this slot of the gather, so many `reaches` from the root.
+    pub(crate) fn rows_have_passed(&self, offset: usize, reaches: f64) -> bool {
+        offset + (SLOTS_A_HOP as f64 * reaches) as usize >= self.haul.rows
     }
 
     /// The run without its silences.
@@ -327,7 +431,7 @@ impl Timetable {
     }
 
     fn open_cells(&mut self) {
-        use widths::{INDEX, SIGN, STEP, WORD};
+        use widths::{INDEX, KEY, SIGN, STEP, WORD};
         let (shape, others) = (self.shape, self.shape.callers - 1);
         let order = SIGN + WORD + others as u32 * (INDEX + STEP);
         if others > 0 {
@@ -341,34 +445,72 @@ impl Timetable {
         self.push(
             Stage::Invitations,
             REPEATS * shape.echo_slots,
-            SIGN + 2 * WORD,
+            SIGN + 2 * WORD + KEY,
         );
     }
 
-    /// Its slots, and the bits of a frame.
-    /// Every rover may be on one side of the root. A row's number takes more bits the fewer share a frame.
-    fn gather(&self, row_bits: usize, longest_row: usize) -> Option<(usize, u32)> {
-        let rovers = self.load.rovers;
-        let (slots, len) = self.shortest(|len| {
-            let room = (8 * len).checked_sub(widths::ROWS_HEAD as usize)?;
-            let bits = |rows: usize| rows * (row_bits + 2 + (rovers / rows).ilog2() as usize);
-            let rows = (1..=rovers.min(room / (row_bits + 2))).rfind(|&rows| bits(rows) <= room)?;
-            let fits = room >= 8 * longest_row + widths::COUNT as usize + 2;
-            fits.then(|| self.shape.first_turns() + self.crossing(rovers.div_ceil(rows)))
-        })?;
-        Some((slots, 8 * len as u32))
+    /// The slots in which each cell has so many turns on average.
+    fn poll_slots(&self, turns: f64) -> usize {
+        let rounds = turns * Law::poll(self.shape.callers as u32).slots_a_frame();
+        libm::ceil(rounds) as usize * self.shape.colours
+    }
+
+    /// The frames of `len` bytes that hold every rover's row, since all may be on one side of the root.
+    /// A row's number takes more bits the fewer share a frame.
+    fn frames_of_rows(&self, len: usize, usual_row: usize, longest_row: usize) -> Option<usize> {
+        let (rovers, row_bits) = (self.load.rovers, 8 * usual_row + 2);
+        let room = (8 * len).checked_sub(widths::ROWS_HEAD as usize)?;
+        let bits = |rows: usize| rows * (row_bits + (rovers / rows).ilog2() as usize);
+        let rows = (1..=rovers.min(room / row_bits)).rfind(|&rows| bits(rows) <= room)?;
+        (room >= 8 * longest_row + widths::COUNT as usize + 2).then(|| rovers.div_ceil(rows))
+    }
+
+    fn haul_with(&self, len: usize) -> Option<Haul> {
+        let (load, shape) = (self.load, self.shape);
+        let piece_len = len.checked_sub(widths::PARCEL_HEAD.div_ceil(8) as usize + 1)? + 1;
+        let pieces = |len: usize| len.min(1) * (len + OVERHEAD).div_ceil(piece_len);
+        let book = Some(pieces(load.motion_len)).filter(|it| 2 * it <= MAX_PIECES)?;
+        let (bundle, state) = (pieces(load.bundle_len), pieces(load.state_len));
+        let outward = pieces(ANNOUNCEMENT_LEN);
+        // Turns come by luck, and frames are lost.
+        let turns = |pieces: usize| 1.2 * pieces as f64 + 3.0 * libm::sqrt(pieces as f64);
+        // The cells of any quorum bring a whole book.
+        let share = (self.seats as f64 / quorum_of(load.rovers) as f64).min(1.0);
+        let turns = (share * turns(book))
+            .max(turns(bundle + state))
+            .max(0.6 * outward as f64);
+        let of_one_cell =
+            (outward.div_ceil(2).max(bundle + state)).max((share * book as f64) as usize);
+        let frames = self.frames_of_rows(len, load.usual_row, load.longest_row.max(8))?
+            + shape.stations / len;
+        // A book also takes the turns that the rows leave over.
+        let inward = (outward.max(2 * bundle + state)).max(book.saturating_sub(frames / 2));
+        // Each wave falls on another station, so a listener has few turns for what it alone holds.
+        let handing_on =
+            self.crossing(0) + shape.muster_slots.min(SLOTS_A_TURN) * (of_one_cell + 2);
+        Some(Haul {
+            piece_len,
+            inward,
+            outward,
+            parcels: self.poll_slots(turns),
+            rows: shape.first_turns() + self.crossing(frames),
+            gather: shape.first_turns() + self.crossing(frames + inward).max(handing_on),
+            pool: 5 * DEPUTIES,
+            delivery: self.crossing(outward + 2),
+        })
     }
 
     fn spread(&mut self) -> Option<()> {
-        let pieces = |len: usize| {
+        let pieces = |motion_len: usize, len: usize| {
             let piece_len = len.checked_sub(widths::PIECE_HEAD.div_ceil(8) as usize + 1)? + 1;
-            Some((self.load.motion_len + OVERHEAD).div_ceil(piece_len))
-                .filter(|&it| it <= MAX_PIECES)
+            Some((motion_len + OVERHEAD).div_ceil(piece_len)).filter(|&it| it <= MAX_PIECES)
         };
+        let launch = |len| pieces(self.load.longest_motion(), len);
         // Each generation ends with a few sums that are no news to someone.
         let crossing = |pieces: usize| self.crossing(pieces + 2 * pieces.div_ceil(GENERATION));
-        let (slots, len) = self.shortest(|len| Some(pieces(len)? + crossing(pieces(len)?)))?;
-        let launch = pieces(len)?;
+        let spread = |len| pieces(self.load.motion_len, len).map(crossing);
+        let (slots, len) = self.shortest(|len| Some(launch(len)? + spread(len)?))?;
+        let launch = launch(len)?;
         self.push(Stage::Launch, launch, 8 * len as u32);
         self.push(Stage::Spread, slots - launch, 8 * len as u32);
         Some(())

@@ -60,7 +60,7 @@ impl Hash for CatchUp {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.needed.hash(state);
         let blobs = (self.blobs.iter()).filter(|it| !matches!(it.0, Topic::Decision(_)));
-        blobs.for_each(|(topic, blob)| (topic, blob.rows().count()).hash(state));
+        blobs.for_each(|(topic, blob)| (topic, blob.rank()).hash(state));
     }
 }
 

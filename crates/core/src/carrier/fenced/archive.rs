@@ -1,0 +1,127 @@
+//! The decisions that a rover keeps for those who missed them, and those that it has missed.
+//!
+//! A rover asks with its entry, and the deputies repeat the asks to the fleet. In the next run each
+//! holder offers the oldest of them as one parcel. Relays keep none.
+
+use alloc::collections::BTreeMap;
+use core::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::book::decision::PackedDecision;
+use crate::wire::bits::{BitReader, BitWriter, number_len};
+use crate::{KEPT_RUNS, LEARNABLE_RUNS, Run};
+
+/// An ask that so many runs leave unanswered gives way to any other, and is then made half as often.
+/// Mostly its runs have aborted everywhere.
+const PATIENCE: u8 = 4;
+
+/// But it is made at least once in 2 to this power of runs.
+const MOST_DOUBLINGS: u8 = 4;
+
+/// So many runs in a row, of which the first is `age` runs before the one under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Ask {
+    age: u16,
+    count: u8,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Archive {
+    decisions: BTreeMap<Run, PackedDecision>,
+    /// Each with the runs in which it was asked for in vain.
+    sought: BTreeMap<Run, u8>,
+    now: Option<Run>,
+}
+
+impl Ask {
+    pub fn runs(self, now: Run) -> Range<Run> {
+        let first = now.saturating_sub(self.age.into());
+        first..first + Run::from(self.count)
+    }
+
+    /// It takes what an entry leaves of its frame, and waits if that is too little.
+    pub fn write(self, bits: &mut BitWriter) {
+        let numbers = [(self.age.into(), u16::BITS), (self.count.into(), u8::BITS)];
+        let len: u32 = numbers.iter().map(|it| number_len(it.0, it.1)).sum();
+        if len as usize <= bits.room() {
+            numbers.iter().for_each(|it| bits.put_number(it.0, it.1));
+        }
+    }
+
+    pub fn read(bits: &mut BitReader) -> Option<Ask> {
+        let age = bits.take_number(u16::BITS) as u16;
+        let count = bits.take_number(u8::BITS) as u8;
+        (count > 0).then_some(Ask { age, count })
+    }
+
+    /// The oldest is the greatest.
+    pub fn to_bytes(self) -> [u8; 3] {
+        let [high, low] = self.age.to_be_bytes();
+        [high, low, self.count]
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Ask> {
+        let [high, low, count] = bytes.try_into().ok()?;
+        let age = u16::from_be_bytes([high, low]);
+        Some(Ask { age, count })
+    }
+}
+
+impl Archive {
+    /// A new or wiped rover seeks only those that it is owed at its start, and any later.
+    pub fn start_run(&mut self, now: Run) {
+        let owed = now.saturating_sub(LEARNABLE_RUNS);
+        let given = self
+            .decisions
+            .keys()
+            .next()
+            .map_or(owed, |&it| it.min(owed));
+        let oldest = now.saturating_sub(KEPT_RUNS);
+        for run in self.now.replace(now).unwrap_or(given).max(oldest)..now {
+            (self.sought).extend((!self.decisions.contains_key(&run)).then_some((run, 0)));
+        }
+        self.decisions = self.decisions.split_off(&oldest);
+        self.sought = self.sought.split_off(&oldest);
+    }
+
+    pub fn get(&self, run: Run) -> Option<&PackedDecision> {
+        self.decisions.get(&run)
+    }
+
+    pub fn seeks(&self, run: Run) -> bool {
+        self.sought.contains_key(&run)
+    }
+
+    /// A decision that is too long to pass on is None.
+    pub fn keep(&mut self, run: Run, decision: Option<PackedDecision>) {
+        self.sought.remove(&run);
+        self.decisions.extend(decision.map(|it| (run, it)));
+    }
+
+    /// The latest stretch of the runs that it has asked for least.
+    pub fn ask(&self) -> Option<Ask> {
+        let level = |run| self.sought.get(&run).map(|it| it / PATIENCE);
+        let last = self
+            .sought
+            .keys()
+            .copied()
+            .rev()
+            .min_by_key(|&it| level(it))?;
+        let first = (0..=last)
+            .rev()
+            .take_while(|&it| level(it) == level(last))
+            .last()?;
+        let ask = Ask {
+            age: (self.now? - first).try_into().ok()?,
+            count: (last + 1 - first).try_into().unwrap_or(u8::MAX),
+        };
+        // A long result needs several runs in a row.
+        let spell = self.now? / Run::from(PATIENCE);
+        (spell.is_multiple_of(1 << level(last)?.min(MOST_DOUBLINGS))).then_some(ask)
+    }
+
+    pub fn note_unanswered(&mut self, runs: Range<Run>) {
+        (self.sought.range_mut(runs)).for_each(|it| *it.1 = it.1.saturating_add(1));
+    }
+}

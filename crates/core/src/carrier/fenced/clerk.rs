@@ -1,0 +1,164 @@
+//! A fixed station's part from run to run: what it has measured, and its copy of the book.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::archive::Ask;
+use super::freight::{Freight, Kind};
+use super::plain::Desk;
+use super::{Clerk, Gather, Relay, Text};
+use crate::basics::set::StationSet;
+use crate::book::Edition;
+use crate::cells::Timetable;
+use crate::fence::{Gauges, Index};
+use crate::{Fleet, Run, RunReport, StationId};
+
+/// What comes before a motion or a report.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Preface {
+    pub rovers_heard: usize,
+    pub asks: Vec<Ask>,
+    /// Whether rovers should listen to the delivery.
+    pub has_deliveries: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Office {
+    fleet: Arc<Fleet>,
+    timetable: Arc<Timetable>,
+    pub index: Index,
+    pub gauges: Gauges,
+    pub desk: Desk,
+    run: Run,
+    /// The parcels that had arrived by the offers.
+    bundles: Vec<(StationId, Vec<u8>)>,
+    has_deliveries: bool,
+}
+
+impl Preface {
+    /// It, and the bytes that follow.
+    pub fn split(text: &[u8]) -> Option<(Preface, &[u8])> {
+        postcard::take_from_bytes(text).ok()
+    }
+}
+
+/// Orders books as their editions do. It is 0 for none.
+pub(super) fn key_of(edition: Option<Edition>) -> u64 {
+    edition.map_or(0, |it| u64::from(it.is_current) << u32::BITS | (it.run + 1))
+}
+
+/// In the order of their numbers on the air.
+pub(super) fn rovers(fleet: &Fleet) -> impl Iterator<Item = StationId> {
+    (0..fleet.class().stations as StationId).filter(|&it| fleet.is_rover(it))
+}
+
+impl Office {
+    pub fn new(fleet: &Arc<Fleet>, id: StationId) -> Option<Office> {
+        let index = fleet.index_of(id)?;
+        Some(Office {
+            fleet: fleet.clone(),
+            timetable: fleet.timetable()?.clone(),
+            index,
+            gauges: Gauges::new(fleet.fence()?.fence(), index),
+            desk: Desk::new(fleet.clone()),
+            run: 0,
+            bundles: Vec::new(),
+            has_deliveries: false,
+        })
+    }
+
+    pub fn start_run(&mut self, run: Run, salt: u64, under_way_at_boot: bool) -> Option<Relay> {
+        let (layout, timetable) = (self.fleet.fence()?.clone(), self.timetable.clone());
+        let (own, gauges) = ((self.index, salt), self.gauges.clone());
+        let mut relay = Relay::new(layout, timetable, own, run, gauges, under_way_at_boot);
+        (self.run, relay.book) = (run, key_of(self.desk.edition()));
+        Some(relay)
+    }
+
+    /// Sends its book to deputies that lack it.
+    pub fn offer(&self, relay: &mut Relay) {
+        if relay.deputies_book().is_some_and(|it| it < relay.book) {
+            (relay.freight).offer(Kind::Book.label(relay.book), &self.desk.book_bytes());
+        }
+    }
+
+    pub fn take_parcels(&mut self, freight: &Freight) {
+        for (key, bytes) in freight.whole(Kind::Book) {
+            // No book is of this run or a later one, but under a wrong clock.
+            if key > key_of(self.desk.edition()) && Run::from(key as u32) <= self.run {
+                self.desk.take_book(&bytes);
+            }
+        }
+        let edition = self.desk.edition();
+        let state = freight
+            .whole(Kind::State)
+            .find(|it| it.0 == key_of(edition));
+        if let Some((edition, (_, bytes))) = edition.zip(state) {
+            self.desk.take_state(edition, &bytes);
+        }
+        let bundles = freight.whole(Kind::Orders);
+        self.bundles = Vec::from_iter(bundles.map(|it| (it.0 as StationId, it.1)));
+        self.has_deliveries = freight.has_deliveries();
+    }
+
+    pub fn end_run(&mut self, relay: &Relay) {
+        self.gauges = relay.gauges().clone();
+        match relay.text() {
+            Some(Text::Motion(text)) => Preface::split(text)
+                .into_iter()
+                .for_each(|it| self.desk.follow(it.1)),
+            _ => self.take_parcels(&relay.freight),
+        }
+    }
+
+    fn by_alias<'a>(&self, gather: &'a Gather) -> Vec<(StationId, &'a [u8])> {
+        let aliases = Vec::from_iter(rovers(&self.fleet));
+        let row = |(number, row)| Some((*aliases.get(usize::from(number))?, row));
+        gather.rows().filter_map(row).collect()
+    }
+}
+
+impl Clerk for Office {
+    fn draft(&self, entries: &Gather) -> Text {
+        let (run, rows, load) = (self.run, self.by_alias(entries), self.timetable.load());
+        let stations = self
+            .fleet
+            .fence()
+            .into_iter()
+            .flat_map(|it| &it.fence().stations);
+        let down = stations.enumerate().filter(|it| !entries.has_station(it.0));
+        let mut down = Vec::from_iter(down.map(|it| it.1.id));
+        down.sort_unstable();
+        let preface = Preface {
+            rovers_heard: rows.len(),
+            asks: entries.asks().collect(),
+            has_deliveries: self.has_deliveries,
+        };
+        let preface = postcard::to_allocvec(&preface).expect("plain data");
+        let bundles = Vec::from_iter(self.bundles.iter().map(|it| (it.0, &*it.1)));
+        let (room, most) = (load.motion_len, load.longest_motion());
+        let (stall, awaited) = match self.desk.draft(run, &rows, &bundles, &down, room, most) {
+            Ok(motion) => return Text::Motion([preface, motion].concat()),
+            Err(why) => why.into_stall(),
+        };
+        let report = RunReport {
+            run,
+            stall: Some(stall),
+            rovers_heard: Some(rows.len()),
+            rovers_needed: self.desk.rovers_needed(run, &rows),
+            relays_down: Some(down),
+            awaited,
+        };
+        Text::Report(postcard::to_extend(&report, preface).expect("plain data"))
+    }
+
+    fn is_quorum(&self, text: &[u8], votes: &Gather) -> bool {
+        let mut voters = StationSet::new(self.fleet.class().stations);
+        self.by_alias(votes)
+            .iter()
+            .for_each(|it| voters.insert(it.0));
+        Preface::split(text).is_some_and(|it| self.desk.is_quorum(it.1, &voters))
+    }
+}

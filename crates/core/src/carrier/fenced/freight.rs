@@ -1,0 +1,251 @@
+//! All that is too long for an entry, as it travels in random sums of its pieces.
+//!
+//! A station keeps each parcel's sums, and which of them have been sent past it. A turn goes to a sum
+//! that has not, so a hundred cells that bring one book cost the fence one book.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::cmp::Reverse;
+use core::hash::{Hash, Hasher};
+
+use serde::Serialize;
+
+use crate::cells::widths::{KEY, KIND};
+use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::blob::{Blob, Share};
+use crate::wire::mix::mix;
+
+/// The most parcels of one kind that a station keeps, besides its own.
+const MOST_OF_A_KIND: usize = 4;
+
+/// A part of a parcel is dropped after so many runs with no news of it. It is sent on for only one,
+/// so no neighbour brings it back.
+const IDLE_RUNS: u8 = 3;
+
+/// One turn in so many may repeat a more urgent parcel, in case a frame of it was lost.
+const REPEATS: u64 = 4;
+
+/// What a parcel holds. The greatest is the most urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub(super) enum Kind {
+    Results,
+    Orders,
+    State,
+    Announcement,
+    Book,
+}
+
+/// Names a parcel. Of one kind, the greatest key goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub(super) struct Label {
+    pub kind: Kind,
+    pub key: u64,
+}
+
+/// Where a frame takes a sum.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Way {
+    /// To the stations in range, as every frame does.
+    Around,
+    Inward,
+    Outward,
+}
+
+/// One station's parcels. They last from run to run.
+#[derive(Clone, Default)]
+pub(super) struct Freight {
+    piece_len: usize,
+    /// The pieces that a gather has time for.
+    room: usize,
+    parcels: BTreeMap<Label, Parcel>,
+}
+
+#[derive(Clone, Default)]
+struct Parcel {
+    blob: Blob,
+    /// By [`Way`]. Each is part of `blob`, without the bytes.
+    sent: [Blob; 3],
+    idle_runs: u8,
+    is_own: bool,
+    /// Whether a delivery has had it from a relay that held it whole: in this run, and in the last.
+    delivered: [bool; 2],
+}
+
+impl Kind {
+    const ALL: [Kind; 5] = [
+        Kind::Results,
+        Kind::Orders,
+        Kind::State,
+        Kind::Announcement,
+        Kind::Book,
+    ];
+
+    /// Whether it is for every station. The others are for the deputies.
+    fn is_delivered(self) -> bool {
+        matches!(self, Kind::Results | Kind::Announcement)
+    }
+
+    pub fn label(self, key: u64) -> Label {
+        let key = key % (1 << KEY);
+        Label { kind: self, key }
+    }
+}
+
+impl Freight {
+    pub fn new(piece_len: usize, room: usize) -> Freight {
+        Freight {
+            piece_len,
+            room,
+            parcels: BTreeMap::new(),
+        }
+    }
+
+    /// Drops what has arrived or stalled. Its own parcels stay only if they are offered again.
+    pub fn start_run(&mut self) {
+        self.parcels.retain(|label, it| {
+            let has_arrived = it.blob.is_whole() && it.idle_runs == 0;
+            it.idle_runs += if has_arrived { IDLE_RUNS } else { 1 };
+            it.is_own = false;
+            it.delivered = [false, it.delivered[0]];
+            (it.sent.iter_mut().filter(|it| it.is_whole())).for_each(|it| *it = Blob::default());
+            label.kind != Kind::Orders && it.idle_runs <= IDLE_RUNS
+        });
+    }
+
+    /// Sends `bytes` in this run. All who use one label must have the same.
+    pub fn offer(&mut self, label: Label, bytes: &[u8]) {
+        if let Some(blob) = Blob::pack(&label, &bytes, self.piece_len) {
+            let it = self.parcels.entry(label).or_default();
+            (it.blob, it.idle_runs, it.is_own) = (blob, 0, true);
+        }
+    }
+
+    /// Those of its own that the fence may lack.
+    pub fn lacked(&self) -> impl Iterator<Item = Label> {
+        let own = self.parcels.iter().filter(|it| it.1.is_own);
+        own.filter(|(label, it)| !it.is_known(label))
+            .map(|it| *it.0)
+    }
+
+    /// The key and the bytes of each whole parcel of a `kind`, from the greatest.
+    pub fn whole(&self, kind: Kind) -> impl Iterator<Item = (u64, Vec<u8>)> {
+        let parcels = self.live(Way::Around).filter(move |it| it.0.kind == kind);
+        (parcels.rev()).filter_map(|(label, it)| Some((label.key, it.blob.unpack(label)?)))
+    }
+
+    /// The greatest key of a `kind` of which it has any part.
+    pub fn first(&self, kind: Kind) -> Option<u64> {
+        Some(self.live(Way::Around).rfind(|it| it.0.kind == kind)?.0.key)
+    }
+
+    /// Whether it has anything for every station.
+    pub fn has_deliveries(&self) -> bool {
+        self.live(Way::Outward).next().is_some()
+    }
+
+    /// Whether it has a sum that has not been sent that `way`.
+    pub fn has_news(&self, way: Way) -> bool {
+        self.live(way).any(|(label, it)| it.has_news(label, way))
+    }
+
+    fn live(&self, way: Way) -> impl DoubleEndedIterator<Item = (&Label, &Parcel)> {
+        self.parcels.iter().filter(move |(label, it)| {
+            it.idle_runs <= 1
+                && it.blob.rank() > 0
+                && (way != Way::Outward || label.kind.is_delivered())
+        })
+    }
+
+    /// What the next frame that goes that `way` carries.
+    pub fn due(&self, way: Way, draw: u64) -> Option<(Label, Share)> {
+        let mut keen = Vec::from_iter(self.live(way));
+        // An announcement that the fence has had is repeated for latecomers, by turns with results.
+        keen.sort_by_key(|&(&label, it)| match it.is_known(&label) {
+            true => Reverse(Kind::Results.label(u64::MAX * (mix(draw, 0) % 2))),
+            false => Reverse(label),
+        });
+        let among = match keen.iter().position(|(label, it)| it.has_news(label, way)) {
+            Some(first) if mix(draw, 1).is_multiple_of(REPEATS) => &keen[..=first],
+            Some(first) => &keen[first..=first],
+            None => &keen[..],
+        };
+        let pieces = among.iter().map(|it| it.1.blob.rank() as u64).sum();
+        let mut each = (among.iter()).flat_map(|it| core::iter::repeat_n(it, it.1.blob.rank()));
+        let (label, it) = each.nth(mix(draw, 2).checked_rem(pieces)? as usize)?;
+        Some((**label, it.blob.share_beyond(&it.sent[way as usize], draw)?))
+    }
+
+    /// Notes that this station, or one further that `way`, has sent a sum.
+    pub fn note_sent(&mut self, way: Way, (label, share): &(Label, Share)) {
+        if let Some(it) = self.parcels.get_mut(label) {
+            it.sent[Way::Around as usize].add(share.bare());
+            it.sent[way as usize].add(share.bare());
+        }
+    }
+
+    pub fn write((label, share): &(Label, Share), bits: &mut BitWriter) {
+        bits.put(label.kind as u64, KIND);
+        bits.put(label.key, KEY);
+        share.write(bits);
+    }
+
+    /// Takes a sum. One from a relay has been `sent` some way past this station.
+    pub fn read(
+        &mut self,
+        sent: Option<Way>,
+        is_delivery: bool,
+        bits: &mut BitReader,
+    ) -> Option<()> {
+        let label = Kind::ALL
+            .get(bits.take(KIND) as usize)?
+            .label(bits.take(KEY));
+        let share = Share::read(bits, self.piece_len)?;
+        let (it, bare) = (self.parcels.entry(label).or_default(), share.bare());
+        // It was its own, and is so no longer.
+        if it.idle_runs > 0 && it.blob.is_whole() {
+            *it = Parcel::default();
+        }
+        it.delivered[0] |= is_delivery && share.is_whole;
+        if !it.blob.is_whole() && it.blob.add(share) {
+            it.idle_runs = 0;
+            if it.blob.rank() == 1 {
+                self.make_room(label.kind);
+            }
+        }
+        sent.map(|way| self.note_sent(way, &(label, bare)))
+    }
+
+    /// Drops the parcels of a `kind` that those before them leave no time for.
+    fn make_room(&mut self, kind: Kind) {
+        let mut pieces = 0;
+        let parcels = self.live(Way::Around).rev().filter(|it| it.0.kind == kind);
+        let first_late = parcels.enumerate().find(|(nth, (_, it))| {
+            pieces += it.blob.pieces();
+            *nth == MOST_OF_A_KIND || pieces - it.blob.pieces() >= self.room
+        });
+        if let Some((_, (&late, _))) = first_late {
+            (self.parcels).retain(|label, it| it.is_own || label.kind != kind || *label > late);
+        }
+    }
+}
+
+impl Parcel {
+    fn is_known(&self, label: &Label) -> bool {
+        label.kind == Kind::Announcement && self.is_own && self.delivered[1]
+    }
+
+    fn has_news(&self, label: &Label, way: Way) -> bool {
+        self.blob.rank() > self.sent[way as usize].rank()
+            && (way == Way::Outward || !self.is_known(label))
+    }
+}
+
+/// How much has arrived of each parcel that a motion may need.
+impl Hash for Freight {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let parcels = self
+            .live(Way::Around)
+            .filter(|it| !it.0.kind.is_delivered());
+        parcels.for_each(|(label, it)| (label, it.blob.rank()).hash(state));
+    }
+}

@@ -1,0 +1,177 @@
+//! A rover's part from run to run, whether it is parked or not: what it hands to the fence, and takes.
+
+use alloc::collections::BTreeSet;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::archive::{Archive, Ask};
+use super::clerk::{key_of, rovers};
+use super::freight::{Freight, Kind, Label};
+use super::plain::Veil;
+use crate::algorithms::BID_BITS;
+use crate::book::decision::PackedDecision;
+use crate::book::{Book, Bundle, Entry, hash};
+use crate::cells::Timetable;
+use crate::wire::blob::OVERHEAD;
+use crate::{Decision, Fleet, Keys, Run, StationId};
+
+/// The key of results has their first run above so many bits, in which others with that run differ.
+const RESULTS_SHIFT: u32 = 16;
+
+/// The grades of urgency that tell newer books from older.
+const BOOK_GRADES: u64 = 8;
+
+#[derive(Clone)]
+pub(super) struct Member {
+    fleet: Arc<Fleet>,
+    timetable: Arc<Timetable>,
+    id: StationId,
+    /// From its first run on.
+    pub veil: Option<Veil>,
+    pub number: u16,
+    pub book: Arc<Book>,
+    pub archive: Archive,
+    pub learned: Vec<(Run, Decision)>,
+    run: Run,
+    /// Its entry in that run, and its orders after their bid.
+    pub row: Option<Vec<u8>>,
+    bundle: Option<(u32, Vec<u8>)>,
+    /// The decisions that others have asked for, and those that should arrive in this run.
+    asked: BTreeSet<Run>,
+    answered: Vec<Run>,
+}
+
+impl Member {
+    pub fn new(fleet: &Arc<Fleet>, id: StationId) -> Option<Member> {
+        Some(Member {
+            timetable: fleet.timetable().filter(|_| fleet.is_rover(id))?.clone(),
+            fleet: fleet.clone(),
+            id,
+            veil: None,
+            number: 0,
+            book: Arc::new(Book::new(fleet)),
+            archive: Archive::default(),
+            learned: Vec::new(),
+            run: 0,
+            row: None,
+            bundle: None,
+            asked: BTreeSet::new(),
+            answered: Vec::new(),
+        })
+    }
+
+    pub fn start_run(&mut self, keys: &Keys) -> Option<()> {
+        if self.veil.is_none() {
+            let alias = self
+                .veil
+                .insert(Veil::new(&self.fleet, keys)?)
+                .alias(self.id);
+            self.number = rovers(&self.fleet).position(|it| it == alias)? as u16;
+        }
+        (self.run, self.row, self.bundle) = (keys.run(), None, None);
+        self.archive.start_run(self.run);
+        Some(())
+    }
+
+    pub fn hold_book(&mut self, book: Arc<Book>) {
+        if book.edition(&self.fleet) >= self.book.edition(&self.fleet) {
+            self.book = book;
+        }
+    }
+
+    pub fn enter(&mut self, entry: &Entry, bundle: Option<&Bundle>) {
+        if let Some(veil) = &self.veil {
+            let (row, bundle) = veil.seal_entry(self.id, self.run, entry, bundle);
+            (self.row, self.bundle) = (Some(row), bundle);
+        }
+    }
+
+    /// Offers the run's parcels to a fence that holds the book with this key.
+    pub fn offer(&mut self, fence_book: u64, freight: &mut Freight) -> Option<()> {
+        let (veil, key) = (self.veil.as_ref()?, key_of(self.book.edition(&self.fleet)));
+        if key > fence_book {
+            freight.offer(Kind::Book.label(key), &veil.seal_book(&self.book));
+        }
+        if key >= fence_book.max(1) {
+            freight.offer(Kind::State.label(key), &veil.seal_state(&self.book));
+        }
+        if let Some((bid, bytes)) = &self.bundle {
+            let key = u64::from(*bid) << StationId::BITS | u64::from(veil.alias(self.id));
+            freight.offer(Kind::Orders.label(key), bytes);
+        }
+        self.offer_results(freight)
+    }
+
+    /// The oldest that are asked for, as many as a run delivers. One that is longer takes several.
+    fn offer_results(&mut self, freight: &mut Freight) -> Option<()> {
+        let (veil, haul) = (self.veil.as_ref()?, self.timetable.haul());
+        let (room, mut bytes) = (haul.outward * haul.piece_len - OVERHEAD, Vec::new());
+        let sealed = self.asked.iter().filter_map(|&run| {
+            let decision = self
+                .archive
+                .get(run)?
+                .clone()
+                .unpack(self.fleet.class().stations)?;
+            let sealed = (run, veil.seal_decision(run, &decision)?);
+            Some((run, postcard::to_allocvec(&sealed).expect("plain data")))
+        });
+        for (run, sealed) in sealed {
+            if !bytes.is_empty() && bytes.len() + sealed.len() > room {
+                break;
+            }
+            bytes.extend(sealed);
+            self.answered.push(run);
+        }
+        let rest = (self.answered.len() as u64).min(0xFF) << 8 | hash(&bytes) & 0xFF;
+        freight.offer(results_from(*self.answered.first()?, rest), &bytes);
+        self.answered.retain(|_| bytes.len() <= room);
+        Some(())
+    }
+
+    /// How much it wants its cell's parcels, if its most urgent has this `label`.
+    pub fn urgency(&self, label: Label) -> u8 {
+        let most = (1 << self.timetable.load().entry_head()[1]) - 1;
+        let age = self.run.saturating_sub((label.key as u32).into());
+        let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
+        (match label.kind {
+            Kind::Book => most - age.min(BOOK_GRADES - 1),
+            Kind::Announcement => most - BOOK_GRADES,
+            Kind::Orders => (3 + wait).min(most - BOOK_GRADES - 1),
+            // Nearly all who have anything else have the state too.
+            Kind::Results => 2,
+            Kind::State => 1,
+        }) as u8
+    }
+
+    /// Takes the results that have arrived, and the `asks` that the deputies have repeated.
+    pub fn end_run(&mut self, freight: &Freight, asks: &[Ask]) -> Option<()> {
+        if let Some(ask) = self.archive.ask().filter(|it| asks.contains(it))
+            && let runs = ask.runs(self.run)
+            && freight.first(Kind::Results) < Some(results_from(runs.end - 1, 0).key)
+        {
+            self.archive.note_unanswered(runs);
+        }
+        // Those asks were made before this run's delivery.
+        let answered = core::mem::take(&mut self.answered);
+        let asked = asks.iter().flat_map(|it| it.runs(self.run));
+        self.asked = asked.filter(|it| !answered.contains(it)).collect();
+        for (_, bytes) in freight.whole(Kind::Results) {
+            let mut rest = &bytes[..];
+            while let Ok(((run, sealed), after)) = postcard::take_from_bytes(rest) {
+                rest = after;
+                if self.archive.seeks(run)
+                    && let Some(decision) = self.veil.as_ref()?.open_decision(run, sealed)
+                {
+                    self.archive.keep(run, PackedDecision::of(&decision));
+                    self.learned.push((run, decision));
+                }
+            }
+        }
+        Some(())
+    }
+}
+
+/// The oldest go first, so that no later ask interrupts a long one.
+fn results_from(first: Run, rest: u64) -> Label {
+    Kind::Results.label(!first << RESULTS_SHIFT | rest)
+}

@@ -1,0 +1,450 @@
+//! The carrier of a fenced fleet. It plays a [`Relay`] or a [`Rover`] in each run. A parked rover
+//! plays a relay, which it gives its row and its vote.
+
+use alloc::boxed::Box;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+
+use super::clerk::{Office, Preface};
+use super::freight::{Freight, Kind};
+use super::member::Member;
+use super::voices::{Address, Voices};
+use super::{Relay, Rover, Text};
+use crate::book::decision::PackedDecision;
+use crate::book::{Book, Bundle, Entry, Motion, hash};
+use crate::carrier::{Carrier, Progress};
+use crate::cells::{Block, Stage, Timetable};
+use crate::fence::{Gauges, Index};
+use crate::wire::mix::mix;
+use crate::{Decision, Fleet, Keys, Plan, Run, RunReport, Slot, Stall, StationId, TAG_LEN};
+
+#[derive(Clone)]
+pub(crate) struct Fenced {
+    fleet: Arc<Fleet>,
+    timetable: Arc<Timetable>,
+    id: StationId,
+    salt: u64,
+    office: Option<Office>,
+    member: Option<Member>,
+    /// Between runs. In one, the player has it.
+    freight: Freight,
+    /// Those that it passes on, and those that have arrived.
+    announced: Vec<Vec<u8>>,
+    announcements: Vec<Vec<u8>>,
+    round: Option<Box<Round>>,
+    last_report: Option<RunReport>,
+}
+
+#[derive(Clone, Hash)]
+#[expect(clippy::large_enum_variant, reason = "its round is boxed")]
+enum Player {
+    Relay(Relay),
+    Rover(Rover),
+}
+
+/// Does the same with either player.
+macro_rules! either {
+    ($player:expr, $it:ident => $work:expr) => {
+        match $player {
+            Player::Relay($it) => $work,
+            Player::Rover($it) => $work,
+        }
+    };
+}
+
+#[derive(Clone)]
+struct Round {
+    voices: Voices,
+    player: Player,
+    block: Block,
+    plan: Plan,
+    /// How many of the plan's frames the player has been told of.
+    noted: usize,
+    may_enter: bool,
+    has_offered: bool,
+    has_heard: bool,
+    preface: Option<Preface>,
+    motion: Option<Arc<Motion>>,
+    report: RunReport,
+    progress: Progress,
+}
+
+impl Fenced {
+    /// None for a station that is retired.
+    pub fn new(fleet: &Arc<Fleet>, id: StationId, salt: u64) -> Option<Fenced> {
+        let (timetable, haul) = fleet.timetable().map(|it| (it.clone(), it.haul()))?;
+        let it = Fenced {
+            fleet: fleet.clone(),
+            timetable,
+            id,
+            salt,
+            office: Office::new(fleet, id),
+            member: Member::new(fleet, id),
+            freight: Freight::new(haul.piece_len, haul.inward),
+            announced: Vec::new(),
+            announcements: Vec::new(),
+            round: None,
+            last_report: None,
+        };
+        (it.office.is_some() || it.member.is_some()).then_some(it)
+    }
+
+    fn new_round(&mut self, keys: &Keys, under_way_at_boot: bool) -> Option<Round> {
+        if let Some(member) = &mut self.member {
+            member.start_run(keys)?;
+        }
+        let mut player = match &mut self.office {
+            Some(it) => Player::Relay(it.start_run(keys.run(), self.salt, under_way_at_boot)?),
+            None => {
+                let (layout, timetable) = (self.fleet.fence()?.clone(), self.timetable.clone());
+                let own = (self.member.as_ref()?.number, self.salt);
+                Player::Rover(Rover::new(layout, timetable, own, under_way_at_boot))
+            }
+        };
+        let voices = Voices::new(&self.fleet, keys, self.office.as_ref().map(|it| it.index))?;
+        self.freight.start_run();
+        either!(&mut player, it => it.freight = core::mem::take(&mut self.freight));
+        Some(Round {
+            voices,
+            player,
+            block: self.timetable.blocks()[0],
+            plan: Plan::default(),
+            noted: 0,
+            may_enter: !under_way_at_boot,
+            has_offered: false,
+            has_heard: false,
+            preface: None,
+            motion: None,
+            report: RunReport {
+                run: keys.run(),
+                stall: Some(Stall::NoWordFromRoot),
+                rovers_heard: None,
+                rovers_needed: self.fleet.quorum(),
+                relays_down: None,
+                awaited: Vec::new(),
+            },
+            progress: Progress::default(),
+        })
+    }
+
+    /// Hands the player its parcels, and a rover's entry once that is saved.
+    fn hand_in(&mut self) -> Option<()> {
+        let round = self.round.as_mut()?;
+        if !core::mem::replace(&mut round.has_offered, true) {
+            for bytes in &self.announced {
+                let label = Kind::Announcement.label(hash(bytes));
+                either!(&mut round.player, it => it.freight.offer(label, bytes));
+            }
+            if let (Some(office), Player::Relay(relay)) = (&self.office, &mut round.player) {
+                office.offer(relay);
+            }
+        }
+        let member = self.member.as_mut().filter(|_| round.may_enter)?;
+        let (row, ask) = (member.row.clone()?, member.archive.ask());
+        round.may_enter = false;
+        match &mut round.player {
+            Player::Relay(relay) => {
+                relay.enter(member.number, &row, ask);
+                member.offer(relay.book.max(relay.deputies_book()?), &mut relay.freight)
+            }
+            Player::Rover(rover) => {
+                rover.enter(row);
+                member.offer(rover.fence_book()?, &mut rover.freight);
+                let urgency = rover.freight.lacked().map(|it| member.urgency(it)).max();
+                (rover.urgency, rover.ask) = (urgency.unwrap_or(0), ask);
+                Some(())
+            }
+        }
+    }
+
+    /// Takes the motion or the report, once it is whole.
+    fn read_text(&mut self) -> Option<()> {
+        let round = &mut **self.round.as_mut().filter(|it| it.preface.is_none())?;
+        let text = either!(&round.player, it => it.text())?;
+        let (Text::Motion(bytes) | Text::Report(bytes)) = text;
+        let (preface, bytes) = Preface::split(bytes)?;
+        let veiled = (self.member.as_ref()).and_then(|it| Some((it.veil.as_ref()?, &it.book)));
+        if let Text::Report(_) = text {
+            round.report = postcard::from_bytes(bytes).ok()?;
+            // A relay knows rovers only by their aliases.
+            let awaited = round.report.awaited.iter();
+            round.report.awaited = awaited
+                .filter_map(|&it| Some(veiled?.0.id_of(it)))
+                .collect();
+            round.report.awaited.sort_unstable();
+        } else {
+            let motion = veiled.and_then(|(veil, book)| veil.open_motion(bytes, book));
+            let (entries, down) = match (&motion, &self.office) {
+                (Some(it), _) => Some((it.entrants(&self.fleet), it.relays_down().to_vec())),
+                (None, office) => office.as_ref().and_then(|it| it.desk.summary(bytes)),
+            }
+            .unzip();
+            (round.motion, round.progress.entries) = (motion.map(Arc::new), entries.unwrap_or(0));
+            round.report.stall = Some(entries.map_or(Stall::FetchingBook, |_| Stall::TooFewVotes));
+            (round.report.rovers_heard, round.report.relays_down) =
+                (Some(preface.rovers_heard), down);
+        }
+        if let Player::Rover(rover) = &mut round.player {
+            rover.awaits_delivery = preface.has_deliveries;
+        }
+        round.preface = Some(preface);
+        Some(())
+    }
+}
+
+impl Round {
+    /// That of `slot` in the block under way. A slow radio's pause lets all its frames arrive in it.
+    fn offset(&self, slot: Slot) -> Option<usize> {
+        Some(slot.checked_sub(self.block.first_slot)? as usize).filter(|&it| it < self.block.slots)
+    }
+
+    fn address(&self, slot: Slot, frame: &[u8]) -> Option<Address> {
+        let binding = either!(&self.player, it => it.binding())?;
+        let stage = (self.block.stage, self.block.nth);
+        (frame.len() == self.block.body_len + TAG_LEN).then_some(Address {
+            stage,
+            slot,
+            binding,
+        })
+    }
+
+    /// Making a frame changes nothing, so this is where a relay learns what it has sent before `offset`.
+    /// Turns with nothing heard between them carried the same rows, so only the last counts.
+    fn note_turns_before(&mut self, offset: usize) {
+        let past = (self.plan.speak).partition_point(|&it| (it as usize) < offset);
+        if let Player::Relay(relay) = &mut self.player
+            && past > self.noted
+        {
+            relay.note_sent(self.plan.speak[past - 1] as usize);
+            self.noted = past;
+        }
+    }
+
+    fn hear(&mut self, slot: Slot, frame: &[u8], turnaround: u64) -> Option<()> {
+        let (offset, address) = (self.offset(slot)?, self.address(slot, frame)?);
+        self.note_turns_before(offset + turnaround as usize);
+        let body = self.voices.open(address, frame)?;
+        self.has_heard = true;
+        either!(&mut self.player, it => it.hear(offset, &body))
+    }
+
+    fn speak(&self, slot: Slot, frame: &mut [u8]) -> Option<()> {
+        let (offset, address) = (self.offset(slot)?, self.address(slot, frame)?);
+        either!(&self.player, it => it.frame(offset, &mut frame[..self.block.body_len]))?;
+        let near = match &self.player {
+            Player::Relay(it) => it.station(),
+            Player::Rover(it) => it.listener_at(offset)?,
+        };
+        self.voices.seal(address, near, frame)
+    }
+}
+
+impl Carrier for Fenced {
+    fn start_run(&mut self, keys: &Keys, under_way_at_boot: bool) {
+        self.end_run();
+        self.round = self.new_round(keys, under_way_at_boot).map(Box::new);
+    }
+
+    fn end_run(&mut self) {
+        let is_decided = self.is_decided();
+        let Some(mut round) = self.round.take() else {
+            return;
+        };
+        if let (Some(office), Player::Relay(relay)) = (&mut self.office, &round.player) {
+            office.end_run(relay);
+        }
+        self.freight = either!(round.player, it => it.freight);
+        if let Some(member) = &mut self.member {
+            member.end_run(&self.freight, &round.preface.unwrap_or_default().asks);
+        }
+        let arrived = self.freight.whole(Kind::Announcement).map(|it| it.1);
+        self.announcements = arrived.filter(|it| !self.announced.contains(it)).collect();
+        if is_decided || !round.has_heard {
+            round.report.stall = (!is_decided).then_some(Stall::NoRollCall);
+        }
+        self.last_report = Some(round.report);
+    }
+
+    fn hold_book(&mut self, book: Arc<Book>) {
+        if let Some(member) = &mut self.member {
+            member.hold_book(book);
+        }
+    }
+
+    fn hold_decision(&mut self, run: Run, decision: &Decision) {
+        if let Some(member) = &mut self.member {
+            member.archive.keep(run, PackedDecision::of(decision));
+        }
+    }
+
+    fn take_learned(&mut self) -> Vec<(Run, Decision)> {
+        (self.member.as_mut()).map_or_else(Vec::new, |it| core::mem::take(&mut it.learned))
+    }
+
+    fn advance(&mut self, slot: Slot) {
+        let blocks = self.timetable.blocks();
+        let block = blocks[blocks.partition_point(|it| it.first_slot <= slot) - 1];
+        let Some(round) = self
+            .round
+            .as_mut()
+            .filter(|it| it.block.index < block.index)
+        else {
+            return;
+        };
+        round.note_turns_before(usize::MAX);
+        if block.stage == Stage::Contest {
+            self.hand_in();
+        } else if block.index > self.timetable.last(Stage::Spread) {
+            self.read_text();
+        }
+        let round = &mut **self.round.as_mut().expect("it was there");
+        (round.block, round.noted) = (block, 0);
+        match (&mut round.player, &mut self.office) {
+            (Player::Relay(relay), Some(office)) => {
+                if block.stage == Stage::Offers {
+                    office.take_parcels(&relay.freight);
+                }
+                relay.begin(&block, office);
+                round.plan = Plan::of_relay(&relay.plan(&round.voices), &self.fleet);
+            }
+            (Player::Rover(rover), _) => {
+                rover.begin(&block);
+                round.plan = Plan::of_rover(&rover.plan(&round.voices));
+                let own = mix(self.salt ^ round.report.run, self.id.into());
+                for &it in round
+                    .plan
+                    .speak
+                    .iter()
+                    .filter(|_| block.stage == Stage::Parcels)
+                {
+                    rover.wrap_parcel(it as usize, mix(own, it.into()));
+                }
+            }
+            (Player::Relay(_), None) => unreachable!("a relay comes from an office"),
+        }
+    }
+
+    fn takes_own_entry(&self) -> bool {
+        let is_early = |it: &Round| it.block.index < self.timetable.last(Stage::Contest);
+        self.member.as_ref().is_some_and(|it| it.row.is_none())
+            && (self.round.as_ref()).is_some_and(|it| it.may_enter && is_early(it))
+    }
+
+    fn enter(&mut self, entry: Entry, bundle: Option<Bundle>) {
+        (self.member.iter_mut()).for_each(|it| it.enter(&entry, bundle.as_ref()));
+    }
+
+    fn motion(&self) -> Option<&Arc<Motion>> {
+        self.round.as_ref()?.motion.as_ref()
+    }
+
+    fn cast_vote(&mut self) {
+        if let Some((round, member)) = self.round.as_mut().zip(self.member.as_ref()) {
+            round.progress.voted = true;
+            match &mut round.player {
+                Player::Relay(relay) => relay.cast_vote(member.number),
+                Player::Rover(rover) => rover.cast_vote(),
+            }
+        }
+    }
+
+    fn is_decided(&self) -> bool {
+        let is_read = self.member.is_none() || self.motion().is_some();
+        is_read
+            && (self.round.as_ref()).is_some_and(|it| either!(&it.player, it => it.is_decided()))
+    }
+
+    fn has_foreign_own_entry(&self) -> bool {
+        matches!(self.player(), Some(Player::Rover(it)) if it.has_heard_clone())
+    }
+
+    fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        if let Some(round) = &mut self.round {
+            round.hear(slot, frame, self.fleet.class().radio.turnaround_slots);
+        }
+    }
+
+    fn frame(&self, slot: Slot, salt: u64, frame: &mut [u8]) {
+        let round = self.round.as_ref().expect("a run is under way");
+        if round.speak(slot, frame).is_none() {
+            round.voices.fill([slot, self.id.into(), salt], frame);
+        }
+    }
+
+    fn opens(&self, slot: Slot) -> bool {
+        let round = self.round.as_ref().filter(|it| it.offset(slot).is_some());
+        round.is_some_and(|it| {
+            it.block.stage != Stage::Notice && either!(&it.player, it => it.binding()).is_some()
+        })
+    }
+
+    fn spares(&self, _: Slot) -> bool {
+        (self.round.as_ref()).is_none_or(|it| it.block.stage == Stage::Notice)
+    }
+
+    fn progress(&self) -> Progress {
+        let progress = (self.round.as_ref()).map_or_else(Progress::default, |it| it.progress);
+        let votes = match self.player() {
+            Some(Player::Relay(it)) => it.votes().rows().len(),
+            _ => progress.voted.into(),
+        };
+        Progress { votes, ..progress }
+    }
+
+    fn plan(&self, block: u64) -> Option<Plan> {
+        let (round, block) = (
+            self.round.as_ref()?,
+            self.timetable.blocks().get(block as usize)?,
+        );
+        match &round.player {
+            _ if *block == round.block => Some(round.plan.clone()),
+            Player::Relay(it) if block.roll_call == round.block.roll_call => Some(Plan::of_relay(
+                &it.plan_ahead(block, &round.voices),
+                &self.fleet,
+            )),
+            _ => None,
+        }
+    }
+
+    fn gauges(&self) -> Option<&Gauges> {
+        Some(&self.office.as_ref()?.gauges)
+    }
+
+    fn hold_gauges(&mut self, gauges: Gauges) {
+        if let Some(office) = &mut self.office {
+            office.gauges = gauges;
+        }
+    }
+
+    fn seats(&self) -> Vec<(Index, u64, Option<usize>)> {
+        match self.player() {
+            Some(Player::Rover(it)) => it.seats().collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    fn announce(&mut self, announcements: &[&[u8]]) {
+        self.announced = announcements.iter().map(|it| it.to_vec()).collect();
+    }
+
+    fn take_announcements(&mut self) -> Vec<Vec<u8>> {
+        core::mem::take(&mut self.announcements)
+    }
+
+    fn last_report(&self) -> Option<&RunReport> {
+        self.last_report.as_ref()
+    }
+
+    fn fingerprint(&self, mut state: &mut dyn Hasher) {
+        let own = self.member.as_ref().map(|it| (&it.book, &it.row));
+        let desk = self.office.as_ref().map(|it| &it.desk);
+        (own, desk, self.player(), self.progress().voted).hash(&mut state);
+    }
+}
+
+impl Fenced {
+    fn player(&self) -> Option<&Player> {
+        Some(&self.round.as_ref()?.player)
+    }
+}
