@@ -4,8 +4,8 @@ use std::f64::consts::{PI, TAU};
 
 use geo::algorithm::indexed::IntervalTreeMultiPolygon;
 use geo::{
-    Area, BoundingRect, Closest, ClosestPoint, Contains, ConvexHull, Coord, Line, LinesIter,
-    MultiPoint, MultiPolygon, Orient, Point, Polygon, Rect, TriangulateEarcut, orient, unary_union,
+    Area, Closest, ClosestPoint, Contains, ConvexHull, Coord, Line, LinesIter,
+    MultiPoint, MultiPolygon, Orient, Point, Polygon, TriangulateEarcut, orient, unary_union,
 };
 use quiet_mesh_core::{Ground, GroundPoint, Place};
 use rand::Rng;
@@ -95,10 +95,6 @@ impl Outline {
 
     pub(crate) fn area_m2(&self) -> f64 {
         self.polygons.unsigned_area()
-    }
-
-    pub(crate) fn bounds(&self) -> Option<Rect> {
-        self.polygons.bounding_rect()
     }
 
     /// About `count` points of a skewed lattice, which has no rows for a floor's rim to follow.

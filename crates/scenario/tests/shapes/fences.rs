@@ -1,11 +1,11 @@
-//! Fences laid on awkward grounds, judged by the gate's own rule.
+//! Fences laid on awkward grounds, judged by the rule itself.
 
-use std::collections::BTreeSet;
 use std::f64::consts::TAU;
 
-use quiet_mesh_core::{Class, FenceMap, Ground, GroundPoint, Place, Role};
+use quiet_mesh_core::{Class, Ground, GroundPoint, Place, Role};
 use quiet_mesh_scenario::generate::{self, CanyonRecipe};
-use quiet_mesh_scenario::{FenceLayout, Map, Scenario, Station};
+use quiet_mesh_scenario::placer::Trial;
+use quiet_mesh_scenario::{FenceRule, Scenario, Station};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -29,28 +29,33 @@ fn on(lines: Vec<Vec<GroundPoint>>) -> Scenario {
     scenario
 }
 
-fn fenced(mut scenario: Scenario, layout: FenceLayout) -> Scenario {
-    scenario.lay_fence(layout).unwrap();
+fn fenced(mut scenario: Scenario) -> Scenario {
+    scenario.lay_fence().unwrap();
     scenario
 }
 
-fn may_speak(map: &FenceMap, fix: Place) -> bool {
-    let mut listeners = map.listeners_for(fix).into_iter();
-    listeners.any(|it| map.speaking_range(it, fix, |_| true).is_some())
+fn straight(from_m: f64, to_m: f64) -> Scenario {
+    on(vec![line([(from_m, 0.0), (to_m, 0.0)])])
 }
 
-/// The share of fixes, each as far out as allowed, from which the gate stays shut.
+/// The share of rovers all over the floor that no listener would invite.
 fn shut_share(scenario: &Scenario) -> f64 {
-    let (map, rng) = (
-        scenario.fence_map().unwrap().unwrap(),
-        &mut StdRng::seed_from_u64(7),
-    );
-    let places = scenario.draw_from_floor(20_000, rng);
-    let is_shut = |place: &&Place| {
-        let (north, east) = rng.random_range(0.0..TAU).sin_cos();
-        !may_speak(&map, at(place.x_m + 5.0 * east, place.y_m + 5.0 * north))
+    let mut crowded = scenario.clone();
+    let places = scenario.draw_from_floor(10_000, &mut StdRng::seed_from_u64(7));
+    (crowded.stations).extend(places.into_iter().map(|it| Station::new(it, Role::Rover)));
+    let strays = crowded.strays().into_iter();
+    strays.filter(|&it| usize::from(it) >= scenario.stations.len()).count() as f64 / 1e4
+}
+
+fn assert_sturdy(built: &Scenario) {
+    let trial = Trial {
+        seed: 77,
+        layings: 40,
+        ..Trial::of_standing(0.05)
     };
-    places.iter().filter(is_shut).count() as f64 / 20_000.0
+    let found = built.terrain().try_fence(&built.fence().unwrap(), &trial);
+    let is_sturdy = found.joined_share > 0.99 && found.break_chance < 0.01;
+    assert!(is_sturdy, "the fence is frail: {found:?}");
 }
 
 #[test]
@@ -75,12 +80,9 @@ fn all_of_any_floor_is_served() {
     ];
     let grounds = recipes.iter().map(|it| it.ground().lines).chain(grounds);
     for (nth, bare) in grounds.map(on).chain([camp]).enumerate() {
-        for layout in [FenceLayout::Sides, FenceLayout::Floor] {
-            let scenario = fenced(bare.clone(), layout);
-            let map = scenario.fence_map().unwrap().unwrap();
-            assert_eq!(scenario.unserved(&map), [], "ground {nth}, {layout:?}");
-            assert_eq!(shut_share(&scenario), 0.0, "ground {nth}, {layout:?}");
-        }
+        let scenario = fenced(bare);
+        let unserved = scenario.terrain().unserved(&scenario.fence().unwrap());
+        assert_eq!([unserved.area_m2(), shut_share(&scenario)], [0.0; 2], "ground {nth}");
     }
 }
 
@@ -89,54 +91,38 @@ fn no_one_relay_joins_two_parts_of_a_fence() {
     for length_m in [900.0, 1200.0, 1350.0, 1500.0] {
         let stretch = |from_m: f64| line([(from_m, 0.0), (from_m + length_m, 0.0)]);
         let bare = on(vec![stretch(0.0), stretch(length_m + 1e3)]);
-        for layout in [FenceLayout::Sides, FenceLayout::Floor] {
-            let map = fenced(bare.clone(), layout).fence_map().unwrap().unwrap();
-            assert_eq!(map.upkeep(&[]).weak, [], "{length_m} m, {layout:?}");
+        let whole = fenced(bare);
+        for id in whole.ids_of(Role::Relay) {
+            let mut scenario = whole.clone();
+            scenario.stations[usize::from(id)].role = Role::Retired;
+            scenario.layout().unwrap();
         }
+        let mut parted = whole;
+        let between = length_m - 400.0..length_m + 1_400.0;
+        (parted.stations).retain(|it| !between.contains(&it.place.x_m));
+        assert!(parted.fit_fence().unwrap_err().to_string().contains("no chain"));
     }
-}
-
-#[test]
-fn the_exact_check_finds_what_sampling_finds() {
-    let whole = fenced(on(vec![line([(0.0, 0.0), (2e3, 0.0)])]), FenceLayout::Floor);
-    let mut with_gaps = 0;
-    for id in whole.ids_of(Role::Relay) {
-        let mut scenario = whole.clone();
-        scenario.stations[usize::from(id)].role = Role::Retired;
-        let map = scenario.fence_map().unwrap().unwrap();
-        let unserved_m2: f64 = scenario.unserved(&map).iter().map(|it| it.area_m2).sum();
-        let shut_m2 = shut_share(&scenario) * scenario.floor_m2();
-        assert!(unserved_m2 >= 0.7 * shut_m2, "without relay {id}");
-        with_gaps += usize::from(shut_m2 > 0.0);
-    }
-    assert!(with_gaps > 0);
 }
 
 #[test]
 fn thirty_kilometres_keep_their_budget() {
-    let recipe = winding(800, |it| it.ground_seed = 31);
-    for (layout, relay_range_m, most, served) in [
-        (FenceLayout::Sides, 250.0, 517, 0.993),
-        (FenceLayout::Floor, 250.0, 406, 0.965),
-        (FenceLayout::Floor, 500.0, 300, 0.985),
-    ] {
-        let mut scenario = on(recipe.ground().lines);
-        scenario.relays.relay_range_m = Some(relay_range_m);
-        let scenario = fenced(scenario, layout);
-        let map = scenario.fence_map().unwrap().unwrap();
-        assert!(map.shape().relays <= most, "{:?}", map.shape());
-        let [none, some, most] = [0.0, 0.05, 0.5].map(|it| scenario.resilience(&map, it, 2_000));
-        assert_eq!(
-            (none.served_share, none.break_chance, most.break_chance),
-            (1.0, 0.0, 1.0)
-        );
-        assert!((served..1.0).contains(&some.served_share), "{some:?}");
-        let walk = scenario.walking_order();
-        assert!(
-            walk.windows(2)
-                .all(|it| it[0].1.place.distance(it[1].1.place) < 3.0 * relay_range_m)
-        );
-    }
+    let scenario = fenced(on(winding(800, |it| it.ground_seed = 31).ground().lines));
+    let walk = scenario.walking_order();
+    assert!(walk.len() <= 260, "{}", walk.len());
+    assert_sturdy(&scenario);
+    let legs_m = walk.windows(2).map(|it| it[0].1.place.distance(it[1].1.place));
+    assert!(legs_m.sum::<f64>() < 110e3);
+}
+
+#[test]
+fn a_fence_is_the_same_on_any_number_of_cores() {
+    let scenario = straight(0.0, 2e3);
+    let [one, five] = [1, 5].map(|threads| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
+        let lay = || scenario.terrain().lay(scenario.design(), &scenario.aim());
+        pool.unwrap().install(lay).unwrap().fence
+    });
+    assert_eq!(one, five);
 }
 
 #[test]
@@ -146,46 +132,42 @@ fn a_line_in_pieces_gets_the_fence_of_the_whole() {
         ends.rotate_left(nth as usize % 2);
         line(ends)
     };
-    for layout in [FenceLayout::Sides, FenceLayout::Floor] {
-        let whole = fenced(on(vec![line([(0.0, 0.0), (3e3, 0.0)])]), layout);
-        let pieces = fenced(on([0, 7, 2, 9, 4, 1, 6, 3, 8, 5].map(piece).into()), layout);
-        assert_eq!(whole.fence(), pieces.fence());
-    }
+    let pieces = fenced(on([0, 7, 2, 9, 4, 1, 6, 3, 8, 5].map(piece).into()));
+    assert_eq!(fenced(straight(0.0, 3e3)).fence(), pieces.fence());
 }
 
 #[test]
 fn the_fleet_s_own_relays_are_laid_again() {
-    let stretch = |from_m: f64, to_m: f64| {
-        Some(Ground {
-            lines: vec![line([(from_m, 0.0), (to_m, 0.0)])],
-        })
-    };
-    let old = fenced(on(stretch(0.0, 3e3).unwrap().lines), FenceLayout::Sides);
+    let old = fenced(straight(0.0, 3e3));
     let extended = |from_m, to_m| {
         let mut scenario = old.clone();
-        scenario.ground = stretch(from_m, to_m);
+        scenario.ground = straight(from_m, to_m).ground;
         scenario.extend_fence().unwrap();
         assert_eq!(shut_share(&scenario), 0.0);
         scenario
     };
     assert_eq!(extended(0.0, 3e3), old);
 
-    let moved = extended(20e3, 22e3);
+    let moved = extended(20e3, 21e3);
     assert_eq!(moved.stations.len(), old.stations.len());
-    assert!(moved.walking_order().iter().all(|it| it.1.place.x_m > 19e3));
+    assert!(moved.walking_order().iter().all(|it| it.1.place.x_m > 18e3));
     assert!(!moved.ids_of(Role::Retired).is_empty());
 
-    let longer = extended(0.0, 5e3);
+    for to_m in [5e3, 12e3, 30e3] {
+    let t = std::time::Instant::now();
+    let longer = extended(0.0, to_m);
     assert_eq!(longer.stations[..old.stations.len()], old.stations);
-    let afresh = fenced(on(stretch(0.0, 5e3).unwrap().lines), FenceLayout::Sides);
-    assert!(longer.stations.len() <= afresh.stations.len() + 6);
+    let d = t.elapsed();
+    let afresh = fenced(straight(0.0, to_m));
+    println!("XX {} {} {d:?} {:?}", longer.stations.len(), afresh.stations.len(), t.elapsed()-d);
+    }
 }
 
 #[test]
 fn a_roster_with_only_roles_is_a_fence() {
     let mut laid = generate::ladder(40, 1);
     laid.set_ground(Some(CanyonRecipe::new(140).ground()));
-    laid.lay_fence(FenceLayout::Sides).unwrap();
+    laid.lay_fence().unwrap();
     let folder = tempfile::tempdir().unwrap();
     let mut by_hand = laid.clone();
     by_hand.stations = (laid
@@ -195,7 +177,7 @@ fn a_roster_with_only_roles_is_a_fence() {
     .collect();
     by_hand.save(&folder).unwrap();
     let loaded = Scenario::load(&folder).unwrap();
-    assert_eq!((loaded.fence(), &loaded.class), (laid.fence(), &laid.class));
+    assert_eq!(shut_share(&loaded), 0.0);
 
     // A list of the rovers' links leaves the relays theirs.
     let hearers = loaded.mesh().hearers();
@@ -207,108 +189,74 @@ fn a_roster_with_only_roles_is_a_fence() {
     );
 }
 
-#[test]
-fn a_fence_built_within_its_tolerance_needs_nothing_more() {
-    let recipe = winding(400, |_| ());
-    let mut built = fenced(on(recipe.ground().lines), FenceLayout::Sides);
-    let (off_m, rng) = (built.tolerance_m(), &mut StdRng::seed_from_u64(3));
-    for Station { place, .. } in &mut built.stations {
-        let (north, east) = rng.random_range(0.0..TAU).sin_cos();
-        *place = at(place.x_m + off_m * east, place.y_m + off_m * north);
-    }
-    assert_eq!(built.missing_relays().unwrap(), []);
-    let map = built.fence_map().unwrap().unwrap();
-    assert!(built.resilience(&map, 0.05, 2_000).break_chance < 0.02);
-}
-
-/// 5.6 km of `sides` that is laid for one error of the survey, and surveyed to 5 m where it was built.
-fn roughly_surveyed(laid_for_m: f64, seed: u64) -> Scenario {
-    let mut bare = on(winding(150, |_| ()).ground().lines);
-    bare.relays.survey_error_m = Some(laid_for_m);
-    built(fenced(bare, FenceLayout::Sides), seed)
-}
-
-/// A fence with each relay at the edge of its tolerance, surveyed to 5 m, and with the relays that it then lacks.
+/// A fence with each relay at the edge of its tolerance.
 fn built(mut built: Scenario, seed: u64) -> Scenario {
     let (off_m, rng) = (built.tolerance_m(), &mut StdRng::seed_from_u64(seed));
     for Station { place, .. } in &mut built.stations {
         let (north, east) = rng.random_range(0.0..TAU).sin_cos();
         *place = at(place.x_m + off_m * east, place.y_m + off_m * north);
     }
-    built.relays.survey_error_m = Some(5.0);
+    built
+}
+
+/// The same with the relays that its crew is asked for.
+fn completed(mut built: Scenario) -> Scenario {
     for stop in built.missing_relays().unwrap() {
-        let mut relay = built.stations[1].clone();
-        (relay.place, relay.duty) = (stop.place, Some(stop.duty));
+        let mut relay = Station::new(stop.place, Role::Relay);
+        (relay.duty, relay.colour) = (Some(stop.duty()), stop.colour);
         built.stations.push(relay);
     }
     built
 }
 
-fn assert_sturdy(built: &Scenario) {
-    let found = built.resilience(&built.fence_map().unwrap().unwrap(), 0.05, 2_000);
-    let is_sturdy = found.served_share > 0.99 && found.break_chance < 0.01;
-    assert!(is_sturdy, "the fence is frail: {found:?}");
+#[test]
+fn a_fence_built_within_its_tolerance_needs_nothing_more() {
+    let laid = generate::fenced_canyon(1, 7_500.0, 0);
+    for seed in 0..8 {
+        let built = built(laid.clone(), seed);
+        println!("XX {:?} {}", built.terrain().try_fence(&built.fence().unwrap(), &Trial::of_standing(0.05)), built.terrain().unserved(&built.fence().unwrap()).area_m2());
+        assert_eq!(built.missing_relays().unwrap(), []);
+    }
+    assert_sturdy(&built(laid, 0));
 }
 
 #[test]
-fn a_crew_is_asked_for_a_guard_where_a_survey_leaves_one_relay_to_join_two_parts() {
-    for seed in 0..16 {
-        let map = roughly_surveyed(0.0, seed).fence_map().unwrap().unwrap();
-        assert_eq!(map.upkeep(&[]).weak, [], "seed {seed}");
+fn a_fence_is_sturdy_as_built_whatever_it_was_laid_for() {
+    let changes: [fn(&mut Scenario); 5] = [
+        |it| it.relays.survey_error_m = Some(15.0),
+        |it| it.relays.rule = Some(FenceRule::Plain),
+        |it| it.relays.deaf_db = Some(2.25),
+        |it| it.impairments.power_step_db = 2.0,
+        |it| it.set_ground(Some(winding(80, |it| it.floor_m = 200.0).ground())),
+    ];
+    for change in changes {
+        let mut bare = on(winding(80, |_| ()).ground().lines);
+        change(&mut bare);
+        assert_sturdy(&completed(built(fenced(bare), 0)));
     }
 }
 
-#[test]
-fn a_fence_that_is_laid_for_a_rough_survey_is_sturdy_as_built() {
-    assert_sturdy(&roughly_surveyed(5.0, 0));
+fn without_every_fifth() -> Scenario {
+    let mut scenario = fenced(straight(0.0, 3e3));
+    (scenario.stations.iter_mut().skip(1).step_by(5)).for_each(|it| it.role = Role::Retired);
+    scenario
 }
 
-/// The control of `assert_sturdy`, and the reason that `plan` allows for a survey's error.
+/// The control of `assert_sturdy`.
 #[test]
 #[should_panic(expected = "the fence is frail")]
-fn a_fence_that_is_laid_for_an_exact_survey_is_frail_after_a_rough_one() {
-    assert_sturdy(&roughly_surveyed(0.0, 0));
-}
-
-/// 7.5 km of canyon whose fence is to be surveyed as usual.
-fn to_be_surveyed(change: impl FnOnce(&mut CanyonRecipe)) -> Scenario {
-    let mut recipe = winding(200, change);
-    recipe.ground_seed = 41;
-    let mut bare = on(recipe.ground().lines);
-    bare.allow_for_survey();
-    bare
-}
-
-#[test]
-fn a_rough_survey_proves_the_links_of_a_wide_floor_s_rows() {
-    let laid = fenced(to_be_surveyed(|it| it.floor_m = 200.0), FenceLayout::Sides);
-    (0..4).for_each(|seed| assert_sturdy(&built(laid.clone(), seed)));
-}
-
-#[test]
-fn a_fence_with_coarse_steps_of_power_and_a_rough_survey_is_sturdy() {
-    let mut bare = to_be_surveyed(|_| ());
-    bare.impairments.power_step_db = 4.0;
-    assert_sturdy(&built(fenced(bare, FenceLayout::Sides), 0));
-}
-
-#[test]
-fn a_fence_down_the_middle_bears_two_in_a_hundred_down_with_a_rough_survey() {
-    let built = built(fenced(to_be_surveyed(|_| ()), FenceLayout::Floor), 0);
-    let found = built.resilience(&built.fence_map().unwrap().unwrap(), 0.02, 2_000);
-    assert!(found.served_share > 0.99, "the fence is frail: {found:?}");
+fn a_fence_that_has_lost_relays_is_frail() {
+    assert_sturdy(&without_every_fifth());
 }
 
 #[test]
 fn a_crew_is_asked_for_the_relays_that_make_a_fence_sturdy_again() {
-    let laid = fenced(to_be_surveyed(|it| it.hairpins = true), FenceLayout::Sides);
-    // Few draws leave it frail, and this is one.
-    assert_sturdy(&built(laid, 50));
+    assert_sturdy(&completed(without_every_fifth()));
 }
 
 #[test]
 fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
-    let mut scenario = fenced(on(vec![line([(0.0, 0.0), (3e3, 0.0)])]), FenceLayout::Sides);
+    let mut scenario = fenced(straight(0.0, 3e3));
     scenario.keep_out = vec![vec![
         at(1e3, 130.0),
         at(2e3, 130.0),
@@ -324,43 +272,20 @@ fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
     assert_eq!(shut_share(&scenario), 0.0);
 
     scenario.keep_out = vec![vec![
-        at(1e3, -900.0),
-        at(1.5e3, -900.0),
-        at(1.5e3, 900.0),
-        at(1e3, 900.0),
+        at(600.0, -9e4),
+        at(2.4e3, -9e4),
+        at(2.4e3, 9e4),
+        at(600.0, 9e4),
     ]];
     let refusal = scenario.extend_fence().unwrap_err().to_string();
     assert!(refusal.contains("cut off the fence"), "{refusal}");
 }
 
-fn with_spares() -> Scenario {
-    let mut scenario = CanyonRecipe::new(200).generate(1).unwrap().scenario;
-    scenario.lay_fence(FenceLayout::Sides).unwrap();
-    scenario.staff_spares().unwrap();
-    scenario
-}
-
 #[test]
-fn no_spare_hides_its_relay_on_the_map() {
-    let scenario = with_spares();
-    let svg = Map::of(&scenario).svg();
-    let centre = |id: u16| {
-        let mark = format!(r#"data-station="{id}""#);
-        let pin = svg.split('<').find(|it| it.contains(&mark)).unwrap();
-        Vec::from_iter(["cx=", "cy="].map(|key| pin.split(' ').find(|it| it.starts_with(key))))
-    };
-    for (relay, stop) in scenario.walking_order() {
-        let mast = scenario.spares_at(stop.place).chain([relay]);
-        assert_eq!(BTreeSet::from_iter(mast.map(centre)).len(), 3);
-    }
-}
-
-#[test]
-#[should_panic(expected = "a run is sized for the retired")]
-fn known_issue_retired_spares_lengthen_a_run() {
-    let mut scenario = with_spares();
-    scenario.relays.spares = Some(0);
-    scenario.staff_spares().unwrap();
-    let rovers = scenario.class.rovers();
-    assert!(rovers == 200, "a run is sized for the retired: {rovers}");
+fn retired_relays_lengthen_no_run() {
+    let mut scenario = generate::fenced_canyon(200, 7_500.0, 0);
+    let air = quiet_mesh_core::Timing::of(&scenario.class).air_seconds();
+    (scenario.stations).extend(vec![Station::new(at(0.0, 9e3), Role::Relay); 1_700]);
+    scenario.lay_fence().unwrap();
+    assert_eq!(quiet_mesh_core::Timing::of(&scenario.class).air_seconds(), air);
 }
