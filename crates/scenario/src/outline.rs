@@ -4,8 +4,8 @@ use std::f64::consts::{PI, TAU};
 
 use geo::algorithm::indexed::IntervalTreeMultiPolygon;
 use geo::{
-    Area, Closest, ClosestPoint, Contains, ConvexHull, Coord, Line, LinesIter,
-    MultiPoint, MultiPolygon, Orient, Point, Polygon, TriangulateEarcut, orient, unary_union,
+    Area, Closest, ClosestPoint, Contains, ConvexHull, Coord, Line, LinesIter, MultiPoint,
+    MultiPolygon, Orient, Point, Polygon, TriangulateEarcut, orient, unary_union,
 };
 use quiet_mesh_core::{Ground, GroundPoint, Place};
 use rand::Rng;

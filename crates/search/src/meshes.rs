@@ -138,9 +138,7 @@ fn straight_fence(length_m: f64) -> Fence {
     let stations = (0..).zip(listeners.chain(guards));
     Fence::new(
         Design::default(),
-        Vec::from_iter(
-            stations.map(|(id, (place, colour))| Station::new(id, place, colour)),
-        ),
+        Vec::from_iter(stations.map(|(id, (place, colour))| Station::new(id, place, colour))),
     )
 }
 

@@ -18,6 +18,8 @@ use crate::{Scenario, Station};
 const SLACK: f64 = 1.2;
 /// With all relays up, slivers of this many square ranges are worth no relay.
 const SLIVERS: f64 = 0.005;
+/// More relays must cut the loss to this share. Beside a polygon to keep out of, some is for good.
+const WORTHWHILE: f64 = 0.7;
 /// The fences that a process remembers.
 const REMEMBERED: usize = 32;
 
@@ -62,7 +64,14 @@ impl Scenario {
         if let Some((_, fence)) = laid().iter().find(|it| it.0 == order) {
             return Ok(fence.clone());
         }
-        let fence = self.terrain().lay(order.2, &order.3)?.fence;
+        let (terrain, aim) = (self.terrain(), &order.3);
+        let first = terrain.lay(design, aim)?;
+        let mended = (!first.meets_aim).then(|| terrain.mend(&first.fence, aim));
+        let fence = (mended
+            .transpose()?
+            .filter(|it| it.meets_aim)
+            .unwrap_or(first))
+        .fence;
         let mut laid = laid();
         laid.insert(0, (order, fence.clone()));
         laid.truncate(REMEMBERED);
@@ -86,10 +95,17 @@ impl Scenario {
             let is_near = floor.distance_m(it.place()) <= it.colour.map_or(reach_m, |_| range_m);
             is_near && !trespassers.contains(&it.id)
         });
-        match fence.colours() {
-            0 => self.lay_fence(),
-            _ => self.put_up(&self.mended(fence)?),
+        if fence.colours() == 0 {
+            return self.lay_fence();
         }
+        let mut best = self.mended(fence.clone())?;
+        if let shortfall @ 1e-9.. = self.shortfall(&best) {
+            let grafted = self.mended(self.grafted(fence)?)?;
+            if self.shortfall(&grafted) < WORTHWHILE * shortfall {
+                best = grafted;
+            }
+        }
+        self.put_up(&best)
     }
 
     /// The relays to add to the fence as it stands, so that it is one network and meets its aim.
@@ -132,15 +148,63 @@ impl Scenario {
         Ok(())
     }
 
-    /// The fence with more relays, if it falls short and they mend much of that. Beside a polygon
-    /// to keep out of, some floor is lost however many there are.
+    /// The fence with those stations of a new one that stand by floor which it is far from. Mending
+    /// adds one relay at a time, and so never finds a whole new row.
+    fn grafted(&self, mut fence: Fence) -> Result<Fence> {
+        let listeners = Vec::from_iter(
+            fence
+                .stations
+                .iter()
+                .filter_map(|it| Some((it.place(), it.colour?))),
+        );
+        let is_far = |at: Place| {
+            listeners
+                .iter()
+                .all(|it| it.0.distance(at) > 0.6 * self.range_m)
+        };
+        let (floor, mut new) = (self.floor(), self.new_fence(self.design(), self.aim())?);
+        new.stations
+            .retain(|it| floor.nearest(it.place()).is_some_and(is_far));
+        // The new colours come round in turn as they did, under the names that are freest at the seam.
+        let gap_m = |new_colour: u8, old_colour: Option<u8>| {
+            let old = listeners
+                .iter()
+                .filter(|it| old_colour.is_none_or(|colour| it.1 == colour));
+            let new = new
+                .stations
+                .iter()
+                .filter(|it| it.colour == Some(new_colour));
+            let gaps_m = old.flat_map(|old| new.clone().map(|it| it.place().distance(old.0)));
+            gaps_m.fold(f64::INFINITY, f64::min) as u64
+        };
+        let mut free = Vec::from_iter(0..new.colours().max(fence.colours()));
+        let mut names = Vec::from_iter(0..new.colours());
+        let mut nearest_first = names.clone();
+        nearest_first.sort_by_cached_key(|&it| gap_m(it, None));
+        for colour in nearest_first {
+            free.sort_by_cached_key(|&it| gap_m(colour, Some(it)));
+            names[usize::from(colour)] = free.pop().expect("there is a name for each");
+        }
+        fence
+            .stations
+            .extend(new.stations.into_iter().map(|mut it| {
+                it.colour = it.colour.map(|it| names[usize::from(it)]);
+                it
+            }));
+        (0..)
+            .zip(&mut fence.stations)
+            .for_each(|(id, it)| it.id = id);
+        Ok(fence)
+    }
+
+    /// The fence with more relays, if it falls short and they mend much of that.
     fn mended(&self, fence: Fence) -> Result<Fence> {
         let shortfall = self.shortfall(&fence);
         if shortfall == 0.0 {
             return Ok(fence);
         }
         let more = self.terrain().mend(&fence, &self.aim())?.fence;
-        Ok(match self.shortfall(&more) < 0.7 * shortfall {
+        Ok(match self.shortfall(&more) < WORTHWHILE * shortfall {
             true => more,
             false => fence,
         })

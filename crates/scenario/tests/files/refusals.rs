@@ -350,7 +350,7 @@ fn a_bad_event_or_link_is_named_by_line_and_field() {
         (
             "places.csv",
             "id,x,y\n0,0,0\n2,0,0".into(),
-            "--fence sides --out",
+            "--fence new --out",
         ),
         (
             "moves.csv",

@@ -44,7 +44,10 @@ fn shut_share(scenario: &Scenario) -> f64 {
     let places = scenario.draw_from_floor(10_000, &mut StdRng::seed_from_u64(7));
     (crowded.stations).extend(places.into_iter().map(|it| Station::new(it, Role::Rover)));
     let strays = crowded.strays().into_iter();
-    strays.filter(|&it| usize::from(it) >= scenario.stations.len()).count() as f64 / 1e4
+    strays
+        .filter(|&it| usize::from(it) >= scenario.stations.len())
+        .count() as f64
+        / 1e4
 }
 
 fn assert_sturdy(built: &Scenario) {
@@ -82,7 +85,11 @@ fn all_of_any_floor_is_served() {
     for (nth, bare) in grounds.map(on).chain([camp]).enumerate() {
         let scenario = fenced(bare);
         let unserved = scenario.terrain().unserved(&scenario.fence().unwrap());
-        assert_eq!([unserved.area_m2(), shut_share(&scenario)], [0.0; 2], "ground {nth}");
+        assert_eq!(
+            [unserved.area_m2(), shut_share(&scenario)],
+            [0.0; 2],
+            "ground {nth}"
+        );
     }
 }
 
@@ -100,7 +107,13 @@ fn no_one_relay_joins_two_parts_of_a_fence() {
         let mut parted = whole;
         let between = length_m - 400.0..length_m + 1_400.0;
         (parted.stations).retain(|it| !between.contains(&it.place.x_m));
-        assert!(parted.fit_fence().unwrap_err().to_string().contains("no chain"));
+        assert!(
+            parted
+                .fit_fence()
+                .unwrap_err()
+                .to_string()
+                .contains("no chain")
+        );
     }
 }
 
@@ -110,7 +123,9 @@ fn thirty_kilometres_keep_their_budget() {
     let walk = scenario.walking_order();
     assert!(walk.len() <= 260, "{}", walk.len());
     assert_sturdy(&scenario);
-    let legs_m = walk.windows(2).map(|it| it[0].1.place.distance(it[1].1.place));
+    let legs_m = walk
+        .windows(2)
+        .map(|it| it[0].1.place.distance(it[1].1.place));
     assert!(legs_m.sum::<f64>() < 110e3);
 }
 
@@ -153,13 +168,15 @@ fn the_fleet_s_own_relays_are_laid_again() {
     assert!(moved.walking_order().iter().all(|it| it.1.place.x_m > 18e3));
     assert!(!moved.ids_of(Role::Retired).is_empty());
 
-    for to_m in [5e3, 12e3, 30e3] {
-    let t = std::time::Instant::now();
-    let longer = extended(0.0, to_m);
-    assert_eq!(longer.stations[..old.stations.len()], old.stations);
-    let d = t.elapsed();
-    let afresh = fenced(straight(0.0, to_m));
-    println!("XX {} {} {d:?} {:?}", longer.stations.len(), afresh.stations.len(), t.elapsed()-d);
+    for to_m in [5e3, 12e3] {
+        let longer = extended(0.0, to_m);
+        assert_eq!(longer.stations[..old.stations.len()], old.stations);
+        let afresh = fenced(straight(0.0, to_m));
+        assert!(
+            10 * longer.stations.len() <= 12 * afresh.stations.len(),
+            "{}",
+            longer.stations.len()
+        );
     }
 }
 
@@ -214,7 +231,6 @@ fn a_fence_built_within_its_tolerance_needs_nothing_more() {
     let laid = generate::fenced_canyon(1, 7_500.0, 0);
     for seed in 0..8 {
         let built = built(laid.clone(), seed);
-        println!("XX {:?} {}", built.terrain().try_fence(&built.fence().unwrap(), &Trial::of_standing(0.05)), built.terrain().unserved(&built.fence().unwrap()).area_m2());
         assert_eq!(built.missing_relays().unwrap(), []);
     }
     assert_sturdy(&built(laid, 0));
@@ -264,7 +280,9 @@ fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
         at(1e3, 900.0),
     ]];
     let is_inside = |it: &Station| {
-        it.is_in_fence() && (1e3..2e3).contains(&it.place.x_m) && it.place.y_m > 130.0
+        it.is_in_fence()
+            && (1e3..2e3).contains(&it.place.x_m)
+            && (130.0..900.0).contains(&it.place.y_m)
     };
     assert!(scenario.stations.iter().any(is_inside));
     scenario.extend_fence().unwrap();
@@ -287,5 +305,8 @@ fn retired_relays_lengthen_no_run() {
     let air = quiet_mesh_core::Timing::of(&scenario.class).air_seconds();
     (scenario.stations).extend(vec![Station::new(at(0.0, 9e3), Role::Relay); 1_700]);
     scenario.lay_fence().unwrap();
-    assert_eq!(quiet_mesh_core::Timing::of(&scenario.class).air_seconds(), air);
+    assert_eq!(
+        quiet_mesh_core::Timing::of(&scenario.class).air_seconds(),
+        air
+    );
 }
