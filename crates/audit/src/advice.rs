@@ -1,7 +1,6 @@
 //! Why a mesh leaks, and what to do about it.
 
 use itertools::Itertools;
-use quiet_mesh_core::MAX_SPARES;
 use serde::Serialize;
 
 use crate::world::{Receiver, Subject};
@@ -12,7 +11,7 @@ use crate::world::{Receiver, Subject};
 pub enum Cause {
     /// A control planted the leak.
     Planted,
-    /// The posts hear more than the stations do.
+    /// The posts' receiver is not the rovers'.
     BetterReceiver,
     /// Paths are longer or shorter than they look.
     Shadowing,
@@ -22,9 +21,9 @@ pub enum Cause {
     NoFence,
     /// Two meshes have different fences.
     OtherFence,
-    /// Fixes are up to this many metres out, which is more than the fence allows for.
-    WideFixes(f64),
-    /// Relays lose power, and some have too few spares.
+    /// Fixed stations are moved, or their powers drift.
+    UnsteadyFence,
+    /// More fixed stations lose power after a roll call than the fence is laid for.
     SuddenSilence,
 }
 
@@ -47,9 +46,8 @@ impl Cause {
         Some(match () {
             _ if conditions.control.is_some() => Cause::Planted,
             _ if conditions.receiver != Receiver::Packet => Cause::BetterReceiver,
-            _ if conditions.reach != 1.0 => Cause::BetterReceiver,
-            _ if scenario.impairments.shadowing > 0.0 => Cause::Shadowing,
-            _ if scenario.has_fence() && subject.cells.is_none() => Cause::OtherSchedule,
+            _ if scenario.impairments.deaf_db != 0.0 => Cause::BetterReceiver,
+            _ if scenario.has_fence() && subject.fenced.is_none() => Cause::OtherSchedule,
             _ => return None,
         })
     }
@@ -59,9 +57,9 @@ impl Cause {
         match self {
             Cause::Planted => "A control planted this leak.",
             Cause::BetterReceiver => {
-                "No schedule hides from posts whose receiver is not the stations' own."
+                "These posts' receiver is not the rovers'. Only against deafer ones can a fence be laid, with `plan --deaf-posts`."
             }
-            Cause::Shadowing => "No schedule hides under shadowing, with a fence or without.",
+            Cause::Shadowing => "Shadowing leaves spots that every cover misses, and posts that find them hear rovers.",
             Cause::OtherSchedule => "A fence hides only on the schedule `cells`.",
             Cause::NoFence => {
                 "Rovers alone cannot keep the promise. A fence of relays closes the leak."
@@ -69,11 +67,11 @@ impl Cause {
             Cause::OtherFence => {
                 "A fence is public, so it must be the same for both meshes. Give both one ground.csv before you lay it."
             }
-            Cause::WideFixes(_) => {
-                "Fixes are further out than the fence allows for, so it needs a wider margin."
+            Cause::UnsteadyFence => {
+                "A fixed station that is moved, or whose power drifts, can bare rovers. Survey it again."
             }
             Cause::SuddenSilence => {
-                "A relay that loses power bares the rovers near it, unless it has two spares."
+                "Fixed stations that lose power bare the rovers near them, unless the fence is laid for two such."
             }
         }
     }
@@ -95,28 +93,21 @@ impl Diagnosis {
 
     fn of_fences(meshes: &[&Subject]) -> Vec<Cause> {
         let (first, others) = (&meshes[0].scenario, &meshes[1..]);
-        let lacks_one = meshes.iter().any(|it| it.cells.is_none());
+        let lacks_one = meshes.iter().any(|it| it.fenced.is_none());
         let differs = |other: &&Subject| match lacks_one {
             // With no ground, a fence is laid around the rovers.
             true => first.ground.is_none() || first.ground != other.scenario.ground,
             false => first.fence() != other.scenario.fence(),
         };
-        let wide_fixes = (meshes.iter().map(|it| &it.scenario))
-            .filter(|it| it.impairments.position_error_m > it.fix_error_m())
-            .map(|it| it.impairments.position_error_m);
-        let lacks_spares = |it: &Subject| {
-            it.cells
-                .iter()
-                .any(|it| it.map.spares().relays_lacking() > 0)
-        };
-        let is_sudden = meshes
-            .iter()
-            .any(|it| it.conditions.sudden && lacks_spares(it));
+        let any_fenced = |is: fn(&Subject) -> bool| meshes.iter().any(|it| it.fenced.is_some() && is(it));
+        let is_unsteady = |it: &Subject| it.fenced.iter().any(|it| !it.1.is_steady());
+        let is_sudden = |it: &Subject| it.conditions.sudden && it.scenario.design().k < 2;
         let causes = [
             lacks_one.then_some(Cause::NoFence),
             others.iter().any(differs).then_some(Cause::OtherFence),
-            wide_fixes.reduce(f64::max).map(Cause::WideFixes),
-            is_sudden.then_some(Cause::SuddenSilence),
+            any_fenced(|it| it.scenario.impairments.shadowing > 0.0).then_some(Cause::Shadowing),
+            any_fenced(is_unsteady).then_some(Cause::UnsteadyFence),
+            any_fenced(is_sudden).then_some(Cause::SuddenSilence),
         ];
         causes.into_iter().flatten().collect()
     }
@@ -128,9 +119,8 @@ impl Diagnosis {
     /// Shell commands that close the leak in the scenarios at `paths`, and audit them again.
     pub(crate) fn commands(&self, paths: &[&str]) -> Vec<String> {
         let option = |cause| match cause {
-            Cause::NoFence | Cause::OtherFence => Some("--fence sides".to_owned()),
-            Cause::WideFixes(error_m) => Some(format!("--fix-error {error_m}")),
-            Cause::SuddenSilence => Some(format!("--spares {MAX_SPARES}")),
+            Cause::NoFence | Cause::OtherFence => Some("--fence new"),
+            Cause::SuddenSilence => Some("--k 2"),
             _ => None,
         };
         let options = self.causes().filter_map(option).dedup().join(" ");

@@ -5,7 +5,7 @@ use std::slice::from_ref;
 use anyhow::Result;
 use clap::ValueEnum;
 use quiet_mesh_core::{Place, ScheduleKind};
-use quiet_mesh_scenario::{FenceLayout, Located, Scenario};
+use quiet_mesh_scenario::{Located, Scenario};
 use serde::Serialize;
 
 use crate::advice::{Cause, Diagnosis};
@@ -182,16 +182,12 @@ fn fenced(scenario: &Scenario) -> Option<Scenario> {
     if !fenced.has_floor() {
         fenced.ground = scenario.proposed_ground();
     }
-    let error_m = fenced.impairments.position_error_m;
-    fenced.relays.fix_error_m = Some(error_m.max(fenced.fix_error_m()));
-    fenced.allow_for_survey();
-    fenced.lay_fence(FenceLayout::Sides).ok()?;
-    fenced.staff_spares().ok()?;
+    fenced.lay_fence().ok()?;
     Some(fenced)
 }
 
 fn relays(scenario: &Scenario) -> usize {
-    scenario.fence().map_or(0, |it| it.relays.len())
+    scenario.fence().map_or(0, |it| it.stations.len())
 }
 
 /// The places around which most of a deployment's evidence lies, over all the rivals.

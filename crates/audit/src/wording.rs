@@ -69,6 +69,9 @@ impl Listing {
             ("Posts", &|it| it.deployment.meaning().into()),
             ("Median", &|it| percent(it.median)),
             ("Worst", &|it| percent(it.worst)),
+            ("Runs that bare a rover", &|it| {
+                (it.bared).map_or_else(String::new, |it| format!("{:.3}%", 100.0 * it))
+            }),
             ("Top clue in the worst", &|it| {
                 it.clue.unwrap_or("none").into()
             }),
@@ -109,7 +112,7 @@ impl Comparison {
                 "The meshes' runs keep different times, so one run tells them apart."
             }
             Finding::Inconclusive if self.obstacle == Some(Obstacle::UnplayedTurns) => {
-                "These runs leave out the relays' turns, which may differ: the meshes need one fence, the same posts, and the same fixes, shadowing and failures."
+                "These runs leave out the relays' turns, which may differ: the meshes need one fence, the same posts, and the same shadowing and failures."
             }
             Finding::Inconclusive if self.obstacle == Some(Obstacle::NothingHeard) => {
                 "No post heard a frame, so these runs show nothing."
@@ -268,7 +271,7 @@ impl Exposure {
             ("Rovers in range", &|it| it.1.rovers.to_string()),
             ("Share of the evidence", &|it| percent(it.1.share)),
         ];
-        let fenced = "The same mesh with the fence of `--fence sides`";
+        let fenced = "The same mesh with the default fence";
         let best = |it: &Remedy| percent(it.deployments[0].together.accuracy);
         let remedy: [Column<Remedy>; _] = [
             ("Relays", &|it| it.relays.to_string()),

@@ -24,9 +24,16 @@ pub struct Impairments {
     pub shadowing: f64,
     /// How that varies from path to path. It never varies in time.
     pub shadows: Shadows,
+    /// Posts alone are this many dB deafer than rovers. Below 0 they are keener.
+    pub deaf_db: f64,
 }
 
 impl Impairments {
+    /// How far posts hear, as a share of how far rovers do.
+    pub fn hearing(&self) -> f64 {
+        quiet_mesh_core::fence::range_ratio(-self.deaf_db)
+    }
+
     /// The longest path that shadowing can open, as a share of the range.
     pub fn horizon(&self) -> f64 {
         (SHADOW_DEVIATIONS * self.shadowing).exp()

@@ -6,12 +6,12 @@ use anyhow::Result;
 use quiet_mesh_audit::{Arena, Conditions, Deployment, Listing, Pooling, Population};
 use quiet_mesh_core::{Catalog, ScheduleKind, advised_cover_backoff};
 use quiet_mesh_scenario::generate::CanyonRecipe;
-use quiet_mesh_scenario::{Impairments, Scenario};
+use quiet_mesh_scenario::{Impairments, Scenario, Shadows};
 use serde::Serialize;
 
 use super::output::{recording, show};
 use super::{Playing, Runs, count};
-use crate::commands::arguments::{FenceChoice, SpareChoice, metres, schedule_parser, share};
+use crate::commands::arguments::{DesignChoices, FenceChoice, metres, schedule_parser, share};
 use crate::commands::terminal::{open_scenario, print};
 
 /// The generated grounds that the meshes stand on, each in turn.
@@ -40,21 +40,24 @@ struct Canyons {
     /// Who transmits when, with no fence [default: apertures]
     #[arg(long, value_parser = schedule_parser(), conflicts_with = "fence")]
     schedule: Option<ScheduleKind>,
-    /// The fence of relays [default: sides, or none with --schedule]
+    /// The fence of relays [default: new, or none with --schedule]
     #[arg(long)]
     fence: Option<FenceChoice>,
     #[command(flatten)]
-    spares: SpareChoice,
+    design: DesignChoices,
     /// Transmit power is rounded down to steps of this size [default: the radio's]
     #[arg(long, value_name = "DB", value_parser = metres)]
     power_step: Option<f64>,
-    /// A fix is at most this far out [default: 5]
+    /// With no fence, a fix is at most this far out [default: 5]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     position_error: Option<f64>,
     /// The deviation of the logarithm of each path's range, such as 0.15
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     shadowing: f64,
-    /// What every cover's range is multiplied by [default: what `plan` advises]
+    /// How that varies: by `pairs` of radios, `smooth` in space, or by `places` too
+    #[arg(long, value_name = "KIND", default_value = "pairs", value_parser = shadows)]
+    shadows: Shadows,
+    /// With no fence, what every cover's range is multiplied by [default: what `plan` advises]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     backoff: Option<f64>,
     /// What the meshes are like
@@ -97,9 +100,13 @@ pub struct Pooled {
     canyons: Canyons,
 }
 
+fn shadows(name: &str) -> serde_json::Result<Shadows> {
+    serde_json::from_value(name.into())
+}
+
 impl Pairs {
     pub(super) fn run(self, catalog: &Catalog) -> Result<bool> {
-        let (templates, runs) = (self.canyons.templates(catalog)?, self.runs.counts(false));
+        let (templates, runs) = (self.canyons.templates(self.pairs, catalog)?, self.runs.counts(false));
         let arena = self.canyons.arena(&templates)?;
         let played = recording(catalog, |it| arena.tournament(self.pairs, runs, it))?;
         (self.canyons).report(&played.scores, &Listing::of_deployments(&played.scores))?;
@@ -110,13 +117,13 @@ impl Pairs {
 impl Pooled {
     pub(super) fn run(mut self, catalog: &Catalog) -> Result<bool> {
         self.runs.sort_unstable();
-        let templates = self.canyons.templates(catalog)?;
-        let arena = self.canyons.arena(&templates)?;
         let pooling = Pooling {
             meshes: self.meshes,
             repeats: self.repeats,
             runs: &self.runs,
         };
+        let templates = self.canyons.templates(pooling.grounds(), catalog)?;
+        let arena = self.canyons.arena(&templates)?;
         let scores = recording(catalog, |recorder| pooling.play(&arena, recorder))?;
         self.canyons.report(&scores, &Listing::of_pools(&scores))?;
         let guesses = scores.iter().flat_map(|it| [it.chokepoint, it.crash]);
@@ -125,7 +132,7 @@ impl Pooled {
 }
 
 impl Canyons {
-    fn templates(&self, catalog: &Catalog) -> Result<Vec<Scenario>> {
+    fn templates(&self, most: usize, catalog: &Catalog) -> Result<Vec<Scenario>> {
         if let Some(path) = &self.on {
             return Ok(vec![open_scenario(path, catalog)?.0]);
         }
@@ -147,17 +154,16 @@ impl Canyons {
                 power_step_db: self.power_step.unwrap_or(0.0),
                 position_error_m: self.position_error.unwrap_or(0.0),
                 shadowing: self.shadowing,
+                shadows: self.shadows,
                 ..Impairments::default()
             };
-            let fence = self.fence.unwrap_or(FenceChoice::Sides).layout();
-            if let Some(layout) = fence.filter(|_| self.schedule.is_none()) {
-                self.spares.apply(&mut scenario);
-                scenario.lay_fence(layout)?;
-                scenario.staff_spares()?;
+            if self.fence != Some(FenceChoice::None) && self.schedule.is_none() {
+                self.design.apply(&mut scenario);
+                scenario.lay_fence()?;
             }
             Ok(scenario)
         };
-        (0..GROUNDS).map(template).collect()
+        (0..GROUNDS).take(most).map(template).collect()
     }
 
     fn arena<'a>(&self, templates: &'a [Scenario]) -> Result<Arena<'a>> {

@@ -63,17 +63,6 @@ pub(crate) struct Counts {
     pub linked: Vec<ByPart>,
     /// For each post that detects energy, some transmission reached it.
     pub busy: Vec<ByPart>,
-    /// For each post, the parcels' polls and the votes', which are the last two parts on cells.
-    pub polls: Vec<[Polls; 2]>,
-}
-
-/// How a post's frames fell in the halves of some polls.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Polls {
-    /// The frames in first halves, less those in second ones.
-    pub tilt: i32,
-    /// The polls with a frame in both.
-    pub doubles: u32,
 }
 
 impl Counts {
@@ -82,7 +71,6 @@ impl Counts {
             all: vec![ByPart::default(); groups.all.len()],
             linked: vec![ByPart::default(); groups.all.len()],
             busy: vec![ByPart::default(); groups.posts()],
-            polls: vec![Default::default(); groups.posts()],
         }
     }
 
@@ -121,16 +109,6 @@ impl Counts {
     /// Counts slots in which a post sensed energy.
     pub fn sense(&mut self, post: usize, busy: Slots) {
         count(&mut self.busy[post], busy);
-    }
-
-    /// Counts slots of cells in which a post got a frame, of which the odd ones are second halves.
-    /// `follows` has those before which it got one too.
-    pub fn poll(&mut self, post: usize, heard: Slots, follows: Slots) {
-        for (polls, part) in self.polls[post].iter_mut().zip(PARTS - 2..) {
-            let (all, second) = (heard.0[part], heard.0[part] & (u64::MAX / 3) << 1);
-            polls.tilt += all.count_ones() as i32 - 2 * second.count_ones() as i32;
-            polls.doubles += (second & follows.0[part]).count_ones();
-        }
     }
 
     /// The frames that a post heard.

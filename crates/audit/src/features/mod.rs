@@ -11,7 +11,7 @@ use quiet_mesh_core::StationId;
 pub(crate) use counts::{ALL_PARTS, Counts, PARTS, Slots};
 pub(crate) use groups::Groups;
 
-/// One run as the posts heard it, and all that the rival is given.
+/// One run as the posts heard it.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Heard {
     pub counts: Counts,
@@ -19,6 +19,9 @@ pub(crate) struct Heard {
     pub details: Vec<Vec<f32>>,
     /// The rival is told these, since posts can hear which of the fence's stations take their turns.
     pub failures: Vec<Failure>,
+    /// Whether a rover was heard where no law hides it. Only the model of cells knows, and no
+    /// classifier is told.
+    pub is_bared: Option<bool>,
 }
 
 impl Heard {
@@ -27,7 +30,7 @@ impl Heard {
     }
 }
 
-/// A relay that is in a post's range, and fails in a run.
+/// A fixed station that bears on what a post hears, and fails in a run.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Failure {
     pub post: usize,

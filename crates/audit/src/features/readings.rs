@@ -13,8 +13,8 @@ pub(crate) const MEANINGS: [&[&str]; 3] = [
         "unevenness of the frames over the run", "trend of the frames over the run",
         "frames heard in the same slot as a distant post",
         "slots with energy", "unevenness of the energy over the run",
-        "the half of a poll that has its frame", "polls with two frames",
-        "the half of a poll that has its frame", "polls with two frames",
+        "frames in one part of the run", "frames in one part of the run",
+        "frames in one part of the run", "frames in one part of the run",
     ],
     &[
         "frames that both posts heard", "frames that both posts heard",
@@ -62,10 +62,7 @@ pub(crate) fn read(groups: &Groups, counts: &Counts, group: usize, out: &mut Vec
                 total(busy).ln_1p(),
                 unevenness(busy),
             ]);
-            for (polls, frames) in counts.polls[post].iter().zip(&heard[PARTS - 2..]) {
-                let tilt = polls.tilt as f32 / (frames + 1.0).sqrt();
-                out.extend([tilt, (polls.doubles as f32).ln_1p()]);
-            }
+            out.extend(heard.map(|part| (PARTS as f32 * part - frames) / noise));
         }
         [a, b] => {
             let both = all(group);

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use itertools::{Itertools, izip};
 use quiet_mesh_core::Place;
+use quiet_mesh_core::cells::Stage;
 use quiet_mesh_scenario::{FaultKind, Measures, Mesh};
 use rand::prelude::*;
 
@@ -61,9 +62,9 @@ impl World {
     ) -> Result<Self> {
         let (terrain, (mut scenario, chokepoints)) = (&like.terrain, kind.mesh(like, number, rng));
         let crash = terrain.place(rng.random_range(0.0..terrain.length_m()), 0.0);
-        let at = match &like.cells {
+        let at = match &like.fenced {
             // A quarter of the time may hold no slot of theirs, so they crash as they enter.
-            Some(cells) => cells.early_in_entries(),
+            Some((cells, _)) => cells.share_at(cells.first_slot(Stage::Contest, 1)),
             None => rng.random_range(0..PARTS) as f64 / PARTS as f64,
         };
         let (span, mut crashed) = (

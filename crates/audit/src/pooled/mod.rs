@@ -75,6 +75,11 @@ impl Located {
 }
 
 impl Pooling<'_> {
+    /// How many of an arena's templates it has use for.
+    pub fn grounds(self) -> usize {
+        2 * self.meshes.div_ceil(MESHES_PER_SECRET)
+    }
+
     /// A score for each number of runs, and within that for each deployment.
     pub fn play(self, arena: &Arena, recorder: Recorder) -> Result<Vec<PooledScore>> {
         ensure!(
@@ -85,7 +90,7 @@ impl Pooling<'_> {
             !arena.deployments.iter().any(|it| it.is_searched()),
             "posts are searched only for a pair of meshes"
         );
-        let secrets = 2 * self.meshes.div_ceil(MESHES_PER_SECRET);
+        let secrets = self.grounds();
         let each = self.runs.last().map_or(0, |runs| runs * MESHES_PER_SECRET);
         (recorder.progress)(Progress::Planned(secrets * each));
         let play = |secret| self.play_secret(arena, secret, recorder);

@@ -1,51 +1,93 @@
 //! What reaches the posts in the cells of a fence, one colour at a time.
 
-use std::borrow::Cow;
 use std::collections::HashMap;
+use std::iter::zip;
 
+use itertools::Itertools;
 use quiet_mesh_scenario::RadioPath;
 
 use super::receiver::Ears;
-use crate::features::{Counts, Groups, Slots};
-use crate::world::{CellRun, Receiver, voices_of};
+use crate::features::{Groups, Heard, Slots};
+use crate::world::{Beats, CellRun, Receiver, Voice};
 
 pub(super) fn listen(
     run: &CellRun,
     groups: &Groups,
     earshots: &[Vec<RadioPath>],
     receiver: Receiver,
-) -> Counts {
+) -> Heard {
     let (mut ears, order) = (Ears::new(groups, receiver), groups.by_component());
-    for colour in 0..run.cells.map.colours() {
+    let mut is_bared = false;
+    for colour in 0..run.cells.colours() {
         ears.clear();
-        let (mut rows, mut voice_rows): (Vec<Cow<[Slots]>>, _) = (Vec::new(), HashMap::new());
-        for &post in order
-            .iter()
-            .filter(|&&it| !run.is_covered(&earshots[it], colour))
-        {
-            for (path, range) in run.cells.covers(&earshots[post], colour) {
-                for beats in run.on_air(path.station, colour) {
-                    ears.add(post, rows.len(), false, [range, path.needs]);
-                    rows.push(beats);
-                }
+        let (mut rows, mut voice_rows, mut sounds) = (Vec::new(), HashMap::new(), Vec::new());
+        for &post in order.iter().filter(|&&it| !run.is_covered(&earshots[it], colour)) {
+            let reaching = || run.reaching(&earshots[post], colour);
+            for (voice, needs) in reaching() {
+                let row = *voice_rows.entry(voice.beats.as_ptr()).or_insert(rows.len());
+                rows.extend((row == rows.len()).then_some(&voice.beats));
+                ears.add(post, row, voice.is_frame, [voice.range, needs]);
             }
-            for path in &earshots[post] {
-                let voices = run.voices.iter().flat_map(|it| voices_of(it, path.station));
-                for voice in voices.filter(|it| it.colour == colour && it.range >= path.needs) {
-                    let row = *voice_rows.entry(voice.beats.as_ptr()).or_insert(rows.len());
-                    rows.extend((row == rows.len()).then(|| Cow::from(&voice.beats)));
-                    ears.add(post, row, true, [voice.range, path.needs]);
-                }
-            }
+            let phases = reaching().map(|it| it.0).into_group_map_by(|it| it.phase);
+            sounds.extend(phases.into_values().filter_map(|it| Sound::of(run, it)));
         }
         for word in 0..run.cells.words {
             ears.listen(&Vec::from_iter(rows.iter().map(|it| it[word])));
-            for &post in &ears.hearing {
-                let heard = ears.heard[post];
-                ears.counts
-                    .poll(post, heard, Slots(heard.0.map(|it| it << 1)));
-            }
         }
+        is_bared = is_bared || sounds.iter().any(|it| it.bares_a_rover(run, &sounds));
     }
-    ears.counts
+    Heard {
+        counts: ears.counts,
+        details: Vec::new(),
+        failures: run.failures(earshots),
+        is_bared: (receiver == Receiver::Packet).then_some(is_bared),
+    }
+}
+
+/// What reaches one post in one colour and phase, if that is ever more than covers.
+struct Sound<'a> {
+    /// The slots with no cover.
+    bare: Beats,
+    speakers: Vec<&'a Voice>,
+}
+
+impl<'a> Sound<'a> {
+    fn of(run: &CellRun, voices: Vec<&'a Voice>) -> Option<Self> {
+        let (speakers, covers): (Vec<_>, Vec<_>) =
+            (voices.into_iter()).partition(|it| it.is_frame || it.cell.is_some());
+        let mut bare = union(run, speakers.iter().map(|it| run.on_air(it)));
+        for cover in covers {
+            zip(&mut bare, &cover.beats).for_each(|(bare, &cover)| *bare = *bare & !cover);
+        }
+        meet(&bare, &bare).then_some(Sound { bare, speakers })
+    }
+
+    /// Whether a rover reaches the post outside the terms of the law. Those are that the post hears one
+    /// cell, with a live caller, and that every other post which hears that cell hears the same speakers.
+    fn bares_a_rover(&self, run: &CellRun, all: &[Sound]) -> bool {
+        let (rovers, callers): (Vec<&Voice>, Vec<_>) =
+            self.speakers.iter().partition(|it| run.is_rover(it));
+        let spoken = union(run, rovers.iter().map(|it| it.beats.clone()));
+        let heard = Vec::from_iter(zip(spoken, &self.bare).map(|(spoken, &bare)| spoken & bare));
+        let called = union(run, callers.iter().map(|it| run.on_air(it)));
+        let uncalled = Vec::from_iter(called.into_iter().map(|it| !it));
+        let law = |it: &&Voice| (it.phase, it.cell);
+        let stations = |it: &Sound| it.speakers.iter().map(|it| it.station).dedup().collect_vec();
+        let differs = |other: &Sound| {
+            other.speakers.iter().map(law).contains(&law(&self.speakers[0]))
+                && meet(&heard, &other.bare)
+                && stations(other) != stations(self)
+        };
+        let is_mixed = !self.speakers.iter().map(law).all_equal();
+        meet(&heard, &heard) && (is_mixed || meet(&heard, &uncalled) || all.iter().any(differs))
+    }
+}
+
+fn union(run: &CellRun, sets: impl Iterator<Item = Beats>) -> Beats {
+    let add = |all: Beats, set: Beats| zip(all, set).map(|(a, b)| a | b).collect();
+    sets.fold(run.cells.no_beats(), add)
+}
+
+fn meet(a: &Beats, b: &Beats) -> bool {
+    zip(a, b).any(|(&a, &b)| a & b != Slots::NONE)
 }

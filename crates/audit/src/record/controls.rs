@@ -6,7 +6,7 @@ use quiet_mesh_sim::Block;
 use rand::prelude::*;
 use rand_distr::Geometric;
 
-use crate::world::{Control, a_step_lower};
+use crate::world::Control;
 
 /// Who turns frames into covers: the station, in which part of the run, and how often.
 type Skipper = (StationId, std::ops::Range<f64>, f64);
@@ -15,7 +15,7 @@ type Skipper = (StationId, std::ops::Range<f64>, f64);
 pub(super) struct Planted {
     control: Control,
     timing: Timing,
-    power_step_db: f64,
+    cover_share: f64,
     skippers: Vec<Skipper>,
     /// The order of the current lap's speakers, the next one last.
     turns: Vec<usize>,
@@ -47,7 +47,7 @@ impl Planted {
         Planted {
             control,
             timing: Timing::of(&scenario.class),
-            power_step_db: scenario.fence().map_or(0.0, |it| it.power_step_db),
+            cover_share: control.cover_share(&scenario.design()),
             skippers,
             turns: Vec::new(),
             undecided: Vec::new(),
@@ -61,11 +61,8 @@ impl Planted {
         match self.control {
             Control::Mixture => self.mix(plans),
             Control::Turns => self.take_turns(plans),
-            Control::TooQuiet => {
-                let rovers = plans.iter_mut().zip(block.in_fence).filter(|it| !it.1);
-                for range in rovers.flat_map(|it| &mut it.0.ranges) {
-                    *range = a_step_lower(*range, self.power_step_db);
-                }
+            Control::ShortCovers | Control::TooQuiet if block.layout.kind.opens_cells() => {
+                (plans.iter_mut().zip(block.in_fence)).for_each(|it| self.shorten(it.0, *it.1));
             }
             Control::Quiet if first >= self.timing.guard_slot => {
                 (self.undecided.iter()).for_each(|&id| fall_silent(&mut plans[id]));
@@ -86,6 +83,19 @@ impl Planted {
     pub fn spoil(&self, speaker: StationId, frame: &mut [u8]) {
         if self.control == Control::ClearByte {
             frame[0] = speaker as u8;
+        }
+    }
+
+    fn shorten(&self, plan: &mut Plan, is_fixed: bool) {
+        plan.ranges.resize(64 * plan.transmit.len(), 0);
+        for slot in 0..plan.ranges.len() {
+            let range = match is_fixed {
+                _ if !transmits(plan, slot as u32) => continue,
+                true if plan.speak.contains(&(slot as u32)) => continue,
+                true => f64::from(plan.ranges[slot]) * self.cover_share,
+                false => self.control.rover_range().into(),
+            };
+            plan.ranges[slot] = range as u16;
         }
     }
 

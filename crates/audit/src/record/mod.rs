@@ -7,10 +7,8 @@ mod cells;
 mod channel;
 mod coins;
 mod controls;
-#[cfg(test)]
-mod informed;
 mod key;
-mod protocol;
+pub(crate) mod protocol;
 mod receiver;
 pub(crate) mod taps;
 #[cfg(test)]
@@ -26,7 +24,7 @@ use quiet_mesh_scenario::{Fault, RadioPath};
 use rayon::prelude::*;
 
 use crate::features::{Failure, Groups, Heard};
-use crate::world::{CellRun, Lives, Subject};
+use crate::world::{CellRun, Subject};
 use channel::PackedRun;
 use key::RunKey;
 
@@ -49,18 +47,18 @@ impl Posts {
 
 /// The groups of posts that stand in one way for each mesh, and listen to one like `subject`.
 pub(crate) fn groups(layouts: &[&[Place]], subject: &Subject) -> Groups {
-    let reach_m = subject.scenario.range_m * subject.conditions.reach;
+    let reach_m = subject.scenario.range_m * subject.scenario.impairments.hearing();
     // In cells, posts hear one speaker only if they stand in one hole.
-    let sharing = if subject.cells.is_some() { 0.2 } else { 2.0 };
+    let sharing = if subject.fenced.is_some() { 0.2 } else { 2.0 };
     Groups::of(layouts, reach_m, sharing * reach_m)
 }
 
-/// The failures of the relays in each post's earshot, given a run's faults.
-fn failures(subject: &Subject, faults: &[Fault], earshots: &[Vec<RadioPath>]) -> Vec<Failure> {
-    subject.cells.as_ref().map_or_else(Vec::new, |cells| {
-        let lives = Lives::of(cells, faults);
-        lives.failures(cells, earshots)
-    })
+/// The failures of fixed stations that bear on each post, given a run's faults.
+fn failures(subject: &Subject, run: Run, faults: &[Fault], earshots: &[Vec<RadioPath>]) -> Vec<Failure> {
+    match subject.fenced {
+        Some(_) => CellRun::new(subject, faults, run).failures(earshots),
+        None => Vec::new(),
+    }
 }
 
 /// Plays one run of a subject to each deployment, from the schedule alone.
@@ -78,21 +76,19 @@ fn play(
         let own = rest.split_off(..it.places.len());
         (&it.groups, own.expect("each post has an earshot"))
     });
-    let heard = |counts, failures| Heard {
-        counts,
-        details: Vec::new(),
-        failures,
-    };
-    if subject.cells.is_some() {
-        let run = CellRun::play(subject, &trial, run, &all);
-        let listen = |(groups, earshots)| {
-            let counts = cells::listen(&run, groups, earshots, subject.conditions.receiver);
-            heard(counts, run.lives.failures(run.cells, earshots))
-        };
-        return earshots.map(listen).collect();
+    if subject.fenced.is_some() {
+        let mut run = CellRun::new(subject, &trial.faults, run);
+        run.play_to(&trial.mesh, &all);
+        let receiver = subject.conditions.receiver;
+        return Vec::from_iter(earshots.map(|it| cells::listen(&run, it.0, it.1, receiver)));
     }
     let mut run = PackedRun::new(subject, &trial, run, RunKey::of(subject, run, key));
-    let listen = |(groups, earshots)| heard(run.listen(&trial.mesh, groups, earshots), Vec::new());
+    let listen = |(groups, earshots)| Heard {
+        counts: run.listen(&trial.mesh, groups, earshots),
+        details: Vec::new(),
+        failures: Vec::new(),
+        is_bared: None,
+    };
     earshots.map(listen).collect()
 }
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Catalog, Change, Field, FieldKind, Run, StationId};
-use quiet_mesh_scenario::{Post, Scenario, ScriptedInput};
+use quiet_mesh_core::{Catalog, Change, Field, FieldKind, Place, Run, StationId};
+use quiet_mesh_scenario::{Move, Post, Scenario, ScriptedInput};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::player::{rehearse, setup};
-use quiet_mesh_sim::{Block, Probe};
+use quiet_mesh_sim::{Block, Probe, Setup};
 use rand::prelude::*;
 
 use super::controls::Planted;
@@ -16,26 +16,42 @@ use super::{Posts, failures};
 use crate::features::Heard;
 use crate::world::{Inputs, Subject, Trial};
 
-/// Plays the subject's `run` as the first of a new fleet.
-pub(super) fn play(subject: &Subject, posts: &Posts, run: Run, catalog: &Catalog) -> Result<Heard> {
-    let Trial { mut mesh, faults } = subject.first_trial(run);
-    let earshots = subject.earshots(&mut mesh, &posts.places);
-    let failures = failures(subject, &faults, &earshots);
+/// The subject's `run` as the first of a new fleet, with these posts. [`rehearse`] plays it.
+pub(crate) fn staged(
+    subject: &Subject,
+    posts: &[Place],
+    run: Run,
+    catalog: &Catalog,
+) -> Result<(Scenario, Setup)> {
+    let Trial { mesh, faults } = subject.trial(run);
     let mut scenario = Scenario {
         runs: 1,
-        ground_seed: mesh.seed,
         faults,
         moves: Vec::new(),
-        posts: Post::numbered(mesh.posts),
+        posts: Post::numbered(posts.iter().copied()),
         ..subject.scenario.clone()
     };
-    for (station, place) in scenario.stations.iter_mut().zip(mesh.stations) {
-        station.place = place;
+    // Fixes are drawn afresh, unless the seed that they come from also lays the terrain.
+    if mesh.impairments.shadowing == 0.0 {
+        scenario.ground_seed = mesh.seed.wrapping_add(run);
+    }
+    for ((station, it), place) in (0..).zip(&mut scenario.stations).zip(mesh.stations) {
+        if !it.is_in_fence() {
+            it.place = place;
+        } else if it.place != place {
+            scenario.moves.push(Move { run: 0, station, place });
+        }
     }
     let algorithm = scenario.algorithm(catalog)?;
     let mut setup = setup(&scenario, algorithm, subject.key_seeds(run)[0])?;
     setup.site = subject.apertures(run).map(|it| it.0);
     scenario.inputs = inputs(subject, setup.fleet.fields(), run);
+    Ok((scenario, setup))
+}
+
+pub(super) fn play(subject: &Subject, posts: &Posts, run: Run, catalog: &Catalog) -> Result<Heard> {
+    let (scenario, setup) = staged(subject, &posts.places, run, catalog)?;
+    let failures = failures(subject, 0, &scenario.faults, &scenario.mesh_at(0).post_paths());
     let (top, rng) = (subject.conditions.top, subject.draws("control", run));
     let plant = |control| Planted::new(control, top, &scenario, rng);
     let mut rival = Rival {

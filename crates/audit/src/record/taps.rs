@@ -35,7 +35,7 @@ impl<'a> TapReader<'a> {
     pub fn new(groups: &'a Groups, subject: &Subject) -> Self {
         let timing = Timing::of(&subject.scenario.class);
         TapReader {
-            marks: subject.cells.as_ref().map(|it| it.marks()),
+            marks: subject.fenced.as_ref().map(|it| it.0.marks()),
             groups,
             slots_per_run: timing.slots_per_run,
             counts: Counts::new(groups),
@@ -57,9 +57,6 @@ impl<'a> TapReader<'a> {
         self.hearing.push(post);
         if let Some(marks) = &self.marks {
             self.heard[post] = marks[slot as usize];
-            let follows = self.last_frames[post].is_some_and(|it| it.0 + 1 == slot);
-            self.counts
-                .poll(post, self.heard[post], Slots::all_if(follows));
         } else {
             self.heard[post].0[(slot * PARTS as Slot / self.slots_per_run) as usize] = 1;
         }
@@ -73,6 +70,7 @@ impl<'a> TapReader<'a> {
             counts: self.counts,
             details: self.details.finish(),
             failures,
+            is_bared: None,
         }
     }
 
@@ -157,5 +155,5 @@ fn read(path: &Path, run: Run, subject: &Subject, groups: &Groups) -> Result<Hea
     }
     let faults: Vec<_> = scripted_faults(scenario, run).collect();
     let earshots = scenario.mesh().post_paths();
-    Ok(tap.finish(failures(subject, &faults, &earshots)))
+    Ok(tap.finish(failures(subject, run, &faults, &earshots)))
 }

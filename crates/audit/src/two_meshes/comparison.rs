@@ -221,9 +221,9 @@ impl<'a> Recordings<'a> {
     fn obstacle(&self) -> Option<Obstacle> {
         let [a, b] = self.subjects.map(|it| &it.scenario);
         // Such runs leave out the turns, which every post in range of a relay would hear.
-        let is_cells_alone = self.subjects[0].cells.is_some() && !self.has_real_frames();
+        let is_cells_alone = self.subjects[0].fenced.is_some() && !self.has_real_frames();
         let is_heard = self.heard.iter().flatten().any(Heard::has_a_frame);
-        if self.subjects[0].cells.is_some() && Timing::of(&a.class) != Timing::of(&b.class) {
+        if self.subjects[0].fenced.is_some() && Timing::of(&a.class) != Timing::of(&b.class) {
             Some(Obstacle::OtherTimes)
         } else if is_cells_alone {
             (!self.subjects[0].has_turns_of(self.subjects[1])).then_some(Obstacle::UnplayedTurns)

@@ -52,6 +52,9 @@ pub struct DeploymentScore {
     pub z: f64,
     /// The strongest clue in the worst pair, if anything differs there.
     pub clue: Option<&'static str>,
+    /// On cells, the share of runs in which a rover of either mesh was heard where no law hides it.
+    /// All other runs sound alike, so this bounds what any rival learns from any number of runs.
+    pub bared: Option<f64>,
     /// Each cluster's posts in each pair, with the log-odds that they add for the right mesh.
     #[serde(skip)]
     pub clusters: Vec<(Vec<Place>, f64)>,
@@ -61,6 +64,7 @@ pub struct DeploymentScore {
 struct Bout {
     deployment: Deployment,
     judgement: Judgement,
+    bared: Option<f64>,
     clusters: Vec<(Vec<Place>, f64)>,
 }
 
@@ -150,11 +154,14 @@ fn play(
     let heard = recorder.record(&[(a, &posts), (b, &posts)], first..end)?;
     let bout = |(at, Posts { places, groups }): (usize, &Posts)| {
         let ids = Vec::from_iter(0..places.len() as u32);
-        let judgement = judge(groups, &ids, [&heard[at], &heard[posts.len() + at]], runs)?;
+        let (a, b) = (&heard[at], &heard[posts.len() + at]);
+        let judgement = judge(groups, &ids, [a, b], runs)?;
+        let bared = zip(a, b).map(|(a, b)| Some(f64::from(a.is_bared? || b.is_bared?)));
         let members = zip(groups.cluster.clone(), places.clone()).into_group_map();
         let cluster = |(id, &odds)| Some((members.get(id)?.clone(), odds));
         Ok(Bout {
             deployment: kinds[at],
+            bared: bared.collect::<Option<Vec<_>>>().map(mean),
             clusters: judgement.evidence.iter().filter_map(cluster).collect(),
             judgement,
         })
@@ -218,6 +225,7 @@ fn score(deployment: Deployment, pairs: &[&Bout]) -> DeploymentScore {
         together: Score::of(attempts(best).flat_map(|it| guesses(it.score))),
         on_worst: worst.score,
         z: all().map(z).fold(f64::MIN, f64::max),
+        bared: (pairs.iter().map(|it| it.bared).collect::<Option<Vec<_>>>()).map(mean),
         clue: judgement.clues.first().map(|it| it.feature),
         clusters: pairs.iter().flat_map(|it| it.clusters.clone()).collect(),
         accuracies,

@@ -19,6 +19,7 @@ pub struct Conditions {
     pub(crate) sudden: bool,
     pub(crate) receiver: Receiver,
     pub(crate) reach: f64,
+    pub(crate) swing: f64,
     pub(crate) rockfall: usize,
     pub(crate) protocol: bool,
     pub(crate) inputs: Inputs,
@@ -41,7 +42,7 @@ pub(crate) enum Failing {
     Parts,
     /// The same stations, in every run.
     ForGood,
-    /// From just after the roll call before that phase, which is when a failure shows most.
+    /// From the first slot in which that phase's cells are open, which is when a failure shows most.
     Entries,
     Votes,
 }
@@ -98,6 +99,7 @@ Conditions, for --with:
   ideal=on          Where the scenario states none, play no power steps and no error in fixes
   receiver=KIND     The posts have a `packet` [default], `energy` or `capture` receiver
   reach=FACTOR      The posts hear this many times as far as the stations do
+  swing=DB          On cells, each fixed station's power drifts this far up and down in 144 runs
   tuning.NAME=VALUE Change one number of the aperture schedule
   control=KIND      Plant a leak:{schedule}
 These play the protocol, with real frames, and take far longer:
@@ -182,6 +184,7 @@ These play the protocol, with real frames, and take far longer:
         within(self.down, 0.0, 100.0)?;
         within(self.moving, 0.0, 100.0)?;
         within(self.drift, 0.0, 100_000.0)?;
+        within(self.swing, 0.0, 10.0)?;
         within(self.reach, 0.1, 10.0)
     }
 }
@@ -199,6 +202,7 @@ impl Default for Conditions {
             sudden: true,
             receiver: Receiver::Packet,
             reach: 1.0,
+            swing: 0.0,
             rockfall: 0,
             protocol: false,
             inputs: Inputs::Random,

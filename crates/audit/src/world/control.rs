@@ -1,5 +1,6 @@
 use clap::ValueEnum;
-use quiet_mesh_core::{PATH_LOSS_EXPONENT, ScheduleKind};
+use quiet_mesh_core::fence::{Design, range_ratio};
+use quiet_mesh_core::{FULL_RANGE, ScheduleKind};
 use serde::{Deserialize, Serialize};
 
 /// A flaw that is planted to show that the audit catches it.
@@ -14,19 +15,22 @@ pub(crate) enum Control {
     NoMasks,
     /// All the open apertures or cells of a slot have the same draws.
     SharedLevel,
-    /// Rovers take every guard to be up.
+    /// Covers stop short of muffled listeners. Every other flaw in cells does this too
+    ShortCovers,
+    /// Listeners take every station to be up.
     NoRollCall,
-    /// Rovers speak to a listener that did not answer the roll call.
+    /// So they do, and a listener that is down invites rovers, with nobody to call for it.
     DeadListener,
-    /// Fixes are up to three times as far out as the gate allows for.
-    WideFixes,
-    /// Rovers speak one power step lower than the gate says.
+    /// Invitations go half as far again as the rule allows.
+    #[serde(alias = "wide-fixes")]
+    WideInvitation,
+    /// Rovers are heard a fifth less far than the rule expects.
     TooQuiet,
-    /// The law of contests is sized for a camp of 40, and not for the roster.
+    /// Rovers share 40 numbers in the law of contests.
     FewLevels,
-    /// In the votes the listener takes the first half of every poll, and tosses no coin.
+    /// In the poll the listener calls in every other round, and throws no dice.
     FixedPoll,
-    /// A rover votes in the second half of its poll alone.
+    /// In the poll a rover sends its vote, and no noise.
     HalfVote,
     /// A relay that is down takes its turns in the cells' slots, as on an epoch that shares the air.
     StaleRelay,
@@ -68,6 +72,22 @@ impl Control {
         )
     }
 
+    /// What it does to the covers of a fence. No post hears a muffled cell, however flawed, so a flaw
+    /// there also takes back the steps by which covers pass the listener.
+    pub fn cover_share(self, design: &Design) -> f64 {
+        let is_in_cells = !self.needs_protocol() && self != Control::Aloha;
+        let steps = design.muffle.saturating_sub(design.backoff) * u8::from(is_in_cells);
+        range_ratio(-f64::from(steps) * design.step_db)
+    }
+
+    /// How far a rover on a fence is heard.
+    pub fn rover_range(self) -> u16 {
+        match self {
+            Control::TooQuiet => FULL_RANGE / 5 * 4,
+            _ => FULL_RANGE,
+        }
+    }
+
     /// A line for each that does, or does not.
     pub fn help(needs_protocol: bool) -> String {
         let all = Self::value_variants().iter();
@@ -82,10 +102,4 @@ impl Control {
         };
         values.filter_map(line).collect()
     }
-}
-
-/// The range of [`Control::TooQuiet`].
-pub(crate) fn a_step_lower(range: u16, step_db: f64) -> u16 {
-    let step = 10f64.powf(-step_db / (10.0 * PATH_LOSS_EXPONENT));
-    (f64::from(range) * step).ceil() as u16 + u16::from(range > 0)
 }

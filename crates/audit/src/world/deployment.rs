@@ -35,13 +35,13 @@ pub enum Deployment {
     Far,
     /// Within a range beyond the ground's ends.
     Beyond,
-    /// Where the fewest relays are in range, and the meshes differ most.
+    /// Where the fewest fixed stations cover or call, and the meshes differ most.
     Thin,
     /// On cells, beside the listeners whose crowds differ most.
     Holes,
-    /// On cells, in pairs: beside a listener, and at a corner of its hole that a rover may miss.
+    /// On cells, in pairs near a listener, under the fewest covers, that hear different speakers.
     Corners,
-    /// On cells, at the edges of covers, where one mesh's rovers reach and no guard or only one does.
+    /// The same anywhere that a cell is heard, off the floor and beyond its ends too.
     Slivers,
     /// The scenario's own posts.
     Own,
@@ -109,8 +109,8 @@ impl Deployment {
             Self::Beyond => "beyond the ground's ends",
             Self::Thin => "where the fewest relays reach",
             Self::Holes => "beside listeners",
-            Self::Corners => "at the corners of holes",
-            Self::Slivers => "at the edges of covers",
+            Self::Corners => "in the thinnest pairs near listeners",
+            Self::Slivers => "in the thinnest pairs anywhere",
             Self::Own => "where posts.csv has them",
             Self::Searched => "at the best places found",
             Self::SearchedFloor => "at the best places found on the floor",
@@ -184,9 +184,11 @@ impl Deployment {
                     places.push(end.at((draw() + 1.0) / 2.0 * gap(1.0), draw() * end.half_width_m));
                 }
             }
-            Self::Thin => places = best_places(thin_places(meshes, rng), count, gap(0.6)),
-            Self::Holes | Self::Corners | Self::Slivers => {
+            _ if self.is_scouted() && meshes[0].fenced.is_some() => {
                 places = best_places(prospects(meshes, self, rng), count, gap(0.3));
+            }
+            Self::Thin | Self::Holes | Self::Corners | Self::Slivers => {
+                places = best_places(thin_places(meshes, rng), count, gap(0.6));
             }
             Self::Own => {
                 let posts = meshes[0].scenario.posts.iter().take(MAX_POSTS);

@@ -1,6 +1,7 @@
 //! What fails in a run: a share of all stations at random, and what the scenario scripts.
 
-use quiet_mesh_core::{FenceMap, Gate, PhaseKind, Place, Run, Spare, StationId};
+use quiet_mesh_core::cells::Stage;
+use quiet_mesh_core::{Place, Run, StationId};
 use quiet_mesh_scenario::{Fault, FaultKind, Mesh, Move, Scenario};
 use rand::prelude::*;
 
@@ -8,28 +9,10 @@ use super::conditions::Failing;
 use super::{Subject, draws};
 use crate::features::PARTS;
 
-/// The roll calls of a run, and how often a relay answers each, at least.
-const ROLL_CALLS: usize = 3;
-const ANSWERS: i32 = 7;
-
 impl Subject {
-    /// The faults of the audit's `run`, in shares of it and in order of start. A relay or spare that
-    /// has been moved keeps off the air if its fix, which is that of the run `fixed_in`, shows that.
-    pub(super) fn faults(&self, run: Run, mesh: &Mesh, fixed_in: Run) -> Vec<Fault> {
+    /// The faults of the audit's `run`, in shares of it and in order of start.
+    pub(super) fn faults(&self, run: Run, mesh: &Mesh) -> Vec<Fault> {
         let (mut faults, places) = (self.random_faults(run), &mesh.stations);
-        if let Some(map) = self.cells.as_ref().map(|it| &it.map) {
-            // A relay needs no fix, so poor fixes cannot be counted on to silence a fence that leaks.
-            let is_moved = |&(id, relay): &(StationId, usize)| {
-                let is_away = places[usize::from(id)] != map.place(relay);
-                let fix = is_away.then(|| mesh.fix(id, fixed_in));
-                Gate::of_relay(map, relay, fix) == Gate::Moved
-            };
-            let relays = (map.fence().relays.iter().enumerate()).map(|(at, it)| (it.id, at));
-            let spares = map.spares().at_work().map(|(id, it)| (id, it.relay));
-            let moved = relays.chain(spares).filter(is_moved).map(|it| it.0);
-            let silent = moved.chain(self.deaf_spares(run, map, mesh));
-            faults.extend(silent.map(|id| fault([0.0, 1.0], FaultKind::Pause, vec![id])));
-        }
         faults.extend(scripted_faults(&self.scenario, self.scripted(run)));
         let (scenario, rockfall) = (&self.scenario, self.conditions.rockfall);
         if self.conditions.split {
@@ -45,21 +28,6 @@ impl Subject {
         }
         faults.sort_by(|a, b| a.at.total_cmp(&b.at));
         faults
-    }
-
-    /// The spares that the listed links keep from hearing their relays answer some roll call of `run`.
-    fn deaf_spares(&self, run: Run, map: &FenceMap, mesh: &Mesh) -> Vec<StationId> {
-        if mesh.links.is_none() {
-            return Vec::new();
-        }
-        let (paths, mut rng) = (mesh.paths(), draws("deaf spares", &[self.seed, run]));
-        let is_deaf = |&(id, spare): &(StationId, Spare)| {
-            let paths = &paths[usize::from(map.fence().relays[spare.relay].id)];
-            let loss = (paths.iter().find(|it| it.station == id)).map_or(1.0, |it| it.loss);
-            (0..ROLL_CALLS).any(|_| rng.random_bool(loss.powi(ANSWERS)))
-        };
-        let deaf = map.spares().at_work().filter(is_deaf);
-        deaf.map(|it| it.0).collect()
     }
 
     /// The fence's failures are no secret, so subjects with one seed share them. They also share
@@ -89,7 +57,7 @@ impl Subject {
                 continue;
             };
             let kind = [FaultKind::Crash, FaultKind::Pause][rng.random_range(0..2)];
-            let is_outage = self.conditions.sudden && self.cells.is_some();
+            let is_outage = self.conditions.sudden && self.fenced.is_some();
             faults.push(fault(
                 span,
                 if is_outage { FaultKind::Outage } else { kind },
@@ -100,11 +68,11 @@ impl Subject {
     }
 
     fn random_span(&self, rng: &mut SmallRng) -> [f64; 2] {
-        if let Some(cells) = &self.cells {
+        if let Some((cells, _)) = &self.fenced {
             // Most of a run's time is silence, in which a failure would test little.
             let at = cells.share_at(match self.conditions.failing {
-                Failing::Entries => cells.first_slot(PhaseKind::Entries),
-                Failing::Votes => cells.first_slot(PhaseKind::Votes),
+                Failing::Entries => cells.first_slot(Stage::Contest, 0),
+                Failing::Votes => cells.first_slot(Stage::Poll, 0),
                 _ => rng.random_range(0..cells.timing.slots_per_run),
             });
             return [at, at + rng.random::<f64>()];
@@ -169,80 +137,4 @@ pub(crate) fn nearest_rovers(scenario: &Scenario, place: Place) -> Vec<StationId
     rovers.retain(|&id| scenario.stations[usize::from(id)].is_free_rover());
     rovers.sort_by(|a, b| distance(a).total_cmp(&distance(b)));
     rovers
-}
-
-#[cfg(test)]
-mod tests {
-    use quiet_mesh_scenario::generate::CanyonRecipe;
-    use quiet_mesh_scenario::{FenceLayout, Link};
-
-    use super::*;
-    use crate::world::cells::Lives;
-    use crate::world::{Conditions, Trial};
-
-    #[test]
-    fn a_spare_that_is_moved_deaf_or_cut_off_is_not_on_the_air() {
-        let mut sound = CanyonRecipe::new(24).generate(1).unwrap().scenario;
-        sound.lay_fence(FenceLayout::Sides).unwrap();
-        sound.staff_spares().unwrap();
-        sound.faults.clear();
-        let station = sound.spares()[0];
-        let home = sound.stations[usize::from(station)].place;
-        let [mut moved, mut deaf, mut cut, mut linked] = [(); 4].map(|()| sound.clone());
-        let (run, x_m) = (0, home.x_m + 15.0);
-        let place = Place { x_m, ..home };
-        moved.moves = vec![Move {
-            run,
-            station,
-            place,
-        }];
-        cut.faults = vec![fault([0.0, 1.0], FaultKind::Cut, vec![station])];
-        for (scenario, deaf_loss) in [(&mut deaf, 1.0), (&mut linked, 0.0)] {
-            let link = |a, b| Link {
-                a,
-                b,
-                loss: if b == station { deaf_loss } else { 0.0 },
-                one_way: true,
-            };
-            let hearers = (0..).zip(sound.mesh().hearers());
-            let links = hearers.flat_map(|(a, all)| all.into_iter().map(move |b| link(a, b)));
-            scenario.links = Some(links.collect());
-        }
-        let is_on_air = |scenario| {
-            let conditions = Conditions::parse(&["down=0"]).unwrap();
-            let subject = Subject::new(scenario, conditions, 1, 0).unwrap();
-            Lives::of(subject.cells(), &subject.trial(0).faults).never_fails(station.into())
-        };
-        assert_eq!([sound, linked].map(is_on_air), [true; 2]);
-        assert_eq!([moved, deaf, cut].map(is_on_air), [false; 3]);
-    }
-
-    #[test]
-    fn a_relay_that_is_moved_by_little_is_silent_only_when_its_fix_shows_that() {
-        let mut scenario = CanyonRecipe::new(24).generate(1).unwrap().scenario;
-        scenario.lay_fence(FenceLayout::Sides).unwrap();
-        let station = scenario.fence().unwrap().relays[0].id;
-        let home = scenario.stations[usize::from(station)].place;
-        for (east_m, silent_runs) in [(0.0, 0..1), (6.0, 50..90), (12.0, 100..101)] {
-            let place = Place {
-                x_m: home.x_m + east_m,
-                ..home
-            };
-            (scenario.faults, scenario.moves) = (
-                Vec::new(),
-                vec![Move {
-                    run: 0,
-                    station,
-                    place,
-                }],
-            );
-            let conditions = Conditions::parse(&["down=0"]).unwrap();
-            let subject = Subject::new(scenario.clone(), conditions, 1, 0).unwrap();
-            for trial in [Subject::trial, Subject::first_trial] {
-                let trials = (0..100).map(|run| trial(&subject, run));
-                let silent = trials.filter(|it: &Trial| !it.faults.is_empty()).count();
-                assert!(silent_runs.contains(&silent), "{east_m} m: {silent}");
-            }
-        }
-    }
 }

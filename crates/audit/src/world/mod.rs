@@ -12,10 +12,10 @@ mod subject;
 mod terrain;
 
 pub use arena::Arena;
-pub(crate) use cells::{CellRun, Lives, voices_of};
+pub(crate) use cells::{Beats, CellRun, Voice};
 pub use conditions::Conditions;
 pub(crate) use conditions::{Inputs, Receiver, Secret};
-pub(crate) use control::{Control, a_step_lower};
+pub(crate) use control::Control;
 pub use deployment::{Deployment, MAX_POSTS, POSTS};
 pub use faults::share_fence_faults;
 pub(crate) use faults::{fault, nearest_rovers, scripted_faults};

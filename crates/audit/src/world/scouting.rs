@@ -9,7 +9,7 @@ use super::Subject;
 /// The places that are tried beside each cross-section of the floor.
 const TRIES: usize = 60;
 /// A place is worth this share for each relay that must fail to lay it bare.
-const FAILING: f64 = 0.05;
+pub(super) const FAILING: f64 = 0.05;
 
 /// A few posts that work together, and how much they promise.
 pub(crate) struct Prospect {

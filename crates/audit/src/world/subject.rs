@@ -3,14 +3,20 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use quiet_mesh_core::{ApertureTuning, Fence, FenceMap, Place, Run, ScheduleKind, Site};
+use quiet_mesh_core::cells::Layout;
+use quiet_mesh_core::fence::decibels;
+use quiet_mesh_core::{ApertureTuning, Place, Run, ScheduleKind, Site};
 use quiet_mesh_scenario::{Fault, Mesh, RadioPath, RadioProfile, Scenario};
 use rand::prelude::*;
 
-use super::cells::{Cells, shifted};
+use super::cells::{Cells, Season, shifted};
 use super::conditions::Failing;
 use super::terrain::Section;
 use super::{Conditions, Control, Receiver, Secret, Terrain, derive, draws};
+
+/// A rover with no fence sets its power by its fix. These are the usual errors of both.
+const POWER_STEP_DB: f64 = 1.0;
+const FIX_ERROR_M: f64 = 5.0;
 
 /// One mesh under some conditions: a source of runs.
 ///
@@ -25,8 +31,8 @@ pub struct Subject {
     pub(crate) terrain: Arc<Terrain>,
     /// The floor beside each station, if there is a ground and rovers drift.
     sections: Vec<Section>,
-    /// The fence and its slots, on cells.
-    pub(crate) cells: Option<Arc<Cells>>,
+    /// On cells, the fence with its slots, and what its stations measure.
+    pub(crate) fenced: Option<(Arc<Cells>, Arc<Season>)>,
     pub(super) seed: u64,
     /// Sets its faults and moves apart from those of the other subjects with its seed.
     number: u64,
@@ -34,7 +40,7 @@ pub struct Subject {
 
 /// The state of a mesh in one run.
 pub(crate) struct Trial {
-    /// It has no posts, and its ranges are those at which posts hear.
+    /// It has no posts.
     pub mesh: Mesh,
     /// In shares of the run, from 0 to 1.
     pub faults: Vec<Fault>,
@@ -42,20 +48,23 @@ pub(crate) struct Trial {
 
 impl Subject {
     /// Every key, fault and move follows from `seed` and the subject's `number` among its peers.
-    pub fn new(scenario: Scenario, conditions: Conditions, seed: u64, number: u64) -> Result<Self> {
-        let (map, terrain) = (scenario.fence_map()?, Terrain::of(&scenario).into());
-        Self::inside(map, terrain, scenario, conditions, [seed, number])
+    pub fn new(mut scenario: Scenario, conditions: Conditions, seed: u64, number: u64) -> Result<Self> {
+        scenario.impairments.deaf_db -= decibels(conditions.reach);
+        let (layout, terrain) = (scenario.layout()?, Terrain::of(&scenario).into());
+        Self::inside((layout, None), terrain, scenario, conditions, [seed, number])
     }
 
     /// Another mesh inside the same fence, under the same conditions and seed.
     pub(crate) fn peer(&self, scenario: Scenario, number: u64) -> Result<Self> {
-        let map = self.cells.as_ref().map(|it| it.map.clone());
+        let (cells, season) = self.fenced.clone().unzip();
+        let season = season.filter(|it| it.is_steady() || scenario.runs == self.scenario.runs);
+        let fence = (cells.map(|it| it.layout.clone()), season);
         let (terrain, conditions) = (self.terrain.clone(), self.conditions.clone());
-        Self::inside(map, terrain, scenario, conditions, [self.seed, number])
+        Self::inside(fence, terrain, scenario, conditions, [self.seed, number])
     }
 
     fn inside(
-        map: Option<Arc<FenceMap>>,
+        (layout, season): (Option<Arc<Layout>>, Option<Arc<Season>>),
         terrain: Arc<Terrain>,
         mut scenario: Scenario,
         conditions: Conditions,
@@ -75,20 +84,23 @@ impl Subject {
             let site = site.context("apertures need a ground; `quiet-mesh plan` proposes one")?;
             apertures = Some((site.clone(), conditions.tuning(site.longest_link)?));
         }
-        let fence = map.as_ref().map(|it| it.fence());
-        impair(&mut scenario, &conditions, fence);
-        let map = map.filter(|_| scenario.class.schedule == ScheduleKind::Cells);
-        let most_rovers = match conditions.control {
-            Some(Control::FewLevels) => 40,
-            _ => usize::MAX,
-        };
-        let cells = map.map(|map| Arc::new(Cells::new(map, &scenario, most_rovers)));
+        let mut fenced = None;
+        match layout.filter(|_| scenario.class.schedule == ScheduleKind::Cells) {
+            Some(layout) => {
+                let cells = Cells::new(layout, &scenario)?;
+                let measured = || Season::of(&cells, &scenario, conditions.swing).into();
+                let season = season.unwrap_or_else(measured);
+                fenced = Some((cells.into(), season));
+            }
+            None if !conditions.ideal => impair(&mut scenario),
+            None => {}
+        }
         let mut sections = Vec::new();
         if scenario.ground.is_some() && conditions.drift > 0.0 {
             sections.extend(scenario.stations.iter().map(|it| terrain.nearest(it.place)));
         }
         let subject = Subject {
-            cells,
+            fenced,
             scenario,
             conditions,
             apertures,
@@ -101,8 +113,8 @@ impl Subject {
         Ok(subject)
     }
 
-    pub(super) fn cells(&self) -> &Cells {
-        self.cells.as_ref().expect("the mesh is on cells")
+    pub(crate) fn cells(&self) -> &Cells {
+        &self.fenced.as_ref().expect("the mesh is on cells").0
     }
 
     /// The same mesh with another kind of secret.
@@ -123,21 +135,22 @@ impl Subject {
         Some((site, tuning))
     }
 
-    /// The same mesh standing still, in runs that are never scored.
-    pub(super) fn rehearsing(&self) -> Self {
+    /// The same mesh, with rovers that do not drift.
+    pub(super) fn standing_still(&self) -> Self {
         let mut subject = self.clone();
-        (subject.conditions.drift, subject.seed) = (0.0, !self.seed);
-        subject.scenario.moves.clear();
+        subject.conditions.drift = 0.0;
         subject
     }
 
     /// What is done to its runs, in words.
     pub(crate) fn describe(&self) -> String {
         let radio = self.scenario.impairments;
-        let mut words = format!(
-            "{}% of all stations fail, power has steps of {} dB, fixes are up to {} m out, and shadowing is {}",
-            self.conditions.down, radio.power_step_db, radio.position_error_m, radio.shadowing,
-        );
+        let mut words = format!("{}% of all stations fail, ", self.conditions.down);
+        if self.fenced.is_none() {
+            let (step_db, error_m) = (radio.power_step_db, radio.position_error_m);
+            words += &format!("power has steps of {step_db} dB, fixes are up to {error_m} m out, ");
+        }
+        words += &format!("and shadowing is {}", radio.shadowing);
         let changes = self.conditions.changes();
         if !changes.is_empty() {
             words += &format!(", with {}", changes.join(" "));
@@ -164,20 +177,7 @@ impl Subject {
     pub(crate) fn trial(&self, run: Run) -> Trial {
         let mesh = self.mesh(run);
         Trial {
-            faults: self.faults(run, &mesh, run),
-            mesh,
-        }
-    }
-
-    /// The same, to be played as a new fleet's run 0. Its fixes are drawn afresh, unless the seed
-    /// that they come from also lays the terrain.
-    pub(crate) fn first_trial(&self, run: Run) -> Trial {
-        let mut mesh = self.mesh(run);
-        if mesh.impairments.shadowing == 0.0 {
-            mesh.seed = mesh.seed.wrapping_add(run);
-        }
-        Trial {
-            faults: self.faults(run, &mesh, 0),
+            faults: self.faults(run, &mesh),
             mesh,
         }
     }
@@ -200,11 +200,8 @@ impl Subject {
             for paths in &mut paths {
                 paths.retain(|path| scenario.stations[usize::from(path.station)].is_in_fence());
             }
-            // A relay is silent on a fix that is beyond the fence's bound.
-            let fix_error_m = (scenario.impairments.position_error_m).max(scenario.fix_error_m());
-            let conditions = (it.down, it.failing, it.sudden, it.receiver);
-            let radio = (fix_error_m, scenario.impairments.shadowing);
-            (scenario.fence(), paths, radio, conditions)
+            let conditions = (it.down, it.failing, it.sudden, it.receiver, it.swing);
+            (scenario.fence(), paths, scenario.impairments.shadowing, conditions)
         };
         turns(self) == turns(other)
     }
@@ -213,8 +210,6 @@ impl Subject {
         let rng = &mut self.draws("trial", run);
         let mut mesh = self.scenario.mesh_at(self.scripted(run));
         mesh.posts.clear();
-        let ranges_m = mesh.ranges_m.iter_mut().chain([&mut mesh.range_m]);
-        ranges_m.for_each(|range_m| *range_m *= self.conditions.reach);
         for (id, place) in mesh.stations.iter_mut().enumerate() {
             let drifts = self.conditions.drift > 0.0 && self.scenario.stations[id].is_free_rover();
             if drifts && rng.random_bool(self.conditions.moving / 100.0) {
@@ -248,37 +243,32 @@ impl Subject {
         let is_at_a_phase = matches!(conditions.failing, Failing::Entries | Failing::Votes);
         let suits = control.is_none_or(|it| it.suits(schedule))
             && (conditions.tuning.is_empty() || schedule == ScheduleKind::Apertures)
-            && (conditions.sudden && !is_at_a_phase || schedule == ScheduleKind::Cells);
+            && (conditions.sudden && !is_at_a_phase && conditions.swing == 0.0 || schedule == ScheduleKind::Cells);
         ensure!(suits, "that condition has no effect on `{schedule}`");
         let is_in_plans =
-            |it: Control| matches!(it, Control::Aloha | Control::TooQuiet) || it.needs_protocol();
-        let usual_posts = conditions.receiver == Receiver::Packet && conditions.reach == 1.0;
-        let usual_stations = conditions.tuning.is_empty();
+            |it: Control| matches!(it, Control::Aloha | Control::ShortCovers | Control::TooQuiet) || it.needs_protocol();
+        let usual_posts = conditions.receiver == Receiver::Packet;
+        let usual_stations = conditions.tuning.is_empty() && conditions.swing == 0.0;
         ensure!(
             !conditions.plays_protocol()
                 || (usual_posts && usual_stations && control.is_none_or(is_in_plans)),
-            "the protocol is played only with the stations' own tuning, gate, radio, receiver and reach"
+            "the protocol is played only with the stations' own tuning, rule and receiver, and with steady powers"
         );
         Ok(())
     }
 }
 
 /// Where a scenario states no power step or error, gives it those that its radio is planned with.
-fn impair(scenario: &mut Scenario, conditions: &Conditions, fence: Option<&Fence>) {
-    let usual = Fence::empty(scenario.range_m);
+fn impair(scenario: &mut Scenario) {
     let radio = RadioProfile::of(scenario.class.radio);
-    let step_db = radio.map_or(usual.power_step_db, |it| it.power_step_db);
-    let error_m = fence.unwrap_or(&usual).fix_error_m;
+    let step_db = radio.map_or(POWER_STEP_DB, |it| it.power_step_db);
     let stated = &mut scenario.impairments;
     for (stated, planned) in [
         (&mut stated.power_step_db, step_db),
-        (&mut stated.position_error_m, error_m),
+        (&mut stated.position_error_m, FIX_ERROR_M),
     ] {
-        if *stated == 0.0 && !conditions.ideal {
+        if *stated == 0.0 {
             *stated = planned;
         }
-    }
-    if conditions.control == Some(Control::WideFixes) {
-        stated.position_error_m = 3.0 * error_m;
     }
 }

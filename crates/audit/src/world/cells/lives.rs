@@ -1,117 +1,88 @@
-//! Who is up in a run's cells, and until when.
+//! Who is up in each phase of a run, and until when.
 
-use std::iter::zip;
+use std::ops::Range;
 
-use quiet_mesh_core::{Slot, Spare, StationId};
-use quiet_mesh_scenario::{Fault, FaultKind, RadioPath};
+use quiet_mesh_core::{Slot, StationId};
+use quiet_mesh_scenario::{Fault, FaultKind};
 
 use super::Cells;
-use crate::features::{ALL_PARTS, Failure};
+use crate::features::ALL_PARTS;
 
-/// For each roll call and station, how long it lasts. It is 0 if it misses the roll call.
+/// For each phase and station, how long it lasts. That is 0 if it misses the roll call.
 pub(crate) struct Lives {
     /// The first slot in which its process is not running.
     pub(super) running: Vec<Vec<Slot>>,
     /// The first in which its radio is silent.
     pub(super) on_air: Vec<Vec<Slot>>,
+    /// When some stations have no links with the rest.
+    cuts: Vec<(Range<Slot>, Vec<StationId>)>,
 }
 
 impl Lives {
-    /// An outage strikes in the very slot. Other faults start and end with a block, and a relay's
-    /// radio plays out what it answered a roll call for.
+    /// An outage strikes in the very slot. Other faults start and end with a block, and a fixed
+    /// station's radio plays out what it has pledged.
     pub fn of(cells: &Cells, faults: &[Fault]) -> Self {
         let timing = &cells.timing;
-        let slot = |share: f64, sudden: bool| {
-            let slot = timing.slot_at((share * timing.deadline_seconds() * 1e9).round() as u64);
-            let block = timing.block_at(slot).filter(|_| !sudden);
-            block.map_or(slot, |it| it.first_slot)
-        };
-        let mut running = vec![vec![Slot::MAX; cells.relays.len()]; cells.pledges.len()];
-        let mut on_air = running.clone();
-        for fault in faults.iter().filter(|it| it.kind != FaultKind::Cut) {
+        let mut running = vec![vec![Slot::MAX; cells.indices.len()]; cells.roll_calls.len()];
+        let (mut on_air, mut cuts) = (running.clone(), Vec::new());
+        for fault in faults {
             let sudden = fault.kind == FaultKind::Outage;
-            let slot = |share| slot(share, sudden);
+            let slot = |share: f64| {
+                let slot = timing.slot_at((share * timing.deadline_seconds() * 1e9).round() as u64);
+                let block = timing.block_at(slot).filter(|_| !sudden);
+                block.map_or(slot, |it| it.first_slot)
+            };
             let (from, until) = (slot(fault.at), fault.until.map_or(Slot::MAX, slot));
-            for (nth, start) in cells.pledges.iter().map(|it| it.first_slot).enumerate() {
-                for id in fault.stations.iter().map(|&id| usize::from(id)) {
+            if fault.kind == FaultKind::Cut {
+                cuts.push((from..until, fault.stations.clone()));
+                continue;
+            }
+            for (phase, start) in cells.roll_calls.iter().map(|it| it.first_slot).enumerate() {
+                for &id in &fault.stations {
+                    let (is_fixed, id) = (cells.index(id).is_some(), usize::from(id));
                     // A rover that has restarted has lost its seat.
-                    let since = cells.relays[id].map_or(cells.pledges[0].first_slot, |_| start);
-                    if until > since {
+                    if until > start || !is_fixed {
                         let end = if from <= start { 0 } else { from };
-                        running[nth][id] = running[nth][id].min(end);
-                        let is_pledged = cells.relays[id].is_some() && cells.nth(id) == 0;
-                        if sudden || end == 0 || !is_pledged {
-                            on_air[nth][id] = on_air[nth][id].min(end);
+                        running[phase][id] = running[phase][id].min(end);
+                        if sudden || end == 0 || !is_fixed {
+                            on_air[phase][id] = on_air[phase][id].min(end);
                         }
                     }
                 }
             }
         }
-        // A spare rests if it is cut off from its relay at the roll call, or if that has missed it.
-        for cut in faults.iter().filter(|it| it.kind == FaultKind::Cut) {
-            let span = slot(cut.at, false)..cut.until.map_or(Slot::MAX, |it| slot(it, false));
-            let is_cut_off = |&(id, spare): &(StationId, Spare)| {
-                let relay = cells.map.fence().relays[spare.relay].id;
-                cut.stations.contains(&id) != cut.stations.contains(&relay)
-            };
-            for (id, _) in cells.map.spares().at_work().filter(is_cut_off) {
-                for (nth, pledge) in cells.pledges.iter().enumerate() {
-                    if span.contains(&pledge.first_slot) {
-                        (running[nth][usize::from(id)], on_air[nth][usize::from(id)]) = (0, 0);
-                    }
-                }
-            }
+        Lives {
+            running,
+            on_air,
+            cuts,
         }
-        for ends in running.iter_mut().chain(&mut on_air) {
-            for (index, relay) in cells.map.fence().relays.iter().enumerate() {
-                if ends[usize::from(relay.id)] == 0 {
-                    cells.mast(index).for_each(|id| ends[id] = 0);
-                }
-            }
-        }
-        Lives { running, on_air }
     }
 
-    /// The failures of the relays in each post's earshot.
-    pub fn failures(&self, cells: &Cells, earshots: &[Vec<RadioPath>]) -> Vec<Failure> {
-        let mut failures = Vec::new();
-        for (post, earshot) in earshots.iter().enumerate() {
-            let stations = earshot.iter().map(|it| it.station);
-            for station in stations.filter(|&it| cells.relays[usize::from(it)].is_some()) {
-                let silence = self.silence(cells, station.into());
-                failures.extend(silence.map(|(parts, is_sudden)| Failure {
-                    is_sudden,
-                    post,
-                    station,
-                    parts,
-                }));
-            }
-        }
-        failures
+    /// Whether a frame that `from` sends in a slot is one of its own, and `to` can take it.
+    pub(super) fn passes(&self, phase: usize, slot: Slot, [from, to]: [StationId; 2]) -> bool {
+        let parts = |(span, side): &(Range<Slot>, Vec<StationId>)| {
+            span.contains(&slot) && side.contains(&from) != side.contains(&to)
+        };
+        let runs = |id: StationId| slot < self.running[phase][usize::from(id)];
+        runs(from) && runs(to) && !self.cuts.iter().any(parts)
     }
 
-    /// A bit for each part throughout which a station is silent, if it is ever silent in a cell,
-    /// and whether all at its place fall silent after a roll call.
-    fn silence(&self, cells: &Cells, station: usize) -> Option<(u8, bool)> {
-        if self.never_fails(station) {
-            return None;
-        }
+    /// If a station is ever silent in a cell: a bit for each part throughout which it is, and
+    /// whether it fell silent after a roll call.
+    pub(super) fn silence(&self, cells: &Cells, station: StationId) -> Option<(u8, bool)> {
         let (mut heard, mut is_cut_short, mut is_sudden) = (0, false, false);
-        for (pledge, ends) in zip(&cells.pledges, &self.on_air) {
-            let (end, mast) = (ends[station], cells.mast(cells.relays[station]?));
-            let last_end = mast.map(|it| ends[it]).max()?;
-            for (block, beats) in &pledge.openings {
-                is_cut_short |= end < block.end_slot();
-                is_sudden |= (1..block.end_slot()).contains(&last_end);
-                let first = beats[0].first().filter(|it| it.slot < end);
-                heard |= first.map_or(0, |it| 1 << it.part);
-            }
+        for it in &cells.openings {
+            let end = self.on_air[it.phase][usize::from(station)];
+            let is_short = end < it.block.first_slot + it.block.slots as Slot;
+            is_cut_short |= is_short;
+            is_sudden |= is_short && end > 0;
+            heard |= u8::from(it.block.first_slot < end) << it.part;
         }
         is_cut_short.then_some((!heard & ALL_PARTS, is_sudden))
     }
 
     /// Whether a station is on the air from start to end.
-    pub fn never_fails(&self, station: usize) -> bool {
-        self.on_air.iter().all(|it| it[station] == Slot::MAX)
+    pub(super) fn never_fails(&self, station: StationId) -> bool {
+        (self.on_air.iter()).all(|it| it[usize::from(station)] == Slot::MAX)
     }
 }

@@ -1,159 +1,187 @@
-//! Places in the cells that a rival finds by rehearsing with both meshes.
+//! Where a fence is thinnest, as a rival finds it by rehearsing with both meshes.
 //!
-//! A cell can give a rover away only at a point that some of its speakers reach and others do not.
-//! Bare ground ends at the edges of covers, so the rival walks those, with none of the gate's own
-//! geometry, and sees where that happens, or would if one more guard were silent.
+//! A cell gives a rover away only on ground under no cover: to one post that no live caller reaches,
+//! or to two that hear different speakers. So the rival tries places round each listener, with none
+//! of the rule's own geometry, and counts the stations that would have to fail for either.
 
 use std::f64::consts::TAU;
-use std::iter::repeat;
 
-use quiet_mesh_core::{FULL_RANGE, FenceMap, Place, Run};
-use quiet_mesh_scenario::RadioPath;
+use itertools::Itertools;
+use quiet_mesh_core::fence::Index;
+use quiet_mesh_core::{FULL_RANGE, Place, Run, StationId};
+use quiet_mesh_scenario::Mesh;
 use rand::prelude::*;
 use rayon::prelude::*;
 
-use super::voices::{Voice, voices};
-use super::{Cells, Lives, voices_of};
-use crate::world::{Deployment, Prospect, Subject, a_step_lower};
+use super::CellRun;
+use crate::world::faults::fence_script;
+use crate::world::scouting::FAILING;
+use crate::world::{Deployment, Prospect, Subject, draws};
 
-/// The most cells that are scouted, and the runs of each mesh that are rehearsed.
+/// The most cells that are scouted, and the most runs: the first, and those in which the fence moves.
 const CELLS: usize = 400;
-const REHEARSALS: Run = 32;
-/// The steps round a cover's edge, and the steps between probes where no other edge crosses it.
-const STEPS: usize = 2000;
-const STRIDE: usize = 50;
-/// A probe stands this far outside the edge.
-const CLEAR_M: f64 = 0.05;
-/// The chance that a guard falls silent and no rover knows.
-const UNNOTICED: f64 = 0.005;
-/// The worth of a corner that a rover only just reaches. It shows nothing in a rehearsal, but it is
-/// where a flaw in real stations would.
-const JUST_REACHED: f64 = 0.2;
+const REHEARSALS: usize = 4;
+/// The places that are tried at random in a cell, since shadowed covers have no edges to walk.
+const TRIES: usize = 300;
+/// A probe stands this far outside the edges of two covers, or beside the listener.
+const CLEAR_M: f64 = 0.1;
+/// Pairs are made of so many of a cell's least covered places.
+const PAIRED: usize = 24;
 
-/// A place, and the listener in whose cell it lies.
-type Probe = (usize, Place);
+/// Who reaches a place while one cell is open, each in order of id.
+#[derive(Default)]
+struct Sound {
+    covers: Vec<StationId>,
+    callers: Vec<StationId>,
+    rovers: Vec<StationId>,
+}
 
-/// Every place for a deployment in the cells, worth as much as it tells of the first mesh and not the second, or the reverse.
+/// One mesh in a run with no failures.
+struct Rehearsal<'a> {
+    subject: &'a Subject,
+    mesh: Mesh,
+    played: CellRun<'a>,
+}
+
+/// Each cell's best places for a deployment, worth as much as they tell of one mesh and not the other.
 pub(in crate::world) fn prospects(
     meshes: &[&Subject],
     spot: Deployment,
     rng: &mut SmallRng,
 ) -> Vec<Prospect> {
-    let Some(map) = meshes[0].cells.as_ref().map(|it| &it.map) else {
-        return Vec::new();
-    };
-    let is_alike = |it: &&&Subject| it.cells.iter().any(|it| it.map.fence() == map.fence());
-    let listeners = (0..map.fence().relays.len()).filter(|&it| map.colour(it).is_some());
-    let listeners = listeners.choose_multiple(rng, CELLS);
-    let beside = |listener: usize| shifted(map.place(listener), CLEAR_M, 0.0);
-    let probes = |&listener: &usize| match spot {
-        Deployment::Holes => vec![(listener, beside(listener))],
-        _ => repeat(listener).zip(edges(map, listener)).collect(),
-    };
-    let probes: Vec<Probe> = listeners.par_iter().flat_map_iter(probes).collect();
-    let alike = meshes.par_iter().filter(is_alike);
-    let tells: Vec<Vec<f64>> = alike.map(|it| rehearse(it, &probes, spot)).collect();
-    let prospect = |(at, &(listener, place)): (usize, &Probe)| {
-        let (a, b) = (tells[0][at], tells.get(1).map_or(0.0, |it| it[at]));
-        let mut places = Vec::from_iter((spot == Deployment::Corners).then(|| beside(listener)));
-        places.push(place);
-        let worth = (a - b).powi(2) / (a + b + f64::EPSILON);
-        Prospect { worth, places }
-    };
-    probes.iter().enumerate().map(prospect).collect()
+    let layout = &meshes[0].cells().layout;
+    let is_alike = |it: &&&Subject| (it.fenced.iter()).any(|it| it.0.layout.fence() == layout.fence());
+    let alike = Vec::from_iter(meshes.iter().filter(is_alike).map(|it| it.standing_still()));
+    let listeners = (0..layout.shape().stations as Index).filter(|&it| layout.colour(it).is_some());
+    let (listeners, seed) = (listeners.choose_multiple(rng, CELLS), rng.random());
+    let moves = fence_script(&meshes[0].scenario).1;
+    let runs = [0].into_iter().chain(moves.iter().map(|it| it.run)).dedup();
+    let mut all = Vec::new();
+    for run in runs.take(REHEARSALS) {
+        let rehearsals = Vec::from_iter(alike.iter().map(|it| Rehearsal::of(it, run)));
+        all.par_extend(listeners.par_iter().flat_map_iter(|&listener| {
+            let rng = &mut draws("probes", &[seed, listener.into()]);
+            scout(&rehearsals, listener, spot, rng)
+        }));
+    }
+    all
 }
 
-/// Points just outside a cell's covers that at most one other covers, with every corner among them.
-fn edges(map: &FenceMap, listener: usize) -> Vec<Place> {
-    let (fence, centre) = (map.fence(), map.place(listener));
-    let colour = map.colour(listener).expect("it listens");
-    let disc = |&guard: &usize| {
-        let share = f64::from(map.cover(guard, colour)) / f64::from(FULL_RANGE);
-        (map.place(guard), share * fence.relay_range_m + CLEAR_M)
+fn scout(meshes: &[Rehearsal], listener: Index, spot: Deployment, rng: &mut SmallRng) -> Vec<Prospect> {
+    let places = meshes[0].probes(listener, spot, rng);
+    let sounds = Vec::from_iter(meshes.iter().map(|it| it.sounds(listener, &places)));
+    // How likely some posts are to hear something of a mesh's rovers.
+    let tell = |posts: &[usize], sounds: &Vec<Sound>| match (spot, posts) {
+        // A dead listener shows whether there is any rover, and a poor law how many.
+        (Deployment::Holes, &[post]) => (sounds[post].rovers.len() as f64).sqrt(),
+        (_, &[one, other]) => sounds[one].discord(&sounds[other]),
+        _ => sounds[posts[0]].discord_alone(),
     };
-    let covers: Vec<(Place, f64)> = map.guards(listener).iter().map(disc).collect();
-    let is_within = |a: Place, b: Place, reach_m: f64| {
-        (a.x_m - b.x_m).powi(2) + (a.y_m - b.y_m).powi(2) < reach_m * reach_m
+    let prospect = |posts: Vec<usize>| {
+        let (a, b) = (tell(&posts, &sounds[0]), sounds.get(1).map_or(0.0, |it| tell(&posts, it)));
+        Prospect {
+            worth: (a - b).powi(2) / (a + b).max(f64::MIN_POSITIVE),
+            places: posts.iter().map(|&it| places[it]).collect(),
+        }
     };
-    let mut places = Vec::new();
-    for &(guard, radius_m) in &covers {
-        let point = |step: usize| {
-            let place = shifted(guard, radius_m, TAU * step as f64 / STEPS as f64);
-            let covering = covers
-                .iter()
-                .filter(|it| it.0 != guard && is_within(place, it.0, it.1));
-            let is_far = !is_within(place, centre, 1.5 * fence.range_m);
-            (place, if is_far { 2 } else { covering.take(2).count() })
+    let is_unreached = |at: usize| sounds.iter().all(|it| it[at].rovers.is_empty());
+    let thinnest = (0..places.len()).sorted_by_key(|&it| (is_unreached(it), sounds[0][it].covers.len()));
+    let choices = match spot {
+        Deployment::Corners | Deployment::Slivers => {
+            // The second of a pair need hear only a caller, and callers are heard on thinner ground.
+            let called = (0..places.len()).filter(|&it| !sounds[0][it].callers.is_empty());
+            let witnesses = called.k_smallest_by_key(PAIRED / 3, |&it| sounds[0][it].covers.len());
+            let posts = thinnest.take(PAIRED).chain(witnesses).chain([0]).unique();
+            posts.combinations(2).collect_vec()
+        }
+        _ => thinnest.map(|it| vec![it]).collect(),
+    };
+    let prospects = choices.into_iter().map(prospect);
+    Vec::from_iter(prospects.k_largest_by(PAIRED, |a, b| a.worth.total_cmp(&b.worth)))
+}
+
+impl Sound {
+    /// For one post: the chance that rovers are all that it hears.
+    fn discord_alone(&self) -> f64 {
+        weight(self.rovers.len(), self.covers.len() + self.callers.len())
+    }
+
+    /// For two: the chance that both are bare, if they then hear different speakers.
+    fn discord(&self, other: &Sound) -> f64 {
+        let either = |a: &[StationId], b: &[StationId]| a.iter().merge(b).dedup().count();
+        let rovers = either(&self.rovers, &other.rovers);
+        let telling = match self.callers == other.callers {
+            true => 2 * rovers - self.rovers.len() - other.rovers.len(),
+            false => rovers,
         };
-        let points: Vec<(Place, usize)> = (0..STEPS + 2).map(point).collect();
-        for (step, [before, (place, covering), after]) in points.array_windows().enumerate() {
-            if *covering < 2 && (step % STRIDE == 0 || *covering < before.1.max(after.1)) {
-                places.push(*place);
+        weight(telling, either(&self.covers, &other.covers))
+    }
+}
+
+/// What so many rovers tell once so many stations have failed. None against some tells most.
+fn weight(rovers: usize, failures: usize) -> f64 {
+    (rovers as f64).powf(0.25) * FAILING.powi(failures as i32)
+}
+
+impl<'a> Rehearsal<'a> {
+    fn of(subject: &'a Subject, run: Run) -> Self {
+        let (mesh, mut played) = (subject.trial(run).mesh, CellRun::new(subject, &[], run));
+        played.play(&mesh, &|_, _| true);
+        Rehearsal {
+            subject,
+            mesh,
+            played,
+        }
+    }
+
+    /// The places to try in a cell. The first is beside its listener.
+    fn probes(&self, listener: Index, spot: Deployment, rng: &mut SmallRng) -> Vec<Place> {
+        let (cells, hearing) = (self.played.cells, self.mesh.impairments.hearing());
+        let (design, colour) = (cells.layout.fence().design, cells.layout.colour(listener));
+        let place = |id: StationId| self.mesh.stations[usize::from(id)];
+        let centre = place(cells.id(listener));
+        let mut places = vec![shifted(centre, CLEAR_M, 0.0)];
+        let within_m = match spot {
+            Deployment::Holes => return places,
+            Deployment::Corners => design.range_m / 2.0,
+            _ => 3.0 * design.range_m * hearing.max(1.0),
+        };
+        let voices = self.played.voices();
+        let covers = voices.filter(|it| it.phase == 0 && it.cell.is_none() && Some(it.colour) == colour);
+        let metres = hearing * design.reach_m / f64::from(FULL_RANGE);
+        let discs = covers.map(|it| (place(it.station), f64::from(it.range) * metres + CLEAR_M));
+        let edges = discs.filter(|it| (it.0.distance(centre) - it.1).abs() < within_m);
+        let corners = edges.collect_vec().into_iter().tuple_combinations().flat_map(crossings);
+        places.extend(corners.filter(|it| it.distance(centre) < within_m));
+        let mut anywhere = || shifted(centre, rng.random_range(0.0..within_m), rng.random_range(0.0..TAU));
+        places.extend((0..TRIES).map(|_| anywhere()));
+        places
+    }
+
+    fn sounds(&self, listener: Index, places: &[Place]) -> Vec<Sound> {
+        let colour = self.played.cells.layout.colour(listener).expect("it listens");
+        let earshots = self.subject.earshots(&mut self.mesh.clone(), places);
+        let sound = |earshot: &Vec<_>| {
+            let mut sound = Sound::default();
+            let voices = self.played.reaching(earshot, colour).map(|it| it.0);
+            for voice in voices.filter(|it| it.phase == 0).dedup_by(|a, b| a.station == b.station) {
+                match voice.cell {
+                    None => sound.covers.push(voice.station),
+                    _ if self.played.is_rover(voice) => sound.rovers.push(voice.station),
+                    _ => sound.callers.push(voice.station),
+                }
             }
-        }
+            sound
+        };
+        earshots.iter().map(sound).collect()
     }
-    places
 }
 
-/// For each probe, how much it would tell of a mesh that stands still, summed over some runs.
-fn rehearse(subject: &Subject, probes: &[Probe], spot: Deployment) -> Vec<f64> {
-    let subject = subject.rehearsing();
-    let cells = subject.cells();
-    let places: Vec<Place> = probes.iter().map(|it| it.1).collect();
-    let earshots = subject.earshots(&mut subject.trial(0).mesh, &places);
-    let mut tells = vec![0.0; probes.len()];
-    for run in 0..REHEARSALS {
-        let trial = subject.trial(run);
-        let lives = Lives::of(cells, &trial.faults);
-        let rovers = (0..cells.relays.len()).filter(|&id| cells.relays[id].is_none());
-        let voices = voices((&subject, &trial, run), &lives, 0, rovers);
-        let mut crowds = vec![0; cells.map.shape().relays];
-        voices.iter().for_each(|it| crowds[it.listener] += 1);
-        for ((tell, &(listener, _)), earshot) in tells.iter_mut().zip(probes).zip(&earshots) {
-            let crowd = crowds[listener];
-            *tell += match spot {
-                // A dead listener shows whether there is any rover, and a poor law how many.
-                Deployment::Holes => (crowd as f64).sqrt(),
-                _ => discord((cells, &lives, &voices), listener, crowd, earshot, spot),
-            };
-        }
-    }
-    tells
-}
-
-/// The chance that a post hears some of a cell's speakers and not others.
-fn discord(
-    (cells, lives, voices): (&Cells, &Lives, &[Voice]),
-    listener: usize,
-    crowd: usize,
-    earshot: &[RadioPath],
-    spot: Deployment,
-) -> f64 {
-    let map = &cells.map;
-    let (id, colour) = (map.fence().relays[listener].id, map.colour(listener));
-    let is_called = (earshot.iter()).any(|it| it.station == id && it.needs <= map.call(listener));
-    if is_called != (spot == Deployment::Corners) {
-        return 0.0;
-    }
-    let covers = cells.covers(earshot, colour.expect("it listens"));
-    // A place counts once, however many spares it has.
-    let is_up = |id: usize| cells.nth(id) == 0 && lives.never_fails(id);
-    let covers = covers.filter(|it| is_up(it.0.station.into()));
-    let (mut rovers, mut is_marginal) = (0, false);
-    for &RadioPath { station, needs, .. } in earshot {
-        let voices = voices_of(voices, station).iter();
-        for voice in voices.filter(|it| it.listener == listener && it.range >= needs) {
-            rovers += 1;
-            is_marginal |= a_step_lower(voice.range, map.fence().power_step_db) < needs;
-        }
-    }
-    let agrees = rovers == if is_called { crowd } else { 0 };
-    let worth = match agrees {
-        true if is_marginal => JUST_REACHED,
-        true => 0.0,
-        false => 1.0,
-    };
-    worth * UNNOTICED.powi(covers.count() as i32)
+/// Where two circles cross, each given by its centre and radius. If they do not, these are no numbers.
+fn crossings(((a, a_m), (b, b_m)): ((Place, f64), (Place, f64))) -> [Place; 2] {
+    let (apart_m, towards) = (a.distance(b), (b.y_m - a.y_m).atan2(b.x_m - a.x_m));
+    let aside = ((a_m * a_m + apart_m * apart_m - b_m * b_m) / (2.0 * a_m * apart_m)).acos();
+    [aside, -aside].map(|it| shifted(a, a_m, towards + it))
 }
 
 pub(in crate::world) fn shifted(from: Place, distance_m: f64, angle: f64) -> Place {

@@ -1,290 +1,329 @@
-//! One run in the cells. Who speaks in a slot, and who gets a seat, is the stations' own code.
+//! One run in the cells that some posts could hear. Most posts lie under a cover that never fails,
+//! so most runs need no cell to be played.
 
-use std::borrow::Cow;
-use std::iter::zip;
+use std::collections::{BTreeMap, BTreeSet};
 
-use quiet_mesh_core::{
-    Block, CellSlot, Draws, FULL_RANGE, PhaseKind, Run, Seating, Seats, Sign, Slot, StationId,
-};
-use quiet_mesh_scenario::RadioPath;
+use itertools::Itertools;
+use quiet_mesh_core::cells::{Act, Block, KeyedDice, Stage, Thrower};
+use quiet_mesh_core::fence::{Index, Step, range_ratio};
+use quiet_mesh_core::{FULL_RANGE, Run, Slot, StationId};
+use quiet_mesh_scenario::{Fault, Mesh, RadioPath};
 use rand::prelude::*;
 
-use super::voices::{Voice, voices};
-use super::{Beat, Cells, Lives, Pledge, set_of};
-use crate::features::Slots;
-use crate::world::{Control, Receiver, Subject, Trial};
+use super::fixed::Fixed;
+use super::guests::Crowd;
+use super::season::Outset;
+use super::{Beats, Cells, Lives, Opening};
+use crate::features::Failure;
+use crate::world::{Control, Receiver, Subject};
 
-/// Every transmission in a run's cells that a post may hear.
-pub(crate) struct CellRun<'a> {
-    pub cells: &'a Cells,
-    /// After each roll call, in order of station.
-    pub voices: Vec<Vec<Voice>>,
-    pub lives: Lives,
-    subject: &'a Subject,
+/// One station's frames, or its noise, in the slots of one colour and phase.
+pub(crate) struct Voice {
+    pub station: StationId,
+    pub phase: usize,
+    pub colour: usize,
+    pub range: u16,
+    pub is_frame: bool,
+    /// The listener whose law it follows. A cover has none.
+    pub cell: Option<Index>,
+    pub beats: Beats,
 }
 
-/// What the stations remember from block to block.
-struct Play<'a> {
-    run: &'a CellRun<'a>,
-    draws: Draws,
-    /// The last, counted from 0.
-    roll_call: usize,
-    /// By listener.
-    seatings: Vec<Seating>,
-    /// By station, as is whether it offers its entry in the block.
-    seats: Vec<Seats>,
-    contends: Vec<bool>,
-    /// For each of a cell's slots in the block, how many speak, and the last of them.
-    speakers: Vec<(usize, usize)>,
+/// Every transmission in a run's cells that matters to some posts.
+pub(crate) struct CellRun<'a> {
+    pub cells: &'a Cells,
+    subject: &'a Subject,
+    run: Run,
+    outset: &'a Outset,
+    lives: Lives,
+    /// What a planted flaw does to every cover's range.
+    cover_share: f64,
+    /// By station.
+    voices: Vec<Vec<Voice>>,
 }
 
 impl<'a> CellRun<'a> {
-    /// Plays to the posts that have these `earshots`.
-    pub fn play(
-        subject: &'a Subject,
-        trial: &Trial,
-        run: Run,
-        earshots: &[Vec<RadioPath>],
-    ) -> Self {
-        let (cells, rng) = (subject.cells(), &mut subject.draws("cells", run));
-        let mut played = CellRun {
-            lives: Lives::of(cells, &trial.faults),
-            voices: Vec::new(),
+    /// A run with these faults, in which nothing has been played.
+    pub fn new(subject: &'a Subject, faults: &[Fault], run: Run) -> Self {
+        let (cells, season) = subject.fenced.as_ref().expect("the mesh is on cells");
+        let (design, control) = (cells.layout.fence().design, subject.conditions.control);
+        CellRun {
+            outset: season.outset(run),
+            lives: Lives::of(cells, faults),
+            cover_share: control.map_or(1.0, |it| it.cover_share(&design)),
+            voices: cells.indices.iter().map(|_| Vec::new()).collect(),
             cells,
             subject,
-        };
-        let (stations, colours) = (cells.relays.len(), cells.map.colours());
-        // For each station and colour, the longest range that reaches no post on bare ground.
-        let mut unheard = vec![u16::MAX; stations * colours];
-        for colour in 0..colours {
-            let bare = earshots.iter().filter(|it| !played.is_covered(it, colour));
-            for path in bare.flatten() {
-                let range = &mut unheard[usize::from(path.station) * colours + colour];
-                *range = u16::min(*range, path.needs - 1);
+            run,
+        }
+    }
+
+    /// Plays what the posts with these `earshots` could hear.
+    pub fn play_to(&mut self, mesh: &Mesh, earshots: &[Vec<RadioPath>]) {
+        let mut heard = BTreeSet::new();
+        for (earshot, colour) in earshots.iter().cartesian_product(0..self.cells.colours()) {
+            if !self.is_covered(earshot, colour) {
+                let paths = earshot.iter().filter(|it| self.may_reach(it, colour));
+                heard.extend(paths.map(|it| (it.station, colour)));
             }
         }
-        let is_heard = |it: &Voice| it.range > unheard[it.station * colours + it.colour];
-        let is_near =
-            |&id: &usize| unheard[id * colours..][..colours].iter().min() < Some(&u16::MAX);
-        let rovers = subject.scenario.class.rovers();
-        let mut play = Play {
-            run: &played,
-            draws: Draws::new(&rng.random()),
-            roll_call: 0,
-            seatings: vec![Seating::default(); cells.map.shape().relays],
-            seats: vec![Seats::new(&cells.timetable, rovers); stations],
-            contends: Vec::new(),
-            speakers: Vec::new(),
-        };
-        let pledge = |(roll_call, pledge): (usize, &Pledge)| {
-            let gate = |ids: &mut dyn Iterator<Item = usize>| {
-                voices((subject, trial, run), &played.lives, roll_call, ids)
-            };
-            let mut voices = gate(&mut (0..stations).filter(is_near));
-            voices.retain(is_heard);
-            if pledge
-                .openings
-                .iter()
-                .any(|it| it.0.kind == PhaseKind::Entries)
-            {
-                voices = gate(&mut company(cells, trial, &voices));
-            }
-            let heard = voices.iter_mut().filter(|it| is_heard(it));
-            heard.for_each(|it| it.beats = set_of(cells.words, []));
-            let mut by_cell = Vec::from_iter(&mut voices);
-            by_cell.sort_by_key(|it| it.listener);
-            play.roll_call = roll_call;
-            (pledge.openings.iter()).for_each(|it| play.block(&it.0, &it.1, &mut by_cell));
-            if subject.conditions.control == Some(Control::StaleRelay) {
-                let down = (0..stations).filter(|&id| played.lives.running[roll_call][id] == 0);
-                let stale = down.filter(is_near);
-                voices.extend(stale.flat_map(|id| stray_turns(cells, pledge, id, rng)));
-                voices.sort_by_key(|it| it.station);
-            }
-            voices
-        };
-        played.voices = cells.pledges.iter().enumerate().map(pledge).collect();
-        played
+        if !heard.is_empty() {
+            self.play(mesh, &|id, colour| heard.contains(&(id, colour)));
+        }
     }
 
-    /// Whether a post is sure to hear nothing while a colour is open.
+    /// Whether a post is sure to hear nothing but covers while a colour is open.
     pub fn is_covered(&self, earshot: &[RadioPath], colour: usize) -> bool {
-        let mut covers = self.cells.covers(earshot, colour);
-        self.subject.conditions.receiver == Receiver::Packet
-            && covers.any(|it| self.lives.never_fails(it.0.station.into()))
+        let is_sure = |it: &RadioPath| {
+            self.cover(it.station, colour) >= it.needs
+                && self.cell_of(it.station, colour).is_none()
+                && self.lives.never_fails(it.station)
+        };
+        self.subject.conditions.receiver != Receiver::Capture && earshot.iter().any(is_sure)
     }
 
-    /// A colour's slots in which a station is on the air, after each roll call.
-    pub fn on_air(&self, id: StationId, colour: usize) -> impl Iterator<Item = Cow<'_, [Slots]>> {
-        let ends = self.lives.on_air.iter().map(move |it| it[usize::from(id)]);
-        zip(&self.cells.pledges, ends).map(move |(pledge, end)| {
-            let beats = pledge.beats(colour).take_while(|it| it.slot < end);
-            match end {
-                Slot::MAX => Cow::from(&pledge.whole[colour]),
-                _ => set_of(self.cells.words, beats).into(),
-            }
+    /// The voices of a colour that reach a post, each with the range that it needs.
+    pub fn reaching<'b>(
+        &'b self,
+        earshot: &'b [RadioPath],
+        colour: usize,
+    ) -> impl Iterator<Item = (&'b Voice, u16)> {
+        earshot.iter().flat_map(move |path| {
+            let voices = self.voices[usize::from(path.station)].iter();
+            let reaching = voices.filter(move |it| it.colour == colour && it.range >= path.needs);
+            reaching.map(|it| (it, path.needs))
         })
     }
-}
 
-impl Play<'_> {
-    /// `voices` are in order of listener.
-    fn block(&mut self, block: &Block, beats: &[Vec<Beat>], voices: &mut [&mut Voice]) {
-        let is_contest = block.kind == PhaseKind::Entries;
-        let seeks = |it: &Seats| is_contest && it.seeks_one(&self.run.cells.timetable, block.index);
-        self.contends = self.seats.iter().map(seeks).collect();
-        for cell in voices.chunk_by_mut(|a, b| a.listener == b.listener) {
-            self.speakers.clear();
-            let matters = |it: &&mut Voice| !it.beats.is_empty() || self.is_contending(it);
-            if cell.iter().any(matters) {
-                self.speak(block, &beats[cell[0].colour], cell);
-            }
-            let is_rover = |it: &&mut Voice| self.run.cells.relays[it.station].is_none();
-            if is_contest && cell.iter().any(is_rover) {
-                self.echo(block, cell);
+    pub fn voices(&self) -> impl Iterator<Item = &Voice> {
+        self.voices.iter().flatten()
+    }
+
+    pub fn is_rover(&self, voice: &Voice) -> bool {
+        self.cells.index(voice.station).is_none()
+    }
+
+    /// The slots of a voice's colour and phase in which its station has power.
+    pub fn on_air(&self, voice: &Voice) -> Beats {
+        let (mut beats, colours) = (self.cells.no_beats(), self.cells.colours());
+        for opening in (self.cells.openings.iter()).filter(|it| it.phase == voice.phase) {
+            let offsets = (voice.colour..self.slots_on_air(voice.station, opening)).step_by(colours);
+            offsets.for_each(|it| opening.add(it / colours, &mut beats));
+        }
+        beats
+    }
+
+    /// The failures of fixed stations that bear on what each post hears.
+    pub fn failures(&self, earshots: &[Vec<RadioPath>]) -> Vec<Failure> {
+        let mut failures = Vec::new();
+        for (post, earshot) in earshots.iter().enumerate() {
+            let colours = 0..self.cells.colours();
+            let bare = Vec::from_iter(colours.filter(|&it| !self.is_covered(earshot, it)));
+            let fixed = (earshot.iter()).filter(|it| self.cells.index(it.station).is_some());
+            for path in fixed.filter(|path| bare.iter().any(|&it| self.may_reach(path, it))) {
+                let silence = self.lives.silence(self.cells, path.station);
+                failures.extend(silence.map(|(parts, is_sudden)| Failure {
+                    post,
+                    station: path.station,
+                    parts,
+                    is_sudden,
+                }));
             }
         }
+        failures
     }
 
-    fn is_contending(&self, voice: &Voice) -> bool {
-        self.contends[voice.station]
-            && self.run.cells.relays[voice.station].is_none()
-            && self.seats[voice.station].at(voice.listener).is_none()
+    fn has(&self, control: Control) -> bool {
+        self.subject.conditions.control == Some(control)
     }
 
-    fn speak(&mut self, block: &Block, beats: &[Beat], cell: &mut [&mut Voice]) {
-        let (cells, control) = (self.run.cells, self.run.subject.conditions.control);
-        let (listener, colour) = (cell[0].listener, cell[0].colour);
-        let is_shared = control == Some(Control::SharedLevel);
-        let drawn_for = if is_shared { colour } else { listener };
-        let open = cells.rule.open(&self.draws, block, drawn_for, 0);
-        self.speakers.resize(beats.len(), (0, 0));
-        for voice in cell {
-            let (station, is_contending) = (voice.station, self.is_contending(voice));
-            let end = self.run.lives.on_air[self.roll_call][station];
-            let mut say = |speaks: &mut dyn FnMut(CellSlot) -> bool| {
-                for (beat, speakers) in beats.iter().zip(&mut self.speakers) {
-                    if speaks(beat.kind) && beat.slot < end {
-                        *speakers = (speakers.0 + 1, station);
-                        beat.add_to(&mut voice.beats);
-                    }
-                }
+    fn cover(&self, id: StationId, colour: usize) -> u16 {
+        let cover = |index: Index| self.outset.covers[usize::from(index)][colour];
+        (f64::from(self.cells.index(id).map_or(0, cover)) * self.cover_share) as u16
+    }
+
+    fn cell_of(&self, id: StationId, colour: usize) -> Option<Index> {
+        self.cells.calls_for[usize::from(self.cells.index(id)?)][colour]
+    }
+
+    fn may_reach(&self, path: &RadioPath, colour: usize) -> bool {
+        self.cells.index(path.station).is_none()
+            || self.cover(path.station, colour) >= path.needs
+            || self.cell_of(path.station, colour).is_some()
+            || self.has(Control::StaleRelay) && !self.lives.never_fails(path.station)
+    }
+
+    /// Keeps the voices of each station in each colour in which it `is_heard`.
+    pub fn play(&mut self, mesh: &Mesh, is_heard: &dyn Fn(StationId, usize) -> bool) {
+        let (cells, layout) = (self.cells, &self.cells.layout);
+        let mut heard: BTreeMap<Index, Vec<usize>> = BTreeMap::new();
+        let mut listeners = BTreeSet::new();
+        for index in 0..layout.shape().stations as Index {
+            for colour in (0..cells.colours()).filter(|&it| is_heard(cells.id(index), it)) {
+                heard.entry(index).or_default().push(colour);
+                listeners.extend(self.cell_of(cells.id(index), colour));
+            }
+        }
+        let crowd = |&listener: &Index| self.crowd(mesh, listener, is_heard);
+        let mut crowds = Vec::from_iter(listeners.iter().filter_map(crowd));
+        let rolls = listeners.iter().flat_map(|&it| &cells.rolls[usize::from(it)]);
+        let played = rolls.chain(&listeners).chain(heard.keys()).copied();
+        let rng = &mut self.subject.draws("cells", self.run);
+        let mut fixed = Fixed::new(cells, self.outset, self.run, played, rng);
+        let ghosts = self.has(Control::NoRollCall) || self.has(Control::DeadListener);
+        let ghosts = ghosts.then(|| Lives::of(cells, &[]));
+        let mut openings = cells.openings.iter().peekable();
+        for block in cells.timetable.blocks() {
+            let Some(&&Opening { phase, .. }) = openings.peek() else {
+                break;
             };
-            let is_first_half = |slot| match slot {
-                CellSlot::DrawnPoll { round } => round % 2 == 0,
-                _ => matches!(slot, CellSlot::Poll { half: 0, .. }),
-            };
-            let is_voting = matches!(block.kind, PhaseKind::Endorsements | PhaseKind::Votes);
-            if cells.relays[station].is_some() {
-                match control {
-                    Some(Control::FixedPoll) if is_voting => say(&mut { is_first_half }),
-                    _ => say(&mut open.caller(station as StationId, cells.nth(station))),
+            let lives = ghosts.as_ref().unwrap_or(&self.lives);
+            match block.stage {
+                Stage::RollCall | Stage::Muster | Stage::Orders | Stage::Acknowledgements => {
+                    fixed.begin(block);
+                    fixed.confer(block, lives, phase, rng);
                 }
-            } else if is_contending || is_voting {
-                let seat = self.seats[station].at(listener);
-                let number = is_contending.then_some(cells.numbers[station]);
-                let mut speaks = open.rover(station as StationId, 0, number, seat);
-                let is_brief = is_voting && control == Some(Control::HalfVote);
-                let is_left_out = |slot| match slot {
-                    CellSlot::DrawnPoll { .. } => open.caller(0, 0)(slot),
-                    _ => is_first_half(slot),
+                Stage::Verdicts => fixed.begin(block),
+                Stage::Invitations | Stage::Echoes => {
+                    fixed.begin(block);
+                    (crowds.iter_mut()).for_each(|it| self.invite(it, &fixed, block, (lives, phase)));
+                }
+                _ => {}
+            }
+            let Some(opening) = openings.next_if(|it| it.block.index == block.index) else {
+                continue;
+            };
+            fixed.begin(block);
+            for (&index, colours) in &heard {
+                let mut plan = fixed.plan(index);
+                self.plant(&mut plan, index, opening, &fixed, rng);
+                let (id, outset, share) = (cells.id(index), self.outset, self.cover_share);
+                let range = |step, is_frame| {
+                    (f64::from(outset.range(index, step)) * if is_frame { 1.0 } else { share }) as u16
                 };
-                say(&mut |slot| speaks(slot) && !(is_brief && is_left_out(slot)));
+                for &colour in colours {
+                    self.keep(id, (opening, colour), self.cell_of(id, colour), &plan, range);
+                }
+            }
+            let full = (self.subject.conditions.control).map_or(FULL_RANGE, Control::rover_range);
+            let has_noise = !(self.has(Control::HalfVote) && block.stage == Stage::Poll);
+            for crowd in &mut crowds {
+                for (id, plan) in crowd.plans(block, &fixed.draws) {
+                    let range = |(), is_frame| full * u16::from(is_frame || has_noise);
+                    self.keep(id, (opening, crowd.colour), Some(crowd.listener), &plan, range);
+                }
             }
         }
     }
 
-    /// The listener seats each rover that spoke alone, and every rover in its cell hears the echo.
-    fn echo(&mut self, block: &Block, cell: &[&mut Voice]) {
-        let (cells, listener) = (self.run.cells, cell[0].listener);
-        let id = usize::from(cells.map.fence().relays[listener].id);
-        if self.run.lives.running[self.roll_call][id] < block.end_slot() {
+    /// The rovers that a listener might invite, unless no post hears any of them.
+    fn crowd(
+        &self,
+        mesh: &Mesh,
+        listener: Index,
+        is_heard: &dyn Fn(StationId, usize) -> bool,
+    ) -> Option<Crowd<'a>> {
+        let (colour, stations) = (self.cells.layout.colour(listener)?, &self.subject.scenario.stations);
+        // No invitation is meant to go as far as a rover is heard.
+        let swing = range_ratio(2.0 * self.subject.conditions.swing);
+        let furthest_m = mesh.range_m * swing * self.invitation_share();
+        let mut paths = mesh.paths_within(self.cells.id(listener), furthest_m);
+        paths.retain(|it| stations[usize::from(it.station)].is_free_rover());
+        let matters = paths.iter().any(|it| is_heard(it.station, colour));
+        matters.then(|| Crowd::new(self.subject, listener, paths))
+    }
+
+    fn invitation_share(&self) -> f64 {
+        if self.has(Control::WideInvitation) { 1.5 } else { 1.0 }
+    }
+
+    fn invite(&self, crowd: &mut Crowd, fixed: &Fixed, block: &Block, (lives, phase): (&Lives, usize)) {
+        let (listener, id) = (crowd.listener, self.cells.id(crowd.listener));
+        for (slot, act) in (block.first_slot..).zip(fixed.plan(listener)) {
+            if let Act::Frame(step) = act {
+                let range = f64::from(self.outset.range(listener, step)) * self.invitation_share();
+                crowd.invite(block, |it| {
+                    f64::from(it.needs) <= range && lives.passes(phase, slot, [id, it.station])
+                });
+            }
+        }
+    }
+
+    /// Plants the flaws that lie in a fixed station's plan.
+    fn plant(&self, plan: &mut [Act<Step>], index: Index, opening: &Opening, fixed: &Fixed, rng: &mut SmallRng) {
+        let Some(control) = self.subject.conditions.control else {
             return;
-        }
-        let sign = |station: usize| Sign {
-            id: station as StationId,
-            salt: 0,
         };
-        let seating = &mut self.seatings[listener];
-        for &(_, station) in self
-            .speakers
-            .iter()
-            .filter(|it| it.0 == 1 && cells.relays[it.1].is_none())
-        {
-            seating.hear(sign(station), None);
-        }
-        let echo = seating.echo(&cells.timetable);
-        seating.echoed(&cells.timetable);
-        for station in cell.iter().map(|it| it.station) {
-            self.seats[station].hear(sign(station), block.index, listener, &echo);
+        let (cells, block) = (self.cells, &opening.block);
+        let (design, law) = (cells.layout.fence().design, cells.timetable.law(block));
+        let (top, call) = (design.ladder().top(), design.ladder().short_of(design.range_m));
+        let call_if = |calls: bool| call.filter(|_| calls).map_or(Act::Sleep, Act::Frame);
+        let is_down = |index| self.lives.on_air[opening.phase][usize::from(cells.id(index))] == 0;
+        for (offset, act) in plan.iter_mut().enumerate() {
+            let (round, colour) = (offset / cells.colours(), offset % cells.colours());
+            let cell = self.cell_of(cells.id(index), colour);
+            let cell = cell.filter(|_| !matches!(act, Act::Noise(_)));
+            *act = match (control, cell) {
+                (Control::StaleRelay, _) if is_down(index) => match rng.random_ratio(1, 8) {
+                    true => Act::Frame(top),
+                    false => Act::Sleep,
+                },
+                (Control::DeadListener, Some(listener)) if is_down(listener) => Act::Sleep,
+                (Control::FixedPoll, Some(listener)) if block.stage == Stage::Poll => {
+                    call_if(listener == index && round % 2 == 0)
+                }
+                (Control::SharedLevel, Some(listener)) => {
+                    let slot = block.first_slot + offset as Slot;
+                    let dice = &mut KeyedDice::new(&fixed.draws, slot, Thrower::Cell(0), 0);
+                    call_if(listener == index && law.round(dice).calls(0))
+                }
+                _ => continue,
+            };
         }
     }
-}
 
-/// The stations whose contests bear on the voices that are `heard`: the relays, and the rovers of the
-/// cells within a guard's reach of theirs. Those further off could change only when these find seats.
-fn company<'a>(
-    cells: &'a Cells,
-    trial: &'a Trial,
-    heard: &[Voice],
-) -> impl Iterator<Item = usize> + use<'a> {
-    let mut is_played = vec![false; cells.map.shape().relays];
-    for voice in heard.iter().filter(|it| cells.relays[it.station].is_none()) {
-        let around = cells.map.guards(voice.listener).iter();
-        (around.chain([&voice.listener])).for_each(|&it| is_played[it] = true);
-    }
-    (0..cells.relays.len()).filter(move |&id| {
-        let in_reach = || cells.map.within_reach(trial.mesh.stations[id]);
-        cells.relays[id].is_some() || in_reach().iter().any(|&it| is_played[it])
-    })
-}
-
-/// The frames of a relay that keeps the turns of another timetable.
-fn stray_turns(cells: &Cells, pledge: &Pledge, station: usize, rng: &mut SmallRng) -> Vec<Voice> {
-    let Some(listener) = cells.relays[station] else {
-        return Vec::new();
-    };
-    let voice = |colour: usize| {
-        let is_turn = |_: &Beat| rng.random_ratio(1, cells.map.shape().period as u32);
-        Voice {
-            station,
-            listener,
-            colour,
-            range: FULL_RANGE,
-            beats: set_of(cells.words, pledge.beats(colour).filter(is_turn)),
+    /// How many of a block's slots pass before a station's radio is silent.
+    fn slots_on_air(&self, id: StationId, Opening { block, phase, .. }: &Opening) -> usize {
+        match self.lives.on_air[*phase][usize::from(id)] {
+            0 if self.has(Control::StaleRelay) && self.cells.index(id).is_some() => block.slots,
+            end => end.saturating_sub(block.first_slot).min(block.slots as Slot) as usize,
         }
-    };
-    (0..cells.map.colours()).map(voice).collect()
-}
+    }
 
-#[cfg(test)]
-mod tests {
-    use quiet_mesh_scenario::FenceLayout;
-    use quiet_mesh_scenario::generate::CanyonRecipe;
-
-    use super::*;
-    use crate::world::Conditions;
-    use crate::world::cells::shifted;
-
-    #[test]
-    fn a_few_rovers_take_a_seat_in_each_of_their_cells_and_an_idle_spare_in_none() {
-        let mut scenario = CanyonRecipe::new(12).generate(1).unwrap().scenario;
-        scenario.lay_fence(FenceLayout::Sides).unwrap();
-        scenario.staff_spares().unwrap();
-        let idle = scenario.stations.len() - 1;
-        scenario.stations[idle].place = scenario.stations[0].place;
-        scenario.fit_fence().unwrap();
-        let conditions = Conditions::parse(&["down=0", "script=off"]).unwrap();
-        let subject = Subject::new(scenario, conditions, 1, 0).unwrap();
-        let (map, mut trial) = (&subject.cells().map, subject.trial(0));
-        let holes = (0..map.shape().relays).map(|it| shifted(map.place(it), 0.5, 0.0));
-        let earshots = subject.earshots(&mut trial.mesh, &Vec::from_iter(holes));
-        let played = CellRun::play(&subject, &trial, 0, &earshots);
-        let voices = played.voices.last().unwrap();
-        assert!(voices.iter().all(|it| it.station != idle));
-        let rovers = Vec::from_iter(voices.iter().filter(|it| it.station < 12));
-        let votes = |voice: &&&Voice| voice.beats.iter().any(|word| word.0[3] != 0);
-        assert!(rovers.len() > 2 * 12);
-        assert_eq!(rovers.iter().filter(votes).count(), rovers.len());
+    /// Adds one colour's slots of a plan to a station's voices. `range` is that of a frame or of noise.
+    fn keep<Power: Copy>(
+        &mut self,
+        station: StationId,
+        (opening, colour): (&Opening, usize),
+        cell: Option<Index>,
+        plan: &[Act<Power>],
+        range: impl Fn(Power, bool) -> u16,
+    ) {
+        let (cells, phase) = (self.cells, opening.phase);
+        let acts = plan[..self.slots_on_air(station, opening)].iter();
+        let voices = &mut self.voices[usize::from(station)];
+        for (round, &act) in acts.skip(colour).step_by(cells.colours()).enumerate() {
+            let (Act::Frame(power) | Act::Noise(power)) = act else {
+                continue;
+            };
+            let is_frame = matches!(act, Act::Frame(_));
+            let range = range(power, is_frame);
+            let is_same = |it: &Voice| {
+                (it.phase, it.colour, it.range, it.is_frame) == (phase, colour, range, is_frame)
+            };
+            let voice = match voices.iter().rposition(is_same) {
+                Some(found) => &mut voices[found],
+                None => voices.push_mut(Voice {
+                    station,
+                    phase,
+                    colour,
+                    range,
+                    is_frame,
+                    cell: cell.filter(|_| is_frame || cells.index(station).is_none()),
+                    beats: cells.no_beats(),
+                }),
+            };
+            opening.add(round, &mut voice.beats);
+        }
     }
 }

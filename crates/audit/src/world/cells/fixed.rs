@@ -1,0 +1,113 @@
+//! Some of the core's own fixed stations, and the channel between them.
+
+use quiet_mesh_core::cells::{Act, Block};
+use quiet_mesh_core::fence::{Gauges, Index, Step};
+use quiet_mesh_core::fenced::{Clerk, Gather, Relay, Text};
+use quiet_mesh_core::{Draws, Run, Slot};
+use rand::prelude::*;
+
+use super::season::Outset;
+use super::{Cells, Lives};
+
+/// Those that are played in one run.
+pub(super) struct Fixed<'a> {
+    cells: &'a Cells,
+    outset: &'a Outset,
+    /// By index.
+    relays: Vec<Option<Box<Relay>>>,
+    pub draws: Draws,
+}
+
+/// No block is played in which a motion is drafted or decided.
+struct NoClerk;
+
+impl Clerk for NoClerk {
+    fn draft(&self, _: &Gather) -> Text {
+        Text::Report(Vec::new())
+    }
+
+    fn is_quorum(&self, _: &[u8], _: &Gather) -> bool {
+        false
+    }
+}
+
+impl<'a> Fixed<'a> {
+    /// The run's key is fresh, so every salt may be 0.
+    pub fn new(
+        cells: &'a Cells,
+        outset: &'a Outset,
+        run: Run,
+        played: impl IntoIterator<Item = Index>,
+        rng: &mut SmallRng,
+    ) -> Self {
+        let mut relays = vec![None; outset.gauges.len()];
+        for index in played {
+            relays[usize::from(index)].get_or_insert_with(|| {
+                let (layout, timetable) = (cells.layout.clone(), cells.timetable.clone());
+                let gauges = outset.gauges[usize::from(index)].clone();
+                Box::new(Relay::new(layout, timetable, (index, 0), run, gauges, false))
+            });
+        }
+        Fixed {
+            cells,
+            outset,
+            relays,
+            draws: Draws::new(&rng.random()),
+        }
+    }
+
+    pub fn begin(&mut self, block: &Block) {
+        (self.relays.iter_mut().flatten()).for_each(|it| it.begin(block, &NoClerk));
+    }
+
+    /// For the block that has begun. It is empty for a station that is not played.
+    pub fn plan(&self, station: Index) -> Vec<Act<Step>> {
+        let relay = self.relays[usize::from(station)].as_ref();
+        relay.map_or_else(Vec::new, |it| it.plan(&self.draws))
+    }
+
+    /// Plays a block of `phase` in which they speak to each other.
+    pub fn confer(&mut self, block: &Block, lives: &Lives, phase: usize, rng: &mut SmallRng) {
+        let (cells, outset) = (self.cells, self.outset);
+        let plans = Vec::from_iter((0..self.relays.len()).map(|it| self.plan(it as Index)));
+        let slot = |offset: usize| block.first_slot + offset as Slot;
+        // Each has its slot and receiver, and then its sender and the loss on the way.
+        let mut arrivals = Vec::new();
+        for ((from, plan), paths) in (0..).zip(&plans).zip(&outset.paths) {
+            let end = lives.running[phase][usize::from(cells.id(from))];
+            for (offset, act) in plan.iter().enumerate().take_while(|it| slot(it.0) < end) {
+                let &Act::Frame(step) = act else { continue };
+                let range = outset.range(from, step);
+                for path in paths.iter().filter(|it| it.needs <= range) {
+                    let to = cells.index(path.station).expect("it is fixed");
+                    if plans[usize::from(to)].get(offset) == Some(&Act::Listen) {
+                        arrivals.push(((offset, to), from, path.loss));
+                    }
+                }
+            }
+        }
+        arrivals.sort_unstable_by_key(|it| it.0);
+        let mut body = vec![0; block.body_len];
+        for together in arrivals.chunk_by(|a, b| a.0 == b.0) {
+            if let [((offset, to), from, loss)] = *together
+                && lives.passes(phase, slot(offset), [from, to].map(|it| cells.id(it)))
+                && !rng.random_bool(loss)
+            {
+                body.fill(0);
+                if self.relay(from).frame(offset, &mut body).is_some() {
+                    self.relay(to).hear(offset, &body);
+                }
+            }
+        }
+    }
+
+    /// What they have measured.
+    pub fn gauges(&self) -> Vec<Gauges> {
+        Vec::from_iter(self.relays.iter().flatten().map(|it| it.gauges().clone()))
+    }
+
+    fn relay(&mut self, station: Index) -> &mut Relay {
+        let relay = self.relays[usize::from(station)].as_mut();
+        relay.expect("it has a plan")
+    }
+}

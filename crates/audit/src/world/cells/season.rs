@@ -1,0 +1,116 @@
+//! What the fixed stations have measured by each run, as they are moved and their powers drift.
+
+use std::f64::consts::TAU;
+use std::sync::Arc;
+
+use quiet_mesh_core::cells::Stage;
+use quiet_mesh_core::fence::{Gauges, Index, Step, range_ratio};
+use quiet_mesh_core::{FULL_RANGE, Run};
+use quiet_mesh_scenario::{RadioPath, Scenario};
+use rand::prelude::*;
+
+use super::fixed::Fixed;
+use super::{Cells, Lives};
+use crate::world::draws;
+use crate::world::faults::fence_script;
+
+/// The runs in which powers swing up and down once.
+const DAY: Run = 144;
+/// The runs after a move in which gauges are taken to change.
+const SETTLING: Run = 48;
+
+/// The fence as each run begins. After the last, the first comes again.
+pub(crate) struct Season(Vec<Arc<Outset>>);
+
+/// The fence as one run begins. All is by index.
+pub(super) struct Outset {
+    pub gauges: Vec<Gauges>,
+    /// The paths to the fixed stations that hear each at full power.
+    pub paths: Vec<Vec<RadioPath>>,
+    /// How far each step truly goes, in the units of [`RadioPath::needs`].
+    ranges: Vec<Vec<u16>>,
+    /// The same for the cover of each colour.
+    pub covers: Vec<Vec<u16>>,
+}
+
+impl Season {
+    /// Each station's power swings by `swing_db` either way in a day, with its peak at an hour of its own.
+    pub fn of(cells: &Cells, scenario: &Scenario, swing_db: f64) -> Self {
+        let (fence, moves) = (cells.layout.fence(), fence_script(scenario).1);
+        let scripted = if moves.is_empty() { 1 } else { scenario.runs };
+        let length = (if swing_db > 0.0 { DAY } else { 1 }).next_multiple_of(scripted.max(1));
+        let rng = &mut draws("season", &[scenario.ground_seed]);
+        let hours = Vec::from_iter(fence.stations.iter().map(|_| rng.random::<f64>()));
+        let laid = (0..fence.stations.len()).map(|it| Gauges::new(fence, it as Index));
+        let (mut gauges, mut outsets) = (Vec::from_iter(laid), Vec::<Arc<Outset>>::new());
+        let lives = Lives::of(cells, &[]);
+        for run in 0..length {
+            let has_moved = moves.iter().any(|it| (it.run..it.run + SETTLING).contains(&run));
+            let is_changing = has_moved || swing_db > 0.0;
+            if let Some(last) = outsets.last().filter(|_| !is_changing) {
+                outsets.push(last.clone());
+                continue;
+            }
+            let wave = |hour: f64, run: Run| (TAU * (hour + run as f64 / DAY as f64)).sin();
+            let gain = |&hour: &f64| range_ratio(swing_db * (wave(hour, run) - wave(hour, 0)));
+            let paths = scenario.mesh_at(run % scripted.max(1)).paths();
+            let outset = Outset::new(cells, gauges.clone(), &paths, hours.iter().map(gain));
+            if is_changing {
+                let mut fixed = Fixed::new(cells, &outset, run, 0..gauges.len() as Index, rng);
+                let blocks = cells.timetable.blocks().iter();
+                for block in blocks.filter(|it| [Stage::RollCall, Stage::Verdicts].contains(&it.stage)) {
+                    fixed.begin(block);
+                    fixed.confer(block, &lives, 0, rng);
+                }
+                gauges = fixed.gauges();
+            }
+            outsets.push(outset.into());
+        }
+        Season(outsets)
+    }
+
+    /// Whether every run begins alike.
+    pub fn is_steady(&self) -> bool {
+        self.0.len() == 1
+    }
+
+    pub(super) fn outset(&self, run: Run) -> &Outset {
+        &self.0[run as usize % self.0.len()]
+    }
+}
+
+impl Outset {
+    fn new(
+        cells: &Cells,
+        gauges: Vec<Gauges>,
+        all_paths: &[Vec<RadioPath>],
+        gains: impl Iterator<Item = f64>,
+    ) -> Self {
+        let (layout, design) = (&cells.layout, cells.layout.fence().design);
+        let ladder = design.ladder();
+        let steps = |gain: f64| {
+            let share = |step| gain * ladder.range_m(Step(step)) / design.reach_m;
+            let range = |step| (share(step) * f64::from(FULL_RANGE)).ceil() as u16;
+            Vec::from_iter((0..=ladder.top().0).map(range))
+        };
+        let ranges = Vec::from_iter(gains.map(steps));
+        let covers = gauges.iter().zip(&ranges).map(|(gauges, ranges)| {
+            let steps = (0..cells.colours()).map(|it| gauges.cover(layout.open(it)));
+            Vec::from_iter(steps.map(|it| it.map_or(0, |it| ranges[usize::from(it.0)])))
+        });
+        let paths = layout.fence().stations.iter().map(|it| {
+            let paths = all_paths[usize::from(it.id)].iter().copied();
+            Vec::from_iter(paths.filter(|it| cells.index(it.station).is_some()))
+        });
+        Outset {
+            paths: paths.collect(),
+            covers: covers.collect(),
+            gauges,
+            ranges,
+        }
+    }
+
+    pub fn range(&self, station: Index, step: Step) -> u16 {
+        self.ranges[usize::from(station)][usize::from(step.0)]
+    }
+}
