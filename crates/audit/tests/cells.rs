@@ -1,93 +1,133 @@
 //! The rival catches each flaw that is planted in a fence's cells, and finds nothing without them.
 
-use quiet_mesh_audit::Deployment::{self, Corners, Holes, Slivers};
-use quiet_mesh_audit::Population::{self, Camps, Canyons, Depots, Stretches};
-use quiet_mesh_audit::{Arena, Conditions, Finding, Pooling, Recorder, RunCounts, Tournament};
+use quiet_mesh_audit::Deployment::{self, Corners, Holes, Random, Slivers, Thin};
+use quiet_mesh_audit::Finding::{Leak, Pass};
+use quiet_mesh_audit::Population::{self, Camps, Canyons, Depots, Strays, Stretches};
+use quiet_mesh_audit::{Arena, Conditions, Pooling, Recorder, RunCounts, Tournament};
 use quiet_mesh_scenario::generate::CanyonRecipe;
-use quiet_mesh_scenario::{FenceLayout, Scenario};
+use quiet_mesh_scenario::{FenceRule, Scenario, Shadows};
 
-fn fenced(rovers: usize) -> [Scenario; 1] {
-    with_spares(rovers, 2)
-}
+/// Enough runs to show a leak, and to show a pass.
+const FEW: usize = 100;
+const MANY: usize = 2000;
 
-fn with_spares(rovers: usize, spares: usize) -> [Scenario; 1] {
-    let mut scenario = CanyonRecipe::new(rovers).generate(1).unwrap().scenario;
-    scenario.lay_fence(FenceLayout::Sides).unwrap();
-    scenario.relays.spares = Some(spares);
-    scenario.staff_spares().unwrap();
+fn fenced(prepare: impl Fn(&mut Scenario)) -> [Scenario; 1] {
+    let mut scenario = CanyonRecipe::new(120).generate(1).unwrap().scenario;
+    prepare(&mut scenario);
+    scenario.lay_fence().unwrap();
     [scenario]
 }
 
-fn play(population: Population, deployments: &[Deployment], settings: &[&str]) -> Tournament {
-    play_with_spares(2, population, deployments, settings)
+fn muffled() -> [Scenario; 1] {
+    fenced(|_| {})
 }
 
-fn play_with_spares(
-    spares: usize,
-    population: Population,
-    deployments: &[Deployment],
-    settings: &[&str],
+/// Posts hear its cells, so a flaw in the law shows by itself.
+fn plain() -> [Scenario; 1] {
+    fenced(|it| it.relays.rule = Some(FenceRule::Plain))
+}
+
+fn play(
+    templates: &[Scenario],
+    (population, deployments): (Population, &[Deployment]),
+    settings: &str,
+    scored: usize,
 ) -> Tournament {
-    // A law for a camp of 40 is close enough for a depot of 100.
-    let templates = with_spares(if population == Depots { 800 } else { 300 }, spares);
-    let mut arena = Arena::new(&templates, deployments, 1);
-    // Only spares hide a loss of power.
-    let failures: &[_] = if spares == 0 { &["sudden=off"] } else { &[] };
-    let conditions = Conditions::parse(&[settings, failures].concat()).unwrap();
-    (arena.population, arena.conditions) = (population, conditions);
-    let runs = RunCounts::new(150, if settings.is_empty() { 2000 } else { 150 });
+    let mut arena = Arena::new(templates, deployments, 1);
+    let conditions = Conditions::parse(&Vec::from_iter(settings.split_whitespace()));
+    (arena.population, arena.conditions) = (population, conditions.unwrap());
+    let runs = RunCounts::new(150, scored);
     arena.tournament(1, runs, Recorder::default()).unwrap()
 }
 
+fn most_bared(played: &Tournament) -> f64 {
+    (played.scores.iter().map(|it| it.bared.unwrap())).fold(0.0, f64::max)
+}
+
 #[test]
-fn a_sound_fence_hides_stretches_and_depots() {
-    for (spares, population) in [(0, Stretches), (0, Depots), (2, Stretches), (2, Depots)] {
-        let Tournament { verdict, scores } =
-            play_with_spares(spares, population, &[Holes, Corners, Slivers], &[]);
-        assert_eq!(verdict, Finding::Pass, "{population:?}, {spares} spares");
+fn a_sound_fence_hides_strays_and_depots() {
+    for (fence, population) in [(muffled(), Strays), (muffled(), Depots), (plain(), Strays), (plain(), Depots)] {
+        let played = play(&fence, (population, &[Thin, Holes, Corners, Slivers]), "", MANY);
+        assert_eq!(played.verdict, Pass, "{population:?}");
         // Luck takes one score in a thousand this far, and a true 52% one in four.
-        assert!(scores.iter().all(|it| it.worst < 0.525), "{scores:?}");
+        assert!(played.scores.iter().all(|it| it.worst < 0.525), "{played:?}");
     }
 }
 
 #[test]
-fn relays_that_lose_power_at_the_worst_moment_show_rovers_only_if_they_have_no_spares() {
+fn stations_that_lose_power_at_the_worst_moment_show_rovers_only_if_the_fence_allows_for_none() {
+    let frail = fenced(|it| (it.relays.rule, it.relays.k) = (Some(FenceRule::Plain), Some(0)));
+    let posts = (Stretches, &[Holes, Slivers][..]);
     for moment in ["failing=entries", "failing=votes"] {
-        let [bare, spared] = [(0, 150), (2, 2000)].map(|(spares, scored)| {
-            let templates = with_spares(300, spares);
-            let mut arena = Arena::new(&templates, &[Holes, Slivers], 1);
-            (arena.population, arena.conditions) =
-                (Stretches, Conditions::parse(&[moment]).unwrap());
-            let played = arena.tournament(1, RunCounts::new(150, scored), Recorder::default());
-            played.unwrap().verdict
-        });
-        assert_eq!([bare, spared], [Finding::Leak, Finding::Pass], "{moment}");
+        assert_eq!(play(&muffled(), posts, moment, MANY).verdict, Pass, "{moment}");
+        let bare = play(&frail, posts, moment, FEW);
+        assert!(bare.verdict == Leak && most_bared(&bare) > 0.1, "{bare:?}");
+        let crashes = play(&frail, posts, &format!("{moment} sudden=off"), FEW);
+        assert_eq!(most_bared(&crashes), 0.0, "{moment}");
+    }
+}
+
+/// Runs that bare no rover sound alike, so no rival does better than to know the mesh after any that does.
+#[test]
+fn lost_power_does_not_add_up_over_300_runs() {
+    let best_rival = |fence: &[Scenario], runs| {
+        let played = play(fence, (Stretches, &[Thin, Slivers]), "failing=entries", runs);
+        1.0 - (1.0 - most_bared(&played)).powi(300) / 2.0
+    };
+    let [muffled, plain] = [best_rival(&muffled(), 6000), best_rival(&plain(), 1000)];
+    assert!(muffled <= 0.55 && plain > 0.55, "{muffled} {plain}");
+}
+
+#[test]
+fn callers_hide_rovers_from_single_deaf_posts_when_a_listener_dies() {
+    let (posts, settings) = ((Stretches, &[Holes][..]), "reach=0.8 failing=entries");
+    assert_eq!(play(&muffled(), posts, settings, MANY).verdict, Pass);
+    let uncalled = fenced(|it| it.relays.k = Some(0));
+    assert_eq!(play(&uncalled, posts, settings, FEW).verdict, Leak);
+}
+
+#[test]
+fn pairs_of_posts_win_only_if_they_are_deafer_than_the_fence_allows_for() {
+    let posts = (Stretches, &[Corners, Slivers][..]);
+    for (reach, scored, verdict) in [(1.2, MANY, Pass), (0.95, MANY, Pass), (0.8, FEW, Leak)] {
+        let played = play(&muffled(), posts, &format!("reach={reach}"), scored);
+        assert_eq!(played.verdict, verdict, "{reach}");
     }
 }
 
 #[test]
-fn every_flaw_in_the_gate_the_contests_or_the_polls_is_caught() {
+fn posts_at_random_learn_nothing_under_shadowing() {
+    for shadows in [Shadows::Pairs, Shadows::Smooth, Shadows::Places] {
+        let rough = fenced(|it| (it.impairments.shadowing, it.impairments.shadows) = (0.15, shadows));
+        assert_eq!(play(&rough, (Stretches, &[Random]), "", MANY).verdict, Pass, "{shadows:?}");
+    }
+}
+
+#[test]
+fn every_flaw_in_the_rule_the_contests_or_the_poll_is_caught() {
     let flaws = [
-        ("no-roll-call", Stretches, Slivers),
+        ("no-roll-call down=30", Stretches, Slivers),
         ("dead-listener", Camps, Holes),
-        ("wide-fixes", Canyons, Corners),
+        ("wide-invitation", Canyons, Corners),
         ("too-quiet", Canyons, Corners),
-        ("shared-level", Canyons, Holes),
+        ("shared-level", Depots, Holes),
         ("few-levels", Depots, Holes),
         ("fixed-poll", Canyons, Holes),
         ("half-vote", Canyons, Holes),
         ("stale-relay", Camps, Holes),
     ];
-    for (flaw, population, deployment) in flaws {
-        let played = play(population, &[deployment], &[&format!("control={flaw}")]);
-        assert_eq!(played.verdict, Finding::Leak, "{flaw}");
+    for (flaw, population, posts) in flaws {
+        let played = play(&plain(), (population, &[posts]), &format!("control={flaw}"), FEW);
+        assert_eq!(played.verdict, Leak, "{flaw}");
     }
+    let played = play(&muffled(), (Canyons, &[Corners]), "control=short-covers", FEW);
+    assert_eq!(played.verdict, Leak);
 }
 
 #[test]
 fn pooled_runs_show_density_only_through_a_flaw() {
-    let templates = fenced(150);
-    let [sound, flawed] = [&[][..], &["control=shared-level"]].map(|settings| {
+    let templates = plain();
+    let [sound, flawed] = [&[][..], &["control=half-vote"]].map(|settings| {
         let mut arena = Arena::new(&templates, &[Holes], 1);
         arena.conditions = Conditions::parse(settings).unwrap();
         let pooling = Pooling {

@@ -5,8 +5,8 @@ use quiet_mesh_audit::{
     RunCounts, Subject,
 };
 use quiet_mesh_core::ScheduleKind::{self, Apertures, OneSpeaker};
-use quiet_mesh_scenario::generate::{CanyonRecipe, scatter};
-use quiet_mesh_scenario::{FenceLayout, Post, Scenario};
+use quiet_mesh_scenario::generate::{CanyonRecipe, fenced_canyon, scatter};
+use quiet_mesh_scenario::{Post, Scenario};
 
 fn canyon(recipe: CanyonRecipe, schedule: ScheduleKind) -> Scenario {
     let mut scenario = recipe.generate(1).unwrap().scenario;
@@ -97,9 +97,7 @@ fn flaws_in_one_speaker_are_caught() {
 
 #[test]
 fn real_frames_in_cells_show_rovers_only_if_they_falter() {
-    let mut spread = canyon(CanyonRecipe::new(40), Apertures);
-    spread.lay_fence(FenceLayout::Sides).unwrap();
-    spread.staff_spares().unwrap();
+    let mut spread = fenced_canyon(40, 1_000.0, 1);
     let mut camped = spread.clone();
     scatter(&mut camped, 20, 1);
     let subjects = [&spread, &camped].map(|it| subject(it, "", 0));

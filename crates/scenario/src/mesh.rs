@@ -71,14 +71,14 @@ impl Mesh {
     /// power however long it is, and one listed twice has its first loss.
     pub fn paths(&self) -> Vec<Vec<RadioPath>> {
         let mut rows = match &self.links {
-            None => self.paths_from(&self.stations, 0.., |here, _| here),
+            None => self.paths_from(&self.stations, 0.., |here, _| self.full_range_m(here)),
             Some(links) => {
                 let mut rows = vec![Vec::new(); self.stations.len()];
                 for link in links {
                     let (a, b) = (usize::from(link.a), usize::from(link.b));
                     let path = |sender, station| RadioPath {
                         station,
-                        needs: in_plan_units(self.range_needed(self.stations[a], [a, b], sender)),
+                        needs: in_plan_units(self.range_needed(self.stations[a], [a, b], self.full_range_m(sender))),
                         loss: link.loss,
                     };
                     rows[a].push(path(a, link.b));
@@ -127,7 +127,17 @@ impl Mesh {
             let [east, north] = [place.x_m, place.y_m].map(|it| (100.0 * it).round() as i64);
             (east.rotate_left(32) ^ north) as usize | 1 << (usize::BITS - 1)
         };
-        self.paths_from(&self.posts, self.posts.iter().map(number), |_, there| there)
+        let hearing = self.impairments.hearing();
+        let range_m = |_, there| hearing * self.full_range_m(there);
+        self.paths_from(&self.posts, self.posts.iter().map(number), range_m)
+    }
+
+    /// The paths from one station that a range of `range_m` spans, whatever links are listed.
+    pub fn paths_within(&self, from: StationId, range_m: f64) -> Vec<RadioPath> {
+        let (here, place) = (usize::from(from), self.stations[usize::from(from)]);
+        let full_m = self.full_range_m(here);
+        let others = (0..self.stations.len() as StationId).filter(|&it| it != from);
+        Vec::from_iter(others.filter_map(|it| self.path((here, place), it, [range_m, full_m])))
     }
 
     /// Where a station believes itself to be in `run`.
@@ -142,22 +152,42 @@ impl Mesh {
     }
 
     /// The first of the `ends` is at `place`, and the second is a station.
-    fn range_needed(&self, place: Place, ends: [usize; 2], sender: usize) -> f64 {
+    fn range_needed(&self, place: Place, ends: [usize; 2], full_m: f64) -> f64 {
         let ends = [(ends[0], place), (ends[1], self.stations[ends[1]])];
-        let share = self.impairments.path_m(ends, self.seed) / self.full_range_m(sender);
+        let share = self.impairments.path_m(ends, self.seed) / full_m;
         self.impairments.range_needed(share)
     }
 
+    /// The path between a radio and a station, if `range_m` of the sender's `full_m` spans it.
+    fn path(
+        &self,
+        (number, place): (usize, Place),
+        station: StationId,
+        [range_m, full_m]: [f64; 2],
+    ) -> Option<RadioPath> {
+        let there = self.stations[usize::from(station)];
+        let apart_m = (there.x_m - place.x_m).abs().max((there.y_m - place.y_m).abs());
+        if apart_m > range_m * self.impairments.horizon() {
+            return None;
+        }
+        let needed = self.range_needed(place, [number, station.into()], full_m);
+        (needed <= range_m / full_m).then(|| RadioPath {
+            station,
+            needs: in_plan_units(needed),
+            loss: 0.0,
+        })
+    }
+
     /// The shadowing knows the radios at `places` by their `numbers`. Of such a number
-    /// and a station, `sender` picks the one that transmits.
+    /// and a station, `range_m` gives the full range of the one that transmits.
     fn paths_from(
         &self,
         places: &[Place],
         numbers: impl Iterator<Item = usize>,
-        sender: fn(usize, usize) -> usize,
+        range_m: impl Fn(usize, usize) -> f64,
     ) -> Vec<Vec<RadioPath>> {
         let longest_m = self.ranges_m.iter().copied().fold(self.range_m, f64::max);
-        let horizon_m = longest_m * self.impairments.horizon();
+        let horizon_m = longest_m * self.impairments.horizon() * self.impairments.hearing().max(1.0);
         let mut by_x: Vec<(Place, StationId)> = self.stations.iter().copied().zip(0..).collect();
         by_x.sort_by(|a, b| a.0.x_m.total_cmp(&b.0.x_m));
         let near = |(end, &centre): (usize, &Place)| {
@@ -165,20 +195,7 @@ impl Mesh {
             let mut paths: Vec<RadioPath> = by_x[west..]
                 .iter()
                 .take_while(|(at, _)| at.x_m - centre.x_m <= horizon_m)
-                .filter(|(at, _)| (at.y_m - centre.y_m).abs() <= horizon_m)
-                .map(|&(_, station)| {
-                    let there = usize::from(station);
-                    (
-                        station,
-                        self.range_needed(centre, [end, there], sender(end, there)),
-                    )
-                })
-                .filter(|&(_, needed)| needed <= 1.0)
-                .map(|(station, needed)| RadioPath {
-                    station,
-                    needs: in_plan_units(needed),
-                    loss: 0.0,
-                })
+                .filter_map(|&(_, it)| self.path((end, centre), it, [range_m(end, it.into()); 2]))
                 .collect();
             paths.sort_unstable_by_key(|path| path.station);
             paths

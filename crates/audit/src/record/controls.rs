@@ -155,7 +155,7 @@ fn reactions(top: Option<StationId>, scenario: &Scenario) -> Vec<Skipper> {
     skippers
 }
 
-fn transmits(plan: &Plan, slot: u32) -> bool {
+pub(super) fn transmits(plan: &Plan, slot: u32) -> bool {
     (plan.transmit.get(slot as usize / 64)).is_some_and(|word| word >> (slot % 64) & 1 == 1)
 }
 

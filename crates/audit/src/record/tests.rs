@@ -1,13 +1,16 @@
 //! The runs that are played from the schedule alone, against the simulator's taps.
 
-use itertools::iproduct;
-use quiet_mesh_core::ScheduleKind;
-use quiet_mesh_scenario::generate::CanyonRecipe;
-use quiet_mesh_scenario::{FenceLayout, Impairments, Scenario};
+use std::collections::BTreeSet;
+
+use quiet_mesh_core::{FULL_RANGE, ScheduleKind, StationId};
+use quiet_mesh_scenario::generate::{CanyonRecipe, fenced_canyon};
+use quiet_mesh_scenario::{Impairments, Scenario};
+use quiet_mesh_sim::player::rehearse;
+use quiet_mesh_sim::{Block, Probe};
 
 use super::*;
 use crate::features::{Counts, PARTS};
-use crate::world::{Conditions, Deployment, MAX_POSTS};
+use crate::world::{Conditions, Deployment};
 
 const KEYS: u64 = 40;
 /// Luck alone takes none of a few hundred counts this many deviations apart.
@@ -87,44 +90,62 @@ fn a_reach_that_is_wrong_by_two_percent_would_show() {
     assert!(difference > 2.0 * LUCK, "{difference}");
 }
 
-/// In a sound cell no count depends on what rovers do, and any model of them would pass. So they
-/// speak too quietly here, and the frames that corners then miss must agree too.
-#[test]
-fn the_cells_of_800_rovers_are_heard_as_in_the_simulator() {
-    let mut scenario = CanyonRecipe::new(800).generate(1).unwrap().scenario;
-    scenario.lay_fence(FenceLayout::Sides).unwrap();
-    scenario.staff_spares().unwrap();
-    let subject = |settings: &[&str]| {
-        let both = ["script=off", "ideal=on", "control=too-quiet"];
-        let conditions = Conditions::parse(&[&both, settings].concat()).unwrap();
-        Subject::new(scenario.clone(), conditions, 1, 0).unwrap()
-    };
-    let places = Deployment::Corners.places(&[&subject(&[])], MAX_POSTS, None, 1);
-    // The frames at each post in each part, and for each part those that corners miss.
-    let totals = |settings: &[&str], at_once: usize| {
-        let (subject, mut frames, mut missed) = (subject(settings), Vec::new(), vec![0.0; PARTS]);
-        for places in places.chunks(at_once) {
-            let (heard, groups) = (record(&subject, places, 6), groups(&[places], &subject));
-            let total = |group: usize, part: usize| {
-                let counts = heard.iter().map(|run| run.counts.all[group][part]);
-                f64::from(counts.sum::<u32>())
-            };
-            for (post, part) in iproduct!(0..places.len(), 0..PARTS) {
-                frames.push(total(post, part));
-                if post % 2 == 0 {
-                    missed[part] += total(post, part) - total(groups.pair(post, post + 1), part);
-                }
+/// A station, a phase, a colour, a range, and whether it sends frames or noise.
+type Transmission = (StationId, usize, usize, u16, bool);
+
+/// Collects all that a simulated fleet sends in the cells of so many colours.
+struct InCells(usize, BTreeSet<Transmission>);
+
+impl Probe for InCells {
+    fn plans(&mut self, block: Block<'_>) {
+        let (kind, slots) = (block.layout.kind, block.layout.slots as usize);
+        let phase = usize::from(kind == quiet_mesh_core::cells::Stage::Poll);
+        for (id, plan) in (0..).zip(&*block.plans).filter(|_| kind.opens_cells()) {
+            for slot in (0..slots).filter(|&it| controls::transmits(plan, it as u32)) {
+                let range = plan.ranges.get(slot).copied().unwrap_or(FULL_RANGE);
+                let is_frame = plan.speak.contains(&(slot as u32));
+                self.1.insert((id, phase, slot % self.0, range, is_frame));
             }
         }
-        [frames, missed]
-    };
-    // With two posts at a time, the model leaves out the most rovers.
-    let [simulated, modelled] = [totals(&["protocol=on"], MAX_POSTS), totals(&[], 2)];
-    let missed = &simulated[1];
-    assert!(missed.iter().sum::<f64>() > 200.0, "{missed:?}");
-    for (simulated, modelled) in zip(&simulated, &modelled) {
-        let difference = deviations(simulated, modelled);
-        assert!(difference < LUCK, "{simulated:?} {modelled:?}");
     }
-    assert!(deviations(missed, &totals(&["reach=1.02"], MAX_POSTS)[1]) > LUCK);
+}
+
+/// In a sound cell no post's count depends on the rovers, and any model of them would pass. So this
+/// compares who transmits, and how far.
+#[test]
+fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
+    let scenario = fenced_canyon(200, 7_500.0, 1);
+    let subject = |settings: [&str; 2]| {
+        Subject::new(scenario.clone(), Conditions::parse(&settings).unwrap(), 1, 0).unwrap()
+    };
+    let modelled = |subject: &Subject, run| {
+        let trial = subject.trial(run);
+        let mut played = CellRun::new(subject, &trial.faults, 0);
+        played.play(&trial.mesh, &|_, _| true);
+        let voices = played.voices();
+        BTreeSet::from_iter(voices.map(|it| (it.station, it.phase, it.colour, it.range, it.is_frame)))
+    };
+    let is_fixed = |it: &&Transmission| scenario.stations[usize::from(it.0)].is_in_fence();
+    let fixed = |all: &BTreeSet<Transmission>| BTreeSet::from_iter(all.iter().filter(is_fixed).copied());
+    let guests = |all: &BTreeSet<Transmission>| {
+        BTreeSet::from_iter(all.iter().filter(|it| !is_fixed(it)).map(|it| (it.0, it.2, it.3)))
+    };
+    let cases = [
+        ["failing=whole", "down=10"],
+        ["failing=votes", "down=10"],
+        ["failing=votes", "sudden=off"],
+    ];
+    for (run, settings) in (0..).zip(cases) {
+        let sound = subject(settings);
+        let (scenario, setup) = protocol::staged(&sound, &[], run, &Catalog::default()).unwrap();
+        let mut simulated = InCells(sound.cells().colours(), BTreeSet::new());
+        rehearse(scenario, setup, &mut simulated).unwrap();
+        let (simulated, model) = (simulated.1, modelled(&sound, run));
+        assert_eq!(&fixed(&simulated) ^ &fixed(&model), BTreeSet::new(), "{settings:?}");
+        let (real, most) = (guests(&simulated), guests(&model));
+        assert_eq!(&real - &most, BTreeSet::new(), "{settings:?}");
+        assert!(real.len() > 200 && 4 * real.len() > 3 * most.len(), "{} of {}", real.len(), most.len());
+        let flawed = modelled(&subject([settings[0], "control=short-covers"]), run);
+        assert_ne!(fixed(&simulated), fixed(&flawed));
+    }
 }

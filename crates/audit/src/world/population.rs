@@ -1,3 +1,4 @@
+use std::f64::consts::TAU;
 use std::ops::Range;
 
 use quiet_mesh_core::{Place, Role};
@@ -5,6 +6,7 @@ use quiet_mesh_scenario::{Scenario, Station};
 use rand::prelude::*;
 
 use super::Subject;
+use super::cells::shifted;
 use super::faults::fence_script;
 
 /// Densities are set for cells of this many ranges.
@@ -26,6 +28,8 @@ pub enum Population {
     Camps,
     /// All in three camps.
     Depots,
+    /// Stretches whose rovers stray up to 0.8 ranges off the floor, and as far beyond its ends.
+    Strays,
 }
 
 impl Population {
@@ -65,8 +69,8 @@ impl Population {
                 let stretches = densities.chunks_mut((4.0 / CELL) as usize);
                 stretches.for_each(|it| it.fill(rng.random_bool(share).then_some(sparse)));
             }
-            Self::Canyons | Self::Stretches => {
-                if self == Self::Stretches {
+            Self::Canyons | Self::Stretches | Self::Strays => {
+                if self != Self::Canyons {
                     let start = rng.random_range(0..=cells / 4);
                     densities[..start].fill(Some(0.0));
                     densities[start + cells - cells / 4..].fill(Some(0.0));
@@ -85,7 +89,11 @@ impl Population {
         };
         let stops = spread(&densities, rovers.div_ceil(camp), rng).into_iter();
         let spot = |along: f64| terrain.place(along * cell_m, rng.random_range(-1.0..1.0));
-        let spots: Vec<Place> = stops.map(spot).collect();
+        let mut spots: Vec<Place> = stops.map(spot).collect();
+        for spot in spots.iter_mut().filter(|_| self == Self::Strays) {
+            let off_m = 0.8 * terrain.range_m * rng.random::<f64>().sqrt();
+            *spot = shifted(*spot, off_m, rng.random_range(0.0..TAU));
+        }
         let spare = Station::new(terrain.place(0.0, 0.0), Role::Retired);
         let roster = (ids.last()).map_or(0, |id| id + 1).max(class.stations);
         scenario.stations.resize(roster, spare.clone());

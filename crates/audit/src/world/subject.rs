@@ -16,7 +16,7 @@ use super::{Conditions, Control, Receiver, Secret, Terrain, derive, draws};
 
 /// A rover with no fence sets its power by its fix. These are the usual errors of both.
 const POWER_STEP_DB: f64 = 1.0;
-const FIX_ERROR_M: f64 = 5.0;
+const FIX_ERROR_RANGES: f64 = 0.02;
 
 /// One mesh under some conditions: a source of runs.
 ///
@@ -265,7 +265,7 @@ fn impair(scenario: &mut Scenario) {
     let stated = &mut scenario.impairments;
     for (stated, planned) in [
         (&mut stated.power_step_db, step_db),
-        (&mut stated.position_error_m, FIX_ERROR_M),
+        (&mut stated.position_error_m, FIX_ERROR_RANGES * scenario.range_m),
     ] {
         if *stated == 0.0 {
             *stated = planned;
