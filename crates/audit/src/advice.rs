@@ -59,7 +59,9 @@ impl Cause {
             Cause::BetterReceiver => {
                 "These posts' receiver is not the rovers'. Only against deafer ones can a fence be laid, with `plan --deaf-posts`."
             }
-            Cause::Shadowing => "Shadowing leaves spots that every cover misses, and posts that find them hear rovers.",
+            Cause::Shadowing => {
+                "Shadowing leaves spots that every cover misses, and posts that find them hear rovers."
+            }
             Cause::OtherSchedule => "A fence hides only on the schedule `cells`.",
             Cause::NoFence => {
                 "Rovers alone cannot keep the promise. A fence of relays closes the leak."
@@ -99,7 +101,8 @@ impl Diagnosis {
             true => first.ground.is_none() || first.ground != other.scenario.ground,
             false => first.fence() != other.scenario.fence(),
         };
-        let any_fenced = |is: fn(&Subject) -> bool| meshes.iter().any(|it| it.fenced.is_some() && is(it));
+        let any_fenced =
+            |is: fn(&Subject) -> bool| meshes.iter().any(|it| it.fenced.is_some() && is(it));
         let is_unsteady = |it: &Subject| it.fenced.iter().any(|it| !it.1.is_steady());
         let is_sudden = |it: &Subject| it.conditions.sudden && it.scenario.design().k < 2;
         let causes = [

@@ -46,11 +46,24 @@ fn most_bared(played: &Tournament) -> f64 {
 
 #[test]
 fn a_sound_fence_hides_strays_and_depots() {
-    for (fence, population) in [(muffled(), Strays), (muffled(), Depots), (plain(), Strays), (plain(), Depots)] {
-        let played = play(&fence, (population, &[Thin, Holes, Corners, Slivers]), "", MANY);
+    for (fence, population) in [
+        (muffled(), Strays),
+        (muffled(), Depots),
+        (plain(), Strays),
+        (plain(), Depots),
+    ] {
+        let played = play(
+            &fence,
+            (population, &[Thin, Holes, Corners, Slivers]),
+            "",
+            MANY,
+        );
         assert_eq!(played.verdict, Pass, "{population:?}");
         // Luck takes one score in a thousand this far, and a true 52% one in four.
-        assert!(played.scores.iter().all(|it| it.worst < 0.525), "{played:?}");
+        assert!(
+            played.scores.iter().all(|it| it.worst < 0.525),
+            "{played:?}"
+        );
     }
 }
 
@@ -59,7 +72,11 @@ fn stations_that_lose_power_at_the_worst_moment_show_rovers_only_if_the_fence_al
     let frail = fenced(|it| (it.relays.rule, it.relays.k) = (Some(FenceRule::Plain), Some(0)));
     let posts = (Stretches, &[Holes, Slivers][..]);
     for moment in ["failing=entries", "failing=votes"] {
-        assert_eq!(play(&muffled(), posts, moment, MANY).verdict, Pass, "{moment}");
+        assert_eq!(
+            play(&muffled(), posts, moment, MANY).verdict,
+            Pass,
+            "{moment}"
+        );
         let bare = play(&frail, posts, moment, FEW);
         assert!(bare.verdict == Leak && most_bared(&bare) > 0.1, "{bare:?}");
         let crashes = play(&frail, posts, &format!("{moment} sudden=off"), FEW);
@@ -71,7 +88,12 @@ fn stations_that_lose_power_at_the_worst_moment_show_rovers_only_if_the_fence_al
 #[test]
 fn lost_power_does_not_add_up_over_300_runs() {
     let best_rival = |fence: &[Scenario], runs| {
-        let played = play(fence, (Stretches, &[Thin, Slivers]), "failing=entries", runs);
+        let played = play(
+            fence,
+            (Stretches, &[Thin, Slivers]),
+            "failing=entries",
+            runs,
+        );
         1.0 - (1.0 - most_bared(&played)).powi(300) / 2.0
     };
     let [muffled, plain] = [best_rival(&muffled(), 6000), best_rival(&plain(), 1000)];
@@ -98,8 +120,13 @@ fn pairs_of_posts_win_only_if_they_are_deafer_than_the_fence_allows_for() {
 #[test]
 fn posts_at_random_learn_nothing_under_shadowing() {
     for shadows in [Shadows::Pairs, Shadows::Smooth, Shadows::Places] {
-        let rough = fenced(|it| (it.impairments.shadowing, it.impairments.shadows) = (0.15, shadows));
-        assert_eq!(play(&rough, (Stretches, &[Random]), "", MANY).verdict, Pass, "{shadows:?}");
+        let rough =
+            fenced(|it| (it.impairments.shadowing, it.impairments.shadows) = (0.15, shadows));
+        assert_eq!(
+            play(&rough, (Stretches, &[Random]), "", MANY).verdict,
+            Pass,
+            "{shadows:?}"
+        );
     }
 }
 
@@ -117,10 +144,20 @@ fn every_flaw_in_the_rule_the_contests_or_the_poll_is_caught() {
         ("stale-relay", Camps, Holes),
     ];
     for (flaw, population, posts) in flaws {
-        let played = play(&plain(), (population, &[posts]), &format!("control={flaw}"), FEW);
+        let played = play(
+            &plain(),
+            (population, &[posts]),
+            &format!("control={flaw}"),
+            FEW,
+        );
         assert_eq!(played.verdict, Leak, "{flaw}");
     }
-    let played = play(&muffled(), (Canyons, &[Corners]), "control=short-covers", FEW);
+    let played = play(
+        &muffled(),
+        (Canyons, &[Corners]),
+        "control=short-covers",
+        FEW,
+    );
     assert_eq!(played.verdict, Leak);
 }
 

@@ -78,7 +78,11 @@ impl Mesh {
                     let (a, b) = (usize::from(link.a), usize::from(link.b));
                     let path = |sender, station| RadioPath {
                         station,
-                        needs: in_plan_units(self.range_needed(self.stations[a], [a, b], self.full_range_m(sender))),
+                        needs: in_plan_units(self.range_needed(
+                            self.stations[a],
+                            [a, b],
+                            self.full_range_m(sender),
+                        )),
                         loss: link.loss,
                     };
                     rows[a].push(path(a, link.b));
@@ -166,7 +170,9 @@ impl Mesh {
         [range_m, full_m]: [f64; 2],
     ) -> Option<RadioPath> {
         let there = self.stations[usize::from(station)];
-        let apart_m = (there.x_m - place.x_m).abs().max((there.y_m - place.y_m).abs());
+        let apart_m = (there.x_m - place.x_m)
+            .abs()
+            .max((there.y_m - place.y_m).abs());
         if apart_m > range_m * self.impairments.horizon() {
             return None;
         }
@@ -187,7 +193,8 @@ impl Mesh {
         range_m: impl Fn(usize, usize) -> f64,
     ) -> Vec<Vec<RadioPath>> {
         let longest_m = self.ranges_m.iter().copied().fold(self.range_m, f64::max);
-        let horizon_m = longest_m * self.impairments.horizon() * self.impairments.hearing().max(1.0);
+        let horizon_m =
+            longest_m * self.impairments.horizon() * self.impairments.hearing().max(1.0);
         let mut by_x: Vec<(Place, StationId)> = self.stations.iter().copied().zip(0..).collect();
         by_x.sort_by(|a, b| a.0.x_m.total_cmp(&b.0.x_m));
         let near = |(end, &centre): (usize, &Place)| {

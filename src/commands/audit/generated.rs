@@ -106,7 +106,10 @@ fn shadows(name: &str) -> serde_json::Result<Shadows> {
 
 impl Pairs {
     pub(super) fn run(self, catalog: &Catalog) -> Result<bool> {
-        let (templates, runs) = (self.canyons.templates(self.pairs, catalog)?, self.runs.counts(false));
+        let (templates, runs) = (
+            self.canyons.templates(self.pairs, catalog)?,
+            self.runs.counts(false),
+        );
         let arena = self.canyons.arena(&templates)?;
         let played = recording(catalog, |it| arena.tournament(self.pairs, runs, it))?;
         (self.canyons).report(&played.scores, &Listing::of_deployments(&played.scores))?;

@@ -99,8 +99,8 @@ impl Details {
             Axis::Positions => timing.frame_len,
         };
         Details {
-            timing,
             values: Values(FAMILIES.iter().map(|it| vec![0.0; width(it.0)]).collect()),
+            timing,
             posts: vec![post; posts],
             recent: VecDeque::new(),
             seen: HashMap::new(),

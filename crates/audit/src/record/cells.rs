@@ -21,7 +21,10 @@ pub(super) fn listen(
     for colour in 0..run.cells.colours() {
         ears.clear();
         let (mut rows, mut voice_rows, mut sounds) = (Vec::new(), HashMap::new(), Vec::new());
-        for &post in order.iter().filter(|&&it| !run.is_covered(&earshots[it], colour)) {
+        for &post in order
+            .iter()
+            .filter(|&&it| !run.is_covered(&earshots[it], colour))
+        {
             let reaching = || run.reaching(&earshots[post], colour);
             for (voice, needs) in reaching() {
                 let row = *voice_rows.entry(voice.beats.as_ptr()).or_insert(rows.len());
@@ -72,9 +75,19 @@ impl<'a> Sound<'a> {
         let called = union(run, callers.iter().map(|it| run.on_air(it)));
         let uncalled = Vec::from_iter(called.into_iter().map(|it| !it));
         let law = |it: &&Voice| (it.phase, it.cell);
-        let stations = |it: &Sound| it.speakers.iter().map(|it| it.station).dedup().collect_vec();
+        let stations = |it: &Sound| {
+            it.speakers
+                .iter()
+                .map(|it| it.station)
+                .dedup()
+                .collect_vec()
+        };
         let differs = |other: &Sound| {
-            other.speakers.iter().map(law).contains(&law(&self.speakers[0]))
+            other
+                .speakers
+                .iter()
+                .map(law)
+                .contains(&law(&self.speakers[0]))
                 && meet(&heard, &other.bare)
                 && stations(other) != stations(self)
         };

@@ -54,7 +54,12 @@ pub(crate) fn groups(layouts: &[&[Place]], subject: &Subject) -> Groups {
 }
 
 /// The failures of fixed stations that bear on each post, given a run's faults.
-fn failures(subject: &Subject, run: Run, faults: &[Fault], earshots: &[Vec<RadioPath>]) -> Vec<Failure> {
+fn failures(
+    subject: &Subject,
+    run: Run,
+    faults: &[Fault],
+    earshots: &[Vec<RadioPath>],
+) -> Vec<Failure> {
     match subject.fenced {
         Some(_) => CellRun::new(subject, faults, run).failures(earshots),
         None => Vec::new(),

@@ -39,7 +39,11 @@ pub(crate) fn staged(
         if !it.is_in_fence() {
             it.place = place;
         } else if it.place != place {
-            scenario.moves.push(Move { run: 0, station, place });
+            scenario.moves.push(Move {
+                run: 0,
+                station,
+                place,
+            });
         }
     }
     let algorithm = scenario.algorithm(catalog)?;
@@ -51,7 +55,12 @@ pub(crate) fn staged(
 
 pub(super) fn play(subject: &Subject, posts: &Posts, run: Run, catalog: &Catalog) -> Result<Heard> {
     let (scenario, setup) = staged(subject, &posts.places, run, catalog)?;
-    let failures = failures(subject, 0, &scenario.faults, &scenario.mesh_at(0).post_paths());
+    let failures = failures(
+        subject,
+        0,
+        &scenario.faults,
+        &scenario.mesh_at(0).post_paths(),
+    );
     let (top, rng) = (subject.conditions.top, subject.draws("control", run));
     let plant = |control| Planted::new(control, top, &scenario, rng);
     let mut rival = Rival {

@@ -116,19 +116,32 @@ impl Probe for InCells {
 fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
     let scenario = fenced_canyon(200, 7_500.0, 1);
     let subject = |settings: [&str; 2]| {
-        Subject::new(scenario.clone(), Conditions::parse(&settings).unwrap(), 1, 0).unwrap()
+        Subject::new(
+            scenario.clone(),
+            Conditions::parse(&settings).unwrap(),
+            1,
+            0,
+        )
+        .unwrap()
     };
     let modelled = |subject: &Subject, run| {
         let trial = subject.trial(run);
         let mut played = CellRun::new(subject, &trial.faults, 0);
         played.play(&trial.mesh, &|_, _| true);
         let voices = played.voices();
-        BTreeSet::from_iter(voices.map(|it| (it.station, it.phase, it.colour, it.range, it.is_frame)))
+        BTreeSet::from_iter(
+            voices.map(|it| (it.station, it.phase, it.colour, it.range, it.is_frame)),
+        )
     };
     let is_fixed = |it: &&Transmission| scenario.stations[usize::from(it.0)].is_in_fence();
-    let fixed = |all: &BTreeSet<Transmission>| BTreeSet::from_iter(all.iter().filter(is_fixed).copied());
+    let fixed =
+        |all: &BTreeSet<Transmission>| BTreeSet::from_iter(all.iter().filter(is_fixed).copied());
     let guests = |all: &BTreeSet<Transmission>| {
-        BTreeSet::from_iter(all.iter().filter(|it| !is_fixed(it)).map(|it| (it.0, it.2, it.3)))
+        BTreeSet::from_iter(
+            all.iter()
+                .filter(|it| !is_fixed(it))
+                .map(|it| (it.0, it.2, it.3)),
+        )
     };
     let cases = [
         ["failing=whole", "down=10"],
@@ -141,10 +154,19 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
         let mut simulated = InCells(sound.cells().colours(), BTreeSet::new());
         rehearse(scenario, setup, &mut simulated).unwrap();
         let (simulated, model) = (simulated.1, modelled(&sound, run));
-        assert_eq!(&fixed(&simulated) ^ &fixed(&model), BTreeSet::new(), "{settings:?}");
+        assert_eq!(
+            &fixed(&simulated) ^ &fixed(&model),
+            BTreeSet::new(),
+            "{settings:?}"
+        );
         let (real, most) = (guests(&simulated), guests(&model));
         assert_eq!(&real - &most, BTreeSet::new(), "{settings:?}");
-        assert!(real.len() > 200 && 4 * real.len() > 3 * most.len(), "{} of {}", real.len(), most.len());
+        assert!(
+            real.len() > 200 && 4 * real.len() > 3 * most.len(),
+            "{} of {}",
+            real.len(),
+            most.len()
+        );
         let flawed = modelled(&subject([settings[0], "control=short-covers"]), run);
         assert_ne!(fixed(&simulated), fixed(&flawed));
     }

@@ -48,10 +48,21 @@ pub(crate) struct Trial {
 
 impl Subject {
     /// Every key, fault and move follows from `seed` and the subject's `number` among its peers.
-    pub fn new(mut scenario: Scenario, conditions: Conditions, seed: u64, number: u64) -> Result<Self> {
+    pub fn new(
+        mut scenario: Scenario,
+        conditions: Conditions,
+        seed: u64,
+        number: u64,
+    ) -> Result<Self> {
         scenario.impairments.deaf_db -= decibels(conditions.reach);
         let (layout, terrain) = (scenario.layout()?, Terrain::of(&scenario).into());
-        Self::inside((layout, None), terrain, scenario, conditions, [seed, number])
+        Self::inside(
+            (layout, None),
+            terrain,
+            scenario,
+            conditions,
+            [seed, number],
+        )
     }
 
     /// Another mesh inside the same fence, under the same conditions and seed.
@@ -201,7 +212,12 @@ impl Subject {
                 paths.retain(|path| scenario.stations[usize::from(path.station)].is_in_fence());
             }
             let conditions = (it.down, it.failing, it.sudden, it.receiver, it.swing);
-            (scenario.fence(), paths, scenario.impairments.shadowing, conditions)
+            (
+                scenario.fence(),
+                paths,
+                scenario.impairments.shadowing,
+                conditions,
+            )
         };
         turns(self) == turns(other)
     }
@@ -243,10 +259,15 @@ impl Subject {
         let is_at_a_phase = matches!(conditions.failing, Failing::Entries | Failing::Votes);
         let suits = control.is_none_or(|it| it.suits(schedule))
             && (conditions.tuning.is_empty() || schedule == ScheduleKind::Apertures)
-            && (conditions.sudden && !is_at_a_phase && conditions.swing == 0.0 || schedule == ScheduleKind::Cells);
+            && (conditions.sudden && !is_at_a_phase && conditions.swing == 0.0
+                || schedule == ScheduleKind::Cells);
         ensure!(suits, "that condition has no effect on `{schedule}`");
-        let is_in_plans =
-            |it: Control| matches!(it, Control::Aloha | Control::ShortCovers | Control::TooQuiet) || it.needs_protocol();
+        let is_in_plans = |it: Control| {
+            matches!(
+                it,
+                Control::Aloha | Control::ShortCovers | Control::TooQuiet
+            ) || it.needs_protocol()
+        };
         let usual_posts = conditions.receiver == Receiver::Packet;
         let usual_stations = conditions.tuning.is_empty() && conditions.swing == 0.0;
         ensure!(
@@ -265,7 +286,10 @@ fn impair(scenario: &mut Scenario) {
     let stated = &mut scenario.impairments;
     for (stated, planned) in [
         (&mut stated.power_step_db, step_db),
-        (&mut stated.position_error_m, FIX_ERROR_RANGES * scenario.range_m),
+        (
+            &mut stated.position_error_m,
+            FIX_ERROR_RANGES * scenario.range_m,
+        ),
     ] {
         if *stated == 0.0 {
             *stated = planned;

@@ -45,7 +45,14 @@ impl<'a> Fixed<'a> {
             relays[usize::from(index)].get_or_insert_with(|| {
                 let (layout, timetable) = (cells.layout.clone(), cells.timetable.clone());
                 let gauges = outset.gauges[usize::from(index)].clone();
-                Box::new(Relay::new(layout, timetable, (index, 0), run, gauges, false))
+                Box::new(Relay::new(
+                    layout,
+                    timetable,
+                    (index, 0),
+                    run,
+                    gauges,
+                    false,
+                ))
             });
         }
         Fixed {

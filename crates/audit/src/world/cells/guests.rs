@@ -38,7 +38,10 @@ impl<'a> Crowd<'a> {
             if control == Some(Control::FewLevels) {
                 number %= FEW_NUMBERS;
             }
-            (path, Guest::new(number, path.station.into(), cells.colours()))
+            (
+                path,
+                Guest::new(number, path.station.into(), cells.colours()),
+            )
         };
         Crowd {
             cells,
@@ -63,7 +66,9 @@ impl<'a> Crowd<'a> {
     pub fn plans(&mut self, block: &Block, draws: &Draws) -> Vec<(StationId, Vec<Act<()>>)> {
         let plan = |(path, guest): &(RadioPath, Guest)| {
             let seats = self.seated;
-            let seat = self.heard[..seats].iter().position(|&it| it == path.station);
+            let seat = self.heard[..seats]
+                .iter()
+                .position(|&it| it == path.station);
             let turns = match (block.stage, seat) {
                 (Stage::Contest, None) => Turns::Contending,
                 (Stage::Poll, Some(seat)) => Turns::Seated { seat, seats },

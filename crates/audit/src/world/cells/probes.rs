@@ -50,7 +50,8 @@ pub(in crate::world) fn prospects(
     rng: &mut SmallRng,
 ) -> Vec<Prospect> {
     let layout = &meshes[0].cells().layout;
-    let is_alike = |it: &&&Subject| (it.fenced.iter()).any(|it| it.0.layout.fence() == layout.fence());
+    let is_alike =
+        |it: &&&Subject| (it.fenced.iter()).any(|it| it.0.layout.fence() == layout.fence());
     let alike = Vec::from_iter(meshes.iter().filter(is_alike).map(|it| it.standing_still()));
     let listeners = (0..layout.shape().stations as Index).filter(|&it| layout.colour(it).is_some());
     let (listeners, seed) = (listeners.choose_multiple(rng, CELLS), rng.random());
@@ -67,7 +68,12 @@ pub(in crate::world) fn prospects(
     all
 }
 
-fn scout(meshes: &[Rehearsal], listener: Index, spot: Deployment, rng: &mut SmallRng) -> Vec<Prospect> {
+fn scout(
+    meshes: &[Rehearsal],
+    listener: Index,
+    spot: Deployment,
+    rng: &mut SmallRng,
+) -> Vec<Prospect> {
     let places = meshes[0].probes(listener, spot, rng);
     let sounds = Vec::from_iter(meshes.iter().map(|it| it.sounds(listener, &places)));
     // How likely some posts are to hear something of a mesh's rovers.
@@ -78,14 +84,18 @@ fn scout(meshes: &[Rehearsal], listener: Index, spot: Deployment, rng: &mut Smal
         _ => sounds[posts[0]].discord_alone(),
     };
     let prospect = |posts: Vec<usize>| {
-        let (a, b) = (tell(&posts, &sounds[0]), sounds.get(1).map_or(0.0, |it| tell(&posts, it)));
+        let (a, b) = (
+            tell(&posts, &sounds[0]),
+            sounds.get(1).map_or(0.0, |it| tell(&posts, it)),
+        );
         Prospect {
             worth: (a - b).powi(2) / (a + b).max(f64::MIN_POSITIVE),
             places: posts.iter().map(|&it| places[it]).collect(),
         }
     };
     let is_unreached = |at: usize| sounds.iter().all(|it| it[at].rovers.is_empty());
-    let thinnest = (0..places.len()).sorted_by_key(|&it| (is_unreached(it), sounds[0][it].covers.len()));
+    let thinnest =
+        (0..places.len()).sorted_by_key(|&it| (is_unreached(it), sounds[0][it].covers.len()));
     let choices = match spot {
         Deployment::Corners | Deployment::Slivers => {
             // The second of a pair need hear only a caller, and callers are heard on thinner ground.
@@ -147,24 +157,43 @@ impl<'a> Rehearsal<'a> {
             _ => 3.0 * design.range_m * hearing.max(1.0),
         };
         let voices = self.played.voices();
-        let covers = voices.filter(|it| it.phase == 0 && it.cell.is_none() && Some(it.colour) == colour);
+        let covers =
+            voices.filter(|it| it.phase == 0 && it.cell.is_none() && Some(it.colour) == colour);
         let metres = hearing * design.reach_m / f64::from(FULL_RANGE);
         let discs = covers.map(|it| (place(it.station), f64::from(it.range) * metres + CLEAR_M));
         let edges = discs.filter(|it| (it.0.distance(centre) - it.1).abs() < within_m);
-        let corners = edges.collect_vec().into_iter().tuple_combinations().flat_map(crossings);
+        let corners = edges
+            .collect_vec()
+            .into_iter()
+            .tuple_combinations()
+            .flat_map(crossings);
         places.extend(corners.filter(|it| it.distance(centre) < within_m));
-        let mut anywhere = || shifted(centre, rng.random_range(0.0..within_m), rng.random_range(0.0..TAU));
+        let mut anywhere = || {
+            shifted(
+                centre,
+                rng.random_range(0.0..within_m),
+                rng.random_range(0.0..TAU),
+            )
+        };
         places.extend((0..TRIES).map(|_| anywhere()));
         places
     }
 
     fn sounds(&self, listener: Index, places: &[Place]) -> Vec<Sound> {
-        let colour = self.played.cells.layout.colour(listener).expect("it listens");
+        let colour = self
+            .played
+            .cells
+            .layout
+            .colour(listener)
+            .expect("it listens");
         let earshots = self.subject.earshots(&mut self.mesh.clone(), places);
         let sound = |earshot: &Vec<_>| {
             let mut sound = Sound::default();
             let voices = self.played.reaching(earshot, colour).map(|it| it.0);
-            for voice in voices.filter(|it| it.phase == 0).dedup_by(|a, b| a.station == b.station) {
+            for voice in voices
+                .filter(|it| it.phase == 0)
+                .dedup_by(|a, b| a.station == b.station)
+            {
                 match voice.cell {
                     None => sound.covers.push(voice.station),
                     _ if self.played.is_rover(voice) => sound.rovers.push(voice.station),

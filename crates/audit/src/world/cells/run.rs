@@ -107,7 +107,8 @@ impl<'a> CellRun<'a> {
     pub fn on_air(&self, voice: &Voice) -> Beats {
         let (mut beats, colours) = (self.cells.no_beats(), self.cells.colours());
         for opening in (self.cells.openings.iter()).filter(|it| it.phase == voice.phase) {
-            let offsets = (voice.colour..self.slots_on_air(voice.station, opening)).step_by(colours);
+            let offsets =
+                (voice.colour..self.slots_on_air(voice.station, opening)).step_by(colours);
             offsets.for_each(|it| opening.add(it / colours, &mut beats));
         }
         beats
@@ -166,7 +167,9 @@ impl<'a> CellRun<'a> {
         }
         let crowd = |&listener: &Index| self.crowd(mesh, listener, is_heard);
         let mut crowds = Vec::from_iter(listeners.iter().filter_map(crowd));
-        let rolls = listeners.iter().flat_map(|&it| &cells.rolls[usize::from(it)]);
+        let rolls = listeners
+            .iter()
+            .flat_map(|&it| &cells.rolls[usize::from(it)]);
         let played = rolls.chain(&listeners).chain(heard.keys()).copied();
         let rng = &mut self.subject.draws("cells", self.run);
         let mut fixed = Fixed::new(cells, self.outset, self.run, played, rng);
@@ -186,7 +189,8 @@ impl<'a> CellRun<'a> {
                 Stage::Verdicts => fixed.begin(block),
                 Stage::Invitations | Stage::Echoes => {
                     fixed.begin(block);
-                    (crowds.iter_mut()).for_each(|it| self.invite(it, &fixed, block, (lives, phase)));
+                    (crowds.iter_mut())
+                        .for_each(|it| self.invite(it, &fixed, block, (lives, phase)));
                 }
                 _ => {}
             }
@@ -199,10 +203,17 @@ impl<'a> CellRun<'a> {
                 self.plant(&mut plan, index, opening, &fixed, rng);
                 let (id, outset, share) = (cells.id(index), self.outset, self.cover_share);
                 let range = |step, is_frame| {
-                    (f64::from(outset.range(index, step)) * if is_frame { 1.0 } else { share }) as u16
+                    (f64::from(outset.range(index, step)) * if is_frame { 1.0 } else { share })
+                        as u16
                 };
                 for &colour in colours {
-                    self.keep(id, (opening, colour), self.cell_of(id, colour), &plan, range);
+                    self.keep(
+                        id,
+                        (opening, colour),
+                        self.cell_of(id, colour),
+                        &plan,
+                        range,
+                    );
                 }
             }
             let full = (self.subject.conditions.control).map_or(FULL_RANGE, Control::rover_range);
@@ -210,7 +221,13 @@ impl<'a> CellRun<'a> {
             for crowd in &mut crowds {
                 for (id, plan) in crowd.plans(block, &fixed.draws) {
                     let range = |(), is_frame| full * u16::from(is_frame || has_noise);
-                    self.keep(id, (opening, crowd.colour), Some(crowd.listener), &plan, range);
+                    self.keep(
+                        id,
+                        (opening, crowd.colour),
+                        Some(crowd.listener),
+                        &plan,
+                        range,
+                    );
                 }
             }
         }
@@ -223,7 +240,10 @@ impl<'a> CellRun<'a> {
         listener: Index,
         is_heard: &dyn Fn(StationId, usize) -> bool,
     ) -> Option<Crowd<'a>> {
-        let (colour, stations) = (self.cells.layout.colour(listener)?, &self.subject.scenario.stations);
+        let (colour, stations) = (
+            self.cells.layout.colour(listener)?,
+            &self.subject.scenario.stations,
+        );
         // No invitation is meant to go as far as a rover is heard.
         let swing = range_ratio(2.0 * self.subject.conditions.swing);
         let furthest_m = mesh.range_m * swing * self.invitation_share();
@@ -234,10 +254,20 @@ impl<'a> CellRun<'a> {
     }
 
     fn invitation_share(&self) -> f64 {
-        if self.has(Control::WideInvitation) { 1.5 } else { 1.0 }
+        if self.has(Control::WideInvitation) {
+            1.5
+        } else {
+            1.0
+        }
     }
 
-    fn invite(&self, crowd: &mut Crowd, fixed: &Fixed, block: &Block, (lives, phase): (&Lives, usize)) {
+    fn invite(
+        &self,
+        crowd: &mut Crowd,
+        fixed: &Fixed,
+        block: &Block,
+        (lives, phase): (&Lives, usize),
+    ) {
         let (listener, id) = (crowd.listener, self.cells.id(crowd.listener));
         for (slot, act) in (block.first_slot..).zip(fixed.plan(listener)) {
             if let Act::Frame(step) = act {
@@ -250,13 +280,23 @@ impl<'a> CellRun<'a> {
     }
 
     /// Plants the flaws that lie in a fixed station's plan.
-    fn plant(&self, plan: &mut [Act<Step>], index: Index, opening: &Opening, fixed: &Fixed, rng: &mut SmallRng) {
+    fn plant(
+        &self,
+        plan: &mut [Act<Step>],
+        index: Index,
+        opening: &Opening,
+        fixed: &Fixed,
+        rng: &mut SmallRng,
+    ) {
         let Some(control) = self.subject.conditions.control else {
             return;
         };
         let (cells, block) = (self.cells, &opening.block);
         let (design, law) = (cells.layout.fence().design, cells.timetable.law(block));
-        let (top, call) = (design.ladder().top(), design.ladder().short_of(design.range_m));
+        let (top, call) = (
+            design.ladder().top(),
+            design.ladder().short_of(design.range_m),
+        );
         let call_if = |calls: bool| call.filter(|_| calls).map_or(Act::Sleep, Act::Frame);
         let is_down = |index| self.lives.on_air[opening.phase][usize::from(cells.id(index))] == 0;
         for (offset, act) in plan.iter_mut().enumerate() {
@@ -286,7 +326,9 @@ impl<'a> CellRun<'a> {
     fn slots_on_air(&self, id: StationId, Opening { block, phase, .. }: &Opening) -> usize {
         match self.lives.on_air[*phase][usize::from(id)] {
             0 if self.has(Control::StaleRelay) && self.cells.index(id).is_some() => block.slots,
-            end => end.saturating_sub(block.first_slot).min(block.slots as Slot) as usize,
+            end => end
+                .saturating_sub(block.first_slot)
+                .min(block.slots as Slot) as usize,
         }
     }
 

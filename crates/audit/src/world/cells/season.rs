@@ -45,7 +45,9 @@ impl Season {
         let (mut gauges, mut outsets) = (Vec::from_iter(laid), Vec::<Arc<Outset>>::new());
         let lives = Lives::of(cells, &[]);
         for run in 0..length {
-            let has_moved = moves.iter().any(|it| (it.run..it.run + SETTLING).contains(&run));
+            let has_moved = moves
+                .iter()
+                .any(|it| (it.run..it.run + SETTLING).contains(&run));
             let is_changing = has_moved || swing_db > 0.0;
             if let Some(last) = outsets.last().filter(|_| !is_changing) {
                 outsets.push(last.clone());
@@ -58,7 +60,9 @@ impl Season {
             if is_changing {
                 let mut fixed = Fixed::new(cells, &outset, run, 0..gauges.len() as Index, rng);
                 let blocks = cells.timetable.blocks().iter();
-                for block in blocks.filter(|it| [Stage::RollCall, Stage::Verdicts].contains(&it.stage)) {
+                for block in
+                    blocks.filter(|it| [Stage::RollCall, Stage::Verdicts].contains(&it.stage))
+                {
                     fixed.begin(block);
                     fixed.confer(block, &lives, 0, rng);
                 }
