@@ -39,8 +39,9 @@ impl Site {
             longest_row: 8,
             usual_row: ROW_LEN,
             motion_len: motion_len(rovers),
+            bundle_len: 0,
+            state_len: 0,
             radio,
-            save_ns: 0,
         };
         Site {
             timetable: Arc::new(Timetable::new(layout.shape(), load).unwrap()),
@@ -301,8 +302,8 @@ fn play_blocks(site: &Site, trial: &Trial, blocks: usize) -> Played {
                     let mut body = vec![0; block.body_len];
                     let seal = match from.checked_sub(fixed) {
                         Some(it) => rovers[it]
-                            .binding()
-                            .inspect(|_| rovers[it].frame(&mut body)),
+                            .frame(offset, &mut body)
+                            .and(rovers[it].binding()),
                         None => relays[from]
                             .frame(offset, &mut body)
                             .and(relays[from].binding()),
