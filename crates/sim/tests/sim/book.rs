@@ -1,7 +1,7 @@
 //! What the book promises, on every schedule that hides the mesh.
 
 use quiet_mesh_core::{Block, Catalog, MemoryStore, OrderFate, PhaseKind, ScheduleKind, StationId};
-use quiet_mesh_scenario::{FenceLayout, generate};
+use quiet_mesh_scenario::generate;
 use quiet_mesh_sim::Sim;
 use quiet_mesh_sim::player;
 use serde_json::json;
@@ -19,9 +19,7 @@ fn from_the_start(history: impl Fn(&mut Sim)) {
         let mut scenario = canyon.unwrap().scenario;
         scenario.algorithms = ["census", "sites", "orders:64"].map(str::to_owned).into();
         match schedule {
-            Cells => (scenario.lay_fence(FenceLayout::Sides))
-                .and_then(|()| scenario.staff_spares())
-                .unwrap(),
+            Cells => scenario.lay_fence().unwrap(),
             _ => scenario.class.schedule = schedule,
         }
         let algorithm = scenario.algorithm(&Catalog::default()).unwrap();
@@ -46,7 +44,7 @@ fn on_every_schedule(history: impl Fn(&mut Sim)) {
 fn a_rover_that_misses_the_motion_that_first_counts_it_is_a_member_as_soon_as_it_is_back() {
     for runs_away in [0, 2] {
         from_the_start(|sim| {
-            let timing = *sim.fleet().timing();
+            let timing = sim.fleet().timing().clone();
             let is_late = |it: &Block| {
                 it.kind == PhaseKind::Gather
                     || it.first_slot >= timing.rank_slot.max(1) && it.kind == PhaseKind::Gossip

@@ -146,7 +146,7 @@ fn a_restarted_listener_draws_anew_and_the_rovers_follow() {
         }
         (scenario.rovers().into_iter().filter(|_| !has_rovers)).for_each(|id| sim.crash(id));
         let mut heard = Vec::from_iter((0..100).flat_map(|_| overheard(&mut sim)));
-        heard.retain(|it| it.0 == PhaseKind::Entries);
+        heard.retain(|it| it.0 == PhaseKind::Contest);
         heard
     };
     let (empty, camp) = (contests(true, false), contests(true, true));

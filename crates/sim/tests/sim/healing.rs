@@ -19,7 +19,7 @@ fn members_if_healed_at(step: u64) -> Option<usize> {
     let ids = scenario.west_to_east(Role::Rover);
     let (end, rest) = ids.split_at(CUT_OFF);
     let mut sim = Sim::new(&setup(&scenario, Arc::new(Census), step).unwrap());
-    let timing = *sim.fleet().timing();
+    let timing = sim.fleet().timing().clone();
     sim.medium().set_cuts(&[end.to_vec()]);
     for _ in 0..timing.deputy_slot * step / STEPS / timing.block_slots {
         sim.step(&mut ());

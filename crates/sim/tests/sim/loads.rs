@@ -7,15 +7,14 @@ use quiet_mesh_core::{
     Algorithm, Catalog, Change, Field, FieldKind, Fleet, Input, KEPT_RUNS, LEARNABLE_RUNS, Member,
     MemoryStore, PhaseKind, Role, Run, Stall, Stateful, StationId,
 };
-use quiet_mesh_scenario::generate::CanyonRecipe;
-use quiet_mesh_scenario::{FenceDuty, FenceLayout, RadioProfile, Scenario, Station};
+use quiet_mesh_scenario::{FenceDuty, RadioProfile, Scenario, Station};
 use quiet_mesh_sim::{Block, Probe, Sim, player};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::fence::{canyon, canyon_in, decision, play_until, relays, without_spares};
+use crate::fence::{canyon, decision, play_until, relays};
 use crate::fleets::{delivered, fate, order, resolve, restart_all, rovers};
-use crate::roots::impair;
+use crate::roots::{impair, served};
 
 /// Keeps a state of the first length, and has a result of the second.
 struct Bulk(usize, usize);
@@ -51,6 +50,11 @@ fn fleet(scenario: &mut Scenario, algorithm: Arc<dyn Algorithm>) -> Sim {
     Sim::new(&player::setup(scenario, algorithm, 1).unwrap())
 }
 
+fn set_radio(scenario: &mut Scenario, name: &str) {
+    scenario.class.radio = RadioProfile::named(name).unwrap().radio;
+    scenario.lay_fence().unwrap();
+}
+
 /// Plays a run, and returns how many of `rovers` commit it as members.
 fn members(sim: &mut Sim, rovers: &[StationId]) -> usize {
     let run = sim.play_run(&mut ());
@@ -68,13 +72,10 @@ fn has_learned(sim: &Sim, id: StationId, run: Run) -> bool {
 fn everyone_is_counted_with_every_field_order_and_camp_at_its_largest() {
     for seed in 0..24 {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let layout = *[FenceLayout::Floor, FenceLayout::Sides]
-            .choose(rng)
-            .unwrap();
         let (rovers, camp) = (rng.random_range(10..200), *[1, 40].choose(rng).unwrap());
-        let mut scenario = canyon_in(layout, rovers, 1_500.0 + 30.0 * rovers as f64, camp);
+        let mut scenario = canyon(rovers, if rovers < 100 { 3_000.0 } else { 7_500.0 }, camp);
         let radio = ["reference", "sx1262-sf5"].choose(rng).unwrap();
-        scenario.class.radio = RadioProfile::named(radio).unwrap().radio;
+        set_radio(&mut scenario, radio);
         let room = *[32, 512, 1_024].choose(rng).unwrap();
         let more = ["", " mean top", " quantiles"].choose(rng).unwrap();
         let list = format!("census orders:{room}{more}");
@@ -109,29 +110,23 @@ fn everyone_is_counted_with_every_field_order_and_camp_at_its_largest() {
     }
 }
 
-/// On a straight `floor`, the relay behind a listener has no other neighbour nearer the root.
 #[test]
 fn entries_and_orders_go_round_any_relay_that_dies_after_the_naming() {
-    let recipe = CanyonRecipe {
-        length_m: 2_500.0,
-        ..CanyonRecipe::new(60)
-    };
-    let mut scenario = recipe.generate(1).unwrap().scenario;
-    scenario.lay_fence(FenceLayout::Floor).unwrap();
-    let map = scenario.fence_map().unwrap().unwrap();
+    let mut scenario = canyon(60, 3_000.0, 1);
     let algorithm = resolve(Catalog::default(), "census orders:512");
-    for (index, dead) in map.fence().relays.iter().enumerate() {
-        let (mut sim, mut served) = (fleet(&mut scenario, algorithm.clone()), Vec::new());
-        for id in scenario.west_to_east(Role::Rover) {
-            let place = scenario.stations[usize::from(id)].place;
-            served.extend(map.is_served(place, |it| it != index).then_some(id));
-        }
-        sim.order(served[0], order("far", None, 400)).unwrap();
-        play_until(&mut sim, PhaseKind::Entries);
-        sim.crash(dead.id);
-        assert_eq!(members(&mut sim, &served), served.len(), "{}", dead.id);
-        let orders = &decision(&sim, served[0], 0).unwrap().result["orders"];
-        assert_eq!(orders.as_array().unwrap().len(), 1, "{}", dead.id);
+    for dead in relays(&scenario) {
+        let (mut sim, served) = (
+            fleet(&mut scenario, algorithm.clone()),
+            served(&scenario, &[dead]),
+        );
+        let mut from_the_west = scenario.west_to_east(Role::Rover).into_iter();
+        let sender = from_the_west.find(|it| served.contains(it)).unwrap();
+        sim.order(sender, order("far", None, 400)).unwrap();
+        play_until(&mut sim, PhaseKind::Contest);
+        sim.crash(dead);
+        assert_eq!(members(&mut sim, &served), served.len(), "{dead}");
+        let orders = &decision(&sim, sender, 0).unwrap().result["orders"];
+        assert_eq!(orders.as_array().unwrap().len(), 1, "{dead}");
     }
 }
 
@@ -151,7 +146,7 @@ fn a_large_state_is_handed_back_at_once_from_along_the_fence_and_soon_from_one_c
 
 /// Whether a camp of 24 commits again once one rover has left and 16 have lost their stores.
 fn camp_outlives_lost_stores(state_len: usize, do_relays_restart: bool) -> bool {
-    let mut scenario = without_spares(canyon(24, 1_000.0, 24));
+    let mut scenario = canyon(24, 1_000.0, 24);
     let (mut sim, rovers) = (fleet(&mut scenario, bulk(state_len, 0)), scenario.rovers());
     assert_eq!([(); 2].map(|()| members(&mut sim, &rovers)), [24; 2]);
     sim.crash(rovers[0]);
@@ -167,16 +162,10 @@ fn camp_outlives_lost_stores(state_len: usize, do_relays_restart: bool) -> bool 
 }
 
 #[test]
-fn a_camp_that_has_lost_most_stores_goes_on_if_the_root_has_the_book_at_once() {
+fn a_camp_that_has_lost_most_stores_goes_on_though_the_relays_restart() {
     assert!(camp_outlives_lost_stores(60_000, false));
     assert!(camp_outlives_lost_stores(0, true));
-}
-
-#[test]
-#[should_panic(expected = "the camp waits for the rover that is away")]
-fn known_issue_a_camp_that_has_lost_most_stores_goes_on_after_a_slow_hand_back() {
-    let goes_on = camp_outlives_lost_stores(60_000, true);
-    assert!(goes_on, "the camp waits for the rover that is away");
+    assert!(camp_outlives_lost_stores(60_000, true));
 }
 
 #[test]
@@ -198,7 +187,7 @@ fn a_rover_learns_thirty_short_results_or_one_of_the_longest() {
 fn a_result_crosses_the_far_side_of_a_break_in_a_few_runs() {
     let mut scenario = canyon(100, 15_000.0, 1);
     let (mut sim, relays) = (fleet(&mut scenario, bulk(0, 0)), relays(&scenario));
-    let struck = &relays[relays.len() / 3..][..8];
+    let struck = &relays[relays.len() / 3..][..12];
     struck.iter().for_each(|&id| sim.crash(id));
     let run = sim.play_run(&mut ());
     struck.iter().for_each(|&id| sim.restart(id).unwrap());
@@ -322,7 +311,7 @@ fn a_rover_learns_thirty_long_results() {
 #[test]
 fn on_a_slow_radio_a_rover_learns_thirty_long_results() {
     let mut scenario = canyon(12, 1_000.0, 1);
-    scenario.class.radio = RadioProfile::named("sx1262-sf5").unwrap().radio;
+    set_radio(&mut scenario, "sx1262-sf5");
     let mut sim = fleet(&mut scenario, bulk(0, 8_000));
     sim.medium().set_cuts(&[vec![0]]);
     (0..30).for_each(|_| _ = sim.play_run(&mut ()));
@@ -340,9 +329,8 @@ fn runs_to_learn(sim: &mut Sim, missed: Range<Run>) -> Run {
     runs.unwrap_or_else(|| panic!("it never learns {:?}", lacked(sim)))
 }
 
-/// A fence with no spares has the shortest parcels.
 fn fleet_without_rover_0(camp: usize, algorithm: Arc<dyn Algorithm>, runs: Run) -> Sim {
-    let mut sim = fleet(&mut without_spares(canyon(12, 500.0, camp)), algorithm);
+    let mut sim = fleet(&mut canyon(12, 500.0, camp), algorithm);
     sim.medium().set_cuts(&[vec![0]]);
     (0..runs).for_each(|_| _ = sim.play_run(&mut ()));
     sim.medium().set_cuts(&[]);
@@ -417,7 +405,7 @@ fn a_long_absence_is_made_up_though_every_station_restarts_meanwhile() {
 fn a_rover_that_aborts_a_season_s_first_run_knows_how_many_were_heard() {
     let mut sim = fleet_without_rover_0(1, bulk(0, 0), 2);
     begin_epoch(&mut sim, 1);
-    play_until(&mut sim, PhaseKind::Votes);
+    play_until(&mut sim, PhaseKind::Poll);
     sim.medium().set_cuts(&[vec![7]]);
     sim.play_run(&mut ());
     let report = sim.node(7).unwrap().status().last_run.unwrap();

@@ -8,7 +8,6 @@ mod fence;
 mod fleets;
 mod gaps;
 mod healing;
-mod junction;
 mod learned;
 mod loads;
 mod log;

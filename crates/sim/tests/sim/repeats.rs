@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use quiet_mesh_core::Census;
-use quiet_mesh_scenario::{FenceLayout, generate};
+use quiet_mesh_scenario::generate;
 use quiet_mesh_sim::player::setup;
 use quiet_mesh_sim::{Sim, on_frames};
 
@@ -33,9 +33,7 @@ fn no_frame_of_the_first_start_is_sent_again() {
 
 #[test]
 fn a_large_fleet_sends_the_same_frames_on_one_thread_and_on_many() {
-    let canyon = generate::CanyonRecipe::new(1_250).generate(1);
-    let mut scenario = canyon.unwrap().scenario;
-    scenario.lay_fence(FenceLayout::Sides).unwrap();
+    let scenario = generate::fenced_canyon(1_850, 30_000.0, 1);
     assert!(scenario.stations.len() >= 2_000, "too few to use threads");
     let play = || {
         let mut sim = Sim::new(&setup(&scenario, Arc::new(Census), 1).unwrap());

@@ -3,23 +3,41 @@
 use std::f64::consts::PI;
 use std::ops::Range;
 
-use quiet_mesh_check::joined_to_quorum;
-use quiet_mesh_core::FenceDuty::Guard;
 use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, Run, Slot, Stall, StationId};
 use quiet_mesh_scenario::generate::CanyonRecipe;
-use quiet_mesh_scenario::{FenceLayout, Link, Scenario, generate};
-use quiet_mesh_sim::air::{Medium, Reception};
+use quiet_mesh_scenario::{FenceDuty, Link, Scenario, generate};
+use quiet_mesh_sim::air::{Medium, Reception, Service};
 use quiet_mesh_sim::{Block, Probe, Sim};
 use serde_json::json;
 
-use crate::fence::{
-    canyon, canyon_in, counted, decision, fleet, play_until, relays, without_spares,
-};
+use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
 
 /// From the first root outward.
 fn central(scenario: &Scenario) -> Vec<StationId> {
-    let map = scenario.fence_map().unwrap().unwrap();
-    Vec::from_iter(map.by_rank().iter().map(|&it| map.fence().relays[it].id))
+    let layout = scenario.layout().unwrap().unwrap();
+    let mut stations = Vec::from_iter((0..).zip(&layout.fence().stations));
+    stations.sort_by_key(|it| layout.rank(it.0));
+    stations.iter().map(|it| it.1.id).collect()
+}
+
+/// The rovers that a cell can invite without the relays that are `down`.
+pub fn served(scenario: &Scenario, down: &[StationId]) -> Vec<StationId> {
+    let (fence, mesh) = (scenario.fence().unwrap(), scenario.mesh());
+    let service = Service::new(&fence, &mesh);
+    (service.best_piece(&scenario.rovers(), |id| !down.contains(&id), |_, _| true)).rovers
+}
+
+/// Stops the relays that are `down`, and the rovers that no cell then serves. Returns the others.
+fn served_without(scenario: &Scenario, down: &[StationId]) -> (Sim, Vec<StationId>) {
+    let (mut sim, served) = (fleet(scenario), served(scenario, down));
+    let unserved = scenario
+        .rovers()
+        .into_iter()
+        .filter(|it| !served.contains(it));
+    unserved
+        .chain(down.iter().copied())
+        .for_each(|id| sim.crash(id));
+    (sim, served)
 }
 
 fn east_m(scenario: &Scenario, id: StationId) -> f64 {
@@ -57,9 +75,9 @@ fn commits_whenever(scenario: &Scenario, struck: &[StationId]) {
 
 /// The rovers stand in the last third of the fence.
 fn at_one_end(rovers: usize) -> Scenario {
-    let mut scenario = canyon(rovers, 4_000.0, 1);
+    let mut scenario = canyon(rovers, 7_500.0, 1);
     let mut places = Vec::from_iter(scenario.stations[..rovers].iter().map(|it| it.place));
-    let east_m = east_m(&scenario, central(&scenario)[0]) + 900.0;
+    let east_m = east_m(&scenario, central(&scenario)[0]) + 1_250.0;
     places.retain(|it| it.x_m > east_m);
     for (station, place) in scenario.stations[..rovers]
         .iter_mut()
@@ -71,13 +89,18 @@ fn at_one_end(rovers: usize) -> Scenario {
 }
 
 #[test]
-fn a_run_commits_whenever_the_relays_at_the_centre_die_together() {
-    let scenario = at_one_end(60);
-    commits_whenever(&scenario, &central(&scenario)[..5]);
+fn a_run_commits_whenever_a_rockfall_takes_the_relays_at_the_centre() {
+    let (scenario, place) = (at_one_end(60), |it: &Scenario, id: StationId| {
+        it.stations[usize::from(id)].place
+    });
+    let mut struck = central(&scenario);
+    let centre = place(&scenario, struck[0]);
+    struck.retain(|&id| place(&scenario, id).distance(centre) < 250.0);
+    commits_whenever(&scenario, &struck);
 }
 
 #[test]
-fn a_run_commits_whenever_the_fence_breaks_between_the_centre_and_the_rovers() {
+fn a_run_commits_whenever_a_gap_opens_between_the_centre_and_the_rovers() {
     let scenario = at_one_end(60);
     let (centre_m, mut struck) = (east_m(&scenario, central(&scenario)[0]), relays(&scenario));
     struck.retain(|&id| (150.0..420.0).contains(&(east_m(&scenario, id) - centre_m)));
@@ -123,7 +146,7 @@ fn a_dead_relay_is_named_although_its_neighbours_are_cut_off_after_the_roll_call
     let (mut sim, dead) = (fleet(&scenario), relays(&scenario)[0]);
     let mut unheard = scenario.mesh().hearers().swap_remove(dead.into());
     sim.crash(dead);
-    play_until(&mut sim, PhaseKind::Entries);
+    play_until(&mut sim, PhaseKind::Contest);
     sim.medium().set_cuts(&[unheard.clone()]);
     let down = counted(&mut sim, &scenario.rovers()).result["relays_down"].clone();
     unheard.push(dead);
@@ -155,7 +178,7 @@ fn counts_all_away_from_a_gap(radius_m: f64, phase: PhaseKind) {
     scenario.set_ground(Some(Ground {
         lines: vec![line(0.0), line(1.0)],
     }));
-    scenario.lay_fence(FenceLayout::Sides).unwrap();
+    scenario.lay_fence().unwrap();
     for gap in (0..10).map(|it| at(f64::from(it) / 5.0)) {
         let apart_m = |id: StationId| scenario.stations[usize::from(id)].place.distance(gap);
         let (mut sim, mut rovers) = (fleet(&scenario), scenario.rovers());
@@ -176,13 +199,12 @@ fn one_gap_anywhere_in_a_loop_costs_no_rover_that_is_away_from_it() {
 #[test]
 fn a_gap_that_opens_in_a_loop_after_the_naming_costs_none_either() {
     for radius_m in [1_300.0, 2_400.0] {
-        counts_all_away_from_a_gap(radius_m, PhaseKind::Entries);
+        counts_all_away_from_a_gap(radius_m, PhaseKind::Contest);
     }
 }
 
-/// In this bend, word of one cell's guards has five hops to go round the two relays that are down.
 #[test]
-fn every_rover_is_counted_whose_cell_has_its_guards() {
+fn every_rover_in_a_hairpin_is_counted_whose_cell_has_its_covers() {
     let recipe = CanyonRecipe {
         ground_seed: 2_051,
         length_m: 3_000.0,
@@ -191,84 +213,51 @@ fn every_rover_is_counted_whose_cell_has_its_guards() {
     };
     let mut scenario = recipe.generate(2_051).unwrap().scenario;
     generate::scatter(&mut scenario, 1, 2_051);
-    scenario.lay_fence(FenceLayout::Floor).unwrap();
-    let (map, mut struck) = (scenario.fence_map().unwrap().unwrap(), vec![124, 125]);
-    let is_up = |relay: usize| !struck.contains(&map.fence().relays[relay].id);
-    let is_served =
-        |&id: &StationId| map.is_served(scenario.stations[usize::from(id)].place, is_up);
-    let (served, unserved): (Vec<_>, Vec<_>) = scenario.rovers().into_iter().partition(is_served);
-    let mut sim = fleet(&scenario);
-    struck.extend(unserved);
-    struck.iter().for_each(|&id| sim.crash(id));
+    scenario.lay_fence().unwrap();
+    let (mut sim, served) = served_without(&scenario, &central(&scenario)[6..8]);
     counted(&mut sim, &served);
 }
 
 /// The class has too little room for these tallies, as it may after many restarts.
 #[test]
-fn a_motion_that_is_longer_than_usual_survives_its_root_or_takes_both_spreads() {
-    let mut scenario = canyon(200, 2_000.0, 1);
+fn a_motion_that_is_longer_than_usual_survives_its_root() {
+    let mut scenario = canyon(200, 3_000.0, 1);
     scenario.class.input_bits = 22;
     commits_whenever(&scenario, &central(&scenario)[..1]);
-    let mut scenario = canyon(600, 5_000.0, 1);
+    let mut scenario = canyon(600, 7_500.0, 1);
     scenario.class.input_bits = 14;
     counted(&mut fleet(&scenario), &scenario.rovers());
 }
 
 #[test]
-fn a_run_commits_although_each_attempt_loses_its_root() {
-    let scenario = canyon(40, 2_000.0, 1);
-    let mut sim = fleet(&scenario);
-    for &root in &central(&scenario)[..2] {
+fn a_run_commits_although_any_two_relays_at_the_centre_die_in_the_gather() {
+    let scenario = at_one_end(40);
+    let (mut sim, centre) = (fleet(&scenario), central(&scenario));
+    for &other in &centre[1..10] {
         play_until(&mut sim, PhaseKind::Gather);
-        sim.crash(root);
-        sim.step(&mut ());
+        [centre[0], other].into_iter().for_each(|id| sim.crash(id));
+        counted(&mut sim, &scenario.rovers());
+        [centre[0], other]
+            .into_iter()
+            .for_each(|id| sim.restart(id).unwrap());
     }
-    counted(&mut sim, &scenario.rovers());
 }
 
-/// The root's own cell has a quorum and the roll call tells it of every relay, so it could draft
-/// alone. It knows of spares only from their greetings and from the gather.
+/// The root's own cell has a quorum, so it could draft alone.
 #[test]
-fn a_root_that_sleeps_through_the_greetings_and_the_gather_names_no_spare_that_is_up() {
-    let scenario = canyon(8, 300.0, 8);
-    let (mut sim, root) = (fleet(&scenario), central(&scenario)[0]);
-    let dead = *scenario.ids_of(Role::Relay).last().unwrap();
+fn deputies_that_sleep_through_the_gather_name_no_relay_that_is_up() {
+    let scenario = canyon(8, 1_000.0, 8);
+    let (mut sim, roots) = (fleet(&scenario), central(&scenario));
+    let dead = *roots.last().unwrap();
     sim.crash(dead);
     for first in [PhaseKind::Parcels, PhaseKind::Gather] {
-        for blocks in 1..=3 {
+        for (blocks, sleepers) in [(1, 1), (2, 1), (3, 1), (1, 2), (1, 3), (1, 4)] {
             play_until(&mut sim, first);
-            for _ in 0..blocks {
-                sim.pause(root);
-                sim.step(&mut ());
-                sim.resume(root);
-            }
+            roots[..sleepers].iter().for_each(|&id| sim.pause(id));
+            (0..blocks).for_each(|_| sim.step(&mut ()));
+            roots[..sleepers].iter().for_each(|&id| sim.resume(id));
             let down = counted(&mut sim, &scenario.rovers()).result["relays_down"].clone();
             assert_eq!(down, json!([dead]), "{blocks} blocks from {first:?}");
-        }
-    }
-}
-
-#[test]
-fn nor_does_a_second_root_or_a_deputy_that_sleeps_through_its_own_gather() {
-    let scenario = canyon(8, 300.0, 8);
-    let roots = central(&scenario);
-    for sleepers in [&roots[1..2], &roots[1..3], &roots[1..4]] {
-        let mut sim = fleet(&scenario);
-        play_until(&mut sim, PhaseKind::Parcels);
-        sim.crash(roots[0]);
-        sleepers.iter().for_each(|&id| sim.pause(id));
-        play_until(&mut sim, PhaseKind::Naming);
-        sleepers.iter().for_each(|&id| sim.resume(id));
-        play_until(&mut sim, PhaseKind::Gather);
-        sim.tell_time_to_all();
-        sleepers.iter().for_each(|&id| sim.pause(id));
-        sim.step(&mut ());
-        sleepers.iter().for_each(|&id| sim.resume(id));
-        let run = sim.play_run(&mut ());
-        match decision(&sim, 0, run).map(|it| it.result["relays_down"].clone()) {
-            Some(down) => assert!([json!([]), json!([roots[0]])].contains(&down), "{down}"),
-            // Each deputy waits for those before it, and the spread ends.
-            None => assert!(sleepers.len() > 2),
         }
     }
 }
@@ -287,9 +276,9 @@ impl Probe for Deafened {
 
 #[test]
 fn nor_does_one_that_wakes_at_any_slot_of_the_gather() {
-    let scenario = canyon(8, 300.0, 8);
+    let scenario = canyon(8, 1_000.0, 8);
     let (mut sim, root) = (fleet(&scenario), central(&scenario)[0]);
-    let timing = *sim.fleet().timing();
+    let timing = sim.fleet().timing().clone();
     let mut blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
     let parcels = blocks.find(|it| it.kind == PhaseKind::Parcels).unwrap();
     let gather = blocks.next().unwrap();
@@ -312,129 +301,57 @@ impl Probe for Silenced {
     }
 }
 
-/// The second root dies in any period of its attempt, also with its motion half sent.
+/// The author dies at any slot, also with its motion half sent.
 #[test]
-fn a_run_commits_whenever_the_second_root_falls_silent_too() {
-    for layout in [FenceLayout::Sides, FenceLayout::Floor] {
-        let scenario = canyon_in(layout, 150, 3_000.0, 1);
-        let (mut sim, roots) = (fleet(&scenario), central(&scenario));
-        let (timing, period) = (*sim.fleet().timing(), scenario.class.fence.unwrap().period);
-        let blocks = Vec::from_iter((0..timing.blocks_per_run()).map(|it| timing.block(it)));
-        let starts = |kind| blocks.iter().filter(move |it| it.kind == kind);
-        let first = starts(PhaseKind::Gather).next().unwrap().first_slot;
-        let second = starts(PhaseKind::Naming).next_back().unwrap().first_slot
-            ..starts(PhaseKind::Spread).next_back().unwrap().end_slot();
-        for slot in second.step_by(period) {
-            let run = sim.play_run(&mut Silenced(vec![(roots[0], first), (roots[1], slot)]));
-            let members = |id| Some(decision(&sim, id, run)?.result["count"].clone());
-            let all = (scenario.rovers().into_iter()).all(|id| members(id) == Some(json!(150)));
-            assert!(all, "on {layout:?}, from slot {slot}");
-        }
-    }
-}
-
-/// Whether any rover still listened for a motion in the last spread.
-#[derive(Default)]
-struct LastSpread(bool);
-
-impl Probe for LastSpread {
-    fn plans(&mut self, block: Block<'_>) {
-        if block.layout.kind == PhaseKind::Spread {
-            let rovers = block.nodes.iter().zip(block.in_fence).filter(|it| !it.1);
-            let mut cues = rovers.filter_map(|it| (*it.0)?.cues());
-            self.0 = cues.any(|it| it.listens);
-        }
+fn a_run_commits_whenever_two_relays_at_the_centre_fall_silent() {
+    let scenario = at_one_end(60);
+    let (mut sim, roots) = (fleet(&scenario), central(&scenario));
+    let timing = sim.fleet().timing().clone();
+    let start = |kind| {
+        (0..)
+            .map(|it| timing.block(it))
+            .find(|it| it.kind == kind)
+            .unwrap()
+            .first_slot
+    };
+    let slots = start(PhaseKind::Pool)..start(PhaseKind::Spread) + 10;
+    for (slot, &other) in slots.step_by(2).zip(roots[1..5].iter().cycle()) {
+        let run = sim.play_run(&mut Silenced(vec![(roots[0], slot), (other, slot)]));
+        let members = |id| Some(decision(&sim, id, run)?.result["count"].clone());
+        let all = (scenario.rovers().into_iter()).all(|id| members(id) == Some(json!(60)));
+        assert!(all, "from slot {slot}");
     }
 }
 
 #[test]
-fn a_guard_that_loses_half_of_its_frames_takes_that_for_no_gap() {
-    let scenario = without_spares(canyon_in(FenceLayout::Floor, 150, 3_000.0, 1));
-    let is_guard = |id: &StationId| scenario.stations[usize::from(*id)].duty == Some(Guard);
-    let weak = central(&scenario)
-        .into_iter()
-        .filter(is_guard)
-        .nth(4)
-        .unwrap();
+fn a_relay_at_the_centre_that_loses_half_of_its_frames_splits_no_run() {
+    let scenario = canyon(300, 7_500.0, 1);
     let mut sim = fleet(&scenario);
-    impair(&mut sim, &scenario, |a, b| {
-        0.5 * f64::from([a, b].contains(&weak))
-    });
-    let is_late = |_: &u32| {
-        let mut last_spread = LastSpread::default();
-        sim.play_run(&mut last_spread);
-        last_spread.0
-    };
-    let late = (0..40).filter(is_late).count();
-    assert!(late <= 2, "{late} runs took the second attempt");
-}
-
-/// A deputy that took over from it would lack some entries, and spread a second motion.
-#[test]
-fn a_second_root_that_loses_half_of_its_frames_splits_no_run() {
-    let recipe = CanyonRecipe {
-        length_m: 11_250.0,
-        ..CanyonRecipe::new(300)
-    };
-    let mut scenario = Scenario::new(generate::class(300), 250.0, vec![Place::default(); 300]);
-    scenario.set_ground(Some(recipe.ground()));
-    scenario.lay_fence(FenceLayout::Floor).unwrap();
-    generate::scatter(&mut scenario, 1, 1);
-    let (mut sim, weak) = (fleet(&scenario), central(&scenario)[1]);
-    (0..2).for_each(|_| _ = sim.play_run(&mut ()));
-    impair(&mut sim, &scenario, |a, b| {
-        0.5 * f64::from([a, b].contains(&weak))
-    });
-    for _ in 0..20 {
-        let run = sim.play_run(&mut ());
-        let commits = (0..300).filter_map(|id| decision(&sim, id, run));
-        assert_eq!(commits.count(), 300, "run {run}");
+    for &weak in &central(&scenario)[..5] {
+        impair(&mut sim, &scenario, |a, b| {
+            0.5 * f64::from([a, b].contains(&weak))
+        });
+        for _ in 0..4 {
+            let run = sim.play_run(&mut ());
+            let commits = (0..300).filter_map(|id| decision(&sim, id, run));
+            assert_eq!(commits.count(), 300, "run {run}");
+        }
     }
 }
 
-/// The class has room for about half of these tallies, and on each side of the centre one relay has to
-/// pass all of them on.
+/// The class has room for about half of these tallies.
 #[test]
 fn a_motion_of_nearly_twice_its_room_crosses_a_thinned_fence() {
-    for layout in [FenceLayout::Sides, FenceLayout::Floor] {
-        let mut scenario = canyon_in(layout, 400, 8_000.0, 1);
-        let map = scenario.fence_map().unwrap().unwrap();
-        let id = |relay: usize| map.fence().relays[relay].id;
-        let is_whole = |up: &[usize]| {
-            let links = up
-                .iter()
-                .flat_map(|&a| map.links(a).iter().map(move |&b| (id(a), id(b))));
-            let ids = Vec::from_iter(up.iter().map(|&it| id(it)));
-            joined_to_quorum(1, &ids, links).len() == up.len()
-        };
-        let mut up = Vec::from_iter(0..map.shape().relays);
-        for &relay in &map.by_rank()[12..32] {
-            let fewer = Vec::from_iter(up.iter().copied().filter(|&it| it != relay));
-            up = if is_whole(&fewer) { fewer } else { up };
-        }
-        let is_served = |&id: &StationId| {
-            map.is_served(scenario.stations[usize::from(id)].place, |it| {
-                up.contains(&it)
-            })
-        };
-        let (served, mut down): (Vec<_>, Vec<_>) =
-            scenario.rovers().into_iter().partition(is_served);
-        down.extend(
-            (0..map.shape().relays)
-                .filter(|it| !up.contains(it))
-                .map(id),
-        );
-        let [mut fitting, mut overlong] = [11, 7].map(|bits| {
-            scenario.class.input_bits = bits;
-            let mut sim = fleet(&scenario);
-            down.iter().for_each(|&id| sim.crash(id));
-            sim
-        });
-        counted(&mut fitting, &served);
-        overlong.play_run(&mut ());
-        let report = overlong.node(served[0]).unwrap().status().last_run;
-        assert_eq!(report.unwrap().stall, Some(Stall::MotionTooLong));
-    }
+    let mut scenario = canyon(400, 7_500.0, 1);
+    let down = Vec::from_iter(central(&scenario).into_iter().skip(6).step_by(7));
+    let [(mut fitting, served), (mut overlong, _)] = [11, 7].map(|bits| {
+        scenario.class.input_bits = bits;
+        served_without(&scenario, &down)
+    });
+    counted(&mut fitting, &served);
+    overlong.play_run(&mut ());
+    let report = overlong.node(served[0]).unwrap().status().last_run;
+    assert_eq!(report.unwrap().stall, Some(Stall::MotionTooLong));
 }
 
 #[test]
@@ -442,30 +359,18 @@ fn entries_go_round_a_listener_that_sends_or_hears_badly() {
     counts_behind_a_weak_listener(0.7, 25, 1);
 }
 
-/// It is heard too often, and hears too much, for anyone to be stranded in time.
 #[test]
 fn entries_pass_a_listener_that_loses_half_of_its_frames() {
     counts_behind_a_weak_listener(0.5, 40, 0);
 }
 
-/// On a straight `floor`, a listener can be the only relay that is nearer the root than the next.
 fn counts_behind_a_weak_listener(loss: f64, runs: usize, percent_missed: usize) {
-    let recipe = CanyonRecipe {
-        length_m: 2_500.0,
-        ..CanyonRecipe::new(60)
-    };
-    let mut scenario = recipe.generate(1).unwrap().scenario;
-    scenario.lay_fence(FenceLayout::Floor).unwrap();
-    let (map, rovers) = (scenario.fence_map().unwrap().unwrap(), scenario.rovers());
-    let listeners = (map.by_rank().iter()).filter(|&&it| map.colour(it).is_some());
-    for &listener in listeners.skip(1).take(2) {
-        let weak = map.fence().relays[listener].id;
-        let is_served = |&id: &StationId| {
-            map.is_served(scenario.stations[usize::from(id)].place, |it| {
-                it != listener
-            })
-        };
-        let owed = Vec::from_iter(rovers.iter().copied().filter(is_served));
+    let scenario = canyon(60, 3_000.0, 1);
+    let duty = |id: StationId| scenario.stations[usize::from(id)].duty;
+    let mut listeners = central(&scenario);
+    listeners.retain(|&id| duty(id) == Some(FenceDuty::Listener));
+    for &weak in &listeners[1..3] {
+        let owed = served(&scenario, &[weak]);
         for is_deaf in [false, true] {
             let (mut sim, mut missed) = (fleet(&scenario), 0);
             let is_weak = |from, to| weak == if is_deaf { to } else { from };
@@ -487,13 +392,17 @@ fn counts_behind_a_weak_listener(loss: f64, runs: usize, percent_missed: usize) 
 
 #[test]
 fn a_few_rovers_commit_although_half_of_a_long_fence_is_down() {
-    let mut scenario = canyon(4, 40_000.0, 4);
+    let mut scenario = canyon(4, 30_000.0, 4);
     let relays = relays(&scenario);
-    let camp = scenario.fence_map().unwrap().unwrap();
-    let listeners = (0..camp.shape().relays).filter(|&it| camp.colour(it).is_some());
-    let mut places = Vec::from_iter(listeners.map(|it| camp.place(it)));
-    places.sort_by(|a, b| a.x_m.total_cmp(&b.x_m));
-    (scenario.stations[..4].iter_mut()).for_each(|it| it.place = places[8]);
+    let mut listeners = relays
+        .iter()
+        .map(|&id| scenario.stations[usize::from(id)].clone());
+    let camp = listeners
+        .by_ref()
+        .skip(8)
+        .find(|it| it.duty == Some(FenceDuty::Listener));
+    let camp = camp.unwrap().place;
+    (scenario.stations[..4].iter_mut()).for_each(|it| it.place = camp);
     let mut sim = fleet(&scenario);
     relays[relays.len() / 2..]
         .iter()
@@ -504,11 +413,10 @@ fn a_few_rovers_commit_although_half_of_a_long_fence_is_down() {
 
 #[test]
 fn a_long_floor_commits_although_every_link_loses_a_fifth() {
-    let mut scenario = CanyonRecipe::new(800).generate(1).unwrap().scenario;
-    scenario.lay_fence(FenceLayout::Floor).unwrap();
-    let (map, mut sim) = (scenario.fence_map().unwrap().unwrap(), fleet(&scenario));
-    let down = (25..map.shape().relays).step_by(50);
-    down.for_each(|it| sim.crash(map.fence().relays[it].id));
+    let scenario = canyon(800, 30_000.0, 1);
+    let mut sim = fleet(&scenario);
+    let down = relays(&scenario).into_iter().skip(25).step_by(50);
+    down.for_each(|id| sim.crash(id));
     let commits = |sim: &mut Sim| {
         let run = sim.play_run(&mut ());
         (0..800).filter_map(|id| decision(sim, id, run)).count()
@@ -522,11 +430,9 @@ fn a_long_floor_commits_although_every_link_loses_a_fifth() {
     );
 }
 
-/// The set of voters takes eight frames here, each of which must cross half of the fence.
 #[test]
 fn the_count_finds_a_narrow_quorum_on_a_long_floor_with_poor_links() {
-    let mut scenario = CanyonRecipe::new(800).generate(1).unwrap().scenario;
-    scenario.lay_fence(FenceLayout::Floor).unwrap();
+    let scenario = canyon(800, 30_000.0, 1);
     let mut sim = fleet(&scenario);
     (0..800).step_by(3).for_each(|id| sim.crash(id));
     impair(&mut sim, &scenario, |_, _| 0.2);

@@ -139,11 +139,14 @@ impl Relay {
             }
             Stage::Locks => self.lock.iter_mut().for_each(Lock::lock),
             Stage::Launch => {
-                if let Some((lock, text)) = self.lock.zip(self.draft.take())
-                    && lock.best().is_some_and(|it| it.merit == self.merit)
-                {
-                    self.duty.make_author();
-                    if matches!(text, Text::Report(_)) || lock.chosen() == Some(text.digest()) {
+                if let Some((lock, text)) = self.lock.zip(self.draft.take()) {
+                    let is_author = lock.best().is_some_and(|it| it.merit == self.merit);
+                    if is_author {
+                        self.duty.make_author();
+                    }
+                    // Deputies mostly have one draft, so their turns can make up for a dead author's.
+                    let is_chosen = lock.chosen() == Some(text.digest());
+                    if is_chosen || is_author && matches!(text, Text::Report(_)) {
                         self.spread.propose(text, block.body_len);
                     }
                 }
