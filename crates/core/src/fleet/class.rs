@@ -82,6 +82,8 @@ pub struct FenceShape {
     pub shape: Shape,
     /// Those of its stations that are parked rovers.
     pub parked: usize,
+    /// The ids of relays that have retired, for which a run has no room.
+    pub retired: usize,
 }
 
 /// All that is public about a fleet. [`Timing`](crate::Timing) follows from it alone.
@@ -152,8 +154,15 @@ impl Class {
     pub fn set_fence(&mut self, layout: &Layout, roles: &[Role]) {
         let stations = layout.fence().stations.iter();
         let parked = stations.filter(|it| roles.get(usize::from(it.id)) == Some(&Role::Rover));
-        let (shape, parked) = (layout.shape(), parked.count());
-        (self.schedule, self.fence) = (ScheduleKind::Cells, Some(FenceShape { shape, parked }));
+        // A roster does not say what a retired id was, but rovers come first and relays in a row.
+        let rows = roles.split(|&it| it == Role::Rover).skip(1);
+        let ids = rows.flat_map(|row| row.iter().skip_while(|&&it| it != Role::Relay));
+        self.schedule = ScheduleKind::Cells;
+        self.fence = Some(FenceShape {
+            shape: layout.shape(),
+            parked: parked.count(),
+            retired: ids.filter(|&&it| it == Role::Retired).count(),
+        });
     }
 
     /// Makes room for what `algorithm` puts into a run.
@@ -171,11 +180,11 @@ impl Class {
         motion_room(self.rovers(), self.input_bits, self.order_bytes) + self.state_bytes
     }
 
-    /// The stations that are no relays, whether or not they are retired.
+    /// The rovers, whether or not they are retired.
     pub fn rovers(&self) -> usize {
         let relays = self
             .fence
-            .map_or(0, |it| it.shape.stations.saturating_sub(it.parked));
+            .map_or(0, |it| it.shape.stations.saturating_sub(it.parked) + it.retired);
         self.stations.saturating_sub(relays)
     }
 }

@@ -26,6 +26,7 @@ fn fleet_saving_in(save_ms: u64, radio: RadioRate) -> PublicFleet {
             colours: 4,
             roll_len: 6,
             parked: 0,
+            retired: 0,
             spares: 0,
             listener_spares: 0,
         }),
