@@ -48,7 +48,7 @@ impl FenceSummary {
     pub(crate) fn of(scenario: &Scenario, fence: &Fence, prices: Vec<Price>) -> Self {
         let (terrain, has_floor) = (scenario.terrain(), scenario.has_floor());
         let unserved = terrain.unserved(fence);
-        let corners = unserved.outlines().flatten().collect();
+        let corners = unserved.outlines().flatten();
         let places = one_for_each_neighbourhood(corners, |&it| it, scenario.range_m);
         let walk = scenario.walking_order();
         let relays = scenario.ids_of(Role::Relay).len();
