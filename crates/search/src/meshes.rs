@@ -131,15 +131,15 @@ fn straight_fence(length_m: f64) -> Fence {
             y_m,
         })
     };
-    let listeners = row(-100.0, length_m + 100.0, 150.0, 0.0).zip((0..12).cycle().map(Some));
-    let sides = [-600.0, 600.0].map(|y_m| row(-100.0, length_m + 100.0, 450.0, y_m));
-    let ends = [-200.0, 200.0].map(|y_m| row(-600.0, length_m + 600.0, f64::MAX, y_m));
+    // With fewer than four listeners a guard would have to call, from too far.
+    let spacing_m = (length_m / 3.0 + 70.0).min(180.0);
+    let listeners = row(-100.0, length_m + 100.0, spacing_m, 0.0).zip((0..12).cycle().map(Some));
+    let sides = [-650.0, 650.0].map(|y_m| row(-300.0, length_m + 300.0, 600.0, y_m));
+    let ends = [-300.0, 300.0].map(|y_m| row(-700.0, length_m + 700.0, 1e9, y_m));
     let guards = sides.into_iter().chain(ends).flatten().map(|it| (it, None));
     let stations = (0..).zip(listeners.chain(guards));
-    Fence::new(
-        Design::default(),
-        Vec::from_iter(stations.map(|(id, (place, colour))| Station::new(id, place, colour))),
-    )
+    let stations = stations.map(|(id, (place, colour))| Station::new(id, place, colour));
+    Fence::new(Design::default(), stations.collect())
 }
 
 /// The ids of a fence's stations, from its centre outward.
