@@ -64,10 +64,6 @@ pub struct Host<S = MemoryStore> {
     pub keys: Keys,
     /// How the store's writes go from now on.
     pub disk: Disk,
-    /// The readings of the clock that its algorithm takes, on a fence.
-    pub algorithm_blocks: u32,
-    /// Those that it has taken so far.
-    worked_blocks: u32,
     /// What it has reported, until someone takes that.
     pub events: Vec<Event>,
     /// The write in flight, and the blocks that it has waited.
@@ -101,8 +97,6 @@ impl<S: Store> Host<S> {
             store,
             keys,
             disk: Disk::default(),
-            algorithm_blocks: 0,
-            worked_blocks: 0,
             events: Vec::new(),
             writing: None,
             salt,
@@ -176,13 +170,7 @@ impl<S: Store> Host<S> {
 
     /// Shows it a clock. Returns whether it would go on the air.
     pub fn advance(&mut self, time: Time) -> bool {
-        if self.worked_blocks < self.algorithm_blocks && self.node.work_due(time).is_some() {
-            self.worked_blocks += 1;
-            self.on_air = self.call(|node, _| node.keep_air(time)).is_some();
-        } else {
-            self.worked_blocks = 0;
-            self.on_air = self.call(|node, _| node.advance(time)) == Some(true);
-        }
+        self.on_air = self.call(|node, _| node.advance(time)) == Some(true);
         self.on_air
     }
 

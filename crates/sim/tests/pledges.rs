@@ -1,5 +1,5 @@
-//! Only a loss of power changes what a fixed station has promised to play, and nothing that a rover, an
-//! algorithm or a disk does changes its plans at all.
+//! Only a loss of power changes what a fixed station has promised to play, and nothing that a rover
+//! or a disk does changes its plans at all.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -111,9 +111,9 @@ fn a_relay_that_dies_with_its_answer_still_covers_and_one_that_starts_too_late_d
 }
 
 #[test]
-fn no_relays_plan_follows_from_a_rover_an_algorithm_or_a_disk() {
+fn no_relays_plan_follows_from_a_rover_or_a_disk() {
     let sound = play(3, |_, _| {});
-    let upsets: [fn(&mut Sim, StationId); 6] = [
+    let upsets: [fn(&mut Sim, StationId); 5] = [
         |sim, id| sim.cut_power(id % ROVERS),
         |sim, id| {
             sim.medium()
@@ -122,7 +122,6 @@ fn no_relays_plan_follows_from_a_rover_an_algorithm_or_a_disk() {
         |sim, id| _ = sim.submit(id % ROVERS, 0, &Input::add(1 << 20)),
         |sim, id| sim[id].disk = Disk::new(1_000, None),
         |sim, id| sim[id].disk = Disk::new(0, Some(WriteFault::Lost)),
-        |sim, id| sim[id].algorithm_blocks = 5 * u32::from(id),
     ];
     for (nth, upset) in upsets.into_iter().enumerate() {
         let all = || (0..ROVERS).chain(relays());

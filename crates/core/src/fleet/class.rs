@@ -182,9 +182,9 @@ impl Class {
 
     /// The rovers, whether or not they are retired.
     pub fn rovers(&self) -> usize {
-        let relays = self
-            .fence
-            .map_or(0, |it| it.shape.stations.saturating_sub(it.parked) + it.retired);
+        let relays = self.fence.map_or(0, |it| {
+            it.shape.stations.saturating_sub(it.parked) + it.retired
+        });
         self.stations.saturating_sub(relays)
     }
 }

@@ -1,22 +1,12 @@
 //! A station's plans on a fence, and what keeps a fixed station's the same whatever befalls it.
 
-use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::{Event, Node};
-use crate::book::Motion;
+use super::Node;
 use crate::fence::{Gauges, Index};
 use crate::fleet::hash;
 use crate::storage::store::{encode, load};
 use crate::{Plan, Record, Store, Time};
-
-/// How a run stood as it ended.
-#[derive(Clone)]
-pub(super) struct Ending {
-    pub motion: Option<Arc<Motion>>,
-    pub is_decided: bool,
-    pub heard_copy: bool,
-}
 
 /// Gauges, and a hash of the fence and the place that they were measured for.
 pub type Measured = ([u8; 32], Gauges);
@@ -26,7 +16,7 @@ impl Node {
     /// fixed station [pledges](crate::Timing::pledge) in that block. With none it sleeps. The station
     /// must have heard the frames of all earlier blocks before it advanced.
     pub fn plan(&self, block: u64) -> Option<Plan> {
-        let Time::At { slot, .. } = self.air_time().filter(|_| self.in_step)? else {
+        let Time::At { slot, .. } = self.now.filter(|_| self.in_step)? else {
             return None;
         };
         let timing = self.fleet.timing();
@@ -43,62 +33,10 @@ impl Node {
         )
     }
 
-    /// Follows the clock on a fence in place of [`advance`](Self::advance), while [work](Self::work_due) is
-    /// out. The station plays later runs as it would have, but enters none. An algorithm's time depends
-    /// on the inputs, so no fixed station's plan may wait for it.
-    pub fn keep_air(&mut self, time: Time) {
-        if self.fleet.fence().is_some() && self.work_due(time).is_none() {
-            self.advance(time);
-        }
-        let Time::At { run, slot } = time else {
-            return;
-        };
-        if self.fleet.fence().is_none() || self.playing.is_none_or(|it| run <= it) {
-            return;
-        }
-        let is_new_run = self.air_time().and_then(Time::run) != Some(run);
-        if !self.step_to(time) {
-            return;
-        }
-        (self.frozen, self.ahead) = (self.ending(), Some(time));
-        if let Some(carrier) = &mut self.carrier {
-            if is_new_run {
-                carrier.end_run();
-                carrier.start_run(&self.keys, false);
-            }
-            if slot < self.fleet.timing().guard_slot {
-                carrier.advance(slot);
-            }
-        }
-    }
-
     /// A rover's seats in the run under way, for a checker: each listener, the salt of its start, and the
     /// seat's number, or None for the cell's parcels.
     pub fn seats(&self) -> Vec<(Index, u64, Option<usize>)> {
         self.active().map(|it| it.seats()).unwrap_or_default()
-    }
-
-    /// Moves the keys on to `time`, and returns whether the station is in step with it.
-    pub(super) fn step_to(&mut self, time: Time) -> bool {
-        let keys_run = self.keys.run();
-        self.in_step = Some(time) >= self.air_time().max(self.account.saved_at())
-            && match time.run() {
-                Some(run) => self.keys.advance_to(run),
-                None => keys_run == 0,
-            };
-        (self.events).extend((self.keys.run() != keys_run).then_some(Event::KeysAdvanced));
-        self.in_step
-    }
-
-    /// How the run that the station has yet to close stands.
-    pub(super) fn ending(&self) -> Option<Ending> {
-        self.frozen.clone().or_else(|| {
-            self.active().map(|it| Ending {
-                motion: it.motion().cloned(),
-                is_decided: it.is_decided(),
-                heard_copy: it.has_foreign_own_entry(),
-            })
-        })
     }
 
     /// The end of any pledge that an earlier start of a fixed station may have given by `time`. Rovers
@@ -120,11 +58,7 @@ impl Node {
     }
 
     pub(super) fn is_held_off(&self) -> bool {
-        self.air_time() < self.held_off_until
-    }
-
-    fn air_time(&self) -> Option<Time> {
-        self.ahead.or(self.now)
+        self.now < self.held_off_until
     }
 
     /// What a fixed station had measured by the end of its last run. It saves that by itself.

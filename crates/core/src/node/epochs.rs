@@ -84,9 +84,7 @@ impl Node {
             now: own_now,
             in_step,
             carrier,
-            ahead,
             held_off_until,
-            frozen: _,
             account: _,
             playing: _,
             motion_saved: _,
@@ -99,7 +97,7 @@ impl Node {
             unpublished: _,
             events: _,
         } = self;
-        (*carrier, *ahead, *held_off_until) = (carrier_of(&next, *id, salt), None, None);
+        (*carrier, *held_off_until) = (carrier_of(&next, *id, salt), None);
         (*fleet, *own_keys, *own_salt) = (next, keys, salt);
         (*own_now, *in_step) = (now, false);
         self.load_carrier(recent);
@@ -150,9 +148,7 @@ impl Node {
             salt: _,
             in_step: _,
             carrier: _,
-            ahead: _,
             held_off_until: _,
-            frozen: _,
             playing: _,
             // No clock moves these.
             id: _,

@@ -10,7 +10,6 @@ use alloc::collections::VecDeque;
 use alloc::sync::Arc;
 use core::hash::{Hash, Hasher};
 
-use self::air::Ending;
 use self::status::{Event, NodeStatus};
 use self::work::Worked;
 use crate::account::Account;
@@ -56,11 +55,8 @@ pub struct Node {
     account: Account,
     /// None for a station that only sends filler.
     carrier: Option<Box<dyn Carrier>>,
-    /// The run that the station is in, until it closes.
+    /// The run that the carrier is in.
     playing: Option<Run>,
-    /// How that run ended and where the carrier is, while that has [gone on](Self::keep_air) to a later one.
-    frozen: Option<Ending>,
-    ahead: Option<Time>,
     /// When this start may go on the air, once it has read a clock.
     held_off_until: Option<Time>,
     /// The last run whose motion has gone to the disk.
@@ -86,14 +82,7 @@ pub struct Node {
 /// so that a model checker can tell when two histories have met.
 impl Hash for Node {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (
-            self.id,
-            self.now,
-            self.in_step,
-            self.ahead,
-            self.is_held_off(),
-        )
-            .hash(state);
+        (self.id, self.now, self.in_step, self.is_held_off()).hash(state);
         (&self.account, self.playing, &self.unpublished).hash(state);
         (self.motion_saved == self.playing).hash(state);
         (self.playing.is_some_and(|run| self.is_vote_overdue(run))).hash(state);
@@ -126,8 +115,6 @@ impl Node {
             now: None,
             in_step: false,
             playing: None,
-            frozen: None,
-            ahead: None,
             held_off_until: None,
             motion_saved: None,
             is_motion_early: false,
@@ -171,8 +158,17 @@ impl Node {
     /// Follows the radio's clock. Returns whether the station is in step, and so may go on the
     /// air: a clock behind its last reading, its disk or its keys means silence.
     pub fn advance(&mut self, time: Time) -> bool {
-        if !self.step_to(time) {
+        let keys_run = self.keys.run();
+        self.in_step = Some(time) >= self.now.max(self.account.saved_at())
+            && match time.run() {
+                Some(run) => self.keys.advance_to(run),
+                None => keys_run == 0,
+            };
+        if !self.in_step {
             return false;
+        }
+        if self.keys.run() != keys_run {
+            self.events.push_back(Event::KeysAdvanced);
         }
         if self.held_off_until.is_none() {
             self.held_off_until = Some(self.end_of_earlier_pledge(time));
@@ -300,7 +296,6 @@ impl Node {
         }
         if let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing)
             && saved.cargo.vote == Some(run)
-            && self.frozen.is_none()
         {
             carrier.cast_vote();
         }

@@ -2,7 +2,7 @@
 
 use alloc::sync::Arc;
 
-use super::{Ending, Event, Node, Worked};
+use super::{Event, Node, Worked};
 use crate::account::Decided;
 use crate::book::Motion;
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
@@ -31,12 +31,8 @@ impl Node {
         // The slot alone cannot tell, since an upgrade may change the length of a run.
         let may_have_outcome = self.ended_before_boot == Some(run)
             || under_way_at_boot && slot >= self.fleet.timing().guard_slot;
-        let ahead = self.ahead.take().and_then(Time::run);
         if let Some(carrier) = self.carrier.as_mut().filter(|_| !may_have_outcome) {
-            if ahead != Some(run) {
-                ahead.inspect(|_| carrier.end_run());
-                carrier.start_run(&self.keys, under_way_at_boot);
-            }
+            carrier.start_run(&self.keys, under_way_at_boot);
             self.playing = Some(run);
             // This reading closes the run too, so no driver could rehearse it away from the node.
             self.worked = (slot >= self.fleet.timing().guard_slot).then(Worked::default);
@@ -54,9 +50,7 @@ impl Node {
 
     /// Enters a rover, and saves the run's motion, as each falls due.
     pub(super) fn take_part(&mut self) {
-        let playing = self
-            .playing
-            .filter(|_| self.fleet.is_rover(self.id) && self.frozen.is_none());
+        let playing = self.playing.filter(|_| self.fleet.is_rover(self.id));
         let Some((carrier, run)) = self.carrier.as_mut().zip(playing) else {
             return;
         };
@@ -82,19 +76,12 @@ impl Node {
         // A commit is told only once it is saved, and this disk would not save it by the deadline.
         let is_disk_late = self.playing.is_some_and(|run| self.is_vote_overdue(run));
         let settled = self.playing.and_then(|_| self.settle());
-        let (Some(ending), Some(carrier), Some(run)) =
-            (self.ending(), &mut self.carrier, self.playing.take())
-        else {
+        let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing.take()) else {
             return;
         };
-        let Ending {
-            motion,
-            is_decided,
-            heard_copy,
-        } = ending;
-        if self.frozen.take().is_none() {
-            carrier.end_run();
-        }
+        let (motion, is_decided) = (carrier.motion().cloned(), carrier.is_decided());
+        let heard_copy = carrier.has_foreign_own_entry();
+        carrier.end_run();
         let memos = settled.as_ref().map(|it| it.memos).unwrap_or_default();
         let (book, decision) = settled.map(|it| (Arc::new(it.book), it.decision)).unzip();
         let decision = decision.flatten();

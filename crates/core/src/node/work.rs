@@ -90,7 +90,7 @@ impl Node {
         Work {
             fleet: self.fleet.clone(),
             id: self.id,
-            motion: self.ending().and_then(|it| it.motion),
+            motion: self.active().and_then(|it| it.motion().cloned()),
             book: self.account.book.clone(),
         }
     }

@@ -226,32 +226,6 @@ fn after_an_abort_a_rover_knows_how_many_were_heard_and_how_far() {
     );
 }
 
-#[test]
-fn rovers_whose_algorithm_outlasts_a_period_miss_runs_and_lose_nothing() {
-    let scenario = canyon(20, 1_000.0, 1);
-    let (mut sim, rovers) = (fleet(&scenario), scenario.rovers());
-    let blocks = sim.fleet().timing().blocks_per_run() as u32;
-    counted(&mut sim, &rovers);
-    (0..5).for_each(|id| sim[id].algorithm_blocks = blocks * (u32::from(id) + 2) / 3);
-    for _ in 0..4 {
-        let run = sim.play_run(&mut ());
-        let told = decision(&sim, 19, run).unwrap();
-        let members = rovers.iter().filter(|it| !told.excluded.contains(it));
-        assert_eq!(
-            told.result["sum"],
-            members.map(|&id| u64::from(tally(id))).sum::<u64>()
-        );
-        assert_eq!(
-            told.excluded.contains(&4),
-            (2..4).contains(&run),
-            "run {run}"
-        );
-    }
-    (0..5).for_each(|id| sim[id].algorithm_blocks = 0);
-    counted(&mut sim, &rovers);
-    assert_eq!(decision(&sim, 4, 1), decision(&sim, 19, 1));
-}
-
 /// Restarts every rover, wipes some, and gives each one more. Returns the runs until all count.
 fn runs_to_recover(scenario: &Scenario, tally_bits: u32) -> Run {
     let mut sim = Sim::new(&player::setup(scenario, Arc::new(Census), 1).unwrap());
