@@ -45,6 +45,7 @@ pub use carrier::thin::{self as thin_carrier};
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, erasing_stack, insecure_secret};
 pub use crypto::seal::Seal;
+pub use crypto::square::Square;
 pub use fence::{
     Direction, DownRelay, Fence, FenceCells, FenceDuty, FenceError, FenceMap, FenceRelay,
     FenceShape, FoundTurns, MAX_SPARES, PATH_LOSS_EXPONENT, Spare, Spares, Stretch, Upkeep,

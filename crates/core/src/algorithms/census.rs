@@ -28,6 +28,8 @@ pub(super) const FOLLOWS: &str = "follows";
 
 pub(crate) const TALLY_FIELD: &str = "tally";
 
+const TERM_FIELD: &str = "term";
+
 const TALLY: usize = 0;
 const PRIORITY: usize = 1;
 const TERM: usize = 2;
@@ -53,7 +55,7 @@ impl Algorithm for Census {
         vec![
             Field::new(TALLY_FIELD, FieldKind::Tally, 32),
             Field::new("priority", FieldKind::Reading, 7),
-            Field::new("term", FieldKind::Memo, 32),
+            Field::new(TERM_FIELD, FieldKind::Memo, 32),
         ]
     }
 
@@ -99,6 +101,13 @@ impl Algorithm for Census {
             0
         }
     }
+}
+
+/// The place of the census's term among `fields`, if the census is among the algorithms with these `needs`.
+/// A term is 0, or follows from its rover's last commit.
+pub(crate) fn term_field(fields: &[Field], needs: &Needs) -> Option<usize> {
+    let place = fields.iter().position(|it| it.name == TERM_FIELD);
+    place.filter(|_| needs.states.iter().any(|it| it == CENSUS))
 }
 
 /// The members with at least half the highest priority.

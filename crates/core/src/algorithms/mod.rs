@@ -19,7 +19,7 @@ use serde_json::Value;
 
 pub use self::catalog::Catalog;
 pub use self::census::Census;
-pub(crate) use self::census::{RELAYS_DOWN, TALLY_FIELD};
+pub(crate) use self::census::{RELAYS_DOWN, TALLY_FIELD, term_field};
 pub use self::field::{Field, FieldKind, MAX_FIELDS};
 pub(crate) use self::field::{Values, by_field, places, rearranged, shown};
 pub(crate) use self::orders::{BID_BITS, BID_FIELD, MAX_ORDER_BYTES};
@@ -99,6 +99,16 @@ pub trait Algorithm: Send + Sync {
 fn filled_bits(fields: &[Field]) -> usize {
     let filled = fields.iter().filter(|it| it.kind != FieldKind::Memo);
     filled.map(|it| it.bits as usize).sum()
+}
+
+/// The bits that each of `fields` takes in a sealed row. A bid travels in the open.
+pub(crate) fn sealed_widths(fields: &[Field], needs: &Needs) -> Vec<u32> {
+    let width = |(place, field): (usize, &Field)| match field.bits {
+        _ if Some(place) == term_field(fields, needs) => 1,
+        _ if needs.order_bytes > 0 && field.name == BID_FIELD => 0,
+        bits => bits,
+    };
+    fields.iter().enumerate().map(width).collect()
 }
 
 /// The number in a `name` of the form `head[:NUMBER]`. None if the name has another head.

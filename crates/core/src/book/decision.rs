@@ -1,11 +1,13 @@
 //! A run's decision, and the form in which it is passed on.
 
+use alloc::string::ToString;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::StationId;
+use crate::algorithms::RELAYS_DOWN;
 use crate::basics::set::StationSet;
 use crate::fleet::lengths::room::MAX_RESULT_LEN;
 
@@ -24,6 +26,34 @@ impl Decision {
     pub(crate) fn is_storable(&self) -> bool {
         let nested = serde_json::to_vec(&[[[self]]]).expect("plain data");
         serde_json::from_slice::<Value>(&nested).is_ok()
+    }
+
+    /// The bytes to add to its packed form, so that its length shows no number's digits.
+    pub(crate) fn padding(&self) -> usize {
+        let len = serde_json::to_vec(&self.result).expect("plain data").len();
+        let widest = (len + missing_digits(&self.result)).next_multiple_of(PADDING_STEP);
+        // Postcard writes the length first, seven bits to a byte.
+        let packed = |len: usize| len + len.ilog2() as usize / 7;
+        packed(widest) - packed(len)
+    }
+}
+
+const PADDING_STEP: usize = 64;
+
+/// No sum of tallies has more.
+const MOST_DIGITS: usize = 14;
+
+/// By how much the numbers, booleans and nulls in `value` fall short of the longest.
+fn missing_digits(value: &Value) -> usize {
+    match value {
+        Value::Array(items) => items.iter().map(missing_digits).sum(),
+        Value::Object(items) => {
+            let secret = items.iter().filter(|it| it.0 != RELAYS_DOWN);
+            secret.map(|it| missing_digits(it.1)).sum()
+        }
+        Value::String(_) => 0,
+        _ if value.is_f64() => (2 * MOST_DIGITS).saturating_sub(value.to_string().len()),
+        _ => MOST_DIGITS.saturating_sub(value.to_string().len()),
     }
 }
 

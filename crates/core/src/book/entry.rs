@@ -144,7 +144,7 @@ impl Entry {
         self
     }
 
-    fn full_bits(&self, fields: &[Field], run: Run) -> usize {
+    pub(super) fn full_bits(&self, fields: &[Field], run: Run) -> usize {
         let lags = self.lags(run).into_iter().zip([u32::BITS, COMMIT_LAG_BITS]);
         let values = self.values.into_iter().zip(fields.iter().map(|it| it.bits));
         let numbers = lags.chain(values.filter(|_| has_values(self.claim)));
@@ -153,7 +153,7 @@ impl Entry {
     }
 }
 
-fn has_values(claim: Option<Claim>) -> bool {
+pub(super) fn has_values(claim: Option<Claim>) -> bool {
     claim.is_none_or(|it| it.basis.is_some())
 }
 

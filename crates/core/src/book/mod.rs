@@ -7,6 +7,7 @@
 mod bytes;
 pub(crate) mod claim;
 pub(crate) mod decision;
+mod desk;
 pub(crate) mod entry;
 pub(crate) mod handovers;
 mod motion;
@@ -14,9 +15,13 @@ pub(crate) mod order_id;
 pub(crate) mod orders;
 mod quorum;
 pub(crate) mod rows;
+mod sealed;
 mod settle;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod tests_of_sealing;
+mod veil;
 
 use alloc::collections::BTreeMap;
 use alloc::string::String;
@@ -24,12 +29,14 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::desk::Desk;
 pub(crate) use self::entry::{Caveat, Entry};
 use self::handovers::Handover;
 pub(crate) use self::motion::{Motion, Papers, WhyNot};
 pub(crate) use self::orders::Bundle;
 use self::orders::Dispatch;
 use self::rows::{Row, Rows};
+pub(crate) use self::veil::Veil;
 use crate::{Field, Fleet, Run, StationId};
 
 /// Names a motion or a table.

@@ -9,6 +9,7 @@ use super::entry::clear;
 use super::handovers;
 use super::orders::{self, Letter, bid_field};
 use super::rows::{Name, Row, RowSalt};
+use super::sealed::Standing;
 use super::{Book, Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, count, is_current};
 use crate::basics::set::StationSet;
 use crate::wire::mix::mix;
@@ -82,7 +83,26 @@ impl Motion {
         Ok(short(bits.unwrap_or(0)))
     }
 
-    fn with_first_salts_of(&self, base: &Book, bits: u32) -> Self {
+    /// Lays the entries of `run` on their base, and puts off all but so many `claims`.
+    pub(super) fn draft_granting(
+        fleet: &Fleet,
+        run: Run,
+        papers: Papers<'_>,
+        claims: usize,
+    ) -> Result<Self, WhyNot> {
+        let head = Motion::draft(fleet, run, papers, usize::MAX)?.book.head;
+        let entries = papers.base.admit(fleet, run, papers.entries)?;
+        Ok(Motion::lay(
+            fleet,
+            head,
+            &entries,
+            papers,
+            Cut::Nothing,
+            claims,
+        ))
+    }
+
+    pub(super) fn with_first_salts_of(&self, base: &Book, bits: u32) -> Self {
         let mut motion = self.clone();
         motion.book.rows.shorten_first_salts(&base.rows, bits);
         motion
@@ -249,7 +269,8 @@ impl Motion {
             adopted_runs: adopted_runs(fleet, base, head, entries),
             handovers,
         };
-        orders::confirm(fleet, &mut book.dispatches, entries);
+        let standings = Vec::from_iter(entries.iter().map(|(id, it)| (*id, Standing::of(it))));
+        orders::confirm(fleet, &mut book.dispatches, &standings);
         let mut letters = letters(fleet, &book, papers);
         if is_brief {
             book.dispatches.retain(|it| Some(it.run) == base.run());
@@ -310,9 +331,11 @@ fn letters(fleet: &Fleet, book: &Book, papers: Papers<'_>) -> Vec<(StationId, Le
     });
     let mut letters = Vec::new();
     for (from, bid) in Bundle::wanted(fleet, &bidders) {
-        let is_new = |it: &&Letter| book.dispatches(from).all(|d| d.content != it.content());
-        let all = bundle(from, bid).into_iter().flat_map(|it| &it.letters);
-        letters.extend(all.filter(is_new).map(|it| (from, it.clone())));
+        letters.extend(
+            bundle(from, bid)
+                .into_iter()
+                .flat_map(|it| it.new_letters(from, book)),
+        );
     }
     letters
 }

@@ -6,13 +6,11 @@ use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, Entry, hash};
+use super::sealed::Standing;
+use super::{Book, Digest, Entry, hash};
 use crate::algorithms::{BID_BITS, BID_FIELD};
-use crate::fleet::lengths::room::ORDER_OVERHEAD;
+use crate::fleet::lengths::room::{MAX_SENDERS, ORDER_OVERHEAD};
 use crate::{Fleet, OrderId, Run, StationId};
-
-/// The most stations whose orders one run carries.
-const MAX_SENDERS: usize = 4;
 
 /// The most receipts that wait in the book for senders that have not seen them.
 const MAX_RECEIPTS: usize = 64;
@@ -157,7 +155,21 @@ impl Bundle {
         let Some(field) = bid_field(fleet) else {
             return Vec::new();
         };
-        let bids = entries.iter().map(|(id, entry)| (*id, entry.values[field]));
+        Bundle::winners(entries.iter().map(|(id, entry)| (*id, entry.values[field])))
+    }
+
+    /// Its letters, less any that `book` has a dispatch of.
+    pub(super) fn new_letters(&self, from: StationId, book: &Book) -> Vec<(StationId, Letter)> {
+        let is_new = |it: &&Letter| book.dispatches(from).all(|d| d.content != it.content());
+        (self
+            .letters
+            .iter()
+            .filter(is_new)
+            .map(|it| (from, it.clone())))
+        .collect()
+    }
+
+    pub(super) fn winners(bids: impl Iterator<Item = (StationId, u32)>) -> Vec<(StationId, u32)> {
         let mut bids: Vec<_> = bids.filter(|&(_, bid)| bid != 0).collect();
         // Relays keep bundles in the same order.
         bids.sort_by_key(|&(id, bid)| Reverse((bid, id)));
@@ -172,6 +184,12 @@ impl Bundle {
     }
 }
 
+/// The same `bid`, with other bits to break ties.
+pub(super) fn with_lot(bid: u32, lot: u8) -> u32 {
+    let mask = ((1 << HASH_BITS) - 1) << SIZE_BITS;
+    bid & !mask | u32::from(lot) & mask
+}
+
 /// The field in which a rover enters its bundle's bid.
 pub(crate) fn bid_field(fleet: &Fleet) -> Option<usize> {
     let mut fields = fleet.fields().iter();
@@ -183,7 +201,7 @@ pub(crate) fn bid_field(fleet: &Fleet) -> Option<usize> {
 pub(super) fn confirm(
     fleet: &Fleet,
     dispatches: &mut Vec<Dispatch>,
-    entries: &[(StationId, Entry)],
+    entries: &[(StationId, Standing)],
 ) {
     let committed = |id| entries.iter().find(|it| it.0 == id)?.1.committed;
     dispatches.retain_mut(|it| {
@@ -196,7 +214,7 @@ pub(super) fn confirm(
             }
         });
         // Only a later row shows the sender that a disk which it gets back is too old to know.
-        let is_owner = |(id, entry): &(_, Entry)| *id == it.from && entry.claim.is_none();
+        let is_owner = |(id, entry): &(_, Standing)| *id == it.from && entry.is_owner;
         let is_known = committed(it.from) > run && entries.iter().any(is_owner);
         it.unconfirmed.is_some() && !is_known && fleet.is_rover(it.from)
     });

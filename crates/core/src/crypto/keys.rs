@@ -1,14 +1,17 @@
 use alloc::boxed::Box;
+use alloc::vec::Vec;
 use core::fmt;
 
 use serde::{Deserialize, Serialize};
-use zeroize::{Zeroize, ZeroizeOnDrop};
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use crate::Run;
+use crate::{Run, Square};
 
 /// The most runs that keys move forward at once: 19 years of 10-minute periods. A clock that
 /// jumps further is wrong, and following it would take the station off the air for good.
 pub const MAX_RUN_JUMP: Run = 1_000_000;
+
+const MOST_MESSAGE_LEN: usize = 1024;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 pub(crate) struct Key(pub [u8; 32]);
@@ -39,6 +42,19 @@ pub struct Keys {
     /// Boxed, since a move leaves a copy behind that nothing erases.
     schedule: Box<Key>,
     seal: Option<Box<Key>>,
+    lasting: Lasting,
+}
+
+/// The keys of a fence. They open no frame without those of its run, so they need not move on.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum Lasting {
+    None,
+    /// The epoch's row key, and the key from which every square's follows.
+    Rover {
+        rows: Box<Key>,
+        map: Box<Key>,
+    },
+    Relay(Vec<(Square, Box<Key>)>),
 }
 
 impl Keys {
@@ -49,14 +65,65 @@ impl Keys {
             run: first_run,
             schedule: chain("quiet-mesh schedule chain"),
             seal: Some(chain("quiet-mesh seal chain")),
+            lasting: Lasting::Rover {
+                rows: chain("quiet-mesh row key"),
+                map: map_key(&operator_secret(secret)),
+            },
         }
+    }
+
+    /// All of them that a fleet with no fence needs.
+    pub fn unfenced(&self) -> Self {
+        let lasting = Lasting::None;
+        Keys {
+            lasting,
+            ..self.clone()
+        }
+    }
+
+    /// All of them that a relay may hold, whose stretch has these `squares`.
+    pub fn of_relay(&self, squares: &[Square]) -> Self {
+        let held = |&square| Some((square, Box::new(self.square_key(square)?)));
+        let lasting = erasing_stack(|| Lasting::Relay(squares.iter().filter_map(held).collect()));
+        Keys {
+            lasting,
+            ..self.clone()
+        }
+    }
+
+    /// The bytes in which an announcement carries them, and the secret of a ground with apertures.
+    pub fn to_message(&self, ground: Option<&[u8; 32]>) -> Zeroizing<Vec<u8>> {
+        // A buffer that grew would leave a copy behind.
+        let mut bytes = Zeroizing::new(vec![0; MOST_MESSAGE_LEN]);
+        let all = (self.run, &self.schedule, &self.seal, ground, &self.lasting);
+        let len = (postcard::to_slice(&all, &mut bytes).expect("a few keys")).len();
+        bytes.truncate(len - usize::from(self.lasting == Lasting::None));
+        bytes
+    }
+
+    /// The reverse. A message for a fleet with no fence ends early.
+    pub fn from_message(bytes: &[u8]) -> Option<(Self, Option<[u8; 32]>)> {
+        let ((run, schedule, seal, ground), rest) = postcard::take_from_bytes(bytes).ok()?;
+        let lasting = match rest {
+            [] => Lasting::None,
+            _ => postcard::from_bytes(rest).ok()?,
+        };
+        Some((
+            Keys {
+                run,
+                schedule,
+                seal,
+                lasting,
+            },
+            ground,
+        ))
     }
 
     /// The same keys less the one that opens frames.
     pub fn without_seal(&self) -> Self {
         Keys {
             seal: None,
-            ..self.clone()
+            ..self.unfenced()
         }
     }
 
@@ -89,8 +156,35 @@ impl Keys {
         self.schedule.derive(b"schedule")
     }
 
+    /// The key of this run's draws in the cells of `square`. None beyond a relay's stretch.
+    pub fn square_draws_key(&self, square: Square) -> Option<[u8; 32]> {
+        Some(self.draws_key().derive(&self.square_key(square)?.0).0)
+    }
+
+    /// Whoever can make a station's filler can tell its noise from a rover's. So another relay can only if
+    /// it holds this one's whole stretch.
     pub(crate) fn filler_key(&self) -> Key {
-        self.schedule.derive(b"filler")
+        let key = self.schedule.derive(b"filler");
+        match &self.lasting {
+            Lasting::None => key,
+            Lasting::Rover { rows, .. } => key.derive(&rows.0),
+            Lasting::Relay(held) => held.iter().fold(key, |key, it| key.derive(&it.1.0)),
+        }
+    }
+
+    pub(super) fn square_key(&self, square: Square) -> Option<Key> {
+        match &self.lasting {
+            Lasting::None => None,
+            Lasting::Rover { map, .. } => Some(map.derive(square.name().as_flattened())),
+            Lasting::Relay(held) => Some(Key::clone(&held.iter().find(|it| it.0 == square)?.1)),
+        }
+    }
+
+    pub(super) fn row_key(&self) -> Option<&Key> {
+        match &self.lasting {
+            Lasting::Rover { rows, .. } => Some(rows),
+            _ => None,
+        }
     }
 
     pub(crate) fn courier_key(&self) -> Key {
@@ -110,6 +204,19 @@ impl fmt::Debug for Keys {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Keys {{ run: {}, .. }}", self.run)
     }
+}
+
+/// The operator's secret, from that of an epoch which is carried by hand.
+pub fn operator_secret(secret: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("quiet-mesh operator key", secret)
+}
+
+/// It lasts as long as the operator's secret, so an announcement need not renew each relay's squares.
+fn map_key(operator_secret: &[u8; 32]) -> Box<Key> {
+    Box::new(Key(blake3::derive_key(
+        "quiet-mesh map key",
+        operator_secret,
+    )))
 }
 
 /// Runs a short piece of `work` on keys, and overwrites the stack that it used. What is left there

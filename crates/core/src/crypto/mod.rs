@@ -4,4 +4,6 @@ pub(crate) mod broadcast;
 #[cfg(test)]
 pub(crate) mod golden;
 pub(crate) mod keys;
+pub(crate) mod rows;
 pub(crate) mod seal;
+pub(crate) mod square;

@@ -6,7 +6,7 @@ use zeroize::Zeroize;
 
 use crate::crypto::keys::{Key, without_traces};
 use crate::wire::FRAME_LAYOUT;
-use crate::{Fleet, Keys, Slot, TAG_LEN};
+use crate::{Fleet, Keys, Slot, Square, TAG_LEN};
 
 /// Seals and opens the frames of one run. The slot is the nonce, so a frame is ciphertext and tag
 /// alone, and opens in no other slot, run or fleet.
@@ -19,11 +19,21 @@ pub struct Seal {
 impl Seal {
     /// The seal of the run that `keys` are at. None for keys [without a seal](Keys::without_seal).
     pub fn new(fleet: &Fleet, keys: &Keys) -> Option<Self> {
-        let key = keys.seal_key()?.derive(fleet.binding());
-        Some(Seal {
+        Some(Seal::under(fleet, &keys.seal_key()?))
+    }
+
+    /// The seal of the frames that show who is in `square`. None beyond a relay's stretch.
+    pub fn of_square(fleet: &Fleet, keys: &Keys, square: Square) -> Option<Self> {
+        let key = keys.seal_key()?.derive(&keys.square_key(square)?.0);
+        Some(Seal::under(fleet, &key))
+    }
+
+    fn under(fleet: &Fleet, key: &Key) -> Self {
+        let key = key.derive(fleet.binding());
+        Seal {
             cipher: Cipher::new(&key.derive(FRAME_LAYOUT)),
             digest_key: key.derive(b"digests"),
-        })
+        }
     }
 
     /// Encrypts all but the last [`TAG_LEN`] bytes of `frame`, and puts the tag in those.

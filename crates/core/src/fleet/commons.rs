@@ -1,17 +1,19 @@
 //! What stations in one process have in common.
 
 use alloc::sync::Arc;
-use core::any::Any;
+use core::any::{Any, TypeId};
 
 use super::Fleet;
+use crate::{Field, FieldKind};
 
 /// A value that several stations may hold.
 pub type Shared = Arc<dyn Any + Send + Sync>;
 
 /// Lets a driver that plays many stations read each motion once, and hold its rows once.
 pub trait Commons: Send + Sync {
-    /// What `read` makes of `bytes`, now or in an earlier call with the same bytes.
-    fn share(&self, bytes: &[u8], read: &dyn Fn() -> Shared) -> Shared;
+    /// What `read` makes of `bytes`, now or in an earlier call with the same `kind` and bytes. `read`
+    /// may call this in turn.
+    fn share(&self, kind: TypeId, bytes: &[u8], read: &dyn Fn() -> Shared) -> Shared;
 }
 
 impl Fleet {
@@ -22,13 +24,29 @@ impl Fleet {
         Arc::new(fleet)
     }
 
+    /// The fleet as a relay's book has it. Its fields are the words of a sealed block, and it has no state.
+    pub(crate) fn sealed(&self) -> Arc<Fleet> {
+        self.shared(&[], || {
+            let bits = 8 * self.class.sealed_lengths().values as u32;
+            let word = |at| Field::new("sealed", FieldKind::Reading, u32::BITS.min(bits - at));
+            Arc::new(Fleet {
+                fields: (0..bits).step_by(u32::BITS as usize).map(word).collect(),
+                needs: Default::default(),
+                commons: None,
+                ..self.clone()
+            })
+        })
+    }
+
     /// `read` must depend on nothing but the fleet and `bytes`.
     pub(crate) fn shared<T: Any + Clone + Send + Sync>(
         &self,
         bytes: &[u8],
         read: impl Fn() -> T,
     ) -> T {
-        let shared = (self.commons.as_ref()).map(|it| it.share(bytes, &|| Arc::new(read())));
+        let share =
+            |it: &Arc<dyn Commons>| it.share(TypeId::of::<T>(), bytes, &|| Arc::new(read()));
+        let shared = self.commons.as_ref().map(share);
         (shared.and_then(|it| it.downcast_ref().cloned())).unwrap_or_else(read)
     }
 }

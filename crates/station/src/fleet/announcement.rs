@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::Roster;
-use super::key_file::secret_bytes;
 use super::taken_back::TakenBack;
 use super::terrain::{Terrain, TerrainPatch};
 
@@ -60,7 +59,6 @@ pub(super) struct Announcement {
 }
 
 /// The encrypted part of an announcement.
-#[derive(Serialize, Deserialize)]
 pub(super) struct EpochSecrets {
     pub keys: Keys,
     /// On apertures.
@@ -113,7 +111,7 @@ impl OperatorKey {
                 roster.epoch,
                 &readers,
                 &revoked,
-                &secret_bytes(secrets),
+                &secrets.keys.to_message(secrets.ground_secret.as_ref()),
             ),
             taken_back: roster.has_taken_back.then(|| roster.taken_back.clone()),
             plain_fields: roster.plain_fields.clone(),
@@ -179,7 +177,11 @@ impl Recipient {
         self.path.advance_to(announcement.epoch);
         let bytes = self.path.decrypt(&announcement.secrets);
         self.path.advance_to(announcement.epoch + 1);
-        postcard::from_bytes(&bytes?).ok()
+        let (keys, ground_secret) = Keys::from_message(&bytes?)?;
+        Some(EpochSecrets {
+            keys,
+            ground_secret,
+        })
     }
 }
 
@@ -228,7 +230,7 @@ mod tests {
         let mut roster = Roster::new(Class::new(4, 3, 1, 2), &roles, vec!["census".into()]);
         (roster.epoch, roster.first_run, roster.class.input_bits) = (5, 6, 7);
         let secrets = EpochSecrets {
-            keys: Keys::new(&[1; 32], 5),
+            keys: Keys::new(&[1; 32], 5).unfenced(),
             ground_secret: Some([2; 32]),
         };
         let bytes = OperatorKey([3; 32].into()).announce(

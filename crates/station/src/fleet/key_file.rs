@@ -15,7 +15,12 @@ use zeroize::Zeroizing;
 
 /// Each copy has a disk page to itself.
 const COPY_LEN: usize = 4096;
-const CONTENT_LEN: usize = 128;
+
+/// The checksum follows the keys, which are padded to at least this.
+const LEAST_LEN: usize = 128;
+
+/// With the checksum. A relay has 16 squares at most.
+const MOST_LEN: usize = 1024;
 
 pub(crate) struct KeyFile {
     path: PathBuf,
@@ -30,8 +35,8 @@ impl KeyFile {
     /// The whole file for `keys`. They open only beside the identity whose digest is `binding`.
     pub fn image(keys: &Keys, binding: &[u8; 32]) -> Zeroizing<Vec<u8>> {
         let mut image = Zeroizing::new(vec![0; 2 * COPY_LEN]);
-        let (content, rest) = image.split_at_mut(CONTENT_LEN);
-        postcard::to_slice(keys, content).expect("two keys and a run");
+        let len = (postcard::to_slice(keys, &mut image).expect("a few keys")).len();
+        let (content, rest) = image.split_at_mut(len.max(LEAST_LEN));
         rest[..blake3::OUT_LEN].copy_from_slice(blake3::keyed_hash(binding, content).as_bytes());
         image.copy_within(..COPY_LEN, COPY_LEN);
         image
@@ -41,11 +46,12 @@ impl KeyFile {
     pub fn open(path: &Path, binding: [u8; 32]) -> Result<(Self, Keys)> {
         let file = File::open(path)?;
         let read = |copy: usize| {
-            let mut bytes = Zeroizing::new([0; CONTENT_LEN + blake3::OUT_LEN]);
+            let mut bytes = Zeroizing::new([0; MOST_LEN]);
             let offset = (copy * COPY_LEN) as u64;
             file.read_exact_at(&mut *bytes, offset).ok()?;
-            let (content, sum) = bytes.split_at(CONTENT_LEN);
-            let keys: Keys = postcard::from_bytes(content).ok()?;
+            let (keys, rest): (Keys, _) = postcard::take_from_bytes(&*bytes).ok()?;
+            let (content, rest) = bytes.split_at(LEAST_LEN.max(bytes.len() - rest.len()));
+            let sum = rest.get(..blake3::OUT_LEN)?;
             (blake3::keyed_hash(&binding, content) == *sum).then_some((copy, keys))
         };
         let copies = [0, 1].map(read);

@@ -4,3 +4,4 @@ pub(super) mod fenced;
 pub(crate) mod frames;
 pub(crate) mod gossip;
 pub(crate) mod room;
+pub(crate) mod sealed;

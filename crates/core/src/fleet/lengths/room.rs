@@ -17,6 +17,9 @@ const SHORT_LAG_BITS: u32 = 12;
 /// The room that an order takes beyond its text.
 pub(crate) const ORDER_OVERHEAD: usize = 16;
 
+/// The most stations whose orders one run carries.
+pub(crate) const MAX_SENDERS: usize = 4;
+
 /// The most bytes that an order has beyond its text.
 const MAX_OVERHEAD: usize = 25;
 
@@ -24,7 +27,7 @@ const MAX_OVERHEAD: usize = 25;
 const ROW_OVERHEAD_BITS: usize = 4;
 
 /// The bytes that a run allows for a motion's head, its columns' codes, and a few wide memos.
-const HEAD_LEN: usize = 96;
+pub(super) const HEAD_LEN: usize = 96;
 
 /// The longest result that is passed on. With the number of runs held, it bounds a station's memory.
 pub(crate) const MAX_RESULT_LEN: usize = 16 * 1024;

@@ -1,0 +1,273 @@
+//! A relay's side of the book. It lays sealed entries on a sealed copy, and can read neither.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+
+use super::claim::Salt;
+use super::sealed::{Enclosures, SealedEntry, SealedMotion, Standing};
+use super::{Book, Bundle, Edition, Entry, Motion, Papers, WhyNot};
+use crate::basics::set::StationSet;
+use crate::{Fleet, Run, StationId};
+
+/// Claims may lengthen a motion by its room divided by this, since that gets through a whole fence.
+const CLAIMS_SHARE: usize = 8;
+
+/// Anything else is cut before the salts of a fleet's first motion get shorter than this.
+const LEAST_SALT_BITS: u32 = 7;
+
+/// What a relay keeps from run to run, in memory and for one epoch.
+#[derive(Clone)]
+pub(crate) struct Desk {
+    fleet: Arc<Fleet>,
+    sealed: Arc<Fleet>,
+    /// The newest book whose state has come.
+    whole: Copy,
+    /// A newer one from a motion, with the state from before that motion. Only rovers can work out the next.
+    latest: Option<Copy>,
+}
+
+#[derive(Clone, Hash)]
+struct Copy {
+    book: Book,
+    handed: Option<Run>,
+    state: Option<Vec<u8>>,
+}
+
+impl Hash for Desk {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.whole, &self.latest).hash(state);
+    }
+}
+
+impl Desk {
+    pub fn new(fleet: Arc<Fleet>) -> Desk {
+        let sealed = fleet.sealed();
+        let whole = Copy {
+            book: Book::clone(&fleet.shared(&[], || Arc::new(Book::new(&sealed)))),
+            handed: None,
+            state: None,
+        };
+        Desk {
+            fleet,
+            sealed,
+            whole,
+            latest: None,
+        }
+    }
+
+    /// The newest that it holds.
+    pub fn edition(&self) -> Option<Edition> {
+        let newest = self.latest.as_ref().unwrap_or(&self.whole);
+        newest.book.edition(&self.fleet)
+    }
+
+    /// Takes a book that a rover has [sealed](super::Veil::seal_book).
+    pub fn take_book(&mut self, bytes: &[u8]) -> Option<()> {
+        let ((handed, state), rest) = postcard::take_from_bytes(bytes).ok()?;
+        let book = (self.fleet).shared(rest, || Book::from_bytes(&self.sealed, rest))?;
+        let edition = book.edition(&self.fleet);
+        if edition > self.whole.book.edition(&self.fleet) {
+            self.whole = Copy {
+                book,
+                handed,
+                state,
+            };
+            (self.latest).take_if(|it| it.book.edition(&self.fleet) <= edition);
+        }
+        Some(())
+    }
+
+    /// The newest book whose state has come, for another relay to take.
+    pub fn book_bytes(&self) -> Vec<u8> {
+        let Copy {
+            book,
+            handed,
+            state,
+        } = &self.whole;
+        book_bytes(&self.sealed, book, *handed, state.as_deref())
+    }
+
+    /// Takes a state that a rover has [sealed](super::Veil::seal_state).
+    pub fn take_state(&mut self, edition: Edition, bytes: &[u8]) {
+        let is_its = |it: &mut Copy| it.book.edition(&self.fleet) == Some(edition);
+        if let Some(copy) = self.latest.take_if(is_its) {
+            let state = Some(bytes.to_vec());
+            self.whole = Copy { state, ..copy };
+        }
+    }
+
+    /// Ends a run, with its `motion` if the relay holds one. A book that nobody has completed in a whole
+    /// run may be one that no rover holds, and would keep them from handing in theirs.
+    pub fn follow(&mut self, motion: Option<&[u8]>) {
+        let read = motion.and_then(|it| self.read(it));
+        if let Some(Enclosures {
+            base,
+            state: Some(state),
+            ..
+        }) = read.as_ref().map(|it| &it.enclosures)
+            && let Some(copy) = self.latest.take_if(|it| it.book.page() == *base)
+        {
+            let state = Some(state.clone());
+            self.whole = Copy { state, ..copy };
+        }
+        self.latest = read.map(|it| Copy {
+            book: it.motion.book.clone(),
+            handed: it.enclosures.handed,
+            state: it.enclosures.state.clone(),
+        });
+    }
+
+    /// The motion of these `rows` and `bundles`, which are by alias and ascending, in at `most` so many bytes.
+    pub fn draft(
+        &self,
+        run: Run,
+        rows: &[(StationId, &[u8])],
+        bundles: &[(StationId, &[u8])],
+        relays_down: &[StationId],
+        most: usize,
+    ) -> Result<Vec<u8>, WhyNot> {
+        let read = self.entries(run, rows);
+        let entries = Vec::from_iter(read.iter().map(|&(alias, it)| (alias, it.entry)));
+        let (base, state) = self.base(run, &entries);
+        let papers = Papers {
+            entries: &entries,
+            base: &base.book,
+            bundles: &[],
+            relays_down,
+        };
+        let lay = |claims| Motion::draft_granting(&self.sealed, run, papers, claims);
+        let (motion, laid) = (
+            lay(usize::MAX)?,
+            base.book.admit(&self.sealed, run, &entries)?,
+        );
+
+        let bundle = |alias| Some(bundles.iter().find(|it| it.0 == alias)?.1.to_vec());
+        let is_member = |alias| motion.book.row(alias).name.run == Some(run);
+        let bids = read.iter().map(|&(alias, it)| (alias, it.bid));
+        let bids = bids.filter(|it| it.1 != 0 && is_member(it.0) && bundle(it.0).is_some());
+        let enclosures = Enclosures {
+            base: base.book.page(),
+            base_season: base.book.season(),
+            handed: base.handed,
+            state: state.cloned(),
+            bundles: Bundle::winners(bids)
+                .into_iter()
+                .flat_map(|it| bundle(it.0))
+                .collect(),
+            is_brief: false,
+            standings: Standing::pack(&self.fleet, run, &laid),
+        };
+        let claims = laid.iter().filter(|it| it.1.claim.is_some()).count();
+        self.cut_to_fit(
+            SealedMotion { motion, enclosures },
+            &base.book,
+            (lay, claims),
+            most,
+        )
+    }
+
+    /// The book to build on, and its state. A motion that a quorum could not open would be of no use.
+    fn base(&self, run: Run, entries: &[(StationId, Entry)]) -> (&Copy, Option<&Vec<u8>>) {
+        if let Some(latest) = &self.latest {
+            let mut holders = entries.to_vec();
+            holders.retain(|it| it.1.book == latest.book.edition(&self.fleet));
+            if latest.book.admit(&self.sealed, run, &holders).is_ok() {
+                return (latest, None);
+            }
+            // No rover has that run any more, so its rows stand as if its algorithm had failed.
+            let has_lost = entries.iter().any(|it| it.1.caveat.is_some());
+            let has_state = latest.state.is_some() || self.whole.book.run().is_none();
+            if holders.is_empty() && entries.len() == self.fleet.rovers() && has_lost && has_state {
+                return (
+                    latest,
+                    Some(latest.state.as_ref().unwrap_or(const { &Vec::new() })),
+                );
+            }
+        }
+        (&self.whole, self.whole.state.as_ref())
+    }
+
+    /// Shortens first salts, then puts off orders, then claims, and last of all leaves out the state.
+    fn cut_to_fit(
+        &self,
+        mut draft: SealedMotion,
+        base: &Book,
+        (lay, mut claims): (impl Fn(usize) -> Result<Motion, WhyNot>, usize),
+        most: usize,
+    ) -> Result<Vec<u8>, WhyNot> {
+        let (lengths, whole) = (
+            self.fleet.class().sealed_lengths(),
+            draft.to_bytes(&self.sealed),
+        );
+        if whole.len() <= lengths.motion.min(most) {
+            return Ok(whole);
+        }
+        let bare = lay(0)?.with_first_salts_of(base, 0).to_bytes(&self.sealed);
+        let needed = bare.len() + draft.enclosures.standings.len() + lengths.enclosures;
+        let room = most.min(needed.max(lengths.motion) + lengths.motion / CLAIMS_SHARE);
+        let mut motion = draft.motion.clone();
+        loop {
+            let is_last = claims <= 1 && draft.enclosures.is_brief;
+            let (least_bits, room) = if is_last {
+                (0, most)
+            } else {
+                (LEAST_SALT_BITS, room)
+            };
+            for bits in (least_bits..=Salt::BITS).rev() {
+                draft.motion = motion.with_first_salts_of(base, bits);
+                let bytes = draft.to_bytes(&self.sealed);
+                if bytes.len() <= room {
+                    return Ok(bytes);
+                }
+            }
+            if !core::mem::replace(&mut draft.enclosures.is_brief, true) {
+                draft.enclosures.bundles.clear();
+            } else if claims > 1 {
+                claims /= 2;
+                motion = lay(claims)?;
+            } else {
+                draft.enclosures.state.take().ok_or(WhyNot::TooLong)?;
+            }
+        }
+    }
+
+    /// The fewest rovers with which `run` could commit, if those of `rows` are among them.
+    pub fn rovers_needed(&self, run: Run, rows: &[(StationId, &[u8])]) -> usize {
+        let entries = self.entries(run, rows).into_iter();
+        let entries = Vec::from_iter(entries.map(|(alias, it)| (alias, it.entry)));
+        (self.base(run, &entries).0.book).rovers_needed(&self.sealed, run, &entries)
+    }
+
+    /// Whether the votes of these aliases decide `motion`.
+    pub fn is_quorum(&self, motion: &[u8], voters: &StationSet) -> bool {
+        (self.read(motion)).is_some_and(|it| it.motion.is_quorum(&self.fleet, voters))
+    }
+
+    /// How many entrants `motion` has, and which relays it has down.
+    pub fn summary(&self, motion: &[u8]) -> Option<(usize, Vec<StationId>)> {
+        let motion = &self.read(motion)?.motion;
+        Some((motion.entrants(&self.fleet), motion.relays_down.clone()))
+    }
+
+    fn read(&self, motion: &[u8]) -> Option<Arc<SealedMotion>> {
+        SealedMotion::from_bytes(&self.fleet, &self.sealed, motion)
+    }
+
+    fn entries(&self, run: Run, rows: &[(StationId, &[u8])]) -> Vec<(StationId, SealedEntry)> {
+        let rows = rows.iter().filter(|it| self.fleet.is_rover(it.0));
+        let read = |&(alias, row)| Some((alias, SealedEntry::from_bytes(&self.sealed, run, row)?));
+        rows.filter_map(read).collect()
+    }
+}
+
+/// A sealed `book` as [`Desk::take_book`] takes it.
+pub(super) fn book_bytes(
+    sealed: &Fleet,
+    book: &Book,
+    handed: Option<Run>,
+    state: Option<&[u8]>,
+) -> Vec<u8> {
+    let head = postcard::to_allocvec(&(handed, state)).expect("plain data");
+    [head, book.to_bytes(sealed)].concat()
+}

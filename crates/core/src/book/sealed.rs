@@ -1,0 +1,161 @@
+//! The forms in which entries and motions cross a fence. Rovers go by aliases in them, and no length
+//! depends on a value.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::entry::has_values;
+use super::{Entry, Motion, Page};
+use crate::algorithms::{BID_BITS, Values};
+use crate::fleet::lengths::sealed::OPEN_BITS;
+use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::column;
+use crate::{Fleet, Run, StationId};
+
+/// An entry whose values are sealed. The rest is open, since the rules for rows need it.
+#[derive(Clone, Copy)]
+pub(super) struct SealedEntry {
+    pub entry: Entry,
+    /// 0 if the rover has no orders.
+    pub bid: u32,
+}
+
+/// A motion whose rows are sealed, and which has no state, letter or dispatch.
+pub(super) struct SealedMotion {
+    pub motion: Motion,
+    pub enclosures: Enclosures,
+}
+
+/// What rovers need to complete a [`SealedMotion`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Enclosures {
+    /// The book that it was laid on, and that book's season.
+    pub base: Option<Page>,
+    pub base_season: u32,
+    /// The rows up to this run came in a book, and the later ones in entries.
+    pub handed: Option<Run>,
+    /// The base's states and dispatches, sealed. Without them only a holder of the base can open the motion.
+    pub state: Option<Vec<u8>>,
+    /// Sealed, from the greatest bid down.
+    pub bundles: Vec<Vec<u8>>,
+    /// Whether all but the newest receipts are to be dropped, for room.
+    pub is_brief: bool,
+    /// A column of each entrant's [`Standing`].
+    pub standings: Vec<u8>,
+}
+
+/// What an entry says that bears on receipts, and on the coordinator's term.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    pub committed: Option<Run>,
+    pub is_owner: bool,
+}
+
+impl Standing {
+    pub fn of(entry: &Entry) -> Standing {
+        Standing {
+            committed: entry.committed,
+            is_owner: entry.claim.is_none(),
+        }
+    }
+
+    pub fn pack(fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> Vec<u8> {
+        let mut numbers = vec![0; fleet.class().stations];
+        for (id, entry) in entries {
+            let lag = (entry.committed).map_or(0, |it| (run - it).min(1 << 30) as u32);
+            numbers[usize::from(*id)] = 1 + (lag << 1 | u32::from(entry.claim.is_none()));
+        }
+        let numbers = Vec::from_iter(voters(fleet).map(|id| numbers[usize::from(id)]));
+        written(column::max_len(numbers.len()), |bits| {
+            column::write(bits, &numbers)
+        })
+    }
+
+    pub fn unpack(fleet: &Fleet, run: Run, bytes: &[u8]) -> Option<Vec<(StationId, Standing)>> {
+        let numbers = column::read(&mut BitReader::new(bytes), fleet.rovers())?;
+        let standing = |(id, number): (StationId, u32)| {
+            let number = Run::from(number.checked_sub(1)?);
+            let committed = run.checked_sub(number >> 1).filter(|&it| it < run);
+            let is_owner = number & 1 == 1;
+            Some((
+                id,
+                Standing {
+                    committed,
+                    is_owner,
+                },
+            ))
+        };
+        Some(voters(fleet).zip(numbers).filter_map(standing).collect())
+    }
+}
+
+impl SealedEntry {
+    /// Leaves out what has no room: an earlier start's claims, and then the values.
+    pub fn to_bytes(mut self, sealed: &Fleet, run: Run) -> Vec<u8> {
+        let is_long = |entry: &Entry| entry.full_bits(&[], run) > OPEN_BITS;
+        if is_long(&self.entry) {
+            let basis = self.entry.claim.iter_mut().flat_map(|it| &mut it.basis);
+            basis.for_each(|it| it.earlier = None);
+        }
+        if is_long(&self.entry) {
+            (self.entry.claim.iter_mut()).for_each(|it| it.basis = None);
+        }
+        written(sealed.class().sealed_lengths().longest_row, |bits| {
+            self.entry.write(&[], run, bits);
+            if has_values(self.entry.claim) {
+                let values = self.entry.values.into_iter().zip(sealed.fields());
+                values.for_each(|(value, field)| bits.put(value.into(), field.bits));
+                bits.put(self.bid.into(), BID_BITS * u32::from(self.bid != 0));
+            }
+        })
+    }
+
+    pub fn from_bytes(sealed: &Fleet, run: Run, bytes: &[u8]) -> Option<Self> {
+        let bits = &mut BitReader::new(bytes);
+        let mut entry = Entry::read(&[], run, bits)?;
+        if has_values(entry.claim) {
+            let values = entry.values.iter_mut().zip(sealed.fields());
+            values.for_each(|(value, field)| *value = bits.take(field.bits) as u32);
+        }
+        // A row with no bid ends here, and a reader then gives zeros.
+        let bid = (!bits.is_past_end()).then(|| bits.take(BID_BITS) as u32)?;
+        Some(SealedEntry { entry, bid })
+    }
+}
+
+impl SealedMotion {
+    pub fn to_bytes(&self, sealed: &Fleet) -> Vec<u8> {
+        let enclosures = postcard::to_allocvec(&self.enclosures).expect("plain data");
+        [enclosures, self.motion.to_bytes(sealed)].concat()
+    }
+
+    pub fn from_bytes(fleet: &Fleet, sealed: &Fleet, bytes: &[u8]) -> Option<Arc<Self>> {
+        fleet.shared(bytes, || {
+            let (enclosures, rest) = postcard::take_from_bytes(bytes).ok()?;
+            let motion = Motion::from_bytes(sealed, rest)?;
+            Some(Arc::new(SealedMotion { motion, enclosures }))
+        })
+    }
+}
+
+pub(super) fn voters(fleet: &Fleet) -> impl Iterator<Item = StationId> {
+    (0..fleet.class().stations as StationId).filter(|&id| fleet.is_rover(id))
+}
+
+/// The bytes that `write` fills, of at `most` so many.
+fn written(most: usize, write: impl FnOnce(&mut BitWriter)) -> Vec<u8> {
+    let mut bytes = vec![0; most];
+    let bits = &mut BitWriter::new(&mut bytes);
+    write(bits);
+    let len = most - bits.room() / 8;
+    bytes.truncate(len);
+    bytes
+}
+
+/// A sealed block as the values of a row.
+pub(super) fn words(block: &[u8]) -> Values {
+    let mut bits = BitReader::new(block);
+    core::array::from_fn(|_| bits.take(u32::BITS) as u32)
+}

@@ -1,0 +1,231 @@
+use alloc::sync::Arc;
+
+use super::claim::{Basis, Claim};
+use super::orders::{Letter, bid_field};
+use super::*;
+use crate::algorithms::Values;
+use crate::wire::mix::mix;
+use crate::{Catalog, Class, Decision, Keys, OrderId, Role};
+
+/// Rovers that hand a desk their entries, beside a drafter who reads them all.
+struct Table {
+    fleet: Arc<Fleet>,
+    veil: Veil,
+    desk: Desk,
+    book: Book,
+    run: Run,
+    /// Each rover's last commit, and its term.
+    rovers: Vec<(Option<Run>, u32)>,
+    /// Picks every value and order.
+    secret: u64,
+    /// All that the desk has been given, or has made.
+    seen: Vec<Vec<u8>>,
+}
+
+impl Table {
+    fn new(rovers: usize, names: &[&str], secret: u64) -> Table {
+        let names = Vec::from_iter(names.iter().map(|&name| name.to_owned()));
+        let algorithm = Catalog::default().resolve(&names).unwrap();
+        let mut class = Class::new(rovers, rovers / 2, 1, 2);
+        class.fit(&*algorithm);
+        class.period_s = 86_400;
+        let fleet = Fleet::new(class, 0, vec![Role::Rover; rovers], algorithm).unwrap();
+        Table {
+            veil: Veil::new(&fleet, &Keys::new(&[1; 32], 0)).unwrap(),
+            desk: Desk::new(fleet.clone()),
+            book: Book::new(&fleet),
+            run: 0,
+            rovers: vec![(None, 0); rovers],
+            seen: Vec::new(),
+            fleet,
+            secret,
+        }
+    }
+
+    fn entry(&self, id: StationId) -> (Entry, Option<Bundle>) {
+        let ((committed, term), run) = (self.rovers[usize::from(id)], self.run);
+        let (draw, mut values) = (mix(mix(self.secret, run), id.into()), Values::default());
+        let tally = draw as u32 >> (self.secret * 24);
+        values[..3].copy_from_slice(&[tally, 64 + (draw >> 58) as u32, term]);
+        let letter = Letter {
+            id: OrderId::of_key(&format!("{draw}")),
+            given: Default::default(),
+            last_run: None,
+            to: Some((draw % self.rovers.len() as u64) as StationId),
+            text: "go".repeat(1 + self.secret as usize),
+        };
+        let field = bid_field(&self.fleet).filter(|_| Run::from(id) % 20 == run % 20);
+        let bundle = field.and_then(|_| Bundle::fill(&self.fleet, [(run, &letter)].into_iter()));
+        if let Some((field, bundle)) = field.zip(bundle.as_ref()) {
+            values[field] = bundle.bid(&self.fleet, run);
+        }
+        let claim = (run % 120 == 0 || committed != self.book.run()).then_some(Claim {
+            salt: mix(run, id.into()) as u16,
+            is_newcomer: false,
+            basis: Some(Basis {
+                owned: 1,
+                ..Basis::default()
+            }),
+        });
+        let book = committed.map(|run| Edition {
+            is_current: true,
+            run,
+        });
+        (
+            Entry {
+                claim,
+                committed,
+                book,
+                caveat: None,
+                values,
+            },
+            bundle,
+        )
+    }
+
+    /// The sealed motion of the rovers that are up, and the one that they would get with no fence.
+    fn draft(&mut self, is_up: impl Fn(StationId) -> bool) -> Result<(Vec<u8>, Motion), WhyNot> {
+        let ids = (0..self.rovers.len() as StationId).filter(|&id| is_up(id));
+        let own = Vec::from_iter(ids.map(|id| (id, self.entry(id))));
+        let mut sealed = Vec::from_iter(own.iter().map(|(id, (entry, bundle))| {
+            let sealed = (self.veil).seal_entry(*id, self.run, entry, bundle.as_ref());
+            (self.veil.alias(*id), sealed)
+        }));
+        sealed.sort();
+        let rows = Vec::from_iter(sealed.iter().map(|(alias, it)| (*alias, &it.0[..])));
+        let bundles = sealed
+            .iter()
+            .filter_map(|(alias, it)| Some((*alias, &it.1.as_ref()?.1[..])));
+        let bundles = Vec::from_iter(bundles);
+        self.seen
+            .extend(rows.iter().chain(&bundles).map(|it| it.1.to_vec()));
+        let most = self.fleet.class().sealed_lengths().motion * 5 / 4;
+        let bytes = self.desk.draft(self.run, &rows, &bundles, &[], most)?;
+        self.seen.push(bytes.clone());
+        let papers = Papers {
+            entries: &Vec::from_iter(own.iter().map(|(id, it)| (*id, it.0))),
+            base: &self.book,
+            bundles: &Vec::from_iter(own.iter().filter_map(|(id, it)| Some((*id, it.1.clone()?)))),
+            relays_down: &[],
+        };
+        Ok((
+            bytes,
+            Motion::draft(&self.fleet, self.run, papers, usize::MAX)?,
+        ))
+    }
+
+    /// Plays a run that commits, and checks that it opens as the plain one. Returns its length and result.
+    fn play(&mut self, is_up: impl Fn(StationId) -> bool) -> (usize, Decision) {
+        let state = self.veil.seal_state(&self.book);
+        (self.book.edition(&self.fleet)).inspect(|&it| self.desk.take_state(it, &state));
+        let (bytes, mut plain) = self.draft(&is_up).unwrap();
+        let mut opened = (self.veil.open_motion(&bytes, &Book::new(&self.fleet))).unwrap();
+        // Equal bids draw other lots.
+        for motion in [&mut plain, &mut opened] {
+            motion.letters.sort_by_key(|it| it.0);
+        }
+        assert_eq!(opened, plain, "run {}", self.run);
+        let (book, decision) = opened.settle(&self.fleet);
+        let decision = decision.unwrap();
+        for (id, rover) in (0..).zip(&mut self.rovers).filter(|it| is_up(it.0)) {
+            let term = (self.fleet.algorithm()).memo("term", id, self.run, &decision.result);
+            *rover = (Some(self.run), term);
+        }
+        let result = self.veil.seal_decision(self.run, &decision).unwrap();
+        assert_eq!(
+            self.veil.open_decision(self.run, &result).as_ref(),
+            Some(&decision)
+        );
+        assert_eq!(self.veil.open_decision(self.run + 1, &result), None);
+        self.desk.follow(Some(&bytes));
+        self.seen
+            .extend([state, result, self.veil.seal_book(&book)]);
+        (self.book, self.run) = (book, self.run + 1);
+        (bytes.len(), decision)
+    }
+
+    /// The same, with a twentieth of the rovers down.
+    fn play_any(&mut self) -> (usize, Decision) {
+        let run = self.run;
+        self.play(|id| !mix(!run, id.into()).is_multiple_of(20))
+    }
+}
+
+#[test]
+fn a_sealed_motion_opens_as_the_plain_one_also_after_relays_lose_the_book() {
+    for names in [&["census"][..], &["census", "orders", "sites", "mean"]] {
+        let mut table = Table::new(40, names, 0);
+        for run in 0..40 {
+            if run % 7 == 3 {
+                table.desk = Desk::new(table.fleet.clone());
+                assert_eq!(table.draft(|_| true).err(), Some(WhyNot::NeedsBook));
+                table.desk.take_book(&table.veil.seal_book(&table.book));
+            }
+            table.play_any();
+        }
+    }
+}
+
+#[test]
+fn a_long_season_of_restarts_and_one_of_every_rover_cost_no_member() {
+    let mut table = Table::new(800, &["census"], 0);
+    let room = table.fleet.class().sealed_lengths().motion;
+    let longest = (0..120).map(|_| table.play_any().0).skip(1).max().unwrap();
+    println!("{longest} of {room} bytes");
+    assert!(longest <= room);
+    // Every rover claims in this run.
+    assert_eq!(table.play(|_| true).1.excluded, [0; 0]);
+}
+
+#[test]
+fn no_length_depends_on_a_tally_a_coordinator_or_an_order() {
+    let [first, second] = [0, 1].map(|secret| {
+        let mut table = Table::new(40, &["census", "orders"], secret);
+        let results = Vec::from_iter((0..30).map(|_| table.play_any().1.result));
+        (results, Vec::from_iter(table.seen.iter().map(Vec::len)))
+    });
+    for key in ["sum", "coordinator", "orders"] {
+        assert_ne!(first.0[29][key], second.0[29][key]);
+    }
+    assert_eq!(first.1, second.1);
+}
+
+#[test]
+fn without_its_state_a_motion_opens_only_for_a_holder_of_its_base() {
+    let mut table = Table::new(40, &["census"], 0);
+    let older = (table.play_any(), table.book.clone()).1;
+    table.play_any();
+    let (bytes, plain) = table.draft(|_| true).unwrap();
+    assert_eq!(table.veil.open_motion(&bytes, &table.book), Some(plain));
+    assert_eq!(table.veil.open_motion(&bytes, &older), None);
+}
+
+#[test]
+fn a_motion_that_no_rover_heard_is_passed_over() {
+    let mut table = Table::new(40, &["census"], 0);
+    table.play_any();
+    let edition = table.book.edition(&table.fleet).unwrap();
+    (table.desk).take_state(edition, &table.veil.seal_state(&table.book));
+    let (unheard, _) = table.draft(|_| true).unwrap();
+    table.desk.follow(Some(&unheard));
+    table.run += 1;
+    assert_eq!(table.play_any().1.result["follows"], 0);
+}
+
+#[test]
+fn a_relay_has_no_veil_and_equal_values_look_unalike() {
+    let table = Table::new(40, &["census"], 0);
+    assert!(Veil::new(&table.fleet, &Keys::new(&[1; 32], 0).of_relay(&[])).is_none());
+    let entry = Entry {
+        claim: None,
+        ..table.entry(0).0
+    };
+    let row = |(id, run)| {
+        let bytes = table.veil.seal_entry(id, run, &entry, None).0;
+        let read = sealed::SealedEntry::from_bytes(&table.fleet.sealed(), run, &bytes);
+        read.unwrap().entry.values
+    };
+    let rows = [(0, 0), (0, 1), (1, 0)].map(row);
+    assert!(rows[0] != rows[1] && rows[0] != rows[2] && !rows.contains(&entry.values));
+    assert!((0..40).filter(|&id| table.veil.alias(id) == id).count() < 5);
+}

@@ -1,0 +1,74 @@
+//! The key that rovers have and relays lack.
+
+use alloc::vec::Vec;
+
+use aes::Aes128;
+use fpe::ff1::{BinaryNumeralString, FF1};
+use zeroize::Zeroize;
+
+use super::keys::{Key, erasing_stack};
+use super::seal::Cipher;
+use crate::{Fleet, Keys, StationId, TAG_LEN};
+
+/// It lasts for an epoch, as an absent rover's row may.
+pub(crate) struct RowKey {
+    /// FF1 of NIST SP 800-38G adds no bit to a row. A pad would not either, but a copy of a rover would use
+    /// it twice. It is in a vector for the same reasons as a [`Cipher`].
+    blocks: Vec<FF1<Aes128>>,
+    messages: Cipher,
+    lots: Key,
+    id: [u8; 16],
+}
+
+impl Drop for RowKey {
+    fn drop(&mut self) {
+        self.blocks.clear();
+        self.blocks.spare_capacity_mut().zeroize();
+    }
+}
+
+impl RowKey {
+    pub fn new(fleet: &Fleet, keys: &Keys) -> Option<RowKey> {
+        erasing_stack(|| {
+            let key = keys.row_key()?.derive(fleet.binding());
+            Some(RowKey {
+                blocks: vec![FF1::new(key.derive(b"blocks").short(), 2).expect("a valid radix")],
+                messages: Cipher::new(&key.derive(b"messages")),
+                lots: key.derive(b"lots"),
+                id: *key.derive(b"id").short(),
+            })
+        })
+    }
+
+    /// Tells it from any other, and gives nothing of it away.
+    pub fn id(&self) -> [u8; 16] {
+        self.id
+    }
+
+    /// A secret random number for each rover.
+    pub fn lot(&self, id: StationId) -> [u8; 16] {
+        *self.lots.derive(&id.to_le_bytes()).short()
+    }
+
+    /// Takes a `block` of three bytes or more.
+    pub fn encipher(&self, tweak: &[u8], block: &[u8]) -> Vec<u8> {
+        let sealed = self.blocks[0].encrypt(tweak, &BinaryNumeralString::from_bytes_le(block));
+        sealed.expect("long enough").to_bytes_le()
+    }
+
+    pub fn decipher(&self, tweak: &[u8], block: &[u8]) -> Vec<u8> {
+        let opened = self.blocks[0].decrypt(tweak, &BinaryNumeralString::from_bytes_le(block));
+        opened.expect("long enough").to_bytes_le()
+    }
+
+    /// Equal messages of one `kind` give equal bytes, so several rovers can each send a part of one.
+    pub fn seal(&self, kind: u64, mut message: Vec<u8>) -> Vec<u8> {
+        message.extend([0; TAG_LEN]);
+        self.messages.seal(kind, &mut message);
+        message
+    }
+
+    pub fn open(&self, kind: u64, sealed: &[u8]) -> Option<Vec<u8>> {
+        (self.messages.open(kind, &mut sealed.to_vec())).map(<[u8]>::to_vec)
+    }
+}

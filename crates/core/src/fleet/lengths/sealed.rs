@@ -1,0 +1,61 @@
+//! The room that a run on a fence gives to what rovers seal.
+
+use super::room::{HEAD_LEN, MAX_SENDERS, bundle_room};
+use crate::algorithms::BID_BITS;
+use crate::{Class, MAX_FIELDS, TAG_LEN};
+
+/// The room in an entry for its lags and its claim, beside its values.
+pub(crate) const OPEN_BITS: usize = 64;
+
+/// The cipher of rows needs 20 bits.
+const LEAST_VALUES_LEN: usize = 3;
+
+/// What a motion needs for each row's runs and salt, and its share of claims, if rovers often restart.
+const OPEN_ROW_BITS: usize = 12;
+
+/// The room in a state for its run, the census's seat and the lengths of the others.
+pub(crate) const STATE_HEAD_LEN: usize = 32;
+
+/// Receipts and bundles are padded to multiples of these.
+pub(crate) const RECEIPTS_STEP: usize = 128;
+pub(crate) const BUNDLE_STEP: usize = 32;
+
+/// The most that a bundle gains as it is sealed: a run, a sender, padding, a tag and a length.
+const BUNDLE_SEAL_LEN: usize = 10 + BUNDLE_STEP + TAG_LEN;
+
+/// In bytes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SealedLengths {
+    /// One rover's values.
+    pub values: usize,
+    pub usual_row: usize,
+    pub longest_row: usize,
+    /// With no more receipts than a run's senders leave.
+    pub state: usize,
+    /// The longest, or 0 with no room for orders.
+    pub bundle: usize,
+    /// A state and a run's bundles.
+    pub enclosures: usize,
+    pub motion: usize,
+}
+
+impl Class {
+    pub(crate) fn sealed_lengths(&self) -> SealedLengths {
+        // The census's term takes one bit.
+        let values = ((self.input_bits + 1).div_ceil(8)).clamp(LEAST_VALUES_LEN, 4 * MAX_FIELDS);
+        let with_orders = |len: usize| if self.order_bytes > 0 { len } else { 0 };
+        let state = STATE_HEAD_LEN + self.state_bytes + with_orders(2 * RECEIPTS_STEP) + TAG_LEN;
+        let bundles = |count| with_orders(bundle_room(self.order_bytes) + count * BUNDLE_SEAL_LEN);
+        let enclosures = state + bundles(MAX_SENDERS);
+        let bits = self.rovers() * (8 * values + OPEN_ROW_BITS) + self.stations - self.rovers();
+        SealedLengths {
+            values,
+            usual_row: values + 2,
+            longest_row: values + OPEN_BITS / 8 + with_orders(BID_BITS as usize / 8),
+            state,
+            bundle: bundles(1),
+            enclosures,
+            motion: HEAD_LEN + bits.div_ceil(8) + enclosures,
+        }
+    }
+}
