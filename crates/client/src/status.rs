@@ -31,6 +31,9 @@ pub struct Status {
     pub epoch: u32,
     /// The epoch that is installed to follow it.
     pub next_epoch: Option<NextEpoch>,
+    /// The last run that it has seen commit since it started, and who had the vote in it.
+    #[serde(default)]
+    pub last_commit: Option<quiet_mesh_core::chain::Heading>,
     /// The season, from 0.
     #[serde(default)]
     pub season: u32,

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use quiet_mesh_core::chain::{Chain, Change, Holder};
 use quiet_mesh_core::{
     Algorithm, Census, Class, Fence, FenceDuty, FenceMap, FenceRelay, Fleet, MAX_SPARES,
-    MAX_STATIONS, OldRoster, Place, Role, ScheduleKind, StationId,
+    MAX_STATIONS, Place, Role, ScheduleKind, StationId,
 };
 use quiet_mesh_scenario::{Link, Measures, Mesh, generate};
 use quiet_mesh_sim::Setup;
@@ -163,29 +164,31 @@ pub(crate) fn running(
     }
 }
 
-/// The epoch that follows the `earlier` ones, with these `roles`. None if it would have no rover.
-pub fn next_epoch(earlier: &[&Fleet], roles: Vec<Role>) -> Option<Arc<Fleet>> {
-    numbered_epoch(earlier, earlier.last()?.epoch() + 1, roles)
-}
-
-/// The same, with any higher number.
-pub(crate) fn numbered_epoch(
+/// The epoch that follows the `earlier` ones, with these `roles` and any further `change`. An id stays with
+/// the machine that last had it. None if it would have no rover.
+pub fn next_epoch(
     earlier: &[&Fleet],
-    epoch: u32,
     roles: Vec<Role>,
+    change: impl FnOnce(&mut Change),
 ) -> Option<Arc<Fleet>> {
     let last = earlier.last()?;
-    let new = refit(last, epoch, roles, last.class().order_bytes > 0)?;
-    let stations = 0..last.roles().len() as StationId;
-    let roster = |old: &&Fleet| OldRoster {
-        epoch: old.epoch(),
-        quorum: old.quorum(),
-        voters: Vec::from_iter(
-            (stations.clone()).filter(|&id| old.is_rover(id) && new.is_rover(id)),
-        ),
+    let new = refit(last, last.epoch() + 1, roles, last.class().order_bytes > 0)?;
+    let holder = |id| {
+        let last_in = earlier.iter().rfind(|it| it.is_rover(id));
+        new.is_rover(id)
+            .then(|| last_in.map_or(Holder::New, |it| Holder::AsIn(it.epoch())))
     };
-    let rosters = earlier.iter().map(roster).collect();
-    Some(new.following(rosters, last.season()))
+    let mut next = Change {
+        rovers: (0..new.roles().len() as StationId).map(holder).collect(),
+        start: last.link().start,
+        season: last.season(),
+        is_new_era: false,
+        // So it may be one that cannot commit, which must cost no right answer.
+        ruled_out: (0..new.epoch()).collect(),
+    };
+    change(&mut next);
+    let chain = Chain::new(earlier.iter().map(|it| it.link().clone()).collect());
+    Some(new.in_epoch(chain.next(&next, None).ok()?))
 }
 
 fn on_apertures(stations: usize, seed: u64) -> Setup {

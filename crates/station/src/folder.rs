@@ -188,11 +188,6 @@ impl Folder {
         self.identity().join(format!("epoch-{epoch}"))
     }
 
-    /// The latest announcement that the station cannot join.
-    pub(crate) fn refused_announcement(&self) -> PathBuf {
-        self.identity().join("refused-announcement")
-    }
-
     /// Present until the station first starts. Only it can tell a new station from a wiped one.
     pub(crate) fn never_started(&self) -> PathBuf {
         self.identity().join("never-started")

@@ -1,4 +1,4 @@
-//! Converts what a station of formats 1 to 9 has saved into the records of today's format.
+//! Converts the stores, rosters and announcements of earlier releases into today's formats.
 //!
 //! It reads the files whole and writes nothing, so a conversion that is cut short is only done again.
 //! Formats 1 to 4 first become format 5. The ledger then becomes the head of a log and its pending
@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod announcement;
 mod archives;
 mod database;
 mod fates;
@@ -15,17 +16,23 @@ mod keys;
 mod ledger;
 mod opening;
 mod outcome;
+mod period;
 mod records;
+mod roster;
 mod shelf;
 
 use anyhow::{Result, ensure};
 use quiet_mesh_core::{Fleet, Record, StationId, StoreError, layout};
 
+pub use announcement::{Cargo, convert_announcement};
 pub use database::is_older_store;
 use fates::Evidence;
 use head::Head;
 use keys::Takings;
+pub use records::BOOK;
 use records::{LEARNED, LEDGER, NOTES, OUTCOME, Records};
+pub use roster::{LostCover, convert_roster};
+pub use shelf::convert_book;
 use shelf::{Book, encoded};
 
 /// The bytes of a station's files, as far as it has them.
@@ -62,7 +69,7 @@ pub fn convert(
     archives::upgrade(&mut records)?;
     let book = Book::read(&records)?;
     let season = book.as_ref().map(|it| it.season).unwrap_or_default();
-    let mut write = shelf::convert(&records, book.as_ref())?;
+    let mut write = shelf::convert(&records, book.as_ref(), fleet)?;
     let mut head = match records.get(LEDGER)? {
         Some(value) => Head::read(value, season)?,
         None => Head {

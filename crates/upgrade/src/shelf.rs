@@ -1,8 +1,9 @@
 //! The book, the orders, and the results that are not proven yet. Only their layout has changed.
 
 use anyhow::{Result, ensure};
+use quiet_mesh_core::chain::{Electorate, Heading};
 use quiet_mesh_core::layout::{Handover, Name};
-use quiet_mesh_core::{Field, OrderFate, OrderId, Record, Run, StationId, Write};
+use quiet_mesh_core::{Field, Fleet, OrderFate, OrderId, Record, Run, StationId, Write};
 use serde::ser::SerializeTuple;
 use serde::{Serialize, Serializer};
 
@@ -76,7 +77,7 @@ impl<'a> Book<'a> {
     }
 
     /// A row now has a salt, which a birthmark becomes, and the epoch that wrote it.
-    fn record(&self) -> (Record, Vec<u8>) {
+    fn record(&self, fleet: &Fleet) -> (Record, Vec<u8>) {
         let widened = self.rows.iter().flat_map(|row| {
             let (term, salt) = birthmark(row).map_or((row[0], 0), |it| (0, it.into()));
             let name = [
@@ -89,7 +90,10 @@ impl<'a> Book<'a> {
             name.into_iter().chain(row[RUN_COLUMNS..].iter().copied())
         });
         let Season { number, from } = self.season;
-        let head = (self.run, self.epoch, self.proven_epoch, number, from);
+        let head = headed(
+            (self.run, self.epoch, self.proven_epoch, number, from),
+            fleet,
+        );
         let rows = (RUN_COLUMNS + 2 + self.fields.len(), Vec::from_iter(widened));
         let book = (
             &self.fields,
@@ -102,6 +106,37 @@ impl<'a> Book<'a> {
     }
 }
 
+/// A book's run and epoch, the latest epoch that it knew to have committed, its season and that one's first run.
+type Head = (Option<Run>, u32, u32, u32, Option<Run>);
+
+/// Unless the book shows that the rovers of `fleet` vote alone, that epoch's floor stands in for its voters.
+fn headed((run, epoch, proven_epoch, season, season_from): Head, fleet: &Fleet) -> impl Serialize {
+    let voters = match [epoch, proven_epoch] == [fleet.epoch(); 2] {
+        true => fleet.link().electorate(),
+        false => Electorate {
+            epoch: 0,
+            quorum: u16::MAX,
+        },
+    };
+    (
+        run.map(|run| Heading {
+            run,
+            epoch,
+            season,
+            voters,
+            joining: None,
+        }),
+        season_from,
+    )
+}
+
+/// Today's record of the book that release 0.8.0 kept under [`BOOK`]. Its other records are today's.
+pub fn convert_book(record: &[u8], fleet: &Fleet) -> Result<Vec<u8>> {
+    let mut rest = Value::of(BOOK, record)?;
+    let (fields, is_motion, head): (Vec<Field>, u32, Head) = rest.part()?;
+    Ok(Record::Book.encode(&(fields, is_motion, headed(head, fleet), Raw(rest.bytes))))
+}
+
 /// It took the place of term 0 with every bit flipped, which made it later than the row's run.
 fn birthmark(row: &[u32]) -> Option<u16> {
     u16::try_from(!row[0]).ok().filter(|_| row[0] > row[1])
@@ -111,8 +146,8 @@ pub(crate) fn encoded(record: Record, value: &impl Serialize) -> (Record, Vec<u8
     (record, record.encode(value))
 }
 
-pub(crate) fn convert(records: &Records, book: Option<&Book>) -> Result<Write> {
-    let mut write = Write::from_iter(book.map(Book::record));
+pub(crate) fn convert(records: &Records, book: Option<&Book>, fleet: &Fleet) -> Result<Write> {
+    let mut write = Write::from_iter(book.map(|it| it.record(fleet)));
     let as_it_is = |record, value: Value| encoded(record, &Raw(value.bytes));
     if let Some(mut value) = records.get(ADOPTED)? {
         write.push(match value.format {

@@ -1,11 +1,12 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use quiet_mesh_core::chain::Heading;
 use quiet_mesh_core::{Catalog, Fleet, Run, ScheduleKind, Site, StationId};
 use quiet_mesh_plan::RadioReach;
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::{
-    OperatorFolder, Roster, RosterChanges, Secret, announce, provision, provision_after,
+    Folder, OperatorFolder, Roster, RosterChanges, Secret, announce, provision, provision_after,
     random_secret, sync_tree,
 };
 use quiet_mesh_testbed::roster_of;
@@ -59,11 +60,14 @@ pub struct Provision {
     /// Let a fleet with no fence change to a schedule that can hide it less well
     #[arg(long, requires = "after")]
     change_schedule: bool,
-    /// State that the epoch of --after has committed a run, so that no earlier one counts
-    #[arg(long, requires = "after")]
+    /// A running station's folder. Its last commit shows who has the vote, so that more can be changed
+    #[arg(long, requires = "after", value_name = "FOLDER")]
+    via: Option<PathBuf>,
+    /// Take the fleet to have begun the epoch of --after. No result depends on it
+    #[arg(long, requires = "after", hide = true)]
     has_committed: bool,
-    /// State that this epoch, which is taken back, is in force, so that time goes on by its period
-    #[arg(long, requires = "after", value_name = "EPOCH")]
+    /// The same for an epoch that is taken back
+    #[arg(long, requires = "after", value_name = "EPOCH", hide = true)]
     taken_back_has_begun: Option<u32>,
     /// Go on with no quorum of the old roster. Runs that only the others saved may be undone
     #[arg(long, requires = "after", conflicts_with = "over_the_air")]
@@ -89,12 +93,22 @@ impl Provision {
         let mut roster = roster_of(&scenario)?;
         roster.first_run = self.first_run.unwrap_or(0);
         self.check_fence(&roster, last.as_ref().map(|it| &it.roster))?;
+        let mut notes = Vec::new();
         let (mut changes, mut difference) = Default::default();
         if let Some(folder @ OperatorFolder { roster: last, .. }) = &last {
             changes = self.changes(last)?;
             roster = folder.followed_by(roster, &changes, catalog)?;
             difference = EpochDifference::between(last, &roster, &changes.replace)?;
-            difference.take_back(&folder.successors()?, &roster);
+            let successors = folder.successors()?;
+            if let Some(epoch) = self.taken_back_has_begun {
+                let is_taken_back = successors.iter().any(|it| it.epoch == epoch);
+                ensure!(
+                    is_taken_back,
+                    "--taken-back-has-begun: this epoch takes back no epoch {epoch}"
+                );
+            }
+            difference.take_back(&successors, &roster);
+            notes = self.notes(successors.last().unwrap_or(last), &roster);
             if site != last_site || roster.origin != last.origin || roster.fence != last.fence {
                 let change = "the ground, the fence or their settings".to_owned();
                 difference.settings.push(change);
@@ -126,6 +140,7 @@ impl Provision {
         sync_tree(out).context("cannot sync the new folders")?;
         let last = last.as_ref().map_or(&roster, |last| &last.roster);
         let mut lines = difference.lines(last, &roster);
+        lines.extend(notes);
         lines.extend(self.next_steps(last, &roster, new_hardware.as_deref()));
         self.report(&roster, &fleet, &difference, &lines)
     }
@@ -199,9 +214,37 @@ impl Provision {
             without_old_quorum: self.without_old_quorum,
             new_season: self.new_season,
             share_air: self.share_air,
-            has_committed: self.has_committed,
-            taken_back_has_begun: self.taken_back_has_begun,
+            committed: self
+                .via
+                .as_deref()
+                .map_or(Ok(None), |it| last_commit(it, last))?,
+            reached: self
+                .taken_back_has_begun
+                .max(self.has_committed.then_some(last.epoch)),
         })
+    }
+
+    /// What the operator might not expect of an epoch that follows the `latest`.
+    fn notes(&self, latest: &Roster, roster: &Roster) -> Vec<String> {
+        let (epoch, run, mut notes) = (latest.epoch, latest.first_run, Vec::new());
+        if epoch > roster.reached {
+            notes.push(match run < roster.first_run {
+                true => format!("A station that has epoch {epoch} plays it from run {run} until this one begins. To cancel it, say --first-run {run}."),
+                false => format!("This cancels epoch {epoch} at every station that gets it before run {run}."),
+            });
+        }
+        if let Some(asked) = self.first_run.filter(|&it| it != roster.first_run) {
+            notes.push(format!(
+                "It begins at the time of run {asked}, with a number that no epoch can have used by then. With --via FOLDER it may skip fewer."
+            ));
+        }
+        if roster.guessed_votes > 0 {
+            notes.push(format!(
+                "The folders have no history, so the first run may need {} of the rovers that were there before. Retire any that are gone.",
+                roster.floor.quorum
+            ));
+        }
+        notes
     }
 
     /// `new_hardware` is none for an epoch that is carried by hand.
@@ -232,18 +275,6 @@ impl Provision {
                 steps.push(format!("The timing or the fence changes, so a station that has not heard by run {run} needs that command too, with --catch-up."));
             }
         }
-        if last.epoch > 0 && !self.has_committed {
-            steps.push(format!(
-                "If epoch {} has not begun, this one supersedes it: its changes then wait for run {run} too.",
-                last.epoch
-            ));
-            if !self.over_the_air && last.first_run < run {
-                steps.push(format!(
-                    "So give it to every station before run {0}, or to none until then. Otherwise some begin epoch {1} and some do not.",
-                    last.first_run, last.epoch
-                ));
-            }
-        }
         let came_with_last = |id| {
             roster.has_stayed_since(last.epoch, id)
                 && !roster.has_stayed_since(last.epoch.saturating_sub(1), id)
@@ -254,7 +285,6 @@ impl Provision {
                 last.epoch, last.first_run
             ));
         }
-        steps.extend(roster.costs_of_taking_back());
         if self.without_old_quorum {
             steps.push(format!(
                 "Epoch {0} needs no quorum of epoch {1}. It goes on from the latest run that its own rovers have saved, so any later one that the others have committed is undone: its inputs, state and orders. Stop those others first, or both commit runs of the same numbers.",
@@ -266,6 +296,17 @@ impl Provision {
         ));
         steps
     }
+}
+
+/// That of the running station in `via`, which must be of the fleet of `last`.
+fn last_commit(via: &Path, last: &Roster) -> Result<Option<Heading>> {
+    let status = Folder::new(via).client().status()?;
+    ensure!(
+        last.fleet_id.as_ref() == Some(&status.fleet),
+        "{} is a station of another fleet",
+        via.display()
+    );
+    Ok(status.last_commit)
 }
 
 fn is_fenced(roster: &Roster) -> bool {

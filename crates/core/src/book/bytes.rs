@@ -45,9 +45,7 @@ impl Book {
         );
         let mut bytes = postcard::to_allocvec(&parts).expect("plain data");
         let strays = self.rows.strays(fleet);
-        if fleet.has_taken_back() {
-            bytes = postcard::to_extend(&strays, bytes).expect("plain data");
-        }
+        bytes = postcard::to_extend(&strays, bytes).expect("plain data");
         let ids = Vec::from_iter(rovers(fleet).chain(strays));
         let (Rows { width, numbers }, start) = (&self.rows, bytes.len());
         let columns = (0..*width).map(|column| {
@@ -72,13 +70,12 @@ impl Book {
         let (head, states, dispatches, ages, handovers, more): (Head, Vec<Vec<u8>>, _, Ages, _, T) =
             parts;
         let adopted_runs = ages.into_iter().flat_map(|(epoch, ages)| {
-            let runs = ages.into_iter().map(|age| count(head.run).checked_sub(age));
+            let runs = ages
+                .into_iter()
+                .map(|age| count(head.run()).checked_sub(age));
             runs.map(move |run| Some(Page { epoch, run: run? }))
         });
-        let (strays, rest) = match fleet.has_taken_back() {
-            true => postcard::take_from_bytes::<Vec<StationId>>(rest).ok()?,
-            false => (Vec::new(), rest),
-        };
+        let (strays, rest) = postcard::take_from_bytes::<Vec<StationId>>(rest).ok()?;
         let mut rows = strays.is_sorted().then(|| Rows::new(fleet, &strays))?;
         let ids = Vec::from_iter(rovers(fleet).chain(strays));
         let mut bits = BitReader::new(rest);
@@ -106,7 +103,7 @@ impl Head {
     /// Turns a run in a row into its age, or back.
     fn aged(&self, column: usize, number: u32) -> u32 {
         match column < RUN_COLUMNS {
-            true => (count(self.run) as u32).wrapping_sub(number),
+            true => (count(self.run()) as u32).wrapping_sub(number),
             false => number,
         }
     }

@@ -37,19 +37,12 @@ pub(crate) use self::orders::Bundle;
 use self::orders::Dispatch;
 use self::rows::{Row, Rows};
 pub(crate) use self::veil::Veil;
+pub(crate) use crate::chain::Edition;
+use crate::chain::Heading;
 use crate::{Field, Fleet, Run, StationId};
 
 /// Names a motion or a table.
 pub(crate) type Digest = u64;
-
-/// Names a book. The greater one is the newer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
-pub(crate) struct Edition {
-    /// Whether its epoch is one of those whose quorums are tied to this one's. Among them only one
-    /// motion a run can be saved. An earlier epoch may have gone on by itself, to any run.
-    pub is_current: bool,
-    pub run: Run,
-}
 
 /// Names a motion for good. An epoch that went on by itself has other runs of the same numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -81,25 +74,32 @@ const MOST_ADOPTED: usize = crate::LEARNABLE_RUNS as usize;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Head {
-    run: Option<Run>,
-    epoch: u32,
-    /// The latest epoch in which a run is known to have committed. Its roster and all later ones
-    /// count.
-    proven_epoch: u32,
-    season: u32,
+    /// None before any run.
+    heading: Option<Heading>,
     /// The season's first run, unless it is the fleet's first season.
     season_from: Option<Run>,
 }
 
 impl Head {
+    fn run(&self) -> Option<Run> {
+        self.heading.map(|it| it.run)
+    }
+
+    fn epoch(&self) -> u32 {
+        self.heading.map_or(0, |it| it.epoch)
+    }
+
+    fn season(&self) -> u32 {
+        self.heading.map_or(0, |it| it.season)
+    }
+
     fn page(&self) -> Option<Page> {
-        let epoch = self.epoch;
-        self.run.map(|run| Page { epoch, run })
+        self.heading
+            .map(|Heading { epoch, run, .. }| Page { epoch, run })
     }
 
     fn edition(&self, fleet: &Fleet) -> Option<Edition> {
-        let is_current = is_current(fleet, self.epoch);
-        self.run.map(|run| Edition { is_current, run })
+        self.heading.map(|it| fleet.link().edition(&it))
     }
 }
 
@@ -117,7 +117,11 @@ impl Book {
 
     /// The run that wrote it.
     pub fn run(&self) -> Option<Run> {
-        self.head.run
+        self.head.run()
+    }
+
+    pub fn heading(&self) -> Option<&Heading> {
+        self.head.heading.as_ref()
     }
 
     pub fn page(&self) -> Option<Page> {
@@ -130,7 +134,7 @@ impl Book {
     }
 
     pub fn season(&self) -> u32 {
-        self.head.season
+        self.head.season()
     }
 
     pub fn season_from(&self) -> Option<Run> {
@@ -150,7 +154,7 @@ impl Book {
 
 /// Whether a book of `epoch` is [current](Edition::is_current).
 fn is_current(fleet: &Fleet, epoch: u32) -> bool {
-    epoch >= (fleet.old_rosters().first()).map_or(fleet.epoch(), |it| it.epoch)
+    epoch >= fleet.link().floor.epoch
 }
 
 /// The number of runs up to and including `run`.

@@ -119,8 +119,7 @@ impl Motion {
             // A row holds the count of a run in 32 bits.
             return Err(WhyNot::TooLong);
         }
-        let entries = papers.base.admit(fleet, run, papers.entries)?;
-        let head = papers.base.head.next(fleet, run, &entries);
+        let (head, entries) = papers.base.next_head(fleet, run, papers.entries)?;
         let claims = entries.iter().filter(|it| it.1.claim.is_some()).count();
         let lay = |cut, claims| Motion::lay(fleet, head, &entries, papers, cut, claims);
         let len = |it: &Motion| it.with_first_salts_of(papers.base, 0).to_bytes(fleet).len();
@@ -151,7 +150,7 @@ impl Motion {
     }
 
     pub fn epoch(&self) -> u32 {
-        self.book.head.epoch
+        self.book.head.epoch()
     }
 
     pub fn page(&self) -> Page {
@@ -196,7 +195,8 @@ impl Motion {
 
     /// Whether the votes of `voters` decide it.
     pub fn is_quorum(&self, fleet: &Fleet, voters: &StationSet) -> bool {
-        self.book.head.is_quorum(fleet, voters)
+        let voters = Vec::from_iter(voters.iter());
+        (self.book.heading()).is_some_and(|it| it.is_quorum(fleet.link(), voters.iter().copied()))
     }
 
     /// What a vote names. It covers every row, state and letter.
@@ -223,7 +223,7 @@ impl Motion {
         let may_wait =
             |(id, it): &&(_, Entry)| it.claim.is_some() && base.row(*id).name.run.is_some();
         let mut put_off = Vec::from_iter(entries.iter().filter(may_wait).map(|it| it.0));
-        put_off.sort_by_key(|&id| mix(count(head.run), id.into()));
+        put_off.sort_by_key(|&id| mix(count(head.run()), id.into()));
         put_off.drain(..most_claims.min(put_off.len()));
         put_off.sort_unstable();
         let mut handovers = base.handovers.clone();
@@ -247,7 +247,7 @@ impl Motion {
                 }
                 (None, Some(claim)) => {
                     claims.push((id, claim.salt));
-                    row.claimed = head.run;
+                    row.claimed = head.run();
                 }
                 (None, None) => continue,
             }
@@ -257,7 +257,7 @@ impl Motion {
         let state = |name| {
             base.states
                 .get(name)
-                .filter(|_| head.season == base.head.season)
+                .filter(|_| head.season() == base.head.season())
         };
         let names = fleet.needs().states.iter();
         let states = names.map(|name| (name.clone(), state(name).cloned().unwrap_or_default()));
@@ -305,7 +305,7 @@ fn adopted_runs(
     entries: &[(StationId, Entry)],
 ) -> Vec<Page> {
     let mut runs = base.adopted_runs.clone();
-    let is_plain = base.head.is_committed(fleet, entries) && is_current(fleet, base.head.epoch);
+    let is_plain = base.head.is_committed(fleet, entries) && is_current(fleet, base.head.epoch());
     if let Some(followed) = base.page().filter(|_| !is_plain) {
         runs.extend([followed].into_iter().chain(head.page()));
         runs.dedup();
@@ -344,7 +344,7 @@ impl Head {
     /// The name under which `entry` writes `row`, if it counts: its values must go on from the row's,
     /// and be of this season.
     fn name_of(&self, entry: &Entry, row: Row) -> Option<Name> {
-        let (run, commits) = (self.run?, count(entry.committed));
+        let (run, commits) = (self.run()?, count(entry.committed));
         let (counts, term) = match entry.claim {
             None => (commits >= row.term(), row.term()),
             Some(claim) => (
@@ -354,9 +354,9 @@ impl Head {
         };
         let is_sound = entry.caveat.is_none() && commits >= count(self.season_from);
         (counts && is_sound).then(|| Name {
-            epoch: self.epoch,
+            epoch: self.epoch(),
             term,
-            run: self.run,
+            run: self.run(),
             salt: entry.claim.map_or(RowSalt(0), |it| RowSalt::of(it.salt)),
         })
     }
@@ -364,23 +364,7 @@ impl Head {
     /// Whether an entry shows that the book's run has committed.
     fn is_committed(&self, fleet: &Fleet, entries: &[(StationId, Entry)]) -> bool {
         let edition = self.edition(fleet);
-        let shows = |(_, it): &(_, Entry)| (it.book, it.committed) == (edition, self.run);
+        let shows = |(_, it): &(_, Entry)| (it.book, it.committed) == (edition, self.run());
         edition.is_some() && entries.iter().any(shows)
-    }
-
-    pub(super) fn next(self, fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> Head {
-        Head {
-            run: Some(run),
-            epoch: fleet.epoch(),
-            proven_epoch: match self.is_committed(fleet, entries) {
-                true => self.epoch,
-                false => self.proven_epoch,
-            },
-            season: fleet.season().max(self.season),
-            season_from: match fleet.season() > self.season {
-                true => Some(run),
-                false => self.season_from,
-            },
-        }
     }
 }

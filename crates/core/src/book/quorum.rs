@@ -1,13 +1,15 @@
-//! Whose entries are enough for a motion, and whose votes decide it.
+//! Whose entries are enough for a motion, by the rules of the [chain](crate::chain).
 
 use alloc::vec::Vec;
 
-use super::{Book, Caveat, Edition, Entry, Head, WhyNot, count};
-use crate::basics::set::StationSet;
-use crate::{Fleet, OldRoster, Run, StationId};
+use super::{Book, Caveat, Entry, Head, WhyNot, count};
+use crate::chain::{Disk, Electorate, Entrant};
+use crate::{Fleet, Run, StationId};
 
 /// The most rovers that a report names.
 const MOST_AWAITED: usize = 16;
+
+type Entries = Vec<(StationId, Entry)>;
 
 impl Book {
     /// Those of the entries that the motion of `run` can lay on this book, if they are enough.
@@ -16,82 +18,95 @@ impl Book {
         fleet: &Fleet,
         run: Run,
         entries: &[(StationId, Entry)],
-    ) -> Result<Vec<(StationId, Entry)>, WhyNot> {
+    ) -> Result<Entries, WhyNot> {
+        self.next_head(fleet, run, entries).map(|it| it.1)
+    }
+
+    /// The same, after that motion's head.
+    pub(super) fn next_head(
+        &self,
+        fleet: &Fleet,
+        run: Run,
+        entries: &[(StationId, Entry)],
+    ) -> Result<(Head, Entries), WhyNot> {
         let edition = self.edition(fleet);
-        let heard = Vec::from_iter(entries.iter().copied().filter(|it| fleet.is_rover(it.0)));
-        let laid = Vec::from_iter(heard.iter().copied().filter(|it| it.1.book <= edition));
-        let set = |ids: &mut dyn Iterator<Item = &(StationId, Entry)>| {
-            let mut set = StationSet::new(fleet.class().stations);
-            ids.for_each(|&(id, _)| set.insert(id));
-            set
+        let rovers = entries.iter().copied().filter(|it| fleet.is_rover(it.0));
+        let laid = Vec::from_iter(rovers.clone().filter(|it| it.1.book <= edition));
+        let entrants = Vec::from_iter(laid.iter().copied().map(entrant));
+        let Some(heading) = fleet.link().draft(run, self.heading(), &entrants) else {
+            return Err(self.why_not(fleet, run, rovers.map(entrant).collect()));
         };
-        let head = self.head.next(fleet, run, &laid);
-        // A rover that is behind may have voted for a newer book than anyone heard holds, unless
-        // there can be no newer one, or nobody is left to hold it.
-        let is_newest = |it: Edition| it.is_current && it.run + 1 == run;
-        let counts = |it: &Entry, edition: Option<Edition>, entries: usize| match it.caveat {
-            _ if entries == fleet.rovers() => true,
-            Some(Caveat::Behind) => edition.is_some_and(is_newest),
-            Some(Caveat::Copied) => false,
-            Some(Caveat::Cramped) | None => true,
+        let head = Head {
+            heading: Some(heading),
+            season_from: (heading.season > self.season())
+                .then_some(run)
+                .or(self.season_from()),
         };
-        let are_enough = |rovers: &StationSet| {
-            head.is_quorum(fleet, rovers) && fleet.may_follow(self.head.epoch, rovers)
-        };
-        let mut counted = laid.iter().filter(|it| counts(&it.1, edition, laid.len()));
-        let newest = heard.iter().map(|it| it.1.book).fold(edition, Option::max);
-        let with_newest = heard.iter().filter(|it| counts(&it.1, newest, heard.len()));
-        if count(self.run()) > run || heard.len() < fleet.quorum() {
-            Err(WhyNot::NoQuorum)
-        } else if are_enough(&set(&mut counted)) {
-            Ok(laid)
-        } else if laid.len() < heard.len() && with_newest.count() >= fleet.quorum() {
-            Err(WhyNot::NeedsBook)
-        } else if let heard = set(&mut heard.iter())
-            && (laid.len() < heard.len() || are_enough(&heard))
+        Ok((head, laid))
+    }
+
+    fn why_not(&self, fleet: &Fleet, run: Run, mut heard: Vec<Entrant>) -> WhyNot {
+        let (edition, quorum) = (self.edition(fleet), self.least_quorum(fleet));
+        if count(self.run()) > run || heard.len() < quorum {
+            return WhyNot::NoQuorum;
+        }
+        let is_missing = |id: &StationId| heard.binary_search_by_key(id, |it| it.id).is_err();
+        let awaited = Vec::from_iter(fleet.link().ids().filter(is_missing).take(MOST_AWAITED));
+        if let Some(newer) = heard
+            .iter()
+            .filter_map(|it| it.book)
+            .max()
+            .filter(|&it| Some(it) > edition)
         {
-            let stations = 0..fleet.class().stations as StationId;
-            let missing = stations.filter(|&id| fleet.is_rover(id) && !heard.contains(id));
-            Err(WhyNot::Awaits(missing.take(MOST_AWAITED).collect()))
-        } else {
-            Err(WhyNot::NoQuorum)
+            let counts = |it: &&Entrant| match it.disk {
+                Disk::Sound => true,
+                Disk::Behind if newer.is_current && newer.run + 1 == run => true,
+                _ => awaited.is_empty(),
+            };
+            return match heard.iter().filter(counts).count() >= quorum {
+                true => WhyNot::NeedsBook,
+                false => WhyNot::Awaits(awaited),
+            };
+        }
+        heard.iter_mut().for_each(|it| it.disk = Disk::Sound);
+        match fleet.link().draft(run, self.heading(), &heard) {
+            Some(_) => WhyNot::Awaits(awaited),
+            None => WhyNot::NoQuorum,
         }
     }
-}
 
-impl Book {
-    /// The fewest rovers with which `run` could commit, if those of `entries` are among them. It is the
-    /// quorum, unless an earlier roster counts too.
-    pub fn rovers_needed(&self, fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> usize {
-        let proven_epoch = self.head.next(fleet, run, entries).proven_epoch;
-        let old = fleet
-            .old_rosters()
-            .iter()
-            .filter(|it| it.epoch >= proven_epoch);
-        let needed = |roster: &OldRoster| {
-            let is_voter = |it: &&(StationId, _)| roster.voters.binary_search(&it.0).is_ok();
-            let lacking = roster
-                .quorum
-                .saturating_sub(entries.iter().filter(is_voter).count());
-            if lacking > 0 {
-                entries.len() + lacking
-            } else {
-                roster.quorum
-            }
-        };
-        let all = old.chain(fleet.rosters_taken_back_before(self.head.epoch));
-        all.map(needed).fold(fleet.quorum(), usize::max)
+    /// No fewer rovers can add to this book. Those that an epoch has added need not have come yet.
+    pub fn least_quorum(&self, fleet: &Fleet) -> usize {
+        let (voters, joining) = fleet.link().voters_after(self.heading(), &[]);
+        voters
+            .quorum
+            .min(joining.unwrap_or(voters).quorum)
+            .min(fleet.quorum() as u16)
+            .into()
+    }
+
+    /// The fewest rovers with which the next run could commit, if those of `entries` are among them.
+    pub fn rovers_needed(&self, fleet: &Fleet, entries: &[(StationId, Entry)]) -> usize {
+        let entrants = Vec::from_iter(entries.iter().copied().map(entrant));
+        let needed =
+            |voters: Electorate| match fleet.link().margin(voters, entries.iter().map(|it| it.0)) {
+                margin @ ..0 => entries.len() + margin.unsigned_abs(),
+                _ => voters.quorum.into(),
+            };
+        let (voters, joining) = fleet.link().voters_after(self.heading(), &entrants);
+        needed(voters).max(joining.map_or(0, needed))
     }
 }
 
-impl Head {
-    /// A quorum of a new roster need not hold the last book, so the old rosters count too.
-    pub(super) fn is_quorum(&self, fleet: &Fleet, rovers: &StationSet) -> bool {
-        let mut old_rosters = fleet.old_rosters().iter();
-        rovers.iter().filter(|&id| fleet.is_rover(id)).count() >= fleet.quorum()
-            && old_rosters.all(|old| {
-                let voters = || old.voters.iter().filter(|&&id| rovers.contains(id)).count();
-                old.epoch < self.proven_epoch || voters() >= old.quorum
-            })
+fn entrant((id, entry): (StationId, Entry)) -> Entrant {
+    Entrant {
+        id,
+        book: entry.book,
+        has_committed: entry.book.is_some_and(|it| Some(it.run) == entry.committed),
+        disk: match entry.caveat {
+            Some(Caveat::Behind) => Disk::Behind,
+            Some(Caveat::Copied) => Disk::Copied,
+            Some(Caveat::Cramped) | None => Disk::Sound,
+        },
     }
 }

@@ -27,6 +27,17 @@ fn papers<'a>(base: &'a Book, entries: &'a [(StationId, Entry)]) -> Papers<'a> {
     }
 }
 
+fn heading(fleet: &Fleet, epoch: u32, run: Run) -> Option<Heading> {
+    let (season, voters, joining) = (0, fleet.link().floor, None);
+    Some(Heading {
+        run,
+        epoch,
+        season,
+        voters,
+        joining,
+    })
+}
+
 fn current(run: Run) -> Edition {
     Edition {
         is_current: true,
@@ -279,17 +290,13 @@ fn too_few_entries_are_no_quorum_whatever_books_they_name() {
 fn a_book_of_an_epoch_that_went_on_by_itself_is_older_than_any_of_a_later_one() {
     let first = fleet(&["census"]);
     let (class, roles) = (first.class().clone(), first.roles().to_vec());
-    let voters = Vec::from_iter(0..ROVERS);
-    let old_rosters = vec![crate::OldRoster {
-        epoch: 1,
-        quorum: 421,
-        voters,
-    }];
     let fleet = Fleet::new(class, 2, roles, Arc::new(crate::Census)).unwrap();
-    let fleet = fleet.following(old_rosters, 0);
+    let mut link = fleet.link().clone();
+    link.floor.epoch = 1;
+    let fleet = fleet.in_epoch(link);
     let [astray, sound] = [(0, 24), (1, 23)].map(|(epoch, run)| {
         let mut book = Book::new(&fleet);
-        (book.head.epoch, book.head.run) = (epoch, Some(run));
+        book.head.heading = heading(&fleet, epoch, run);
         book
     });
     let entries = Vec::from_iter((0..ROVERS).map(|id| {
@@ -350,7 +357,7 @@ fn a_run_whose_number_does_not_fit_a_row_has_no_motion() {
 fn a_motion_that_fits_without_old_receipts_carries_new_orders() {
     let (fleet, run) = (fleet(&["census", "orders"]), 9);
     let mut base = Book::new(&fleet);
-    base.head.run = Some(run - 1);
+    base.head.heading = heading(&fleet, 0, run - 1);
     base.dispatches.extend((0..run).map(|run| Dispatch {
         from: ROVERS - 1,
         to: None,

@@ -61,6 +61,11 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// The run's one motion, once the station holds it. A rover then saves it.
     fn motion(&self) -> Option<&Arc<Motion>>;
 
+    /// Whether another station may hold a motion that rests on this rover's word.
+    fn may_have_endorsed(&self) -> bool {
+        self.progress().voted
+    }
+
     /// The motion is on the rover's disk.
     fn cast_vote(&mut self);
 

@@ -5,7 +5,7 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Run, StationId, quorum_of};
+use crate::{Role, Run, StationId};
 
 /// All of an epoch that bears on consensus. It stands alone: a station needs none before it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct Start {
     /// The first run.
     pub run: Run,
     /// When its period starts.
-    pub ns: u64,
+    pub ns: i128,
     /// The length of a period.
     pub period_ns: u64,
 }
@@ -45,7 +45,7 @@ pub struct Electorate {
 }
 
 /// The epochs in which one machine has been a rover. It may leave some out, and never has one too many.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tenure {
     /// The first.
     pub since: u32,
@@ -55,13 +55,24 @@ pub struct Tenure {
 
 impl Start {
     /// The first run that starts at `ns` or later.
-    pub fn next_run(&self, ns: u64) -> Run {
-        self.run + ns.saturating_sub(self.ns).div_ceil(self.period_ns)
+    pub fn next_run(&self, ns: i128) -> Run {
+        self.run + ((ns - self.ns).max(0) as u128).div_ceil(self.period_ns.into()) as Run
+    }
+
+    /// The run in whose period `later` starts. A station that changes over plays those before it.
+    pub fn run_at(&self, later: &Start) -> Run {
+        let periods = (later.ns - self.ns).div_euclid(self.period_ns.into());
+        (i128::from(self.run) + periods).max(0) as Run
+    }
+
+    /// When the period of `run` starts, or would have.
+    pub fn ns_of(&self, run: Run) -> i128 {
+        self.ns + (i128::from(run) - i128::from(self.run)) * i128::from(self.period_ns)
     }
 
     /// When `runs` whole runs have been played since `ns`.
-    pub fn after(&self, ns: u64, runs: u64) -> u64 {
-        self.ns + (self.next_run(ns) - self.run + runs) * self.period_ns
+    pub fn after(&self, ns: i128, runs: u64) -> i128 {
+        self.ns_of(self.next_run(ns) + runs)
     }
 }
 
@@ -69,14 +80,29 @@ impl Tenure {
     fn includes(&self, epoch: u32) -> bool {
         self.since <= epoch && !self.gap.contains(&epoch)
     }
-
-    /// The epoch that last let the machine in.
-    pub fn hardware(&self) -> u32 {
-        self.since.max(self.gap.end)
-    }
 }
 
 impl Epoch {
+    /// An epoch from run 0 whose rovers have always had the vote.
+    pub fn first(number: u32, roles: &[Role], period_ns: u64) -> Self {
+        let tenure = |&role: &Role| (role == Role::Rover).then(Tenure::default);
+        let rovers = Vec::from_iter(roles.iter().map(tenure));
+        Epoch {
+            number,
+            start: Start {
+                run: 0,
+                ns: 0,
+                period_ns,
+            },
+            season: 0,
+            floor: Electorate {
+                epoch: number,
+                quorum: quorum_of(rovers.iter().flatten().count()) as u16,
+            },
+            rovers,
+        }
+    }
+
     /// Its own rovers.
     pub fn electorate(&self) -> Electorate {
         Electorate {
@@ -103,7 +129,7 @@ impl Epoch {
 
 /// The epoch that a station plays at `now_ns`: the highest of those it has `held` that has started. If it
 /// has no keys for that one, it is silent.
-pub fn in_force<'a>(held: impl IntoIterator<Item = &'a Epoch>, now_ns: u64) -> Option<&'a Epoch> {
+pub fn in_force<'a>(held: impl IntoIterator<Item = &'a Epoch>, now_ns: i128) -> Option<&'a Epoch> {
     let started = held.into_iter().filter(|it| it.start.ns <= now_ns);
     started.max_by_key(|it| it.number)
 }
@@ -113,8 +139,18 @@ pub fn in_force<'a>(held: impl IntoIterator<Item = &'a Epoch>, now_ns: u64) -> O
 pub fn is_wanted<'a>(
     epoch: &Epoch,
     held: impl IntoIterator<Item = &'a Epoch>,
-    now_ns: u64,
+    now_ns: i128,
 ) -> bool {
     let due_ns = epoch.start.ns.max(now_ns);
     in_force(held, due_ns).is_none_or(|it| it.number <= epoch.number)
+}
+
+/// The quorum of so many rovers. Any two quorums share more than 5% of them.
+pub fn quorum_of(rovers: usize) -> usize {
+    (rovers + spare_disks_of(rovers)) / 2 + 1
+}
+
+/// A lone rover has no other disk to spare.
+fn spare_disks_of(rovers: usize) -> usize {
+    rovers.div_ceil(20).min(rovers.saturating_sub(1))
 }

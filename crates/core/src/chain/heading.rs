@@ -23,7 +23,7 @@ pub struct Heading {
 }
 
 /// Names a book in an entry. The greater is the newer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Edition {
     /// Whether it was written in the [floor's](Epoch::floor) epoch or since. An earlier era may have
     /// gone on by itself, to any run.
@@ -88,8 +88,7 @@ impl Epoch {
         }
         let edition = base.map(|it| self.edition(it));
         debug_assert!(entrants.iter().all(|it| it.book <= edition));
-        let is_committed = (entrants.iter()).any(|it| it.has_committed && it.book == edition);
-        let (voters, joining) = self.voters_after(base, is_committed);
+        let (voters, joining) = self.voters_after(base, entrants);
 
         // A rover that is behind may have voted for a newer book, unless there can be none, or nobody is
         // left to hold it. Another epoch may have had any run, so only this one's last shows the former.
@@ -116,12 +115,15 @@ impl Epoch {
         heading.is_quorum(self, counted).then_some(heading)
     }
 
-    /// One change of the voters must commit before the next begins.
-    fn voters_after(
+    /// The voters of a motion on `base`, and any who are joining already. One change of the voters must
+    /// commit before the next begins.
+    pub(crate) fn voters_after(
         &self,
         base: Option<&Heading>,
-        is_committed: bool,
+        entrants: &[Entrant],
     ) -> (Electorate, Option<Electorate>) {
+        let edition = base.map(|it| self.edition(it));
+        let is_committed = (entrants.iter()).any(|it| it.has_committed && it.book == edition);
         let (voters, joining) = match base.map(|it| (it.voters, it.joining)) {
             Some((_, Some(joining))) if is_committed => (joining, None),
             Some(both) => both,

@@ -3,13 +3,12 @@
 //! Keys change by the clock, and the voters by consensus. An [`Epoch`] says who has keys from when. A
 //! book's [`Heading`] says whose quorum the next run needs. The operator adds to the [`Chain`].
 //!
-//! No station follows these rules yet. `journal/one-chain-of-epochs.md` says how they replace the present
-//! ones, and `crates/search/tests/chain` checks them.
+//! `crates/search/tests/chain` checks these rules, and `journal/one-chain-of-epochs.md` gives the reasons.
 
 mod epoch;
 mod heading;
 mod operator;
 
-pub use epoch::{Electorate, Epoch, Start, Tenure, in_force, is_wanted};
+pub use epoch::{Electorate, Epoch, Start, Tenure, in_force, is_wanted, quorum_of};
 pub use heading::{Disk, Edition, Entrant, Heading, may_enter};
 pub use operator::{Chain, Change, Holder, TooFewLeft};

@@ -22,14 +22,15 @@ pub enum Holder {
 pub struct Change {
     /// By id.
     pub rovers: Vec<Option<Holder>>,
-    /// When its first run starts.
-    pub start_ns: u64,
-    /// From the start of one run to that of the next.
-    pub period_ns: u64,
+    /// Its first run gets a higher number than this one, if an earlier epoch has used that by then.
+    pub start: Start,
     /// An earlier epoch's, or the [next](Chain::next_season).
     pub season: u32,
     /// Whether its rovers get the vote with no quorum of the earlier ones. That can undo runs.
     pub is_new_era: bool,
+    /// Epochs that the operator takes the fleet to have left, or never to enter. If that is wrong the
+    /// fleet may have to wait, but no result depends on it.
+    pub ruled_out: Vec<u32>,
 }
 
 /// An epoch that might never commit.
@@ -66,7 +67,7 @@ impl Chain {
 
     /// The earliest start of an epoch that is handed over at `now_ns`, and takes `runs` to spread. It
     /// waits its turn behind any that starts sooner, and cancels the others.
-    pub fn earliest_start_ns(&self, now_ns: u64, runs: u64) -> u64 {
+    pub fn earliest_start_ns(&self, now_ns: i128, runs: u64) -> i128 {
         let after = |ns| (in_force(&self.0, ns).unwrap_or(self.last()).start).after(ns, runs);
         let waiting =
             (self.0.iter()).filter(|it| it.start.ns > now_ns && is_wanted(it, &self.0, now_ns));
@@ -100,7 +101,8 @@ impl Chain {
             next.floor = next.electorate();
         }
         let later = self.since(next.floor).map(Epoch::electorate);
-        for voters in [next.floor].into_iter().chain(later) {
+        let all = [next.floor].into_iter().chain(later);
+        for voters in all.filter(|it| Some(*it) == seen || !change.ruled_out.contains(&it.epoch)) {
             if let margin @ ..0 = next.margin(voters, next.ids()) {
                 let (epoch, lacking) = (voters.epoch, margin.unsigned_abs());
                 return Err(TooFewLeft { epoch, lacking });
@@ -116,13 +118,15 @@ impl Chain {
 
     /// The first run gets a number that none of those has used by then.
     fn start(&self, change: &Change, floor: Electorate) -> Start {
-        let ns = change.start_ns;
-        let started = self.since(floor).filter(|it| it.start.ns <= ns);
-        let run = started.map(|it| it.start.next_run(ns)).max();
+        let Start { run, ns, .. } = change.start;
+        let may_play = |it: &&Epoch| it.start.ns <= ns && !change.ruled_out.contains(&it.number);
+        let used = self
+            .since(floor)
+            .filter(may_play)
+            .map(|it| it.start.next_run(ns));
         Start {
-            run: run.unwrap_or(self.last().start.run),
-            ns,
-            period_ns: change.period_ns,
+            run: used.max().unwrap_or(run),
+            ..change.start
         }
     }
 

@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use num_integer::gcd;
 use serde::{Deserialize, Serialize};
 
-use crate::{PhaseKind, Run, Timing};
+use crate::{PhaseKind, Timing};
 
 /// Run `r` starts at `shift_ns + r * period_ns`, and lasts `run_ns`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,24 +39,6 @@ impl Calendar {
             run_ns: timing.ns_at(timing.slots_per_run),
             air: air_of(timing).try_into().ok(),
         }
-    }
-
-    /// The calendar of `timing` in which `first_run` starts when it does in this one. None if that
-    /// is centuries away.
-    pub fn continued(&self, timing: &Timing, first_run: Run) -> Option<Self> {
-        let change = i128::from(self.period_ns) - i128::from(timing.period_ns);
-        let shift_ns = i128::from(self.shift_ns) + i128::from(first_run).checked_mul(change)?;
-        Some(Calendar::new(timing, shift_ns.try_into().ok()?))
-    }
-
-    /// Whether runs start as often in `other`.
-    pub fn has_period_of(&self, other: &Calendar) -> bool {
-        self.period_ns == other.period_ns
-    }
-
-    /// Whether each run starts within a period of the same run in `other`.
-    pub fn is_near(&self, other: &Calendar) -> bool {
-        self.shift_ns.abs_diff(other.shift_ns) < self.period_ns
     }
 
     /// This calendar, moved by whole periods so that each run is the first to start once the run before

@@ -12,12 +12,13 @@ pub(crate) mod phase;
 pub(crate) mod timetable;
 pub(crate) mod timing;
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use crate::algorithms::Needs;
+use crate::chain::{Epoch, quorum_of};
 use crate::{
     Algorithm, Class, ClassError, FenceMap, Field, MAX_FIELDS, Role, ScheduleKind, StationId,
     Timing,
@@ -28,16 +29,13 @@ use crate::{
 pub struct Fleet {
     class: Class,
     timing: Timing,
-    epoch: u32,
+    link: Epoch,
     roles: Vec<Role>,
     rovers: usize,
     algorithm: Arc<dyn Algorithm>,
     fields: Vec<Field>,
     needs: Needs,
-    old_rosters: Vec<past::OldRoster>,
-    taken_back: Option<Vec<past::OldRoster>>,
-    joined: BTreeMap<StationId, u32>,
-    season: u32,
+    may_drop_fields: bool,
     fence: Option<Arc<FenceMap>>,
     fingerprint: [u8; 32],
     binding: [u8; 32],
@@ -149,18 +147,15 @@ impl Fleet {
         }
         Ok(Arc::new(Fleet {
             binding: hash(&(fingerprint, &roles)),
+            link: Epoch::first(epoch, &roles, timing.period_ns),
             class,
             timing,
-            epoch,
             roles,
             rovers,
             needs: algorithm.needs(),
             algorithm,
             fields,
-            old_rosters: Vec::new(),
-            taken_back: None,
-            joined: BTreeMap::new(),
-            season: 0,
+            may_drop_fields: false,
             commons: None,
             fence,
             fingerprint,
@@ -184,7 +179,7 @@ impl Fleet {
 
     /// The roster epoch, from 0.
     pub fn epoch(&self) -> u32 {
-        self.epoch
+        self.link.number
     }
 
     /// Each station's role, by id.
@@ -232,16 +227,6 @@ impl Fleet {
     pub(crate) fn binding(&self) -> &[u8; 32] {
         &self.binding
     }
-}
-
-/// The [quorum](Fleet::quorum) of a roster with this many rovers.
-pub fn quorum_of(rovers: usize) -> usize {
-    (rovers + spare_disks_of(rovers)) / 2 + 1
-}
-
-/// A lone rover has no other disk to spare.
-fn spare_disks_of(rovers: usize) -> usize {
-    rovers.div_ceil(20).min(rovers.saturating_sub(1))
 }
 
 fn hash(value: &impl serde::Serialize) -> [u8; 32] {

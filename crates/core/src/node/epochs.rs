@@ -7,6 +7,7 @@ use core::ops::RangeInclusive;
 use super::Node;
 use crate::account::Account;
 use crate::carrier::carrier_of;
+use crate::chain::Heading;
 use crate::{
     Decision, Fleet, KEPT_RUNS, Keys, LEARNABLE_RUNS, Run, StationId, Store, StoreError, Time,
 };
@@ -89,6 +90,8 @@ impl Node {
             is_motion_early: _,
             worked: _,
             unproven: _,
+            endorsed: _,
+            last_commit: _,
             ended_before_boot: _,
             may_have_lost_commit: _,
             after_write: _,
@@ -105,13 +108,23 @@ impl Node {
         Ok(())
     }
 
-    /// The latest run whose motion the station has held. No clock can be behind that.
+    /// The latest run whose motion the station has held, or may have endorsed. No clock can be behind that.
     pub fn heard_run(&self) -> Option<Run> {
         let playing = self
             .playing
             .filter(|_| self.active().is_some_and(|it| it.motion().is_some()));
         let newest_book = self.account.saver.lineage.newest_book;
-        self.account.book.run().max(newest_book).max(playing)
+        self.account
+            .book
+            .run()
+            .max(newest_book)
+            .max(playing)
+            .max(self.endorsed)
+    }
+
+    /// The heading of the last motion that the station has seen decided since it started.
+    pub fn last_commit(&self) -> Option<Heading> {
+        self.last_commit
     }
 
     /// Says that the clock is proven to have reached `run`, though the station may have held no motion
@@ -152,6 +165,8 @@ impl Node {
             // No clock moves these.
             id: _,
             unproven: _,
+            endorsed: _,
+            last_commit: _,
             may_have_lost_commit: _,
             after_write: _,
             events: _,

@@ -28,7 +28,8 @@ pub type Serial = u64;
 
 /// The source of an announcement's pieces.
 pub struct Fountain {
-    pub(super) serial: Serial,
+    /// That of its epoch.
+    pub serial: Serial,
     /// The length of the announcement.
     pub len: u16,
     encoder: SourceBlockEncoder,

@@ -4,6 +4,7 @@
 //! captured station can spoil those for the whole mesh. So the pieces from neighbours that have
 //! checked the signature are also gathered apart, and there it can spoil only its own neighbours'.
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
 use super::{Pieces, Serial};
@@ -36,9 +37,6 @@ impl Inbox {
             self.first_hand.remove(0);
         }
         self.first_hand.push(Gathering { pieces, has_begun });
-        if !has_begun {
-            self.add_hearsay(serial, len, payload);
-        }
     }
 
     pub fn add_hearsay(&mut self, serial: Serial, len: u16, payload: &[u8]) {
@@ -49,9 +47,10 @@ impl Inbox {
         }
     }
 
-    pub fn forget_through(&mut self, serial: Serial) {
-        self.first_hand.retain(|it| it.pieces.serial > serial);
-        self.hearsay.take_if(|it| it.serial <= serial);
+    pub fn forget(&mut self, held: &BTreeSet<Serial>) {
+        self.first_hand
+            .retain(|it| !held.contains(&it.pieces.serial));
+        self.hearsay.take_if(|it| Some(&it.serial) <= held.last());
     }
 
     /// Enough pieces of an announcement. One of an epoch that has begun waits until the run `is_over`.

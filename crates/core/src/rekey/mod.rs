@@ -14,7 +14,8 @@ mod roll;
 pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
 pub use pace::{least_runs_to_spread, runs_to_spread};
 
-use core::ops::Range;
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
 
 use self::fountain::Piece;
 use self::header::{Content, HEADER_LEN, Header};
@@ -34,22 +35,30 @@ pub struct Courier {
     salt: u64,
     lasting: Cipher,
     of_run: Option<(Run, Cipher)>,
-    /// The latest announcement that the station knows of.
-    known: Serial,
-    /// The latest that a relay was heard to have.
+    /// That of the epoch in force.
+    serial: Serial,
+    /// Those of the later epochs that the station holds.
+    held: BTreeSet<Serial>,
+    /// Those that it has had, and would never play.
+    declined: BTreeSet<Serial>,
+    /// The last that a relay was heard to have.
     in_fence: Serial,
-    /// Those of an earlier epoch that the fleet is in, and that the station lacks.
-    missed: Range<Serial>,
     current: Option<Fountain>,
     /// The same, until the fleet is seen to be in that epoch.
     withheld: Option<Fountain>,
-    next: Option<Next>,
+    /// From the one that starts first.
+    waiting: Vec<Next>,
+    /// The place among those of the one that this run spreads.
+    turn: usize,
+    run: Option<Run>,
     inbox: Inbox,
 }
 
 struct Next {
     fountain: Fountain,
     roll: Roll,
+    /// The runs for which it has yet to have the air to itself.
+    runs_owed: Run,
     /// Whether a relay was heard to have this station on its roll.
     is_enrolled: bool,
 }
@@ -93,12 +102,15 @@ impl Courier {
             salt,
             lasting: Cipher::new(&Key(*lasting_key)),
             of_run: None,
-            known: serial,
+            serial,
+            held: BTreeSet::new(),
+            declined: BTreeSet::new(),
             in_fence: serial,
-            missed: 0..0,
             current,
             withheld: None,
-            next: None,
+            waiting: Vec::new(),
+            turn: 0,
+            run: None,
             inbox: Inbox::default(),
         }
     }
@@ -116,49 +128,79 @@ impl Courier {
         }
     }
 
-    /// Takes the epoch that follows in the place of any other, and passes on any announcement of it.
-    pub fn expect(&mut self, serial: Serial, announcement: Option<Fountain>) {
-        if serial != self.known {
-            (self.known, self.next) = (serial, None);
-            self.inbox.forget_through(serial);
-        }
-        announcement.into_iter().for_each(|it| self.pass_on(it));
+    /// Says which later epochs the station holds. It gathers every other, and passes no other on.
+    pub fn expect(&mut self, held: impl IntoIterator<Item = Serial>) {
+        self.held = held.into_iter().collect();
+        self.waiting
+            .retain(|it| self.held.contains(&it.fountain.serial));
+        self.inbox.forget(&self.held);
+        self.choose_turn();
     }
 
-    /// Also gathers an epoch that has begun with one of these `serials`, though a later one is known.
-    pub fn look_for(&mut self, serials: Range<Serial>) {
-        self.missed = serials;
+    /// Gathers no more of an epoch that the station would never play.
+    pub fn decline(&mut self, serial: Serial) {
+        self.declined.insert(serial);
     }
 
-    /// Passes on the announcement of the expected epoch from now on.
-    pub fn pass_on(&mut self, fountain: Fountain) {
-        if fountain.serial == self.known {
-            self.next.get_or_insert_with(|| Next {
+    /// Passes on a waiting epoch's announcement from now on. Each has the air to itself for the `runs`
+    /// that it takes to spread, from the earliest, and after that they take turns.
+    pub fn pass_on(&mut self, fountain: Fountain, runs: Run) {
+        self.held.insert(fountain.serial);
+        self.inbox.forget(&self.held);
+        if let Err(place) = self.place_of(fountain.serial) {
+            let next = Next {
                 fountain,
                 roll: Roll::new(self.timing.stations),
+                runs_owed: runs + 1,
                 is_enrolled: false,
-            });
+            };
+            self.waiting.insert(place, next);
+            self.choose_turn();
         }
     }
 
-    /// The latest announcement that the station knows of.
-    pub fn known(&self) -> Serial {
-        self.known
+    /// Follows the clock to `run`.
+    pub fn advance_to(&mut self, run: Run) {
+        if self.run.replace(run).is_some_and(|it| it != run) {
+            if let Some(last) = self.waiting.get_mut(self.turn) {
+                last.runs_owed = last.runs_owed.saturating_sub(1);
+            }
+            self.choose_turn();
+        }
     }
 
-    /// Tells the others that this station has saved the expected epoch.
-    pub fn answer_roll(&mut self) {
-        self.next.iter_mut().for_each(|it| it.roll.insert(self.id));
+    fn choose_turn(&mut self) {
+        let owed = self.waiting.iter().position(|it| it.runs_owed > 0);
+        self.turn = owed.unwrap_or(self.run.unwrap_or(0) as usize % self.waiting.len().max(1));
     }
 
-    /// Whether station `id` is known to have saved the expected epoch. None unless that is announced.
-    pub fn has_answered(&self, id: StationId) -> Option<bool> {
-        Some(self.next.as_ref()?.roll.contains(id))
+    fn place_of(&self, serial: Serial) -> Result<usize, usize> {
+        self.waiting
+            .binary_search_by_key(&serial, |it| it.fountain.serial)
+    }
+
+    /// The latest epoch that the station holds.
+    pub fn latest(&self) -> Serial {
+        self.held
+            .last()
+            .map_or(self.serial, |&it| it.max(self.serial))
+    }
+
+    /// Tells the others that this station has saved that epoch.
+    pub fn answer_roll(&mut self, serial: Serial) {
+        if let Ok(place) = self.place_of(serial) {
+            self.waiting[place].roll.insert(self.id);
+        }
+    }
+
+    /// Whether station `id` is known to have saved that epoch. None unless this one passes it on.
+    pub fn has_answered(&self, serial: Serial, id: StationId) -> Option<bool> {
+        Some(self.waiting[self.place_of(serial).ok()?].roll.contains(id))
     }
 
     /// What the station has to pass on. It is for [`Node::ask_for_parcels`](crate::Node::ask_for_parcels).
     pub fn news(&self, fleet: &Fleet) -> Option<News> {
-        let next = self.next.as_ref()?;
+        let next = self.waiting.get(self.turn)?;
         if takes_turns(fleet, self.id) {
             Some(News::Known)
         } else if !self.is_in_fence() {
@@ -169,7 +211,7 @@ impl Courier {
     }
 
     fn is_in_fence(&self) -> bool {
-        self.in_fence == self.known
+        self.place_of(self.in_fence) == Ok(self.turn)
     }
 
     /// Writes to `frame` and returns true, if `slot` of the run that `keys` are at is given to an
@@ -184,7 +226,7 @@ impl Courier {
         let Some(lane) = self.lane(slot, frame) else {
             return false;
         };
-        let has_news = self.next.is_some() || self.inbox.hearsay.is_some();
+        let has_news = !self.waiting.is_empty() || self.inbox.hearsay.is_some();
         if !(lane == Lane::Public && self.current.is_some() || has_news && is_spare()) {
             return false;
         }
@@ -209,7 +251,7 @@ impl Courier {
             Some(Header { serial, content })
         };
         let is_in_fence = self.is_in_fence();
-        let roll_around = match (lane, &self.next, &mut self.inbox.hearsay) {
+        let roll_around = match (lane, self.waiting.get(self.turn), &mut self.inbox.hearsay) {
             (Lane::Public, ..) => return pieces(self.current.as_ref()?, payload),
             (Lane::Parcel, ..) => is_in_fence.then_some(self.id),
             // Half of the spare frames stay with the run, for a station that cannot say that it lags.
@@ -222,12 +264,12 @@ impl Courier {
             _ => (for_roll % ROLL_SHARE == 0)
                 .then(|| u16::from_be_bytes([high, low]) % self.timing.stations as u16),
         };
-        let next = self.next.as_ref()?;
+        let next = self.waiting.get(self.turn)?;
         let Some(id) = roll_around else {
             return pieces(&next.fountain, payload);
         };
         let offset = next.roll.write(id, payload);
-        let (serial, content) = (self.known, Content::Roll { offset });
+        let (serial, content) = (next.fountain.serial, Content::Roll { offset });
         Some(Header { serial, content })
     }
 
@@ -245,18 +287,23 @@ impl Courier {
             return;
         };
         let is_from_relay = matches!(lane, Lane::Gather | Lane::Spread);
-        if is_from_relay && serial >= self.known && !matches!(content, Content::Hearsay { .. }) {
+        if is_from_relay && !matches!(content, Content::Hearsay { .. }) {
             self.in_fence = serial;
         }
-        let is_missed = lane == Lane::Public && self.missed.contains(&serial);
-        let next = self.next.as_mut().filter(|_| serial == self.known);
+        let is_known =
+            serial <= self.serial || self.held.contains(&serial) || self.declined.contains(&serial);
+        let is_latest = serial > self.latest();
+        let next = self.place_of(serial).ok().map(|it| &mut self.waiting[it]);
         match (content, next) {
-            (Content::Pieces { len }, _) if serial > self.known || is_missed => {
+            (Content::Pieces { len }, _) if !is_known => {
                 (self.inbox).add_first_hand(serial, len, payload, lane == Lane::Public);
+                if is_latest && lane != Lane::Public {
+                    self.inbox.add_hearsay(serial, len, payload);
+                }
             }
             // The lasting key must let a retired rover start nothing that spreads.
             _ if lane == Lane::Public => {}
-            (Content::Hearsay { len }, _) if serial > self.known => {
+            (Content::Hearsay { len }, _) if is_latest && !is_known => {
                 self.inbox.add_hearsay(serial, len, payload);
             }
             (Content::Roll { offset }, Some(next)) => {
@@ -331,8 +378,8 @@ mod tests {
         let bytes = postcard::to_allocvec(&broadcast).unwrap();
         pin("epoch-keys", &bytes);
         let mut courier = Courier::new(timing, 5, 6, &[3; 32], 2, Fountain::new(2, &bytes));
-        courier.expect(3, Fountain::new(3, &bytes));
-        courier.answer_roll();
+        courier.pass_on(Fountain::new(3, &bytes).unwrap(), 1);
+        courier.answer_roll(3);
         let keys = Keys::new(&[4; 32], 70);
         for (name, slots) in [("epoch-to-come", 0..40), ("epoch-in-force", 701..702)] {
             let frame = |slot| {

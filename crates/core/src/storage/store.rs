@@ -34,6 +34,8 @@ pub enum Record {
     Held(u64),
     /// Where the book's rows have passed to other hardware.
     Handovers,
+    /// The last run in which the rover may have endorsed a motion that it never held.
+    Endorsed,
     /// An input, by its place in the log.
     Input(u64),
     /// The places of the inputs that an earlier session took, by its id.
@@ -49,7 +51,7 @@ impl Record {
     pub fn key(self) -> (u8, u64) {
         match self {
             Record::Head => (0, 0),
-            Record::Book => (1, 0),
+            Record::Book => (26, 0),
             Record::Outcome(run) => (3, run),
             Record::Learned(run) => (4, run),
             Record::Outbox => (17, 0),
@@ -61,6 +63,7 @@ impl Record {
             Record::Input(place) => (23, place),
             Record::Session(id) => (24, id),
             Record::Key(hash) => (25, hash),
+            Record::Endorsed => (27, 0),
         }
     }
 
@@ -68,7 +71,9 @@ impl Record {
     pub fn from_key(key: (u8, u64)) -> Option<Self> {
         use Record::*;
         let numbered = [Outcome, Learned, Held, Input, Session, Key].map(|kind| kind(key.1));
-        let single = [Head, Book, Outbox, Adopted, Unproven, Handovers, Log];
+        let single = [
+            Head, Book, Outbox, Adopted, Unproven, Handovers, Endorsed, Log,
+        ];
         (numbered.into_iter().chain(single)).find(|it| it.key() == key)
     }
 

@@ -160,7 +160,7 @@ impl<D: Drive> World<D> {
         self.act_all([Action::Deafen(Vec::new()), Action::Mute(Vec::new())]);
         self.act(Action::Jam(0.0));
         // No machine can settle what a spare has taken until the fleet has reached the spare's epoch.
-        if !self.retired().is_empty() || self.last_epoch > self.sim.fleet().epoch() {
+        if !self.retired().is_empty() || self.chain.len() as u32 - 1 > self.sim.fleet().epoch() {
             self.act(Action::NewEpoch(Vec::new()));
         }
         for station in [self.rovers(), self.relays(), self.spares()].concat() {

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use quiet_mesh_check::{RecordedEpoch, RecordedEvent};
+use quiet_mesh_core::chain::Holder;
 use quiet_mesh_core::{Fleet, Role, StationId};
 use quiet_mesh_sim::Power;
 
 use super::{Heir, World};
 use crate::Drive;
-use crate::meshes::numbered_epoch;
+use crate::meshes::next_epoch;
 
 impl<D: Drive> World<D> {
     /// The rovers that the present epoch has retired.
@@ -25,12 +26,27 @@ impl<D: Drive> World<D> {
         self.dossiers.iter().all(|it| it.lost_disk_in < Some(since))
     }
 
-    /// The next epoch, with these `roles`. None if it would have no rover.
-    pub(super) fn draft_epoch(&mut self, roles: Vec<Role>) -> Option<Arc<Fleet>> {
-        let earlier = Vec::from_iter(self.epochs.iter().map(|it| &*it.1));
-        let new = numbered_epoch(&earlier, self.last_epoch + 1, roles)?;
-        self.last_epoch += 1;
-        Some(new)
+    /// Adds an epoch to the chain, with these `roles` and the machines in service, or a `new` one for that
+    /// id. It must have a rover.
+    pub(super) fn draft_epoch(
+        &mut self,
+        roles: Vec<Role>,
+        season: u32,
+        new: Option<StationId>,
+    ) -> Arc<Fleet> {
+        let made = Vec::from_iter(self.chain.iter().map(|it| &**it));
+        let fleet = next_epoch(&made, roles, |change| {
+            change.season = season;
+            for ((id, holder), dossier) in (0..).zip(&mut change.rovers).zip(&self.dossiers) {
+                let had_it =
+                    |it: &&&Fleet| it.is_rover(id) && it.joined(id) == dossier.machine.joined;
+                let first_in = made.iter().find(had_it).filter(|_| new != Some(id));
+                *holder =
+                    holder.map(|_| first_in.map_or(Holder::New, |it| Holder::AsIn(it.epoch())));
+            }
+        });
+        self.chain.extend(fleet.clone());
+        fleet.expect("it has a rover")
     }
 
     /// In every other epoch the whole fleet crashes at the changeover. In the rest only stations
@@ -51,22 +67,15 @@ impl<D: Drive> World<D> {
             _ if retired.contains(&id) => Role::Retired,
             _ => Role::Rover,
         };
-        let roles = (0..).zip(old.roles()).map(role).collect();
-        let Some(new) = self.draft_epoch(roles) else {
+        let roles = Vec::from_iter((0..).zip(old.roles()).map(role));
+        if !roles.contains(&Role::Rover) {
             return;
-        };
-        if let Some((id, heir)) = heir {
-            self.hand_over(id, heir, new.epoch());
         }
-        let joined = (0..)
-            .zip(&self.dossiers)
-            .map(|(id, it)| (id, it.machine.joined));
-        let (rosters, season) = (
-            new.old_rosters().to_vec(),
-            old.season() + u32::from(is_season),
-        );
-        let new =
-            (new.following(rosters, season)).with_hardware(joined.filter(|it| it.1 > 0).collect());
+        if let Some((id, heir)) = heir {
+            self.hand_over(id, heir, self.chain.len() as u32);
+        }
+        let season = old.season() + u32::from(is_season);
+        let new = self.draft_epoch(roles, season, None);
         let is_due = |id: &StationId| self.sim.power(*id) == Power::Up || reinstated.contains(id);
         let due = Vec::from_iter(self.stations().filter(is_due));
         let mut going_on = Vec::new();

@@ -68,9 +68,15 @@ impl<D: Drive> World<D> {
         if rovers != self.rovers {
             unsure.extend(rovers.iter().filter(may_be_behind));
         }
-        let mut old_rosters = fleet.old_rosters().iter();
+        let sure = without(&self.rovers, &unsure);
+        let mut earlier = self
+            .epochs
+            .iter()
+            .rev()
+            .skip(1)
+            .map(|it| it.1.link().electorate());
         if rovers.len() < fleet.quorum()
-            || old_rosters.any(|it| without(&it.voters, &unsure).len() < it.quorum)
+            || earlier.any(|it| fleet.link().margin(it, sure.iter().copied()) < 0)
         {
             return false;
         }

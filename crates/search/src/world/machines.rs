@@ -82,11 +82,11 @@ impl<D: Drive> World<D> {
     /// New hardware begins an epoch that the fleet has put off.
     pub(super) fn start_spare(&mut self, id: StationId) {
         let roles = self.sim.fleet().roles().to_vec();
-        let (Some(fleet), true) = (self.draft_epoch(roles), self.rovers.contains(&id)) else {
+        if !self.rovers.contains(&id) {
             return;
-        };
+        }
+        let fleet = self.draft_epoch(roles, self.sim.fleet().season(), Some(id));
         let joined = fleet.epoch();
-        let fleet = fleet.with_hardware([(id, joined)].into());
         let mut host = self.new_host(&fleet, id);
         host.advance(self.sim.time());
         self.witness.count("spares that were put off", true);

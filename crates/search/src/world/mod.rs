@@ -103,8 +103,8 @@ pub struct World<D: Drive = MemoryStore> {
     decisions: BTreeMap<Run, Decision>,
     /// The first run of each season but the first.
     seasons: Vec<Run>,
-    /// The highest number that any epoch has, though it be put off.
-    last_epoch: u32,
+    /// Every epoch that was made, though only a spare be given it.
+    chain: Vec<Arc<Fleet>>,
     /// The id that gets marks and no other inputs, and the machines out of reach that have it.
     marked: Option<StationId>,
     away: Vec<Away<D>>,
@@ -150,7 +150,7 @@ impl<D: Drive> World<D> {
             aborted: BTreeSet::new(),
             decisions: BTreeMap::new(),
             seasons: Vec::new(),
-            last_epoch: fleet.epoch(),
+            chain: vec![fleet.clone()],
             marked: None,
             away: Vec::new(),
             errands: Vec::new(),

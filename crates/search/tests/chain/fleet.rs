@@ -51,7 +51,7 @@ pub struct Motion {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Fleet {
-    pub now: u64,
+    pub now: i128,
     pub epochs: Arc<Vec<Epoch>>,
     pub machines: Vec<Machine>,
     /// The last committed run of each era.
@@ -151,7 +151,7 @@ impl Fleet {
         self.epochs.element_offset(epoch?)
     }
 
-    pub fn run_at(&self, epoch: usize, now: u64) -> Option<Run> {
+    pub fn run_at(&self, epoch: usize, now: i128) -> Option<Run> {
         let start = self.epochs[epoch].start;
         (start.after(now, 0) == now).then(|| start.next_run(now))
     }
@@ -345,7 +345,7 @@ impl Fleet {
     }
 
     /// No epoch has a run before this one from `now` on.
-    pub fn lowest_run_after(&self, now: u64) -> Run {
+    pub fn lowest_run_after(&self, now: i128) -> Run {
         self.epochs
             .iter()
             .map(|it| it.start.next_run(now))

@@ -39,7 +39,7 @@ impl Story {
     pub fn next_epoch(
         &self,
         made: &[Epoch],
-        start_ns: u64,
+        start_ns: i128,
         committed: Option<&Heading>,
     ) -> Result<Epoch, TooFewLeft> {
         let index = made.len();
@@ -58,8 +58,12 @@ impl Story {
         let is_released = self.is_marked(index, '~');
         let change = Change {
             rovers,
-            start_ns,
-            period_ns: self.period(index),
+            start: Start {
+                run: chain.last().start.run,
+                ns: start_ns,
+                period_ns: self.period(index),
+            },
+            ruled_out: Vec::new(),
             season: if self.is_marked(index, '*') {
                 chain.next_season()
             } else {

@@ -10,7 +10,7 @@ use crate::story::{Bounds, Broken::*, FAR, RUNS_TO_SPREAD, Set, Story, members, 
 pub enum Move {
     /// The operator makes the next epoch. He may have looked at a station's last commit.
     Make {
-        start: u64,
+        start: i128,
         has_looked: bool,
     },
     Hear {
@@ -43,9 +43,9 @@ pub struct Point {
     has_backup: bool,
     /// In a calm fleet: the epochs that have reached everyone, and the one under way with its runs so far.
     spread: Set,
-    spreading: Option<(usize, u64)>,
+    spreading: Option<(usize, i128)>,
     /// In a calm fleet: the stolen machines, and the runs since the theft.
-    theft: Option<(Set, u64)>,
+    theft: Option<(Set, i128)>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -85,7 +85,7 @@ impl Story {
         let starts = match self.bounds.calm {
             _ if fleet.epochs.len() == self.rosters.len() => return,
             _ if self.is_marked(fleet.epochs.len(), '>') => vec![fleet.now + FAR],
-            Some(_) if self.breaks(NoTurnsToSpread) => vec![fleet.now + RUNS_TO_SPREAD],
+            Some(_) if self.breaks(NoTurnsToSpread) => vec![fleet.now + i128::from(RUNS_TO_SPREAD)],
             Some(_) => vec![chain().earliest_start_ns(fleet.now, RUNS_TO_SPREAD)],
             None => self.bounds.leads.iter().map(|it| fleet.now + it).collect(),
         };
@@ -178,7 +178,7 @@ impl Story {
                 .map_or(1, |it| it.1 + 1)
         };
         point.spreading = carried.map(|it| (it, runs(it)));
-        if let Some((epoch, _)) = point.spreading.take_if(|it| it.1 == RUNS_TO_SPREAD) {
+        if let Some((epoch, _)) = point.spreading.take_if(|it| it.1 == RUNS_TO_SPREAD.into()) {
             members(on & !stolen).for_each(|it| fleet.give(self, it, epoch));
             point.spread |= 1 << epoch;
         }

@@ -20,7 +20,7 @@ impl Play {
     }
 
     /// Makes the next epoch, and gives it to these machines.
-    fn make(&mut self, start: u64, machines: &str) -> Result<(), TooFewLeft> {
+    fn make(&mut self, start: i128, machines: &str) -> Result<(), TooFewLeft> {
         let epoch = self
             .0
             .next_epoch(&self.1.epochs, start, self.1.last_commit())?;

@@ -23,9 +23,9 @@ pub struct Bounds {
     /// `+` a period of two ticks, `*` a new season, `!` a new era, `~` made by an earlier release,
     /// `>` planned far ahead, and `$` a machine that the last epoch had is stolen.
     pub epochs: &'static [&'static str],
-    pub ticks: u64,
+    pub ticks: i128,
     /// The ticks from the making of an epoch to its start that the operator may choose.
-    pub leads: &'static [u64],
+    pub leads: &'static [i128],
     /// Whether a station may hear of an epoch before its start. That only makes it change over in time,
     /// as it does if it hears at the start.
     pub hears_early: bool,
@@ -70,7 +70,7 @@ pub enum Broken {
 pub const RUNS_TO_SPREAD: u64 = 2;
 
 /// The lead of an epoch that is planned far ahead.
-pub const FAR: u64 = 6;
+pub const FAR: i128 = 6;
 
 /// [`Bounds`], with its letters read.
 #[derive(Debug)]

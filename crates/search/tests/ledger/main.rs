@@ -111,11 +111,10 @@ impl Fleet {
 
     fn new_epoch(&mut self, season: u32) {
         let old = self.0.fleet().clone();
-        let new = next_epoch(&[&old], old.roles().to_vec()).unwrap();
-        let rosters = new.old_rosters().to_vec();
-        let joined = self.1.map(|epoch| (X, epoch)).into_iter().collect();
-        self.0
-            .begin_epoch(new.following(rosters, season).with_hardware(joined));
+        let new = next_epoch(&[&old], old.roles().to_vec(), |it| it.season = season).unwrap();
+        let mut link = new.link().clone();
+        link.rovers[usize::from(X)].as_mut().unwrap().since = self.1.unwrap_or(0);
+        self.0.begin_epoch(new.in_epoch(link));
         ROVERS.for_each(|id| self.0.succeed(id).unwrap());
     }
 

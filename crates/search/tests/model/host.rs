@@ -297,7 +297,7 @@ impl Host {
             Befall::Swap(old, new) => {
                 let mut roles = self.fleet.roles().to_vec();
                 roles.swap(old.into(), new.into());
-                self.fleet = next_epoch(&[&self.fleet], roles).unwrap();
+                self.fleet = next_epoch(&[&self.fleet], roles, |_| ()).unwrap();
                 assert!(!self.fleet.is_rover(old));
                 match self.station.id == new {
                     true => self.reboot(),

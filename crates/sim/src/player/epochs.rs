@@ -129,16 +129,23 @@ impl<S: Backend> Player<'_, S> {
         self.note_moment();
     }
 
-    /// Whether these `rovers`, in ascending order, can commit the latest run. Until an epoch has
-    /// committed one, they must also be a quorum of each roster before it.
+    /// Whether these `rovers` are sure to commit the latest run, whoever has the vote. The rovers of an
+    /// epoch have it once all of them have committed a run, or a quorum has if it added none.
     pub(super) fn is_quorum(&self, rovers: &[StationId]) -> bool {
-        let committed = self.runs.iter().rfind(|it| it.committed > 0);
-        let proven = committed.map_or(0, |it| self.epoch(it.run).fleet.epoch());
-        let mut old_rosters = self.fleet().old_rosters().iter();
-        rovers.len() >= self.fleet().quorum()
-            && old_rosters.all(|old| {
-                let voters = rovers.iter().filter(|it| old.voters.contains(it));
-                old.epoch < proven || voters.count() >= old.quorum
-            })
+        let (link, mut voters) = (self.fleet().link(), self.epoch(0).fleet.link().electorate());
+        for run in self.runs.iter().filter(|it| it.committed > 0) {
+            let fleet = &self.epoch(run.run).fleet;
+            if fleet.epoch() > voters.epoch
+                && (fleet.quorum() <= voters.quorum.into() || run.committed == fleet.rovers())
+            {
+                voters = fleet.link().electorate();
+            }
+        }
+        let played = self.epochs.values().map(|it| it.fleet.link().electorate());
+        let since = voters.epoch.max(link.floor.epoch);
+        (played
+            .chain([link.floor])
+            .filter(|it| (since..=link.number).contains(&it.epoch)))
+        .all(|it| link.margin(it, rovers.iter().copied()) >= 0)
     }
 }

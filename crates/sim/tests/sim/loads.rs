@@ -357,7 +357,10 @@ fn begin_epoch(sim: &mut Sim, season: u32) {
     let old = sim.fleet().clone();
     let (class, roles, map) = (old.class().clone(), old.roles().to_vec(), old.fence());
     let next = Fleet::fenced(class, 1, roles, bulk(0, 0), map.unwrap().clone());
-    sim.begin_epoch(next.unwrap().following(Vec::new(), season));
+    let next = next.unwrap();
+    let mut link = next.link().clone();
+    link.season = season;
+    sim.begin_epoch(next.in_epoch(link));
     rovers(sim).for_each(|id| sim.succeed(id).unwrap());
 }
 

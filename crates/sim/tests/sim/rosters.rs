@@ -1,6 +1,7 @@
 //! The book across a change of roster, and a new season.
 
-use quiet_mesh_core::{Catalog, Fleet, MemoryStore, OldRoster, Role, Run, StationId, quorum_of};
+use quiet_mesh_core::chain::Tenure;
+use quiet_mesh_core::{Catalog, Fleet, MemoryStore, Role, Run, StationId};
 use quiet_mesh_sim::{Setup, Sim};
 use serde_json::{Value, json};
 
@@ -19,16 +20,24 @@ fn clique(epoch: u32, rovers: StationId) -> Setup {
     setup
 }
 
-/// Changes over to an epoch of twenty as daemons do, and starts the new rovers. The `earlier` epochs
-/// that still count had so many rovers.
-fn begin(sim: &mut Sim, earlier: &[StationId], season: u32) {
-    let roster = |(epoch, &rovers): (u32, &StationId)| OldRoster {
-        epoch,
-        quorum: quorum_of(rovers.into()),
-        voters: (0..rovers).collect(),
+/// Changes over to an epoch of twenty as daemons do, and starts the new rovers.
+fn begin(sim: &mut Sim, is_new_era: bool, season: u32) {
+    let (last, fleet) = (
+        sim.fleet().link(),
+        clique(sim.fleet().epoch() + 1, STATIONS).fleet,
+    );
+    let new = Tenure {
+        since: fleet.epoch(),
+        gap: 0..0,
     };
-    let fleet = clique(sim.fleet().epoch() + 1, STATIONS).fleet;
-    let fleet = fleet.following((0..).zip(earlier).map(roster).collect(), season);
+    let mut link = fleet.link().clone();
+    link.rovers = Vec::from_iter(
+        last.rovers
+            .iter()
+            .map(|it| it.clone().or(Some(new.clone()))),
+    );
+    (link.season, link.floor) = (season, if is_new_era { link.floor } else { last.floor });
+    let fleet = fleet.in_epoch(link);
     let were_up = Vec::from_iter((0..STATIONS).map(|id| sim.node(id).is_some()));
     let old = sim.fleet().clone();
     sim.begin_epoch(fleet);
@@ -54,7 +63,7 @@ fn committed_by_a_bare_quorum() -> Sim {
 #[test]
 fn new_rovers_and_those_that_missed_a_run_cannot_undo_it() {
     let mut sim = committed_by_a_bare_quorum();
-    begin(&mut sim, &[10], 0);
+    begin(&mut sim, false, 0);
     assert_eq!(try_without(&mut sim, 0..6), None);
     assert_eq!(play_without(&mut sim, 0..4)["season_sum"], 1000);
     // Once a run of the new epoch has committed, its roster alone counts.
@@ -64,16 +73,16 @@ fn new_rovers_and_those_that_missed_a_run_cannot_undo_it() {
 #[test]
 fn with_the_old_roster_overridden_they_can() {
     let mut sim = committed_by_a_bare_quorum();
-    begin(&mut sim, &[], 0);
+    begin(&mut sim, true, 0);
     assert_eq!(play_without(&mut sim, 0..6)["season_sum"], 100);
 }
 
 #[test]
 fn an_epoch_in_which_no_run_committed_does_not_free_the_next_from_the_roster_before() {
     let mut sim = committed_by_a_bare_quorum();
-    begin(&mut sim, &[10], 0);
+    begin(&mut sim, false, 0);
     assert_eq!(try_without(&mut sim, 0..6), None);
-    begin(&mut sim, &[10, 20], 0);
+    begin(&mut sim, false, 0);
     assert_eq!(try_without(&mut sim, 0..6), None);
     assert_eq!(play(&mut sim)["season_sum"], 1000);
 }
@@ -90,7 +99,7 @@ fn a_new_season_starts_from_nothing_but_the_inputs_that_no_run_has_counted() {
     sim.crash(1);
     try_without(&mut sim, 0..1);
     add(&mut sim, 2, 20);
-    begin(&mut sim, &[20], 1);
+    begin(&mut sim, false, 1);
     let first = play_without(&mut sim, 0..1);
     assert_eq!([&first["count"], &first["season_sum"]], [0, 0]);
     assert_eq!(first["sites"], json!({}));
@@ -112,11 +121,11 @@ fn a_run_that_nobody_committed_is_learned_once_it_is_followed_whatever_comes_bet
     let betweens: [(&str, Between); 7] = [
         ("nothing", |_| ()),
         ("a restart", restart_all),
-        ("a new season", |sim| begin(sim, &[20], 1)),
+        ("a new season", |sim| begin(sim, false, 1)),
         ("more such runs", |sim| {
             (0..3).for_each(|_| _ = abort_after_the_motion(sim))
         }),
-        ("an epoch without the old quorum", |sim| begin(sim, &[], 0)),
+        ("an epoch without the old quorum", |sim| begin(sim, true, 0)),
         ("more of them than a book lists", |sim| {
             (0..40).for_each(|_| _ = abort_after_the_motion(sim));
             restart_all(sim);
@@ -187,7 +196,7 @@ fn a_run_of_another_epoch_with_the_same_number_is_not_taken_for_the_one_that_was
     let history = |epoch, amount| {
         let mut sim = Sim::new(&clique(0, 20));
         play(&mut sim);
-        (0..epoch).for_each(|_| begin(&mut sim, &[], 0));
+        (0..epoch).for_each(|_| begin(&mut sim, true, 0));
         add(&mut sim, 3, amount);
         assert_eq!(cut_short(&mut sim), 1);
         sim
@@ -196,7 +205,7 @@ fn a_run_of_another_epoch_with_the_same_number_is_not_taken_for_the_one_that_was
     for sim in [&mut sim, &mut other] {
         assert_eq!(try_without(sim, 0..10), None);
     }
-    begin(&mut sim, &[], 0);
+    begin(&mut sim, true, 0);
     sim[0].store = other[0].store.clone();
     sim.restart(0).unwrap();
     assert_eq!(play_without(&mut sim, 0..1)["follows"], 1);

@@ -46,8 +46,9 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
     let last_run = state.last_run;
     drop(state);
     // An epoch's files are erased when it ends, or when the next takes the place of lost ones.
-    let is_ending = next
-        .is_some_and(|it| it.has_begun(last_run) || !identity.path.exists() && it.path.exists());
+    let is_ending = next.is_some_and(|it| {
+        identity.has_reached(last_run, &it) || !identity.path.exists() && it.path.exists()
+    });
     let files = identity.files().map(|name| identity.path.join(name));
     let is_missing = |file: &PathBuf| file.try_exists().is_ok_and(|exists| !exists);
     let lost_files = files

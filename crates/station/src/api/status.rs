@@ -30,6 +30,7 @@ pub(super) fn of(state: &State) -> Status {
         silent: state.silence.is_some(),
         epoch: fleet.epoch(),
         next_epoch: state.next.as_ref().map(|next| next_epoch(state, next)),
+        last_commit: state.node.last_commit(),
         season: fleet.season(),
         algorithm: fleet.algorithm().name(),
         rovers: fleet.rovers(),
@@ -63,8 +64,8 @@ pub(super) fn of(state: &State) -> Status {
 
 fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
     let (roster, epoch) = (&next.card.roster, state.identity.fleet.epoch());
-    let courier = (state.courier.as_ref()).filter(|it| it.known() == next.serial());
-    let courier = courier.filter(|it| it.has_answered(next.id()).is_some());
+    let courier =
+        (state.courier.as_ref()).filter(|it| it.has_answered(next.serial(), next.id()).is_some());
     // An idle spare never speaks.
     let is_idle = |id| {
         (state.identity.fleet.fence())
@@ -76,7 +77,8 @@ fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
         epoch: roster.epoch,
         first_run: roster.first_run,
         lacking: courier.map(|courier| {
-            (staying().filter(|&id| courier.has_answered(id) == Some(false))).collect()
+            (staying().filter(|&id| courier.has_answered(next.serial(), id) == Some(false)))
+                .collect()
         }),
     }
 }

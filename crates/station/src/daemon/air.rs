@@ -135,7 +135,8 @@ impl<'a> Air<'a> {
 
     /// The epoch that `reading` falls in, if the station has left that too soon.
     fn former_at<'g>(&self, gate: &'g Gate, reading: Time) -> Option<&'g Arc<Identity>> {
-        let has_begun = |it: &&Arc<Identity>| it.has_begun(self.tuned.last_run_at(reading));
+        let has_begun =
+            |it: &&Arc<Identity>| self.tuned.has_reached(self.tuned.last_run_at(reading), it);
         let former = gate.former.iter().rfind(has_begun).or(gate.former.first());
         former.filter(|_| !has_begun(&gate.identity()))
     }
@@ -227,8 +228,11 @@ impl Host for Air<'_> {
             let now = match air.is_tuned_to(gate.identity()) {
                 true => Some(reading),
                 // Of another epoch's time, this one can use only the news that it has ended.
-                false => (air.tuned.last_run_at(reading))
-                    .filter(|&over| gate.next_epoch().is_some_and(|it| it.has_begun(Some(over))))
+                false => (air.tuned.last_run_at(reading).zip(gate.next_epoch()))
+                    .filter(|&(over, next)| air.tuned.has_reached(Some(over), next))
+                    .map(|(over, next)| {
+                        over.max(gate.identity().run_at_start_of(next).saturating_sub(1))
+                    })
                     .map(|over| gate.identity().deadline(over)),
             };
             let back = |time, epoch: &Identity| StepBack {
@@ -312,7 +316,9 @@ impl Host for Air<'_> {
         let run = self.reading.and_then(|it| it.0.run());
         let is_changing_over = |gate: &Gate| {
             run.is_some_and(|it| it < gate.identity().first_run())
-                || gate.next_epoch().is_some_and(|it| it.has_begun(run))
+                || gate
+                    .next_epoch()
+                    .is_some_and(|it| gate.identity().has_reached(run, it))
         };
         if rest.is_none() || !is_changing_over(&self.shared.gate()) {
             (self.errands).flush(rest.map_or(Duration::MAX, Duration::from_nanos));

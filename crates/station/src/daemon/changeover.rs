@@ -11,7 +11,7 @@ use super::faults::Duty;
 use super::former::StepBack;
 use super::gate::Gate;
 use super::{Shared, State, random_salt};
-use crate::fleet::{Identity, Outlook, ShutOut, epochs, signed_serial};
+use crate::fleet::{Identity, Offer, Outlook, ShutOut, Unwanted, epochs, signed_serial};
 use crate::{Folder, install_announcement};
 
 impl Disk {
@@ -20,14 +20,16 @@ impl Disk {
         let Some(bytes) = pieces.decode() else {
             return Ok(());
         };
-        let (current, next) = shared.update(|state| (state.identity.clone(), state.next.clone()));
+        let held = Vec::from_iter(shared.gate().later_epochs().cloned());
+        let current = shared.lock().identity.clone();
         // It is passed on before it is saved, or every hop would wait for a card.
-        if let Some(serial) = signed_serial(&bytes, [Some(&current), next.as_deref()]) {
-            let fountain = Fountain::new(serial, &bytes);
-            if let Some(courier) = (shared.lock().courier.as_mut()).filter(|it| it.known() < serial)
-            {
-                courier.expect(serial, fountain);
-            }
+        let serial = signed_serial(&bytes, held.last().unwrap_or(&current));
+        if let Some(fountain) = serial.and_then(|it| Fountain::new(it, &bytes))
+            && let Some(courier) =
+                (shared.lock().courier.as_mut()).filter(|it| it.latest() < fountain.serial)
+        {
+            let offer = Offer::new(fountain, &current);
+            courier.pass_on(offer.fountain, offer.runs);
         }
         let installed = install_announcement(&self.folder, &bytes, &self.catalog);
         self.find_next_epoch(shared)?;
@@ -38,6 +40,13 @@ impl Disk {
                 let mut state = shared.lock();
                 shared.gate().shut_out_from =
                     Some(state.shut_out.get_or_insert(shut_out).first_run);
+                Ok(())
+            }
+            Err(Err(error)) if error.is::<Unwanted>() => {
+                let serial = serial.or_else(|| signed_serial(&bytes, &current));
+                if let Some((courier, serial)) = shared.lock().courier.as_mut().zip(serial) {
+                    courier.decline(serial);
+                }
                 Ok(())
             }
             Err(Err(error)) => Err(error).context("cannot install the announcement that was heard"),
@@ -51,7 +60,8 @@ impl Disk {
             let keys = next.open_keys()?.1;
             anyhow::Ok(Draws::new(Arc::new(next), &keys, random_salt()?))
         };
-        let next = outlook.next.take().map(open).transpose()?;
+        let next = (!outlook.waiting.is_empty()).then(|| open(outlook.waiting.remove(0)));
+        let next = next.transpose()?;
         shared.update(|state| {
             follow(outlook, next, state, &mut shared.gate());
             state.end_epoch_if_due();
@@ -152,11 +162,10 @@ fn recent(shared: &Shared) -> Recent {
 /// Has the station expect what its folder holds. `next` are the draws of the next epoch in it.
 fn follow(outlook: Outlook, next: Option<Draws>, state: &mut State, gate: &mut Gate) {
     if let Some(courier) = &mut state.courier {
-        courier.expect(outlook.latest.0, None);
-        courier.look_for(outlook.missed);
+        courier.expect(outlook.serials);
     }
-    state.offer = outlook.latest.1.map(|it| (it, outlook.offer_until));
-    gate.after_next = outlook.after_next.map(Arc::new);
+    state.offers = outlook.offers;
+    gate.after_next = outlook.waiting.into_iter().map(Arc::new).collect();
     state.next = next.as_ref().map(|it| it.identity.clone());
     state.shut_out = outlook.shut_out;
     let next = next.filter(|it| it.identity.fleet.epoch() > gate.identity().fleet.epoch());
@@ -172,16 +181,18 @@ fn follow(outlook: Outlook, next: Option<Draws>, state: &mut State, gate: &mut G
 impl State {
     /// An announcement that gets only part of the way would split the fleet.
     pub(super) fn pass_on_if_in_time(&mut self) {
-        let (Some(courier), Some((_, until))) = (&mut self.courier, &self.offer) else {
+        let Some(courier) = self.courier.as_mut().filter(|_| !self.offers.is_empty()) else {
             return;
         };
         let next_run = self.node.status().time.map(Time::next_run);
-        if next_run.is_some() || *until == Run::MAX {
-            let is_in_time = next_run <= Some(*until);
-            (self.offer.take().filter(|_| is_in_time).into_iter())
-                .for_each(|it| courier.pass_on(it.0));
-            if self.shut_out.is_none() {
-                courier.answer_roll();
+        let decided = self
+            .offers
+            .extract_if(.., |it| next_run.is_some() || it.until == Run::MAX);
+        for offer in decided.filter(|it| next_run <= Some(it.until)) {
+            let serial = offer.fountain.serial;
+            courier.pass_on(offer.fountain, offer.runs);
+            if offer.is_joined {
+                courier.answer_roll(serial);
             }
         }
     }

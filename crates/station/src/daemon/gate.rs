@@ -52,8 +52,8 @@ pub(super) struct Gate {
     pub draws: Draws,
     /// Those of the next epoch, whose first plans may be due before it begins.
     pub next: Option<Draws>,
-    /// The fleet may be in this one already, if the station was off.
-    pub after_next: Option<Arc<Identity>>,
+    /// The fleet may be in one of these already, if the station was off.
+    pub after_next: Vec<Arc<Identity>>,
     /// The epochs that the station [may return to](super::former::Former), in order.
     pub former: Vec<Arc<Identity>>,
     /// The first run of an announced epoch that the station is not part of.
@@ -75,7 +75,7 @@ impl Gate {
             clock: Timekeeper::new(calendar(&draws.identity), latest, sure_run),
             draws,
             next: None,
-            after_next: None,
+            after_next: Vec::new(),
             former: Vec::new(),
             shut_out_from: None,
             delay: Duration::ZERO,
@@ -152,7 +152,7 @@ impl Gate {
         let layout =
             (self.clock.may_plan(run, block)).then(|| current.fleet.timing().block(block))?;
         let draws = match &mut self.next {
-            Some(next) if run >= next.identity.first_run() => {
+            Some(next) if run >= current.run_at_start_of(&next.identity) => {
                 (next.identity.radio_fleet() == current.radio_fleet()).then_some(next)?
             }
             _ => &mut self.draws,
@@ -199,7 +199,8 @@ impl Gate {
     /// The next epoch, once this one has ended.
     pub fn begun_epoch(&self) -> Option<&Arc<Identity>> {
         let over = self.identity().last_run_at(self.clock.now()?);
-        self.next_epoch().filter(|next| next.has_begun(over))
+        self.next_epoch()
+            .filter(|next| self.identity().has_reached(over, next))
     }
 
     fn is_in_epoch(&self) -> bool {

@@ -272,7 +272,10 @@ fn boot_node(
         Ok(node) => node.saved_at().and_then(Time::run) >= Some(next.first_run()),
         Err(error) => matches!(error, StoreError::Foreign(_)),
     };
-    if let Some(next) = (Outlook::read(folder, &identity, catalog)?.next).filter(has_written) {
+    let mut waiting = Outlook::read(folder, &identity, catalog)?
+        .waiting
+        .into_iter();
+    if let Some(next) = waiting.next().filter(has_written) {
         return boot_node(folder, next, catalog, boot, store);
     }
     let mut node = node.map_err(|error| folder.unusable_store(error))?;

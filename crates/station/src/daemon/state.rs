@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quiet_mesh_core::{
-    Courier, Event, FenceMap, Fountain, Keys, Node, Pieces, Recent, Run, RunReport, Slot,
-    StationId, StoreError, Time,
+    Courier, Event, FenceMap, Keys, Node, Pieces, Recent, Run, RunReport, Slot, StationId,
+    StoreError, Time,
 };
 use quiet_mesh_radio::LinkState;
 
@@ -16,7 +16,7 @@ use super::former::{Former, StepBack};
 use super::gate::Silence;
 use super::saves::{Save, Saves};
 use super::timekeeper::{Reading, RunStart};
-use crate::fleet::{Identity, ShutOut};
+use crate::fleet::{Identity, Offer, ShutOut};
 
 /// The most notices that wait for a blocked API thread.
 const MAX_NOTICES: usize = 2048;
@@ -28,8 +28,8 @@ pub(crate) struct State {
     /// The keys on the disk serve no earlier run, or soon will not.
     pub(super) keys_from: Run,
     pub courier: Option<Courier>,
-    /// An announcement for the courier, if the next run is at most this one once the time is known.
-    pub(super) offer: Option<(Fountain, Run)>,
+    /// Announcements for the courier, once the time is known.
+    pub(super) offers: Vec<Offer>,
     /// What was wrong with the last announcement that was heard.
     pub announcement_error: Option<String>,
     pub identity: Arc<Identity>,
@@ -134,7 +134,7 @@ impl State {
             node,
             salt,
             courier: None,
-            offer: None,
+            offers: Vec::new(),
             announcement_error: None,
             identity,
             next: None,
@@ -183,7 +183,11 @@ impl State {
         let now = reading.time;
         self.node.prove_clock(reading.sure_run);
         let over = self.identity.last_run_at(now);
-        if self.next.as_ref().is_some_and(|next| next.has_begun(over)) {
+        if self
+            .next
+            .as_ref()
+            .is_some_and(|next| self.identity.has_reached(over, next))
+        {
             self.pass_deadline(over);
         }
         if !self.end_epoch_if_due() {
@@ -203,6 +207,7 @@ impl State {
         self.erase_keys_before(sure_run.min(self.node.keys().run()));
         self.pass_on_if_in_time();
         if let Some(courier) = &mut self.courier {
+            courier.advance_to(self.node.keys().run());
             let has_fleet = |it: RunReport| self.identity.has_most_of_the_fleet(&it);
             courier.release(|| self.node.status().last_run.is_some_and(has_fleet));
             (self.node).ask_for_parcels(courier.news(&self.identity.fleet));
@@ -281,7 +286,10 @@ impl State {
 
     /// Once the next epoch has begun, lets the node close this one's last run and go no further.
     pub(super) fn end_epoch_if_due(&mut self) -> bool {
-        let Some(last) = self.begun_epoch().map(|next| next.first_run() - 1) else {
+        let Some(last) = self
+            .begun_epoch()
+            .map(|next| self.identity.run_at_start_of(next).saturating_sub(1))
+        else {
             self.report(Duty::BeginEpoch, None);
             return false;
         };
@@ -364,7 +372,7 @@ impl State {
             chores,
             node: _,
             // The folder is read again for these.
-            offer: _,
+            offers: _,
             next: _,
             shut_out: _,
             // The radio's thread renews these.
@@ -507,7 +515,7 @@ impl State {
     }
 
     fn begun_epoch(&self) -> Option<&Arc<Identity>> {
-        (self.next.as_ref()).filter(|next| next.has_begun(self.last_run))
+        (self.next.as_ref()).filter(|next| self.identity.has_reached(self.last_run, next))
     }
 
     fn epoch_to_begin(&self) -> Option<&Arc<Identity>> {

@@ -1,26 +1,21 @@
 //! An epoch as it travels over the air: signed by the operator, with keys that only its stations
 //! can read.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use quiet_mesh_core::chain::{Electorate, Tenure};
 use quiet_mesh_core::{
-    Broadcast, Class, Field, KeyTree, Keys, Leaf, MAX_ANNOUNCEMENT_LEN, PathKeys, Role, Run, Serial,
+    Broadcast, Class, Field, KeyTree, Keys, Leaf, MAX_ANNOUNCEMENT_LEN, PathKeys, Role, Run,
 };
+use quiet_mesh_upgrade::convert_announcement;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::Roster;
-use super::taken_back::TakenBack;
 use super::terrain::{Terrain, TerrainPatch};
 
 /// The version of an announcement's layout, which includes those of [`Class`] and [`Terrain`].
-const LAYOUT: u8 = 4;
-
-/// That of 0.2.0 and 0.3.0, which ends before [`Announcement::taken_back`].
-const LAYOUT_OF_0_3: u8 = 2;
-
-/// That of 0.4.0, which ends before [`Announcement::kept_fields`].
-const LAYOUT_OF_0_4: u8 = 3;
+const LAYOUT: u8 = 5;
 
 /// The secret from which the operator's signature and every station's [`Recipient`] follow.
 pub(super) struct OperatorKey(pub Zeroizing<[u8; 32]>);
@@ -33,29 +28,32 @@ pub(super) struct Recipient {
     path: PathKeys,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Announcement {
-    epoch: u32,
-    issued_ms: u64,
-    pub first_run: Run,
-    season: u32,
-    shift_ns: i64,
+    /// Less its fleet's id, its lineage and its terrain.
+    roster: Roster,
     pub key_id: String,
-    class: Class,
-    algorithms: Vec<String>,
-    /// Each role and epoch of joining, with the number of ids in a row that have them.
-    stations: Vec<((Role, u32), usize)>,
-    old_quorums: Vec<(u32, usize)>,
     terrain_id: [u8; 8],
     terrain_patch: Option<TerrainPatch>,
     secrets: Broadcast,
-    /// None if no epoch ever was.
-    taken_back: Option<Vec<TakenBack>>,
+}
+
+/// A roster as it travels. The rest of the [`Announcement`] follows it.
+#[derive(Serialize, Deserialize)]
+struct PackedRoster {
+    epoch: u32,
+    issued_ms: u64,
+    first_run: Run,
+    shift_ns: i64,
+    offset_ns: i64,
+    season: u32,
+    floor: Electorate,
+    class: Class,
+    algorithms: Vec<String>,
     plain_fields: Vec<String>,
     kept_fields: Vec<Field>,
-    supersedes_oldest: bool,
-    #[serde(skip)]
-    had_short_runs: bool,
+    has_unknown_past: bool,
+    /// Each with the number of ids in a row that have it.
+    stations: Vec<((Role, Tenure), usize)>,
 }
 
 /// The encrypted part of an announcement.
@@ -86,40 +84,14 @@ impl OperatorKey {
         let revoked = roster.revoked_leaves();
         let active = roster.ids().filter(|&id| roster.role(id) != Role::Retired);
         let readers: Vec<_> = active.map(|id| roster.leaf(id)).collect();
-        let station = |id| {
-            (
-                roster.role(id),
-                roster.joined.get(&id).copied().unwrap_or(0),
-            )
-        };
-        let stations: Vec<_> = roster.ids().map(station).collect();
-        let rows = stations.chunk_by(|a, b| a == b);
-        let announcement = Announcement {
-            epoch: roster.epoch,
-            first_run: roster.first_run,
-            key_id: key_id.to_owned(),
-            class: roster.class.clone(),
-            algorithms: roster.algorithms.clone(),
-            stations: rows.map(|row| (row[0], row.len())).collect(),
-            issued_ms: roster.issued_ms,
-            season: roster.season,
-            shift_ns: roster.shift_ns,
-            old_quorums: roster.old_quorums.clone(),
-            terrain_id: terrain.id(),
-            terrain_patch: roster.moved.as_ref().map(|moved| terrain.patch(moved)),
-            secrets: (self.tree()).encrypt(
-                roster.epoch,
-                &readers,
-                &revoked,
-                &secrets.keys.to_message(secrets.ground_secret.as_ref()),
-            ),
-            taken_back: roster.has_taken_back.then(|| roster.taken_back.clone()),
-            plain_fields: roster.plain_fields.clone(),
-            kept_fields: roster.kept_fields.clone(),
-            supersedes_oldest: roster.supersedes_oldest,
-            had_short_runs: false,
-        };
-        let mut bytes = postcard::to_extend(&announcement, vec![LAYOUT])?;
+        let secrets =
+            (self.tree()).encrypt(roster.epoch, &readers, &revoked, &secrets.keys.to_message(secrets.ground_secret.as_ref()));
+        let patch = roster.moved.as_ref().map(|moved| terrain.patch(moved));
+        let content = (
+            PackedRoster::of(roster),
+            (key_id, terrain.id(), patch, secrets),
+        );
+        let mut bytes = postcard::to_extend(&content, vec![LAYOUT])?;
         bytes.extend(self.signing_key().sign(&bytes).to_bytes());
         ensure!(
             bytes.len() <= MAX_ANNOUNCEMENT_LEN,
@@ -153,30 +125,35 @@ impl Recipient {
         let (signed, _) = (bytes.split_last_chunk().filter(is_signed)).context(
             "it is damaged, or was not signed with the operator key of this station's epoch",
         )?;
-        Ok(match signed {
-            [LAYOUT, content @ ..] => postcard::from_bytes(content)?,
-            [LAYOUT_OF_0_4, content @ ..] => postcard::from_bytes(&[content, &[0; 2]].concat())?,
-            [LAYOUT_OF_0_3, content @ ..] => {
-                let mut released: Announcement =
-                    postcard::from_bytes(&[content, &[0; 4]].concat())?;
-                super::released_period::keep_alone(&mut released.class);
-                released.had_short_runs = true;
-                released
+        let (roster, (key_id, terrain_id, terrain_patch, secrets)) = match signed {
+            [LAYOUT, content @ ..] => {
+                let (roster, cargo) = postcard::from_bytes(content)?;
+                (PackedRoster::unpack(roster), cargo)
             }
-            _ => bail!("another release of this program made it"),
+            _ => {
+                let (roster, cargo) = convert_announcement(signed)?;
+                (Roster::deserialize(roster)?, cargo)
+            }
+        };
+        Ok(Announcement {
+            roster,
+            key_id,
+            terrain_id,
+            terrain_patch,
+            secrets,
         })
     }
 
     /// Whether its keys have not moved past the announced epoch.
     pub fn reaches(&self, announcement: &Announcement) -> bool {
-        self.path.epoch() <= announcement.epoch
+        self.path.epoch() <= announcement.roster.epoch
     }
 
     /// The announced secrets, unless this station is shut out. It can never open them again.
     pub fn open(&mut self, announcement: &Announcement) -> Option<EpochSecrets> {
-        self.path.advance_to(announcement.epoch);
+        self.path.advance_to(announcement.roster.epoch);
         let bytes = self.path.decrypt(&announcement.secrets);
-        self.path.advance_to(announcement.epoch + 1);
+        self.path.advance_to(announcement.roster.epoch + 1);
         let (keys, ground_secret) = Keys::from_message(&bytes?)?;
         Some(EpochSecrets {
             keys,
@@ -185,31 +162,59 @@ impl Recipient {
     }
 }
 
-impl Announcement {
-    pub fn serial(&self) -> Serial {
-        super::roster::serial(self.epoch, self.issued_ms)
+impl PackedRoster {
+    fn of(roster: &Roster) -> Self {
+        let stations = Vec::from_iter(roster.ids().map(|id| (roster.role(id), roster.tenure(id))));
+        let rows = stations.chunk_by(|a, b| a == b);
+        PackedRoster {
+            epoch: roster.epoch,
+            issued_ms: roster.issued_ms,
+            first_run: roster.first_run,
+            shift_ns: roster.shift_ns,
+            offset_ns: roster.offset_ns,
+            season: roster.season,
+            floor: roster.floor,
+            class: roster.class.clone(),
+            algorithms: roster.algorithms.clone(),
+            plain_fields: roster.plain_fields.clone(),
+            kept_fields: roster.kept_fields.clone(),
+            has_unknown_past: roster.has_unknown_past,
+            stations: rows.map(|row| (row[0].clone(), row.len())).collect(),
+        }
     }
 
+    fn unpack(self) -> Roster {
+        let stations =
+            (self.stations.into_iter()).flat_map(|(it, count)| std::iter::repeat_n(it, count));
+        let (roles, tenures): (Vec<_>, Vec<_>) = stations.unzip();
+        let joined = (0..).zip(tenures.iter().map(|it| it.since));
+        let gaps = (0..).zip(tenures.iter().map(|it| it.gap.clone()));
+        Roster {
+            epoch: self.epoch,
+            issued_ms: self.issued_ms,
+            first_run: self.first_run,
+            shift_ns: self.shift_ns,
+            offset_ns: self.offset_ns,
+            season: self.season,
+            floor: self.floor,
+            plain_fields: self.plain_fields,
+            kept_fields: self.kept_fields,
+            has_unknown_past: self.has_unknown_past,
+            joined: joined.filter(|it| it.1 > 0).collect(),
+            gaps: gaps.filter(|it| !it.1.is_empty()).collect(),
+            ..Roster::new(self.class, &roles, self.algorithms)
+        }
+    }
+}
+
+impl Announcement {
     /// The announced roster of the fleet that has the `earlier` one, less its terrain.
     pub fn roster(&self, earlier: &Roster) -> Roster {
-        let stations =
-            || (self.stations.iter()).flat_map(|&(it, count)| std::iter::repeat_n(it, count));
-        let roles: Vec<_> = stations().map(|(role, _)| role).collect();
-        let joined = (0..).zip(stations().map(|(_, joined)| joined));
-        let mut roster = Roster::new(self.class.clone(), &roles, self.algorithms.clone());
-        roster.fleet_id.clone_from(&earlier.fleet_id);
-        roster.lineage.clone_from(&earlier.lineage);
-        (roster.epoch, roster.issued_ms) = (self.epoch, self.issued_ms);
-        (roster.first_run, roster.shift_ns) = (self.first_run, self.shift_ns);
-        (roster.season, roster.old_quorums) = (self.season, self.old_quorums.clone());
-        roster.plain_fields.clone_from(&self.plain_fields);
-        roster.kept_fields.clone_from(&self.kept_fields);
-        roster.supersedes_oldest = self.supersedes_oldest;
-        roster.had_short_runs = self.had_short_runs;
-        roster.has_taken_back = self.taken_back.is_some();
-        roster.taken_back = self.taken_back.clone().unwrap_or_default();
-        roster.joined = joined.filter(|&(_, epoch)| epoch > 0).collect();
-        roster
+        Roster {
+            fleet_id: earlier.fleet_id.clone(),
+            lineage: earlier.lineage.clone(),
+            ..self.roster.clone()
+        }
     }
 
     /// The announced terrain, if it follows from the `known` one.

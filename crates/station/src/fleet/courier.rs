@@ -9,9 +9,6 @@ use super::identity::ANNOUNCEMENT;
 /// Marks an epoch that the station was only told the others have.
 pub(super) const CAUGHT_UP: &str = "caught-up";
 
-/// The same for one that they have begun, though the station holds a later one.
-pub(super) const BEGUN: &str = "begun";
-
 impl Identity {
     /// The station's courier during this epoch. An identity of format 1 has none.
     pub fn open_courier(&self, salt: u64) -> Result<Option<Courier>> {
@@ -27,7 +24,7 @@ impl Identity {
     }
 
     pub(super) fn is_caught_up(&self) -> bool {
-        self.card.roster.has_begun || self.path.join(CAUGHT_UP).exists()
+        self.path.join(CAUGHT_UP).exists()
     }
 
     /// The latest run in which this station can start to pass on an announcement of `len` bytes, for

@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use quiet_mesh_core::chain::is_wanted;
 use quiet_mesh_core::{Catalog, Fleet, StationId};
 
 use super::identity::{BY_HAND, Card, ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
-use super::standing::{Standing, standing};
 use super::{Identity, Roster};
 use crate::Folder;
-use crate::folder::{absent_is_fine, create_private_folder, give_to_owner_of, sync};
+use crate::folder::{absent_is_fine, create_private_folder, give_to_owner_of, replace_file, sync};
 
 /// Starts the name of a folder in which an epoch lies while it is being copied in.
 const INCOMING: &str = "incoming";
@@ -21,15 +21,24 @@ const INCOMING: &str = "incoming";
 /// Where an epoch lies while it is being erased.
 const OUTGOING: &str = "outgoing";
 
+/// Starts the name of an announcement that the station could not join.
+const REFUSED: &str = "refused-";
+
 /// A station's epochs. None is installed, entered or erased by anyone else while this is held.
 pub(super) struct Epochs<'a> {
     pub folder: &'a Folder,
     pub in_force: Identity,
-    /// In the order of their numbers. A crash may have left some that are superseded.
+    /// In the order of their numbers. A crash may have left some that are cancelled.
     pub waiting: Vec<Identity>,
-    /// The latest announcement that the station could not join, and its roster.
-    pub refused: Option<(Vec<u8>, Roster)>,
+    /// The later epochs that it has no keys for, in the order of their numbers.
+    pub refused: Vec<Refused>,
     _turn: File,
+}
+
+pub(super) struct Refused {
+    path: PathBuf,
+    pub bytes: Vec<u8>,
+    pub roster: Roster,
 }
 
 /// The epoch in force: the latest that the station has entered, or else its earliest.
@@ -90,20 +99,22 @@ impl<'a> Epochs<'a> {
             waiting: later.map(load).collect::<Result<_>>()?,
             folder,
             in_force,
-            refused: None,
+            refused: Vec::new(),
             _turn: turn,
         };
-        let refused = fs::read(folder.refused_announcement()).ok();
-        epochs.refused = refused.and_then(|bytes| {
+        let refused = refused_in(folder).filter_map(|(path, bytes)| {
             let signed_for = |it: &Identity| Some(it.verify(&bytes)?.roster(&it.card.roster));
-            let (roster, last) = (
-                epochs.all().find_map(signed_for)?,
-                &epochs.last().card.roster,
-            );
-            // An operator key that has been replaced supersedes nothing.
-            let counts = roster.lineage == last.lineage || roster.made() < last.made();
-            counts.then_some((bytes, roster))
+            let roster = epochs.all().find_map(signed_for)?;
+            let counts = roster.epoch > epochs.in_force.fleet.epoch()
+                && epochs.all().all(|it| !it.card.roster.displaces(&roster));
+            counts.then_some(Refused {
+                path,
+                bytes,
+                roster,
+            })
         });
+        epochs.refused = refused.collect();
+        epochs.refused.sort_by_key(|it| it.roster.epoch);
         Ok(epochs)
     }
 
@@ -111,28 +122,53 @@ impl<'a> Epochs<'a> {
         [&self.in_force].into_iter().chain(&self.waiting)
     }
 
-    /// The one that was made last.
+    /// The highest that it has keys for.
     pub fn last(&self) -> &Identity {
-        (self.waiting.iter().max_by_key(|it| it.card.roster.made())).unwrap_or(&self.in_force)
+        self.waiting.last().unwrap_or(&self.in_force)
     }
 
-    pub fn refused(&self) -> Option<&Roster> {
-        self.refused.as_ref().map(|it| &it.1)
+    /// With keys or without.
+    pub fn rosters(&self) -> impl Iterator<Item = &Roster> {
+        (self.all().map(|it| &it.card.roster)).chain(self.refused.iter().map(|it| &it.roster))
     }
 
-    pub fn standing(&self) -> Standing {
-        self.standing_with(None, self.refused())
+    /// Whether no higher epoch of these starts as soon as `roster`, which would then never be played.
+    pub fn leave_time_for(&self, roster: &Roster) -> bool {
+        // One that the station cannot join for lack of a terrain may need this one's.
+        let retirements = self
+            .refused
+            .iter()
+            .map(|it| &it.roster)
+            .filter(|it| !self.stays_in(it));
+        let held = self.all().map(|it| &it.card.roster).chain(retirements);
+        let held = held.filter(|it| !roster.displaces(it));
+        is_wanted(
+            &roster.link(),
+            &Vec::from_iter(held.map(Roster::link)),
+            i128::MIN,
+        )
     }
 
-    /// How the station would stand with `new` waiting as well, in the last place.
-    pub fn standing_with(&self, new: Option<&Roster>, refused: Option<&Roster>) -> Standing {
-        let waiting = Vec::from_iter(self.waiting.iter().map(|it| &it.card.roster).chain(new));
-        let in_force = &self.in_force;
-        standing(in_force.id(), &in_force.card.roster, &waiting, refused)
+    /// Keeps the announcement of an epoch that the station cannot join.
+    pub fn keep_refused(&self, bytes: &[u8], roster: &Roster) -> io::Result<()> {
+        if self.refused.iter().all(|it| it.bytes != bytes) {
+            let name = format!("{REFUSED}{}", roster.serial());
+            replace_file(&self.folder.identity().join(name), bytes)?;
+            self.discard_if(|it| roster.cancels(it))?;
+        }
+        Ok(())
+    }
+
+    fn discard_if(&self, is_void: impl Fn(&Roster) -> bool) -> io::Result<()> {
+        for refused in self.refused.iter().filter(|it| is_void(&it.roster)) {
+            absent_is_fine(fs::remove_file(&refused.path))?;
+        }
+        let mut void = self.waiting.iter().filter(|it| is_void(&it.card.roster));
+        void.try_for_each(|it| discard(self.folder, it.fleet.epoch()))
     }
 
     /// Has `write` make an epoch, puts it in its place once it is whole on the disk, and erases any
-    /// that it supersedes.
+    /// that it cancels.
     pub fn install(
         &self,
         catalog: &Catalog,
@@ -145,35 +181,33 @@ impl<'a> Epochs<'a> {
     }
 
     fn put_in_place(&self, new: &Identity) -> Result<()> {
-        let (folder, roster) = (self.folder, &new.card.roster);
-        let standing = self.standing_with(Some(roster), None);
-        let (mut twins, mut superseded) = (Vec::new(), Vec::new());
-        for (place, it) in self.waiting.iter().enumerate() {
-            match it.fleet.epoch() {
-                epoch if epoch == roster.epoch => twins.push(epoch),
-                _ if [standing.next, standing.latest].contains(&Some(place)) => {}
-                // The later of a queue's epochs wait their turn.
-                _ if roster.issued_ms == 0 => {}
-                epoch => superseded.push(epoch),
-            }
-        }
-        twins.into_iter().try_for_each(|it| discard(folder, it))?;
-        put(folder, new)?;
-        if self.is_refusal_void(roster)? {
-            absent_is_fine(fs::remove_file(folder.refused_announcement()))?;
-            sync(&folder.identity())?;
-        }
-        Ok((superseded.into_iter()).try_for_each(|it| discard(folder, it))?)
+        let roster = &new.card.roster;
+        let is_displaced = |it: &Roster| roster.displaces(it) && it.serial() != roster.serial();
+        self.discard_if(is_displaced)?;
+        put(self.folder, new)?;
+        Ok(self
+            .discard_if(|it| !is_displaced(it) && (roster.cancels(it) || roster.displaces(it)))?)
+    }
+}
+
+impl Roster {
+    /// Whether `other` is of another chain, and was made no later. A key that has been replaced can sign
+    /// such an epoch, and so can a second copy of the operator's folder.
+    pub(super) fn displaces(&self, other: &Roster) -> bool {
+        self.epoch <= other.epoch
+            && self.issued_ms >= other.issued_ms + u64::from(self.epoch < other.epoch)
     }
 
-    /// Whether `new` takes the place of the refused epoch. If that has begun, the fleet is in it
-    /// until `new` begins.
-    fn is_refusal_void(&self, new: &Roster) -> Result<bool> {
-        let Some(refused) = self.refused().filter(|it| it.made() <= new.made()) else {
-            return Ok(self.refused.is_none());
-        };
-        Ok(self.in_force.open_keys()?.1.run() < refused.first_run)
+    fn cancels(&self, other: &Roster) -> bool {
+        !is_wanted(&other.link(), [&self.link()], i128::MIN)
     }
+}
+
+/// The announcements that the station could not join, whether or not they still count.
+pub(super) fn refused_in(folder: &Folder) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
+    let files = entries(folder).unwrap_or_default().into_iter();
+    (files.filter(|(name, path)| name.starts_with(REFUSED) && path.extension().is_none()))
+        .filter_map(|(_, path)| fs::read(&path).ok().map(|bytes| (path, bytes)))
 }
 
 /// Erases every epoch that has lost a file, and puts `new` in the folder if that leaves none.
@@ -195,7 +229,9 @@ pub(super) fn replace_lost(
     if lost.is_empty() && !kept.is_empty() {
         return Ok(());
     }
-    for (card, _) in (lost.iter().chain(&kept)).flat_map(|&it| Card::load(&folder.epoch(it))) {
+    for (card, _) in
+        (lost.iter().chain(&kept)).flat_map(|&it| Card::load(&folder.epoch(it), catalog))
+    {
         let fleet_id = card.roster.fleet_id.as_deref().unwrap_or_default();
         new.check_is_for(fleet_id, card.station)?;
     }
@@ -251,7 +287,7 @@ fn cannot_write(folder: &Folder) -> String {
     format!("cannot write to {}", folder.identity().display())
 }
 
-/// Keeps `epoch` from being superseded while the handle is open. None if it has been already.
+/// Keeps `epoch` from being cancelled while the handle is open. None if it has been already.
 pub(crate) fn hold(folder: &Folder, epoch: &Identity) -> io::Result<Option<File>> {
     let turn = lock(folder)?;
     Ok(epoch.is_on_disk()?.then_some(turn))

@@ -12,9 +12,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{Calendar, Role, StationId};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
-use super::identity::parse_versioned;
-use super::roster::Made;
+use super::identity::{parse_roster, parse_versioned};
 use super::{OperatorFolder, Roster};
 use crate::folder::{ROSTER_FILE, create_private_file, sync};
 
@@ -31,8 +31,8 @@ const SUCCESSORS_AIR: &str = "successors-air";
 /// Release 0.2.0 noted only where it had made the latest of those.
 const SUCCESSOR: &str = "successor";
 
-/// Releases up to 0.1.3 wrote earlier formats, and noted nothing of the next epoch.
-const NOTES_SINCE_FORMAT: u32 = 3;
+/// When an epoch was made, and its number. Two copies of a folder can give one number twice.
+type Rank = (u64, u32);
 
 /// What is kept of an epoch. It holds no key.
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,18 +51,24 @@ pub(super) struct Record {
 /// What is known of a fleet's epochs.
 #[derive(Default)]
 pub(super) struct History {
-    records: BTreeMap<Made, Record>,
+    records: BTreeMap<Rank, Record>,
     /// The operator's folders that are still there.
-    folders: BTreeMap<PathBuf, Made>,
+    folders: BTreeMap<PathBuf, Rank>,
 }
 
-/// Where a release that kept no history may have taken epochs back.
+/// Where a folder that has no history may hide epochs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Gap {
     /// After the last epoch.
     After,
     /// Anywhere, so the last epoch may share its number, and its stations their leaves.
     Anywhere,
+}
+
+impl Roster {
+    fn rank(&self) -> Rank {
+        (self.issued_ms, self.epoch)
+    }
 }
 
 impl Record {
@@ -73,7 +79,6 @@ impl Record {
                 names: Vec::new(),
                 leaves: Vec::new(),
                 leaves_given: roster.unused_leaf(),
-                spent_air: Vec::new(),
                 ..roster.clone()
             },
             place: place.to_string_lossy().into(),
@@ -113,13 +118,13 @@ impl History {
         let mut places = Vec::new();
         for record in own?.into_iter().chain(linked?) {
             places.push(PathBuf::from(&record.place));
-            let known = self.records.get(&record.roster.made());
+            let known = self.records.get(&record.roster.rank());
             if known.is_none() || record.unrecorded_successors.is_none() {
-                self.records.insert(record.roster.made(), record);
+                self.records.insert(record.roster.rank(), record);
             }
         }
-        let roster: Roster = parse_versioned(&fs::read(place.join(ROSTER_FILE))?)?;
-        let record = self.records.entry(roster.made()).or_insert(Record {
+        let roster = parse_roster(parse_versioned(&fs::read(place.join(ROSTER_FILE))?)?)?;
+        let record = self.records.entry(roster.rank()).or_insert(Record {
             unrecorded_successors: Some(Vec::new()),
             ..Record::of(&roster, place)
         });
@@ -136,17 +141,17 @@ impl History {
             }
             places.push(latest.into());
         }
-        self.folders.insert(place.into(), roster.made());
+        self.folders.insert(place.into(), roster.rank());
         Ok(places)
     }
 
     /// An epoch is taken back only on purpose, by erasing its folder.
     pub fn check_is_latest(&self, last: &Roster) -> Result<()> {
         let latest = self.folders.iter().max_by_key(|(_, made)| **made);
-        if let Some((path, made)) = latest.filter(|(_, made)| **made > last.made()) {
+        if let Some((path, made)) = latest.filter(|(_, made)| **made > last.rank()) {
             bail!(
-                "epoch {} follows this one already, so say --after {1}: the new epoch supersedes it if it has not begun. To undo its changes as well, erase {1} first",
-                made.epoch,
+                "epoch {} follows this one already, so say --after {1}. To undo its changes, erase {1} first",
+                made.1,
                 path.display()
             );
         }
@@ -165,52 +170,37 @@ impl History {
 
     /// The epochs that one after `last` takes back, from the oldest.
     pub fn since(&self, last: &Roster) -> impl Iterator<Item = &Record> {
-        let made = last.made();
-        (self.records.values()).filter(move |it| it.roster.made() > made)
+        let made = last.rank();
+        (self.records.values()).filter(move |it| it.roster.rank() > made)
     }
 
-    /// The epochs that the fleet may be in until `last` has committed a run, from the oldest.
-    pub fn superseded_by(&self, last: &Roster) -> impl Iterator<Item = &Record> {
-        let made = last.made();
-        let earlier = (self.records.values()).filter(move |it| it.roster.made() < made);
-        let counting = last.old_quorums.first().map(|it| it.0);
-        let mut oldest = counting.unwrap_or(last.epoch);
-        // An epoch that needed no old quorum does not name the one that it followed.
-        if counting.is_none() || last.supersedes_oldest {
-            let epochs = earlier.clone().map(|it| it.roster.epoch);
-            oldest = epochs.filter(|&it| it < oldest).max().unwrap_or(oldest);
-        }
-        earlier.filter(move |it| it.roster.epoch >= oldest)
+    /// Every epoch and its calendar, from the oldest. `last` is among them, on record or not.
+    pub fn through<'a>(&'a self, last: &'a Roster) -> Vec<(&'a Roster, Calendar)> {
+        let all = (self.records.iter()).map(|(&rank, it)| (rank, (&it.roster, it.calendar)));
+        let all = all.chain([(last.rank(), (last, last.calendar()))]);
+        BTreeMap::from_iter(all).into_values().collect()
     }
 
-    /// The calendars of the epochs that a station may keep, though `last` does not know of them.
-    pub fn air_unknown_to(&self, last: &Roster) -> Vec<Calendar> {
-        let is_old = self.unrecorded_successors(last).is_some();
-        let old = self.records.values().filter(|_| is_old);
-        let old = old.flat_map(|it| it.unrecorded_successors.iter().flatten().copied());
-        old.chain(self.since(last).map(|it| it.calendar)).collect()
-    }
-
-    /// None if the folders show that every epoch up to `last` was made once, and none after it.
+    /// None if `last` has a history.
     pub fn gap(&self, last: &Roster) -> Option<Gap> {
-        let after = self.unrecorded_successors(last)?;
-        let earlier = self.rosters().filter(|it| it.made() < last.made());
+        self.unrecorded_successors(last)?;
+        let earlier = self.rosters().filter(|it| it.rank() < last.rank());
         let has_one_successor = |it| self.unrecorded_successors(it).is_none_or(|it| it <= 1);
         let line = earlier.map(|it| has_one_successor(it).then_some(it.epoch));
         match line.eq((0..last.epoch).map(Some)) {
-            true => (after > 0 || last.format < NOTES_SINCE_FORMAT).then_some(Gap::After),
+            true => Some(Gap::After),
             false => Some(Gap::Anywhere),
         }
     }
 
     fn unrecorded_successors(&self, roster: &Roster) -> Option<usize> {
-        let record = self.records.get(&roster.made())?;
+        let record = self.records.get(&roster.rank())?;
         record.unrecorded_successors.as_ref().map(Vec::len)
     }
 
     /// What `id` was until `last`, or until it was retired.
     pub fn role_until(&self, last: &Roster, id: StationId) -> Option<Role> {
-        let earlier = self.rosters().rev().filter(|it| it.made() < last.made());
+        let earlier = self.rosters().rev().filter(|it| it.rank() < last.rank());
         let rosters = [last].into_iter().chain(earlier);
         let mut roles = rosters.filter(|it| it.has(id)).map(|it| it.role(id));
         roles.find(|&role| role != Role::Retired)
@@ -234,7 +224,7 @@ impl History {
             next.epoch
         );
         let record = Record::of(next, &fs::canonicalize(out)?);
-        history.records.insert(next.made(), record);
+        history.records.insert(next.rank(), record);
         let cannot = |place: &Path| {
             format!(
                 "cannot record the new epoch in {}, which must be writable",
@@ -249,7 +239,7 @@ impl History {
             folders.partition(|it| history.write_to(it.0).is_ok());
         // A copy may be read-only, and so may an epoch before one that has committed.
         for (place, made) in failed {
-            let still_counts = next.old_quorums.iter().any(|it| it.0 == made.epoch);
+            let still_counts = made.1 >= next.reached;
             ensure!(
                 !still_counts || written.iter().any(|it| it.1 == made),
                 cannot(place)
@@ -268,7 +258,7 @@ impl History {
 
     /// Adds the records that the file at `path` lacks.
     fn append_to(&self, path: &Path) -> io::Result<()> {
-        let held = BTreeSet::from_iter(records_in(path)?.iter().map(|it| it.roster.made()));
+        let held = BTreeSet::from_iter(records_in(path)?.iter().map(|it| it.roster.rank()));
         let mut file = (File::options().create(true).append(true).mode(0o600)).open(path)?;
         for (_, record) in self.records.iter().filter(|it| !held.contains(it.0)) {
             file.write_all(format!("\n{}", record.line()).as_bytes())?;
@@ -279,9 +269,12 @@ impl History {
 
 /// A line is torn only if its epoch was never made.
 fn records_in(file: &Path) -> io::Result<Vec<Record>> {
-    Ok(Vec::from_iter(
-        text_of(file)?.lines().flat_map(serde_json::from_str),
-    ))
+    let record = |line| {
+        let mut record = Value::Object(serde_json::from_str(line).ok()?);
+        record["roster"] = serde_json::json!(parse_roster(record["roster"].take()).ok()?);
+        Record::deserialize(record).ok()
+    };
+    Ok(text_of(file)?.lines().filter_map(record).collect())
 }
 
 fn beside(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {

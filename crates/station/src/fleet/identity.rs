@@ -11,20 +11,18 @@ use quiet_mesh_core::{
     Catalog, Fence, Fleet, FoundTurns, Keys, Role, Run, ScheduleKind, Serial, Site, StationId,
     Time, erasing_stack,
 };
-use serde::de::DeserializeOwned;
+use quiet_mesh_upgrade::{LostCover, convert_roster};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use zeroize::Zeroizing;
 
 use super::announcement::Recipient;
-use super::courier::BEGUN;
-use super::roster::had_short_runs;
 use super::{KeyFile, Roster};
 use crate::folder::{create_private_file, create_private_folder, sync};
 
 /// The version of an identity's files. Format 1 had no [`RECIPIENT`] and no [`SITE`], and format 2
 /// no [`FENCE`].
-pub(super) const FORMAT: u32 = 3;
+pub(super) const FORMAT: u32 = 4;
 
 const CARD: &str = "station.json";
 pub(super) const KEYS: &str = "keys";
@@ -61,11 +59,15 @@ pub(crate) struct Card {
 
 impl Card {
     /// The card in an epoch's folder, and its text.
-    pub fn load(epoch: &Path) -> Result<(Self, Vec<u8>)> {
+    pub fn load(epoch: &Path, catalog: &Catalog) -> Result<(Self, Vec<u8>)> {
         let path = epoch.join(CARD);
         let text = fs::read(&path).with_context(|| unusable(&path))?;
-        let card = parse_versioned(&text).with_context(|| unusable(&path))?;
-        Ok((card, text))
+        let parse = || -> Result<_> {
+            let mut card = parse_versioned(&text)?;
+            card["roster"] = convert_roster(card["roster"].take(), catalog)?;
+            Ok(Card::deserialize(card)?)
+        };
+        Ok((parse().with_context(|| unusable(&path))?, text))
     }
 }
 
@@ -96,7 +98,7 @@ struct Versioned {
 impl Identity {
     pub fn load(path: &Path, catalog: &Catalog) -> Result<Self> {
         let damaged = |name| move || unusable(&path.join(name));
-        let (mut card, text) = Card::load(path)?;
+        let (mut card, text) = Card::load(path, catalog)?;
         let mut extras = Extras::new();
         for name in EXTRAS {
             let is_needed = match name {
@@ -113,17 +115,17 @@ impl Identity {
         let binding = binding(&text, &extras);
         erasing_stack(|| KeyFile::open(&path.join(KEYS), binding)).with_context(damaged(KEYS))?;
         let site = extras.get(SITE).map(|it| serde_json::from_slice(it));
-        card.roster.had_planned_places = extras.contains_key(PLACES);
-        card.roster.has_begun = path.join(BEGUN).exists();
+        if extras.contains_key(PLACES) {
+            card.roster
+                .lost_cover
+                .get_or_insert(LostCover::PlannedPlaces);
+        }
         let fence = extras.get(FENCE).map(|it| serde_json::from_slice(it));
         let fence: Option<FenceFile> = fence.transpose().with_context(damaged(FENCE))?;
         let turns;
         (card.roster.fence, turns) = fence.map(|it| (it.fence, it.turns)).unzip();
         let fleet = (card.roster.fleet_recalling(catalog, turns.flatten()))
             .with_context(|| format!("this program cannot run the fleet of {}", path.display()))?;
-        card.roster.had_short_runs =
-            had_short_runs(&serde_json::from_slice::<Value>(&text)?["roster"]);
-        card.roster.keep_numbers_rising(fleet.class())?;
         Ok(Identity {
             path: path.into(),
             fleet,
@@ -156,7 +158,7 @@ impl Identity {
 
     /// Whether its folder is still there, and holds no other epoch of the same number.
     pub(super) fn is_on_disk(&self) -> io::Result<bool> {
-        let is_own = |card: Card| card.key_id == self.card.key_id;
+        let is_own = |card: Value| card["key_id"] == self.card.key_id;
         match fs::read(self.path.join(CARD)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
             text => Ok(parse_versioned(&text?).is_ok_and(is_own)),
@@ -173,7 +175,7 @@ impl Identity {
         Ok(())
     }
 
-    /// Keeps a later epoch from superseding this one. A disk that cannot take the mark takes no epoch either.
+    /// Has every start from now on be in this epoch. A disk that cannot take the mark takes no epoch either.
     pub fn mark_entered(&self) {
         drop(create_private_file(&self.path.join(ENTERED), &[]));
     }
@@ -218,9 +220,14 @@ impl Identity {
         before.map_or(Time::BeforeFirstRun, |run| self.deadline(run))
     }
 
-    /// Whether the epoch has begun once the deadline of `last_run` has passed.
-    pub fn has_begun(&self, last_run: Option<Run>) -> bool {
-        last_run >= self.begins().run()
+    /// The run of this epoch's calendar with which `other` starts.
+    pub fn run_at_start_of(&self, other: &Identity) -> Run {
+        self.fleet.link().start.run_at(&other.fleet.link().start)
+    }
+
+    /// Whether `other` has begun, once the deadline of `last_run` has passed in this epoch's calendar.
+    pub fn has_reached(&self, last_run: Option<Run>, other: &Identity) -> bool {
+        last_run >= self.run_at_start_of(other).checked_sub(1)
     }
 
     /// The latest run whose deadline has passed at `time`.
@@ -282,13 +289,22 @@ pub(super) fn id_of(secret: &[u8; 32]) -> String {
 }
 
 /// Parses JSON that has a `format`, and looks at that first.
-pub(super) fn parse_versioned<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
-    let Versioned { format } = serde_json::from_slice(json)?;
+pub(super) fn parse_versioned(json: &[u8]) -> Result<Value> {
+    let value = Value::Object(serde_json::from_slice(json)?);
+    let Versioned { format } = Versioned::deserialize(&value)?;
     ensure!(
         (1..=FORMAT).contains(&format),
         "it has format {format}, but this program reads up to format {FORMAT}"
     );
-    Ok(serde_json::from_slice(json)?)
+    Ok(value)
+}
+
+/// An operator's roster, of any format.
+pub(super) fn parse_roster(json: Value) -> Result<Roster> {
+    Ok(Roster::deserialize(convert_roster(
+        json,
+        &Catalog::default(),
+    )?)?)
 }
 
 fn binding(card: &[u8], extras: &Extras<impl AsRef<[u8]>>) -> [u8; 32] {

@@ -8,14 +8,21 @@ use quiet_mesh_core::{
 };
 
 use super::announcement::{Announcement, Recipient};
-use super::courier::BEGUN;
 use super::epochs::{self, Epochs};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::terrain::Terrain;
 use super::{Identity, Roster, ShutOut};
-use crate::folder::{create_private_file, replace_file};
+use crate::folder::create_private_file;
 use crate::{DiskStore, FileVolume, Folder};
+
+/// An epoch that the station would never play.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "epoch {} from run {} does not come after epoch {}, which this station has from run {}: make the next one --after the latest that you have",
+    .0.epoch, .0.first_run, .1.epoch, .1.first_run
+)]
+pub(crate) struct Unwanted(Installed, Installed);
 
 /// An epoch that a station has been given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -27,14 +34,14 @@ pub struct Installed {
 }
 
 /// Copies the identity in `from`, a folder that was provisioned for a later epoch, into the same
-/// station's `folder`, in the place of any epoch that it supersedes. The station changes to it
+/// station's `folder`, in the place of any epoch that it cancels. The station changes to it
 /// before its first run.
 pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Result<Installed> {
     let epochs = Epochs::lock(folder, catalog)?;
     let new = epochs::current(from, catalog)?;
     if new.id() != epochs.in_force.id() || !epochs.holds(&new.card.key_id) {
         epochs.in_force.check_successor(&new)?;
-        epochs.check_is_of_use(&new.card.roster)?;
+        epochs.check_is_wanted(&new.card.roster)?;
         epochs.install(catalog, |path| new.copy_to(path))?;
     }
     Ok(Installed::of(&new.card.roster))
@@ -72,7 +79,7 @@ fn check_store_is_for(folder: &Folder, new: &Identity) -> Result<()> {
     }
 }
 
-/// Installs the epoch of an announcement in the place of any that it supersedes, if the operator
+/// Installs the epoch of an announcement in the place of any that it cancels, if the operator
 /// has signed it and left this station in.
 pub fn install_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
     install_marked(folder, bytes, None, catalog)
@@ -88,20 +95,19 @@ pub(super) fn install_marked(
     let epochs = Epochs::lock(folder, catalog)?;
     let (last, announced) = epochs.verify(bytes)?;
     let mut roster = announced.roster(&last.card.roster);
-    roster.has_begun = mark == Some(BEGUN);
     let mut recipient = epochs.recipient_for(&roster, last)?;
     let installed = Installed::of(&roster);
     if epochs.holds(&announced.key_id) {
         return Ok(installed);
     }
-    epochs.check_is_of_use(&roster)?;
+    epochs.check_is_wanted(&roster)?;
     let shut_out = |roster: &Roster, reason: String| {
         if let Err(error) = epochs.keep_refused(bytes, roster) {
             log::warn!("a restart will forget that this station is shut out: {error}");
         }
         ShutOut::of(roster, reason)
     };
-    // Release 0.3.0 gave numbers twice, and keys that have moved past one say nothing of the station.
+    // Keys that have moved past its number say nothing of the station.
     check_order(
         recipient.reaches(&announced) || !epochs.stays_in(&roster),
         &roster,
@@ -114,8 +120,7 @@ pub(super) fn install_marked(
     let missed = "it has missed the epoch that changed the ground or the fence: `rekey` it with that one first";
     let terrain = terrain.ok_or_else(|| shut_out(&roster, missed.into()))?;
     (roster.origin, roster.fence) = (terrain.origin, terrain.fence);
-    let fleet = (roster.fleet(catalog)).map_err(|error| shut_out(&roster, format!("{error:#}")))?;
-    roster.keep_numbers_rising(fleet.class())?;
+    (roster.fleet(catalog)).map_err(|error| shut_out(&roster, format!("{error:#}")))?;
     let site = terrain.site.zip(secrets.ground_secret);
     let site = site.map(|(site, secret)| Site { secret, ..site });
     let (places, recipient) = (
@@ -148,10 +153,9 @@ pub fn is_replaced_in(roster: &Roster, folder: &Folder, catalog: &Catalog) -> Re
     Ok((roster.replaced.contains(&id) || was_replaced) && !epochs.stays_in(roster))
 }
 
-/// The serial of an announcement, if the operator of either identity has signed it.
-pub(crate) fn signed_serial(bytes: &[u8], identities: [Option<&Identity>; 2]) -> Option<Serial> {
-    let announced = (identities.into_iter().flatten()).find_map(|it| it.verify(bytes));
-    announced.map(|it| it.serial())
+/// The serial of an announcement, if the operator of the `latest` epoch has signed it.
+pub(crate) fn signed_serial(bytes: &[u8], latest: &Identity) -> Option<Serial> {
+    Some(latest.verify(bytes)?.roster(&latest.card.roster).serial())
 }
 
 impl Installed {
@@ -164,17 +168,17 @@ impl Installed {
 }
 
 impl Epochs<'_> {
-    fn holds(&self, key_id: &str) -> bool {
+    pub(super) fn holds(&self, key_id: &str) -> bool {
         self.all().any(|it| it.card.key_id == key_id)
     }
 
     /// A station that was given a new folder holds the keys of two pieces of hardware.
-    fn stays_in(&self, later: &Roster) -> bool {
+    pub(super) fn stays_in(&self, later: &Roster) -> bool {
         self.all().any(|it| it.stays_in(later))
     }
 
     /// The announcement, and the latest epoch that has its operator's key. A key that has been replaced
-    /// counts only for an epoch that the last one may follow, and that the station lacks.
+    /// counts only for an epoch that was made before the last one, and that the station lacks.
     pub(super) fn verify(&self, bytes: &[u8]) -> Result<(&Identity, Announcement)> {
         let last = self.last();
         let error = match last.recipient()?.verify(bytes) {
@@ -187,7 +191,7 @@ impl Epochs<'_> {
         let (roster, last) = (announced.roster(&signer.card.roster), &last.card.roster);
         let is_lacked = self.all().all(|it| it.fleet.epoch() != roster.epoch);
         ensure!(
-            is_lacked && last.may_follow(roster.epoch) && roster.made() < last.made(),
+            is_lacked && roster.epoch < last.epoch && roster.issued_ms < last.issued_ms,
             "it was not signed with the operator key of epoch {}, which this station holds",
             last.epoch
         );
@@ -201,38 +205,16 @@ impl Epochs<'_> {
         self.all().find(is_holder).unwrap_or(signer).recipient()
     }
 
-    /// Fails if `new` would never begin here.
-    fn check_is_of_use(&self, new: &Roster) -> Result<()> {
-        // An epoch that the station has missed may be what a refused one needs.
-        let retirement =
-            (self.refused()).filter(|it| it.lineage == new.lineage && !self.stays_in(it));
-        let (standing, place) = (
-            self.standing_with(Some(new), retirement),
-            self.waiting.len(),
-        );
-        let is_later = |it: &Identity| match it.fleet.epoch() == new.epoch {
-            true => new.made() > it.card.roster.made(),
-            false => true,
-        };
-        let is_of_use = [standing.latest, standing.next].contains(&Some(place))
-            && new.made() > self.in_force.card.roster.made()
-            && self.waiting.iter().all(is_later);
-        let last = &self.last().card.roster;
-        let known = retirement.filter(|it| it.made() > last.made());
-        check_order(is_of_use, new, known.unwrap_or(last))
-    }
-
-    /// Keeps the announcement that shuts the station out: the latest, unless an earlier one has begun.
-    fn keep_refused(&self, bytes: &[u8], roster: &Roster) -> Result<()> {
-        let reached = self.in_force.open_keys()?.1.run();
-        let stands = |kept: &Roster| {
-            kept.made() >= roster.made() || kept.first_run <= reached || kept.leads_to(roster)
-        };
-        let is_silenced = self.standing().silent_from.is_some();
-        if !(is_silenced && self.refused().is_some_and(stands)) {
-            replace_file(&self.folder.refused_announcement(), bytes)?;
-        }
-        Ok(())
+    /// Fails if `new` would never be played here.
+    pub(super) fn check_is_wanted(&self, new: &Roster) -> Result<()> {
+        let is_displaced = |it: &Roster| it.displaces(new) && it.serial() != new.serial();
+        let is_wanted = new.epoch > self.in_force.fleet.epoch()
+            && self.all().all(|it| !it.card.roster.displaces(new))
+            && !(self.refused.iter())
+                .any(|it| it.roster.lineage == new.lineage && is_displaced(&it.roster))
+            && self.leave_time_for(new);
+        let highest = self.rosters().max_by_key(|it| it.epoch);
+        check_order(is_wanted, new, highest.expect("one is in force"))
     }
 }
 
@@ -291,13 +273,6 @@ impl Identity {
 }
 
 fn check_order(is_later: bool, new: &Roster, old: &Roster) -> Result<()> {
-    ensure!(
-        is_later,
-        "epoch {} from run {} does not come after epoch {}, which this station has from run {}: make the next one --after the latest that you have",
-        new.epoch,
-        new.first_run,
-        old.epoch,
-        old.first_run
-    );
+    ensure!(is_later, Unwanted(Installed::of(new), Installed::of(old)));
     Ok(())
 }

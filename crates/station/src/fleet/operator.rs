@@ -4,14 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use quiet_mesh_core::chain::TooFewLeft;
 use quiet_mesh_core::{Catalog, ScheduleKind, Site};
-use serde_json::Value;
 use zeroize::Zeroizing;
 
 use super::announcement::OperatorKey;
 use super::history::History;
-use super::identity::{ANNOUNCEMENT, FENCE, SITE, id_of, parse_versioned};
-use super::roster::had_short_runs;
+use super::identity::{ANNOUNCEMENT, FENCE, SITE, id_of, parse_roster, parse_versioned};
 use super::{Roster, RosterChanges};
 use crate::folder::ROSTER_FILE;
 
@@ -37,18 +36,13 @@ impl OperatorFolder {
             false => path.into(),
         };
         let read = || -> Result<_> {
-            let json = fs::read(&file)?;
-            let mut roster: Roster = parse_versioned(&json)?;
-            let stored: Value = serde_json::from_slice(&json)?;
-            roster.had_planned_places = stored["class"]["planned"] == true;
-            roster.had_short_runs = had_short_runs(&stored);
+            let mut roster = parse_roster(parse_versioned(&fs::read(&file)?)?)?;
             if roster.class.schedule == ScheduleKind::Cells {
                 let fence = fs::read(file.with_file_name(FENCE))
                     .context("its fence.json is missing. Every station's identity has a copy")?;
                 // An earlier release may have given the same fence other turns.
                 roster = roster.fenced(serde_json::from_slice(&fence).context(FENCE)?)?;
             }
-            roster.keep_numbers_rising(&roster.class.clone())?;
             Ok(roster)
         };
         Ok(OperatorFolder {
@@ -75,7 +69,7 @@ impl OperatorFolder {
         Some(self.path.join(ANNOUNCEMENT)).filter(|file| file.exists())
     }
 
-    /// Makes `next` the epoch after this one, in the place of any that were taken back.
+    /// Makes `next` the chain's next epoch. It has this one's hardware, and so takes back any that came between.
     pub fn followed_by(
         &self,
         mut next: Roster,
@@ -83,9 +77,13 @@ impl OperatorFolder {
         catalog: &Catalog,
     ) -> Result<Roster> {
         let history = History::around(self)?;
-        history.check_is_latest(&self.roster)?;
         next.keep_fields(&history, &self.roster, catalog)?;
-        next.after_all(&history, &self.roster, changes)
+        let next = next.after_all(&history, &self.roster, changes);
+        // A folder that a first step would need must not be erased.
+        if !next.as_ref().is_err_and(|it| it.is::<TooFewLeft>()) {
+            history.check_is_latest(&self.roster)?;
+        }
+        next
     }
 
     /// The epochs that were made after this one, less their names and fences.

@@ -1,5 +1,6 @@
 //! Makes an epoch's keys, and the folders and the announcement that carry them.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -9,7 +10,7 @@ use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::announcement::{EpochSecrets, OperatorKey};
-use super::history::History;
+use super::history::{Gap, History};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::operator::OPERATOR_KEY;
@@ -80,9 +81,13 @@ pub fn announce(
         "this fleet's stations are silent, so they cannot pass an announcement on: carry this epoch by hand"
     );
     let history = History::around(last)?;
-    let in_doubt = roster.may_share_leaves(&history, &last.roster);
+    let planted = history.planted(&last.roster);
+    let came_by_air = |&id: &StationId| {
+        roster.has_stayed_since(last.roster.epoch, id) && !roster.has_stayed_since(planted, id)
+    };
+    let in_doubt = BTreeSet::from_iter(roster.ids().filter(came_by_air));
     ensure!(
-        in_doubt.is_empty(),
+        in_doubt.is_empty() || history.gap(&last.roster) != Some(Gap::Anywhere),
         "an earlier release may have given the keys of stations {in_doubt:?} to other hardware too, in an epoch that was taken back: carry this epoch by hand, or --replace them. If none was taken back, put the folders of all earlier epochs beside this one"
     );
     let mut draft = Draft::new(roster, site, secret)?;
@@ -91,7 +96,10 @@ pub fn announce(
     let terrain = Terrain::of(roster, site);
     let last_terrain = Terrain::of(&last.roster, last.site()?.as_ref());
     let (folder, last) = (last, &last.roster);
-    draft.roster.moved = last.moved.clone().filter(|_| !changes.has_committed);
+    draft.roster.moved = last
+        .moved
+        .clone()
+        .filter(|_| changes.reached < Some(last.epoch));
     if terrain != last_terrain {
         let moved = draft.roster.moved.get_or_insert_default();
         moved.extend(terrain.moved_since(&last_terrain));

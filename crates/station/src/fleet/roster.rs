@@ -1,30 +1,23 @@
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use quiet_mesh_core::chain::{Electorate, Epoch, Start, Tenure};
 use quiet_mesh_core::{
-    Algorithm, Calendar, Catalog, Class, Fence, FenceMap, Field, Fleet, FoundTurns, Leaf,
-    OldRoster, Origin, Role, Run, ScheduleKind, Serial, StationId, Timing, find_station,
+    Algorithm, Calendar, Catalog, Class, Fence, FenceMap, Field, Fleet, FoundTurns, Leaf, Origin,
+    Role, Run, ScheduleKind, Serial, StationId, Timing, find_station,
 };
-use serde::de::{Error, IgnoredAny};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_json::{Map, Value};
+use quiet_mesh_upgrade::LostCover;
+use serde::{Deserialize, Serialize};
 
+use super::OperatorFolder;
 use super::identity::FORMAT;
-use super::taken_back::TakenBack;
-use super::{OperatorFolder, released_period};
 
 /// The bits of a [`Serial`] that hold the time at which its epoch was made. The rest hold its number.
 const ISSUED_BITS: u32 = 44;
 pub(super) const MAX_EPOCH: u32 = (Serial::MAX >> ISSUED_BITS) as u32;
-
-/// Orders epochs as they were made. Numbers alone do not, since 0.3.0 gave some twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Made {
-    issued_ms: u64,
-    pub epoch: u32,
-}
 
 /// Who is in a fleet during one epoch, and what it computes. It holds no key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,7 +29,7 @@ pub struct Roster {
     pub fleet_id: Option<String>,
     /// The key id of the last epoch that was carried by hand. Those announced since share it.
     pub(crate) lineage: Option<String>,
-    /// The epoch, from 0. No number is given twice, so one that was taken back is skipped.
+    /// The epoch, from 0. No number is given twice.
     pub epoch: u32,
     /// The first run that this epoch plays.
     pub first_run: Run,
@@ -49,11 +42,10 @@ pub struct Roster {
     /// Run `r` starts `r` periods and this long after the fleet's run 0 did. A new timing or fence moves it.
     #[serde(default)]
     pub shift_ns: i64,
+    /// How long after the start of its period a run starts. Epochs change over between periods.
+    #[serde(default)]
+    pub(crate) offset_ns: i64,
     /// The public class.
-    #[serde(
-        serialize_with = "marked_class",
-        deserialize_with = "class_of_any_release"
-    )]
     pub class: Class,
     /// The names of the algorithms that every run computes.
     pub algorithms: Vec<String>,
@@ -63,9 +55,6 @@ pub struct Roster {
     /// The fields that only an epoch which was taken back has used. They keep their inputs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub kept_fields: Vec<Field>,
-    /// Formats 1 and 2 had decoys, whose ids these are. They count as retired.
-    #[serde(default, skip_serializing)]
-    pub(crate) decoys: Vec<StationId>,
     /// The relays' ids, in ascending order.
     #[serde(default)]
     pub relays: Vec<StationId>,
@@ -75,18 +64,14 @@ pub struct Roster {
     /// The epoch in which each station's hardware joined, unless that was the first.
     #[serde(default)]
     pub joined: BTreeMap<StationId, u32>,
-    /// The earlier epochs that may have committed the latest run, each with its quorum.
-    #[serde(default)]
-    pub(crate) old_quorums: Vec<(u32, usize)>,
-    /// Whether the first of those may not have begun. It is then one that needed no old quorum.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) supersedes_oldest: bool,
-    /// The epochs that were taken back, and may have committed the latest run all the same.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(crate) taken_back: Vec<TakenBack>,
-    /// Whether any epoch ever was, so that a store may have fields which no algorithm has.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) has_taken_back: bool,
+    /// The epochs for which a rover was shut out, if it has been let in again.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) gaps: BTreeMap<StationId, Range<u32>>,
+    /// The oldest rovers that can still have the vote.
+    pub floor: Electorate,
+    /// Whether an epoch that is on no record may have begun, so that a store may have other fields.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) has_unknown_past: bool,
     /// The ids that no station holds any more, in ascending order.
     pub retired: Vec<StationId>,
     /// The ids whose hardware took the place of other hardware, in this epoch or an earlier one.
@@ -104,32 +89,26 @@ pub struct Roster {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) leaves: Vec<Leaf>,
     /// No leaf below this one is given again, whether or not a station has it.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) leaves_given: Leaf,
     /// If a station may lack this terrain, the ids whose places in the fence it may lack.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) moved: Option<BTreeSet<StationId>>,
-    /// The calendar until this epoch, if it brings a new period.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) old_calendar: Option<Calendar>,
-    /// The calendars of other epochs that a station may still keep, from the oldest.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(crate) spent_air: Vec<Calendar>,
-    /// Format 2 listed epochs here whose quorums all meet this one's.
-    #[serde(default, skip_serializing, rename = "earlier")]
-    pub(super) _earlier: IgnoredAny,
+    /// The operator takes the fleet to have left every epoch before this one. No result depends on that.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reached: u32,
+    /// The votes of the floor's quorum that only allow for epochs which are on no record.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub guessed_votes: u16,
+    /// Whether it was made outside the chain, so that its floor stands for every roster before it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) is_unlinked: bool,
     /// Tells the operator key from any other, and gives nothing of it away.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) operator_key_id: Option<String>,
-    /// Whether this roster is of format 1, for a fleet with planned places.
-    #[serde(skip)]
-    pub(crate) had_planned_places: bool,
-    /// Whether its calendar is yet to be [fitted](Self::keep_numbers_rising) to the runs of 0.4.0.
-    #[serde(skip)]
-    pub(super) had_short_runs: bool,
-    /// Whether the station was told that the others have begun it, after it had been given a later one.
-    #[serde(skip)]
-    pub(super) has_begun: bool,
+    /// A fleet that has one is silent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) lost_cover: Option<LostCover>,
 }
 
 impl Roster {
@@ -146,7 +125,6 @@ impl Roster {
             algorithms,
             plain_fields: Vec::new(),
             kept_fields: Vec::new(),
-            decoys: Vec::new(),
             retired: with(Role::Retired).map(|(id, _)| id).collect(),
             replaced: Vec::new(),
             replaced_before_retiring: BTreeMap::new(),
@@ -159,19 +137,17 @@ impl Roster {
             relays: with(Role::Relay).map(|(id, _)| id).collect(),
             fence: None,
             joined: BTreeMap::new(),
-            old_quorums: Vec::new(),
-            supersedes_oldest: false,
-            taken_back: Vec::new(),
-            has_taken_back: false,
+            gaps: BTreeMap::new(),
+            floor: Epoch::first(0, roles, 0).floor,
+            offset_ns: 0,
+            has_unknown_past: false,
             leaves_given: 0,
             moved: None,
-            old_calendar: None,
-            spent_air: Vec::new(),
-            _earlier: IgnoredAny,
+            reached: 0,
+            guessed_votes: 0,
+            is_unlinked: false,
             operator_key_id: None,
-            had_planned_places: false,
-            had_short_runs: false,
-            has_begun: false,
+            lost_cover: None,
         }
     }
 
@@ -216,13 +192,13 @@ impl Roster {
     }
 
     /// Every id, retired ones included.
-    pub fn ids(&self) -> std::ops::Range<StationId> {
+    pub fn ids(&self) -> Range<StationId> {
         0..self.class.stations as StationId
     }
 
     /// What `id` is for.
     pub fn role(&self, id: StationId) -> Role {
-        if self.retired.binary_search(&id).is_ok() || self.decoys.binary_search(&id).is_ok() {
+        if self.retired.binary_search(&id).is_ok() {
             Role::Retired
         } else if self.relays.binary_search(&id).is_ok() {
             Role::Relay
@@ -251,41 +227,47 @@ impl Roster {
         turns: Option<FoundTurns>,
     ) -> Result<Arc<Fleet>> {
         let algorithm = self.algorithm(catalog)?;
-        let mut class = self.class.clone();
-        if self.format < FORMAT {
-            class.fit(&*algorithm);
-            if class.validate().is_ok() {
-                released_period::shorten(&mut class);
-            }
-        }
+        let class = self.class.clone();
         let fleet = match self.map_fence(turns)? {
             Some(map) => Fleet::fenced(class, self.epoch, self.roles(), algorithm, map.into()),
             None => Fleet::new(class, self.epoch, self.roles(), algorithm),
         };
-        let old_roster = |(epoch, quorum)| OldRoster {
-            epoch,
-            quorum,
-            voters: self.rovers_since(epoch).collect(),
-        };
-        let old_rosters = self.old_quorums.iter().copied().map(old_roster).collect();
-        let taken_back = |it: &TakenBack| OldRoster {
-            epoch: it.epoch,
-            quorum: it.quorum,
-            voters: self.voters_of(it).collect(),
-        };
-        let taken_back = self.taken_back.iter().map(taken_back).collect();
-        let fleet = fleet?.following(old_rosters, self.season);
-        let fleet = fleet.with_hardware(self.joined.clone());
-        Ok(match self.has_taken_back {
-            true => fleet.taking_back(taken_back),
+        let fleet = fleet?.in_epoch(self.link());
+        Ok(match self.has_unknown_past {
+            true => fleet.with_unknown_past(),
             false => fleet,
         })
     }
 
+    /// All of it that bears on consensus.
+    pub(super) fn link(&self) -> Epoch {
+        let tenure = |id| (self.role(id) == Role::Rover).then(|| self.tenure(id));
+        Epoch {
+            number: self.epoch,
+            start: self.start(),
+            season: self.season,
+            floor: self.floor,
+            rovers: self.ids().map(tenure).collect(),
+        }
+    }
+
+    pub(super) fn tenure(&self, id: StationId) -> Tenure {
+        Tenure {
+            since: self.joined.get(&id).copied().unwrap_or(0),
+            gap: self.gaps.get(&id).cloned().unwrap_or_default(),
+        }
+    }
+
+    pub(super) fn start(&self) -> Start {
+        let (run, period_ns) = (self.first_run, Timing::of(&self.class).period_ns);
+        let ns =
+            i128::from(self.shift_ns - self.offset_ns) + i128::from(run) * i128::from(period_ns);
+        Start { run, ns, period_ns }
+    }
+
     /// What an earlier release hid this fleet with, if this one no longer has it.
     pub fn lost_cover(&self) -> Option<&'static str> {
-        let decoys = (!self.decoys.is_empty()).then_some("decoys");
-        decoys.or(self.had_planned_places.then_some("planned places"))
+        self.lost_cover.map(LostCover::name)
     }
 
     /// Whether the hardware that is station `id` was that in `epoch` already.
@@ -293,31 +275,16 @@ impl Roster {
         self.role(id) != Role::Retired && self.joined.get(&id).is_none_or(|&it| it <= epoch)
     }
 
-    pub(super) fn rovers_since(&self, epoch: u32) -> impl Iterator<Item = StationId> {
-        (self.ids())
-            .filter(move |&id| self.role(id) == Role::Rover && self.has_stayed_since(epoch, id))
-    }
-
     pub(super) fn has(&self, id: StationId) -> bool {
         self.ids().contains(&id)
-    }
-
-    pub(super) fn made(&self) -> Made {
-        let (issued_ms, epoch) = (self.issued_ms, self.epoch);
-        Made { issued_ms, epoch }
     }
 
     pub(super) fn calendar(&self) -> Calendar {
         Calendar::new(&Timing::of(&self.class), self.shift_ns)
     }
 
-    pub(super) fn start_ns(&self, run: Run) -> i128 {
-        let since_ns = i128::from(run) * i128::from(Timing::of(&self.class).period_ns);
-        i128::from(self.shift_ns) + since_ns
-    }
-
     pub(super) fn serial(&self) -> Serial {
-        serial(self.epoch, self.issued_ms)
+        (Serial::from(self.epoch) << ISSUED_BITS) | (self.issued_ms % (1 << ISSUED_BITS))
     }
 
     pub(super) fn map_fence(&self, turns: Option<FoundTurns>) -> Result<Option<FenceMap>> {
@@ -338,8 +305,8 @@ impl Roster {
             replaced: Vec::new(),
             replaced_before_retiring: BTreeMap::new(),
             moved: None,
-            old_calendar: None,
-            spent_air: Vec::new(),
+            reached: 0,
+            guessed_votes: 0,
             operator_key_id: None,
             ..self.clone()
         }
@@ -364,43 +331,6 @@ impl Roster {
     }
 }
 
-/// Of two epochs with one number, the one that was made later supersedes.
-pub(super) fn serial(epoch: u32, issued_ms: u64) -> Serial {
-    (Serial::from(epoch) << ISSUED_BITS) | (issued_ms % (1 << ISSUED_BITS))
-}
-
-fn is_zero(leaf: &Leaf) -> bool {
-    *leaf == 0
-}
-
-/// Marks a class whose runs have had room for a state and the widest entry from the start.
-const FULL_ROOM: &str = "full_room";
-
-/// Whether a release before 0.4.0 wrote this roster.
-pub(super) fn had_short_runs(roster: &Value) -> bool {
-    roster["class"].get(FULL_ROOM).is_none()
-}
-
-fn marked_class<S: Serializer>(class: &Class, to: S) -> Result<S::Ok, S::Error> {
-    let mut class = serde_json::json!(class);
-    class[FULL_ROOM] = true.into();
-    class.serialize(to)
-}
-
-/// An identity outlives releases, so a key that its class lacks takes the default.
-fn class_of_any_release<'de, D: Deserializer<'de>>(from: D) -> Result<Class, D::Error> {
-    let mut class = serde_json::to_value(Class::new(1, 1, 1, 1)).map_err(Error::custom)?;
-    let stored = Map::deserialize(from)?;
-    let is_released = !stored.contains_key("save_ms");
-    let had_full_room = stored.contains_key(FULL_ROOM);
-    for (key, value) in stored {
-        class[key] = value;
-    }
-    let mut class = Class::deserialize::<Value>(class).map_err(Error::custom)?;
-    if is_released {
-        released_period::keep(&mut class);
-    } else if !had_full_room {
-        released_period::keep_alone(&mut class);
-    }
-    Ok(class)
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }

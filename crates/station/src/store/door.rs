@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::ops::ControlFlow;
 use std::sync::{Arc, RwLock};
 use std::thread;
 
 use quiet_mesh_core::layout::{Lineage, Log};
-use quiet_mesh_core::{Record, StoreError};
-use quiet_mesh_upgrade::{Files, convert, is_older_store};
+use quiet_mesh_core::{Fleet, Record, StoreError};
+use quiet_mesh_upgrade::{BOOK, Files, convert, convert_book, is_older_store};
 
 use super::frame::{Key, PAGE, synced_by};
 use super::seat::{Seat, forget_folios};
@@ -66,8 +67,32 @@ impl DiskStore {
                 (error.downcast()).unwrap_or_else(|it| Fault::Damaged(format!("{it:#}")).into())
             })
         })?;
+        store.convert_book(&identity.fleet)?;
         store.writer().outdated = folder.taken_keys().into();
         store.take_log((log_seat, log))
+    }
+
+    /// Takes a book that lies under an earlier key. The first write then saves the store afresh.
+    fn convert_book(&self, fleet: &Fleet) -> Result<(), Fault> {
+        let Some(old) = self.view().store.get(BOOK)? else {
+            return Ok(());
+        };
+        let old = lz4_flex::decompress_size_prepended(&old).unwrap_or_default();
+        let book = convert_book(&old, fleet).map_err(|it| Fault::Damaged(format!("{it:#}")))?;
+        let mut book = Some((Record::Book.key(), packed(Record::Book.key(), &book)));
+        let mut draft = Draft::new(Arc::new(RwLock::new(Vec::new())));
+        self.view().store.walk((0, 0)..=OWNER, |key, value| {
+            if let Some((key, value)) = book.take_if(|it| it.0 < key) {
+                draft.push(key, &value)?;
+            }
+            if key != BOOK {
+                draft.push(key, value)?;
+            }
+            Ok(ControlFlow::<()>::Continue(()))
+        })?;
+        self.view.write().expect(NO_PANIC).store = Tape::read(draft.finish()?.0, |_| true)?;
+        self.writer().store.tip = None;
+        Ok(())
     }
 
     /// Keeps a second copy of the log on `volume`, and goes by the later of the two.

@@ -31,8 +31,10 @@ fn load(
     let mut class = Class::new(6, 1, 5, 5);
     class.fit(&*algorithm);
     let fleet = Fleet::new(class, season, vec![Role::Rover; 6], algorithm).unwrap();
+    let mut link = fleet.link().clone();
+    link.season = season;
     let setup = Setup {
-        fleet: fleet.following(Vec::new(), season),
+        fleet: fleet.in_epoch(link),
         mesh: Mesh {
             range_m: 100.0,
             stations: vec![Place::default(); 6],

@@ -7,7 +7,7 @@ use quiet_mesh_client::{Fate, RunStatus, Submission};
 use quiet_mesh_core::{Run, Time};
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{Daemon, Folder, Roster, enter_begun_epochs, read_history};
+use quiet_mesh_station::{Daemon, Folder, Roster, read_history};
 
 use crate::epochs::{await_epoch, install, provision_next};
 use crate::events::Stream;
@@ -328,11 +328,13 @@ fn a_rover_that_slept_through_a_change_of_epoch_takes_inputs_to_a_new_field_afte
 }
 
 #[test]
-fn an_epoch_that_rekey_has_begun_by_the_computer_s_clock_waits_again() {
+fn an_epoch_that_an_earlier_rekey_has_begun_by_the_computer_s_clock_waits_again() {
     let site = site_before_an_epoch(|_| {});
-    let keys = fs::File::open(site.folder(3).path().join("identity/epoch-0/keys"));
-    keys.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    enter_begun_epochs(&site.folder(3), &Default::default()).unwrap();
+    fs::write(
+        site.folder(3).path().join("identity/epoch-1/used-slots"),
+        "",
+    )
+    .unwrap();
     is_back_and_changes_over(site, 5);
 }
 

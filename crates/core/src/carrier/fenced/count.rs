@@ -41,8 +41,7 @@ impl Count {
     }
 
     pub fn look_for_quorum(&mut self, fleet: &Fleet, motion: Option<&Motion>) {
-        self.is_carried |= self.votes.len() >= fleet.quorum()
-            && motion.is_some_and(|it| it.is_quorum(fleet, &self.votes));
+        self.is_carried |= motion.is_some_and(|it| it.is_quorum(fleet, &self.votes));
     }
 
     pub fn write(&self, bits: &mut BitWriter, period: usize) {

@@ -44,7 +44,7 @@ pub(super) fn draft(
         run,
         stall: Some(stall),
         rovers_heard: Some(papers.entries.len()),
-        rovers_needed: papers.base.rovers_needed(fleet, run, papers.entries),
+        rovers_needed: papers.base.rovers_needed(fleet, papers.entries),
         relays_down: Some(relays_down),
         awaited,
     })

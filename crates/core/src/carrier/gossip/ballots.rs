@@ -54,7 +54,8 @@ impl Ballot {
 pub(crate) struct Ballots {
     stations: usize,
     rovers: usize,
-    quorum: usize,
+    /// No fewer votes move a ballot on, as far as the station's book shows.
+    pub quorum: usize,
     /// The leader comes first.
     ballots: Vec<Ballot>,
 }

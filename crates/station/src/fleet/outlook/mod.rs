@@ -1,12 +1,10 @@
 //! What a running station is to expect, by what its folder holds.
 
-use std::ops::Range;
-
 use anyhow::Result;
-use quiet_mesh_core::{Catalog, Fountain, Run, Serial};
+use quiet_mesh_core::chain::is_wanted;
+use quiet_mesh_core::{Catalog, Fountain, Run, Serial, runs_to_spread};
 
-use super::epochs::Epochs;
-use super::roster::serial;
+use super::epochs::{Epochs, refused_in};
 use super::{Identity, Roster, install_announcement};
 use crate::Folder;
 
@@ -21,16 +19,35 @@ pub(crate) struct ShutOut {
 
 /// What a station's folder holds beyond the epoch that it runs.
 pub(crate) struct Outlook {
-    pub next: Option<Identity>,
-    /// The epoch that the next one leads to.
-    pub after_next: Option<Identity>,
+    /// The epochs that it will play, in order.
+    pub waiting: Vec<Identity>,
+    /// The first that it will be silent in.
     pub shut_out: Option<ShutOut>,
-    /// The latest epoch that the station knows of, with any announcement of one that is to come.
-    pub latest: (Serial, Option<Fountain>),
-    /// The serials of an epoch that the latest knows to have committed, if the station lacks that.
-    pub missed: Range<Serial>,
-    /// The station starts to pass that on only while its next run is at most this one.
-    pub offer_until: Run,
+    /// Those of all its epochs, with keys or without.
+    pub serials: Vec<Serial>,
+    pub offers: Vec<Offer>,
+}
+
+/// An announcement for the courier.
+pub(crate) struct Offer {
+    pub fountain: Fountain,
+    /// The runs that it takes to spread.
+    pub runs: Run,
+    /// The station starts to pass it on only while its next run is at most this one.
+    pub until: Run,
+    /// Whether the station has that epoch's keys.
+    pub is_joined: bool,
+}
+
+impl Offer {
+    pub fn new(fountain: Fountain, running: &Identity) -> Self {
+        Offer {
+            runs: runs_to_spread(&running.fleet, running.id(), fountain.len).unwrap_or(0),
+            fountain,
+            until: Run::MAX,
+            is_joined: false,
+        }
+    }
 }
 
 impl ShutOut {
@@ -45,71 +62,85 @@ impl ShutOut {
 
 impl Outlook {
     pub fn read(folder: &Folder, running: &Identity, catalog: &Catalog) -> Result<Self> {
-        // It is tried again: a new program, or an epoch that was missed, may have made it possible.
-        let refused = std::fs::read(folder.refused_announcement()).ok();
-        let error = refused.and_then(|it| install_announcement(folder, &it, catalog).err());
+        // Each is tried again: a new program, or an epoch that was missed, may have made it possible.
+        let retry = |(_, bytes): (_, Vec<u8>)| {
+            Some((install_announcement(folder, &bytes, catalog).err()?, bytes))
+        };
+        let errors = Vec::from_iter(refused_in(folder).filter_map(retry));
         let epochs = Epochs::lock(folder, catalog)?;
-        let standing = epochs.standing();
-        let (last, in_force) = (epochs.last(), &epochs.in_force);
-        let refused = epochs
-            .refused
-            .as_ref()
-            .filter(|_| standing.silent_from.is_some());
-        let latest = match (standing.latest, refused) {
-            (None, Some((bytes, it))) => (it.serial(), Fountain::new(it.serial(), bytes)),
-            _ if last.serial() == running.serial() => (last.serial(), None),
-            _ => (last.serial(), last.fountain()?),
+        let held = Vec::from_iter(epochs.rosters().map(Roster::link));
+        // The folder's epoch in force is another if that has mended it, or if it is read-only.
+        let is_to_come = |it: &Roster| {
+            it.epoch > running.fleet.epoch() && is_wanted(&it.link(), &held, i128::MIN)
         };
-        let offer_until = match (standing.latest, &latest.1) {
-            // No station has checked that the fleet can commit in it.
-            (Some(_), _) if last.is_caught_up() && last.card.roster.is_outnumbered() => None,
-            (Some(_), Some(fountain)) if last.is_caught_up() => {
-                running.last_run_to_spread(fountain.len, last.first_run())
+        let serials = epochs.rosters().map(Roster::serial).collect();
+        let refused = Vec::from_iter(epochs.refused.iter().filter(|it| is_to_come(&it.roster)));
+        let waiting = [epochs.in_force].into_iter().chain(epochs.waiting);
+        let is_begun = |it: &Identity| it.fleet.epoch() > running.fleet.epoch() && it.is_entered();
+        let waiting =
+            Vec::from_iter(waiting.filter(|it| is_to_come(&it.card.roster) || is_begun(it)));
+
+        let shut_out = refused.first().map(|refused| {
+            let error = errors
+                .iter()
+                .find(|it| it.1 == refused.bytes)
+                .map(|it| &it.0);
+            let reason = error.map(|it| {
+                (it.downcast_ref::<ShutOut>()).map_or(format!("{it:#}"), |it| it.reason.clone())
+            });
+            let before = waiting
+                .iter()
+                .rfind(|it| it.fleet.epoch() < refused.roster.epoch);
+            ShutOut {
+                epoch: refused.roster.epoch,
+                first_run: before
+                    .unwrap_or(running)
+                    .fleet
+                    .link()
+                    .start
+                    .run_at(&refused.roster.start()),
+                reason: reason.unwrap_or_default(),
             }
-            _ => Some(Run::MAX),
-        };
-        let latest = (latest.0, latest.1.filter(|_| offer_until.is_some()));
-        let is_missed = |&epoch: &u32| {
-            epoch > in_force.fleet.epoch() && epochs.all().all(|it| it.fleet.epoch() != epoch)
-        };
-        let missed = last.card.roster.committed_epoch().filter(is_missed);
-        let shut_out =
-            standing
-                .silent_from
-                .map(|first_run| match (standing.latest, refused, error) {
-                    (None, Some((_, roster)), Some(error)) => (error.downcast())
-                        .unwrap_or_else(|error| ShutOut::of(roster, format!("{error:#}"))),
-                    _ => ShutOut {
-                        epoch: (last.card.roster.old_quorums.last())
-                            .map_or(in_force.fleet.epoch(), |it| it.0),
-                        first_run,
-                        reason: format!(
-                            "it waits for epoch {}, from run {}",
-                            last.fleet.epoch(),
-                            last.first_run()
-                        ),
+        });
+        let fountains = refused
+            .iter()
+            .filter_map(|it| Fountain::new(it.roster.serial(), &it.bytes));
+        let mut offers = Vec::from_iter(fountains.map(|it| Offer::new(it, running)));
+        for epoch in &waiting {
+            offers.extend(epoch.fountain()?.map(|fountain| {
+                Offer {
+                    until: match epoch.is_caught_up() {
+                        true => running
+                            .last_run_to_spread(fountain.len, running.run_at_start_of(epoch))
+                            .unwrap_or(0),
+                        false => Run::MAX,
                     },
-                });
-        // An epoch that has mended the folder is its earliest, and still waits like any other.
-        let is_superseded = standing.latest.is_some()
-            && !in_force.is_entered()
-            && !in_force.card.roster.leads_to(&last.card.roster);
-        let mut waiting = Vec::from_iter(epochs.waiting.into_iter().map(Some));
-        let mut take = |place: Option<usize>| waiting[place?].take();
-        let next = match epochs.in_force.fleet.epoch() > running.fleet.epoch() && !is_superseded {
-            true => Some(epochs.in_force),
-            false => take(standing.next),
-        };
+                    is_joined: true,
+                    ..Offer::new(fountain, running)
+                }
+            }));
+        }
         Ok(Outlook {
-            // A read-only folder does not show that the running epoch was entered.
-            next: next.filter(|it| it.fleet.epoch() > running.fleet.epoch()),
-            after_next: take(standing.latest),
-            shut_out,
-            latest,
-            missed: missed.map_or(0..0, |it| serial(it, 0)..serial(it + 1, 0)),
-            offer_until: offer_until.unwrap_or(0),
+            shut_out: (waiting.first().and_then(|next| left_behind(running, next))).or(shut_out),
+            waiting,
+            serials,
+            offers,
         })
     }
+}
+
+/// A station that comes back with `next` is silent until then, if the others have gone on without asking for
+/// its vote. It may be of a second quorum.
+fn left_behind(running: &Identity, next: &Identity) -> Option<ShutOut> {
+    let (epoch, roster) = (running.fleet.epoch(), &next.card.roster);
+    (roster.floor.epoch > epoch && !roster.has_stayed_since(epoch, running.id())).then(|| ShutOut {
+        epoch: roster.floor.epoch,
+        first_run: 0,
+        reason: format!(
+            "it waits for epoch {}, from run {}",
+            roster.epoch, roster.first_run
+        ),
+    })
 }
 
 #[cfg(test)]

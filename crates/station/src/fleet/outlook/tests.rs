@@ -10,13 +10,12 @@ use super::*;
 use crate::fleet::epochs;
 use crate::{OperatorFolder, RosterChanges, Secret, announce, provision};
 
-/// The next epoch, and the run from which the station is silent.
-type Expectation = (Option<u32>, Option<Run>);
+/// The epochs to come, and the run from which the station is silent.
+type Expectation = (Vec<u32>, Option<Run>);
 
 const RETIRED: StationId = 1;
 
-/// Epoch N begins with run 10 N. Epoch 2 says that 1 has committed, 3 supersedes 2 and retires a
-/// rover, and 4 takes 3 back.
+/// Epochs 1 to 3 begin with runs 10, 20 and 30. Epoch 3 retires a rover, and 4 takes that back from run 20.
 fn make_epochs(dir: &Path) {
     let roster = |first_run| Roster {
         first_run,
@@ -27,9 +26,8 @@ fn make_epochs(dir: &Path) {
         )
     };
     provision(&dir.join("0"), &roster(0), None, Secret::Random).unwrap();
-    for (epoch, after) in [(1, "0"), (2, "1"), (3, "2"), (4, "2")] {
+    for (epoch, after, run) in [(1, "0", 10), (2, "1", 20), (3, "2", 30), (4, "2", 20)] {
         let changes = RosterChanges {
-            has_committed: epoch == 2,
             retire: Vec::from_iter((epoch == 3).then_some(RETIRED)),
             ..Default::default()
         };
@@ -37,7 +35,7 @@ fn make_epochs(dir: &Path) {
             OperatorFolder::open(&dir.join(after)).unwrap(),
             dir.join(epoch.to_string()),
         );
-        let next = last.followed_by(roster(10 * epoch), &changes, &Catalog::default());
+        let next = last.followed_by(roster(run), &changes, &Catalog::default());
         announce(&out, &last, &next.unwrap(), None, Secret::Random, &changes).unwrap();
         if epoch == 3 {
             fs::remove_file(out.join("roster.json")).unwrap();
@@ -46,13 +44,11 @@ fn make_epochs(dir: &Path) {
 }
 
 fn expected(id: StationId, heard: &[u32]) -> Expectation {
-    let latest = heard.iter().copied().max();
-    let is_retired = id == RETIRED && latest == Some(3);
-    let next = heard.contains(&1).then_some(1);
-    (
-        next.or(latest.filter(|_| !is_retired)),
-        is_retired.then_some(30),
-    )
+    let is_played = |it: &u32| heard.contains(it) && !(heard.contains(&4) && [2, 3].contains(it));
+    let (silent, joined): (Vec<_>, _) = (1..=4)
+        .filter(is_played)
+        .partition(|&it| id == RETIRED && it == 3);
+    (joined, silent.first().map(|_| 30))
 }
 
 fn outlook(folder: &Folder) -> Expectation {
@@ -61,7 +57,7 @@ fn outlook(folder: &Folder) -> Expectation {
     assert_eq!(running.fleet.epoch(), 0);
     let outlook = Outlook::read(folder, &running, &catalog).unwrap();
     (
-        outlook.next.map(|it| it.fleet.epoch()),
+        outlook.waiting.iter().map(|it| it.fleet.epoch()).collect(),
         outlook.shut_out.map(|it| it.first_run),
     )
 }
@@ -114,7 +110,7 @@ fn explore(dir: &Path, id: StationId, before: &Folder, heard: &[u32]) -> usize {
             let name = if new.is_dir() {
                 "incoming-1"
             } else {
-                "refused-announcement.new"
+                "refused-3.new"
             };
             crash(before, &new, name, heard);
         }

@@ -28,7 +28,7 @@ impl Round {
         // Most tables are complete long before the vote, and leave the frames idle until then.
         let seems_final = match wanted {
             Some(_) => self.is_settled(),
-            None => before == Some(table) && self.table.len() >= self.fleet.quorum(),
+            None => before == Some(table) && self.table.len() >= self.ballots.quorum,
         };
         let occasion = Some((table, wanted, seems_final, catch_up.arrivals()));
         if core::mem::replace(&mut self.occasion, occasion) == occasion {
@@ -99,7 +99,7 @@ impl Round {
     }
 
     pub fn rovers_needed(&self, book: &Book) -> usize {
-        book.rovers_needed(&self.fleet, self.run, &Vec::from_iter(self.table.entries()))
+        book.rovers_needed(&self.fleet, &Vec::from_iter(self.table.entries()))
     }
 
     /// The senders whose bundles the table wants, and those that have arrived.

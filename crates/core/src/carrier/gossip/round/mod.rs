@@ -130,11 +130,12 @@ impl Round {
         }
         let expected = before.map_or(0, |before| before + timing.block_slots);
         (self.election).note_pause(slot.saturating_sub(expected.max(timing.rank_slot)));
+        self.ballots.quorum = book.least_quorum(&self.fleet);
         self.follow(book, catch_up);
         // A smaller table is from the small side of a cut, whose votes may be needed when it heals.
         if self.election.is_my_turn(slot)
             && self.target().is_none()
-            && self.table.len() >= self.fleet.quorum()
+            && self.table.len() >= self.ballots.quorum
         {
             self.draft_now(book, catch_up);
             if let Some(name) = self.own_name() {

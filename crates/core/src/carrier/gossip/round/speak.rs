@@ -92,7 +92,7 @@ impl Round {
         let tables = || self.neighbours.live(slot).map(|it| it.table);
         let differs = tables().any(|it| it != own);
         let Some(leader) = self.ballots.leader() else {
-            let is_electing = slot >= timing.rank_slot && own.0 >= self.fleet.quorum();
+            let is_electing = slot >= timing.rank_slot && own.0 >= self.ballots.quorum;
             let urgency = Urgency::of(has_new_entries, differs || is_electing);
             return [None, Some((urgency, Subject::Entries)), None];
         };

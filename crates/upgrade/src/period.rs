@@ -3,12 +3,8 @@
 //! A run's number follows from the clock and the time between runs, which is as many of the class's
 //! periods as one run needs. Runs have grown, so that time must be worked out as it was then.
 
-use std::mem::take;
-
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Class, MAX_RUN_JUMP, ScheduleKind, Timing};
-
-use super::Roster;
+use quiet_mesh_core::{Class, MAX_RUN_JUMP, Run, ScheduleKind, Timing};
 
 /// An epoch that has played fewer runs than this is still ahead of them, and stations follow such a step.
 const LEAP: i128 = MAX_RUN_JUMP as i128 / 2;
@@ -56,26 +52,23 @@ pub(super) fn shorten(class: &mut Class) {
     }
 }
 
-impl Roster {
-    /// For a fence of 0.2.0 or 0.3.0, with the `class` that it has now. Its run cannot be shortened. If
-    /// it may take more periods than it did, runs get numbers that are well ahead, or they would be
-    /// behind those that were played. Every station and the operator must work out the same.
-    pub(super) fn keep_numbers_rising(&mut self, class: &Class) -> Result<()> {
-        if !take(&mut self.had_short_runs) || class.schedule != ScheduleKind::Cells {
-            return Ok(());
-        }
-        let timing = Timing::of(class);
-        // The run was longer than its silences, which took two and a half saves then.
-        let silent_s = 5 * class.save_ms / 2_000;
-        let least_ns = i128::from((silent_s + 1).next_multiple_of(class.period_s)) * 1_000_000_000;
-        let (period_ns, first_run) = (i128::from(timing.period_ns), i128::from(self.first_run));
-        if least_ns < period_ns {
-            let change = first_run * least_ns - (first_run + LEAP) * period_ns;
-            let shift_ns = (i128::from(self.shift_ns) + change).try_into();
-            self.shift_ns = shift_ns.context("its runs would be centuries apart")?;
-        }
-        Ok(())
+/// The shift of a fence of 0.2.0 or 0.3.0, whose run cannot be shortened. If it may take more periods than
+/// it did, runs get numbers that are well ahead, or they would be behind those that were played.
+pub(super) fn keep_numbers_rising(class: &Class, first_run: Run, shift_ns: i64) -> Result<i64> {
+    // The run was longer than its silences, which took two and a half saves then.
+    let silent_s = 5 * class.save_ms / 2_000;
+    let least_ns = i128::from((silent_s + 1).next_multiple_of(class.period_s)) * 1_000_000_000;
+    let (period_ns, first_run) = (
+        i128::from(Timing::of(class).period_ns),
+        i128::from(first_run),
+    );
+    if least_ns >= period_ns {
+        return Ok(shift_ns);
     }
+    let change = first_run * least_ns - (first_run + LEAP) * period_ns;
+    (i128::from(shift_ns) + change)
+        .try_into()
+        .context("its runs would be centuries apart")
 }
 
 /// The length of a run in 0.1.3. This never changes.
@@ -139,9 +132,8 @@ fn released_run_ns(class: &Class) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use quiet_mesh_core::Role;
     use serde::Deserialize;
-    use serde_json::Value;
+    use serde_json::{Value, json};
 
     use super::*;
 
@@ -156,11 +148,14 @@ mod tests {
             state_bytes: 30_000,
             ..class
         };
-        let roster = Roster::new(class, &[Role::Rover; 100], vec!["census".into()]);
-        let read = |stored: &Value| Roster::deserialize(stored).unwrap().class;
-        let mut stored = serde_json::json!(roster);
-        assert_eq!(read(&stored), roster.class);
-        assert!(Timing::of(&roster.class).period_ns > every_ns);
+        let read = |stored: &Value| {
+            let roster = crate::convert_roster(stored.clone(), &Default::default());
+            Class::deserialize(&roster.unwrap()["class"]).unwrap()
+        };
+        let mut stored = json!({ "format": 3, "class": class });
+        stored["class"]["full_room"] = true.into();
+        assert_eq!(read(&stored), class);
+        assert!(Timing::of(&class).period_ns > every_ns);
         stored["class"].as_object_mut().unwrap().remove("full_room");
         assert_eq!(Timing::of(&read(&stored)).period_ns, every_ns);
     }

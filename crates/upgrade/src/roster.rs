@@ -1,0 +1,137 @@
+//! Makes a link of the chain out of a roster of formats 1 to 3.
+//!
+//! Such a roster listed every earlier one whose quorum it needed, even those that were taken back. It now
+//! is its own floor, with a quorum so large that it includes all of theirs.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use quiet_mesh_core::{Catalog, Class, Run, ScheduleKind, StationId, quorum_of};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+
+use crate::period;
+
+/// Marks a class whose runs have had room for a state and the widest entry from the start.
+pub(crate) const FULL_ROOM: &str = "full_room";
+
+const DROPPED: &str =
+    "decoys earlier old_quorums supersedes_oldest taken_back has_taken_back old_calendar spent_air";
+
+/// What an earlier release hid a fleet with, and this one does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LostCover {
+    /// Stations that sent only cover.
+    Decoys,
+    /// A plan of where each rover would be.
+    PlannedPlaces,
+}
+
+/// The keys that do not carry over as they are.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Roster {
+    format: u32,
+    epoch: u32,
+    first_run: Run,
+    shift_ns: i64,
+    class: Map<String, Value>,
+    algorithms: Vec<String>,
+    decoys: Vec<StationId>,
+    relays: Vec<StationId>,
+    retired: Vec<StationId>,
+    joined: BTreeMap<StationId, u32>,
+    old_quorums: Vec<(u32, usize)>,
+    taken_back: Vec<TakenBack>,
+    has_taken_back: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TakenBack {
+    epoch: u32,
+    quorum: usize,
+    /// The later roster's rovers that had no vote in it, though their hardware is older.
+    voteless: Vec<StationId>,
+    is_guess: bool,
+}
+
+impl LostCover {
+    /// What the manual called it.
+    pub fn name(self) -> &'static str {
+        match self {
+            LostCover::Decoys => "decoys",
+            LostCover::PlannedPlaces => "planned places",
+        }
+    }
+}
+
+/// A roster of any format, with today's keys.
+pub fn convert_roster(mut json: Value, catalog: &Catalog) -> Result<Value> {
+    if json.get("floor").is_some() {
+        return Ok(json);
+    }
+    let mut old = Roster::deserialize(&json)?;
+    let keys = json.as_object_mut().context("it is no roster")?;
+    keys.retain(|key, _| DROPPED.split(' ').all(|it| it != key));
+    old.retired.extend(&old.decoys);
+    old.retired.sort_unstable();
+    old.retired.dedup();
+    let class = old.class(catalog)?;
+    if class.schedule == ScheduleKind::Cells && !old.class.contains_key(FULL_ROOM) {
+        json["shift_ns"] = period::keep_numbers_rising(&class, old.first_run, old.shift_ns)?.into();
+    }
+    json["floor"] = json!({ "epoch": old.epoch, "quorum": old.floor_quorum(class.stations) });
+    json["reached"] = old.old_quorums.first().map_or(old.epoch, |it| it.0).into();
+    json["is_unlinked"] = true.into();
+    json["has_unknown_past"] = old.has_taken_back.into();
+    json["lost_cover"] = json!(old.lost_cover());
+    json["retired"] = old.retired.into();
+    json["class"] = json!(class);
+    Ok(json)
+}
+
+impl Roster {
+    /// A key that it lacks takes the default, and its runs start as often as they did.
+    fn class(&self, catalog: &Catalog) -> Result<Class> {
+        let mut class = json!(Class::new(1, 1, 1, 1));
+        for (key, value) in &self.class {
+            class[key] = value.clone();
+        }
+        let mut class = Class::deserialize(class)?;
+        if !self.class.contains_key("save_ms") {
+            period::keep(&mut class);
+        } else if !self.class.contains_key(FULL_ROOM) {
+            period::keep_alone(&mut class);
+        }
+        if let (..3, Ok(algorithm)) = (self.format, catalog.resolve(&self.algorithms)) {
+            class.fit(&*algorithm);
+            if class.validate().is_ok() {
+                period::shorten(&mut class);
+            }
+        }
+        Ok(class)
+    }
+
+    fn floor_quorum(&self, stations: usize) -> usize {
+        let is_rover = |id: &StationId| !self.retired.contains(id) && !self.relays.contains(id);
+        let rovers = Vec::from_iter((0..stations as StationId).filter(is_rover));
+        let needed = |epoch: u32, quorum: usize, voteless: &[StationId]| {
+            let had_none =
+                |id: &&StationId| self.joined.get(id) > Some(&epoch) || voteless.contains(id);
+            quorum + rovers.iter().filter(had_none).count()
+        };
+        let old = self.old_quorums.iter().map(|it| needed(it.0, it.1, &[]));
+        let taken_back =
+            (self.taken_back.iter()).map(|it| needed(it.epoch, it.quorum, &it.voteless));
+        (old.chain(taken_back)
+            .fold(quorum_of(rovers.len()), usize::max))
+        .min(rovers.len())
+    }
+
+    fn lost_cover(&self) -> Option<LostCover> {
+        let is_planned = self.class.get("planned") == Some(&Value::Bool(true));
+        let decoys = (!self.decoys.is_empty()).then_some(LostCover::Decoys);
+        decoys.or(is_planned.then_some(LostCover::PlannedPlaces))
+    }
+}
