@@ -6,6 +6,7 @@ use std::fs;
 use std::path::Path;
 
 use common::{Scratch, json, printed, run};
+use quiet_mesh_core::chain::Electorate;
 use quiet_mesh_core::{Catalog, Timing};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::Roster;
@@ -75,7 +76,7 @@ fn an_epoch_that_leaves_no_quorum_of_the_old_roster_goes_by_hand_and_says_what_i
     let dir = &provisioned();
     let line = format!("{NEXT} --retire 0,id:1 --replace id:2");
     for way in ["", " --over-the-air"] {
-        dir.refuses(&format!("{line}{way}"), "only 4 of the rovers are left");
+        dir.refuses(&format!("{line}{way}"), "so keep 1 more of them");
     }
     let line = format!("{line} --without-old-quorum");
     assert!(!run(dir, &format!("{line} --over-the-air")).status.success());
@@ -83,7 +84,7 @@ fn an_epoch_that_leaves_no_quorum_of_the_old_roster_goes_by_hand_and_says_what_i
     let fleet = Roster::load(&dir.join("next"))
         .unwrap()
         .fleet(&Catalog::default());
-    assert_eq!(fleet.unwrap().old_rosters(), []);
+    assert_eq!(fleet.unwrap().link().floor.epoch, 1);
 }
 
 #[test]
@@ -97,15 +98,21 @@ fn only_hardware_that_had_a_vote_counts_towards_an_old_quorum() {
     let fleet = Roster::load(&dir.join("last"))
         .unwrap()
         .fleet(&Catalog::default());
-    let old = fleet.unwrap().old_rosters().to_vec();
-    let old = Vec::from_iter(old.iter().map(|it| (it.epoch, it.quorum, &it.voters[..])));
+    let link = fleet.unwrap().link().clone();
+    let voters = |epoch| {
+        let has_vote =
+            |&id: &u16| link.margin(Electorate { epoch, quorum: 1 }, [id].into_iter()) == 0;
+        Vec::from_iter(link.ids().filter(has_vote))
+    };
     assert_eq!(
-        old,
-        [
-            (0, 5, &[1, 3, 4, 5, 6][..]),
-            (1, 7, &[0, 1, 3, 4, 5, 6, 7, 8, 9, 10, 11])
-        ]
+        link.floor,
+        Electorate {
+            epoch: 0,
+            quorum: 5
+        }
     );
+    assert_eq!(voters(0), [1, 3, 4, 5, 6]);
+    assert_eq!(voters(1), [0, 1, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
 }
 
 #[test]
@@ -195,7 +202,8 @@ fn an_announcement_with_no_time_to_spread_is_refused_unless_it_has_spread() {
     assert_eq!(epochs_of(dir, "fleet/station-0"), [(0, 0)]);
     printed(dir, "rekey fleet/station-0 --from later");
     printed(dir, "rekey fleet/station-1 --from soon --catch-up");
-    dir.refuses("rekey fleet/station-1 --from later", "overtake");
+    printed(dir, "rekey fleet/station-1 --from later");
+    assert_eq!(epochs_of(dir, "fleet/station-1"), [(0, 0), (1, 2), (2, 50)]);
 }
 
 #[test]
@@ -209,8 +217,7 @@ fn a_new_period_counts_from_the_start_of_its_first_run() {
     assert_eq!(starts_s("next", 60, 5), 5 * 600);
     write_mesh(dir, ROWS, "", "period_s = 900");
     let line = "provision mesh --after next --first-run";
-    dir.refuses(&format!("{line} 7 --out a"), "whether it begins");
-    printed(dir, &format!("{line} 7 --out a --has-committed"));
+    printed(dir, &format!("{line} 7 --out a"));
     assert_eq!(starts_s("a", 900, 7), 5 * 600 + 2 * 60);
     fs::remove_dir_all(dir.join("a")).unwrap();
     printed(dir, &format!("{line} 4 --out b"));

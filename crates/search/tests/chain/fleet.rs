@@ -108,7 +108,7 @@ impl Fleet {
                 let notice = if story.breaks(NoticeNonceIsTheRun) {
                     run
                 } else {
-                    now
+                    now as Run
                 };
                 uses.extend([(Some(index), run, now), (None, notice, now)]);
             }

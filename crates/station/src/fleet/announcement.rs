@@ -245,7 +245,7 @@ mod tests {
             &secrets,
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (4, "8b809e132cabd24f"));
+        assert_eq!((LAYOUT, &digest[..16]), (5, "27a9b9687cdd51de"));
 
         let [relays, parked, period, sweep, colours, roll_len, crossing] = [1, 2, 3, 4, 5, 6, 7];
         let shape = quiet_mesh_core::FenceShape {

@@ -45,7 +45,8 @@ fn site_with(format: u8) -> Site {
     let card: serde_json::Value = serde_json::from_slice(&card).unwrap();
     let mut roster = rovers(4);
     // The others must keep the period that the folder's fleet had.
-    roster.class = serde_json::from_value::<Roster>(card["roster"].clone())
+    let old = quiet_mesh_upgrade::convert_roster(card["roster"].clone(), &Default::default());
+    roster.class = serde_json::from_value::<Roster>(old.unwrap())
         .unwrap()
         .class;
     let site = Site::provision(&roster);

@@ -89,7 +89,7 @@ fn a_changed_or_later_identity_is_refused_by_name() {
     let card = site.folder(0).path().join("identity/epoch-0/station.json");
     let text = fs::read_to_string(&card).unwrap();
     let other = text.replace("\"station\": 0", "\"station\": 1");
-    let later = text.replace("\"format\": 3", "\"format\": 99");
+    let later = text.replace("\"format\": 4", "\"format\": 99");
     for (changed, words) in [
         (&*other, "a file beside it has changed"),
         (&later, "it has format 99"),
