@@ -236,7 +236,7 @@ impl Desk {
     pub fn rovers_needed(&self, run: Run, rows: &[(StationId, &[u8])]) -> usize {
         let entries = self.entries(run, rows).into_iter();
         let entries = Vec::from_iter(entries.map(|(alias, it)| (alias, it.entry)));
-        (self.base(run, &entries).0.book).rovers_needed(&self.sealed, run, &entries)
+        (self.base(run, &entries).0.book).rovers_needed(&self.sealed, &entries)
     }
 
     /// Whether the votes of these aliases decide `motion`.

@@ -237,8 +237,13 @@ fn tweak(id: StationId, run: Option<Run>, is_handed: bool) -> Tweak {
 /// A keyed shuffle of each group of rovers whose votes count alike, so a quorum of aliases is one of ids.
 fn aliases(fleet: &Fleet, key: &RowKey) -> [Vec<StationId>; 2] {
     let [mut ids, mut shuffled] = [(); 2].map(|()| Vec::from_iter(voters(fleet)));
-    ids.sort_by_key(|&id| fleet.joined(id));
-    shuffled.sort_by_cached_key(|&id| (fleet.joined(id), key.lot(id)));
+    let tenure = |id: StationId| {
+        fleet.link().rovers[usize::from(id)]
+            .as_ref()
+            .map(|it| (it.since, it.gap.start, it.gap.end))
+    };
+    ids.sort_by_key(|&id| tenure(id));
+    shuffled.sort_by_cached_key(|&id| (tenure(id), key.lot(id)));
     let mut tables = [(); 2].map(|()| Vec::from_iter(0..fleet.class().stations as StationId));
     for (id, alias) in ids.into_iter().zip(shuffled) {
         (tables[0][usize::from(id)], tables[1][usize::from(alias)]) = (alias, id);

@@ -84,8 +84,12 @@ impl OperatorKey {
         let revoked = roster.revoked_leaves();
         let active = roster.ids().filter(|&id| roster.role(id) != Role::Retired);
         let readers: Vec<_> = active.map(|id| roster.leaf(id)).collect();
-        let secrets =
-            (self.tree()).encrypt(roster.epoch, &readers, &revoked, &secrets.keys.to_message(secrets.ground_secret.as_ref()));
+        let secrets = (self.tree()).encrypt(
+            roster.epoch,
+            &readers,
+            &revoked,
+            &secrets.keys.to_message(secrets.ground_secret.as_ref()),
+        );
         let patch = roster.moved.as_ref().map(|moved| terrain.patch(moved));
         let content = (
             PackedRoster::of(roster),
