@@ -11,7 +11,7 @@ pub(crate) mod phase;
 mod powers;
 pub(crate) mod timing;
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -20,6 +20,7 @@ use self::powers::Powers;
 use crate::algorithms::Needs;
 use crate::cells::{Layout, Timetable};
 use crate::fence::Index;
+use crate::chain::{Epoch, quorum_of};
 use crate::{
     Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, ScheduleKind, StationId, Timing,
 };
@@ -32,16 +33,13 @@ pub const ROVER_SPEED_M_S: f64 = 2.0;
 pub struct Fleet {
     class: Class,
     timing: Timing,
-    epoch: u32,
+    link: Epoch,
     roles: Vec<Role>,
     rovers: usize,
     algorithm: Arc<dyn Algorithm>,
     fields: Vec<Field>,
     needs: Needs,
-    old_rosters: Vec<past::OldRoster>,
-    taken_back: Option<Vec<past::OldRoster>>,
-    joined: BTreeMap<StationId, u32>,
-    season: u32,
+    may_drop_fields: bool,
     fence: Option<Arc<Layout>>,
     timetable: Option<Arc<Timetable>>,
     /// Each station's place in the fence, by id.
@@ -160,18 +158,15 @@ impl Fleet {
         }
         Ok(Arc::new(Fleet {
             binding: hash(&(fingerprint, &roles)),
+            link: Epoch::first(epoch, &roles, timing.period_ns),
             class,
             timing,
-            epoch,
             roles,
             rovers,
             needs: algorithm.needs(),
             algorithm,
             fields,
-            old_rosters: Vec::new(),
-            taken_back: None,
-            joined: BTreeMap::new(),
-            season: 0,
+            may_drop_fields: false,
             commons: None,
             powers: fence
                 .as_ref()
@@ -215,7 +210,7 @@ impl Fleet {
 
     /// The roster epoch, from 0.
     pub fn epoch(&self) -> u32 {
-        self.epoch
+        self.link.number
     }
 
     /// Each station's role, by id.
@@ -279,15 +274,7 @@ fn indices(layout: &Layout, roles: &[Role]) -> Result<Vec<Option<Index>>, FleetE
     }
 }
 
-/// The [quorum](Fleet::quorum) of a roster with this many rovers.
-pub fn quorum_of(rovers: usize) -> usize {
-    (rovers + spare_disks_of(rovers)) / 2 + 1
-}
 
-/// A lone rover has no other disk to spare.
-fn spare_disks_of(rovers: usize) -> usize {
-    rovers.div_ceil(20).min(rovers.saturating_sub(1))
-}
 
 pub(crate) fn hash(value: &impl serde::Serialize) -> [u8; 32] {
     blake3::hash(&postcard::to_allocvec(value).expect("plain data")).into()

@@ -36,6 +36,8 @@ pub enum Record {
     Handovers,
     /// What a fixed station has measured.
     Gauges,
+    /// The last run in which the rover may have endorsed a motion that it never held.
+    Endorsed,
     /// An input, by its place in the log.
     Input(u64),
     /// The places of the inputs that an earlier session took, by its id.
@@ -51,7 +53,7 @@ impl Record {
     pub fn key(self) -> (u8, u64) {
         match self {
             Record::Head => (0, 0),
-            Record::Book => (1, 0),
+            Record::Book => (26, 0),
             Record::Gauges => (40, 0),
             Record::Outcome(run) => (3, run),
             Record::Learned(run) => (4, run),
@@ -64,6 +66,7 @@ impl Record {
             Record::Input(place) => (23, place),
             Record::Session(id) => (24, id),
             Record::Key(hash) => (25, hash),
+            Record::Endorsed => (27, 0),
         }
     }
 
@@ -72,7 +75,7 @@ impl Record {
         use Record::*;
         let numbered = [Outcome, Learned, Held, Input, Session, Key].map(|kind| kind(key.1));
         let single = [
-            Head, Book, Gauges, Outbox, Adopted, Unproven, Handovers, Log,
+            Head, Book, Gauges, Outbox, Adopted, Unproven, Handovers, Endorsed, Log,
         ];
         (numbered.into_iter().chain(single)).find(|it| it.key() == key)
     }

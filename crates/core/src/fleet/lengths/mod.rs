@@ -2,3 +2,4 @@
 
 pub(crate) mod gossip;
 pub(crate) mod room;
+pub(crate) mod sealed;
