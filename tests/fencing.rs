@@ -52,7 +52,7 @@ fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
         (&json!(1.0), &json!(4))
     );
     let relays = |nth: usize| plan["fences"][nth]["relays"].as_u64().unwrap();
-    assert!(relays(0) == plan["fence"]["relays"] && relays(0) > relays(1) && relays(2) == 0);
+    assert!(relays(0) == plan["fence"]["relays"] && relays(0) > 0 && relays(1) == 0);
 
     let [fenced, camps] = ["fenced", "camps"].map(|it| load(folder, it));
     assert_eq!(fenced.class.schedule, ScheduleKind::Cells);
@@ -62,17 +62,16 @@ fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
     );
     assert!(camps.strays().is_empty() && !camps.moves.is_empty());
 
-    // `generate` lays the fence that `plan` does for an exact survey.
+    // `generate` lays the fence that `plan` does.
     printed(
         folder,
         &format!("{canyon} --moves 1 --camps 40 --seed 1 --out drawn"),
     );
-    printed(
-        folder,
-        "plan bare --runs 0 --refit --survey-error 0 --out exact",
+    let drawn = load(folder, "drawn");
+    assert_eq!(
+        (fenced.fence(), &fenced.class),
+        (drawn.fence(), &drawn.class)
     );
-    let [exact, drawn] = ["exact", "drawn"].map(|it| load(folder, it));
-    assert_eq!((exact.fence(), &exact.class), (drawn.fence(), &drawn.class));
     assert!(drawn.strays().is_empty() && !drawn.moves.is_empty());
     for name in ["ground", "posts", "inputs", "faults", "moves"] {
         let [old, new] = ["bare", "fenced"].map(|it| folder.read(&format!("{it}/{name}.csv")));
@@ -89,7 +88,8 @@ fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
     );
     assert!(!load(folder, "alone").has_fence());
     printed(folder, "generate basin --stations 100 --out basin");
-    folder.refuses("plan basin --fence floor", "do not follow a canyon");
+    let basin = json(folder, "plan basin --fence new --runs 1 --down 0");
+    assert_eq!(basin["commits"]["member_share"], 1.0);
 }
 
 #[test]
@@ -109,14 +109,14 @@ fn a_crew_gets_its_walk_and_brings_back_a_survey() {
         assert!(pairs.all(|(built, meant)| built.distance(meant) < 0.01));
     }
 
-    // One relay is 3 m out, which is within the tolerance, and another 90 m along its row.
+    // One relay is 3 m out, which is within the tolerance, and another 400 m along its row.
     let stands = |id: usize, north_m: f64| {
         let place = planned.stations[id].place;
         format!("{id},{},{}\n", place.x_m, place.y_m + north_m)
     };
     folder.write(
         "built.csv",
-        &format!("id,x_m,y_m\n{}{}", stands(40, 3.0), stands(45, 90.0)),
+        &format!("id,x_m,y_m\n{}{}", stands(40, 3.0), stands(45, 400.0)),
     );
     let built = json(
         folder,
@@ -134,7 +134,7 @@ fn a_crew_gets_its_walk_and_brings_back_a_survey() {
         .place
         .distance(planned.stations[45].place);
     assert!(
-        (off_m - 90.0).abs() < 0.01,
+        (off_m - 400.0).abs() < 0.01,
         "stations must be told where it really stands"
     );
 
@@ -153,10 +153,10 @@ fn the_next_survey_is_held_to_where_a_relay_was_sent() {
         let line = format!("plan {from} --runs 0 --built built.csv --out {out}");
         json(folder, &line)["crew"]["moves"].take()
     };
-    let back = moves("planned", 90.0, "astray");
+    let back = moves("planned", 400.0, "astray");
     assert_eq!(back[0]["id"], 45);
     assert_eq!(moves("astray", 0.0, "mended"), json!([]));
-    assert_eq!(moves("astray", 90.0, "left"), back);
+    assert_eq!(moves("astray", 400.0, "left"), back);
 }
 
 #[test]
@@ -164,7 +164,7 @@ fn an_errand_outlasts_a_plan_between_two_surveys() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence sides");
     let place = load(folder, "planned").stations[45].place;
-    let row = format!("id,x_m,y_m\n45,{},{}", place.x_m, place.y_m + 90.0);
+    let row = format!("id,x_m,y_m\n45,{},{}", place.x_m, place.y_m + 400.0);
     folder.write("built.csv", &row);
     printed(
         folder,
@@ -282,17 +282,14 @@ fn decoys_are_refused_until_they_are_laid_as_relays() {
 }
 
 #[test]
-fn fixes_beyond_the_fences_bound_get_a_warning_whose_advice_works() {
+fn a_rover_needs_no_fix() {
     let folder = &Scratch::new();
     printed(folder, "generate canyon --stations 20 --faults 0 --out a");
-    let settings = folder.read("a/scenario.toml") + "\n[impairments]\nposition_error_m = 12.0\n";
+    let settings = folder.read("a/scenario.toml") + "\n[impairments]\nposition_error_m = 900.0\n";
     folder.write("a/scenario.toml", &settings);
-    let warnings = |line| String::from_utf8(common::run(folder, line).stderr).unwrap();
-    let advice = "plan a --out NEW --fix-error 12";
-    assert!(warnings("simulate a --runs 1 --out first").contains(advice));
-    printed(folder, &format!("{advice} --runs 0"));
-    assert!(!warnings("simulate NEW --runs 1 --out second").contains("--fix-error"));
-    assert!(folder.read("second/history.jsonl").contains("\"count\":20"));
+    printed(folder, "plan a --runs 0 --fix-error 12 --out b");
+    assert_eq!(load(folder, "a").fence(), load(folder, "b").fence());
+    folder.says("simulate b --runs 1 --seed 1 --out played", &["count 20"]);
 }
 
 /// The crew's sheet with one cell of its tenth relay moved on by `by`, and that relay's id.
@@ -539,8 +536,7 @@ fn degrees_that_a_spreadsheet_has_rounded_move_no_relay() {
         );
         let built = load(folder, &out).stations;
         for (other, (meant, stands)) in planned.iter().zip(built).enumerate() {
-            let is_on_its_mast = meant.place == planned[id].place;
-            let moved_m = if is_on_its_mast { east_m } else { 0.0 };
+            let moved_m = if other == id { east_m } else { 0.0 };
             assert!(
                 (meant.place.distance(stands.place) - moved_m).abs() < 0.01,
                 "{other}"
@@ -553,7 +549,7 @@ fn degrees_that_a_spreadsheet_has_rounded_move_no_relay() {
 fn a_fence_that_is_built_in_pieces_still_gets_its_errands() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence sides");
-    let id = sheet_with(folder, "lon", 0.02);
+    let id = sheet_with(folder, "lon", 0.05);
     let built = "plan planned --runs 0 --built built.csv";
     let report = json(folder, built);
     assert_eq!(report["crew"]["moves"][0]["id"], id);
@@ -637,8 +633,8 @@ fn planning_a_folder_again_keeps_its_polygons_and_its_antennas() {
         );
         load(folder, out).relays.power_span_db
     };
-    // So high an antenna leaves too little, and attenuators restore the whole span.
-    assert_eq!(span_db("--antenna 2", "high"), None);
+    // From so high an antenna even the lowest power spans the range.
+    assert_eq!(span_db("--antenna 3", "high"), None);
     // As 0.3.0 wrote it.
     let settings = folder
         .read("built/scenario.toml")
@@ -658,7 +654,7 @@ fn what_a_plan_cannot_keep_is_named() {
     };
     folder.write("planned/moves.csv", "run,station,x_m,y_m\n1,7,0,0");
     assert!(warnings("--park R7").contains("loses 1 move"));
-    folder.write("cliff.csv", "x_m,y_m\n90,-200\n400,-200\n400,200\n90,200");
+    folder.write("cliff.csv", "x_m,y_m\n90,-600\n900,-600\n900,0\n90,0");
     assert!(
         warnings("--keep-out cliff.csv --built planned/relays.csv").contains("stand in a polygon")
     );
@@ -697,24 +693,69 @@ fn a_fence_that_is_planned_and_built_with_the_defaults_is_sturdy() {
 }
 
 #[test]
-fn a_fence_that_a_rough_survey_leaves_frail_gets_advice_that_works() {
+fn each_choice_reaches_the_fence_and_gets_its_price() {
     let folder = &Scratch::new();
-    printed(folder, "generate canyon --stations 60 --out mesh");
-    folder.says("plan mesh --runs 0 --out planned", &["These figures"]);
-    let built = |from: &str| format!("plan {from} --runs 0 --built {from}/relays.csv");
-    let advice = "--fence sides --survey-error 5";
-    let words = printed(folder, &built("planned"));
-    assert!(
-        Vec::from_iter(words.split_whitespace())
-            .join(" ")
-            .contains(advice)
-    );
     printed(
         folder,
-        &format!("plan planned --runs 0 {advice} --out close"),
+        "generate canyon --stations 100 --fence none --out mesh",
     );
-    let down = &json(folder, &built("close"))["fence"]["with_relays_down"][1];
-    assert!(down["served_share"].as_f64().unwrap() > 0.99, "{down}");
+    let fence =
+        |options: &str| json(folder, &format!("plan mesh --runs 0 {options}"))["fence"].take();
+    let usual = fence("--fence sides");
+    assert_eq!(usual["prices"], json!([]));
+    for (options, key, value) in [
+        ("--rule plain", "muffle", json!(0)),
+        ("--deaf-posts 2.5", "deaf_db", json!(2.5)),
+        ("--spares 3", "k", json!(3)),
+        ("--relay-range 800", "reach_m", json!(800.0)),
+    ] {
+        let chosen = fence(&format!("{options} --out {key}"));
+        assert_eq!(json!(load(folder, key).fence().unwrap().design)[key], value);
+        assert!(
+            chosen["relays"].as_u64() > usual["relays"].as_u64(),
+            "{options}"
+        );
+        assert_eq!(chosen["prices"][0]["relays"], usual["relays"], "{options}");
+    }
+    folder.refuses("plan mesh --reach 400", "must reach 500 m");
+    folder.refuses(
+        "plan mesh --radio lr2021 --region europe --mast 0",
+        "a taller --mast",
+    );
+}
+
+#[test]
+fn a_crew_is_told_what_to_buy_and_where_that_is_legal() {
+    let folder = &Scratch::new();
+    let plan = plan_survey(folder, "--radio lr2021");
+    let relays = &plan["fence"]["relays"];
+    let parts = folder.read("planned/parts.csv");
+    assert!(parts.contains(&format!("{relays},mast of 4.3 m")) && parts.contains("amplifier"));
+    assert_eq!(
+        folder.read("planned/energy.csv").lines().count() - 1,
+        *relays
+    );
+    let joules = |it: &Value| it["joules_a_run"].as_f64().unwrap();
+    let each = Vec::from_iter(plan["energy"].as_array().unwrap().iter().map(joules));
+    let mean = each.iter().sum::<f64>() / each.len() as f64;
+    assert!((mean - plan["run"]["relay"]["joules"].as_f64().unwrap()).abs() < 0.002);
+    let says = |options: &str, words: &str| {
+        let text = printed(folder, &format!("plan planned --runs 0 {options}"));
+        assert!(
+            Vec::from_iter(text.split_whitespace())
+                .join(" ")
+                .contains(words),
+            "{text}"
+        );
+    };
+    says(
+        "--fence new",
+        "1500 m from an antenna 4.3 m up at 16.1 dBm, of which an amplifier gives 4.1 dB. That is legal in the United States but not in Europe",
+    );
+    says(
+        "--region europe",
+        "974 m from an antenna 4.3 m up at 9.9 dBm, with no amplifier. That is legal in the United States and in Europe",
+    );
 }
 
 #[test]

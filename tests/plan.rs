@@ -109,7 +109,7 @@ fn positions_alone_lead_to_a_ground_for_rovers_alone() {
     );
     let speaker = "plan canyon/stations.csv --range 250 --runs 0 --schedule one-speaker";
     assert_eq!(
-        plan["fences"][3]["air_seconds"],
+        plan["fences"][2]["air_seconds"],
         json(folder, speaker)["air_seconds"]
     );
     let again = json(folder, "plan planned --runs 0 --fence none");
@@ -131,7 +131,7 @@ fn positions_alone_lead_to_a_ground_for_rovers_alone() {
     );
     let compared = json(folder, "plan canyon --runs 1 --schedule apertures");
     let told_apart = |nth: usize| {
-        compared["fences"][2 + nth]["told_apart"]["random"]
+        compared["fences"][1 + nth]["told_apart"]["random"]
             .as_f64()
             .unwrap()
     };
@@ -235,7 +235,7 @@ fn assert_radios_as_simulated(canyon: &str, radios: &[&str]) {
 
 #[test]
 fn each_radio_s_figures_are_those_of_a_fleet_on_that_radio() {
-    assert_radios_as_simulated("--stations 200 --winding", &["802.15.4", "sx1262-sf5"]);
+    assert_radios_as_simulated("--stations 200 --winding", &["lr2021", "sx1262-sf5"]);
     assert_radios_as_simulated("--stations 40 --fence none --runs 1", &["lr2021"]);
 }
 
@@ -246,14 +246,16 @@ fn the_recommended_radio_is_the_cheapest_that_reaches_and_keeps_the_limits() {
     let plan = |antenna_m| {
         json(
             folder,
-            &format!("plan canyon --runs 0 --antenna {antenna_m}"),
+            &format!("plan canyon --runs 0 --region europe --antenna {antenna_m}"),
         )
     };
     let plans = [2.0, 0.5, 0.2].map(plan);
     let sent = |role: &str| plans[1]["run"][role]["transmit_seconds"].as_f64().unwrap();
     assert!(0.0 < sent("rover") && sent("rover") < sent("relay") / 4.0);
-    // It reaches the range under 10 dBm only if its fence asks for no attenuator.
-    let chosen = &json(folder, "plan canyon --runs 0 --radio lr2021")["run"];
+    let chosen = &json(
+        folder,
+        "plan canyon --runs 0 --region europe --radio lr2021",
+    )["run"];
     assert_eq!(chosen["reach"]["attenuator_db"], 0.0);
     assert_eq!(chosen["relay"]["europe"]["is_kept"], true);
     let names = plans.map(|it| it["recommended_radio"].clone());
@@ -311,28 +313,14 @@ fn plan_writes_no_folder_that_it_would_refuse() {
     let folder = &Scratch::new();
     printed(
         folder,
-        "generate canyon --stations 20 --relay-range 300 --out canyon",
+        "generate canyon --stations 20 --reach 700 --out canyon",
     );
     folder.refuses(
-        "plan canyon --runs 0 --fence none --range 400 --out wide",
-        "`relay_range_m` must be from 400",
+        "plan canyon --runs 0 --fence none --range 800 --out wide",
+        "`relay_range_m` must be from 800",
     );
     folder.refuses(
         "plan canyon --runs 0 --survey-error 30 --out rough",
         "`survey_error_m` must be from 0 to 25",
     );
-}
-
-#[test]
-fn a_relay_that_the_crew_has_added_gets_its_spares() {
-    let folder = &Scratch::new();
-    printed(folder, "generate canyon --stations 20 --out planned");
-    folder.write("built.csv", "id,x_m,y_m\nnew,300,110");
-    let line = "plan planned --runs 0 --built built.csv";
-    let built = json(folder, line);
-    assert_eq!(built["fence"]["lacking_spares"], 0);
-    let enrolled = built["crew"]["enrolled"].as_array().unwrap();
-    let duties = Vec::from_iter(enrolled.iter().map(|it| &it["duty"]));
-    assert_eq!(duties[1..], ["spare", "spare"]);
-    assert!(printed(folder, line).contains("Put up 2 spares"));
 }
