@@ -179,7 +179,6 @@ impl Fencing {
         if !is_needed && !is_default {
             go_alone(scenario, alone)?;
         } else if self.built.is_some() {
-            scenario.allow_for_survey();
             let work = CrewWork::to_mend(before, scenario)?;
             return match scenario.fit_fence() {
                 Ok(()) => Ok(work),
@@ -207,9 +206,7 @@ impl Fencing {
         if is_kept && self.park.is_empty() {
             return scenario.extend_fence();
         }
-        scenario.allow_for_survey();
-        let layout = self.fence.and_then(FenceChoice::layout);
-        scenario.lay_fence(layout.or(scenario.relays.layout).unwrap_or_default())
+        scenario.lay_fence()
     }
 }
 
