@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::thin::{Fence, Index};
+use crate::fence::{Fence, Index};
 
 /// In reaches. No station is on the roll of a listener that is further off.
 const HEARING: f64 = 1.3;

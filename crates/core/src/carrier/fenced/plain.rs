@@ -110,7 +110,7 @@ impl Desk {
         Motion::draft(&self.0, run, papers, room).map(|it| it.to_bytes(&self.0))
     }
     pub fn rovers_needed(&self, run: Run, rows: &[(StationId, &[u8])]) -> usize {
-        self.1.rovers_needed(&self.0, run, &self.entries(run, rows))
+        self.1.rovers_needed(&self.0, &self.entries(run, rows))
     }
     pub fn is_quorum(&self, motion: &[u8], voters: &StationSet) -> bool {
         Motion::from_bytes(&self.0, motion).is_some_and(|it| it.is_quorum(&self.0, voters))
