@@ -171,7 +171,10 @@ fn a_relay_that_was_moved_is_named() {
     let (mut sim, moved) = (fleet(&scenario), relays(&scenario)[9]);
     let mut place = scenario.stations[usize::from(moved)].place;
     place.y_m += 20.0;
+    // It has no fix, so it needs runs to measure its paths, and more to find that they have changed.
+    (0..5).for_each(|_| _ = sim.play_run(&mut ()));
     sim.medium().move_station(moved, place);
+    (0..20).for_each(|_| _ = sim.play_run(&mut ()));
     assert_eq!(
         counted(&mut sim, &scenario.rovers()).result["relays_down"],
         json!([moved])
