@@ -94,7 +94,7 @@ impl ChannelRadio {
                 self.session.hello.planning = host.planning();
                 self.session.heard.clear();
                 self.session.greeted_at = Instant::now();
-                let hello = FromStation::Hello(wire::VERSION, self.session.hello.into());
+                let hello = FromStation::Hello(wire::VERSION, self.session.hello.clone().into());
                 wire::encode(&hello, &mut connection.output);
                 vacant.insert(connection)
             }
@@ -196,11 +196,7 @@ impl Session {
                 }
                 ToStation::AskPlan { run, block, place } => {
                     let plan = host.plan(run, block, Some(Fix::Metres(place)));
-                    let answer = match (plan.map(Into::into), host.repeats()) {
-                        (Some(plan), repeats @ 1..) => FromStation::Standing(plan, repeats),
-                        (plan, _) => FromStation::Plan(plan),
-                    };
-                    wire::encode(&answer, output);
+wire::encode(&FromStation::Plan(plan.map(Into::into)), output);
                 }
                 ToStation::Overhear { block, .. }
                     if block >= self.hello.fleet.timing.blocks_per_run() =>
@@ -209,9 +205,7 @@ impl Session {
                         "a block past the end of the run",
                     )));
                 }
-                ToStation::Overhear { run, block, place } => {
-                    self.overhear(block, host.plan(run, block, Some(Fix::Metres(place))));
-                }
+                ToStation::Overhear { run, block } => self.overhear(block, host.plan(run, block, None)),
                 ToStation::Missed => {
                     self.heard.clear();
                     host.lose_time();

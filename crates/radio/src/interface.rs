@@ -55,16 +55,10 @@ pub trait Host {
         Planning::Ahead
     }
 
-    /// The plan for one block, given the station's own `fix`, or `None` to stay silent.
+    /// The plan for one block, or `None` to stay silent. Only apertures need the station's own `fix`.
     ///
     /// Ask when [`Self::planning`] says. A block may be asked for again after a move or a pause.
     fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan>;
-
-    /// How many of the next blocks have the plan that was just given, unless the station moves.
-    /// The radio need not ask for those.
-    fn repeats(&self) -> u32 {
-        0
-    }
 
     /// The frame for a slot of the current block, or `None` to have the radio send random filler.
     /// Ask in the order of the slots. One that nobody hears need not be asked for.
@@ -82,9 +76,10 @@ pub enum Planning {
     /// that run starts.
     #[default]
     Ahead,
-    /// In the fence. Ask 2 s ahead too, and for all the blocks of a roll call's
-    /// [pledge](quiet_mesh_core::Block::pledged_at) at once. With a plan for each, play them all,
-    /// whatever becomes of the station. Otherwise play none.
+    /// In the fence. Ask at the start of each block that is not [pledged](quiet_mesh_core::Block::pledged_at),
+    /// after [`Host::advance`], and then for each block of its [pledge](quiet_mesh_core::Timing::pledge).
+    /// Play it only with all those plans. They replace the last pledge, and are played whatever
+    /// becomes of the station.
     Pledged,
     /// A rover on a fence, whose plan follows what it has heard. Ask at each block's start, after
     /// [`Host::advance`]. It transmits only where [cells open](quiet_mesh_core::PhaseKind::opens_cells).

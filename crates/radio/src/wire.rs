@@ -11,7 +11,7 @@ use crate::Planning;
 use crate::control::Clock;
 
 /// The version of this protocol.
-pub const VERSION: u32 = 7;
+pub const VERSION: u32 = 8;
 
 /// The limit on a message that carries no plan and no frame.
 pub const MAX_SMALL_MESSAGE: usize = 1024;
@@ -19,7 +19,7 @@ pub const MAX_SMALL_MESSAGE: usize = 1024;
 const LENGTH_BYTES: usize = 4;
 
 /// What all stations on one channel have in common. None of it is secret.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublicFleet {
     /// The sizes and times of a run.
     pub timing: Timing,
@@ -39,7 +39,7 @@ impl PublicFleet {
 }
 
 /// A station's request to attach.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// The station's id.
     pub station: StationId,
@@ -94,8 +94,6 @@ pub enum ToStation<'a> {
         run: Run,
         /// The block's number in its run.
         block: u64,
-        /// The station's own position.
-        place: Place,
     },
     /// Asks for [`FromStation::Done`] from the radio alone, to see whether it still answers.
     Ping,
@@ -119,8 +117,6 @@ pub enum FromStation<'a> {
     Shard(u32, usize, usize),
     /// Comes before a [`FromStation::Done`].
     Overheard(Overheard),
-    /// In place of [`FromStation::Plan`], one that also serves for so many more blocks of its phase.
-    Standing(PackedPlan, u32),
 }
 
 /// The sum of the plans that a radio has kept to itself, since it last reported them.
@@ -145,6 +141,9 @@ pub struct PackedPlan {
     speak: Vec<u32>,
     #[serde(with = "serde_bytes")]
     ranges: Vec<u8>,
+    #[serde(with = "serde_bytes")]
+    muffled: Vec<u8>,
+    hearing: u16,
 }
 
 impl From<Plan> for PackedPlan {
@@ -159,6 +158,8 @@ impl From<Plan> for PackedPlan {
             listen: sleeps.then(|| bytes(&plan.listen)),
             speak: plan.speak,
             ranges: Vec::from_iter(plan.ranges.iter().map(|it| it.to_le_bytes())).into_flattened(),
+            muffled: bytes(&plan.muffled),
+            hearing: plan.hearing,
         }
     }
 }
@@ -169,7 +170,8 @@ impl PackedPlan {
         let words = block_slots.div_ceil(64);
         let fits = |mask: &Vec<u8>| mask.len() as u64 == 8 * words;
         let ranges_fit = [0, 2 * block_slots, 128 * words].contains(&(self.ranges.len() as u64));
-        if !fits(&self.transmit) || !self.listen.as_ref().is_none_or(fits) || !ranges_fit {
+        let muffled = Some(&self.muffled).filter(|it| !it.is_empty());
+        if !fits(&self.transmit) || !self.listen.iter().chain(muffled).all(fits) || !ranges_fit {
             return Err(WireError::Invalid("a plan that is not one block long"));
         }
         let on_air = |&offset: &u32| {
@@ -204,6 +206,8 @@ impl PackedPlan {
             Some(listen) => unpack(listen, 0, &mut plan.listen),
             None => unpack(&self.transmit, !0, &mut plan.listen),
         }
+        unpack(&self.muffled, 0, &mut plan.muffled);
+        plan.hearing = self.hearing;
         plan.speak.clone_from(&self.speak);
         let (ranges, _) = self.ranges.as_chunks();
         plan.ranges.clear();

@@ -71,9 +71,7 @@ impl ChannelOptions {
         let config = Config {
             post_ids: scenario.posts.iter().map(|post| post.id).collect(),
             retired: scenario.ids_of(Role::Retired),
-            spares: scenario.spares(),
             relays: scenario.ids_of(Role::Relay),
-            fence: self.shard.map_or(Ok(None), |_| scenario.fence_map())?,
             listen: self.listen,
             shards: self.shards,
             shard: self.shard.unwrap_or(0),

@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::time::Duration;
 
 use quiet_mesh_core::{Block, Run, Slot, Time, Timing};
@@ -8,7 +9,7 @@ pub(crate) type Serial = u64;
 
 /// The readings of one fleet's clock: each block's start, and each deadline. It has the timing,
 /// and the air time at which run 0 starts.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Calendar(pub Timing, Duration);
 
 impl Calendar {
@@ -90,20 +91,20 @@ impl Calendar {
         }
     }
 
-    /// The first block from `serial` on to which no earlier roll call binds a relay.
-    pub fn past_pledge(&self, serial: Serial) -> Serial {
-        let is_free = |&serial: &Serial| {
-            let (_, block) = self.locate(serial);
-            block.pledged_at.is_none_or(|first| first == block.index)
-        };
-        (serial..).find(is_free).expect("a run's first block is")
+    /// The blocks whose plans a relay hands over with that of `serial`.
+    pub fn pledge(&self, serial: Serial) -> Range<Serial> {
+        let index = serial % self.0.blocks_per_run();
+        let (first, blocks) = (serial - index, self.0.pledge(index));
+        first + blocks.start..first + blocks.end
     }
 
     /// The first reading from `time` on that is within no pledge. The relays' pledges die with the
     /// channel, so going on within one would leave rovers to speak without cover.
     pub fn after_pledge(&self, time: Time) -> Time {
         let serial = self.serial(time);
-        self.later(time, self.past_pledge(serial) - serial)
+        let earlier = serial - serial % self.0.blocks_per_run()..serial;
+        let pledges = earlier.map(|it| self.pledge(it)).filter(|it| !it.is_empty());
+        self.later(time, pledges.fold(serial, |end, it| end.max(it.end)) - serial)
     }
 
     /// The time that a run leaves stations to save their outcomes.

@@ -1,9 +1,8 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
-use quiet_mesh_core::{FenceMap, StationId};
+use quiet_mesh_core::StationId;
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::Mesh;
@@ -14,13 +13,9 @@ use quiet_mesh_sim::air::{Medium, TapOptions};
 pub struct Config {
     /// Where the stations and posts are.
     pub mesh: Mesh,
-    /// The fence among them, by which shards place their borders.
-    pub fence: Option<Arc<FenceMap>>,
     /// The ids that no station is expected under.
     pub retired: Vec<StationId>,
-    /// The spares, ascending. They plan as rovers do, but are not counted among them.
-    pub spares: Vec<StationId>,
-    /// The relays, spares included, ascending.
+    /// The relays, ascending.
     pub relays: Vec<StationId>,
     /// What the tap calls each of the mesh's posts.
     pub post_ids: Vec<u32>,
@@ -55,9 +50,7 @@ impl Config {
         Config {
             post_ids: (0..).take(mesh.posts.len()).collect(),
             mesh,
-            fence: None,
             retired: Vec::new(),
-            spares: Vec::new(),
             relays: Vec::new(),
             dir: dir.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),

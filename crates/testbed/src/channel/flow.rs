@@ -291,14 +291,18 @@ fn awaiting(block: &Block, delivery: usize, awaited: &[u32]) -> impl Iterator<It
     listeners.filter(move |&id| awaited[usize::from(id)] as usize == delivery)
 }
 
+/// Whether rovers may listen in it, and are not asked for their plans.
+pub(crate) fn is_overheard(kind: PhaseKind) -> bool {
+    !kind.opens_cells()
+}
+
 /// Tells a station that it has come to `block`.
 fn enter(id: StationId, block: &Block, seats: &mut Seats) {
     seats.tell(id, block.start());
     let (run, kind) = (block.run, block.layout.kind);
-    let overhears = seats[id].planning == Planning::Cued && !kind.opens_cells();
-    if let Some(place) = seats[id].fix.filter(|_| overhears) {
+    if seats[id].planning == Planning::Cued && is_overheard(kind) {
         let block = block.layout.index;
-        seats.send(id, &ToStation::Overhear { run, block, place });
+        seats.send(id, &ToStation::Overhear { run, block });
     }
     if kind == PhaseKind::Silence {
         // It has keys, inputs or a motion to save, which must not wait for the frames that follow.

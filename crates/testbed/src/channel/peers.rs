@@ -14,6 +14,7 @@ use crate::channel::admission::is_sane;
 use crate::channel::block::Shards;
 use crate::channel::calendar::Calendar;
 use crate::channel::folder::is_playable;
+use crate::channel::seats::Pledge;
 
 /// The most shards of one channel.
 pub const MAX_SHARDS: usize = 64;
@@ -33,14 +34,14 @@ pub(crate) struct Offer {
     pub fingerprint: [u8; 32],
     /// Every frame that these speak follows.
     pub plans: Vec<(StationId, PackedPlan)>,
-    /// With a roll call, the later plans that it binds relays to. They outlive their shard.
-    pub pledges: Vec<(StationId, Vec<PackedPlan>)>,
-    /// The shards whose latest roll call the sender missed. Its rovers count on the rest.
+    /// Where relays pledge, all that their radios now hold. That outlives their shard.
+    pub pledges: Vec<(StationId, Pledge)>,
+    /// The shards of which the sender has missed a pledge for these cells. Its rovers count on the rest.
     pub missed: Shards,
 }
 
 /// Sent all the while that a shard has a fleet. It is waited for as long as these come.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Beat {
     pub fleet: PublicFleet,
     pub time: Time,

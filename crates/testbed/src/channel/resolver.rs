@@ -26,7 +26,6 @@ pub(crate) enum Part {
     Overhears,
     Rover(PackedPlan),
     Relay(PackedPlan),
-    Spare(PackedPlan),
     /// It is another shard's, and only transmits here.
     Foreign(PackedPlan),
 }
@@ -124,7 +123,6 @@ impl Stage {
                 packed.unpack(plan);
                 *radios.of(matches!(part, Part::Relay(_))) += RadioUse::of(plan, &layout);
             }
-            Part::Spare(packed) => packed.unpack(plan),
             Part::Foreign(packed) => {
                 packed.unpack(plan);
                 plan.listen.fill(0);

@@ -1,9 +1,10 @@
-use std::collections::VecDeque;
-use std::ops::{Index, IndexMut};
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+use std::ops::{Index, IndexMut, Range};
 use std::sync::Arc;
 use std::time::Instant;
 
-use quiet_mesh_core::{Place, StationId, Time};
+use quiet_mesh_core::{StationId, Time};
 use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
 use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
 
@@ -14,6 +15,9 @@ use crate::channel::territory::Territory;
 
 /// Output that nothing waits on is kept for the next question, up to this much.
 const LAZY_BYTES: usize = 16 * 1024;
+
+/// The plans that a relay's radio is bound to. They outlive its station.
+pub(crate) type Pledge = BTreeMap<Serial, PackedPlan>;
 
 /// One frame of one block in play.
 #[derive(Clone, Copy, Debug)]
@@ -78,15 +82,11 @@ pub(crate) struct Seat {
     pub told: Option<Time>,
     /// When it last joined, and the first block that it could play from then on.
     pub joined: Option<(Instant, Serial)>,
-    /// Its plans for the coming blocks, from the next on.
+    /// Its plans for the coming blocks, from the next on. In a fence, the next one's and its pledge.
     pub plans: VecDeque<Option<PackedPlan>>,
-    /// The plans that a roll call has bound its radio to, from the next block on. They outlive
-    /// the station.
-    pub pledge: VecDeque<PackedPlan>,
+    pub pledge: Pledge,
     /// The first block whose plan has not been asked for.
     pub unasked: Serial,
-    /// Where it believes itself to be, in the newest block that it overhears.
-    pub fix: Option<Place>,
     queued: bool,
 }
 
@@ -120,12 +120,12 @@ impl Seat {
         }
     }
 
-    /// Binds the radio to the next `blocks` plans if it has them all, and otherwise to silence.
-    pub fn take_pledge(&mut self, blocks: usize) {
-        self.pledge = (self.plans.iter_mut().take(blocks).flat_map(Option::take)).collect();
-        if self.pledge.len() < blocks {
-            self.pledge.clear();
-        }
+    /// Takes the next block's plan, if those of all the blocks that it `pledges` have come too.
+    pub fn take_pledge(&mut self, pledges: Range<Serial>) -> Option<PackedPlan> {
+        let mut plans = take(&mut self.plans).into_iter();
+        let plan = plans.next()??;
+        self.pledge = (pledges.map(|it| Some((it, plans.next()??)))).collect::<Option<_>>()?;
+        Some(plan)
     }
 
     /// Stops waiting for its frames, and returns which they were.

@@ -148,7 +148,6 @@ impl Conductor {
         while let Some((answer, length)) = wire::decode(&input[used..], fleet.max_message())? {
             match answer {
                 FromStation::AskTime => questions += 1,
-                FromStation::Overheard(_) if self.spares.binary_search(&id).is_ok() => {}
                 FromStation::Overheard(sum) => {
                     let counts = &mut self.flow.counts;
                     counts.planned_slots += u64::from(sum.slots);
@@ -186,10 +185,7 @@ impl Conductor {
         match (answer, self.seats[id].owed.front().map(|&(owed, _)| owed)) {
             (FromStation::Done, Some(Owed::Done)) => self.seats[id].unconfirmed -= 1,
             (FromStation::Plan(plan), Some(Owed::Plan(Some(serial)))) => {
-                self.keep_plan(id, serial, plan, 0, calendar)?;
-            }
-            (FromStation::Standing(plan, repeats), Some(Owed::Plan(Some(serial)))) => {
-                self.keep_plan(id, serial, Some(plan), repeats.into(), calendar)?;
+                self.keep_plan(id, serial, plan, calendar)?;
             }
             (FromStation::Frame(bytes), Some(Owed::Frame(Some(frame)))) => {
                 let (time, &block) = self.flow.locate(frame);
@@ -206,7 +202,7 @@ impl Conductor {
                 }
                 self.flow.carry(frame, bytes);
             }
-            (FromStation::Plan(_) | FromStation::Standing(..), Some(Owed::Plan(None)))
+            (FromStation::Plan(_), Some(Owed::Plan(None)))
             | (FromStation::Frame(_), Some(Owed::Frame(None))) => {}
             _ => return Err(WireError::Invalid("an answer that was not asked for")),
         }

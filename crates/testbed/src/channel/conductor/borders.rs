@@ -3,7 +3,9 @@
 //! A shard plays a block once it has every other's offer for it. It then treats the stations in
 //! those offers as transmitters that hear nothing, and whose frames come by themselves.
 
+use std::collections::BTreeMap;
 use std::mem::take;
+use std::ops::Range;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
@@ -19,6 +21,7 @@ use crate::channel::block::Shards;
 use crate::channel::calendar::{Calendar, Serial};
 use crate::channel::peers::{Beat, Message, Offer};
 use crate::channel::resolver::{Part, Resolved};
+use crate::channel::seats::Pledge;
 
 /// The real clock goes on without a shard that is held. One that is this far behind will skip.
 const MAX_OFFERS: usize = 1024;
@@ -43,25 +46,20 @@ pub(super) struct Offered {
     resolved: Option<Receiver<Result<Resolved>>>,
 }
 
-/// What other shards' relays are bound to by the latest roll call. Rovers here count on their
-/// covers, so these are played with filler where a shard makes no offer.
+/// What other shards' relays have pledged. Rovers here count on their covers and calls, so these are
+/// played with filler where a shard makes no offer.
 #[derive(Default)]
 pub(super) struct Pledges {
-    first: Serial,
-    plans: Vec<(StationId, Vec<PackedPlan>)>,
-    /// The shards that made no offer for it.
+    blocks: Range<Serial>,
+    of_shard: BTreeMap<usize, Vec<(StationId, Pledge)>>,
+    /// The shards that made no offer where relays pledged these blocks.
     missed: Shards,
 }
 
 impl Pledges {
-    fn plans_for(&self, serial: Serial) -> Vec<(StationId, PackedPlan)> {
-        let plan = |(id, plans): &(_, Vec<PackedPlan>)| {
-            Some((
-                *id,
-                plans.get(serial.checked_sub(self.first)? as usize)?.clone(),
-            ))
-        };
-        self.plans.iter().filter_map(plan).collect()
+    fn plans_for(&self, shard: usize, serial: Serial) -> Vec<(StationId, PackedPlan)> {
+        let pledges = self.of_shard.get(&shard).into_iter().flatten();
+        Vec::from_iter(pledges.filter_map(|(id, it)| Some((*id, it.get(&serial)?.clone()))))
     }
 }
 
@@ -75,30 +73,26 @@ impl Conductor {
             pledges: Vec::new(),
             missed: self.pledges.missed,
         };
-        let (_, layout) = calendar.locate(serial);
-        let calls_roll = layout.pledged_at == Some(layout.index);
-        let mut offers = vec![offer; self.peers.all.len()];
-        let mut reaches = vec![0; parts.len()];
-        let (has_peers, territory) = (offers.len() > 1, &self.territory);
-        let mut stage = self.resolver.stage();
-        for (id, part) in parts.iter().enumerate().filter(|_| has_peers) {
-            let (Part::Rover(plan) | Part::Relay(plan) | Part::Spare(plan)) = part else {
-                continue;
-            };
-            let (stations, posts) = stage.medium.reached(id as StationId, plan.longest_range());
+        let (shards, territory) = (self.peers.all.len(), &self.territory);
+        let (mut offers, mut reaches) = (vec![offer; shards], vec![0; parts.len()]);
+        let (mut stage, pledges) = (self.resolver.stage(), !calendar.pledge(serial).is_empty());
+        let mut reached = |id, range| {
+            let (stations, posts) = stage.medium.reached(id, range);
             let shards = (stations.map(|it| territory.of_station[it]))
                 .chain(posts.map(|it| territory.of_post[it]));
-            reaches[id] = shards.fold(0, |all, shard| all | 1 << shard) & !(1 << territory.own);
-            for (_, offer) in
-                (offers.iter_mut().enumerate()).filter(|it| reaches[id] >> it.0 & 1 == 1)
-            {
-                let id = id as StationId;
-                offer.plans.push((id, plan.clone()));
-                if calls_roll {
-                    offer
-                        .pledges
-                        .push((id, self.seats[id].pledge.clone().into()));
-                }
+            shards.fold(0, |all: Shards, shard| all | 1 << shard) & !(1 << territory.own)
+        };
+        let each = |set: Shards| (0..shards).filter(move |shard| set >> shard & 1 == 1);
+        for (id, part) in (0..).zip(&parts).filter(|_| shards > 1) {
+            if let Part::Rover(plan) | Part::Relay(plan) = part {
+                let set = reached(id, plan.longest_range());
+                each(set).for_each(|it| offers[it].plans.push((id, plan.clone())));
+                reaches[usize::from(id)] = set;
+            }
+            let pledge = &self.seats[id].pledge;
+            let ranges = pledge.values().filter(|_| pledges).map(PackedPlan::longest_range);
+            for shard in each(ranges.max().map_or(0, |range| reached(id, range))) {
+                offers[shard].pledges.push((id, pledge.clone()));
             }
         }
         for (shard, offer) in offers.iter().enumerate() {
@@ -180,9 +174,11 @@ impl Conductor {
         let serial = offered.serial;
         let ((_, layout), start) = (calendar.locate(serial), calendar.start(serial));
         let fingerprint = self.fleet.map(|fleet| fleet.fingerprint);
-        if layout.pledged_at == Some(layout.index) {
+        let blocks = calendar.pledge(serial);
+        let pledges = !blocks.is_empty();
+        if pledges && blocks != self.pledges.blocks {
             self.pledges = Pledges {
-                first: serial + 1,
+                blocks,
                 ..Pledges::default()
             };
         }
@@ -192,13 +188,13 @@ impl Conductor {
             let offer = peer.offers.pop_front_if(|it| it.start == start);
             let plans = match offer.filter(|it| Some(it.fingerprint) == fingerprint) {
                 Some(offer) => {
-                    self.pledges.plans.extend(offer.pledges);
+                    (self.pledges.of_shard).extend(pledges.then_some((shard, offer.pledges)));
                     counted_on |= !offer.missed;
                     offer.plans
                 }
                 None => {
                     offered.gone |= u64::from(shard != self.territory.own) << shard;
-                    self.pledges.plans_for(serial)
+                    self.pledges.plans_for(shard, serial)
                 }
             };
             for (id, packed) in plans {
@@ -211,8 +207,8 @@ impl Conductor {
                 }
             }
         }
-        if layout.pledged_at == Some(layout.index) {
-            self.pledges.missed = offered.gone;
+        if pledges {
+            self.pledges.missed |= offered.gone;
         }
         offered.lacks_covers =
             layout.kind.opens_cells() && counted_on & self.pledges.missed & offered.gone != 0;

@@ -60,7 +60,6 @@ pub(crate) struct Conductor {
     pub steered: Steered,
     pub peers: Peers,
     territory: Territory,
-    spares: Vec<StationId>,
     offered: Option<Offered>,
     pledges: Pledges,
     /// Other shards' frames for a block that is not in play yet.
@@ -129,7 +128,6 @@ impl Conductor {
             steered: Steered::default(),
             peers: Peers::new(config.shard, &config.shards),
             territory,
-            spares: config.spares.clone(),
             offered: None,
             pledges: Pledges::default(),
             early_frames: Vec::new(),

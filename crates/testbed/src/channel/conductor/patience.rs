@@ -105,12 +105,12 @@ impl Conductor {
 
     fn look_at(&mut self, id: StationId, waited: Duration, stalled: Duration) {
         self.seats[id].looked_at = Some(self.seats.now);
-        let is_paced_rover = self.pace.air().is_some() && self.seats[id].planning == Planning::Cued;
+        let is_on_paced_fence = self.pace.air().is_some() && self.seats[id].planning != Planning::Ahead;
         let presence = match process::activity(self.seats[id].pid) {
             Activity::Stopped => Presence::Frozen,
             Activity::Unknown if waited.min(stalled) > self.patience => Presence::Away,
             // The others are taken off when their plans run out, which takes as long.
-            _ if is_paced_rover && waited > PLAN_LEAD => Presence::Away,
+            _ if is_on_paced_fence && waited > PLAN_LEAD => Presence::Away,
             _ if waited > BUSY_PATIENCES * self.patience => Presence::Away,
             _ => return,
         };

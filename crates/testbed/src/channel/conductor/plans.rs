@@ -1,14 +1,17 @@
 //! Collecting plans, and putting a block of them into play.
 
+use std::iter::once;
 use std::mem::{replace, take};
+use std::ops::Range;
 
-use quiet_mesh_core::{Block, Plan, RadioUse, StationId};
+use quiet_mesh_core::{Block, PhaseKind, Plan, RadioUse, StationId};
 use quiet_mesh_radio::Planning;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{PackedPlan, ToStation, WireError};
 
 use super::{Conductor, Phase};
 use crate::channel::calendar::{Calendar, Serial};
+use crate::channel::flow::is_overheard;
 use crate::channel::pace::PLAN_LEAD;
 use crate::channel::resolver::Part;
 use crate::channel::seats::{Owed, Presence, Seat};
@@ -31,7 +34,7 @@ pub(super) struct Awaited {
     checked: StationId,
     /// Whether the stations that owe one have had the question sent.
     is_chased: bool,
-    /// Whether the rovers on a fence are being asked.
+    /// Whether the stations on a fence are being asked.
     pub is_cued: bool,
 }
 
@@ -53,84 +56,88 @@ impl Conductor {
                 }
             }
         }
-        if horizon > self.horizon {
-            self.horizon = calendar.past_pledge(horizon);
+        let is_further = horizon > self.horizon;
+        self.horizon = self.horizon.max(horizon);
+        if is_further && calendar.0.timetable.is_none() {
             self.ask_everyone(calendar);
         }
     }
 
-    /// If the next block opens cells, asks each rover for its plan once it has heard all before it.
+    /// On a fence, asks each station for the next block's plan once it has heard all before it.
     pub(super) fn cue(&mut self, calendar: &Calendar) {
-        let (next, mut arrivals) = (self.next_serial(calendar), take(&mut self.flow.arrivals));
+        let arrivals = take(&mut self.flow.arrivals);
         if self.awaited.is_cued {
-            (arrivals.drain(..)).for_each(|id| self.ask_station(id, next, calendar));
-        } else if self.phase != Phase::Playing && calendar.locate(next).1.kind.opens_cells() {
+            let needs = self.needs(calendar);
+            (arrivals.into_iter()).for_each(|id| self.ask_station(id, &needs, calendar));
+        } else if self.phase != Phase::Playing && calendar.0.timetable.is_some() {
             self.awaited.is_cued = true;
             self.ask_everyone(calendar);
         }
     }
 
     fn ask_everyone(&mut self, calendar: &Calendar) {
-        let next = self.next_serial(calendar);
+        let needs = self.needs(calendar);
         for id in self.seats.ids() {
-            self.ask_station(id, next, calendar);
+            self.ask_station(id, &needs, calendar);
         }
     }
 
-    fn ask_station(&mut self, id: StationId, next: Serial, calendar: &Calendar) {
+    fn ask_station(&mut self, id: StationId, needs: &Needs, calendar: &Calendar) {
         let seat = &self.seats[id];
-        let (first, is_cued) = (seat.unasked.max(next), seat.planning == Planning::Cued);
-        let horizon = match is_cued {
-            true => next + u64::from(self.awaited.is_cued && self.flow.is_through(id)),
-            false => self.horizon,
-        };
-        if !seat.is_on_air() || first >= horizon {
+        let (first, planning) = (seat.unasked.max(needs.serial), seat.planning);
+        if !seat.is_on_air() {
             return;
         }
-        let mut end = horizon;
-        if is_cued {
+        if planning == Planning::Ahead {
+            self.ask_ahead(id, first, calendar);
+        } else if first == needs.serial && self.awaited.is_cued && needs.lacks(seat) && self.flow.is_through(id) {
             self.seats.tell(id, self.time);
-        } else if self.clock == Clock::Virtual {
-            // Staggered, so that the fleet does not do all its planning at once.
-            let shift = u64::from(id);
-            end = (horizon + shift).next_multiple_of(VIRTUAL_BATCH) - shift;
-            end = end.min(calendar.serial(calendar.deadline(self.time)));
-        }
-        for serial in first..end {
-            let (run, block) = calendar.locate(serial);
-            let (block, place) = (block.index, self.mesh.fix(id, run));
-            let question = ToStation::AskPlan { run, block, place };
-            self.seats.ask(id, &question, Owed::Plan(Some(serial)));
-        }
-        self.seats[id].unasked = end;
-        let is_awaited = self.awaited.is_chased && self.pace.air().is_none();
-        let is_paced = self.clock == Clock::Real && calendar.0.timetable.is_none();
-        if is_awaited || is_paced || is_cued {
+            (needs.of(planning)).for_each(|serial| self.ask_plan(id, serial, calendar));
+            self.seats[id].unasked = first + 1;
             self.seats.flush_soon(id);
         }
     }
 
-    /// Keeps a station's plan for a block and for the `repeats` after it, unless it has come too late.
+    fn ask_ahead(&mut self, id: StationId, first: Serial, calendar: &Calendar) {
+        let mut end = self.horizon;
+        if first >= end {
+            return;
+        }
+        if self.clock == Clock::Virtual {
+            // Staggered, so that the fleet does not do all its planning at once.
+            let shift = u64::from(id);
+            end = (end + shift).next_multiple_of(VIRTUAL_BATCH) - shift;
+            end = end.min(calendar.serial(calendar.deadline(self.time)));
+        }
+        (first..end).for_each(|serial| self.ask_plan(id, serial, calendar));
+        self.seats[id].unasked = end;
+        if self.awaited.is_chased || self.clock == Clock::Real {
+            self.seats.flush_soon(id);
+        }
+    }
+
+    fn ask_plan(&mut self, id: StationId, serial: Serial, calendar: &Calendar) {
+        let (run, block) = calendar.locate(serial);
+        let (block, place) = (block.index, self.mesh.fix(id, run));
+        let question = ToStation::AskPlan { run, block, place };
+        self.seats.ask(id, &question, Owed::Plan(Some(serial)));
+    }
+
+    /// Keeps a station's plan for a block, unless it has come too late.
     pub(super) fn keep_plan(
         &mut self,
         id: StationId,
         serial: Serial,
         plan: Option<PackedPlan>,
-        repeats: u64,
         calendar: &Calendar,
     ) -> Result<(), WireError> {
-        let [first, last] = [serial, serial + repeats].map(|it| calendar.locate(it).1);
-        if last.in_phase != first.in_phase + repeats || last.index != first.index + repeats {
-            return Err(WireError::Invalid("a plan that outlasts its phase"));
-        }
-        plan.iter().try_for_each(|it| it.check(first.slots))?;
-        let wanted = self.next_serial(calendar) + self.seats[id].plans.len() as u64;
-        if serial == wanted {
-            let seat = &mut self.seats[id];
-            seat.plans
-                .extend(std::iter::repeat_n(plan, repeats as usize + 1));
-            seat.unasked = seat.unasked.max(serial + repeats + 1);
-        }
+        (plan.iter()).try_for_each(|it| it.check(calendar.locate(serial).1.slots))?;
+        let (needs, seat) = (self.needs(calendar), &mut self.seats[id]);
+        let wanted = match seat.planning {
+            Planning::Ahead => Some(needs.serial + seat.plans.len() as u64),
+            planning => needs.of(planning).nth(seat.plans.len()),
+        };
+        seat.plans.extend((wanted == Some(serial)).then_some(plan));
         Ok(())
     }
 
@@ -139,7 +146,7 @@ impl Conductor {
         self.seats[id].forget_plans();
         self.awaited.checked = self.awaited.checked.min(id);
         if let Some(calendar) = self.calendar() {
-            self.ask_station(id, self.next_serial(&calendar), &calendar);
+            self.ask_station(id, &self.needs(&calendar), &calendar);
             self.seats.flush_soon(id);
         }
     }
@@ -149,12 +156,12 @@ impl Conductor {
     pub(super) fn has_all_plans(&mut self, calendar: &Calendar) -> bool {
         let (needs, is_running) = (self.needs(calendar), self.pace.air().is_some());
         let holds_up = |seat: &Seat| {
-            let is_prompt = seat.planning == Planning::Cued && seat.presence == Presence::Present;
+            let is_prompt = seat.planning != Planning::Ahead && seat.presence == Presence::Present;
             needs.lacks(seat) && (is_prompt || !is_running)
         };
         if !replace(&mut self.awaited.is_chased, true) {
             for id in self.seats.ids() {
-                if self.seats[id].planning != Planning::Cued && holds_up(&self.seats[id]) {
+                if self.seats[id].planning == Planning::Ahead && holds_up(&self.seats[id]) {
                     self.seats.flush_soon(id);
                 }
             }
@@ -167,44 +174,30 @@ impl Conductor {
     }
 
     fn needs(&self, calendar: &Calendar) -> Needs {
-        let next = self.next_serial(calendar);
-        let (_, block) = calendar.locate(next);
-        let pledge = (block.pledged_at == Some(block.index))
-            .then(|| (calendar.past_pledge(next + 1) - next) as usize);
-        Needs { block, pledge }
+        let serial = self.next_serial(calendar);
+        Needs { serial, block: calendar.locate(serial).1, pledge: calendar.pledge(serial) }
     }
 
     /// Plays each plan that is in, whole. A radio without one is silent for the whole block.
     pub(super) fn play_block(&mut self, calendar: &Calendar) {
-        let (serial, needs) = (self.next_serial(calendar), self.needs(calendar));
-        let (run, layout) = calendar.locate(serial);
+        let needs = self.needs(calendar);
+        let (serial, layout) = (needs.serial, needs.block);
         let mut parts = vec![Part::Off; self.seats.roster().into()];
         for id in self.seats.ids() {
             let packed = self.take_plan(id, &needs);
             let (seat, counts) = (&mut self.seats[id], &mut self.flow.counts);
             let is_cued = seat.planning == Planning::Cued;
             let is_relay = seat.planning == Planning::Pledged;
-            let is_spare = self.spares.binary_search(&id).is_ok();
             parts[usize::from(id)] = match packed {
                 Some(Some(packed)) => {
                     counts.planned_slots += layout.slots;
-                    if is_relay {
-                        Part::Relay(packed)
-                    } else if is_spare {
-                        Part::Spare(packed)
-                    } else {
-                        Part::Rover(packed)
-                    }
+match is_relay { true => Part::Relay(packed), false => Part::Rover(packed) }
                 }
-                Some(None) if is_spare => Part::Off,
                 Some(None) => {
                     *counts.radios.of(is_relay) += RadioUse::of(&Plan::default(), &layout);
                     Part::Off
                 }
-                None if seat.is_on_air() && is_cued && !layout.kind.opens_cells() => {
-                    seat.fix = Some(self.mesh.fix(id, run));
-                    Part::Overhears
-                }
+                None if seat.is_on_air() && is_cued && is_overheard(layout.kind) => Part::Overhears,
                 None => Part::Off,
             };
         }
@@ -215,44 +208,52 @@ impl Conductor {
     /// The station's answer for the next block, if its radio has one.
     fn take_plan(&mut self, id: StationId, needs: &Needs) -> Option<Option<PackedPlan>> {
         let seat = &self.seats[id];
-        let (is_cued, is_missed) = (seat.planning == Planning::Cued, needs.lacks(seat));
+        let (is_cued, is_missed) = (seat.planning != Planning::Ahead, needs.lacks(seat));
         let had_time = (seat.joined).is_some_and(|(at, _)| self.seats.now - at > PLAN_LEAD);
         if is_missed && had_time && !is_cued {
             self.withdraw(id, Presence::Away);
         }
-        if self.clock == Clock::Real && self.seats[id].planning == Planning::Ahead {
+        if self.clock == Clock::Real && !is_cued {
             // Its time should not wait for its next frame, which may be many blocks off.
             self.seats.flush_soon(id);
         }
         let seat = &mut self.seats[id];
         let is_missed = is_missed && is_cued || seat.presence == Presence::Away;
         self.flow.counts.missed_plans += u64::from(is_missed);
-        let is_pledged = seat.planning == Planning::Pledged && needs.block.pledged_at.is_some();
-        if let Some(blocks) = needs.pledge.filter(|_| is_pledged) {
-            seat.take_pledge(blocks);
-        }
-        let plan = seat.plans.pop_front();
-        match is_pledged {
-            true => seat.pledge.pop_front().map(Some),
-            false => plan,
+        match seat.planning {
+            Planning::Pledged if needs.block.pledged_at.is_some() => {
+                let plan = seat.pledge.remove(&needs.serial);
+                (plan.is_some() || seat.is_on_air()).then_some(plan)
+            }
+            Planning::Pledged if !needs.pledge.is_empty() && !seat.plans.is_empty() => {
+                Some(seat.take_pledge(needs.pledge.clone()))
+            }
+            _ => seat.plans.pop_front(),
         }
     }
 }
 
 /// What the next block needs of the stations.
 struct Needs {
+    serial: Serial,
     block: Block,
-    /// If it begins a roll call, how many blocks that binds a relay to.
-    pledge: Option<usize>,
+    pledge: Range<Serial>,
 }
 
 impl Needs {
-    fn lacks(&self, seat: &Seat) -> bool {
-        let plans = match seat.planning {
+    /// The blocks whose plans a station must have given by its start.
+    fn of(&self, planning: Planning) -> impl Iterator<Item = Serial> + use<> {
+        let block = &self.block;
+        let count = match planning {
             Planning::Ahead => 1,
-            Planning::Pledged => self.pledge.unwrap_or(1),
-            Planning::Cued => self.block.kind.opens_cells().into(),
+            Planning::Cued => block.kind.opens_cells().into(),
+            _ if block.pledged_at.is_some() || block.kind == PhaseKind::Silence => 0,
+            Planning::Pledged => usize::MAX,
         };
-        seat.is_on_air() && seat.plans.len() < plans
+        once(self.serial).chain(self.pledge.clone()).take(count)
+    }
+
+    fn lacks(&self, seat: &Seat) -> bool {
+        seat.is_on_air() && self.of(seat.planning).nth(seat.plans.len()).is_some()
     }
 }
