@@ -21,9 +21,6 @@ pub struct Status {
     pub name: Option<String>,
     /// What it is for.
     pub role: Role,
-    /// Whether it is a relay that stands by at another's place.
-    #[serde(default)]
-    pub spare: bool,
     /// Whether it is off the air, though its radio has a clock. An alarm says why.
     #[serde(default)]
     pub silent: bool,

@@ -68,6 +68,8 @@ pub use schedule::apertures::{
     GroundPoint, LINK_BOUNDS, Site, SiteError, Standpoint, Unsuited, advised_cover_backoff,
 };
 pub use schedule::cells;
+pub use schedule::cells::upkeep::{DownRelay, Service, Stretch, Upkeep, WeakRelay};
+pub use node::understudy::Understudy;
 pub use schedule::draws::Draws;
 pub use schedule::plan::Plan;
 pub use schedule::radio_use::{FleetUse, RadioUse};

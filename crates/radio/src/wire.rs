@@ -13,8 +13,8 @@ use crate::control::Clock;
 /// The version of this protocol.
 pub const VERSION: u32 = 8;
 
-/// The limit on a message that carries no plan and no frame.
-pub const MAX_SMALL_MESSAGE: usize = 1024;
+/// The limit on a message that carries no plan and no frame. A hello lists the blocks of a run.
+pub const MAX_SMALL_MESSAGE: usize = 16 * 1024;
 
 const LENGTH_BYTES: usize = 4;
 

@@ -20,9 +20,6 @@ pub(super) fn lines(FenceReport { run, upkeep }: &FenceReport) -> Vec<(&'static 
     }
     let mut lines = vec![("fence", fence)];
     lines.extend(upkeep.down.first().map(|relay| ("mend", mend(relay))));
-    if !upkeep.spares_down.is_empty() {
-        lines.push(("spares", format!("down: {}", some_ids(&upkeep.spares_down))));
-    }
     let mut list = |label, texts: Vec<String>| {
         let more = (texts.len() > SHOWN).then(|| format!("and {} more", texts.len() - SHOWN));
         lines.extend(

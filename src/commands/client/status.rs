@@ -42,7 +42,6 @@ fn lines(status: &Status, fence: Option<FenceReport>) -> Vec<(&'static str, Stri
     let standing = match (status.role, status.recovering) {
         (Role::Rover, false) => "a rover",
         (Role::Rover, true) => "a rover, recovering: no run has granted its claim yet",
-        (Role::Relay, _) if status.spare => "a spare",
         (Role::Relay, _) => "a relay",
         _ => "retired",
     };

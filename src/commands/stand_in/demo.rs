@@ -17,7 +17,7 @@ use serde_json::json;
 use super::cluster::ProcessOptions;
 use super::console::Console;
 use super::out;
-use crate::commands::arguments::{FenceChoice, SpareChoice};
+use crate::commands::arguments::{DesignChoices, FenceChoice};
 use quiet_mesh_sim::player::Experiment;
 use quiet_mesh_testbed::ClusterSettings;
 use quiet_mesh_testbed::layout::{CHANNEL, FLEET, LOGS};
@@ -32,14 +32,14 @@ const DRIVE_M: f64 = 300.0;
 /// The demo's canyon.
 #[derive(Debug, clap::Args)]
 pub struct DemoOptions {
-    /// How many rovers the canyon has. Its fence adds about two relays for each, of which two in three are spares
+    /// How many rovers the canyon has. Its fence adds about one relay for every four
     #[arg(long, value_name = "N", default_value_t = 800, value_parser = clap::value_parser!(u16).range(20..=10_000))]
     stations: u16,
     /// The fence round it
-    #[arg(long, default_value = "sides")]
+    #[arg(long, default_value = "new")]
     fence: FenceChoice,
     #[command(flatten)]
-    spares: SpareChoice,
+    design: DesignChoices,
     /// How many censuses to run
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(Run).range(1..=1_000))]
     runs: Run,
@@ -109,10 +109,9 @@ impl DemoOptions {
             ..CanyonRecipe::new(self.stations.into())
         };
         let mut scenario = recipe.generate(self.seed)?.scenario;
-        if let Some(layout) = self.fence.layout() {
-            self.spares.apply(&mut scenario);
-            scenario.lay_fence(layout)?;
-            scenario.staff_spares()?;
+self.design.apply(&mut scenario);
+if self.fence == FenceChoice::New {
+scenario.lay_fence()?;
         }
         scenario.runs = self.runs;
         scenario.posts = generate::posts(&scenario, PostLayout::Random, POSTS, self.seed);

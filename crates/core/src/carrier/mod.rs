@@ -20,6 +20,7 @@ pub(crate) struct Progress {
     pub entries: usize,
     pub votes: usize,
     pub voted: bool,
+    pub invited: bool,
 }
 
 /// Gathers a run's entries, makes one motion of them known, and counts its votes. It lasts from run

@@ -3,6 +3,7 @@ mod clients;
 pub(crate) mod epochs;
 mod run;
 pub(crate) mod status;
+pub(crate) mod understudy;
 pub(crate) mod work;
 
 use alloc::boxed::Box;
@@ -366,6 +367,7 @@ impl Node {
             entries: progress.entries,
             votes: progress.votes,
             voted: progress.voted,
+invited: progress.invited,
             decided: self.active().is_some_and(Carrier::is_decided),
             last_run: self
                 .carrier

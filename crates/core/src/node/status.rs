@@ -53,6 +53,8 @@ pub struct NodeStatus {
     /// The input with every acknowledged change, by field. While recovering it may be behind.
     /// [`Field::reading`](crate::Field::reading) says whether a field is set.
     pub input: Vec<u64>,
+    /// Whether a listener of the fence has invited the rover in the run under way.
+    pub invited: bool,
     /// The entries known in the run under way.
     pub entries: usize,
     /// The votes known for that run's motion.
@@ -66,6 +68,11 @@ pub struct NodeStatus {
 }
 
 impl Node {
+    /// Whether a fixed station's paths to the listeners show that it has left its surveyed place.
+    pub fn has_moved(&self) -> bool {
+        (self.carrier.as_ref().and_then(|it| it.gauges())).is_some_and(|it| it.has_moved())
+    }
+
     /// The last run that the station knows a quorum to have decided.
     pub fn last_decided(&self) -> Option<Run> {
         self.account.committed

@@ -46,7 +46,7 @@ impl Work {
                 memos,
             }
         });
-        if settled.is_none() {
+        if settled.is_none() && self.fleet.is_rover(self.id) {
             self.book.rehearse(&self.fleet);
         }
         let motion = self.motion;
@@ -70,7 +70,7 @@ impl Node {
     /// What [`advance`](Self::advance) to `time` would have to work out.
     pub fn work_due(&self, time: Time) -> Option<Work> {
         let (run, slot) = (self.playing?, self.fleet.timing().guard_slot);
-        (time >= Time::At { run, slot }).then(|| self.work())
+        (time >= Time::At { run, slot } && self.fleet.is_rover(self.id)).then(|| self.work())
     }
 
     /// Spares the next [`advance`](Self::advance) that work.

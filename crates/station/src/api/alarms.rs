@@ -8,19 +8,30 @@ use quiet_mesh_radio::LinkState;
 use crate::daemon::{Duty, Shared, State, hearing};
 use crate::fleet::BY_HAND;
 
+/// Lost frames may shut a cell for fewer runs in a row.
+const RUNS_SHUT: u32 = 3;
+
 pub(super) fn of(shared: &Shared) -> Vec<String> {
     let state = shared.lock();
     let has_failed = matches!(state.link, LinkState::Down(_) | LinkState::Refused(_));
     let condemned = shared.store.condemned().map(ToString::to_string);
     let alarms = [
         has_failed.then(|| format!("the radio is {}", state.link)),
-        state.silence.map(|silence| silence.to_string()),
+        state.silence().map(|silence| silence.to_string()),
         state.doubts_fix.then(|| hearing::ALARM.to_owned()),
         (condemned.as_deref().or(state.faults.of(Duty::Save)))
             .map(|error| format!("the station cannot save, so it takes no input: {error}")),
         slow_disk(&state),
         dropped_inputs(&state),
         lone_relay(&state),
+        state.node.has_moved().then(|| {
+            "the relay's paths to the listeners show that it has moved, so none counts on it: put it \
+             back, or survey it again for a new epoch"
+                .to_owned()
+        }),
+        (state.runs_shut >= RUNS_SHUT).then(|| {
+            "the listener keeps its cell shut, since too few relays answer it to hide a rover".to_owned()
+        }),
         awaited_rovers(&state),
         (state.fence.as_ref().is_some_and(|it| it.needs_mending))
             .then(|| "relays are down: `quiet-mesh status` says which to mend first".to_owned()),

@@ -26,8 +26,7 @@ pub(super) fn of(state: &State) -> Status {
         station: identity.id(),
         name: identity.card.name.clone(),
         role: fleet.roles()[usize::from(identity.id())],
-        spare: (fleet.fence()).is_some_and(|it| it.spares().contains(identity.id())),
-        silent: state.silence.is_some(),
+        silent: state.silence().is_some(),
         epoch: fleet.epoch(),
         next_epoch: state.next.as_ref().map(|next| next_epoch(state, next)),
         last_commit: state.node.last_commit(),
@@ -66,13 +65,8 @@ fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
     let (roster, epoch) = (&next.card.roster, state.identity.fleet.epoch());
     let courier =
         (state.courier.as_ref()).filter(|it| it.has_answered(next.serial(), next.id()).is_some());
-    // An idle spare never speaks.
-    let is_idle = |id| {
-        (state.identity.fleet.fence())
-            .is_some_and(|it| it.spares().contains(id) && it.spares().work_of(id).is_none())
-    };
     let staying =
-        || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id) && !is_idle(id));
+        || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id));
     NextEpoch {
         epoch: roster.epoch,
         first_run: roster.first_run,

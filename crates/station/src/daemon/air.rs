@@ -1,4 +1,4 @@
-//! The thread that serves the radio. On a real clock it never waits for the node's lock.
+//! The thread that serves the radio. On a real clock it waits for no algorithm and no disk.
 
 use std::io::ErrorKind;
 use std::mem::{replace, take};
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token};
-use quiet_mesh_core::{Plan, Run, Slot, Time, erase_stack};
+use quiet_mesh_core::{PhaseKind, Plan, Run, Slot, Time, Understudy, erase_stack};
 use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, Radio};
 
 use super::errands::Errands;
@@ -17,7 +17,7 @@ use super::gate::{Gate, Silence, planning, within_run};
 use super::hearing::Hearing;
 use super::shared::Question;
 use super::timekeeper::{BadReading, RUNS_OF_PROOF};
-use super::{Notice, Shared, State};
+use super::{Notice, Shared, State, random_salt};
 use crate::fleet::Identity;
 
 const RADIO: Token = Token(1);
@@ -42,7 +42,10 @@ pub(super) struct Air<'a> {
     link: LinkState,
     silence: Option<Silence>,
     hearing: Hearing,
-    repeats: u32,
+    /// The last that played a run in the node's place, with the salt of its epoch's draws.
+    understudy: Option<(Understudy, u64)>,
+    /// That run, while it is on the air.
+    understudied: Option<Run>,
 }
 
 impl<'a> Air<'a> {
@@ -58,7 +61,7 @@ impl<'a> Air<'a> {
             link: LinkState::Connecting,
             silence: shared.lock().silence,
             hearing: Hearing::default(),
-            repeats: 0,
+understudy: None, understudied: None,
         }
     }
 
@@ -197,6 +200,53 @@ impl<'a> Air<'a> {
         }
     }
 
+    /// Has an understudy play the whole of any run for whose roll call the node is not ready. One that
+    /// had no reading `before` that may follow a start which has answered it.
+    fn cast(&mut self, before: Option<Time>, now: Option<Time>, salt: u64) -> Option<()> {
+        let fleet = self.shared.gate().identity().fleet.clone();
+        let on_air = now.and_then(|now| match now {
+            Time::At { run, slot } if slot < fleet.timing().guard_slot => Some((run, slot)),
+            _ => None,
+        });
+        self.understudy.take_if(|it| it.1 != salt);
+        if (self.understudied.take_if(|run| Some(*run) != on_air.map(|it| it.0))).is_some() {
+            self.understudy.iter_mut().for_each(|it| it.0.end_run());
+        }
+        let (run, slot) = on_air?;
+        if fleet.timing().block_at(slot)?.kind == PhaseKind::RollCall && before.is_some() {
+            let is_ready = move |state: &mut State| (state.salt == salt).then_some(());
+            let last = self.understudy.take().map(|it| it.0);
+            if self.errands.ask(is_ready).is_none() {
+                let new = || self.shared.lock().node.understudy(fleet, random_salt().ok()?);
+                let mut understudy = last.or_else(new)?;
+                let draws = &self.shared.gate().draws;
+                understudy.start_run((draws.salt == salt && draws.run() == run).then_some(&draws.keys)?);
+                (self.understudy, self.understudied) = (Some((understudy, salt)), Some(run));
+            }
+        }
+        self.understudy()?.advance(slot);
+        Some(())
+    }
+
+    fn understudy(&mut self) -> Option<&mut Understudy> {
+        let (understudy, salt) = self.understudied.and(self.understudy.as_mut())?;
+        (*salt == self.shared.gate().draws.salt).then_some(understudy)
+    }
+
+    /// On a fence, the plan that follows from what the station has heard of the run under way.
+    fn carriers_plan(&mut self, run: Run, block: u64) -> Option<Plan> {
+        let ((now, salt), timing) = (self.reading?, self.tuned.fleet.timing());
+        // No plan for a silence needs the node, which may be at the algorithm then.
+        let is_on_air = block < timing.blocks_per_run() && timing.block(block).frame_len > 0;
+        if timing.timetable.is_none() || now.run() != Some(run) || !is_on_air {
+            return None;
+        }
+        match self.understudy() {
+            Some(understudy) => understudy.plan(block),
+            None => (self.errands).ask(move |state| (state.salt == salt).then(|| state.plan(block))?),
+        }
+    }
+
     /// Acts on the gate, and then has any new alarm shown, and any new epoch entered.
     fn with_gate<T>(&mut self, act: impl FnOnce(&Self, &mut Gate) -> T) -> T {
         let mut gate = self.shared.gate();
@@ -257,14 +307,11 @@ impl Host for Air<'_> {
             Some(Err(earlier)) => state.weigh_step_back(earlier),
             None => state.lose_time(),
         };
-        // Until a run's end only a rover calls the algorithm, and one that is cued may be silent.
-        let is_free =
-            self.planning() == Planning::Cued || !self.tuned.fleet.is_rover(self.tuned.id());
         let is_in_mid_run = matches!(reading, Time::At { run, slot }
             if slot < self.tuned.fleet.timing().guard_slot
                 && before.is_some_and(|it| it.0.run() == Some(run)));
         match now {
-            Some(Ok(now)) if !(is_in_mid_run && is_free) => {
+            Some(Ok(now)) if !is_in_mid_run => {
                 self.errands.tell_time(now.time, follow)
             }
             _ => self.errands.tell_briefly(follow),
@@ -272,6 +319,9 @@ impl Host for Air<'_> {
         if waits {
             self.shared.wait_for_disk();
             self.catch_up_new_epoch();
+        } else if self.planning() == Planning::Pledged {
+            let now = now.and_then(Result::ok).map(|it| it.time);
+            self.cast(before.map(|it| it.0), now, salt);
         }
     }
 
@@ -345,18 +395,10 @@ impl Host for Air<'_> {
 
     fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan> {
         self.catch_up_new_epoch();
-        let is_this_run = self.reading.is_some_and(|(now, _)| now.run() == Some(run));
-        // No plan for a silence needs the node, which may be at the algorithm then.
-        let timing = self.tuned.fleet.timing();
-        let is_on_air = block < timing.blocks_per_run() && timing.block(block).frame_len > 0;
-        let cues = match self.planning() {
-            Planning::Cued if is_this_run && is_on_air => self.errands.cues(),
-            _ => None,
-        };
-        self.repeats = (cues.as_ref().filter(|it| it.block == block)).map_or(0, |it| it.repeats);
+        let carriers = self.carriers_plan(run, block);
         let plan = self.with_gate(|air, gate| {
             air.is_tuned_to(gate.identity())
-                .then(|| gate.plan(run, block, fix, cues.as_ref()))?
+                .then(|| gate.plan((run, block), fix, carriers))?
         })?;
         if let Some(hears_little) = self.hearing.plan(run, &plan) {
             let doubts_fix = hears_little && self.tuned.site.is_some();
@@ -369,22 +411,21 @@ impl Host for Air<'_> {
         Some(plan)
     }
 
-    fn repeats(&self) -> u32 {
-        self.repeats
-    }
-
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
-        let salt = self.with_gate(|_, gate| gate.may_seal(slot).then_some(gate.draws.salt))?;
-        self.errands.frame(slot).or_else(|| {
-            // Other draws may have come meanwhile, which have not planned this roll call.
-            let draws = &self.shared.gate().draws;
-            (draws.understudy.as_ref().filter(|_| draws.salt == salt))?.answer(slot)
-        })
+        self.with_gate(|_, gate| gate.may_seal(slot).then_some(()))?;
+        let len = self.tuned.fleet.timing().frame_len_at(slot);
+        let Some(understudy) = self.understudy() else {
+            return self.errands.ask(move |state| state.frame(slot));
+        };
+        let mut frame = vec![0; len];
+        understudy.frame(slot, &mut frame);
+        Some(frame)
     }
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {
         if self.shared.gate().clock.may_hear(slot) {
             self.hearing.hear();
+(self.understudy().into_iter()).for_each(|it| it.hear(slot, frame));
             self.errands.hear(slot, frame);
         }
     }

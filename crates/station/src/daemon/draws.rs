@@ -1,40 +1,36 @@
 //! One epoch's schedule at one station.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use quiet_mesh_core::{
-    Cues, Gate as CellGate, Keys, PhaseKind, Place, Plan, Planner, Run, Understudy,
-};
-use quiet_mesh_radio::{Fix, Planning};
+use quiet_mesh_core::{Keys, Place, Plan, Planner, Run};
+use quiet_mesh_radio::Fix;
 
-use super::gate::{Silence, planning};
+use super::gate::Silence;
 use crate::fleet::Identity;
 
 pub(super) struct Draws {
     pub identity: Arc<Identity>,
     /// The node that goes with these draws has the same.
     pub salt: u64,
-    /// The schedule's keys alone, moved forward with the clock.
-    keys: Keys,
-    pub understudy: Option<Understudy>,
-    planner: Planner,
+    /// Moved forward with the clock. They seal nothing, but for a fixed station's understudy.
+    pub keys: Keys,
+    /// None on a fence, where plans follow from what is heard.
+    planner: Option<Planner>,
     planned_run: Option<Run>,
-    /// The roll calls that these draws have planned, by run and block. In any other the radio may hold
-    /// the draws of another start or epoch, and a rover that counted on these would be heard.
-    roll_calls: BTreeSet<(Run, u64)>,
 }
 
 impl Draws {
     pub fn new(identity: Arc<Identity>, keys: &Keys, salt: u64) -> Self {
+        let (fleet, id) = (&identity.fleet, identity.id());
         Draws {
-            planner: planner(&identity, salt),
-            understudy: Understudy::of(&identity.fleet, identity.id(), keys, salt),
+            planner: fleet.fence().is_none().then(|| match &identity.site {
+                Some(site) => Planner::apertures(fleet.class(), id, identity.role(), site),
+                None => Planner::new(fleet.class(), id),
+            }),
+            keys: (fleet.index_of(id)).map_or_else(|| keys.without_seal(), |_| keys.clone()),
             identity,
             salt,
-            keys: keys.without_seal(),
             planned_run: None,
-            roll_calls: BTreeSet::new(),
         }
     }
 
@@ -45,72 +41,32 @@ impl Draws {
 
     pub fn advance_to(&mut self, run: Run) {
         self.keys.advance_to(run);
-        self.understudy.iter_mut().for_each(|it| it.advance_to(run));
         // A station that is silent or shut out plans no run that would replace the last one's key.
         if (self.planned_run.take_if(|it| *it < self.keys.run())).is_some() {
-            self.planner.end_run();
+            self.planner.iter_mut().for_each(Planner::end_run);
         }
-        self.roll_calls.retain(|it| it.0 >= self.keys.run());
     }
 
-    pub fn has_planned_roll_call(&self, block: u64) -> bool {
-        self.roll_calls.contains(&(self.run(), block))
-    }
-
-    pub fn plan(
-        &mut self,
-        (run, block): (Run, u64),
-        place: Option<Place>,
-        cues: Option<&Cues>,
-    ) -> Option<Plan> {
-        let (fleet, planning) = (&self.identity.fleet, planning(&self.identity));
+    pub fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan> {
+        let (place, planner) = (self.place(fix).ok(), self.planner.as_mut()?);
         if self.planned_run != Some(run) {
-            self.planner.start_run(&self.keys.schedule_key(run)?);
+            planner.start_run(&self.keys.schedule_key(run)?);
             self.planned_run = Some(run);
-            if let (Planning::Cued, Some(map), Some(place)) = (planning, fleet.fence(), place) {
-                // A cell's shape is worked out at its first use, which takes many turnarounds.
-                for listener in map.listeners_for(place) {
-                    map.speaking_range(listener, place, |_| true);
-                }
-            }
-        }
-        if fleet.timing().block(block).kind == PhaseKind::RollCall {
-            self.roll_calls.insert((run, block));
         }
         let mut plan = Plan::default();
-        self.planner.plan_cued(block, place, cues, &mut plan);
+        planner.plan(block, place, &mut plan);
         let is_awake = plan.transmit.iter().chain(&plan.listen).any(|&it| it != 0);
-        (is_awake || planning == Planning::Pledged).then_some(plan)
+        is_awake.then_some(plan)
     }
 
-    /// Why a station at `place` may not go on the air.
-    pub fn fault_of(&self, place: Result<Place, Silence>, cues: Option<&Cues>) -> Option<Silence> {
-        let is_on_ground = self.planner.is_on_ground(place.ok());
-        if let Some(map) = self.identity.fleet.fence()
-            && map.spares().contains(self.identity.id())
-        {
-            return match map.spares().work_of(self.identity.id()) {
-                Some(_) => (!is_on_ground).then_some(Silence::Moved),
-                None => Some(Silence::IdleSpare),
-            };
-        }
-        if !is_on_ground {
-            return place.err().or(match planning(&self.identity) {
-                Planning::Pledged => Some(Silence::Moved),
-                _ => Some(Silence::OffGround),
-            });
-        }
-        match cues?.gate(self.identity.fleet.fence()?, place.ok()) {
-            CellGate::Open => None,
-            CellGate::NoFix => Some(Silence::NoFix),
-            CellGate::NoRollCall => Some(Silence::NoRollCall),
-            CellGate::Contradicted => Some(Silence::Contradicted),
-            CellGate::NotServed => Some(Silence::NotServed),
-            CellGate::Moved => Some(Silence::Moved),
-        }
+    /// Why a station with this `fix` may not go on the air.
+    pub fn fault_of(&self, fix: Option<Fix>) -> Option<Silence> {
+        let place = self.place(fix);
+        (!self.planner.as_ref()?.is_on_ground(place.ok()))
+            .then(|| place.err().unwrap_or(Silence::OffGround))
     }
 
-    pub fn place(&self, fix: Option<Fix>) -> Result<Place, Silence> {
+    fn place(&self, fix: Option<Fix>) -> Result<Place, Silence> {
         match fix.ok_or(Silence::NoFix)? {
             Fix::Metres(place) => Ok(place),
             Fix::Degrees { lat, lon } => {
@@ -118,14 +74,5 @@ impl Draws {
                 origin.place(lat, lon).map_err(|_| Silence::OffGround)
             }
         }
-    }
-}
-
-fn planner(identity: &Identity, salt: u64) -> Planner {
-    let (class, id) = (identity.fleet.class(), identity.id());
-    match &identity.site {
-        _ if identity.fleet.fence().is_some() => Planner::cells(&identity.fleet, id, salt),
-        Some(site) => Planner::apertures(class, id, identity.role(), site),
-        None => Planner::new(class, id),
     }
 }

@@ -6,13 +6,13 @@ use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::{Cues, Slot, Time};
+use quiet_mesh_core::{Slot, Time};
 
 use super::worker::Worker;
 use super::{Shared, State};
 
-/// How long the radio waits for the node. Any plan that hiding rests on is asked for 2 s ahead, so
-/// this makes none of those late.
+/// How long the radio waits for the node. Plans with no fence are asked for 2 s ahead, so this makes none
+/// of those late.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 /// How soon that wait sees that the node is held up by the algorithm, and will not answer.
@@ -119,24 +119,17 @@ impl<'a> Errands<'a> {
         }
     }
 
-    /// The node's frame for `slot`, unless it has none or is stuck.
-    pub fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
-        self.ask(PATIENCE, move |state| state.frame(slot))
-    }
-
-    /// What a rover's next plan follows from, unless its node is out of step or stuck.
-    pub fn cues(&mut self) -> Option<Cues> {
-        self.ask(PATIENCE, |state| {
-            state.node.cues().filter(|_| state.in_step)
-        })
+    /// The node's answer, unless it has none or is stuck.
+    pub fn ask<T: Send + 'static>(&mut self, question: impl FnOnce(&mut State) -> Option<T> + Send + 'static) -> Option<T> {
+        self.ask_within(PATIENCE, question)
     }
 
     /// Waits until the node has done all that it was told, unless it is stuck, or `at_most` so long.
     pub fn flush(&mut self, at_most: Duration) {
-        self.ask(at_most.min(PATIENCE), |_| Some(()));
+        self.ask_within(at_most.min(PATIENCE), |_| Some(()));
     }
 
-    fn ask<T: Send + 'static>(
+    fn ask_within<T: Send + 'static>(
         &mut self,
         patience: Duration,
         question: impl FnOnce(&mut State) -> Option<T> + Send + 'static,

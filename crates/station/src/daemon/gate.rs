@@ -1,10 +1,9 @@
-//! All that decides when a station transmits. Of the node it sees only a rover's cues, without
-//! which the rover is silent, as it may be at any moment.
+//! Whether a station may transmit. With no fence it also makes the plans, and sees nothing of the node.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::{Block, Cues, PhaseKind, Plan, Run, Slot, Time};
+use quiet_mesh_core::{Block, PhaseKind, Plan, Run, Slot, Time};
 use quiet_mesh_radio::{Fix, Planning};
 
 use super::draws::Draws;
@@ -24,22 +23,8 @@ pub(crate) enum Silence {
     NoOrigin,
     #[error("the station is silent, and keeps its inputs: its fix is beyond the ground")]
     OffGround,
-    #[error("the rover is silent, and keeps its inputs: it heard no relay answer the roll call")]
-    NoRollCall,
-    #[error(
-        "the rover is silent, and keeps its inputs: the relays that it hears are not those round \
-         its fix, so the fix is wrong"
-    )]
-    Contradicted,
-    #[error(
-        "the rover is silent, and keeps its inputs: with the relays that are up, no cell hides a \
-         rover at its fix"
-    )]
-    NotServed,
-    #[error("the relay is silent: its fix is not at its surveyed place")]
-    Moved,
-    #[error("the spare is silent: no relay of the fence needs it at its place")]
-    IdleSpare,
+    #[error("the rover is silent, and keeps its inputs: no listener of the fence has invited it")]
+    NotInvited,
     #[error(
         "the station is silent, and keeps its inputs: its hiding rests on {0}, which this release \
          does not have. Provision a new epoch with a fence, and `rekey` the station"
@@ -141,16 +126,12 @@ impl Gate {
         (self.bad_reading, self.bad_fix) = (None, None);
     }
 
-    pub fn plan(
-        &mut self,
-        run: Run,
-        block: u64,
-        fix: Option<Fix>,
-        cues: Option<&Cues>,
-    ) -> Option<Plan> {
+    /// On a fence, the plan is the `carrier`'s.
+    pub fn plan(&mut self, (run, block): (Run, u64), fix: Option<Fix>, carrier: Option<Plan>) -> Option<Plan> {
         let current = self.draws.identity.clone();
         let layout =
             (self.clock.may_plan(run, block)).then(|| current.fleet.timing().block(block))?;
+        let carrier = carrier.filter(|_| self.is_in_epoch());
         let draws = match &mut self.next {
             Some(next) if run >= current.run_at_start_of(&next.identity) => {
                 (next.identity.radio_fleet() == current.radio_fleet()).then_some(next)?
@@ -158,30 +139,21 @@ impl Gate {
             _ => &mut self.draws,
         };
         let is_next = !Arc::ptr_eq(&draws.identity, &current);
-        let (place, planning) = (draws.place(fix), planning(&draws.identity));
-        if planning != Planning::Cued || layout.kind == PhaseKind::Entries && layout.in_phase == 0 {
-            self.bad_fix = draws.fault_of(place, cues);
-        }
-        // A relay that has missed the start of a roll call stays out of all that it binds to.
-        let first = layout.pledged_at.filter(|_| planning == Planning::Pledged);
-        let plays = self.clock.may_plan(run, first.unwrap_or(block))
-            && draws.identity.card.roster.lost_cover().is_none()
+        self.bad_fix = draws.fault_of(fix);
+        let plays = draws.identity.card.roster.lost_cover().is_none()
             && run >= draws.identity.first_run();
         let is_shut_out = (self.shut_out_from)
             .filter(|&first| !is_next || first > draws.identity.first_run())
             .is_some_and(|first| run >= first);
         plays.then(|| match is_shut_out {
             true => listening(&layout),
-            false => draws.plan((run, block), place.ok(), cues),
+            false => carrier.or_else(|| draws.plan(run, block, fix)),
         })?
     }
 
     /// Whether the frame for `slot` may be sealed, or must be filler.
     pub fn may_seal(&mut self, slot: Slot) -> bool {
-        let block = self.identity().fleet.timing().block_at(slot);
-        let is_own = (block.filter(|it| it.kind == PhaseKind::RollCall))
-            .is_none_or(|it| self.draws.has_planned_roll_call(it.index));
-        self.is_in_epoch() && is_own && self.clock.take_slot(slot)
+self.is_in_epoch() && self.clock.take_slot(slot)
     }
 
     pub fn silence(&self) -> Option<Silence> {
@@ -227,11 +199,7 @@ fn calendar(epoch: &Identity) -> Calendar {
 }
 
 pub(super) fn planning(identity: &Identity) -> Planning {
-    match identity
-        .fleet
-        .fence()
-        .map(|map| map.index_of(identity.id()))
-    {
+    match (identity.fleet.fence()).map(|_| identity.fleet.index_of(identity.id())) {
         None => Planning::Ahead,
         Some(Some(_)) => Planning::Pledged,
         Some(None) => Planning::Cued,

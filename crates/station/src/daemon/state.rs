@@ -5,9 +5,9 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::{
-    Courier, Event, FenceMap, Keys, Node, Pieces, Recent, Run, RunReport, Slot, StationId,
-    StoreError, Time,
+Courier, Event, Keys, Node, PhaseKind, Pieces, Plan, Recent, Run, RunReport, Slot, StationId, StoreError, Time,
 };
 use quiet_mesh_radio::LinkState;
 
@@ -36,10 +36,14 @@ pub(crate) struct State {
     pub next: Option<Arc<Identity>>,
     pub(super) former: Option<Former>,
     pub shut_out: Option<ShutOut>,
-    /// Why the station is off the air, though its radio has a clock.
-    pub silence: Option<Silence>,
+    /// The gate's.
+    pub(super) silence: Option<Silence>,
     /// Whether the last run gave it too few frames for its fix to be right.
     pub doubts_fix: bool,
+    /// Whether no listener invited the rover in the latest contests.
+    pub is_uninvited: bool,
+    /// In how many runs in a row a listener has kept its cell shut.
+    pub runs_shut: u32,
     /// Whether the node follows the radio's clock.
     pub in_step: bool,
     /// The latest run whose deadline the station has seen pass.
@@ -64,7 +68,7 @@ pub(crate) struct State {
 #[derive(Clone)]
 pub(crate) struct FenceNews {
     pub run: Run,
-    pub map: Arc<FenceMap>,
+    pub layout: Arc<Layout>,
     pub unheard: Vec<StationId>,
     /// Whether a relay has gone unheard twice in a row.
     pub needs_mending: bool,
@@ -142,6 +146,7 @@ impl State {
             shut_out: None,
             silence: None,
             doubts_fix: false,
+is_uninvited: false, runs_shut: 0,
             in_step: false,
             last_run,
             link: LinkState::Connecting,
@@ -221,14 +226,14 @@ impl State {
     }
 
     fn fence_news(&self) -> Option<FenceNews> {
-        let (map, report) = (self.identity.fleet.fence()?, self.node.status().last_run?);
+        let (layout, report) = (self.identity.fleet.fence()?, self.node.status().last_run?);
         let before = self.fence.as_ref();
         let unheard =
             (report.relays_down).filter(|_| before.is_none_or(|it| it.run < report.run))?;
         let was_unheard = |id| before.is_some_and(|it| it.unheard.binary_search(id).is_ok());
         Some(FenceNews {
             run: report.run,
-            map: map.clone(),
+            layout: layout.clone(),
             needs_mending: unheard.iter().any(was_unheard),
             unheard,
         })
@@ -245,6 +250,28 @@ impl State {
     /// The time that the fleet's class gives a save.
     pub fn save_time(&self) -> Duration {
         Duration::from_nanos(self.identity.fleet.timing().save_ns())
+    }
+
+    /// Why the station is off the air, though its radio has a clock.
+    pub fn silence(&self) -> Option<Silence> {
+        (self.silence).or(self.is_uninvited.then_some(Silence::NotInvited))
+    }
+
+    pub(super) fn plan(&mut self, index: u64) -> Option<Plan> {
+        let plan = self.node.plan(index).filter(|_| self.in_step)?;
+        let (fleet, before) = (&self.identity.fleet, (self.is_uninvited, self.runs_shut));
+        let block = fleet.timing().block(index);
+        match (fleet.index_of(self.identity.id()), block.kind, block.in_phase) {
+            (None, PhaseKind::Contest, 0) => self.is_uninvited = !self.node.status().invited,
+            (Some(own), PhaseKind::Invitations, 0) if fleet.fence()?.colour(own).is_some() => {
+                self.runs_shut = (self.runs_shut + 1) * u32::from(plan.speak.is_empty());
+            }
+            _ => {}
+        }
+        if before != (self.is_uninvited, self.runs_shut) {
+            self.tell(Notice::Changed);
+        }
+        Some(plan)
     }
 
     pub(super) fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
@@ -315,6 +342,7 @@ impl State {
         (self.former, self.keys_from, self.salt) = (former, keys_from, salt);
         (self.courier, self.announcement_error) = (courier, None);
         (self.identity, self.next) = (identity, None);
+(self.is_uninvited, self.runs_shut) = (false, 0);
         self.lose_time();
         self.tell(Notice::Changed);
         Ok(())
@@ -378,6 +406,7 @@ impl State {
             // The radio's thread renews these.
             silence: _,
             doubts_fix: _,
+is_uninvited: _, runs_shut: _,
             in_step: _,
             // No clock moves these.
             announcement_error: _,

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError, SendError};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use quiet_mesh_core::{Run, Time, Work, Worked};
 
 use super::Shared;
 
-/// How soon the wait for the algorithm sees that the station stops, or that the next run has begun.
+/// How soon the wait for the algorithm sees that the station stops.
 const PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -19,8 +19,6 @@ pub(super) struct Worker {
     run: AtomicU64,
     /// The run that a rover is in while it waits for its algorithm.
     waits_in: Mutex<Option<Run>>,
-    /// Lives as long as the last work does.
-    last_work: Mutex<Weak<()>>,
 }
 
 impl Worker {
@@ -41,33 +39,18 @@ impl Worker {
 
     /// Does the `work` that is due `now` on a thread that a station which stops leaves behind. Old keys are erased
     /// meanwhile. If the system has no thread to give, it is done on this one.
-    ///
-    /// A relay or a spare waits only until the next run or epoch begins. Spares transmit as the roll
-    /// call tells them, so the air would otherwise show that the algorithm was slow. A parked rover must
-    /// wait on, so its [`Understudy`](quiet_mesh_core::Understudy) answers the roll call.
     pub fn work_out(&self, shared: &Shared, work: Work, now: Time) -> Option<Worked> {
-        let forgone = work.forgone();
-        let mut last_work = self
-            .last_work
-            .lock()
-            .expect("only one thread waits for work");
-        if forgone.is_some() && last_work.strong_count() > 0 {
-            return forgone;
-        }
-        let life = Arc::new(());
-        *last_work = Arc::downgrade(&life);
         let (give, given) = mpsc::sync_channel::<Work>(1);
         let (reply, answer) = mpsc::sync_channel(1);
         let thread = thread::Builder::new().name("algorithm".into());
         drop(thread.spawn(move || {
             let worked = given.recv().map(Work::run);
-            drop(life);
             worked.map(|it| drop(reply.send(it)))
         }));
         if let Err(SendError(work)) = give.send(work) {
             return Some(work.run());
         }
-        *self.waits_in() = now.run().filter(|_| forgone.is_none());
+        *self.waits_in() = now.run();
         while !shared.is_stopping() {
             match answer.recv_timeout(PAUSE) {
                 Err(RecvTimeoutError::Timeout) => {}
@@ -76,18 +59,12 @@ impl Worker {
                     return Some(answer.expect("the algorithm's panics are contained"));
                 }
             }
-            let has_epoch_ended = shared.update(|state| {
+            shared.update(|state| {
                 let gate = shared.gate();
-                let is_in_epoch = gate.draws.salt == state.salt;
-                if is_in_epoch {
+                if gate.draws.salt == state.salt {
                     state.erase_keys_before(gate.clock.sure_run().min(gate.draws.run()));
                 }
-                !state.clock_waits && (!is_in_epoch || gate.begun_epoch().is_some())
             });
-            let has_run_begun = Some(self.run.load(Ordering::Relaxed)) > now.run();
-            if forgone.is_some() && (has_run_begun || has_epoch_ended) {
-                return forgone;
-            }
         }
         None
     }

@@ -291,16 +291,11 @@ fn awaiting(block: &Block, delivery: usize, awaited: &[u32]) -> impl Iterator<It
     listeners.filter(move |&id| awaited[usize::from(id)] as usize == delivery)
 }
 
-/// Whether rovers may listen in it, and are not asked for their plans.
-pub(crate) fn is_overheard(kind: PhaseKind) -> bool {
-    !kind.opens_cells()
-}
-
 /// Tells a station that it has come to `block`.
 fn enter(id: StationId, block: &Block, seats: &mut Seats) {
     seats.tell(id, block.start());
     let (run, kind) = (block.run, block.layout.kind);
-    if seats[id].planning == Planning::Cued && is_overheard(kind) {
+    if seats[id].planning == Planning::Cued && kind.is_for_rovers() {
         let block = block.layout.index;
         seats.send(id, &ToStation::Overhear { run, block });
     }

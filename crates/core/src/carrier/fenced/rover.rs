@@ -129,6 +129,7 @@ impl Rover {
             Stage::Notice => self.cells.is_empty(),
             _ => false,
         };
+        debug_assert!(!listens || block.stage.is_for_rovers());
         vec![if listens { Act::Listen } else { Act::Sleep }; block.slots]
     }
 
@@ -278,6 +279,11 @@ impl Rover {
     /// Whether a quorum has voted for the motion that it holds.
     pub fn is_decided(&self) -> bool {
         self.is_decided && self.spread.motion().is_some()
+    }
+
+    /// Whether any listener has invited it to enter.
+    pub fn is_invited(&self) -> bool {
+        !self.cells.is_empty()
     }
 
     /// Whether a listener has seated another start under its number.

@@ -389,7 +389,8 @@ impl Carrier for Fenced {
             Some(Player::Relay(it)) => it.votes().rows().len(),
             _ => progress.voted.into(),
         };
-        Progress { votes, ..progress }
+        let invited = matches!(self.player(), Some(Player::Rover(it)) if it.is_invited());
+Progress { votes, invited, ..progress }
     }
 
     fn plan(&self, block: u64) -> Option<Plan> {

@@ -12,6 +12,7 @@ mod guest;
 mod law;
 mod layout;
 mod roll_call;
+pub(crate) mod upkeep;
 mod timetable;
 mod waves;
 

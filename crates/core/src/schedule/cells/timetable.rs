@@ -243,6 +243,12 @@ impl Stage {
         matches!(self, Stage::Contest | Stage::Parcels | Stage::Poll)
     }
 
+    /// Whether rovers may listen in it.
+    pub fn is_for_rovers(self) -> bool {
+        use Stage::{Decision, Delivery, Echoes, Invitations, Notice, Spread};
+        matches!(self, Invitations | Echoes | Spread | Decision | Delivery | Notice)
+    }
+
     pub(crate) fn is_inward(self) -> bool {
         matches!(self, Stage::Reports | Stage::Gather | Stage::Count)
     }

@@ -144,7 +144,7 @@ impl Handlers {
         let unknown = || Cause::NoRunYet.because("no run has brought word of the fence yet");
         let news = state.fence.clone().ok_or_else(unknown)?;
         drop(state);
-        let (run, upkeep) = (news.run, news.map.upkeep(&news.unheard));
+        let (run, upkeep) = (news.run, news.layout.upkeep(&news.unheard));
         Ok(Response::json(&FenceReport { run, upkeep }))
     }
 

@@ -11,7 +11,6 @@ use quiet_mesh_radio::wire::{PackedPlan, ToStation, WireError};
 
 use super::{Conductor, Phase};
 use crate::channel::calendar::{Calendar, Serial};
-use crate::channel::flow::is_overheard;
 use crate::channel::pace::PLAN_LEAD;
 use crate::channel::resolver::Part;
 use crate::channel::seats::{Owed, Presence, Seat};
@@ -193,12 +192,12 @@ impl Conductor {
                     counts.planned_slots += layout.slots;
 match is_relay { true => Part::Relay(packed), false => Part::Rover(packed) }
                 }
-                Some(None) => {
+None if !seat.is_on_air() || needs.of(seat.planning).next().is_some() => Part::Off,
+None if is_cued && layout.kind.is_for_rovers() => Part::Overhears,
+_ => {
                     *counts.radios.of(is_relay) += RadioUse::of(&Plan::default(), &layout);
                     Part::Off
                 }
-                None if seat.is_on_air() && is_cued && is_overheard(layout.kind) => Part::Overhears,
-                None => Part::Off,
             };
         }
         self.offer(serial, parts, calendar);
@@ -222,8 +221,7 @@ match is_relay { true => Part::Relay(packed), false => Part::Rover(packed) }
         self.flow.counts.missed_plans += u64::from(is_missed);
         match seat.planning {
             Planning::Pledged if needs.block.pledged_at.is_some() => {
-                let plan = seat.pledge.remove(&needs.serial);
-                (plan.is_some() || seat.is_on_air()).then_some(plan)
+seat.pledge.remove(&needs.serial).map(Some)
             }
             Planning::Pledged if !needs.pledge.is_empty() && !seat.plans.is_empty() => {
                 Some(seat.take_pledge(needs.pledge.clone()))

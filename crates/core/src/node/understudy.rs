@@ -1,0 +1,64 @@
+//! Plays a fixed station's part while its node cannot.
+//!
+//! A parked rover waits for its algorithm, whose time depends on the inputs, and a new epoch waits for
+//! the disk. The air must show neither.
+
+use alloc::boxed::Box;
+use alloc::sync::Arc;
+
+use super::Node;
+use crate::carrier::{Carrier, carrier_of};
+use crate::{Fleet, Keys, Plan, Slot};
+
+/// A station's carrier with no account, so it neither enters nor votes.
+pub struct Understudy {
+    fleet: Arc<Fleet>,
+    carrier: Box<dyn Carrier>,
+    salt: u64,
+}
+
+impl Node {
+    /// This station's in the epoch of `fleet`. The `salt` must be fresh, or it might lock a second draft.
+    pub fn understudy(&self, fleet: Arc<Fleet>, salt: u64) -> Option<Understudy> {
+        let mut carrier = carrier_of(&fleet, self.id, salt)?;
+        if let Some(gauges) = self.carrier.as_ref().and_then(|it| it.gauges())
+            && self.fleet.fence()?.fence() == fleet.fence()?.fence()
+        {
+            carrier.hold_gauges(gauges.clone());
+        }
+        Some(Understudy { fleet, carrier, salt })
+    }
+}
+
+impl Understudy {
+    /// Begins the run that `keys` are at, in which the station has transmitted nothing.
+    pub fn start_run(&mut self, keys: &Keys) {
+        self.carrier.start_run(keys, false);
+    }
+
+    /// A block of that run begins at `slot`, before its guard slot.
+    pub fn advance(&mut self, slot: Slot) {
+        self.carrier.advance(slot);
+    }
+
+    /// Erases that run's keys.
+    pub fn end_run(&mut self) {
+        self.carrier.end_run();
+    }
+
+    /// As [`Node::plan`].
+    pub fn plan(&self, block: u64) -> Option<Plan> {
+        let slots = self.fleet.timing().block(block).slots;
+        Some(self.carrier.plan(block)?.padded(slots))
+    }
+
+    /// As [`Node::frame`].
+    pub fn frame(&self, slot: Slot, frame: &mut [u8]) {
+        self.carrier.frame(slot, self.salt, frame);
+    }
+
+    /// As [`Node::hear`].
+    pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        self.carrier.hear(slot, frame);
+    }
+}
