@@ -115,6 +115,7 @@ impl Round {
 
     pub fn progress(&self) -> Progress {
         Progress {
+            invited: false,
             entries: self.table.len(),
             votes: self.ballots.leader().map_or(0, |ballot| ballot.votes),
             voted: self.endorsed.is_some(),
