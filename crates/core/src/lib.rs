@@ -40,10 +40,10 @@ pub use book::order_id::OrderId;
 pub use carrier::fenced;
 pub use carrier::report::{RunReport, Stall};
 pub use chain::quorum_of;
-pub use crypto::square::Square;
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, erasing_stack, insecure_secret};
 pub use crypto::seal::Seal;
+pub use crypto::square::Square;
 pub use fleet::calendar::Calendar;
 pub use fleet::class::{Class, FenceShape, RadioRate, ScheduleKind};
 pub use fleet::commons::{Commons, Shared};
@@ -57,6 +57,7 @@ pub use fleet::{Fleet, FleetError, ROVER_SPEED_M_S};
 pub use node::air::Measured;
 pub use node::epochs::{Recent, taken_back_from};
 pub use node::status::{Event, NodeStatus};
+pub use node::understudy::Understudy;
 pub use node::work::{Work, Worked};
 pub use node::{Boot, Node};
 pub use rekey::{
@@ -69,7 +70,6 @@ pub use schedule::apertures::{
 };
 pub use schedule::cells;
 pub use schedule::cells::upkeep::{DownRelay, Service, Stretch, Upkeep, WeakRelay};
-pub use node::understudy::Understudy;
 pub use schedule::draws::Draws;
 pub use schedule::plan::Plan;
 pub use schedule::radio_use::{FleetUse, RadioUse};

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-const FROM_THE_BOTTOM: &str =
-    "basics wire algorithms chain fence fleet crypto schedule rekey book storage carrier account node";
+const FROM_THE_BOTTOM: &str = "basics wire algorithms chain fence fleet crypto schedule rekey book storage carrier account node";
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
     (text.split(|it: char| !it.is_alphanumeric() && it != '_')).filter(|it| !it.is_empty())

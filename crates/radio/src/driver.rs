@@ -196,7 +196,7 @@ impl Session {
                 }
                 ToStation::AskPlan { run, block, place } => {
                     let plan = host.plan(run, block, Some(Fix::Metres(place)));
-wire::encode(&FromStation::Plan(plan.map(Into::into)), output);
+                    wire::encode(&FromStation::Plan(plan.map(Into::into)), output);
                 }
                 ToStation::Overhear { block, .. }
                     if block >= self.hello.fleet.timing.blocks_per_run() =>
@@ -205,7 +205,9 @@ wire::encode(&FromStation::Plan(plan.map(Into::into)), output);
                         "a block past the end of the run",
                     )));
                 }
-                ToStation::Overhear { run, block } => self.overhear(block, host.plan(run, block, None)),
+                ToStation::Overhear { run, block } => {
+                    self.overhear(block, host.plan(run, block, None))
+                }
                 ToStation::Missed => {
                     self.heard.clear();
                     host.lose_time();

@@ -109,9 +109,9 @@ impl DemoOptions {
             ..CanyonRecipe::new(self.stations.into())
         };
         let mut scenario = recipe.generate(self.seed)?.scenario;
-self.design.apply(&mut scenario);
-if self.fence == FenceChoice::New {
-scenario.lay_fence()?;
+        self.design.apply(&mut scenario);
+        if self.fence == FenceChoice::New {
+            scenario.lay_fence()?;
         }
         scenario.runs = self.runs;
         scenario.posts = generate::posts(&scenario, PostLayout::Random, POSTS, self.seed);

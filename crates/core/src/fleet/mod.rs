@@ -19,8 +19,8 @@ use alloc::vec::Vec;
 use self::powers::Powers;
 use crate::algorithms::Needs;
 use crate::cells::{Layout, Timetable};
-use crate::fence::Index;
 use crate::chain::{Epoch, quorum_of};
+use crate::fence::Index;
 use crate::{
     Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, ScheduleKind, StationId, Timing,
 };
@@ -273,8 +273,6 @@ fn indices(layout: &Layout, roles: &[Role]) -> Result<Vec<Option<Index>>, FleetE
         None => Ok(indices),
     }
 }
-
-
 
 pub(crate) fn hash(value: &impl serde::Serialize) -> [u8; 32] {
     blake3::hash(&postcard::to_allocvec(value).expect("plain data")).into()

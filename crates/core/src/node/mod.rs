@@ -367,7 +367,7 @@ impl Node {
             entries: progress.entries,
             votes: progress.votes,
             voted: progress.voted,
-invited: progress.invited,
+            invited: progress.invited,
             decided: self.active().is_some_and(Carrier::is_decided),
             last_run: self
                 .carrier

@@ -26,7 +26,11 @@ impl Node {
         {
             carrier.hold_gauges(gauges.clone());
         }
-        Some(Understudy { fleet, carrier, salt })
+        Some(Understudy {
+            fleet,
+            carrier,
+            salt,
+        })
     }
 }
 

@@ -65,8 +65,7 @@ fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
     let (roster, epoch) = (&next.card.roster, state.identity.fleet.epoch());
     let courier =
         (state.courier.as_ref()).filter(|it| it.has_answered(next.serial(), next.id()).is_some());
-    let staying =
-        || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id));
+    let staying = || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id));
     NextEpoch {
         epoch: roster.epoch,
         first_run: roster.first_run,

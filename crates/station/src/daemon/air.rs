@@ -61,7 +61,8 @@ impl<'a> Air<'a> {
             link: LinkState::Connecting,
             silence: shared.lock().silence,
             hearing: Hearing::default(),
-understudy: None, understudied: None,
+            understudy: None,
+            understudied: None,
         }
     }
 
@@ -209,7 +210,11 @@ understudy: None, understudied: None,
             _ => None,
         });
         self.understudy.take_if(|it| it.1 != salt);
-        if (self.understudied.take_if(|run| Some(*run) != on_air.map(|it| it.0))).is_some() {
+        if (self
+            .understudied
+            .take_if(|run| Some(*run) != on_air.map(|it| it.0)))
+        .is_some()
+        {
             self.understudy.iter_mut().for_each(|it| it.0.end_run());
         }
         let (run, slot) = on_air?;
@@ -217,10 +222,16 @@ understudy: None, understudied: None,
             let is_ready = move |state: &mut State| (state.salt == salt).then_some(());
             let last = self.understudy.take().map(|it| it.0);
             if self.errands.ask(is_ready).is_none() {
-                let new = || self.shared.lock().node.understudy(fleet, random_salt().ok()?);
+                let new = || {
+                    self.shared
+                        .lock()
+                        .node
+                        .understudy(fleet, random_salt().ok()?)
+                };
                 let mut understudy = last.or_else(new)?;
                 let draws = &self.shared.gate().draws;
-                understudy.start_run((draws.salt == salt && draws.run() == run).then_some(&draws.keys)?);
+                understudy
+                    .start_run((draws.salt == salt && draws.run() == run).then_some(&draws.keys)?);
                 (self.understudy, self.understudied) = (Some((understudy, salt)), Some(run));
             }
         }
@@ -243,7 +254,9 @@ understudy: None, understudied: None,
         }
         match self.understudy() {
             Some(understudy) => understudy.plan(block),
-            None => (self.errands).ask(move |state| (state.salt == salt).then(|| state.plan(block))?),
+            None => {
+                (self.errands).ask(move |state| (state.salt == salt).then(|| state.plan(block))?)
+            }
         }
     }
 
@@ -311,9 +324,7 @@ impl Host for Air<'_> {
             if slot < self.tuned.fleet.timing().guard_slot
                 && before.is_some_and(|it| it.0.run() == Some(run)));
         match now {
-            Some(Ok(now)) if !is_in_mid_run => {
-                self.errands.tell_time(now.time, follow)
-            }
+            Some(Ok(now)) if !is_in_mid_run => self.errands.tell_time(now.time, follow),
             _ => self.errands.tell_briefly(follow),
         }
         if waits {
@@ -425,7 +436,7 @@ impl Host for Air<'_> {
     fn hear(&mut self, slot: Slot, frame: &[u8]) {
         if self.shared.gate().clock.may_hear(slot) {
             self.hearing.hear();
-(self.understudy().into_iter()).for_each(|it| it.hear(slot, frame));
+            (self.understudy().into_iter()).for_each(|it| it.hear(slot, frame));
             self.errands.hear(slot, frame);
         }
     }

@@ -120,7 +120,10 @@ impl<'a> Errands<'a> {
     }
 
     /// The node's answer, unless it has none or is stuck.
-    pub fn ask<T: Send + 'static>(&mut self, question: impl FnOnce(&mut State) -> Option<T> + Send + 'static) -> Option<T> {
+    pub fn ask<T: Send + 'static>(
+        &mut self,
+        question: impl FnOnce(&mut State) -> Option<T> + Send + 'static,
+    ) -> Option<T> {
         self.ask_within(PATIENCE, question)
     }
 

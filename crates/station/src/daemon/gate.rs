@@ -127,7 +127,12 @@ impl Gate {
     }
 
     /// On a fence, the plan is the `carrier`'s.
-    pub fn plan(&mut self, (run, block): (Run, u64), fix: Option<Fix>, carrier: Option<Plan>) -> Option<Plan> {
+    pub fn plan(
+        &mut self,
+        (run, block): (Run, u64),
+        fix: Option<Fix>,
+        carrier: Option<Plan>,
+    ) -> Option<Plan> {
         let current = self.draws.identity.clone();
         let layout =
             (self.clock.may_plan(run, block)).then(|| current.fleet.timing().block(block))?;
@@ -140,8 +145,8 @@ impl Gate {
         };
         let is_next = !Arc::ptr_eq(&draws.identity, &current);
         self.bad_fix = draws.fault_of(fix);
-        let plays = draws.identity.card.roster.lost_cover().is_none()
-            && run >= draws.identity.first_run();
+        let plays =
+            draws.identity.card.roster.lost_cover().is_none() && run >= draws.identity.first_run();
         let is_shut_out = (self.shut_out_from)
             .filter(|&first| !is_next || first > draws.identity.first_run())
             .is_some_and(|first| run >= first);
@@ -153,7 +158,7 @@ impl Gate {
 
     /// Whether the frame for `slot` may be sealed, or must be filler.
     pub fn may_seal(&mut self, slot: Slot) -> bool {
-self.is_in_epoch() && self.clock.take_slot(slot)
+        self.is_in_epoch() && self.clock.take_slot(slot)
     }
 
     pub fn silence(&self) -> Option<Silence> {

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::{
-Courier, Event, Keys, Node, PhaseKind, Pieces, Plan, Recent, Run, RunReport, Slot, StationId, StoreError, Time,
+    Courier, Event, Keys, Node, PhaseKind, Pieces, Plan, Recent, Run, RunReport, Slot, StationId,
+    StoreError, Time,
 };
 use quiet_mesh_radio::LinkState;
 
@@ -146,7 +147,8 @@ impl State {
             shut_out: None,
             silence: None,
             doubts_fix: false,
-is_uninvited: false, runs_shut: 0,
+            is_uninvited: false,
+            runs_shut: 0,
             in_step: false,
             last_run,
             link: LinkState::Connecting,
@@ -261,7 +263,11 @@ is_uninvited: false, runs_shut: 0,
         let plan = self.node.plan(index).filter(|_| self.in_step)?;
         let (fleet, before) = (&self.identity.fleet, (self.is_uninvited, self.runs_shut));
         let block = fleet.timing().block(index);
-        match (fleet.index_of(self.identity.id()), block.kind, block.in_phase) {
+        match (
+            fleet.index_of(self.identity.id()),
+            block.kind,
+            block.in_phase,
+        ) {
             (None, PhaseKind::Contest, 0) => self.is_uninvited = !self.node.status().invited,
             (Some(own), PhaseKind::Invitations, 0) if fleet.fence()?.colour(own).is_some() => {
                 self.runs_shut = (self.runs_shut + 1) * u32::from(plan.speak.is_empty());
@@ -342,7 +348,7 @@ is_uninvited: false, runs_shut: 0,
         (self.former, self.keys_from, self.salt) = (former, keys_from, salt);
         (self.courier, self.announcement_error) = (courier, None);
         (self.identity, self.next) = (identity, None);
-(self.is_uninvited, self.runs_shut) = (false, 0);
+        (self.is_uninvited, self.runs_shut) = (false, 0);
         self.lose_time();
         self.tell(Notice::Changed);
         Ok(())
@@ -406,7 +412,8 @@ is_uninvited: false, runs_shut: 0,
             // The radio's thread renews these.
             silence: _,
             doubts_fix: _,
-is_uninvited: _, runs_shut: _,
+            is_uninvited: _,
+            runs_shut: _,
             in_step: _,
             // No clock moves these.
             announcement_error: _,

@@ -103,8 +103,13 @@ impl Calendar {
     pub fn after_pledge(&self, time: Time) -> Time {
         let serial = self.serial(time);
         let earlier = serial - serial % self.0.blocks_per_run()..serial;
-        let pledges = earlier.map(|it| self.pledge(it)).filter(|it| !it.is_empty());
-        self.later(time, pledges.fold(serial, |end, it| end.max(it.end)) - serial)
+        let pledges = earlier
+            .map(|it| self.pledge(it))
+            .filter(|it| !it.is_empty());
+        self.later(
+            time,
+            pledges.fold(serial, |end, it| end.max(it.end)) - serial,
+        )
     }
 
     /// The time that a run leaves stations to save their outcomes.

@@ -19,7 +19,7 @@ impl Territory {
     pub fn new(config: &Config) -> Self {
         let mut stations = Vec::from_iter(config.mesh.stations.iter().copied().enumerate());
         let mut of_station = vec![0; stations.len()];
-divide(&mut stations, 0..config.shards.len(), &mut of_station);
+        divide(&mut stations, 0..config.shards.len(), &mut of_station);
         let nearest = |post: &Place| {
             let distance = |it: &&(usize, Place)| it.1.distance(*post).to_bits();
             let nearest = stations.iter().min_by_key(distance);
@@ -50,7 +50,7 @@ fn divide(stations: &mut [(usize, Place)], shards: Range<usize>, of_station: &mu
     let axis = if extent(x) >= extent(y) { x } else { y };
     stations.sort_by(|a, b| axis(&a.1).total_cmp(&axis(&b.1)));
     let half = shards.len() / 2;
-let (first, second) = stations.split_at_mut(stations.len() * half / shards.len());
+    let (first, second) = stations.split_at_mut(stations.len() * half / shards.len());
     divide(first, shards.start..shards.start + half, of_station);
     divide(second, shards.start + half..shards.end, of_station);
 }

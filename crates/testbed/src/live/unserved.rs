@@ -11,7 +11,7 @@ const TILES_PER_RANGE: f64 = 8.0;
 pub(super) fn corners(scenario: &Scenario, fence: &Layout, upkeep: &Upkeep) -> Vec<Place> {
     let down = upkeep.down.iter().map(|it| it.station);
     let unheard: Vec<StationId> = down.chain(upkeep.cut_off.iter().copied()).collect();
-let service = fence.service(&unheard);
+    let service = fence.service(&unheard);
     let side_m = scenario.range_m / TILES_PER_RANGE;
     let square = |Place { x_m, y_m }| {
         [(-0.5, -0.5), (0.5, -0.5), (0.5, 0.5), (-0.5, 0.5)].map(|(x, y)| Place {
@@ -19,6 +19,9 @@ let service = fence.service(&unheard);
             y_m: y_m + y * side_m,
         })
     };
-    let lost = scenario.floor_tiles(side_m).into_iter().filter(|&it| service.is_lost(it));
+    let lost = scenario
+        .floor_tiles(side_m)
+        .into_iter()
+        .filter(|&it| service.is_lost(it));
     lost.flat_map(square).collect()
 }

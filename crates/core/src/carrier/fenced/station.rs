@@ -390,7 +390,11 @@ impl Carrier for Fenced {
             _ => progress.voted.into(),
         };
         let invited = matches!(self.player(), Some(Player::Rover(it)) if it.is_invited());
-Progress { votes, invited, ..progress }
+        Progress {
+            votes,
+            invited,
+            ..progress
+        }
     }
 
     fn plan(&self, block: u64) -> Option<Plan> {

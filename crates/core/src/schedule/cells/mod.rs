@@ -12,8 +12,8 @@ mod guest;
 mod law;
 mod layout;
 mod roll_call;
-pub(crate) mod upkeep;
 mod timetable;
+pub(crate) mod upkeep;
 mod waves;
 
 pub use dice::{CellDraws, Dice, KeyedDice, Thrower};

@@ -246,7 +246,10 @@ impl Stage {
     /// Whether rovers may listen in it.
     pub fn is_for_rovers(self) -> bool {
         use Stage::{Decision, Delivery, Echoes, Invitations, Notice, Spread};
-        matches!(self, Invitations | Echoes | Spread | Decision | Delivery | Notice)
+        matches!(
+            self,
+            Invitations | Echoes | Spread | Decision | Delivery | Notice
+        )
     }
 
     pub(crate) fn is_inward(self) -> bool {

@@ -113,7 +113,9 @@ impl Layout {
 
         let worth = |relay: Index| {
             let rejoins = self.reach(relay, self.reach_m(), is_cut_off).count() - 1;
-            let relieved = weak.iter().find(|it| self.apart_m(relay, it.1) <= self.reach_m());
+            let relieved = weak
+                .iter()
+                .find(|it| self.apart_m(relay, it.1) <= self.reach_m());
             let regained = service.regained(relay, &lost);
             (Reverse((rejoins, regained, relieved.map(|it| it.0))), relay)
         };
@@ -261,8 +263,10 @@ impl Service<'_> {
     /// How many of the `lost` points would be served if `relay` were mended.
     fn regained(&self, relay: Index, lost: &[(Index, Place)]) -> usize {
         let is_up = |it: Index| it == relay || self.is_up[usize::from(it)];
-        let helped = (self.cells.iter()).filter(|it| *it.0 == relay || it.1.0.roll().contains(&relay));
-        let discs = helped.map(|(&it, (cell, _))| (self.layout.place_of(it), invitation_m(it, cell, is_up)));
+        let helped =
+            (self.cells.iter()).filter(|it| *it.0 == relay || it.1.0.roll().contains(&relay));
+        let discs = helped
+            .map(|(&it, (cell, _))| (self.layout.place_of(it), invitation_m(it, cell, is_up)));
         let discs = Vec::from_iter(discs);
         let is_served = |at: Place| discs.iter().any(|it| it.0.distance(at) < it.1);
         lost.iter().filter(|it| is_served(it.1)).count()

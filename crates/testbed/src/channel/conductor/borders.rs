@@ -90,7 +90,10 @@ impl Conductor {
                 reaches[usize::from(id)] = set;
             }
             let pledge = &self.seats[id].pledge;
-            let ranges = pledge.values().filter(|_| pledges).map(PackedPlan::longest_range);
+            let ranges = pledge
+                .values()
+                .filter(|_| pledges)
+                .map(PackedPlan::longest_range);
             for shard in each(ranges.max().map_or(0, |range| reached(id, range))) {
                 offers[shard].pledges.push((id, pledge.clone()));
             }

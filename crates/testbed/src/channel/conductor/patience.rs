@@ -105,7 +105,8 @@ impl Conductor {
 
     fn look_at(&mut self, id: StationId, waited: Duration, stalled: Duration) {
         self.seats[id].looked_at = Some(self.seats.now);
-        let is_on_paced_fence = self.pace.air().is_some() && self.seats[id].planning != Planning::Ahead;
+        let is_on_paced_fence =
+            self.pace.air().is_some() && self.seats[id].planning != Planning::Ahead;
         let presence = match process::activity(self.seats[id].pid) {
             Activity::Stopped => Presence::Frozen,
             Activity::Unknown if waited.min(stalled) > self.patience => Presence::Away,

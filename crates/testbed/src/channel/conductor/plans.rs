@@ -89,7 +89,11 @@ impl Conductor {
         }
         if planning == Planning::Ahead {
             self.ask_ahead(id, first, calendar);
-        } else if first == needs.serial && self.awaited.is_cued && needs.lacks(seat) && self.flow.is_through(id) {
+        } else if first == needs.serial
+            && self.awaited.is_cued
+            && needs.lacks(seat)
+            && self.flow.is_through(id)
+        {
             self.seats.tell(id, self.time);
             (needs.of(planning)).for_each(|serial| self.ask_plan(id, serial, calendar));
             self.seats[id].unasked = first + 1;
@@ -174,7 +178,11 @@ impl Conductor {
 
     fn needs(&self, calendar: &Calendar) -> Needs {
         let serial = self.next_serial(calendar);
-        Needs { serial, block: calendar.locate(serial).1, pledge: calendar.pledge(serial) }
+        Needs {
+            serial,
+            block: calendar.locate(serial).1,
+            pledge: calendar.pledge(serial),
+        }
     }
 
     /// Plays each plan that is in, whole. A radio without one is silent for the whole block.
@@ -190,11 +198,14 @@ impl Conductor {
             parts[usize::from(id)] = match packed {
                 Some(Some(packed)) => {
                     counts.planned_slots += layout.slots;
-match is_relay { true => Part::Relay(packed), false => Part::Rover(packed) }
+                    match is_relay {
+                        true => Part::Relay(packed),
+                        false => Part::Rover(packed),
+                    }
                 }
-None if !seat.is_on_air() || needs.of(seat.planning).next().is_some() => Part::Off,
-None if is_cued && layout.kind.is_for_rovers() => Part::Overhears,
-_ => {
+                None if !seat.is_on_air() || needs.of(seat.planning).next().is_some() => Part::Off,
+                None if is_cued && layout.kind.is_for_rovers() => Part::Overhears,
+                _ => {
                     *counts.radios.of(is_relay) += RadioUse::of(&Plan::default(), &layout);
                     Part::Off
                 }
@@ -221,7 +232,7 @@ _ => {
         self.flow.counts.missed_plans += u64::from(is_missed);
         match seat.planning {
             Planning::Pledged if needs.block.pledged_at.is_some() => {
-seat.pledge.remove(&needs.serial).map(Some)
+                seat.pledge.remove(&needs.serial).map(Some)
             }
             Planning::Pledged if !needs.pledge.is_empty() && !seat.plans.is_empty() => {
                 Some(seat.take_pledge(needs.pledge.clone()))
