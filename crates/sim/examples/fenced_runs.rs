@@ -129,7 +129,7 @@ fn main() {
             let (flood_m, rockfall_m) = (setting("flood", 0.0), setting("rockfall", 0.0));
             for station in 0..fixed + rovers {
                 let is_struck = fence.stations.get(station).is_some_and(|it| {
-                    let along_m = (it.place().x_m - struck.x_m).abs();
+                    let along_m = it.place().distance(struck);
                     2.0 * along_m < rockfall_m || 2.0 * along_m < flood_m && it.colour.is_some()
                 });
                 let is_root = station < fixed && site.layout.rank(station as u16) == 0;
@@ -142,6 +142,48 @@ fn main() {
                 }
             }
             let played = play(&site, &trial);
+            if setting("each", false) {
+                let up = |it: usize| !trial.deaths.iter().any(|d| d.0 == it);
+                let mut seen = vec![
+                    (0..fixed)
+                        .filter(|&it| up(it))
+                        .min_by_key(|&it| site.layout.rank(it as u16))
+                        .unwrap(),
+                ];
+                let mut n = 0;
+                while n < seen.len() {
+                    for o in 0..fixed {
+                        if up(o)
+                            && !seen.contains(&o)
+                            && fence.path_m(o as u16, seen[n] as u16) <= 1500.0
+                        {
+                            seen.push(o)
+                        }
+                    }
+                    n += 1;
+                }
+                let ups = (0..fixed).filter(|&it| up(it)).count();
+                let m = played.live.iter().find_map(|&it| played.motion(it));
+                if played.counted() + 8 < played.invited.len() {
+                    println!(
+                        "seed {seed} x {:.0} joined {}/{ups} invited {} members {} holders {} counted {}",
+                        struck.x_m,
+                        seen.len(),
+                        played.invited.len(),
+                        played
+                            .live
+                            .iter()
+                            .filter(|&&it| m.is_some_and(|m| is_member(m, it)))
+                            .count(),
+                        played
+                            .live
+                            .iter()
+                            .filter(|&&it| played.motion(it).is_some())
+                            .count(),
+                        played.counted()
+                    );
+                }
+            }
             let motion = played.live.iter().find_map(|&it| played.motion(it));
             let drafted = played
                 .live

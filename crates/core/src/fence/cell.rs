@@ -195,6 +195,7 @@ impl Cell {
         let callers = callers.iter().flatten();
 
         let (mut hole_m, mut room_m, mut heard_m) = (0.0, self.extent_m, self.heard_m);
+        let mut has_hole = false;
         // How far each caller must be heard, and how far it must not.
         let mut calls_m = [(0.0, f64::INFINITY); MAX_CALLERS];
         for threat in &self.threats {
@@ -206,6 +207,7 @@ impl Cell {
             }
             for point in weak {
                 let is_hole = point.is_within(design.range_m, ORIGIN);
+                has_hole |= is_hole;
                 if is_hole && threat.k > design.callers {
                     return Err(Shut::TooFewCallers);
                 }
@@ -235,7 +237,12 @@ impl Cell {
         let call = ladder.reaching(rovers_m);
         let mut chosen = [Caller::default(); MAX_CALLERS];
         for ((chosen, caller), span_m) in chosen.iter_mut().zip(callers).zip(calls_m) {
-            *chosen = self.caller(caller, span_m, rovers_m).ok_or(Shut::Caller)?;
+            let (call, reaches_hole) = self.call(caller, span_m, rovers_m).ok_or(Shut::Caller)?;
+            if has_hole && !reaches_hole {
+                return Err(Shut::Caller);
+            }
+            let station = caller.station;
+            *chosen = Caller { station, call };
         }
         debug_assert!(invitation_m + hole_m <= design.range_m);
         debug_assert!(invitation_m + design.range_m <= room_m);
@@ -249,14 +256,14 @@ impl Cell {
         })
     }
 
-    /// The highest step that surely does not go `most_m`, if it surely goes `least_m`. It need not go
-    /// over `rovers_m` past the listener. It is counted from the answer's step, which spanned the path.
-    fn caller(
+    /// The highest step that surely does not go `most_m`, and whether it surely goes `least_m`. Both are
+    /// counted from the answer's step, which spanned the path. It need not go `rovers_m` past the listener.
+    fn call(
         &self,
         caller: &Standby,
         (least_m, most_m): (f64, f64),
         rovers_m: f64,
-    ) -> Option<Caller> {
+    ) -> Option<(Step, bool)> {
         let (apart_m, error_m) = (caller.at.length(), self.design.error_m());
         let (ladder, sent_at) = (&self.ladder, caller.sent_at);
         let least = ladder.steps_for(least_m / (apart_m - error_m));
@@ -264,10 +271,7 @@ impl Cell {
         let too_loud = ladder.steps_for(clear_m / ((apart_m + error_m) * caller.overshoot));
         let enough = ladder.reaching(apart_m + error_m + rovers_m);
         let enough = enough.unwrap_or(ladder.top()).over(sent_at).max(least);
-        let call = ladder.shifted(sent_at, enough.min(too_loud.saturating_sub(1)))?;
-        (least < too_loud).then_some(Caller {
-            station: caller.station,
-            call,
-        })
+        let most = too_loud.saturating_sub(1).min(ladder.top().over(sent_at));
+        Some((ladder.shifted(sent_at, enough.min(most))?, least <= most))
     }
 }

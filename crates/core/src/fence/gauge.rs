@@ -2,7 +2,7 @@
 //!
 //! In a roll call it sends a probe, and its answer. The listener then says which it heard. A frame
 //! that was heard proves that its step reaches, but one that was not may only have been lost. So a
-//! cover drops at once and rises slowly, and an answer rises at once.
+//! cover drops at once and rises slowly, and an answer rises at its second miss in a row.
 //!
 //! A wrong cover can jam a listener or shut a cell. It cannot bare ground that a listener counts on,
 //! since the [`Answer`] proves itself. Only fixed stations' frames are ever measured.
@@ -40,7 +40,7 @@ struct Gauge {
 impl Gauge {
     fn heard(&mut self, step: i16) {
         if step <= self.reaching {
-            (self.reaching, self.rise) = (step, 1);
+            (self.reaching, self.rise) = (step, 0);
         }
         if step <= self.clear {
             self.clear = (step - self.fall).max(-1);
@@ -55,7 +55,7 @@ impl Gauge {
     fn missed(&mut self, step: i16, top: i16) {
         if step >= self.reaching {
             self.reaching = (step + self.rise).min(top + 1);
-            self.rise = (2 * self.rise).min(256);
+            self.rise = (2 * self.rise).clamp(1, 256);
         }
         self.misses += u8::from(step == self.trial);
         if self.misses == MISSES {
@@ -96,7 +96,7 @@ impl Gauges {
                 clear,
                 reaching: clear + 1,
                 fall: 1,
-                rise: 1,
+                rise: 0,
                 misses: 0,
                 trial: clear.max(0),
                 laid: None,

@@ -7,8 +7,12 @@ use super::{Answer, Cell, Fence, Index};
 /// The most stations on a listener's roll. To know of fewer than cover is always safe.
 pub const ROLL: usize = 28;
 
-/// Shadowing lets some stations answer from beyond their reach, so a roll goes this much further.
+/// A station that was sounded may answer from beyond its reach. One from further than this says too
+/// little of the ground round the listener.
 const LUCK: f64 = 1.3;
+
+/// The stations that stand by, beyond the callers that are needed.
+pub const SPARE_CALLERS: usize = 3;
 
 impl Fence {
     /// The stations that `listener` asks to answer, in a block where the listeners `open` are open.
@@ -22,17 +26,15 @@ impl Fence {
                 near.retain(|it| !taken.contains(&it.1));
             }
         }
-        // Then come those whose covers end closest, and last those out of reach.
+        // Then come those whose covers end closest.
         let standby = self.standby(listener, open);
         for (key, station) in &mut near {
             let path_m = self.path_m(*station, listener);
             let nearest_m = open.iter().map(|&it| self.path_m(*station, it));
             if standby.contains(station) {
                 *key -= LUCK * reach_m;
-            } else if path_m <= reach_m {
-                *key *= 1.0 - 0.99 * nearest_m.fold(path_m, f64::min) / path_m;
             } else {
-                *key = path_m;
+                *key *= 1.0 - 0.99 * nearest_m.fold(path_m, f64::min) / path_m;
             }
         }
         near.sort_by(|a, b| a.0.total_cmp(&b.0));
@@ -61,15 +63,16 @@ impl Fence {
         })
     }
 
-    /// The stations that `listener` may ask to call: the nearest, and two to spare.
+    /// The stations that `listener` may ask to call: the nearest, and some to spare.
     pub fn standby(&self, listener: Index, open: &[Index]) -> Vec<Index> {
         if self.design.callers == 0 {
             return Vec::new();
         }
         let mut near = Vec::from_iter(self.near(listener, open));
-        near.retain(|it| self.path_m(it.1, listener) <= self.design.reach_m);
         near.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let nearest = near.iter().take(usize::from(self.design.callers) + 2);
+        let nearest = near
+            .iter()
+            .take(usize::from(self.design.callers) + SPARE_CALLERS);
         nearest.map(|it| it.1).collect()
     }
 
@@ -80,7 +83,8 @@ impl Fence {
         (0..self.stations.len() as Index).filter_map(move |station| {
             let at = self.offset(station, listener);
             let is_near = (least_m * least_m..=most_m * most_m).contains(&at.dot(at));
-            (is_near && !open.contains(&station)).then(|| (at.length(), station))
+            let is_heard = is_near && self.path_m(station, listener) <= self.design.reach_m;
+            (is_heard && !open.contains(&station)).then(|| (at.length(), station))
         })
     }
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use geo::Coord;
-use quiet_mesh_core::fence::{Design, ROLL};
+use quiet_mesh_core::fence::{Design, ROLL, SPARE_CALLERS};
 
 use super::TOLERANCE;
 use super::odds::{Cover, Misses, Odds};
@@ -332,7 +332,7 @@ impl Forecast {
         covers.extend(near.filter_map(|&it| self.cover(listener, it)));
         let wanted = match self.design.callers {
             0 => 0,
-            it => usize::from(it) + 2,
+            it => usize::from(it) + SPARE_CALLERS,
         };
         let standby = wanted.min(covers.len());
         for nth in 0..standby {
