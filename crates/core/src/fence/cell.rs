@@ -45,11 +45,14 @@ pub struct Opening {
     pub hole_m: f64,
     /// No other weak ground is nearer than this.
     pub room_m: f64,
+    /// So many callers must acknowledge before the invitation is sent. A hole needs them all. With
+    /// none, one that hears badly must not shut its neighbours' cells.
+    pub fewest_callers: u8,
     callers: ([Caller; MAX_CALLERS], u8),
 }
 
 impl Opening {
-    /// The stations that must acknowledge before the invitation is sent.
+    /// The stations that are ordered to call. No cover of theirs is counted on.
     pub fn callers(&self) -> &[Caller] {
         &self.callers.0[..self.callers.1.into()]
     }
@@ -252,6 +255,7 @@ impl Cell {
             call: call.map_or(loudest, |it| it.min(loudest)),
             hole_m,
             room_m,
+            fewest_callers: design.callers.min(if has_hole { u8::MAX } else { 1 }),
             callers: (chosen, design.callers),
         })
     }

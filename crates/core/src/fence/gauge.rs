@@ -60,7 +60,7 @@ impl Gauge {
         self.misses += u8::from(step == self.trial);
         if self.misses == MISSES {
             (self.clear, self.fall) = (step, 1);
-            if self.reaching == step + 1 {
+            if (self.reaching, self.rise) == (step + 1, 0) {
                 self.laid.get_or_insert(step);
             }
             self.search();
@@ -160,7 +160,7 @@ impl Gauges {
             let laid = it
                 .laid
                 .filter(|&laid| laid.max(it.clear) < self.top.0.into())?;
-            Some((it.clear - laid, it.reaching - 1 - laid))
+            Some((it.clear - laid, it.reaching + it.rise - 1 - laid))
         });
         // Each has changed by at least the first of these, and at most the second.
         let (mut least, mut most): (Vec<_>, Vec<_>) = changes.unzip();

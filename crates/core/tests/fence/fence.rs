@@ -42,7 +42,7 @@ fn a_cell_opens_wide_with_all_up_and_shuts_without_its_guards_or_callers() {
     assert!(opening.invitation_m > 210.0, "{opening:?}");
     let callers = |up| Vec::from_iter(cell.open(up).unwrap().callers().iter().map(|it| it.station));
     assert_eq!((callers(!0), callers(!1)), (vec![13, 15], vec![15, 12]));
-    assert_eq!(cell.open(!0b111), Err(Shut::TooFewCallers));
+    assert_eq!(cell.open(!0b1111), Err(Shut::TooFewCallers));
     let listeners = (0..).zip(cell.roll()).filter(|it| *it.1 < 28);
     assert_eq!(
         cell.open(listeners.map(|it| 1 << it.0).sum()),

@@ -247,7 +247,7 @@ fn leaks(seed: u64, fault: Option<Fault>) -> Option<bool> {
                 .iter()
                 .filter(|it| it.reaches(post, hearing))
                 .count();
-            let rovers_may_be_alone = failures_left > opening.callers().len();
+            let rovers_may_be_alone = failures_left > opening.fewest_callers.into();
             heard > 0 && (heard < speakers.len() || rovers_may_be_alone)
         };
         // Posts a millimetre to each side of a speaker's edge find slivers that a grid misses.

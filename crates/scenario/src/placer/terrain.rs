@@ -1,6 +1,8 @@
 //! The floor to serve, and the ground on which a station may stand.
 
-use geo::{BooleanOps, Buffer, Coord, Euclidean, Length, LineString, MultiPolygon, Simplify};
+use geo::{
+    BooleanOps, BoundingRect, Buffer, Coord, Euclidean, Length, LineString, MultiPolygon, Simplify,
+};
 use quiet_mesh_core::{Ground, Place};
 use rand::Rng;
 use rstar::RTree;
@@ -36,11 +38,19 @@ impl Terrain {
         }
     }
 
-    /// The same, less the floor that lies too deep in keep-out areas for an invitation.
+    /// The same, less the floor that lies too deep in keep-out areas for an invitation. A small
+    /// piece is widened, until it has enough listeners to call for each other.
     pub(super) fn within_reach(&self, range_m: f64) -> Terrain {
         let deep = self.keep_out.polygons.buffer(-0.7 * range_m);
+        let mut floor = self.floor.polygons.clone();
+        for piece in &self.floor.polygons {
+            let across_m = (piece.bounding_rect()).map_or(0.0, |it| it.width().max(it.height()));
+            if let by_m @ 1.0.. = (1.6 * range_m - across_m) / 2.0 {
+                floor = floor.union(&piece.buffer(by_m));
+            }
+        }
         Terrain {
-            floor: Outline::new(self.floor.polygons.difference(&deep)),
+            floor: Outline::new(floor.difference(&deep)),
             keep_out: Outline::new(self.keep_out.polygons.clone()),
         }
     }

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use super::{
     Act, Block, CellDraws, DEPUTIES, KeyedDice, Layout, RollCall, Stage, Thrower, Timetable,
 };
-use crate::fence::{Gauges, Index, Opening, Step};
+use crate::fence::{Caller, Gauges, Index, Opening, Step};
 use crate::{Run, Slot};
 
 /// An order and its acknowledgement go so many steps over the answer's, which only just arrives.
@@ -35,6 +35,8 @@ pub struct Duty {
     run: Run,
     /// As the run began. Every step of the run follows from these, so a cover keeps to its promise.
     gauges: Gauges,
+    /// By colour.
+    covers: Vec<Option<Step>>,
     roll_call: RollCall,
     pledges: Pledges,
     /// The stations whose turns it has: itself, and those near it that are down.
@@ -63,7 +65,10 @@ impl Duty {
         run: Run,
         gauges: Gauges,
     ) -> Duty {
+        let cover =
+            |it| (gauges.cover(layout.open(it))).filter(|_| layout.colour(station) != Some(it));
         Duty {
+            covers: (0..layout.shape().colours).map(cover).collect(),
             roll_call: RollCall::missed(layout.clone(), station),
             pledges: Pledges::default(),
             turns_of: vec![station],
@@ -169,15 +174,9 @@ impl Duty {
             .unwrap_or(top);
         let louder = |step: Step| top.min(Step(step.0.saturating_add(LOUDER)));
         let open = self.opening().filter(|it| {
-            let mut callers = it.callers().iter();
-            callers.all(|it| self.pledges.acknowledged.contains(&it.station))
+            let has_acknowledged = |it: &&Caller| self.pledges.acknowledged.contains(&it.station);
+            it.callers().iter().filter(has_acknowledged).count() >= it.fewest_callers.into()
         });
-        let cover = |it| {
-            self.gauges
-                .cover(layout.open(it))
-                .filter(|_| own_colour != Some(it))
-        };
-        let covers = Vec::from_iter((0..shape.colours).map(cover));
         let or_listen = |step: Option<Step>| step.map_or(Act::Listen, Act::Frame);
         let calls = |offset: usize, listener, salt, nth| {
             let slot = block.first_slot + offset as Slot;
@@ -229,7 +228,7 @@ impl Duty {
                         Act::Frame(it.call)
                     }
                     (_, Some(_)) => Act::Sleep,
-                    (_, None) => covers[colour].map_or(Act::Sleep, Act::Noise),
+                    (_, None) => self.covers[colour].map_or(Act::Sleep, Act::Noise),
                 },
                 Stage::Pool | Stage::Offers | Stage::Locks => match self.deputy {
                     Some(place) => or_listen((place == offset % DEPUTIES).then_some(top)),
