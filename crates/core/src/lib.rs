@@ -61,8 +61,7 @@ pub use node::understudy::Understudy;
 pub use node::work::{Work, Worked};
 pub use node::{Boot, Node};
 pub use rekey::{
-    Courier, Fountain, MAX_ANNOUNCEMENT_LEN, News, Pieces, Serial, least_runs_to_spread,
-    runs_to_spread,
+    Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, least_runs_to_spread, runs_to_spread,
 };
 pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, Ground, GroundError,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use quiet_mesh_core::{Broadcast, Catalog, Class, Field, Role, Run, StationId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -43,7 +43,11 @@ pub fn convert_announcement<Patch: DeserializeOwned>(
     let [layout @ 2..=4, content @ ..] = signed else {
         bail!("another release of this program made it");
     };
-    let old: Layout4<Patch> = postcard::from_bytes(&[content, &[0; 3]].concat())?;
+    // Only a fence's bytes have changed.
+    let old = postcard::from_bytes::<Layout4<Patch>>(&[content, &[0; 3]].concat()).ok();
+    let old = old.filter(|it| it.class.fence.is_none()).context(
+        "its fence is of the old kind: lay it again with `plan`, and carry the next epoch by hand",
+    )?;
     let stations = (old.stations.iter()).flat_map(|&(it, count)| std::iter::repeat_n(it, count));
     let stations = (0 as StationId..).zip(stations);
     let with = |role| Vec::from_iter(stations.clone().filter(|it| it.1.0 == role).map(|it| it.0));

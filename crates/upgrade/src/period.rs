@@ -3,11 +3,7 @@
 //! A run's number follows from the clock and the time between runs, which is as many of the class's
 //! periods as one run needs. Runs have grown, so that time must be worked out as it was then.
 
-use anyhow::{Context, Result};
-use quiet_mesh_core::{Class, MAX_RUN_JUMP, Run, ScheduleKind, Timing};
-
-/// An epoch that has played fewer runs than this is still ahead of them, and stations follow such a step.
-const LEAP: i128 = MAX_RUN_JUMP as i128 / 2;
+use quiet_mesh_core::{Class, ScheduleKind, Timing};
 
 /// For a release before 0.2.0. Has runs start as often as they did, and shortens them if they no longer fit.
 pub(super) fn keep(class: &mut Class) {
@@ -50,25 +46,6 @@ pub(super) fn shorten(class: &mut Class) {
             laps => class.laps = Some((laps * 49 / 50).max(64)),
         }
     }
-}
-
-/// The shift of a fence of 0.2.0 or 0.3.0, whose run cannot be shortened. If it may take more periods than
-/// it did, runs get numbers that are well ahead, or they would be behind those that were played.
-pub(super) fn keep_numbers_rising(class: &Class, first_run: Run, shift_ns: i64) -> Result<i64> {
-    // The run was longer than its silences, which took two and a half saves then.
-    let silent_s = 5 * class.save_ms / 2_000;
-    let least_ns = i128::from((silent_s + 1).next_multiple_of(class.period_s)) * 1_000_000_000;
-    let (period_ns, first_run) = (
-        i128::from(Timing::of(class).period_ns),
-        i128::from(first_run),
-    );
-    if least_ns >= period_ns {
-        return Ok(shift_ns);
-    }
-    let change = first_run * least_ns - (first_run + LEAP) * period_ns;
-    (i128::from(shift_ns) + change)
-        .try_into()
-        .context("its runs would be centuries apart")
 }
 
 /// The length of a run in 0.1.3. This never changes.

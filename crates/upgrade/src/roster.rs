@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Catalog, Class, Run, ScheduleKind, StationId, quorum_of};
+use quiet_mesh_core::{Catalog, Class, ScheduleKind, StationId, quorum_of};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -26,6 +26,8 @@ pub enum LostCover {
     Decoys,
     /// A plan of where each rover would be.
     PlannedPlaces,
+    /// A fence in which rovers found their cells by their own fixes.
+    Fence,
 }
 
 /// The keys that do not carry over as they are.
@@ -34,8 +36,6 @@ pub enum LostCover {
 struct Roster {
     format: u32,
     epoch: u32,
-    first_run: Run,
-    shift_ns: i64,
     class: Map<String, Value>,
     algorithms: Vec<String>,
     decoys: Vec<StationId>,
@@ -62,6 +62,7 @@ impl LostCover {
         match self {
             LostCover::Decoys => "decoys",
             LostCover::PlannedPlaces => "planned places",
+            LostCover::Fence => "a fence of the old kind",
         }
     }
 }
@@ -78,9 +79,6 @@ pub fn convert_roster(mut json: Value, catalog: &Catalog) -> Result<Value> {
     old.retired.sort_unstable();
     old.retired.dedup();
     let class = old.class(catalog)?;
-    if class.schedule == ScheduleKind::Cells && !old.class.contains_key(FULL_ROOM) {
-        json["shift_ns"] = period::keep_numbers_rising(&class, old.first_run, old.shift_ns)?.into();
-    }
     json["floor"] = json!({ "epoch": old.epoch, "quorum": old.floor_quorum(class.stations) });
     json["reached"] = old.old_quorums.first().map_or(old.epoch, |it| it.0).into();
     json["is_unlinked"] = true.into();
@@ -98,8 +96,13 @@ impl Roster {
         for (key, value) in &self.class {
             class[key] = value.clone();
         }
+        class["fence"] = Value::Null;
         let mut class = Class::deserialize(class)?;
-        if !self.class.contains_key("save_ms") {
+        if class.schedule == ScheduleKind::Cells {
+            // It is silent, and only counts runs.
+            (class.schedule, class.laps) = (ScheduleKind::OneSpeaker, Some(64));
+            period::shorten(&mut class);
+        } else if !self.class.contains_key("save_ms") {
             period::keep(&mut class);
         } else if !self.class.contains_key(FULL_ROOM) {
             period::keep_alone(&mut class);
@@ -132,6 +135,10 @@ impl Roster {
     fn lost_cover(&self) -> Option<LostCover> {
         let is_planned = self.class.get("planned") == Some(&Value::Bool(true));
         let decoys = (!self.decoys.is_empty()).then_some(LostCover::Decoys);
-        decoys.or(is_planned.then_some(LostCover::PlannedPlaces))
+        let fence =
+            (self.class.get("schedule") == Some(&json!("cells"))).then_some(LostCover::Fence);
+        decoys
+            .or(is_planned.then_some(LostCover::PlannedPlaces))
+            .or(fence)
     }
 }

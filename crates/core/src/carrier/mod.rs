@@ -101,9 +101,6 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// Gives a fixed station, before its first run, what it has measured earlier.
     fn hold_gauges(&mut self, _gauges: Gauges) {}
 
-    /// What the station has to pass on of an announcement, from the next run on.
-    fn ask_for_parcels(&mut self, _news: Option<crate::News>) {}
-
     /// See [`Node::announce`](crate::Node::announce).
     fn announce(&mut self, _announcements: &[&[u8]]) {}
 

@@ -15,7 +15,7 @@ use crate::StationId;
 /// For each station that was sounded, those of higher id that it reaches: by how much the id is
 /// higher, ascending, and the lowest step that spans the path.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Soundings(BTreeMap<StationId, Vec<(StationId, Step)>>);
+pub struct Soundings(pub BTreeMap<StationId, Vec<(StationId, Step)>>);
 
 impl Soundings {
     /// Whether nothing was measured.

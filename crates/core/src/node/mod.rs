@@ -220,14 +220,6 @@ impl Node {
         self.in_step && self.active().is_some_and(|carrier| carrier.opens(slot))
     }
 
-    /// Says what the station has to pass on of an announcement, for which a rover on cells needs
-    /// slots.
-    pub fn ask_for_parcels(&mut self, news: Option<crate::News>) {
-        if let Some(carrier) = &mut self.carrier {
-            carrier.ask_for_parcels(news);
-        }
-    }
-
     /// On a fence, passes these announcements on to every station, in each run until the next call.
     pub fn announce(&mut self, announcements: &[&[u8]]) {
         (self.carrier.iter_mut()).for_each(|it| it.announce(announcements));

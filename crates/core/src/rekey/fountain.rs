@@ -23,7 +23,7 @@ pub(super) type Piece = [u8; 2 + PIECE_LEN];
 /// With one piece more than the announcement fills, decoding fails once in 10,000 times.
 const EXTRA_PIECES: usize = 1;
 
-/// Orders a fleet's announcements. A later one has a higher serial, and supersedes.
+/// Orders a fleet's announcements. A later one has a higher serial.
 pub type Serial = u64;
 
 /// The source of an announcement's pieces.
@@ -32,6 +32,7 @@ pub struct Fountain {
     pub serial: Serial,
     /// The length of the announcement.
     pub len: u16,
+    pub(super) bytes: Vec<u8>,
     encoder: SourceBlockEncoder,
 }
 
@@ -53,6 +54,7 @@ impl Fountain {
         Some(Fountain {
             serial,
             len,
+            bytes: announcement.into(),
             encoder,
         })
     }

@@ -1,9 +1,10 @@
 //! Carries the announcement of an epoch through the mesh, inside frames that are sent anyway.
 //!
 //! Until the epoch begins, its announcement goes in the frames that a run can spare, under a key of
-//! that run, and so does the roll of the stations that have it. From then on it goes in a few public
-//! slots, under a key that outlives epochs, for the stations that were away. A retired rover holds
-//! that key, so nothing that a station hears or decides bears on the frames that it seals.
+//! that run, and so does the roll of the stations that have it. A fence's carrier takes it as a parcel
+//! instead. From then on it goes in a few public slots, under a key that outlives epochs, for the
+//! stations that were away. A retired rover holds that key, so
+//! nothing that a station hears or decides bears on the frames that it seals.
 
 mod fountain;
 mod header;
@@ -20,10 +21,10 @@ use alloc::vec::Vec;
 use self::fountain::Piece;
 use self::header::{Content, HEADER_LEN, Header};
 use self::inbox::Inbox;
-use self::roll::{Roll, part_contains};
+use self::roll::Roll;
 use crate::crypto::keys::Key;
 use crate::crypto::seal::{Cipher, fill};
-use crate::{Fleet, Keys, PhaseKind, Run, Slot, StationId, TAG_LEN, Timing};
+use crate::{Keys, PhaseKind, Run, Slot, StationId, TAG_LEN, Timing};
 
 /// Of the frames that go to the next epoch, one in this many carries the roll.
 const ROLL_SHARE: u8 = 4;
@@ -41,8 +42,6 @@ pub struct Courier {
     held: BTreeSet<Serial>,
     /// Those that it has had, and would never play.
     declined: BTreeSet<Serial>,
-    /// The last that a relay was heard to have.
-    in_fence: Serial,
     current: Option<Fountain>,
     /// The same, until the fleet is seen to be in that epoch.
     withheld: Option<Fountain>,
@@ -59,17 +58,6 @@ struct Next {
     roll: Roll,
     /// The runs for which it has yet to have the air to itself.
     runs_owed: Run,
-    /// Whether a relay was heard to have this station on its roll.
-    is_enrolled: bool,
-}
-
-/// What a station on a fence has to pass on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum News {
-    /// A relay has an announcement for the rovers to hear, or a rover has its answer to one.
-    Known,
-    /// A rover has an announcement that no relay was heard to have. They may have an earlier one.
-    Fresh,
 }
 
 /// What a slot can do for an announcement.
@@ -78,11 +66,6 @@ enum Lane {
     /// It carries the epoch in force, whatever the run needs.
     Public,
     Gossip,
-    /// These two go from a relay to everyone in range.
-    Gather,
-    Spread,
-    /// From a rover to its listener.
-    Parcel,
 }
 
 impl Courier {
@@ -105,7 +88,6 @@ impl Courier {
             serial,
             held: BTreeSet::new(),
             declined: BTreeSet::new(),
-            in_fence: serial,
             current,
             withheld: None,
             waiting: Vec::new(),
@@ -152,7 +134,6 @@ impl Courier {
                 fountain,
                 roll: Roll::new(self.timing.stations),
                 runs_owed: runs + 1,
-                is_enrolled: false,
             };
             self.waiting.insert(place, next);
             self.choose_turn();
@@ -179,6 +160,17 @@ impl Courier {
             .binary_search_by_key(&serial, |it| it.fountain.serial)
     }
 
+    /// The announcements that it passes on, for [`Node::announce`](crate::Node::announce). Those that
+    /// have had their runs give way to any that has not.
+    pub fn parcels(&self) -> Vec<&[u8]> {
+        Vec::from_iter(self.waiting.get(self.turn).map(|it| &it.fountain.bytes[..]))
+    }
+
+    /// Whether the station has had that announcement.
+    pub fn knows(&self, serial: Serial) -> bool {
+        serial <= self.serial || self.held.contains(&serial) || self.declined.contains(&serial)
+    }
+
     /// The latest epoch that the station holds.
     pub fn latest(&self) -> Serial {
         self.held
@@ -193,25 +185,11 @@ impl Courier {
         }
     }
 
-    /// Whether station `id` is known to have saved that epoch. None unless this one passes it on.
+    /// Whether station `id` is known to have saved that epoch. None unless this one passes it on, and
+    /// on a fence, which carries no roll.
     pub fn has_answered(&self, serial: Serial, id: StationId) -> Option<bool> {
-        Some(self.waiting[self.place_of(serial).ok()?].roll.contains(id))
-    }
-
-    /// What the station has to pass on. It is for [`Node::ask_for_parcels`](crate::Node::ask_for_parcels).
-    pub fn news(&self, fleet: &Fleet) -> Option<News> {
-        let next = self.waiting.get(self.turn)?;
-        if takes_turns(fleet, self.id) {
-            Some(News::Known)
-        } else if !self.is_in_fence() {
-            Some(News::Fresh)
-        } else {
-            (next.roll.contains(self.id) && !next.is_enrolled).then_some(News::Known)
-        }
-    }
-
-    fn is_in_fence(&self) -> bool {
-        self.place_of(self.in_fence) == Ok(self.turn)
+        let roll = &self.waiting[self.place_of(serial).ok()?].roll;
+        self.timing.timetable.is_none().then(|| roll.contains(id))
     }
 
     /// Writes to `frame` and returns true, if `slot` of the run that `keys` are at is given to an
@@ -250,12 +228,10 @@ impl Courier {
             let (serial, content) = (fountain.serial, Content::Pieces { len: fountain.len });
             Some(Header { serial, content })
         };
-        let is_in_fence = self.is_in_fence();
         let roll_around = match (lane, self.waiting.get(self.turn), &mut self.inbox.hearsay) {
             (Lane::Public, ..) => return pieces(self.current.as_ref()?, payload),
-            (Lane::Parcel, ..) => is_in_fence.then_some(self.id),
             // Half of the spare frames stay with the run, for a station that cannot say that it lags.
-            (Lane::Gossip | Lane::Spread, ..) if for_run % 2 == 0 => return None,
+            _ if for_run % 2 == 0 => return None,
             (_, next, Some(hearsay)) if next.is_none() || for_hearsay % 2 == 0 => {
                 hearsay.pass_on(payload);
                 let (serial, content) = (hearsay.serial, Content::Hearsay { len: hearsay.len });
@@ -286,12 +262,7 @@ impl Courier {
         let Some(Header { serial, content }) = Header::read(header) else {
             return;
         };
-        let is_from_relay = matches!(lane, Lane::Gather | Lane::Spread);
-        if is_from_relay && !matches!(content, Content::Hearsay { .. }) {
-            self.in_fence = serial;
-        }
-        let is_known =
-            serial <= self.serial || self.held.contains(&serial) || self.declined.contains(&serial);
+        let is_known = self.knows(serial);
         let is_latest = serial > self.latest();
         let next = self.place_of(serial).ok().map(|it| &mut self.waiting[it]);
         match (content, next) {
@@ -306,10 +277,7 @@ impl Courier {
             (Content::Hearsay { len }, _) if is_latest && !is_known => {
                 self.inbox.add_hearsay(serial, len, payload);
             }
-            (Content::Roll { offset }, Some(next)) => {
-                next.roll.merge(offset, payload);
-                next.is_enrolled |= is_from_relay && part_contains(offset, payload, self.id);
-            }
+            (Content::Roll { offset }, Some(next)) => next.roll.merge(offset, payload),
             _ => {}
         }
     }
@@ -329,10 +297,7 @@ impl Courier {
                 Some(Lane::Public)
             }
             PhaseKind::Gossip => Some(Lane::Gossip),
-            PhaseKind::Gather => Some(Lane::Gather),
-            PhaseKind::Spread => Some(Lane::Spread),
             PhaseKind::Notice => Some(Lane::Public),
-            PhaseKind::Parcels => Some(Lane::Parcel),
             _ => None,
         }
     }
@@ -349,10 +314,6 @@ impl Courier {
         let of_run = || (keys.run(), Cipher::new(&keys.courier_key()));
         (&self.of_run.get_or_insert_with(of_run).1, slot)
     }
-}
-
-fn takes_turns(fleet: &Fleet, id: StationId) -> bool {
-    fleet.index_of(id).is_some()
 }
 
 /// The pieces that a frame of this length holds.

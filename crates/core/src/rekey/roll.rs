@@ -17,7 +17,7 @@ impl Roll {
     }
 
     pub fn contains(&self, id: StationId) -> bool {
-        part_contains(0, &self.0, id)
+        (self.0.get(usize::from(id / 8))).is_some_and(|byte| byte >> (id % 8) & 1 == 1)
     }
 
     /// Fills `payload` with the part that has station `around`, and returns where that starts.
@@ -33,10 +33,4 @@ impl Roll {
         let own = self.0.iter_mut().skip(offset.into());
         own.zip(part).for_each(|(own, byte)| *own |= byte);
     }
-}
-
-pub(super) fn part_contains(offset: u16, part: &[u8], id: StationId) -> bool {
-    let byte = (id / 8).checked_sub(offset);
-    let byte = byte.and_then(|byte| part.get(usize::from(byte)));
-    byte.is_some_and(|byte| byte >> (id % 8) & 1 == 1)
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Fountain, Pieces, Recent, Run, Time, erase_stack};
+use quiet_mesh_core::{Fountain, Recent, Run, Time, erase_stack};
 
 use super::disk::{Disk, report};
 use super::draws::Draws;
@@ -15,23 +15,23 @@ use crate::fleet::{Identity, Offer, Outlook, ShutOut, Unwanted, epochs, signed_s
 use crate::{Folder, install_announcement};
 
 impl Disk {
-    /// Pieces that give nothing are no fault: others follow.
-    pub(super) fn take_announcement(&self, shared: &Shared, pieces: Pieces) -> Result<()> {
-        let Some(bytes) = pieces.decode() else {
-            return Ok(());
-        };
+    pub(super) fn take_announcement(&self, shared: &Shared, bytes: &[u8]) -> Result<()> {
         let held = Vec::from_iter(shared.gate().later_epochs().cloned());
         let current = shared.lock().identity.clone();
         // It is passed on before it is saved, or every hop would wait for a card.
-        let serial = signed_serial(&bytes, held.last().unwrap_or(&current));
-        if let Some(fountain) = serial.and_then(|it| Fountain::new(it, &bytes))
+        let serial = signed_serial(bytes, held.last().unwrap_or(&current));
+        if (shared.lock().courier.as_ref().zip(serial)).is_some_and(|(it, serial)| it.knows(serial))
+        {
+            return Ok(());
+        }
+        if let Some(fountain) = serial.and_then(|it| Fountain::new(it, bytes))
             && let Some(courier) =
                 (shared.lock().courier.as_mut()).filter(|it| it.latest() < fountain.serial)
         {
             let offer = Offer::new(fountain, &current);
             courier.pass_on(offer.fountain, offer.runs);
         }
-        let installed = install_announcement(&self.folder, &bytes, &self.catalog);
+        let installed = install_announcement(&self.folder, bytes, &self.catalog);
         self.find_next_epoch(shared)?;
         match installed.map_err(|error| error.downcast::<ShutOut>()) {
             Ok(_) => Ok(()),
@@ -43,7 +43,7 @@ impl Disk {
                 Ok(())
             }
             Err(Err(error)) if error.is::<Unwanted>() => {
-                let serial = serial.or_else(|| signed_serial(&bytes, &current));
+                let serial = serial.or_else(|| signed_serial(bytes, &current));
                 if let Some((courier, serial)) = shared.lock().courier.as_mut().zip(serial) {
                     courier.decline(serial);
                 }

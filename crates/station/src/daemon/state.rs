@@ -95,7 +95,7 @@ struct Chores {
     retries_epoch: bool,
     last_run: bool,
     reloads: Vec<u64>,
-    announcement: Option<Pieces>,
+    announcement: Option<Heard>,
     is_taking_announcement: bool,
     /// A reading that shows that the later ones were wrong.
     back_to: Option<StepBack>,
@@ -104,12 +104,15 @@ struct Chores {
     failed_back_to: Option<Time>,
 }
 
+/// Announcements that nobody has checked: one in pieces, and any that came whole.
+pub(super) type Heard = (Option<Pieces>, Vec<Vec<u8>>);
+
 /// One job for the disk's thread.
 pub(super) enum Chore {
     EraseKeysBefore(Run),
     NoteLastRun(Run),
     Reload(u64),
-    TakeAnnouncement(Pieces),
+    TakeAnnouncement(Heard),
     ChangeEpoch(Arc<Identity>),
     GoBack(StepBack),
 }
@@ -217,12 +220,14 @@ impl State {
             courier.advance_to(self.node.keys().run());
             let has_fleet = |it: RunReport| self.identity.has_most_of_the_fleet(&it);
             courier.release(|| self.node.status().last_run.is_some_and(has_fleet));
-            (self.node).ask_for_parcels(courier.news(&self.identity.fleet));
+            self.node.announce(&courier.parcels());
         }
         if let (Some(courier), Time::At { slot, .. }) = (&mut self.courier, now)
             && !self.chores.is_taking_announcement
         {
-            self.chores.announcement = courier.take_pieces(slot);
+            let (pieces, whole) = (courier.take_pieces(slot), self.node.take_announcements());
+            self.chores.announcement =
+                (pieces.is_some() || !whole.is_empty()).then_some((pieces, whole));
             self.chores.is_taking_announcement = self.chores.announcement.is_some();
         }
     }

@@ -12,7 +12,7 @@ pub(super) const CAUGHT_UP: &str = "caught-up";
 impl Identity {
     /// The station's courier during this epoch. An identity of format 1 has none.
     pub fn open_courier(&self, salt: u64) -> Result<Option<Courier>> {
-        let (timing, current) = (*self.fleet.timing(), self.fountain()?);
+        let (timing, current) = (self.fleet.timing().clone(), self.fountain()?);
         let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
         let mut courier = self.open_recipient()?.map(|it| open(it.courier_key));
         // New hardware has its epoch whether or not the fleet was ever given that.
@@ -30,13 +30,13 @@ impl Identity {
     /// The latest run in which this station can start to pass on an announcement of `len` bytes, for
     /// every other to have it by `first_run`.
     pub(super) fn last_run_to_spread(&self, len: u16, first_run: Run) -> Option<Run> {
-        first_run.checked_sub(least_runs_to_spread(&self.fleet, self.id(), len)?)
+        first_run.checked_sub(least_runs_to_spread(&self.fleet, len))
     }
 
     /// Whether a run shows that most rovers or most relays are in this epoch. The others may be needed
     /// for a quorum.
     pub fn has_most_of_the_fleet(&self, report: &RunReport) -> bool {
-        let relays = self.fleet.fence().map_or(0, |it| it.shape().relays);
+        let relays = self.fleet.fence().map_or(0, |it| it.fence().stations.len());
         let has_rovers = (report.rovers_heard).is_some_and(|it| 2 * it > self.fleet.rovers());
         let has_relays = (report.relays_down.as_ref()).is_some_and(|it| 2 * it.len() < relays);
         report.run >= self.first_run() && (report.stall.is_none() || has_rovers || has_relays)

@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
-    Catalog, Fence, Fleet, FoundTurns, Keys, Role, Run, ScheduleKind, Serial, Site, StationId,
-    Time, erasing_stack,
+    Catalog, Fleet, Keys, Role, Run, ScheduleKind, Serial, Site, StationId, Time, erasing_stack,
 };
 use quiet_mesh_upgrade::{LostCover, convert_roster};
 use serde::{Deserialize, Serialize};
@@ -82,14 +81,6 @@ pub(crate) struct Identity {
     binding: [u8; 32],
 }
 
-#[derive(Serialize, Deserialize)]
-struct FenceFile {
-    #[serde(flatten)]
-    fence: Fence,
-    /// Release 0.2.0 wrote none.
-    turns: Option<FoundTurns>,
-}
-
 #[derive(Deserialize)]
 struct Versioned {
     format: u32,
@@ -121,10 +112,8 @@ impl Identity {
                 .get_or_insert(LostCover::PlannedPlaces);
         }
         let fence = extras.get(FENCE).map(|it| serde_json::from_slice(it));
-        let fence: Option<FenceFile> = fence.transpose().with_context(damaged(FENCE))?;
-        let turns;
-        (card.roster.fence, turns) = fence.map(|it| (it.fence, it.turns)).unzip();
-        let fleet = (card.roster.fleet_recalling(catalog, turns.flatten()))
+        card.roster.fence = fence.transpose().with_context(damaged(FENCE))?;
+        let fleet = (card.roster.fleet(catalog))
             .with_context(|| format!("this program cannot run the fleet of {}", path.display()))?;
         Ok(Identity {
             path: path.into(),
@@ -242,7 +231,7 @@ impl Identity {
         let lineage = self.card.roster.lineage.as_ref();
         let lineage = lineage.unwrap_or(&self.card.key_id);
         quiet_mesh_radio::PublicFleet {
-            timing: *self.fleet.timing(),
+            timing: self.fleet.timing().clone(),
             shift_ns: self.card.roster.shift_ns,
             fingerprint: blake3::hash(lineage.as_bytes()).into(),
             id: blake3::hash(self.fleet_id().as_bytes()).into(),
@@ -274,11 +263,7 @@ pub(super) fn write(
 /// The files that say where a fleet works.
 pub(super) fn place_files(roster: &Roster, site: Option<&Site>) -> Result<Extras<Vec<u8>>> {
     let site = site.map(|site| Ok((SITE, serde_json::to_vec(site)?)));
-    let turns = roster.map_fence(None)?.map(|map| map.found_turns());
-    let fence = roster
-        .fence
-        .clone()
-        .map(|fence| Ok((FENCE, serde_json::to_vec(&FenceFile { fence, turns })?)));
+    let fence = (roster.fence.as_ref()).map(|fence| Ok((FENCE, serde_json::to_vec(fence)?)));
     site.into_iter().chain(fence).collect()
 }
 

@@ -40,7 +40,6 @@ impl OperatorFolder {
             if roster.class.schedule == ScheduleKind::Cells {
                 let fence = fs::read(file.with_file_name(FENCE))
                     .context("its fence.json is missing. Every station's identity has a copy")?;
-                // An earlier release may have given the same fence other turns.
                 roster = roster.fenced(serde_json::from_slice(&fence).context(FENCE)?)?;
             }
             Ok(roster)

@@ -4,10 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::chain::{Electorate, Epoch, Start, Tenure};
+use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::{
-    Algorithm, Calendar, Catalog, Class, Fence, FenceMap, Field, Fleet, FoundTurns, Leaf, Origin,
-    Role, Run, ScheduleKind, Serial, StationId, Timing, find_station,
+    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Role, Run, ScheduleKind,
+    Serial, StationId, Timing, find_station,
 };
 use quiet_mesh_upgrade::LostCover;
 use serde::{Deserialize, Serialize};
@@ -163,12 +165,9 @@ impl Roster {
 
     /// Has the fleet play cells inside `fence`.
     pub fn fenced(mut self, mut fence: Fence) -> Result<Self> {
-        fence.relays.sort_by_key(|relay| relay.id);
+        fence.stations.sort_by_key(|it| it.id);
+        self.class.set_fence(&self.lay_out(&fence)?, &self.roles());
         self.fence = Some(fence);
-        self.class.schedule = ScheduleKind::Cells;
-        self.class.fence = self
-            .map_fence(None)?
-            .map(|map| map.shape_among(&self.roles()));
         Ok(self)
     }
 
@@ -212,24 +211,22 @@ impl Roster {
         self.names.get(usize::from(id))?.as_deref()
     }
 
-    /// The fleet, with its algorithms from `catalog`.
-    pub fn fleet(&self, catalog: &Catalog) -> Result<Arc<Fleet>> {
-        self.fleet_recalling(catalog, None)
-    }
-
     pub(super) fn algorithm(&self, catalog: &Catalog) -> Result<Arc<dyn Algorithm>> {
         Ok(catalog.resolve_keeping(&self.algorithms, &self.plain_fields, &self.kept_fields)?)
     }
 
-    pub(super) fn fleet_recalling(
-        &self,
-        catalog: &Catalog,
-        turns: Option<FoundTurns>,
-    ) -> Result<Arc<Fleet>> {
+    /// The fleet, with its algorithms from `catalog`.
+    pub fn fleet(&self, catalog: &Catalog) -> Result<Arc<Fleet>> {
         let algorithm = self.algorithm(catalog)?;
         let class = self.class.clone();
-        let fleet = match self.map_fence(turns)? {
-            Some(map) => Fleet::fenced(class, self.epoch, self.roles(), algorithm, map.into()),
+        let fleet = match &self.fence {
+            Some(fence) => Fleet::fenced(
+                class,
+                self.epoch,
+                self.roles(),
+                algorithm,
+                self.lay_out(fence)?.into(),
+            ),
             None => Fleet::new(class, self.epoch, self.roles(), algorithm),
         };
         let fleet = fleet?.in_epoch(self.link());
@@ -287,9 +284,12 @@ impl Roster {
         (Serial::from(self.epoch) << ISSUED_BITS) | (self.issued_ms % (1 << ISSUED_BITS))
     }
 
-    pub(super) fn map_fence(&self, turns: Option<FoundTurns>) -> Result<Option<FenceMap>> {
-        let map = |fence| FenceMap::recalling(fence, self.class.radio.turnaround_slots, turns);
-        Ok(self.fence.clone().map(map).transpose()?)
+    fn lay_out(&self, fence: &Fence) -> Result<Layout> {
+        fence.validate()?;
+        Ok(Layout::new(
+            fence.clone(),
+            self.class.radio.turnaround_slots,
+        ))
     }
 
     pub(super) fn roles(&self) -> Vec<Role> {

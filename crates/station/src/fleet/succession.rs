@@ -66,7 +66,7 @@ impl Roster {
         let stays = |id: &StationId| retired.binary_search(id).is_err();
         self.relays.retain(stays);
         if let Some(mut fence) = self.fence.take() {
-            fence.relays.retain(|relay| stays(&relay.id));
+            fence.stations.retain(|relay| stays(&relay.id));
             self = (self.fenced(fence)).context("the fence does not hold without the retired")?;
         }
         for &id in &changes.replace {

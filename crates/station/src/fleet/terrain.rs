@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quiet_mesh_core::{Fence, FenceRelay, Origin, Site, StationId};
+use quiet_mesh_core::fence::{Fence, Station, Step};
+use quiet_mesh_core::{Origin, Site, StationId};
 use serde::{Deserialize, Serialize};
 
 use super::Roster;
@@ -21,6 +22,9 @@ pub(super) struct TerrainPatch {
     terrain: Terrain,
     removed: Vec<StationId>,
 }
+
+/// A station's place in the fence, and its soundings.
+type Post = (Option<Station>, Option<Vec<(StationId, Step)>>);
 
 impl Terrain {
     pub fn of(roster: &Roster, site: Option<&Site>) -> Self {
@@ -46,29 +50,44 @@ impl Terrain {
 
     /// What turns any terrain into this one, if their relays differ only in the `moved`.
     pub fn patch(&self, moved: &BTreeSet<StationId>) -> TerrainPatch {
-        let (mut terrain, relays) = (self.clone(), self.relays());
-        if let Some(fence) = &mut terrain.fence {
-            fence.relays.retain(|relay| moved.contains(&relay.id));
-        }
+        let mut relays = self.relays();
+        relays.retain(|id, _| moved.contains(id));
         let removed = moved.iter().filter(|id| !relays.contains_key(id));
         TerrainPatch {
-            terrain,
             removed: removed.copied().collect(),
+            terrain: self.with(relays),
         }
     }
 
     pub fn patched(&self, patch: &TerrainPatch) -> Terrain {
-        let (mut terrain, mut relays) = (patch.terrain.clone(), self.relays());
+        let mut relays = self.relays();
         relays.retain(|id, _| patch.removed.binary_search(id).is_err());
-        relays.extend(terrain.relays());
-        if let Some(fence) = &mut terrain.fence {
-            fence.relays = relays.into_values().collect();
-        }
-        terrain
+        relays.extend(patch.terrain.relays());
+        patch.terrain.with(relays)
     }
 
-    fn relays(&self) -> BTreeMap<StationId, FenceRelay> {
-        let relays = self.fence.iter().flat_map(|fence| &fence.relays);
-        relays.map(|&relay| (relay.id, relay)).collect()
+    fn relays(&self) -> BTreeMap<StationId, Post> {
+        let mut relays = BTreeMap::<_, Post>::new();
+        if let Some(fence) = &self.fence {
+            for &station in &fence.stations {
+                relays.entry(station.id).or_default().0 = Some(station);
+            }
+            for (&id, paths) in &fence.soundings.0 {
+                relays.entry(id).or_default().1 = Some(paths.clone());
+            }
+        }
+        relays
+    }
+
+    fn with(&self, relays: BTreeMap<StationId, Post>) -> Terrain {
+        let mut terrain = self.clone();
+        if let Some(fence) = &mut terrain.fence {
+            fence.stations = relays.values().filter_map(|it| it.0).collect();
+            fence.soundings.0 = relays
+                .into_iter()
+                .filter_map(|(id, it)| Some((id, it.1?)))
+                .collect();
+        }
+        terrain
     }
 }

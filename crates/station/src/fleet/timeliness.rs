@@ -1,6 +1,6 @@
 //! Whether an epoch that is given to one station can reach the others before its first run.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use quiet_mesh_core::{Catalog, Run, runs_to_spread};
 
 use super::Installed;
@@ -45,16 +45,12 @@ pub fn check_time_to_spread(
             new.first_run
         );
     };
-    let runs = runs_to_spread(&in_force.fleet, in_force.id(), bytes.len().try_into()?);
-    let runs = runs.with_context(|| {
-        format!("this spare is idle, and passes nothing on: give the announcement to another station. {UNLESS}")
-    })?;
+    let runs = runs_to_spread(&in_force.fleet, bytes.len().try_into()?);
     let start = in_force.fleet.link().start;
     // It waits its turn behind any that starts sooner.
     let mut turn = next_run;
     for sooner in (epochs.waiting.iter()).filter(|it| it.fleet.link().start.ns < new.start().ns) {
-        let runs = (sooner.fountain()?)
-            .and_then(|it| runs_to_spread(&in_force.fleet, in_force.id(), it.len));
+        let runs = (sooner.fountain()?).map(|it| runs_to_spread(&in_force.fleet, it.len));
         turn = (turn + runs.unwrap_or(0)).min(in_force.run_at_start_of(sooner).max(turn));
     }
     let (earliest, first_run) = (turn + runs, new.first_run);

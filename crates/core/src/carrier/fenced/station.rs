@@ -339,6 +339,15 @@ impl Carrier for Fenced {
         self.round.as_ref()?.motion.as_ref()
     }
 
+    /// An entry is an endorsement, unless no relay was there to hear it, or word came that it made no motion.
+    fn may_have_endorsed(&self) -> bool {
+        let is_open = |it: &Round| {
+            it.has_heard && !matches!(either!(&it.player, it => it.text()), Some(Text::Report(_)))
+        };
+        self.member.as_ref().is_some_and(|it| it.row.is_some())
+            && self.round.as_deref().is_some_and(is_open)
+    }
+
     fn cast_vote(&mut self) {
         if let Some((round, member)) = self.round.as_mut().zip(self.member.as_ref()) {
             round.progress.voted = true;

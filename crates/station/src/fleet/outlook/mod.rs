@@ -42,7 +42,7 @@ pub(crate) struct Offer {
 impl Offer {
     pub fn new(fountain: Fountain, running: &Identity) -> Self {
         Offer {
-            runs: runs_to_spread(&running.fleet, running.id(), fountain.len).unwrap_or(0),
+            runs: runs_to_spread(&running.fleet, fountain.len),
             fountain,
             until: Run::MAX,
             is_joined: false,
