@@ -1,5 +1,7 @@
 //! Where a law's luck comes from. A station's is keyed, and a proof's takes every outcome in turn.
 
+use super::{Law, Round};
+use crate::fence::Index;
 use crate::{Draws, Slot};
 
 /// Independent random choices.
@@ -17,12 +19,19 @@ pub trait Dice {
 /// The draws of each cell in which a station may call or speak.
 pub trait CellDraws {
     /// None for a cell whose key it lacks.
-    fn of(&self, listener: crate::fence::Index) -> Option<&Draws>;
+    fn of(&self, listener: Index) -> Option<&Draws>;
+
+    /// A slot's round in the cell of the start of `listener` that has this `salt`. All in the cell draw
+    /// the same, so a player of many stations may remember it.
+    fn round(&self, law: &Law, slot: Slot, listener: Index, salt: u64) -> Option<Round> {
+        let mut dice = KeyedDice::new(self.of(listener)?, slot, Thrower::Cell(listener), salt);
+        Some(law.round(&mut dice))
+    }
 }
 
 /// One key for all cells.
 impl CellDraws for Draws {
-    fn of(&self, _: crate::fence::Index) -> Option<&Draws> {
+    fn of(&self, _: Index) -> Option<&Draws> {
         Some(self)
     }
 }
@@ -31,7 +40,7 @@ impl CellDraws for Draws {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Thrower {
     /// All in the cell of this listener, who throw alike.
-    Cell(crate::fence::Index),
+    Cell(Index),
     /// The rover with this number, alone.
     Rover(u16),
 }

@@ -4,9 +4,7 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::{
-    Act, Block, CellDraws, DEPUTIES, KeyedDice, Layout, RollCall, Stage, Thrower, Timetable,
-};
+use super::{Act, Block, CellDraws, DEPUTIES, Layout, RollCall, Stage, Timetable};
 use crate::fence::{Caller, Gauges, Index, Opening, Step};
 use crate::{Run, Slot};
 
@@ -180,8 +178,7 @@ impl Duty {
         let or_listen = |step: Option<Step>| step.map_or(Act::Listen, Act::Frame);
         let calls = |offset: usize, listener, salt, nth| {
             let slot = block.first_slot + offset as Slot;
-            let dice = |draws| KeyedDice::new(draws, slot, Thrower::Cell(listener), salt);
-            (draws.of(listener)).is_some_and(|it| law.round(&mut dice(it)).calls(nth))
+            (draws.round(&law, slot, listener, salt)).is_some_and(|it| it.calls(nth))
         };
         let act = |offset: usize| {
             let colour = offset % shape.colours;

@@ -97,14 +97,14 @@ impl Guest {
             let is_fresh =
                 it.heard.roll_call == block.roll_call && block.nth < first + INVITED_CONTESTS;
             let turns = turns(it.listener, it.salt).filter(|_| is_fresh);
-            let Some((turns, draws)) = turns.zip(draws.of(it.listener)) else {
+            let Some((turns, keyed)) = turns.zip(draws.of(it.listener)) else {
                 continue;
             };
             let mut turn = 0;
             for offset in (colour..block.slots).step_by(self.colours) {
                 let slot = block.first_slot + offset as Slot;
-                let dice = |thrower, salt| KeyedDice::new(draws, slot, thrower, salt);
-                let round = law.round(&mut dice(Thrower::Cell(it.listener), it.salt));
+                let round = draws.round(&law, slot, it.listener, it.salt);
+                let round = round.expect("it has the key");
                 let number = match turns {
                     Turns::Contending => Some(self.number.into()),
                     Turns::Granted => Some(0),
@@ -112,7 +112,7 @@ impl Guest {
                         (turn < LAPS * seats && turn % seats == seat).then_some(0)
                     }
                 };
-                let own = &mut dice(Thrower::Rover(self.number), self.salt);
+                let own = &mut KeyedDice::new(keyed, slot, Thrower::Rover(self.number), self.salt);
                 plan[offset] = match number.map(|it| law.voice(round, it, own)) {
                     Some(Voice::Frame) => Act::Frame(()),
                     Some(Voice::Noise) => Act::Noise(()),

@@ -127,7 +127,7 @@ impl Law {
             }
             Round::Rovers { level, .. } => (level, Voice::Frame),
         };
-        match dice.chance(probability) {
+        match probability == 1.0 || dice.chance(probability) {
             true => voice,
             false => Voice::Silent,
         }
