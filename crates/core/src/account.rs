@@ -223,7 +223,8 @@ impl Account {
         if let Some((field, bundle)) = bid_field(fleet).zip(bundle.as_ref()) {
             entry.values[field] = bundle.bid(fleet, run);
         }
-        let has_values = entry.make_room_for_claim(fleet.fields(), run);
+        // On a fence, what is left out must not depend on the values, so the veil sees to it.
+        let has_values = fleet.fence().is_some() || entry.make_room_for_claim(fleet.fields(), run);
         Some((entry, bundle.filter(|_| has_values)))
     }
 

@@ -5,7 +5,7 @@ use core::fmt;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use crate::{Run, Square};
+use crate::{Fleet, Run, Square, StationId};
 
 /// The most runs that keys move forward at once: 19 years of 10-minute periods. A clock that
 /// jumps further is wrong, and following it would take the station off the air for good.
@@ -69,6 +69,15 @@ impl Keys {
                 rows: chain("quiet-mesh row key"),
                 map: map_key(&operator_secret(secret)),
             },
+        }
+    }
+
+    /// All of them that station `id` of `fleet` may hold.
+    pub fn of_station(&self, fleet: &Fleet, id: StationId) -> Self {
+        match (fleet.fence(), fleet.index_of(id)) {
+            (Some(_), _) if fleet.is_rover(id) => self.clone(),
+            (Some(layout), Some(index)) => self.of_relay(&Square::around(layout.fence(), index)),
+            _ => self.unfenced(),
         }
     }
 

@@ -3,6 +3,8 @@ use core::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::lengths::room::{entry_room, motion_room};
+use super::lengths::sealed::TERM_BITS;
+use crate::algorithms::sealed_widths;
 use crate::cells::{Layout, Shape};
 use crate::{Algorithm, Census, Role};
 
@@ -172,6 +174,19 @@ impl Class {
         self.entry_bits = entry_room(&algorithm.fields());
         self.order_bytes = algorithm.needs().order_bytes;
         self.state_bytes = algorithm.state_bytes(self.rovers());
+        self.widen_for_sealing(algorithm);
+    }
+
+    /// On a fence every memo travels at its full width.
+    pub(super) fn widen_for_sealing(&mut self, algorithm: &dyn Algorithm) {
+        if self.fence.is_some() {
+            let bits: u32 = sealed_widths(&algorithm.fields(), &algorithm.needs())
+                .iter()
+                .sum();
+            self.input_bits = self
+                .input_bits
+                .max((bits as usize).saturating_sub(TERM_BITS));
+        }
     }
 
     /// The bytes that its motions need. Only a fleet with most of its values at their full width,

@@ -113,6 +113,7 @@ impl Fleet {
         fence: Arc<Layout>,
     ) -> Result<Arc<Self>, FleetError> {
         class.set_fence(&fence, &roles);
+        class.widen_for_sealing(&*algorithm);
         let travel_m = fence.fence().design.travel_m;
         let fleet = Self::build(class, epoch, roles, algorithm, Some(fence))?;
         let seconds = fleet.timing.invited_seconds();

@@ -101,7 +101,7 @@ impl Node {
             events: _,
         } = self;
         (*carrier, *held_off_until) = (carrier_of(&next, *id, salt), None);
-        (*fleet, *own_keys, *own_salt) = (next, keys, salt);
+        (*own_keys, *fleet, *own_salt) = (keys.of_station(&next, *id), next, salt);
         (*own_now, *in_step) = (now, false);
         self.load_carrier(recent);
         self.take_measured(measured);

@@ -115,9 +115,9 @@ impl Node {
         let mut node = Node {
             account: Account::load(fleet.clone(), id, salt, has_run, store)?,
             carrier: carrier_of(&fleet, id, salt),
+            keys: keys.of_station(&fleet, id),
             fleet,
             id,
-            keys,
             salt,
             now: None,
             in_step: false,

@@ -7,10 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::archive::Ask;
 use super::freight::{Freight, Kind};
-use super::plain::Desk;
 use super::{Clerk, Gather, Relay, Text};
 use crate::basics::set::StationSet;
-use crate::book::Edition;
+use crate::book::{Desk, Edition};
 use crate::cells::Timetable;
 use crate::fence::{Gauges, Index};
 use crate::{Fleet, Run, RunReport, StationId};
@@ -105,12 +104,12 @@ impl Office {
 
     pub fn end_run(&mut self, relay: &Relay) {
         self.gauges = relay.gauges().clone();
-        match relay.text() {
-            Some(Text::Motion(text)) => Preface::split(text)
-                .into_iter()
-                .for_each(|it| self.desk.follow(it.1)),
-            _ => self.take_parcels(&relay.freight),
-        }
+        let motion = match relay.text() {
+            Some(Text::Motion(text)) => Preface::split(text).map(|it| it.1),
+            _ => None,
+        };
+        self.take_parcels(&relay.freight);
+        self.desk.follow(motion);
     }
 
     fn by_alias<'a>(&self, gather: &'a Gather) -> Vec<(StationId, &'a [u8])> {
@@ -138,8 +137,8 @@ impl Clerk for Office {
         };
         let preface = postcard::to_allocvec(&preface).expect("plain data");
         let bundles = Vec::from_iter(self.bundles.iter().map(|it| (it.0, &*it.1)));
-        let (room, most) = (load.motion_len, load.longest_motion());
-        let (stall, awaited) = match self.desk.draft(run, &rows, &bundles, &down, room, most) {
+        let most = load.longest_motion();
+        let (stall, awaited) = match self.desk.draft(run, &rows, &bundles, &down, most) {
             Ok(motion) => return Text::Motion([preface, motion].concat()),
             Err(why) => why.into_stall(),
         };

@@ -14,7 +14,6 @@ mod gather;
 mod lock;
 mod member;
 mod naming;
-mod plain;
 mod relay;
 mod rover;
 mod seating;

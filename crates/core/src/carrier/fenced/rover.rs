@@ -150,6 +150,11 @@ impl Rover {
         (contends && Some(cell.name) == self.name).then_some(Turns::Contending)
     }
 
+    /// Those that have invited it.
+    pub(super) fn listeners(&self) -> impl Iterator<Item = Index> {
+        self.cells.keys().copied()
+    }
+
     /// What the block's frames are sealed for. With none, it opens nothing.
     pub fn binding(&self) -> Option<u64> {
         match self.block.stage {

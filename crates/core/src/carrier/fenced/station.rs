@@ -310,6 +310,9 @@ impl Carrier for Fenced {
             }
             (Player::Rover(rover), _) => {
                 rover.begin(&block);
+                if block.stage != Stage::Delivery || rover.awaits_delivery {
+                    (round.voices).tune_in(block.stage, rover.listeners());
+                }
                 round.plan = Plan::of_rover(&rover.plan(&round.voices));
                 let own = mix(self.salt ^ round.report.run, self.id.into());
                 for &it in round

@@ -1,47 +1,122 @@
 //! Every use of a key in a run: seals, draws and filler.
+//!
+//! A frame that could show where rovers are is sealed under the key of its square, and a cell's draws follow
+//! from that key too. So a stolen relay opens no such frame from beyond its own stretch.
 
-use crate::cells::{CellDraws, Stage};
-use crate::crypto::keys::Key;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::cells::{CellDraws, Layout, Stage};
+use crate::crypto::keys::{Key, erasing_stack};
 use crate::crypto::seal::fill;
 use crate::fence::Index;
-use crate::{Draws, Fleet, Keys, Seal, Slot};
+use crate::{Draws, Fleet, Keys, Seal, Slot, Square};
 
 #[derive(Clone)]
 pub(super) struct Voices {
-    seal: Seal,
-    draws: Draws,
+    fleet: Arc<Fleet>,
+    layout: Arc<Layout>,
+    keys: Keys,
+    common: Seal,
     filler_key: Key,
+    /// Those that it may hear. The one whose frame opened last comes first.
+    squares: Vec<Arc<(Square, Seal, Draws)>>,
 }
 
 /// What a frame is sealed for.
 #[derive(Clone, Copy)]
 pub(super) struct Address {
-    #[allow(dead_code)]
     pub stage: (Stage, usize),
     pub slot: Slot,
     pub binding: u64,
 }
 
+impl Address {
+    /// Whether the frame is the same wherever the rovers are.
+    fn is_common(self) -> bool {
+        use Stage::*;
+        match self.stage {
+            // Later ones say how many seats are taken.
+            (Invitations, nth) => nth == 0,
+            // Orders are not, so that no station agrees to call without the cell's draws.
+            (RollCall | Verdicts | Naming | Acknowledgements | Muster, _) => true,
+            (Offers | Locks | Launch | Spread | Decision, _) => true,
+            _ => false,
+        }
+    }
+}
+
 impl Voices {
-    pub fn new(fleet: &Fleet, keys: &Keys, _station: Option<Index>) -> Option<Voices> {
-        Some(Voices {
-            seal: Seal::new(fleet, keys)?,
-            draws: Draws::new(&keys.draws_key().0),
+    pub fn new(fleet: &Arc<Fleet>, keys: &Keys, station: Option<Index>) -> Option<Voices> {
+        let mut it = Voices {
+            fleet: fleet.clone(),
+            layout: fleet.fence()?.clone(),
+            keys: keys.clone(),
+            common: Seal::new(fleet, keys)?,
             filler_key: keys.filler_key(),
-        })
+            squares: Vec::new(),
+        };
+        station.inspect(|&own| it.add(Square::around(it.layout.fence(), own)));
+        Some(it)
     }
 
-    /// `_near` is the fixed station that speaks, or the listener that a rover speaks to.
-    pub fn seal(&self, to: Address, _near: Index, frame: &mut [u8]) -> Option<()> {
-        self.seal.seal_bound(to.slot, to.binding, frame);
+    /// Readies a rover for a block of `stage`. It has no fix, so it goes by the `listeners` that have invited it.
+    pub fn tune_in(&mut self, stage: Stage, mut listeners: impl Iterator<Item = Index>) {
+        let layout = self.layout.clone();
+        let (fence, square) = (layout.fence(), |it| Square::of(layout.fence(), it));
+        match (stage == Stage::Delivery).then(|| listeners.next()) {
+            None => self.add(listeners.map(square)),
+            Some(Some(near)) => self.add(Square::around(fence, near)),
+            Some(None) => self.add((0..fence.stations.len() as Index).map(square)),
+        }
+    }
+
+    fn add(&mut self, squares: impl IntoIterator<Item = Square>) {
+        for square in squares {
+            if self.squares.iter().all(|it| it.0 != square) {
+                self.squares.extend(erasing_stack(|| {
+                    let seal = Seal::of_square(&self.fleet, &self.keys, square)?;
+                    Some(Arc::new((
+                        square,
+                        seal,
+                        Draws::new(&self.keys.square_draws_key(square)?),
+                    )))
+                }));
+            }
+        }
+    }
+
+    fn near(&self, station: Index) -> Option<&(Square, Seal, Draws)> {
+        let square = Square::of(self.layout.fence(), station);
+        self.squares
+            .iter()
+            .map(Arc::as_ref)
+            .find(|it| it.0 == square)
+    }
+
+    /// `near` is the fixed station that speaks, or the listener that a rover speaks to. A relay that lacks
+    /// its own square's key says nothing, and so invites nobody.
+    pub fn seal(&self, to: Address, near: Index, frame: &mut [u8]) -> Option<()> {
+        let own = &self.near(near)?.1;
+        let seal = if to.is_common() { &self.common } else { own };
+        seal.seal_bound(to.slot, to.binding, frame);
         Some(())
     }
 
-    pub fn open(&self, to: Address, frame: &[u8]) -> Option<alloc::vec::Vec<u8>> {
-        let mut frame = frame.to_vec();
-        let len = self.seal.open_bound(to.slot, to.binding, &mut frame)?.len();
-        frame.truncate(len);
-        Some(frame)
+    pub fn open(&mut self, to: Address, frame: &[u8]) -> Option<Vec<u8>> {
+        let open = |seal: &Seal| {
+            let mut frame = frame.to_vec();
+            let len = seal.open_bound(to.slot, to.binding, &mut frame)?.len();
+            frame.truncate(len);
+            Some(frame)
+        };
+        if to.is_common() {
+            return open(&self.common);
+        }
+        let mut squares = self.squares.iter().enumerate();
+        let (place, body) = squares.find_map(|(place, it)| Some((place, open(&it.1)?)))?;
+        self.squares[..=place].rotate_right(1);
+        Some(body)
     }
 
     pub fn fill(&self, position: [u64; 3], frame: &mut [u8]) {
@@ -50,7 +125,7 @@ impl Voices {
 }
 
 impl CellDraws for Voices {
-    fn of(&self, _listener: Index) -> Option<&Draws> {
-        Some(&self.draws)
+    fn of(&self, listener: Index) -> Option<&Draws> {
+        Some(&self.near(listener)?.2)
     }
 }

@@ -7,6 +7,9 @@ use crate::{Class, MAX_FIELDS, TAG_LEN};
 /// The room in an entry for its lags and its claim, beside its values.
 pub(crate) const OPEN_BITS: usize = 64;
 
+/// What the census's term takes, beyond a class's `input_bits`.
+pub(crate) const TERM_BITS: usize = 1;
+
 /// The cipher of rows needs 20 bits.
 const LEAST_VALUES_LEN: usize = 3;
 
@@ -41,8 +44,8 @@ pub(crate) struct SealedLengths {
 
 impl Class {
     pub(crate) fn sealed_lengths(&self) -> SealedLengths {
-        // The census's term takes one bit.
-        let values = ((self.input_bits + 1).div_ceil(8)).clamp(LEAST_VALUES_LEN, 4 * MAX_FIELDS);
+        let values =
+            ((self.input_bits + TERM_BITS).div_ceil(8)).clamp(LEAST_VALUES_LEN, 4 * MAX_FIELDS);
         let with_orders = |len: usize| if self.order_bytes > 0 { len } else { 0 };
         let state = STATE_HEAD_LEN + self.state_bytes + with_orders(2 * RECEIPTS_STEP) + TAG_LEN;
         let bundles = |count| with_orders(bundle_room(self.order_bytes) + count * BUNDLE_SEAL_LEN);

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use super::Law;
 use super::roll_call::PASSES;
 use crate::fence::ROLL;
-use crate::fleet::lengths::room::bundle_room;
 use crate::wire::bits::width_of;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD, Share};
 use crate::{Class, RadioRate, Run, Slot, TAG_LEN, quorum_of};
@@ -140,18 +139,18 @@ pub struct Load {
 impl Load {
     /// That of `class`.
     pub fn of(class: &Class) -> Load {
-        let longest_row = class.entry_bits.div_ceil(8);
+        let lengths = class.sealed_lengths();
         let (rovers, shape) = (class.rovers().max(1), class.fence.map(|it| it.shape));
         // A fleet so large that it crowds every cell is not held to a smaller bound of its class.
         let spread_out = shape.map_or(0, |it| 3 * rovers / it.stations.max(1));
         Load {
             rovers,
             crowd: class.max_degree.max(spread_out).max(LEAST_CROWD),
-            longest_row,
-            usual_row: longest_row.min((class.input_bits + 12).div_ceil(8)),
-            motion_len: class.motion_room() + class.stations / 8,
-            bundle_len: class.order_bytes.min(1) * bundle_room(class.order_bytes),
-            state_len: class.state_bytes,
+            longest_row: lengths.longest_row,
+            usual_row: lengths.usual_row,
+            motion_len: lengths.motion,
+            bundle_len: lengths.bundle,
+            state_len: lengths.state,
             radio: class.radio,
         }
     }
