@@ -2,10 +2,10 @@ use core::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::cells::{Layout, Shape};
 use super::lengths::room::{entry_room, motion_room};
 use super::lengths::sealed::TERM_BITS;
 use crate::algorithms::sealed_widths;
-use crate::cells::{Layout, Shape};
 use crate::{Algorithm, Census, Role};
 
 /// Who transmits when.

@@ -1,6 +1,7 @@
 //! What all stations of a fleet share, and the timing that follows from its class.
 
 pub(crate) mod calendar;
+pub(crate) mod cells;
 pub(crate) mod class;
 pub(crate) mod commons;
 pub(crate) mod lengths;
@@ -17,8 +18,8 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use self::powers::Powers;
+use super::cells::{Layout, Timetable};
 use crate::algorithms::Needs;
-use crate::cells::{Layout, Timetable};
 use crate::chain::{Epoch, quorum_of};
 use crate::fence::Index;
 use crate::{

@@ -7,8 +7,8 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use super::cells::Stage as PhaseKind;
 use crate::Slot;
-pub use crate::cells::Stage as PhaseKind;
 
 /// A stretch of a run with one purpose and one size of frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

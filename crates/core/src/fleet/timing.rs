@@ -3,10 +3,10 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::cells::{Load, Timetable};
 use super::lengths::gossip::{
     APERTURE_LAP_SLOTS, body_len, needed_laps, stage_percents, state_laps, with_orders,
 };
-use crate::cells::{Load, Timetable};
 use crate::{
     Block, Class, Phase, PhaseKind, Phases, RadioRate, Run, ScheduleKind, Slot, TAG_LEN, Time,
 };

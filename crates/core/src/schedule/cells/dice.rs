@@ -1,20 +1,8 @@
 //! Where a law's luck comes from. A station's is keyed, and a proof's takes every outcome in turn.
 
-use super::{Law, Round};
+use super::{Dice, Law, Round};
 use crate::fence::Index;
 use crate::{Draws, Slot};
-
-/// Independent random choices.
-pub trait Dice {
-    /// One of `0..count`, each as likely.
-    fn below(&mut self, count: u32) -> u32;
-
-    /// True with this probability.
-    fn chance(&mut self, probability: f64) -> bool;
-
-    /// Even between 0 and 1.
-    fn fraction(&mut self) -> f64;
-}
 
 /// The draws of each cell in which a station may call or speak.
 pub trait CellDraws {

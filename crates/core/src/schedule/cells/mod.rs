@@ -9,21 +9,14 @@
 mod dice;
 mod duty;
 mod guest;
-mod law;
-mod layout;
 mod roll_call;
-mod timetable;
 pub(crate) mod upkeep;
-mod waves;
 
-pub use dice::{CellDraws, Dice, KeyedDice, Thrower};
+pub use crate::fleet::cells::*;
+pub use dice::{CellDraws, KeyedDice, Thrower};
 pub use duty::{Duty, Order};
 pub use guest::{Guest, Turns};
-pub use law::{Law, Round, Voice};
-pub use layout::Layout;
 pub use roll_call::RollCall;
-pub(crate) use timetable::widths;
-pub use timetable::{Block, DEPUTIES, Load, Shape, Stage, Timetable};
 
 /// What a radio does in one slot. A fixed station's power is a step, and a rover has only one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -11,9 +11,9 @@ use alloc::vec::Vec;
 use super::Layout;
 use crate::Run;
 use crate::fence::{Answer, Gauges, Index, Step};
+use crate::fleet::cells::PASSES;
 
 /// The passes of a roll call, in their order.
-pub(super) const PASSES: usize = 3;
 const ANSWER: usize = 0;
 const LOUDER: usize = 1;
 const PROBE: usize = 2;

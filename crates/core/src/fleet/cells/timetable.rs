@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::Law;
-use super::roll_call::PASSES;
+use super::PASSES;
 use crate::fence::ROLL;
 use crate::wire::bits::width_of;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD, Share};

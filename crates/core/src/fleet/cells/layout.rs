@@ -6,7 +6,7 @@ use core::cmp::Reverse;
 
 use fixedbitset::FixedBitSet;
 
-use super::roll_call::PASSES;
+use super::PASSES;
 use super::waves::{CYCLE, Waves};
 use super::{Shape, Stage};
 use crate::Place;
@@ -23,7 +23,7 @@ const ECHOES_APART: f64 = 3.0;
 const VERDICTS_APART: f64 = 2.5;
 
 /// An answer's slot in each of the packings.
-pub(super) type Slots = [u16; PASSES];
+pub(crate) type Slots = [u16; PASSES];
 
 /// A fence, with all that is worked out from it.
 pub struct Layout {
@@ -143,7 +143,7 @@ impl Layout {
 
     /// How ill one station would do in another's turns. To be as far along the fence counts most, so
     /// that guards bridge a flood.
-    pub(super) fn unlikeness_m(&self, a: Index, b: Index) -> f64 {
+    pub(crate) fn unlikeness_m(&self, a: Index, b: Index) -> f64 {
         let [depth_a, depth_b] = [a, b].map(|it| self.depths_m[usize::from(it)]);
         (depth_a - depth_b).abs() + self.apart_m(a, b) / 4.0
     }
@@ -154,30 +154,30 @@ impl Layout {
     }
 
     /// The listeners that `station` answers.
-    pub(super) fn answers(&self, station: Index) -> impl Iterator<Item = (Index, Slots)> {
+    pub(crate) fn answers(&self, station: Index) -> impl Iterator<Item = (Index, Slots)> {
         self.answers[usize::from(station)].iter().copied()
     }
 
     /// The stations that answer `listener`.
-    pub(super) fn roll(&self, listener: Index) -> &[(Index, Slots)] {
+    pub(crate) fn roll(&self, listener: Index) -> &[(Index, Slots)] {
         &self.rolls[usize::from(listener)]
     }
 
-    pub(super) fn muster_slot(&self, station: Index) -> usize {
+    pub(crate) fn muster_slot(&self, station: Index) -> usize {
         self.muster_slots[&station]
     }
 
-    pub(super) fn verdict_slot(&self, listener: Index) -> Option<usize> {
+    pub(crate) fn verdict_slot(&self, listener: Index) -> Option<usize> {
         self.verdict_slots.get(&listener).copied()
     }
 
     /// A listener's slot in each round of invitations or echoes.
-    pub(super) fn echo_slot(&self, listener: Index) -> Option<usize> {
+    pub(crate) fn echo_slot(&self, listener: Index) -> Option<usize> {
         self.echo_slots.get(&listener).copied()
     }
 
     /// Whether `station` speaks in this slot of a crossing. Inward, each listener first has turns of its own.
-    pub(super) fn has_turn(&self, station: Index, stage: Stage, offset: usize) -> bool {
+    pub(crate) fn has_turn(&self, station: Index, stage: Stage, offset: usize) -> bool {
         let slot = match offset.checked_sub(self.shape.first_turns()) {
             _ if !stage.is_inward() => offset % CYCLE,
             Some(since) => CYCLE - 1 - since % CYCLE,

@@ -12,8 +12,19 @@
 //! it hears a frame with the same chance, as long as one live caller reaches it. No slot's draw
 //! depends on another's, so anybody may fall silent between any two.
 
-use super::Dice;
 use crate::fence::MAX_CALLERS;
+
+/// Independent random choices.
+pub trait Dice {
+    /// One of `0..count`, each as likely.
+    fn below(&mut self, count: u32) -> u32;
+
+    /// True with this probability.
+    fn chance(&mut self, probability: f64) -> bool;
+
+    /// Even between 0 and 1.
+    fn fraction(&mut self) -> f64;
+}
 
 /// The law of one contest or poll.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -1,0 +1,13 @@
+//! What is public about a run on the fence: its blocks, whose slots they are, and the laws that size them.
+
+mod law;
+mod layout;
+mod timetable;
+mod waves;
+
+pub use law::*;
+pub use layout::*;
+pub use timetable::*;
+
+/// The passes of a roll call.
+pub(crate) const PASSES: usize = 3;
