@@ -1,6 +1,8 @@
 //! Some of the core's own fixed stations, and the channel between them.
 
-use quiet_mesh_core::cells::{Act, Block};
+use std::cell::{Cell, OnceCell};
+
+use quiet_mesh_core::cells::{Act, Block, CellDraws, Law, Round};
 use quiet_mesh_core::fence::{Gauges, Index, Step};
 use quiet_mesh_core::fenced::{Clerk, Gather, Relay, Text};
 use quiet_mesh_core::{Draws, Run, Slot};
@@ -15,7 +17,34 @@ pub(super) struct Fixed<'a> {
     outset: &'a Outset,
     /// By index.
     relays: Vec<Option<Box<Relay>>>,
-    pub draws: Draws,
+    pub draws: Rounds,
+}
+
+/// A run's draws. Most of a cell's cost is that all in it draw the same rounds, so the latest are kept.
+pub(super) struct Rounds {
+    draws: Draws,
+    colours: usize,
+    /// By listener and round.
+    latest: Vec<OnceCell<Vec<Remembered>>>,
+}
+
+type Remembered = Cell<Option<(Slot, Round)>>;
+const REMEMBERED: usize = 256;
+
+impl CellDraws for Rounds {
+    fn of(&self, _: Index) -> Option<&Draws> {
+        Some(&self.draws)
+    }
+
+    fn round(&self, law: &Law, slot: Slot, listener: Index, salt: u64) -> Option<Round> {
+        let rounds =
+            self.latest[usize::from(listener)].get_or_init(|| vec![Cell::new(None); REMEMBERED]);
+        let kept = &rounds[slot as usize / self.colours % REMEMBERED];
+        if kept.get().is_none_or(|it| it.0 != slot) {
+            kept.set(Some((slot, self.draws.round(law, slot, listener, salt)?)));
+        }
+        Some(kept.get()?.1)
+    }
 }
 
 /// No block is played in which a motion is drafted or decided.
@@ -58,8 +87,12 @@ impl<'a> Fixed<'a> {
         Fixed {
             cells,
             outset,
+            draws: Rounds {
+                draws: Draws::new(&rng.random()),
+                colours: cells.colours(),
+                latest: vec![OnceCell::new(); relays.len()],
+            },
             relays,
-            draws: Draws::new(&rng.random()),
         }
     }
 

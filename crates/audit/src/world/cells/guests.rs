@@ -4,9 +4,9 @@
 //! real ones ever may: each seeks one in every cell that invites it, each votes, and the first has a
 //! parcel.
 
-use quiet_mesh_core::cells::{Act, Block, Guest, Stage, Turns};
+use quiet_mesh_core::StationId;
+use quiet_mesh_core::cells::{Act, Block, CellDraws, Guest, Stage, Turns};
 use quiet_mesh_core::fence::Index;
-use quiet_mesh_core::{Draws, StationId};
 use quiet_mesh_scenario::RadioPath;
 
 use super::Cells;
@@ -63,7 +63,11 @@ impl<'a> Crowd<'a> {
     }
 
     /// The plans of those that take part in a block.
-    pub fn plans(&mut self, block: &Block, draws: &Draws) -> Vec<(StationId, Vec<Act<()>>)> {
+    pub fn plans(
+        &mut self,
+        block: &Block,
+        draws: &dyn CellDraws,
+    ) -> Vec<(StationId, Vec<Act<()>>)> {
         let plan = |(path, guest): &(RadioPath, Guest)| {
             let seats = self.seated;
             let seat = self.heard[..seats]

@@ -11,6 +11,7 @@ mod probes;
 mod run;
 mod season;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -57,9 +58,16 @@ struct Opening {
 }
 
 impl Opening {
-    fn add(&self, round: usize, beats: &mut Beats) {
-        let round = self.first_round + round;
-        beats[round / 64].0[self.part] |= 1 << (round % 64);
+    fn add(&self, rounds: Range<usize>, beats: &mut Beats) {
+        let (mut round, end) = (
+            self.first_round + rounds.start,
+            self.first_round + rounds.end,
+        );
+        while round < end {
+            let count = (end - round).min(64 - round % 64);
+            beats[round / 64].0[self.part] |= u64::MAX >> (64 - count) << (round % 64);
+            round += count;
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use quiet_mesh_core::cells::{Act, Block, KeyedDice, Stage, Thrower};
+use quiet_mesh_core::cells::{Act, Block, CellDraws, Stage};
 use quiet_mesh_core::fence::{Index, Step, range_ratio};
 use quiet_mesh_core::{FULL_RANGE, Run, Slot, StationId};
 use quiet_mesh_scenario::{Fault, Mesh, RadioPath};
@@ -107,9 +107,11 @@ impl<'a> CellRun<'a> {
     pub fn on_air(&self, voice: &Voice) -> Beats {
         let (mut beats, colours) = (self.cells.no_beats(), self.cells.colours());
         for opening in (self.cells.openings.iter()).filter(|it| it.phase == voice.phase) {
-            let offsets =
-                (voice.colour..self.slots_on_air(voice.station, opening)).step_by(colours);
-            offsets.for_each(|it| opening.add(it / colours, &mut beats));
+            let slots = self.slots_on_air(voice.station, opening);
+            opening.add(
+                0..slots.saturating_sub(voice.colour).div_ceil(colours),
+                &mut beats,
+            );
         }
         beats
     }
@@ -314,8 +316,8 @@ impl<'a> CellRun<'a> {
                 }
                 (Control::SharedLevel, Some(listener)) => {
                     let slot = block.first_slot + offset as Slot;
-                    let dice = &mut KeyedDice::new(&fixed.draws, slot, Thrower::Cell(0), 0);
-                    call_if(listener == index && law.round(dice).calls(0))
+                    let round = fixed.draws.round(&law, slot, 0, 0);
+                    call_if(listener == index && round.is_some_and(|it| it.calls(0)))
                 }
                 _ => continue,
             };
@@ -365,7 +367,7 @@ impl<'a> CellRun<'a> {
                     beats: cells.no_beats(),
                 }),
             };
-            opening.add(round, &mut voice.beats);
+            opening.add(round..round + 1, &mut voice.beats);
         }
     }
 }
