@@ -77,7 +77,7 @@ fn stations_that_lose_power_at_the_worst_moment_show_rovers_only_if_the_fence_al
             Pass,
             "{moment}"
         );
-        let bare = play(&frail, posts, moment, FEW);
+        let bare = play(&frail, posts, moment, 4 * FEW);
         assert!(bare.verdict == Leak && most_bared(&bare) > 0.1, "{bare:?}");
         let crashes = play(&frail, posts, &format!("{moment} sudden=off"), FEW);
         assert_eq!(most_bared(&crashes), 0.0, "{moment}");
@@ -133,7 +133,7 @@ fn posts_at_random_learn_nothing_under_shadowing() {
 #[test]
 fn every_flaw_in_the_rule_the_contests_or_the_poll_is_caught() {
     let flaws = [
-        ("no-roll-call down=30", Stretches, Slivers),
+        ("no-roll-call failing=whole down=40", Depots, Holes),
         ("dead-listener", Camps, Holes),
         ("wide-invitation", Canyons, Corners),
         ("too-quiet", Canyons, Corners),

@@ -26,7 +26,7 @@ pub(crate) enum Control {
     WideInvitation,
     /// Rovers are heard a fifth less far than the rule expects.
     TooQuiet,
-    /// Rovers share 40 numbers in the law of contests.
+    /// Rovers share four numbers in the law of contests.
     FewLevels,
     /// In the poll the listener calls in every other round, and throws no dice.
     FixedPoll,

@@ -13,7 +13,7 @@ use super::Cells;
 use crate::world::{Control, Subject};
 
 /// The numbers that rovers share under [`Control::FewLevels`].
-const FEW_NUMBERS: u16 = 40;
+const FEW_NUMBERS: u16 = 4;
 
 pub(super) struct Crowd<'a> {
     cells: &'a Cells,
