@@ -79,7 +79,7 @@ fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
 fn next_run(state: &State, run: Run) -> NextRun {
     let period = Duration::from_nanos(state.identity.fleet.timing().period_ns);
     // Another epoch may have another period, or keep to another part of it.
-    let air = |it: &Identity| (*it.fleet.timing(), it.card.roster.shift_ns);
+    let air = |it: &Identity| (it.fleet.timing().clone(), it.card.roster.shift_ns);
     let next = state.next.as_ref().filter(|next| next.first_run() <= run);
     let keeps_pace = !state.clock_waits && next.is_none_or(|it| air(it) == air(&state.identity));
     let is_in_pace = |timed| keeps_pace && timed >= state.identity.first_run();

@@ -372,7 +372,8 @@ impl Host for Air<'_> {
     fn settle(&mut self) {
         // On a fence the wait for an algorithm must end before the next run, whose roll call needs this thread.
         let timing = self.tuned.fleet.timing();
-        let rest = (timing.timetable).map(|_| timing.period_ns - timing.ns_at(timing.guard_slot));
+        let rest =
+            (timing.timetable.as_ref()).map(|_| timing.period_ns - timing.ns_at(timing.guard_slot));
         // Between two epochs it needs all that time, to open the radio anew and give it plans.
         let run = self.reading.and_then(|it| it.0.run());
         let is_changing_over = |gate: &Gate| {

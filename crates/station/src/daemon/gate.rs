@@ -198,7 +198,7 @@ fn listening(block: &Block) -> Option<Plan> {
 
 fn calendar(epoch: &Identity) -> Calendar {
     Calendar {
-        timing: *epoch.fleet.timing(),
+        timing: epoch.fleet.timing().clone(),
         shift_ns: epoch.card.roster.shift_ns,
     }
 }

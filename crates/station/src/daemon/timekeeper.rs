@@ -77,7 +77,7 @@ impl Pace {
 }
 
 /// When an epoch's runs are.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(super) struct Calendar {
     pub timing: Timing,
     pub shift_ns: i64,
@@ -145,7 +145,7 @@ impl Timekeeper {
     /// The same for the next epoch, whose readings are held against this one's. Its keys are at
     /// `keys_run`, and what was believed of any later time must be proven again.
     pub fn succeed(&self, calendar: Calendar, latest: Time, keys_run: Run) -> Self {
-        let fresh = Timekeeper::new(calendar, latest, self.sure_run.min(keys_run));
+        let fresh = Timekeeper::new(calendar.clone(), latest, self.sure_run.min(keys_run));
         let loosen = |lead: Lead| {
             // A radio may begin another calendar with no wait for its first run.
             let periods_ns = self.calendar.timing.period_ns + calendar.timing.period_ns;

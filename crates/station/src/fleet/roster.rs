@@ -8,8 +8,8 @@ use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::chain::{Electorate, Epoch, Start, Tenure};
 use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::{
-    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Role, Run, ScheduleKind,
-    Serial, StationId, Timing, find_station,
+    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Role, Run, Serial, StationId,
+    Timing, find_station,
 };
 use quiet_mesh_upgrade::LostCover;
 use serde::{Deserialize, Serialize};

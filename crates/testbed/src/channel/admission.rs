@@ -30,8 +30,8 @@ pub(crate) enum Admission {
 
 /// What a channel plays, and how far it has got.
 #[derive(Clone, Copy)]
-pub(crate) struct Playing {
-    pub fleet: Option<PublicFleet>,
+pub(crate) struct Playing<'a> {
+    pub fleet: Option<&'a PublicFleet>,
     pub time: Time,
     /// Whether `time` is only what the folder said, perhaps in an earlier epoch's slots.
     pub is_resuming: bool,
@@ -73,11 +73,11 @@ pub(crate) fn check(
     may_wait: bool,
 ) -> Result<Admission, String> {
     let (id, Playing { fleet, time, .. }) = (hello.station, playing);
-    let (now, is_other) = (seats.now, fleet != Some(hello.fleet));
+    let (now, is_other) = (seats.now, fleet != Some(&hello.fleet));
     if is_other {
-        seats[id].wish = Some((hello.fleet, now));
+        seats[id].wish = Some((hello.fleet.clone(), now));
     }
-    if is_other && !outnumbers(hello.fleet, playing, seats) {
+    if is_other && !outnumbers(&hello.fleet, playing, seats) {
         if may_wait && (seats[id].boot.is_some() || playing.expects_return) {
             return Ok(Admission::Later);
         }
@@ -146,10 +146,10 @@ fn known_to_most(seats: &Seats, is_deserted: bool) -> Time {
 /// Whether more stations want `rival` than the fleet that is `playing`. So neither one stray station
 /// nor the retired rovers of an earlier epoch can keep a fleet off the channel. Rovers count first, if
 /// there are two, since an epoch can retire all of a fence but leaves a quorum of them.
-fn outnumbers(rival: PublicFleet, playing: Playing, seats: &Seats) -> bool {
-    let wants = |seat: &Seat| match seat.wish {
+fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, seats: &'a Seats) -> bool {
+    let wants = |seat: &'a Seat| match &seat.wish {
         _ if seat.is_on_air() => playing.fleet,
-        Some((fleet, at)) if seats.now - at < WISH_LASTS => Some(fleet),
+        Some((fleet, at)) if seats.now - *at < WISH_LASTS => Some(fleet),
         _ => playing
             .fleet
             .filter(|_| playing.expects_return && seat.is_missing()),

@@ -16,7 +16,7 @@ impl Calendar {
     /// Air time counts from the earliest shift that there is, so all of a fleet's epochs share it.
     pub fn of(fleet: &PublicFleet) -> Self {
         let first_start = Duration::from_nanos(fleet.shift_ns.abs_diff(i64::MIN));
-        Calendar(fleet.timing, first_start)
+        Calendar(fleet.timing.clone(), first_start)
     }
 
     /// The first reading at or after `time`, within its run.

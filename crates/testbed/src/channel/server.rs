@@ -244,7 +244,7 @@ impl Channel {
                 let may_wait = newcomer.since.elapsed() < CHANGEOVER;
                 conductor
                     .admit(&hello, may_wait)?
-                    .map(|admission| (admission, *hello, length))
+                    .map(|admission| (admission, (*hello).clone(), length))
                     .map_err(|reason| (Some(hello.station), reason))
             }
             (Ok(Some((FromStation::Shard(version, shard, shards), length))), _) => {
@@ -277,7 +277,7 @@ impl Channel {
             Ok((.., length))
                 if newcomer.connection.buffers().0.len() > length + wire::MAX_SMALL_MESSAGE => {}
             Ok((wait, ..)) => {
-                newcomer.waits = Some((wait, conductor.fleet));
+                newcomer.waits = Some((wait, conductor.fleet.clone()));
                 self.newcomers.insert(token, newcomer);
             }
             Err((station, reason)) => {

@@ -150,7 +150,7 @@ fn status(conductor: &Conductor, tcp: SocketAddr) -> ChannelStatus {
         time_unix_us: since_epoch.unwrap_or_default().as_micros() as u64,
         hold: conductor.hold,
         held: conductor.is_held(),
-        timing: conductor.fleet.map(|fleet| fleet.timing),
+        timing: conductor.fleet.clone().map(|fleet| fleet.timing),
         tcp,
         attached: those(|seat| seat.presence != Presence::Absent).len(),
         absent: those(Seat::is_missing),

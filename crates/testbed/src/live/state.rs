@@ -54,7 +54,7 @@ impl Watcher {
         Watcher {
             board,
             out: out.to_owned(),
-            timing: *experiment.timing(),
+            timing: experiment.timing().clone(),
             scenario: scenario.clone(),
             apertures: OpenApertures::of(&experiment.setup),
             report: None,
@@ -81,8 +81,8 @@ impl Watcher {
     pub fn view(&mut self, is_last: bool) -> View {
         let mut control = Control::connect(&self.out.join(CHANNEL), Duration::ZERO).ok();
         let timing = control.as_mut().and_then(|it| it.status().ok()?.timing);
-        let timing = timing.unwrap_or(self.timing);
-        self.timing = timing;
+        let timing = timing.unwrap_or(self.timing.clone());
+        self.timing = timing.clone();
         let scores = self.board.lock().clone();
         let (run, slot) = match (scores.time, scores.runs.front()) {
             // The end may have cut short a run that began with moves.

@@ -34,7 +34,7 @@ impl Processes<'_> {
         let mut reached = self.air.ask(|control| control.wait_until(block, TICK))?;
         let status = self.air.ask(Control::status)?;
         self.note_exits(&status.absent);
-        self.timing = status.timing.unwrap_or(self.timing);
+        self.timing = status.timing.as_ref().unwrap_or(&self.timing).clone();
         if self.clock == Clock::Real {
             self.watch_deadline(&status);
             self.watch_lateness(&status);

@@ -112,7 +112,7 @@ impl<'a> Processes<'a> {
             stop,
             catalog: &experiment.catalog,
             epochs: BTreeMap::new(),
-            timing: *experiment.timing(),
+            timing: experiment.timing().clone(),
             clock: settings.clock,
             pace: settings.pace,
             run_started: None,
@@ -207,7 +207,7 @@ impl Backend for Processes<'_> {
         Ok(Tick {
             now,
             reached,
-            timing: self.timing,
+            timing: self.timing.clone(),
             warnings: std::mem::take(&mut self.warnings),
             exits: exits.map(|(id, exit)| (*id, exit.how.clone())).collect(),
         })

@@ -24,7 +24,7 @@ impl Conductor {
         self.skip_decided_runs(hello)?;
         let (now, is_new) = (self.seats.now, self.seats[hello.station].latest.is_none());
         let playing = Playing {
-            fleet: self.fleet,
+            fleet: self.fleet.as_ref(),
             time: self.time,
             is_resuming: self.flow.counts.planned_slots == 0,
             expects_return: self.restarted.is_some_and(|at| now - at < CHANGEOVER),
@@ -37,8 +37,8 @@ impl Conductor {
         if !matches!(verdict, Ok(Admission::Now)) {
             return Ok(verdict);
         }
-        if self.fleet != Some(hello.fleet) {
-            self.adopt(hello.fleet)?;
+        if self.fleet.as_ref() != Some(&hello.fleet) {
+            self.adopt(hello.fleet.clone())?;
         }
         let calendar = Calendar::of(&hello.fleet);
         self.drop_echo(hello, &calendar);
@@ -139,7 +139,8 @@ impl Conductor {
     }
 
     fn take_answers(&mut self, id: StationId) -> Result<(), WireError> {
-        let (Some(fleet), Some(mut connection)) = (self.fleet, self.seats[id].connection.take())
+        let (Some(fleet), Some(mut connection)) =
+            (self.fleet.clone(), self.seats[id].connection.take())
         else {
             return Ok(());
         };

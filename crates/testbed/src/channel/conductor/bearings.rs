@@ -52,26 +52,31 @@ impl Conductor {
         }
         self.finish_blocks()?;
         let (calendar, saved) = (Calendar::of(&fleet), self.resolver.stage().folder.fleet());
-        let previous = self.fleet.replace(fleet);
+        let previous = self.fleet.replace(fleet.clone());
         if is_untold {
             (self.time, self.absence) = (self.known_time, 0..0);
             self.resolver.stage().folder.set_mark(self.known_time)?;
         }
-        let (time, air) = match previous {
+        let (time, air) = match &previous {
             Some(old) => (
                 calendar.deadline(self.time),
-                self.carry_air_over(old, fleet),
+                self.carry_air_over(old, &fleet),
             ),
             None => (calendar.round_up(self.time), self.saved_air(&calendar)),
         };
         // An early run would show the changeover to the posts.
-        let air = air.filter(|_| previous.or(saved).is_none_or(|it| it.id == fleet.id));
+        let air = air.filter(|_| {
+            previous
+                .as_ref()
+                .or(saved.as_ref())
+                .is_none_or(|it| it.id == fleet.id)
+        });
         if air.is_some() && previous.is_none() {
             self.guess = self.guess.and(self.resolver.stage().folder.guess());
         }
         self.set_pace(air);
         self.skip_to(time)?;
-        if saved != Some(fleet) {
+        if saved.as_ref() != Some(&fleet) {
             self.resolver.stage().folder.set_fleet(&fleet)?;
         }
         self.restarted = None;
@@ -87,8 +92,8 @@ impl Conductor {
     /// Air time goes on through a change of epoch. But if the old calendar has counted on far past the
     /// change, the new one could be hours behind the runs that stations were told, and is moved up.
     /// Another period would take that for more runs, unless it goes on from the calendar that was moved up.
-    fn carry_air_over(&mut self, old: PublicFleet, new: PublicFleet) -> Option<Duration> {
-        let (running, calendar) = (self.running_air()?, Calendar::of(&new));
+    fn carry_air_over(&mut self, old: &PublicFleet, new: &PublicFleet) -> Option<Duration> {
+        let (running, calendar) = (self.running_air()?, Calendar::of(new));
         let start = (self.time.run()).map_or(self.time, |run| Time::At { run, slot: 0 });
         let goes_on = running.saturating_sub(self.moved_up) < calendar.air_time(start);
         let air = match goes_on || old.timing.period_ns == new.timing.period_ns {
@@ -97,7 +102,7 @@ impl Conductor {
         };
         let told = calendar.air_time(calendar.deadline(self.time));
         let periods = Duration::from_nanos(old.timing.period_ns + new.timing.period_ns);
-        let is_played = self.peers.beats().any(|it| it.fleet == new);
+        let is_played = self.peers.beats().any(|it| it.fleet == *new);
         if told <= air + periods || is_played {
             return Some(air);
         }
@@ -115,7 +120,7 @@ impl Conductor {
 
     /// A decision takes a quorum, so one station that knows of it shows that the folder is old.
     pub(super) fn skip_decided_runs(&mut self, hello: &Hello) -> Result<()> {
-        let fleet = self.fleet.filter(|it| it.id == hello.fleet.id);
+        let fleet = self.fleet.as_ref().filter(|it| it.id == hello.fleet.id);
         let (Some(fleet), Some(run)) = (
             fleet,
             hello.decided.filter(|&it| Some(it) > self.time.run()),
@@ -160,7 +165,9 @@ impl Conductor {
 
     /// The beats of the shards that play the same epoch.
     fn kin(&self) -> impl Iterator<Item = &Beat> {
-        self.peers.beats().filter(|it| Some(it.fleet) == self.fleet)
+        self.peers
+            .beats()
+            .filter(|it| Some(&it.fleet) == self.fleet.as_ref())
     }
 
     /// Whether one station alone reckons a time here, and needs another shard's to bear it out.
@@ -235,10 +242,12 @@ impl Conductor {
             self.peers
                 .beats()
                 .filter(|it| it.is_manned)
-                .map(|it| it.fleet)
+                .map(|it| it.fleet.clone())
         };
-        let other = match self.fleet {
-            None => manned().chain(self.peers.beats().map(|it| it.fleet)).next(),
+        let other = match self.fleet.clone() {
+            None => manned()
+                .chain(self.peers.beats().map(|it| it.fleet.clone()))
+                .next(),
             // On the virtual clock shards count runs together, whatever their periods.
             Some(_) if self.clock == Clock::Virtual => None,
             Some(own) if manned().any(|it| it == own) => None,
@@ -257,7 +266,8 @@ impl Conductor {
             .take_if(|until| now >= *until || !is_anyone_absent);
         let own = self.running_air();
         let kin = || {
-            (self.peers.beats()).filter(|it| self.fleet.is_some_and(|own| own.id == it.fleet.id))
+            (self.peers.beats())
+                .filter(|it| self.fleet.as_ref().is_some_and(|own| own.id == it.fleet.id))
         };
         let is_known = kin().any(|it| !it.is_lost && it.air.is_some());
         self.guess.take_if(|_| is_known);

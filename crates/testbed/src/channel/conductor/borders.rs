@@ -68,7 +68,7 @@ impl Conductor {
     pub(super) fn offer(&mut self, serial: Serial, parts: Vec<Part>, calendar: &Calendar) {
         let offer = Offer {
             start: calendar.start(serial),
-            fingerprint: self.fleet.expect("a fleet plays").fingerprint,
+            fingerprint: self.fleet.clone().expect("a fleet plays").fingerprint,
             plans: Vec::new(),
             pledges: Vec::new(),
             missed: self.pledges.missed,
@@ -130,24 +130,25 @@ impl Conductor {
             while peer.offers.pop_front_if(|it| it.start < start).is_some() {}
         }
         let (own, is_running) = (
-            self.fleet.expect("a fleet plays"),
+            self.fleet.clone().expect("a fleet plays"),
             self.running_air().is_some(),
         );
         // A running clock goes by air time, so it neither waits for a shard that is ahead of that or
         // on another calendar, nor skips to it.
-        let is_in_step = |beat: Beat| !is_running || beat.fleet == own && beat.time <= start;
+        let is_in_step = |beat: &Beat| !is_running || beat.fleet == own && beat.time <= start;
         let peers = || {
             self.peers
                 .all
                 .iter()
-                .filter(|it| it.beat.is_some_and(|it| it.fleet.id == own.id))
+                .filter(|it| it.beat.as_ref().is_some_and(|it| it.fleet.id == own.id))
         };
-        let firsts = peers().filter_map(|it| it.offers.front().zip(it.beat));
-        let has_come = |(offer, beat): &(&Offer, Beat)| {
+        let firsts = peers().filter_map(|it| it.offers.front().zip(it.beat.as_ref()));
+        let has_come = |(offer, beat): &(&Offer, &Beat)| {
             !is_running || beat.fleet == own && self.pace.has_come(begins(calendar, offer.start))
         };
         let later = firsts.filter(has_come).map(|it| it.0.start).max();
-        let is_any_due = peers().any(|it| it.offers.is_empty() && it.beat.is_some_and(is_in_step));
+        let is_any_due =
+            peers().any(|it| it.offers.is_empty() && it.beat.as_ref().is_some_and(is_in_step));
         if let Some(later) = later.filter(|&it| it > start) {
             self.finish_blocks()?;
             self.set_pace(self.running_air());
@@ -176,7 +177,7 @@ impl Conductor {
         };
         let serial = offered.serial;
         let ((_, layout), start) = (calendar.locate(serial), calendar.start(serial));
-        let fingerprint = self.fleet.map(|fleet| fleet.fingerprint);
+        let fingerprint = self.fleet.as_ref().map(|fleet| fleet.fingerprint);
         let blocks = calendar.pledge(serial);
         let pledges = !blocks.is_empty();
         if pledges && blocks != self.pledges.blocks {
@@ -216,7 +217,10 @@ impl Conductor {
         offered.lacks_covers =
             layout.kind.opens_cells() && counted_on & self.pledges.missed & offered.gone != 0;
         let (parts, reaches) = (take(&mut offered.parts), take(&mut offered.reaches));
-        offered.resolved = Some(self.resolver.start(*calendar, serial, parts, reaches));
+        offered.resolved = Some(
+            self.resolver
+                .start(calendar.clone(), serial, parts, reaches),
+        );
     }
 
     /// Puts the block into play once it is resolved, and returns whether it has.
@@ -256,7 +260,7 @@ impl Conductor {
         let awaits_stations = self.guess.is_some() && self.awaited_stations() > 0;
         let reckoned = self.reckoned();
         self.peers.beat(self.seats.now, || Beat {
-            fleet: self.fleet.expect("a fleet plays"),
+            fleet: self.fleet.clone().expect("a fleet plays"),
             time: self.time,
             air,
             is_manned: self.seats.iter().any(|seat| seat.is_on_air()),
