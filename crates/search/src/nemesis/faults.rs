@@ -127,7 +127,7 @@ impl<D: Drive> Nemesis<'_, D> {
     /// Two quorums, one after the other, that share as few rovers as can be. Those restart in
     /// between: within a run, which invites a second vote, or after it with no disk.
     fn defect(&mut self) {
-        let timing = self.timing;
+        let timing = self.timing.clone();
         let rovers = self.some(usize::MAX);
         let spare = rovers.len() - self.world.sim().fleet().quorum();
         let (first, second) = (&rovers[..spare], &rovers[rovers.len() - spare..]);
@@ -148,7 +148,7 @@ impl<D: Drive> Nemesis<'_, D> {
     }
 
     fn hush(&mut self) {
-        let timing = self.timing;
+        let timing = self.timing.clone();
         let start = self.next_start();
         let vote = vote_block(&timing);
         let from = start + [vote, self.rng.random_range(1..=vote)][self.rng.random_range(0..2)];

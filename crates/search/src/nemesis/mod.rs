@@ -211,7 +211,7 @@ impl<'a, D: Drive> Nemesis<'a, D> {
 
     /// How often to do now what is done `per_run` times a run. Half goes to the edges of phases.
     fn times(&mut self, per_run: f64) -> u64 {
-        let timing = self.timing;
+        let timing = self.timing.clone();
         // On the fence every block is the edge of a phase, or near one.
         if timing.timetable.is_some() {
             return (per_run / self.run_blocks as f64 + self.rng.random::<f64>()) as u64;
