@@ -41,6 +41,9 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// Gives it the decision of a recent run, to pass on. It asks for those that it is not given.
     fn hold_decision(&mut self, run: Run, decision: &Decision);
 
+    /// Tells it the first recent run that the station has a record of, committed or not.
+    fn seek_from(&mut self, _run: Run) {}
+
     /// The decisions of earlier runs that have arrived since the last call.
     fn take_learned(&mut self) -> Vec<(Run, Decision)>;
 
@@ -105,6 +108,11 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     fn announce(&mut self, _announcements: &[&[u8]]) {}
 
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {
+        Vec::new()
+    }
+
+    /// See [`Node::holders`](crate::Node::holders).
+    fn holders(&self, _announcement: &[u8]) -> Vec<StationId> {
         Vec::new()
     }
 

@@ -16,6 +16,8 @@ use crate::{
 pub struct Recent {
     runs: Option<RangeInclusive<Run>>,
     decisions: Vec<(Run, Decision)>,
+    /// The first that the store has a record of.
+    first: Option<Run>,
 }
 
 impl Recent {
@@ -23,6 +25,12 @@ impl Recent {
     pub fn read(&mut self, store: &dyn Store) -> Result<(), StoreError> {
         for run in self.runs.take().into_iter().flatten() {
             (self.decisions).extend(Decision::known(run, store)?.map(|it| (run, it)));
+            if self.first.is_none()
+                && (self.decisions.last().is_some_and(|it| it.0 == run)
+                    || store.get(crate::Record::Outcome(run))?.is_some())
+            {
+                self.first = Some(run);
+            }
         }
         Ok(())
     }
@@ -46,6 +54,7 @@ impl Node {
         Recent {
             runs: latest.map(|run| run.saturating_sub(kept)..=run),
             decisions: self.account.saver.unsaved_decisions().collect(),
+            first: None,
         }
     }
 
@@ -194,6 +203,7 @@ impl Node {
     pub(super) fn load_carrier(&mut self, mut recent: Recent) {
         if let Some(carrier) = &mut self.carrier {
             carrier.hold_book(self.account.book.clone());
+            recent.first.inspect(|&it| carrier.seek_from(it));
             recent.decisions.sort_by_key(|it| it.0);
             for (run, decision) in &recent.decisions {
                 carrier.hold_decision(*run, decision);

@@ -230,6 +230,11 @@ impl Node {
         (self.carrier.as_mut()).map_or(vec![], |it| it.take_announcements())
     }
 
+    /// The stations that the last run on a fence heard to hold an `announcement`. A relay knows of no rover.
+    pub fn holders(&self, announcement: &[u8]) -> alloc::vec::Vec<StationId> {
+        (self.carrier.as_ref()).map_or(vec![], |it| it.holders(announcement))
+    }
+
     /// Whether the run can do without this station's frame in `slot`.
     pub fn spares(&self, slot: Slot) -> bool {
         self.active().is_none_or(|carrier| carrier.spares(slot))

@@ -105,7 +105,7 @@ fn rovers_beside_a_gap_are_counted_under_the_covers_from_beyond_it() {
         &[(2_200.0, 0.0), (3_400.0, 0.0)],
     ];
     let scenario = fenced(&lines, 40.0, &rovers, "nrf54l15-pa");
-    let gap = struck(&scenario, |it| (2_400.0..2_700.0).contains(&it.x_m));
+    let gap = struck(&scenario, |it| (2_300.0..2_900.0).contains(&it.x_m));
     counted_without(&scenario, &gap);
 }
 

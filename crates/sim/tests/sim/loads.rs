@@ -185,9 +185,9 @@ fn a_rover_learns_thirty_short_results_or_one_of_the_longest() {
 
 #[test]
 fn a_result_crosses_the_far_side_of_a_break_in_a_few_runs() {
-    let mut scenario = canyon(100, 15_000.0, 1);
+    let mut scenario = canyon(100, 30_000.0, 1);
     let (mut sim, relays) = (fleet(&mut scenario, bulk(0, 0)), relays(&scenario));
-    let struck = &relays[relays.len() / 3..][..12];
+    let struck = &relays[relays.len() / 3..][..20];
     struck.iter().for_each(|&id| sim.crash(id));
     let run = sim.play_run(&mut ());
     struck.iter().for_each(|&id| sim.restart(id).unwrap());

@@ -1,6 +1,7 @@
 //! The simulator, and the protocol played in it.
 
 mod algorithms;
+mod announcements;
 mod book;
 mod census;
 mod crowds;

@@ -31,6 +31,8 @@ pub(super) struct Archive {
     decisions: BTreeMap<Run, PackedDecision>,
     /// Each with the runs in which it was asked for in vain.
     sought: BTreeMap<Run, u8>,
+    /// The first of which its store has a record.
+    pub first_run: Option<Run>,
     now: Option<Run>,
 }
 
@@ -72,11 +74,7 @@ impl Archive {
     /// A new or wiped rover seeks only those that it is owed at its start, and any later.
     pub fn start_run(&mut self, now: Run) {
         let owed = now.saturating_sub(LEARNABLE_RUNS);
-        let given = self
-            .decisions
-            .keys()
-            .next()
-            .map_or(owed, |&it| it.min(owed));
+        let given = self.first_run.map_or(owed, |it| it.min(owed));
         let oldest = now.saturating_sub(KEPT_RUNS);
         for run in self.now.replace(now).unwrap_or(given).max(oldest)..now {
             (self.sought).extend((!self.decisions.contains_key(&run)).then_some((run, 0)));
@@ -121,7 +119,14 @@ impl Archive {
         (spell.is_multiple_of(1 << level(last)?.min(MOST_DOUBLINGS))).then_some(ask)
     }
 
-    pub fn note_unanswered(&mut self, runs: Range<Run>) {
-        (self.sought.range_mut(runs)).for_each(|it| *it.1 = it.1.saturating_add(1));
+    /// Notes that `runs` were asked for, and whether one of them `is_coming`.
+    pub fn note_asked(&mut self, runs: Range<Run>, is_coming: bool) {
+        for (_, in_vain) in self.sought.range_mut(runs) {
+            *in_vain = if is_coming {
+                0
+            } else {
+                in_vain.saturating_add(1)
+            };
+        }
     }
 }

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::archive::Ask;
-use super::freight::{Freight, Kind};
+use super::freight::Kind;
 use super::{Clerk, Gather, Relay, Text};
 use crate::basics::set::StationSet;
 use crate::book::{Desk, Edition};
@@ -21,6 +21,9 @@ pub(super) struct Preface {
     pub asks: Vec<Ask>,
     /// Whether rovers should listen to the delivery.
     pub has_deliveries: bool,
+    /// The tag of the root's announcement, and a bit for each of its [holders](Gather::holders).
+    pub announcement: u16,
+    pub holders: Vec<u8>,
 }
 
 #[derive(Clone)]
@@ -34,6 +37,7 @@ pub(super) struct Office {
     /// The parcels that had arrived by the offers.
     bundles: Vec<(StationId, Vec<u8>)>,
     has_deliveries: bool,
+    announcement: u16,
 }
 
 impl Preface {
@@ -65,6 +69,7 @@ impl Office {
             run: 0,
             bundles: Vec::new(),
             has_deliveries: false,
+            announcement: 0,
         })
     }
 
@@ -72,18 +77,21 @@ impl Office {
         let (layout, timetable) = (self.fleet.fence()?.clone(), self.timetable.clone());
         let (own, gauges) = ((self.index, salt), self.gauges.clone());
         let mut relay = Relay::new(layout, timetable, own, run, gauges, under_way_at_boot);
-        (self.run, relay.book) = (run, key_of(self.desk.edition()));
+        (self.run, relay.holdings.book) = (run, key_of(self.desk.edition()));
         Some(relay)
     }
 
     /// Sends its book to deputies that lack it.
     pub fn offer(&self, relay: &mut Relay) {
-        if relay.deputies_book().is_some_and(|it| it < relay.book) {
-            (relay.freight).offer(Kind::Book.label(relay.book), &self.desk.book_bytes());
+        let own = relay.holdings.book;
+        if relay.deputies_holdings().is_some_and(|it| it.book < own) {
+            (relay.freight).offer(Kind::Book.label(own), &self.desk.book_bytes());
         }
     }
 
-    pub fn take_parcels(&mut self, freight: &Freight) {
+    pub fn take_parcels(&mut self, relay: &Relay) {
+        let freight = &relay.freight;
+        self.announcement = relay.deputies_holdings().unwrap_or_default().announcement;
         for (key, bytes) in freight.whole(Kind::Book) {
             // No book is of this run or a later one, but under a wrong clock.
             if key > key_of(self.desk.edition()) && Run::from(key as u32) <= self.run {
@@ -108,7 +116,7 @@ impl Office {
             Some(Text::Motion(text)) => Preface::split(text).map(|it| it.1),
             _ => None,
         };
-        self.take_parcels(&relay.freight);
+        self.take_parcels(relay);
         self.desk.follow(motion);
     }
 
@@ -130,7 +138,14 @@ impl Clerk for Office {
         let down = stations.enumerate().filter(|it| !entries.has_station(it.0));
         let mut down = Vec::from_iter(down.map(|it| it.1.id));
         down.sort_unstable();
+        let mut holders = Vec::new();
+        for number in entries.holders() {
+            holders.resize(number / 8 + 1, 0);
+            holders[number / 8] |= 1 << (number % 8);
+        }
         let preface = Preface {
+            announcement: self.announcement,
+            holders,
             rovers_heard: rows.len(),
             asks: entries.asks().collect(),
             has_deliveries: self.has_deliveries,

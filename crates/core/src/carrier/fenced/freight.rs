@@ -18,9 +18,9 @@ use crate::wire::mix::mix;
 /// The most parcels of one kind that a station keeps, besides its own.
 const MOST_OF_A_KIND: usize = 4;
 
-/// A part of a parcel is dropped after so many runs with no news of it. It is sent on for only one,
-/// so no neighbour brings it back.
-const IDLE_RUNS: u8 = 3;
+/// A parcel is dropped after so many runs with no news of it. A part is sent on for only one of them,
+/// and a whole one for none, so no neighbour brings it back.
+const IDLE_RUNS: u8 = 4;
 
 /// One turn in so many may repeat a more urgent parcel, in case a frame of it was lost.
 const REPEATS: u64 = 4;
@@ -104,7 +104,7 @@ impl Freight {
     pub fn start_run(&mut self) {
         self.parcels.retain(|label, it| {
             let has_arrived = it.blob.is_whole() && it.idle_runs == 0;
-            it.idle_runs += if has_arrived { IDLE_RUNS } else { 1 };
+            it.idle_runs += 1 + u8::from(has_arrived);
             it.is_own = false;
             it.delivered = [false, it.delivered[0]];
             (it.sent.iter_mut().filter(|it| it.is_whole())).for_each(|it| *it = Blob::default());
@@ -131,6 +131,11 @@ impl Freight {
     pub fn whole(&self, kind: Kind) -> impl Iterator<Item = (u64, Vec<u8>)> {
         let parcels = self.live(Way::Around).filter(move |it| it.0.kind == kind);
         (parcels.rev()).filter_map(|(label, it)| Some((label.key, it.blob.unpack(label)?)))
+    }
+
+    /// Whether a relay has delivered the whole of its own parcel of this `kind` in this run.
+    pub fn has_delivered(&self, kind: Kind) -> bool {
+        (self.parcels.iter()).any(|(label, it)| label.kind == kind && it.is_own && it.delivered[0])
     }
 
     /// The greatest key of a `kind` of which it has any part.
@@ -201,9 +206,12 @@ impl Freight {
             .label(bits.take(KEY));
         let share = Share::read(bits, self.piece_len)?;
         let (it, bare) = (self.parcels.entry(label).or_default(), share.bare());
-        // It was its own, and is so no longer.
+        // Somebody still sends it, so somebody lacks it.
         if it.idle_runs > 0 && it.blob.is_whole() {
-            *it = Parcel::default();
+            it.idle_runs = 0;
+            if it.blob.unpack::<Vec<u8>>(&label).is_none() {
+                *it = Parcel::default();
+            }
         }
         it.delivered[0] |= is_delivery && share.is_whole;
         if !it.blob.is_whole() && it.blob.add(share) {

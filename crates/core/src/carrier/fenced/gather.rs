@@ -28,6 +28,8 @@ pub struct Gather {
 #[derive(Clone)]
 struct Held {
     bytes: Vec<u8>,
+    /// Whether its station has said that it holds the root's announcement.
+    is_holder: bool,
     /// The least distance from which it has been sent, less a little for each time that this relay has.
     front: i32,
 }
@@ -73,6 +75,27 @@ impl Gather {
         self.rows.contains_key(&(self.first_station() + station))
     }
 
+    /// Marks the row of a `rover`, or of a fixed `station`.
+    pub(super) fn add_holder(&mut self, rover: Option<u16>, station: Option<Index>) {
+        let station = station.map(|it| self.first_station() + usize::from(it));
+        for number in rover.map(usize::from).into_iter().chain(station) {
+            self.mark(number, i32::MAX);
+        }
+    }
+
+    /// The marked rovers, and after their numbers the marked fixed stations.
+    pub(super) fn holders(&self) -> impl Iterator<Item = usize> {
+        let numbers = self.rows.iter().filter(|it| it.1.is_holder);
+        numbers.map(|(&it, _)| if it < self.rovers { it } else { it - ASKS })
+    }
+
+    /// The row has not gone further than `front` with its mark.
+    fn mark(&mut self, number: usize, front: i32) {
+        if let Some(it) = self.rows.get_mut(&number).filter(|it| !it.is_holder) {
+            (it.is_holder, it.front) = (true, front);
+        }
+    }
+
     fn first_station(&self) -> usize {
         self.rovers + ASKS
     }
@@ -91,10 +114,11 @@ impl Gather {
     fn take(&mut self, number: usize, bytes: &[u8], front: i32) {
         let held = self.rows.entry(number).or_insert_with(|| Held {
             bytes: bytes.to_vec(),
+            is_holder: false,
             front,
         });
         held.front = held.front.min(front);
-        if bytes > &*held.bytes {
+        if !bytes.is_empty() && bytes > &*held.bytes {
             held.bytes = bytes.to_vec();
         }
     }
@@ -104,15 +128,16 @@ impl Gather {
         let mut keen = Vec::from_iter(&self.rows);
         keen.sort_by_key(|it| Reverse(it.1.front));
         let (mut count, mut sized, mut bytes) = (0, 0, 0);
-        let (mut shortest, mut longest) = (usize::MAX, 0);
+        let (mut shortest, mut longest, mut marks) = (usize::MAX, 0, 0);
         let fitting = keen.into_iter().take_while(|&(&number, it)| {
             let len = it.bytes.len();
             if number < self.first_station() {
                 (sized, shortest, longest) = (sized + 1, shortest.min(len), longest.max(len));
             }
             (count, bytes) = (count + 1, bytes + len);
+            marks |= usize::from(it.is_holder);
             let (low, excess) = (self.low_bits(count), longest.saturating_sub(shortest));
-            let numbers = count * (low as usize + 1) + ((self.numbers - count) >> low);
+            let numbers = count * (low as usize + 1 + marks) + ((self.numbers - count) >> low);
             numbers + 8 * bytes + sized * width_of(excess as u64) as usize <= room
         });
         let mut due = Vec::from_iter(fitting.map(|it| *it.0));
@@ -126,7 +151,7 @@ impl Gather {
     }
 
     pub(super) fn write(&self, bits: &mut BitWriter) {
-        let due = self.due(bits.room() - (COUNT + LEN + EXCESS) as usize);
+        let due = self.due(bits.room() - (COUNT + LEN + EXCESS + 1) as usize);
         let sized = due.iter().filter(|&&it| it < self.first_station());
         let lens = sized.map(|it| self.rows[it].bytes.len() as u64);
         let shortest = lens.clone().min().unwrap_or(0);
@@ -134,9 +159,12 @@ impl Gather {
         bits.put(due.len() as u64, COUNT);
         bits.put(shortest, LEN);
         bits.put(excess.into(), EXCESS);
+        let has_marks = due.iter().any(|it| self.rows[it].is_holder);
+        bits.put(has_marks.into(), 1);
         let mut next = 0;
         for &number in &due {
             bits.put_rice((number - next) as u64, self.low_bits(due.len()));
+            bits.put(self.rows[&number].is_holder.into(), has_marks.into());
             next = number + 1;
             if number < self.first_station() {
                 let row = &self.rows[&number].bytes;
@@ -167,28 +195,35 @@ impl Gather {
 
     /// The rows that the sender lacks go first in the next frame.
     pub(super) fn read_lacked(&mut self, bits: &mut BitReader) -> Option<()> {
-        self.read_each(bits, |gather, number, _| {
+        self.read_each(bits, |gather, number, _, _| {
             (gather.rows.entry(number)).and_modify(|it| it.front = i32::MAX);
         })
     }
 
     /// Takes the frame of a relay at this `distance` from the root.
     pub(super) fn read(&mut self, distance: u16, bits: &mut BitReader) -> Option<()> {
-        self.read_each(bits, |it, number, row| {
-            it.take(number, row, distance.into())
+        self.read_each(bits, |it, number, row, is_holder| {
+            if is_holder || it.rows.get(&number).is_none_or(|it| !it.is_holder) {
+                it.take(number, row, distance.into());
+            }
+            if is_holder {
+                it.mark(number, distance.into());
+            }
         })
     }
 
     fn read_each(
         &mut self,
         bits: &mut BitReader,
-        take: impl Fn(&mut Self, usize, &[u8]),
+        take: impl Fn(&mut Self, usize, &[u8], bool),
     ) -> Option<()> {
         let (count, shortest) = (bits.take(COUNT) as usize, bits.take(LEN));
         let excess = LEN.min(bits.take(EXCESS) as u32);
+        let has_marks = bits.take_flag();
         let (mut next, mut row) = (0, Vec::new());
         for _ in 0..count {
             let number = next + bits.take_rice(self.low_bits(count)) as usize;
+            let is_holder = has_marks && bits.take_flag();
             row.clear();
             if number < self.first_station() {
                 let len = shortest + bits.take(excess);
@@ -197,7 +232,7 @@ impl Gather {
             if bits.is_past_end() || number >= self.numbers {
                 return None;
             }
-            take(self, number, &row);
+            take(self, number, &row, is_holder);
             next = number + 1;
         }
         Some(())

@@ -18,7 +18,7 @@ use crate::{Decision, Fleet, Keys, Run, StationId};
 const RESULTS_SHIFT: u32 = 16;
 
 /// The grades of urgency that tell newer books from older.
-const BOOK_GRADES: u64 = 8;
+const BOOK_GRADES: u64 = 4;
 
 #[derive(Clone)]
 pub(super) struct Member {
@@ -35,7 +35,7 @@ pub(super) struct Member {
     /// Its entry in that run, and its orders after their bid.
     pub row: Option<Vec<u8>>,
     bundle: Option<(u32, Vec<u8>)>,
-    /// The decisions that others have asked for, and those that should arrive in this run.
+    /// The decisions that others have asked for, and those that it offers in this run.
     asked: BTreeSet<Run>,
     answered: Vec<Run>,
 }
@@ -123,7 +123,6 @@ impl Member {
         }
         let rest = (self.answered.len() as u64).min(0xFF) << 8 | hash(&bytes) & 0xFF;
         freight.offer(results_from(*self.answered.first()?, rest), &bytes);
-        self.answered.retain(|_| bytes.len() <= room);
         Some(())
     }
 
@@ -144,14 +143,17 @@ impl Member {
 
     /// Takes the results that have arrived, and the `asks` that the deputies have repeated.
     pub fn end_run(&mut self, freight: &Freight, asks: &[Ask]) -> Option<()> {
-        if let Some(ask) = self.archive.ask().filter(|it| asks.contains(it))
-            && let runs = ask.runs(self.run)
-            && freight.first(Kind::Results) < Some(results_from(runs.end - 1, 0).key)
-        {
-            self.archive.note_unanswered(runs);
+        if let Some(ask) = self.archive.ask().filter(|it| asks.contains(it)) {
+            let (runs, coming) = (ask.runs(self.run), freight.first(Kind::Results));
+            // It may have waited behind older ones.
+            if coming <= Some(results_from(runs.start, (1 << RESULTS_SHIFT) - 1).key) {
+                let is_coming = coming >= Some(results_from(runs.end - 1, 0).key);
+                self.archive.note_asked(runs, is_coming);
+            }
         }
         // Those asks were made before this run's delivery.
-        let answered = core::mem::take(&mut self.answered);
+        let mut answered = core::mem::take(&mut self.answered);
+        answered.retain(|_| freight.has_delivered(Kind::Results));
         let asked = asks.iter().flat_map(|it| it.runs(self.run));
         self.asked = asked.filter(|it| !answered.contains(it)).collect();
         for (_, bytes) in freight.whole(Kind::Results) {

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use super::Sign;
 use crate::book::hash;
 use crate::fence::Index;
-use crate::schedule::cells::widths::{DISTANCE, INDEX, KEY, LEN};
+use crate::schedule::cells::widths::{DISTANCE, INDEX, KEY, LEN, TAG};
 use crate::schedule::cells::{DEPUTIES, Layout};
 use crate::wire::bits::{BitReader, BitWriter};
 
@@ -25,8 +25,28 @@ pub(super) struct Naming {
     pub deputies: Vec<Sign>,
     /// To the root, by links that were heard, in tens of metres.
     pub distance: u16,
-    /// The key of the book that every deputy holds, or 0.
+    pub holdings: Holdings,
+}
+
+/// What a station or the deputies hold. Each is 0 for none.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Holdings {
+    /// The key of a book.
     pub book: u64,
+    /// The tag of an announcement.
+    pub announcement: u16,
+}
+
+impl Holdings {
+    pub fn write(self, bits: &mut BitWriter) {
+        bits.put(self.book, KEY);
+        bits.put(self.announcement.into(), TAG);
+    }
+
+    pub fn read(bits: &mut BitReader) -> Holdings {
+        let (book, announcement) = (bits.take(KEY), bits.take(TAG) as u16);
+        Holdings { book, announcement }
+    }
 }
 
 impl Naming {
@@ -54,22 +74,28 @@ impl Naming {
         }
         // A listener that hears nobody would draw every entry to itself, and lose them.
         let deputies = Vec::from_iter(chosen.into_iter().map(|it| it.1));
-        Naming::new(layout, deputies, 0, 0).filter(|it| 2 * it.deputies.len() > DEPUTIES)
+        Naming::new(layout, deputies, 0, Holdings::default())
+            .filter(|it| 2 * it.deputies.len() > DEPUTIES)
     }
 
-    fn new(layout: &Layout, deputies: Vec<Sign>, distance: u16, book: u64) -> Option<Naming> {
+    fn new(
+        layout: &Layout,
+        deputies: Vec<Sign>,
+        distance: u16,
+        holdings: Holdings,
+    ) -> Option<Naming> {
         let rank = layout.rank(deputies.first()?.number(layout.shape().stations)?);
         Some(Naming {
             name: Name(u64::from(rank) << (u64::BITS - INDEX) | hash(&deputies) >> INDEX),
             deputies,
             distance,
-            book,
+            holdings,
         })
     }
 
     pub fn write(&self, bits: &mut BitWriter) {
         bits.put(self.distance.into(), DISTANCE);
-        bits.put(self.book, KEY);
+        self.holdings.write(bits);
         bits.put(self.deputies.len() as u64, LEN);
         self.deputies.iter().for_each(|it| it.write(bits));
     }
@@ -77,9 +103,9 @@ impl Naming {
     /// As it stands for a relay that is `apart_m` from the sender.
     pub fn read(layout: &Layout, bits: &mut BitReader, apart_m: f64) -> Option<Naming> {
         let distance = (bits.take(DISTANCE) as u16).saturating_add(1 + (apart_m / 10.0) as u16);
-        let (book, count) = (bits.take(KEY), DEPUTIES.min(bits.take(LEN) as usize));
+        let (holdings, count) = (Holdings::read(bits), DEPUTIES.min(bits.take(LEN) as usize));
         let deputies = (0..count).map(|_| Sign::read(bits)).collect();
-        Naming::new(layout, deputies, distance, book)
+        Naming::new(layout, deputies, distance, holdings)
     }
 
     pub fn is_better_than(&self, other: &Naming) -> bool {

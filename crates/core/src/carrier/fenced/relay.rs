@@ -7,7 +7,7 @@ use core::hash::{Hash, Hasher};
 
 use super::archive::Ask;
 use super::freight::{Freight, Label, Way};
-use super::naming::Naming;
+use super::naming::{Holdings, Naming};
 use super::seating::Seating;
 use super::spread::Spread;
 use super::{Clerk, Gather, Lock, Offer, Sign, Text};
@@ -43,8 +43,8 @@ pub struct Relay {
     /// With what this run has measured.
     gauges: Gauges,
     answered: BTreeMap<Index, Sign>,
-    /// The key of the newest book that it holds, and those of the `answered` that hold another.
-    pub(super) book: u64,
+    pub(super) holdings: Holdings,
+    /// Those of the `answered` that hold another book.
     other_books: Vec<Sign>,
     pub(super) freight: Freight,
     naming: Option<Naming>,
@@ -77,7 +77,7 @@ impl Relay {
             duty: Duty::new(layout.clone(), (station, salt), run, gauges.clone()),
             gauges,
             answered: BTreeMap::new(),
-            book: 0,
+            holdings: Holdings::default(),
             other_books: Vec::new(),
             freight: Freight::default(),
             naming: None,
@@ -109,11 +109,15 @@ impl Relay {
             Stage::Verdicts if !self.is_barred => {
                 self.naming =
                     Naming::of_root(&self.layout, self.station, self.sign, &self.answered);
-                if let Some(it) = &mut self.naming
-                    && !it.deputies.iter().any(|it| self.other_books.contains(it))
-                {
-                    it.book = self.book;
+                if let Some(it) = &mut self.naming {
+                    it.holdings = self.holdings;
+                    if it.deputies.iter().any(|it| self.other_books.contains(it)) {
+                        it.holdings.book = 0;
+                    }
                 }
+            }
+            Stage::Invitations if self.is_holder() => {
+                self.entries.add_holder(None, Some(self.station));
             }
             Stage::Echoes if block.nth + GRANTING_ECHOES >= self.timetable.contests() => {
                 self.seating.grant();
@@ -175,6 +179,7 @@ impl Relay {
     /// is sent, so it goes under one name.
     pub(super) fn enter(&mut self, number: u16, row: &[u8], ask: Option<Ask>) {
         self.entries.add(number, row);
+        (self.entries).add_holder(self.is_holder().then_some(number), None);
         ask.into_iter().for_each(|it| self.entries.add_ask(it));
     }
 
@@ -208,7 +213,7 @@ impl Relay {
                 let (sent_at, cover) = self.duty.roll_call().sending(offset)?;
                 bits.put(sent_at.0.into(), STEP);
                 bits.put(cover.map_or(0, |it| u64::from(it.0) + 1), STEP + 1);
-                bits.put(mark(self.book), MARK);
+                bits.put(mark(self.holdings.book), MARK);
             }
             Stage::Verdicts => {
                 let verdict = self.duty.roll_call().verdict()?;
@@ -231,7 +236,9 @@ impl Relay {
                 match self.block.nth {
                     0 => {
                         bits.put(self.naming.as_ref()?.name.0, WORD);
-                        bits.put(self.book.max(self.deputies_book()?), KEY);
+                        let mut holdings = self.deputies_holdings()?;
+                        holdings.book = holdings.book.max(self.holdings.book);
+                        holdings.write(bits);
                     }
                     _ => bits.put(self.seating.given() as u64, WORD),
                 }
@@ -294,11 +301,14 @@ impl Relay {
         let from = sign.number(shape.stations);
         match self.block.stage {
             Stage::Contest => {
-                let [len, urgency] = self.timetable.load().entry_head().map(|it| bits.take(it));
+                let [len, urgency, is_holder] =
+                    self.timetable.load().entry_head().map(|it| bits.take(it));
                 let len =
                     Some(len).filter(|&it| it as usize <= self.timetable.load().longest_row)?;
                 let row = Vec::from_iter((0..len).map(|_| bits.take(8) as u8));
-                self.enter(rover?, &row, Ask::read(bits));
+                self.entries.add(rover?, &row);
+                (self.entries).add_holder(rover.filter(|_| is_holder == 1), None);
+                Ask::read(bits).inspect(|&it| self.entries.add_ask(it));
                 self.seating.hear(sign, urgency as u8);
             }
             Stage::Parcels => self.freight.read(None, false, bits)?,
@@ -314,7 +324,8 @@ impl Relay {
                     self.answered.insert(from?, sign);
                     self.entries.add_station(from?);
                     self.entries.add_station(self.station);
-                    (self.other_books).extend((bits.take(MARK) != mark(self.book)).then_some(sign));
+                    (self.other_books)
+                        .extend((bits.take(MARK) != mark(self.holdings.book)).then_some(sign));
                 }
             }
             Stage::Verdicts => {
@@ -401,9 +412,14 @@ impl Relay {
         self.is_decided && self.spread.motion().is_some()
     }
 
-    /// The key of the book that every deputy holds, or 0.
-    pub(super) fn deputies_book(&self) -> Option<u64> {
-        Some(self.naming.as_ref()?.book)
+    /// The book that every deputy holds, and the root's announcement.
+    pub(super) fn deputies_holdings(&self) -> Option<Holdings> {
+        Some(self.naming.as_ref()?.holdings)
+    }
+
+    fn is_holder(&self) -> bool {
+        let own = self.holdings.announcement;
+        (self.deputies_holdings()).is_some_and(|it| own != 0 && it.announcement == own)
     }
 
     /// The sum of a parcel that has this turn. What nobody else holds goes first, and then what the

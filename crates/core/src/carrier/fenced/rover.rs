@@ -7,11 +7,12 @@ use core::hash::{Hash, Hasher};
 
 use super::archive::Ask;
 use super::freight::{Freight, Label, Way};
+use super::naming::Holdings;
 use super::seating::Echo;
 use super::spread::Spread;
 use super::{Name, Sign, Text};
 use crate::fence::Index;
-use crate::schedule::cells::widths::{DISTANCE, KEY, WORD};
+use crate::schedule::cells::widths::{DISTANCE, WORD};
 use crate::schedule::cells::{Act, Block, CellDraws, Guest, Layout, Stage, Timetable, Turns};
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::blob::Share;
@@ -33,6 +34,9 @@ pub struct Rover {
     /// What it says with its entry: how much it wants the parcels, and which results it lacks.
     pub(super) urgency: u8,
     pub(super) ask: Option<Ask>,
+    /// The tag of its announcement, and whether the fence lacks that.
+    pub(super) announcement: u16,
+    pub(super) is_pressed: bool,
     pub(super) freight: Freight,
     pub(super) awaits_delivery: bool,
     /// What it sends in each of its turns of the parcels.
@@ -51,8 +55,7 @@ pub struct Rover {
 struct Cell {
     salt: u64,
     name: Name,
-    /// The key of the newest book that it or all deputies hold.
-    book: u64,
+    holdings: Holdings,
     has_room: bool,
     granted: Option<usize>,
     /// The rover's seat, and which echo it last heard.
@@ -77,6 +80,8 @@ impl Rover {
             guest: Guest::new(number, salt, layout.shape().colours),
             entry: None,
             urgency: 0,
+            announcement: 0,
+            is_pressed: false,
             ask: None,
             awaits_delivery: true,
             freight: Freight::default(),
@@ -144,8 +149,8 @@ impl Rover {
             return (cell.granted? == cell.seat?).then_some(Turns::Granted);
         }
         let is_kept = |it: &Cell| it.seat.is_some() && it.echoed + MISSED_ECHOES >= self.block.nth;
-        // A second seat saves its vote if the first listener fails.
-        let seeks_another = cell.has_room && cell.seat.is_none();
+        // A second seat saves its vote if the first listener fails, and doubles its parcels.
+        let seeks_another = (cell.has_room || self.is_pressed) && cell.seat.is_none();
         let contends = self.entry.is_some() && (seeks_another || !self.cells.values().any(is_kept));
         (contends && Some(cell.name) == self.name).then_some(Turns::Contending)
     }
@@ -184,7 +189,7 @@ impl Rover {
 
     /// The key of a book that the fence does not lack.
     pub(super) fn fence_book(&self) -> Option<u64> {
-        self.cells.values().map(|it| it.book).max()
+        self.cells.values().map(|it| it.holdings.book).max()
     }
 
     /// Chooses what to send at `offset` in the parcels. It hears nothing between its turns.
@@ -201,10 +206,16 @@ impl Rover {
         self.sign.write(bits);
         match self.block.stage {
             Stage::Contest => {
-                let (entry, [len, urgency]) =
+                let (entry, [len, urgency, flag]) =
                     (self.entry.as_ref()?, self.timetable.load().entry_head());
                 bits.put(entry.len() as u64, len);
                 bits.put(self.urgency.into(), urgency);
+                let asked = self
+                    .cells
+                    .get(&self.listener_at(offset)?)?
+                    .holdings
+                    .announcement;
+                bits.put((asked != 0 && asked == self.announcement).into(), flag);
                 entry.iter().for_each(|&it| bits.put(it.into(), 8));
                 self.ask.iter().for_each(|it| it.write(bits));
             }
@@ -232,7 +243,7 @@ impl Rover {
                         Cell {
                             salt,
                             name,
-                            book: bits.take(KEY),
+                            holdings: Holdings::read(bits),
                             has_room: false,
                             granted: None,
                             seat,

@@ -6,7 +6,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
-use super::clerk::{Office, Preface};
+use super::clerk::{Office, Preface, rovers};
 use super::freight::{Freight, Kind};
 use super::member::Member;
 use super::voices::{Address, Voices};
@@ -34,6 +34,7 @@ pub(crate) struct Fenced {
     announcements: Vec<Vec<u8>>,
     round: Option<Box<Round>>,
     last_report: Option<RunReport>,
+    last_preface: Preface,
 }
 
 #[derive(Clone, Hash)]
@@ -86,8 +87,13 @@ impl Fenced {
             announcements: Vec::new(),
             round: None,
             last_report: None,
+            last_preface: Preface::default(),
         };
         (it.office.is_some() || it.member.is_some()).then_some(it)
+    }
+
+    fn player(&self) -> Option<&Player> {
+        Some(&self.round.as_ref()?.player)
     }
 
     fn new_round(&mut self, keys: &Keys, under_way_at_boot: bool) -> Option<Round> {
@@ -103,6 +109,11 @@ impl Fenced {
             }
         };
         let voices = Voices::new(&self.fleet, keys, self.office.as_ref().map(|it| it.index))?;
+        let tag = self.announced.first().map_or(0, |it| tag_of(it));
+        match &mut player {
+            Player::Relay(it) => it.holdings.announcement = tag,
+            Player::Rover(it) => it.announcement = tag,
+        }
         self.freight.start_run();
         either!(&mut player, it => it.freight = core::mem::take(&mut self.freight));
         Some(Round {
@@ -146,13 +157,17 @@ impl Fenced {
         match &mut round.player {
             Player::Relay(relay) => {
                 relay.enter(member.number, &row, ask);
-                member.offer(relay.book.max(relay.deputies_book()?), &mut relay.freight)
+                member.offer(
+                    relay.holdings.book.max(relay.deputies_holdings()?.book),
+                    &mut relay.freight,
+                )
             }
             Player::Rover(rover) => {
                 rover.enter(row);
                 member.offer(rover.fence_book()?, &mut rover.freight);
                 let urgency = rover.freight.lacked().map(|it| member.urgency(it)).max();
                 (rover.urgency, rover.ask) = (urgency.unwrap_or(0), ask);
+                rover.is_pressed = (rover.freight.lacked()).any(|it| it.kind == Kind::Announcement);
                 Some(())
             }
         }
@@ -255,8 +270,9 @@ impl Carrier for Fenced {
             office.end_run(relay);
         }
         self.freight = either!(round.player, it => it.freight);
+        self.last_preface = round.preface.unwrap_or_default();
         if let Some(member) = &mut self.member {
-            member.end_run(&self.freight, &round.preface.unwrap_or_default().asks);
+            member.end_run(&self.freight, &self.last_preface.asks);
         }
         let arrived = self.freight.whole(Kind::Announcement).map(|it| it.1);
         self.announcements = arrived.filter(|it| !self.announced.contains(it)).collect();
@@ -275,6 +291,12 @@ impl Carrier for Fenced {
     fn hold_decision(&mut self, run: Run, decision: &Decision) {
         if let Some(member) = &mut self.member {
             member.archive.keep(run, PackedDecision::of(decision));
+        }
+    }
+
+    fn seek_from(&mut self, run: Run) {
+        if let Some(member) = &mut self.member {
+            member.archive.first_run = Some(run);
         }
     }
 
@@ -303,7 +325,7 @@ impl Carrier for Fenced {
         match (&mut round.player, &mut self.office) {
             (Player::Relay(relay), Some(office)) => {
                 if block.stage == Stage::Offers {
-                    office.take_parcels(&relay.freight);
+                    office.take_parcels(relay);
                 }
                 relay.begin(&block, office);
                 round.plan = Plan::of_relay(&relay.plan(&round.voices), &self.fleet);
@@ -449,6 +471,26 @@ impl Carrier for Fenced {
         core::mem::take(&mut self.announcements)
     }
 
+    fn holders(&self, announcement: &[u8]) -> Vec<StationId> {
+        let (preface, veil) = (
+            &self.last_preface,
+            self.member.as_ref().and_then(|it| it.veil.as_ref()),
+        );
+        let holds = |number: usize| {
+            let byte = preface.holders.get(number / 8);
+            byte.is_some_and(|it| it >> (number % 8) & 1 == 1)
+        };
+        let rovers = (0..).zip(rovers(&self.fleet).map_while(|it| Some(veil?.id_of(it))));
+        let stations = self
+            .fleet
+            .fence()
+            .into_iter()
+            .flat_map(|it| &it.fence().stations);
+        let all = rovers.chain((self.timetable.load().rovers..).zip(stations.map(|it| it.id)));
+        let is_meant = preface.announcement == tag_of(announcement);
+        Vec::from_iter(all.filter(|it| is_meant && holds(it.0)).map(|it| it.1))
+    }
+
     fn last_report(&self) -> Option<&RunReport> {
         self.last_report.as_ref()
     }
@@ -460,8 +502,7 @@ impl Carrier for Fenced {
     }
 }
 
-impl Fenced {
-    fn player(&self) -> Option<&Player> {
-        Some(&self.round.as_ref()?.player)
-    }
+/// It is never 0.
+fn tag_of(announcement: &[u8]) -> u16 {
+    (hash(&announcement) as u16).max(1)
 }

@@ -69,9 +69,11 @@ pub(crate) mod widths {
     pub const KIND: u32 = 3;
     pub const KEY: u32 = 40;
     pub const MARK: u32 = 7;
+    /// Stands for an announcement.
+    pub const TAG: u32 = 16;
 
     /// What comes before the rows or the parcel of a gather's frame, and before the piece of a spread's.
-    pub const ROWS_HEAD: u32 = SIGN + DISTANCE + 1 + COUNT + LEN + EXCESS;
+    pub const ROWS_HEAD: u32 = SIGN + DISTANCE + 1 + COUNT + LEN + EXCESS + 1;
     pub const PARCEL_HEAD: u32 = SIGN + DISTANCE + 1 + KIND + KEY + super::Share::HEAD;
     pub const PIECE_HEAD: u32 = SIGN + DISTANCE + 1 + WORD + PROGRESS + super::Share::HEAD;
 
@@ -160,10 +162,10 @@ impl Load {
         self.motion_len + (self.motion_len / 2).max(self.motion_len.min(ANNOUNCEMENT_LEN))
     }
 
-    /// The widths of an entry's length, and of its claim to the parcels.
-    pub(crate) fn entry_head(&self) -> [u32; 2] {
-        let urgency = if self.bundle_len > 0 { 8 } else { 4 };
-        [width_of(self.longest_row as u64), urgency]
+    /// The widths of an entry's length, of its claim to the parcels, and of its word on the announcement.
+    pub(crate) fn entry_head(&self) -> [u32; 3] {
+        let urgency = if self.bundle_len > 0 { 8 } else { 3 };
+        [width_of(self.longest_row as u64), urgency, 1]
     }
 }
 
@@ -288,6 +290,14 @@ pub struct Timetable {
     blocks: Vec<Block>,
 }
 
+/// The frames that a cell's contests have time for. A fleet of a few camps may need every rover of one
+/// that has a single cell. Many camps average out, and most of them share themselves between two.
+fn contest_frames(crowd: usize, rovers: usize) -> f64 {
+    let (crowd, camps) = (crowd as f64, rovers as f64 / crowd as f64);
+    let deviations = (7.0 - 0.4 * camps).clamp(-1.0, 4.0);
+    FRAMES_A_ROVER * crowd + SPARE_FRAMES + deviations * libm::sqrt(crowd)
+}
+
 impl Timetable {
     /// None if the radio's frames are too short.
     pub fn new(shape: Shape, load: Load) -> Option<Timetable> {
@@ -301,11 +311,11 @@ impl Timetable {
             haul: Haul::default(),
             blocks: Vec::new(),
         };
-        let frames = FRAMES_A_ROVER * crowd as f64 + SPARE_FRAMES;
+        let frames = contest_frames(crowd.max(LEAST_CROWD), load.rovers);
         let slots_a_frame = it.contest_for(crowd as f64 / 2.0).slots_a_frame();
         it.contests = libm::ceil(frames * slots_a_frame / ROUNDS as f64) as usize;
         let poll = it.poll_slots(it.seats as f64 + SPARE_FRAMES);
-        let name = (DEPUTIES as u32 + 1) * SIGN + LEN + DISTANCE + KEY;
+        let name = (DEPUTIES as u32 + 1) * SIGN + LEN + DISTANCE + KEY + widths::TAG;
         let flood = it.crossing(1);
 
         it.silence();
@@ -453,7 +463,7 @@ impl Timetable {
         self.push(
             Stage::Invitations,
             REPEATS * shape.echo_slots,
-            SIGN + 2 * WORD + KEY,
+            SIGN + 2 * WORD + KEY + widths::TAG,
         );
     }
 

@@ -1,0 +1,110 @@
+//! An announcement goes from any station of a fenced fleet to all, in two runs.
+
+use std::collections::BTreeSet;
+
+use quiet_mesh_core::{PhaseKind, StationId};
+use quiet_mesh_scenario::Scenario;
+use quiet_mesh_sim::{Block, Probe, Sim};
+use rand::prelude::*;
+
+use crate::fence::{canyon, counted, fleet};
+use crate::roots::impair;
+
+/// Hands `bytes` to one station. Each passes on what it gets, as its driver would. Returns how many
+/// lack them after each of two runs.
+fn announce(sim: &mut Sim, first: StationId, bytes: &[u8], probe: &mut impl Probe) -> [usize; 2] {
+    let all = 0..sim.fleet().class().stations as StationId;
+    let mut lacking = BTreeSet::from_iter(all.clone().filter(|&id| id != first));
+    sim[first].node.announce(&[bytes]);
+    let counts = [(); 2].map(|()| {
+        sim.play_run(probe);
+        lacking.retain(|&id| {
+            let has_it = sim[id]
+                .node
+                .take_announcements()
+                .iter()
+                .any(|it| it == bytes);
+            sim[id].node.announce(&[bytes][..has_it.into()]);
+            !has_it
+        });
+        lacking.len()
+    });
+    all.for_each(|id| sim[id].node.announce(&[]));
+    counts
+}
+
+fn noise(seed: StationId, len: usize) -> Vec<u8> {
+    Vec::from_iter(SmallRng::seed_from_u64(seed.into()).random_iter().take(len))
+}
+
+/// The stations, of every `step`, from which an announcement has not reached all in two runs.
+fn too_slow(scenario: &Scenario, step: usize, len: usize, loss: f64) -> Vec<StationId> {
+    let mut sim = fleet(scenario);
+    impair(&mut sim, scenario, |_, _| loss);
+    let firsts = (0..scenario.stations.len() as StationId).step_by(step);
+    Vec::from_iter(firsts.filter(|&id| announce(&mut sim, id, &noise(id, len), &mut ())[1] > 0))
+}
+
+#[test]
+fn an_announcement_reaches_a_short_fence_from_every_station() {
+    for (camp, len) in [(1, 400), (1, 1_500), (12, 1_500)] {
+        assert_eq!(too_slow(&canyon(12, 3_000.0, camp), 1, len, 0.1), [0; 0]);
+    }
+}
+
+#[test]
+fn an_announcement_reaches_the_main_job_s_fleet() {
+    assert_eq!(
+        too_slow(&canyon(800, 30_000.0, 1), 3 * 41, 1_500, 0.1),
+        [0; 0]
+    );
+}
+
+#[test]
+fn a_run_tells_who_holds_the_announcement_and_takes_no_other_for_it() {
+    let scenario = canyon(12, 3_000.0, 1);
+    let (mut sim, all) = (fleet(&scenario), 0..scenario.stations.len() as StationId);
+    let (lacking, behind) = ([2, all.end - 1], [5, 12]);
+    for id in all.clone().filter(|it| !lacking.contains(it)) {
+        sim[id]
+            .node
+            .announce(&[if behind.contains(&id) { b"old" } else { b"new" }]);
+    }
+    sim.play_run(&mut ());
+    let holders = |id: StationId, bytes| BTreeSet::from_iter(sim[id].node.holders(bytes));
+    let expected = all.filter(|it| !lacking.contains(it) && !behind.contains(it));
+    assert_eq!(holders(0, b"new"), expected.collect());
+    assert_eq!(holders(5, b"old"), BTreeSet::new());
+}
+
+/// A hash of the plans of all fixed stations, and the slots in which rovers listen to a delivery.
+#[derive(Default)]
+struct Plans(blake3::Hasher, u32);
+
+impl Probe for Plans {
+    fn plans(&mut self, block: Block<'_>) {
+        for (plan, &is_fixed) in block.plans.iter().zip(block.in_fence) {
+            if is_fixed {
+                self.0.update(format!("{plan:?}").as_bytes());
+            } else if block.layout.kind == PhaseKind::Delivery {
+                self.1 += plan.listen.iter().map(|it| it.count_ones()).sum::<u32>();
+            }
+        }
+    }
+}
+
+#[test]
+fn an_announcement_changes_no_relay_s_plan_and_dies_out_when_nobody_passes_it_on() {
+    let scenario = canyon(12, 3_000.0, 1);
+    let [mut plain, mut announcing] = [(); 2].map(|()| fleet(&scenario));
+    let [mut without, mut with, mut later] = [(); 3].map(|()| Plans::default());
+    (0..2).for_each(|_| _ = plain.play_run(&mut without));
+    assert_eq!(
+        announce(&mut announcing, 3, &noise(0, 1_000), &mut with)[1],
+        0
+    );
+    assert_eq!(with.0.finalize(), without.0.finalize());
+    counted(&mut announcing, &scenario.rovers());
+    announcing.play_run(&mut later);
+    assert!(with.1 > 0 && (without.1, later.1) == (0, 0));
+}
