@@ -82,7 +82,6 @@ impl Search {
         let flags = [
             (it.epochs, " --epochs"),
             (it.cells, " --cells"),
-            (it.spares, " --spares"),
             (it.orders, " --orders"),
             (it.own_entries, " --own-entries"),
             (it.machines, " --machines"),

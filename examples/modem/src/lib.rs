@@ -158,7 +158,7 @@ impl Modem {
     }
 
     fn timing(&self, host: &dyn Host) -> ToModem {
-        ToModem::Timing(self.fleet.into(), host.planning())
+        ToModem::Timing(self.fleet.clone().into(), host.planning())
     }
 
     fn answer(&mut self, message: FromModem, host: &mut dyn Host) -> Option<ToModem> {

@@ -93,7 +93,7 @@ impl Steer {
 }
 
 fn show(status: &ChannelStatus) -> io::Result<()> {
-    let time = match (status.time, status.timing) {
+    let time = match (status.time, &status.timing) {
         (Time::BeforeFirstRun, _) => "before the first run".into(),
         (Time::At { run, slot }, Some(timing)) if slot == timing.slots_per_run => {
             format!("after run {run}")
