@@ -152,7 +152,7 @@ fn epochs_of(dir: &Scratch, station: &str) -> Vec<(u64, u64)> {
 }
 
 #[test]
-fn a_later_epoch_supersedes_one_that_has_not_begun() {
+fn a_later_epoch_cancels_one_that_starts_no_sooner() {
     let dir = &provisioned();
     let make = |out: &str, options: &str| {
         printed(dir, &format!("provision mesh --out {out} {options}"));
@@ -187,7 +187,7 @@ fn a_later_epoch_supersedes_one_that_has_not_begun() {
         assert_eq!(epochs_of(dir, &station), [(0, 0), (2 + id, 500 + id)]);
     }
     printed(dir, "rekey fleet/station-0 --from c-0");
-    assert_eq!(epochs_of(dir, "fleet/station-0"), [(0, 0), (4, 502)]);
+    assert_eq!(epochs_of(dir, "fleet/station-0"), [(0, 0), (2, 500), (4, 502)]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Epochs that travel on cells.
 
 use quiet_mesh_core::{Place, Role};
-use quiet_mesh_scenario::{FenceDuty, Station};
+use quiet_mesh_scenario::Station;
 use quiet_mesh_station::Folder;
 use quiet_mesh_testing::wait_until;
 use serde_json::json;
@@ -17,19 +17,6 @@ fn counted_fleet() -> Fleet {
     fleet
 }
 
-/// A relay without which every rover is still served.
-fn spare_relay(fleet: &Fleet) -> usize {
-    let scenario = fleet.scenario();
-    let map = scenario.fence_map().unwrap().unwrap();
-    let is_spare = |&down: &usize| {
-        scenario.stations[..ROVERS].iter().all(|rover| {
-            let speaks = |to| map.speaking_range(to, rover.place, |it| it != down);
-            (map.listeners_for(rover.place).into_iter()).any(|to| speaks(to).is_some())
-        })
-    };
-    let index = (0..map.shape().relays).find(is_spare).unwrap();
-    map.fence().relays[index].id.into()
-}
 
 /// Gives station `id` the folder that the next epoch made for it.
 fn install_new_hardware(fleet: &mut Fleet, id: usize) {
@@ -41,7 +28,7 @@ fn install_new_hardware(fleet: &mut Fleet, id: usize) {
 
 /// The first run that `rekey` names at station `id`, for the epoch `soon`, which has these options.
 fn earliest_first_run(fleet: &Fleet, id: usize, options: &str) -> u64 {
-    fleet.make("soon", "fleet", 3, options);
+    fleet.make("soon", "fleet", 2, options);
     let line = format!("rekey fleet/station-{id} --from soon");
     let refusal = String::from_utf8(crate::common::run(fleet.dir(), &line).stderr).unwrap();
     let named = (refusal.split("first-run of ").nth(1)).and_then(|it| it.split(' ').next());
@@ -51,8 +38,8 @@ fn earliest_first_run(fleet: &Fleet, id: usize, options: &str) -> u64 {
 #[test]
 fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away() {
     let mut fleet = counted_fleet();
-    let spare = spare_relay(&fleet);
-    let (away, replaced) = ([6, spare], if spare == ROVERS { spare + 1 } else { ROVERS });
+    let spare = fleet.stations.len() - 1;
+    let (away, replaced) = ([6, spare], ROVERS);
     away.iter().for_each(|id| drop(fleet.stations.remove(id)));
     fleet.announce(FIRST_RUN, &format!("--retire 3 --replace {replaced}"));
     fleet.play_until(1..FIRST_RUN - 1, |_| fleet.lacking() == json!(away));
@@ -79,7 +66,7 @@ fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away(
 }
 
 #[test]
-fn an_announcement_that_supersedes_another_leaves_its_rover_before_the_others_have_confirmed() {
+fn an_announcement_that_cancels_another_leaves_its_rover_before_the_others_have_confirmed() {
     let mut fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.change_scenario(|it| {
         let camp = it.stations[0].place;
@@ -91,41 +78,12 @@ fn an_announcement_that_supersedes_another_leaves_its_rover_before_the_others_ha
     fleet.give([ROVERS], "wrong");
     let has = |id, epoch: u32| fleet.status(id)["next_epoch"]["epoch"] == epoch;
     let run = fleet.play_until(1..9, |_| has(ROVERS - 1, 1));
-    fleet.make("right", "wrong", 600, "--over-the-air");
+    fleet.make("right", "wrong", 500, "--over-the-air");
     fleet.give([0], "right");
     fleet.play(run + 1..=run + 2);
     assert!((ROVERS..fleet.stations.len()).any(|id| has(id, 2)));
 }
 
-#[test]
-fn spares_that_were_off_across_an_epoch_join_it_and_are_heard_again() {
-    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
-    fleet.change_scenario(|it| it.staff_spares().unwrap());
-    fleet.run("provision mesh --out fleet");
-    fleet.count_each();
-    let map = fleet.scenario().fence_map().unwrap().unwrap();
-    let ids = ROVERS..fleet.stations.len();
-    let spares = Vec::from_iter(
-        ids.filter(|&id| map.spares().contains(id as u16))
-            .step_by(3),
-    );
-    assert!(spares.len() > 3);
-    assert!(
-        fleet
-            .run(&format!("status fleet/station-{}", spares[0]))
-            .contains("a spare")
-    );
-    spares.iter().for_each(|id| drop(fleet.stations.remove(id)));
-    fleet.announce(FIRST_RUN, "");
-    fleet.play(1..=FIRST_RUN + 1);
-    let spares_down = |fleet: &Fleet| fleet.run("status fleet/station-0").contains("\nspares ");
-    assert!(spares_down(&fleet));
-    spares.iter().for_each(|&id| fleet.start_station(id));
-    fleet.play_until(FIRST_RUN + 2..FIRST_RUN + 14, |run| {
-        assert_eq!(fleet.result(0, run)["sum"], 255);
-        spares.iter().all(|&id| fleet.status(id)["epoch"] == 1) && !spares_down(&fleet)
-    });
-}
 
 #[test]
 fn an_announcement_enters_the_fence_in_two_runs_however_many_orders_wait() {
@@ -143,15 +101,15 @@ fn an_announcement_enters_the_fence_in_two_runs_however_many_orders_wait() {
     wait_until(|| (ROVERS..fleet.stations.len()).any(has_it));
 }
 
-/// With no spares, this radio's parcels hold little more than the longest orders.
+/// This radio's parcels hold little more than the longest orders.
 #[test]
 fn a_long_announcement_is_in_time_although_its_rover_has_long_orders_waiting() {
     let mut fleet = Fleet::provision("one-speaker");
     for folder in ["fleet", "mesh"] {
         fleet.erase(folder);
     }
-    fleet.run("generate canyon --stations 100 --length 1500 --faults 0 --fence floor --spares 0 --out drawn");
-    fleet.run("plan drawn --radio 802.15.4 --spares 0 --runs 0 --out mesh");
+    fleet.run("generate canyon --stations 100 --length 1500 --faults 0 --out drawn");
+    fleet.run("plan drawn --radio 802.15.4 --runs 0 --out mesh");
     fleet.change_scenario(|it| {
         it.algorithms.push("orders".into());
         // A run that is cut short has no room for both, so its orders always wait.
@@ -380,40 +338,3 @@ fn the_first_run_that_rekey_names_is_in_time_on_a_thinned_fence_with_orders_wait
     }
 }
 
-#[test]
-fn the_first_run_that_rekey_names_at_a_spare_is_in_time_and_an_idle_one_names_none() {
-    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
-    let spare = fleet.scenario().stations.len();
-    fleet.change_scenario(|it| {
-        let is_guard = |it: &&Station| it.duty == Some(FenceDuty::Guard);
-        let mast = it.stations.iter().find(is_guard).unwrap().clone();
-        for place in [mast.place, it.stations[0].place] {
-            let duty = Some(FenceDuty::Spare);
-            it.stations.push(Station {
-                place,
-                duty,
-                ..mast.clone()
-            });
-        }
-        it.class.stations += 2;
-        it.fit_fence().unwrap();
-    });
-    fleet.run("provision mesh --out fleet");
-    fleet.count_each();
-
-    // So many new stations make a long announcement.
-    fleet.change_scenario(|it| {
-        it.stations
-            .extend(vec![it.stations[spare + 1].clone(); 150]);
-        it.class.stations += 150;
-        it.fit_fence().unwrap();
-    });
-    let options = "--over-the-air --share-air";
-    let first_run = earliest_first_run(&fleet, spare, options);
-    fleet.make("next", "soon", first_run, options);
-    let line = format!("rekey fleet/station-{} --from next", spare + 1);
-    fleet.refuses(&line, "is idle");
-    fleet.give([spare], "next");
-    fleet.play(1..=first_run - 2);
-    wait_until(|| (0..spare).all(|id| !fleet.status(id)["next_epoch"].is_null()));
-}

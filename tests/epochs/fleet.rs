@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 
-use quiet_mesh_scenario::{FenceLayout, Scenario};
+use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::{OperatorFolder, RosterChanges, Secret, announce, provision};
 use quiet_mesh_testbed::roster_of;
 use quiet_mesh_testing::wait_until;
@@ -57,7 +57,7 @@ impl Fleet {
         let fleet = Fleet::unprovisioned("one-speaker");
         fleet.change_scenario(|it| {
             it.algorithms = algorithms.iter().map(ToString::to_string).collect();
-            it.lay_fence(FenceLayout::Sides).unwrap();
+            it.lay_fence().unwrap();
         });
         fleet
     }

@@ -288,25 +288,6 @@ fn an_epoch_whose_files_are_overwritten_as_it_is_erased_is_remembered() {
     }
 }
 
-#[test]
-fn provision_says_when_an_epoch_that_was_taken_back_could_keep_the_next_from_committing() {
-    let fleet = Fleet::provision("one-speaker");
-    let scenario = fleet.scenario();
-    let take_back = |times: usize| {
-        fleet.change_scenario(|it| {
-            it.stations = vec![&it.stations[..]; times].concat();
-            it.class.stations *= times;
-        });
-        fleet.make("wrong", "fleet", 50, AIR);
-        fleet.erase("wrong");
-        fleet.change_scenario(|it| *it = scenario.clone());
-        let said = fleet.run(&line("right", "fleet", 50, AIR));
-        fleet.erase("right");
-        said
-    };
-    assert!(!take_back(1).contains("--without-old-quorum"));
-    assert!(take_back(2).contains("needs 9 of epoch 3's rovers, and has only 8"));
-}
 
 #[test]
 fn replaced_hardware_gets_no_folder_once_its_id_is_retired_and_reinstated() {

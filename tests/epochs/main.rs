@@ -10,7 +10,6 @@ mod hiding;
 mod history;
 mod lost_files;
 mod missed;
-mod outnumbered;
 mod over_the_air;
 mod periods;
 mod seasons;

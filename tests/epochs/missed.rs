@@ -1,6 +1,5 @@
 //! Stations that hold a later epoch, and lack the one that the fleet is in.
 
-use crate::common::run;
 use crate::fleet::{Fleet, ROVERS};
 use crate::history::AIR;
 
@@ -26,8 +25,8 @@ fn is_whole_and_waits_for_the_second(fleet: &Fleet, next_run: u64) {
 }
 
 #[test]
-fn a_rover_that_holds_a_later_epoch_hears_the_one_that_has_committed() {
-    for options in ["--has-committed", "--has-committed --over-the-air"] {
+fn a_rover_that_holds_a_later_epoch_hears_the_one_that_has_begun() {
+    for options in ["", AIR] {
         is_whole_and_waits_for_the_second(&back_with_a_later_epoch(options), 8);
     }
 }
@@ -64,40 +63,32 @@ fn a_rover_that_holds_the_take_back_of_the_epoch_in_force_catches_up_with_that_e
 }
 
 #[test]
-fn a_round_by_hand_that_outlasts_a_waiting_epoch_is_warned_of_and_can_be_mended() {
-    let fleet = Fleet::huddled();
-    fleet.make("first", "fleet", 6, AIR);
-    fleet.give([0], "first");
-    fleet.play(1..=4);
-    let said = fleet.run("provision mesh --out second --after first --first-run 2000");
-    assert!(said.contains("every station before run 6"), "{said}");
-    for id in 0..4 {
-        let line = format!("rekey fleet/station-{id} --from second");
-        let said = String::from_utf8(run(fleet.dir(), &line).stderr).unwrap();
-        assert!(said.contains("not reached by run 6"), "{said}");
+fn a_round_by_hand_that_outlasts_a_waiting_epoch_costs_no_run() {
+    for options in ["", AIR] {
+        let fleet = Fleet::huddled();
+        fleet.make("first", "fleet", 6, options);
+        fleet.give(0..ROVERS, "first");
+        fleet.make("second", "first", 2000, "");
+        fleet.give(0..4, "second");
+        fleet.play(1..=5);
+        (0..ROVERS).for_each(|id| fleet.await_epoch(id, 1));
+        fleet.play(6..=7);
+        assert!((1..=7).all(|run| fleet.result(0, run)["count"] == ROVERS));
+        fleet.give(4..ROVERS, "second");
+        is_whole_and_waits_for_the_second(&fleet, 8);
     }
-    fleet.refuses(
-        "rekey fleet/station-0 --from first --catch-up",
-        "does not come after",
-    );
-    fleet.play(5..=7);
-    assert!(fleet.result(0, 7).is_null());
-    fleet.give(4..ROVERS, "second");
-    fleet.give(0..4, "first --catch-up");
-    is_whole_and_waits_for_the_second(&fleet, 8);
 }
 
 #[test]
-fn an_announcement_enters_the_mesh_at_no_rover_that_has_yet_to_hear_the_fleet_s_epoch() {
+fn an_announcement_enters_the_mesh_at_a_rover_that_has_yet_to_hear_the_fleet_s_epoch() {
     let fleet = Fleet::huddled();
     fleet.run("steer air cut 3");
     fleet.make("first", "fleet", 6, AIR);
     fleet.give([0], "first");
     fleet.play(1..=7);
     fleet.make("second", "first", 2000, AIR);
-    fleet.refuses("rekey fleet/station-3 --from second", "lacks epoch 1");
+    fleet.give([3], "second");
     fleet.run("steer air heal");
-    fleet.give([0], "second");
     all_hear_the_second(&fleet);
 }
 
@@ -132,9 +123,9 @@ fn all_hear_the_second(fleet: &Fleet) {
 }
 
 #[test]
-fn an_epoch_that_was_put_off_in_time_is_not_caught_up_with() {
+fn an_epoch_that_was_cancelled_is_not_caught_up_with() {
     let fleet = Fleet::huddled();
-    fleet.make("first", "fleet", 3, AIR);
+    fleet.make("first", "fleet", 2000, AIR);
     fleet.make("second", "first", 2000, "");
     fleet.give(0..ROVERS, "second");
     fleet.play(1..=4);
@@ -177,36 +168,11 @@ fn new_hardware_passes_on_no_epoch_that_the_fleet_was_never_given() {
     (0..7).for_each(|id| assert_eq!(fleet.status(id)["epoch"], 0));
 }
 
-#[test]
-#[should_panic(expected = "the fleet is split")]
-fn known_issue_a_round_by_hand_that_outlasts_a_waiting_epoch_costs_no_run() {
-    let fleet = Fleet::huddled();
-    fleet.make("first", "fleet", 3, "");
-    fleet.give(0..ROVERS, "first");
-    fleet.make("second", "first", 2000, "");
-    fleet.give(0..4, "second");
-    fleet.play(1..=4);
-    fleet.give(4..ROVERS, "second");
-    fleet.play(5..=6);
-    assert!(!fleet.result(0, 6).is_null(), "the fleet is split");
-}
 
-#[test]
-#[should_panic(expected = "it never hears the epoch in force")]
-fn known_issue_a_rover_that_holds_a_later_epoch_hears_the_one_that_has_begun() {
-    let fleet = back_with_a_later_epoch(AIR);
-    fleet.play(8..=37);
-    assert_eq!(
-        fleet.status(3)["epoch"],
-        1,
-        "it never hears the epoch in force"
-    );
-}
 
 /// That release left no note of such an epoch in the folder before it.
 #[test]
-#[should_panic(expected = "the number is given again")]
-fn known_issue_an_epoch_that_0_2_0_made_by_hand_gives_up_its_number() {
+fn an_epoch_that_0_2_0_made_by_hand_gives_up_its_number() {
     let fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.run("provision mesh --out fleet");
     fleet.make("wrong", "fleet", 3, "");

@@ -1,8 +1,8 @@
 //! Epochs that change the period, or take such a change back.
 
 use quiet_mesh_core::{Calendar, PhaseKind, Timing};
+use quiet_mesh_testing::wait_until;
 
-use crate::common::run;
 use crate::fleet::{Fleet, ROVERS};
 use crate::history::AIR;
 
@@ -18,29 +18,28 @@ impl Fleet {
     }
 }
 
+/// The operator need not know whether the fleet was given the change.
 #[test]
 fn time_goes_on_with_no_leap_when_a_change_of_the_period_is_taken_back() {
-    for (period_s, has_begun) in [(300, true), (1200, true), (300, false)] {
+    for (period_s, is_given, last_run, first_run) in [(300, true, 19, 20), (1200, true, 19, 32), (300, false, 13, 20), (1200, false, 31, 32)] {
         let fleet = Fleet::huddled();
         fleet.change_scenario(|it| it.class.period_s = period_s);
         fleet.make("wrong", "fleet", 8, AIR);
-        fleet.give([0], "wrong");
-        fleet.play(1..=if has_begun { 7 } else { 1 });
-        fleet.await_epoch(0, has_begun.into());
-        let due_ns = fleet.start_ns(if has_begun { "wrong" } else { "fleet" }, 20);
+        fleet.give(is_given.then_some(0), "wrong");
+        let due_ns = fleet.start_ns(if is_given { "wrong" } else { "fleet" }, last_run + 1);
         fleet.erase("wrong");
         fleet.change_scenario(|it| it.class.period_s = 600);
-        let mut options = [AIR, "--over-the-air --taken-back-has-begun 1"];
-        options.rotate_left((!has_begun).into());
-        fleet.make("leaping", "fleet", 20, options[0]);
-        fleet.refuses(
-            "rekey fleet/station-0 --from leaping",
-            "--taken-back-has-begun",
-        );
-        fleet.erase("leaping");
-        fleet.make("right", "fleet", 20, options[1]);
-        assert_eq!(fleet.start_ns("right", 20), due_ns);
+        assert_eq!(fleet.make("right", "fleet", 20, AIR)["first_run"], first_run);
+        assert_eq!(fleet.start_ns("right", first_run), due_ns);
         fleet.give([0], "right");
+        for run in 1..=last_run {
+            (0..ROVERS).for_each(|id| fleet.await_epoch(id, (is_given && run >= 8).into()));
+            fleet.play_through(run);
+            assert_eq!(fleet.result(0, run)["sum"], 255, "run {run}");
+        }
+        wait_until(|| (0..ROVERS).all(|id| fleet.status(id)["epoch"] == 2 && fleet.status(id)["radio"] == "attached"));
+        fleet.play_through(first_run);
+        assert_eq!(fleet.result(0, first_run)["follows"], last_run);
     }
 }
 
@@ -59,30 +58,26 @@ fn in_an_erased_period(period_s: u64, run: u64) -> (Fleet, i64) {
 }
 
 #[test]
-fn a_take_back_that_was_refused_is_made_again_with_a_later_first_run() {
+fn a_take_back_that_knows_the_epoch_in_force_skips_no_number() {
     let (fleet, due_ns) = in_an_erased_period(1200, 21);
-    fleet.make("leaping", "fleet", 20, AIR);
-    let cure = "--taken-back-has-begun 1";
-    fleet.refuses("rekey fleet/station-0 --from leaping", cure);
-    fleet.erase("leaping");
+    (0..ROVERS).for_each(|id| fleet.await_epoch(id, 1));
+    fleet.play_through(8);
     fleet.refuses(
         "provision mesh --out right --after fleet --first-run 21 --taken-back-has-begun 0",
         "takes back no epoch 0",
     );
-    fleet.make("right", "fleet", 21, &format!("{AIR} {cure}"));
+    fleet.make("right", "fleet", 21, "--over-the-air --via fleet/station-0");
     assert_eq!(fleet.start_ns("right", 21), due_ns);
     fleet.give([0], "right");
 }
 
 #[test]
-fn a_take_back_is_refused_if_it_would_start_before_the_deadline_of_the_run_before() {
+fn no_take_back_starts_before_the_deadline_of_the_run_before() {
     // Each run of epoch 1 puts it 1 s further behind, so run 608 would start 1 s into run 607.
-    let (fleet, _) = in_an_erased_period(601, 0);
-    fleet.make("inside", "fleet", 608, AIR);
-    fleet.refuses("rekey fleet/station-0 --from inside", "600 s too early");
-    fleet.erase("inside");
-    fleet.make("between", "fleet", 308, AIR);
-    fleet.give([0], "between");
+    let (fleet, due_ns) = in_an_erased_period(601, 608);
+    let first_run = fleet.make("right", "fleet", 608, AIR)["first_run"].as_u64();
+    assert_eq!(fleet.start_ns("right", first_run.unwrap()), due_ns);
+    fleet.give([0], "right");
 }
 
 #[test]
@@ -190,15 +185,13 @@ fn a_station_that_was_stopped_in_an_epoch_or_before_it_accepts_its_take_back() {
 }
 
 #[test]
-fn a_stopped_station_that_is_falsely_told_that_an_epoch_has_begun_warns_and_does_not_enter_it() {
-    let fleet = before_a_take_back(0, 1);
-    fleet.refuses("rekey fleet/station-0 --from right", "has not begun");
-    let said = run(fleet.dir(), "rekey fleet/station-3 --from right").stderr;
-    let said = String::from_utf8(said).unwrap();
-    assert!(said.contains("not in epoch 1, and cannot tell"), "{said}");
-    let identity = fleet.dir().join("fleet/station-3/identity");
-    let held = [0, 1, 2].map(|it| identity.join(format!("epoch-{it}")).exists());
-    assert_eq!(held, [true, false, true]);
+fn no_station_enters_an_epoch_for_being_falsely_told_that_it_has_begun() {
+    let mut fleet = before_a_take_back(0, 1);
+    fleet.give(0..ROVERS, "right");
+    fleet.start_station(3);
+    fleet.play_through(2);
+    assert_eq!(fleet.result(3, 2)["count"], ROVERS);
+    assert_eq!(fleet.status(3)["next_epoch"]["epoch"], 1);
 }
 
 #[test]
@@ -228,13 +221,6 @@ fn take_back_an_epoch_that_retired_a_rover(is_stopped: bool) {
     fleet.play(4..=5);
     fleet.erase("second");
     fleet.change_scenario(|it| it.class.period_s = 600);
-    // One that is with the fleet judges, though it lacks those that were refused.
-    for _ in 0..2 {
-        fleet.make("leaping", "fleet", 20, "");
-        let line = "rekey fleet/station-0 --from leaping";
-        fleet.refuses(line, "--taken-back-has-begun 2");
-        fleet.erase("leaping");
-    }
     fleet.make("right", "fleet", 20, "--taken-back-has-begun 2");
     fleet.give(0..ROVERS, "right");
 }
@@ -249,9 +235,7 @@ fn a_stopped_station_that_lacks_a_change_of_the_period_enters_no_epoch_that_is_t
     fleet.give([3], "wrong --catch-up");
     fleet.erase("wrong");
     fleet.make("right", "first", 200, "--has-committed");
-    let said = run(fleet.dir(), "rekey fleet/station-3 --from right").stderr;
-    let said = String::from_utf8(said).unwrap();
-    assert!(said.contains("not in epoch 1"), "{said}");
+    fleet.give([3], "right");
     fleet.give([3], "first --catch-up");
 }
 
@@ -317,6 +301,6 @@ fn an_epoch_that_supersedes_a_waiting_one_keeps_clear_of_the_one_in_force() {
 fn an_epoch_that_finds_no_room_beside_one_that_may_be_in_force_is_refused() {
     let fleet = with_a_waiting_epoch(2);
     let line = "provision mesh --out right --after wrong --first-run 20";
-    fleet.refuses(line, "--has-committed");
+    fleet.refuses(line, "--via");
     fleet.make("right", "wrong", 20, "--has-committed");
 }

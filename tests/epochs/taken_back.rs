@@ -1,8 +1,5 @@
 //! Fleets of which some stations miss the news of an epoch, or of its being taken back.
 
-use std::fs::File;
-use std::time::{Duration, SystemTime};
-
 use quiet_mesh_client::{Client, Fate, Submission};
 use serde_json::{Value, json};
 
@@ -87,74 +84,39 @@ fn taking_back_an_epoch_with_many_new_rovers_costs_no_run() {
     assert_eq!(fleet.result(0, 10)["sum"], 255);
 }
 
-/// Twice the rovers have committed the run that is returned, in an epoch that `right` takes back.
-fn doubled_and_taken_back() -> (Fleet, u64) {
-    let mut fleet = Fleet::huddled();
-    let scenario = fleet.scenario();
-    fleet.change_scenario(|it| {
-        it.stations = [&it.stations[..]; 2].concat();
-        (it.class.stations, it.class.max_degree) = (2 * ROVERS, 2 * ROVERS);
-    });
-    fleet.make("wrong", "fleet", 1, "");
-    fleet.give(0..ROVERS, "wrong");
-    for id in ROVERS..2 * ROVERS {
-        fleet.rename(
-            &format!("wrong/station-{id}"),
-            &format!("fleet/station-{id}"),
-        );
-    }
-    fleet.stations.clear();
-    fleet.start("virtual");
-    fleet.run("submit fleet/station-15 --add 1000");
-    let run = fleet.play_until(1..20, |run| fleet.result(0, run)["sum"] == 1255);
-    fleet.erase("wrong");
-    fleet.change_scenario(|it| *it = scenario);
-    fleet.make("right", "fleet", run + 1, "");
-    (fleet, run)
-}
-
+/// The added rovers are switched on before the first step is made, while it waits, or never.
 #[test]
-fn a_fleet_is_not_given_an_epoch_that_cannot_follow_the_one_with_many_new_rovers_that_it_takes_back()
- {
-    let (mut fleet, run) = doubled_and_taken_back();
-    fleet.stations.remove(&1);
-    for id in [0, 1] {
-        let line = format!("rekey fleet/station-{id} --from right");
-        fleet.refuses(&line, "would never commit");
-        fleet.refuses(&format!("{line} --catch-up"), "would never commit");
+fn a_doubling_is_undone_in_two_steps_that_lose_no_run() {
+    for on_before in [1, 4, u64::MAX] {
+        let mut fleet = Fleet::huddled();
+        copy_folder(&fleet.dir().join("mesh"), &fleet.dir().join("small"));
+        fleet.change_scenario(|it| {
+            it.stations = [&it.stations[..]; 2].concat();
+            (it.class.stations, it.class.max_degree) = (2 * ROVERS, 2 * ROVERS);
+        });
+        fleet.make("wrong", "fleet", 1, AIR);
+        fleet.give(0..ROVERS, "wrong/announcement --catch-up");
+        fleet.start_channel("virtual");
+        for run in 1..=10 {
+            for id in (ROVERS..2 * ROVERS).filter(|_| run == on_before) {
+                fleet.rename(&format!("wrong/station-{id}"), &format!("fleet/station-{id}"));
+                fleet.start_station(id);
+            }
+            (0..ROVERS).for_each(|id| fleet.await_epoch(id, 1 + u32::from(run >= 6) + u32::from(run >= 10)));
+            if run == 4 {
+                fleet.refuses("provision small --out right --after fleet --first-run 6", "keep 1 more");
+                fleet.make("most", "wrong", 6, "--over-the-air --retire 9,10,11,12,13,14,15");
+                fleet.give(0..ROVERS + usize::from(on_before <= run), "most --catch-up");
+            } else if run == 8 {
+                let line = "provision mesh --out rest --after most --first-run 10 --over-the-air --retire 8";
+                fleet.refuses(line, "--via");
+                fleet.run(&format!("{line} --via fleet/station-0"));
+                fleet.give(0..ROVERS, "rest --catch-up");
+            }
+            fleet.play_through(run);
+            assert_eq!(fleet.result(0, run)["sum"], 255, "run {run} of {on_before}");
+        }
     }
-    fleet.play_through(run + 1);
-    assert_eq!(fleet.result(0, run + 1)["count"], 2 * ROVERS - 1);
-
-    fleet.make("on", "right", run + 2, "--without-old-quorum");
-    fleet.give(0..ROVERS, "on");
-    fleet.stations.clear();
-    fleet.start("virtual");
-    let run = fleet.play_until(run + 2..run + 9, |run| fleet.result(0, run)["sum"] == 255);
-    assert_eq!(fleet.result(0, run)["season_sum"], 1255);
-}
-
-#[test]
-fn an_epoch_with_many_new_rovers_that_has_begun_and_cannot_commit_is_taken_back() {
-    let mut fleet = Fleet::huddled();
-    let scenario = fleet.scenario();
-    fleet.change_scenario(|it| {
-        it.stations = [&it.stations[..]; 2].concat();
-        it.class.stations *= 2;
-    });
-    fleet.make("wrong", "fleet", 1, "");
-    fleet.give(0..ROVERS, "wrong");
-    fleet.start_channel("virtual");
-    (0..ROVERS).for_each(|id| fleet.await_epoch(id, 1));
-    fleet.play(1..=2);
-    assert_eq!(fleet.result(0, 2), Value::Null);
-    fleet.erase("wrong");
-    fleet.change_scenario(|it| *it = scenario);
-    fleet.make("right", "fleet", 3, "");
-    fleet.give(0..ROVERS, "right");
-    fleet.start_channel("virtual");
-    (0..ROVERS).for_each(|id| fleet.await_epoch(id, 2));
-    fleet.play_until(3..9, |run| fleet.result(0, run)["sum"] == 255);
 }
 
 #[test]
@@ -298,7 +260,7 @@ fn a_rover_that_a_later_epoch_retires_stays_with_the_fleet_until_then_and_no_lon
     assert!(!fleet.takes_inputs(4));
     fleet.restart(4);
     assert!(!fleet.takes_inputs(4) && fleet.takes_inputs(5));
-    assert_eq!(fleet.status(4)["epoch"], 0);
+    assert_eq!(fleet.status(4)["epoch"], 1);
     fleet.make("third", "second", 500, AIR);
     fleet.refuses("rekey fleet/station-4 --from third/announcement", "retired");
     fleet.restart(4);
@@ -326,14 +288,10 @@ fn a_later_epoch_leaves_a_stopped_station_the_one_that_the_fleet_has_begun() {
         fleet.stations.remove(&id);
     }
     fleet.play(1..=11);
-    // One learns that from the time for which it has been off, and the other from the operator.
-    let keys = File::open(fleet.dir().join("fleet/station-6/identity/epoch-0/keys"));
-    let stopped = SystemTime::now() - Duration::from_secs(11 * 600);
-    keys.unwrap().set_modified(stopped).unwrap();
     fleet.make("second", "first", 500, "");
     fleet.give([6], "second");
     fleet.erase("second");
-    fleet.make("third", "first", 500, "--has-committed");
+    fleet.make("third", "first", 500, "");
     fleet.give([7], "third");
     for id in [6, 7] {
         fleet.start_station(id);
@@ -622,36 +580,30 @@ fn retiring_rovers_that_are_gone_ends_the_wait_for_a_roster_that_0_3_0_may_have_
 }
 
 #[test]
-fn an_epoch_without_the_old_quorum_is_put_off_like_any_other() {
-    for (options, first_run) in [("", 500), ("--has-committed", 4)] {
+fn an_epoch_without_the_old_quorum_is_cancelled_like_any_other() {
+    for (first_run, next) in [(4, 2), (400, 1)] {
         let mut fleet = Fleet::provision("one-speaker");
         let rash = "--retire 3,4,5,6,7 --without-old-quorum";
         fleet.make("rash", "fleet", 4, rash);
-        fleet.make("later", "rash", 400, options);
+        fleet.make("later", "rash", first_run, "");
         fleet.make("last", "later", 500, AIR);
         fleet.start_channel("virtual");
         fleet.start_station(0);
         for from in ["rash", "later", "last"] {
             fleet.give([0], &format!("{from} --catch-up"));
         }
-        assert_eq!(fleet.status(0)["next_epoch"]["first_run"], first_run);
+        assert_eq!(fleet.status(0)["next_epoch"]["epoch"], next);
     }
 }
 
 #[test]
-fn a_stopped_station_counts_the_runs_that_it_has_missed_from_when_it_last_had_the_time() {
+fn a_stopped_station_keeps_every_epoch_that_may_have_begun() {
     let mut fleet = Fleet::huddled();
     fleet.stations.remove(&7);
     fleet.make("first", "fleet", 10, "");
     fleet.give([7], "first");
-    // It was given that epoch as it stopped, 15 runs ago.
-    let stopped = SystemTime::now() - Duration::from_secs(15 * 600);
-    for file in ["epoch-0/keys", "epoch-1/keys"] {
-        let file = File::open(fleet.dir().join("fleet/station-7/identity").join(file));
-        file.unwrap().set_modified(stopped).unwrap();
-    }
     fleet.make("second", "first", 20, "");
-    fleet.make("third", "second", 30, "");
+    fleet.make("third", "second", 20, "");
     fleet.give([7], "second");
     fleet.give([7], "third");
     let identity = fleet.dir().join("fleet/station-7/identity");

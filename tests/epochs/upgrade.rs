@@ -1,14 +1,9 @@
 //! Fleets that earlier releases hid in ways that this one does not have.
 
 use std::fs;
-use std::io::{BufReader, Read};
-use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::process::Command;
 
-use quiet_mesh_core::{MAX_RUN_JUMP, Timing};
-use quiet_mesh_radio::wire::{self, FromStation};
-use quiet_mesh_radio::{Address, PublicFleet};
 use quiet_mesh_station::Roster;
 use quiet_mesh_testing::wait_until;
 use serde_json::Value;
@@ -99,60 +94,17 @@ fn an_epoch_that_0_1_3_may_have_made_gives_up_its_number_and_its_season() {
     assert!(next.epoch > 1 && next.season > 1, "epoch {}", next.epoch);
 }
 
-/// As release 0.3.0 provisioned them, on a radio whose run has grown past the shorter period.
+/// As release 0.3.0 provisioned them.
 #[test]
-fn a_fenced_station_whose_run_has_outgrown_its_period_starts_ahead_of_its_old_runs() {
+fn a_station_on_a_fence_of_0_3_0_starts_and_says_why_it_is_silent() {
     let dir = &Scratch::new();
     let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/epochs/fenced-rovers-of-0.3.0");
     copy_folder(&old, &dir.join("old"));
-    for period_s in [15, 60] {
-        let folder = format!("old/every-{period_s}-s");
-        let radio = UnixListener::bind(dir.join(&folder).join(Address::SOCKET)).unwrap();
-        let line = format!("station {folder} --channel {folder}");
-        let _station = Process::start(dir, &line, "0.log");
-        wait_until(|| !run(dir, &format!("status {folder}")).stdout.is_empty());
-        let fleet = fleet_of_next_hello(&radio);
-        let run_at = |run: i64| {
-            (run * period_s * 1_000_000_000 - fleet.shift_ns) / fleet.timing.period_ns as i64
-        };
-        for run in [0, 1_000, 400_000] {
-            let most = if period_s == 60 {
-                0
-            } else {
-                MAX_RUN_JUMP as i64
-            };
-            assert!(
-                (0..=most).contains(&(run_at(run) - run)),
-                "{period_s} s, run {run}"
-            );
-        }
-
-        // The operator's folder had the same roster.
-        let epoch = format!("{folder}/identity/epoch-0");
-        let card: Value =
-            serde_json::from_str(&dir.read(&format!("{epoch}/station.json"))).unwrap();
-        dir.write("operator/roster.json", &card["roster"].to_string());
-        dir.write(
-            "operator/fence.json",
-            &dir.read(&format!("{epoch}/fence.json")),
-        );
-        assert_eq!(
-            Roster::load(&dir.join("operator")).unwrap().shift_ns,
-            fleet.shift_ns
-        );
+    for folder in ["old/every-15-s", "old/every-60-s"] {
+        let _station = Process::start(dir, &format!("station {folder} --channel air"), "0.log");
+        let status = || String::from_utf8(run(dir, &format!("status {folder}")).stdout).unwrap();
+        wait_until(|| status().contains("a fence of the old kind"));
     }
-}
-
-fn fleet_of_next_hello(radio: &UnixListener) -> PublicFleet {
-    let (mut bytes, stream) = (Vec::new(), radio.accept().unwrap().0);
-    for byte in BufReader::new(&stream).bytes() {
-        bytes.push(byte.unwrap());
-        if let Some((FromStation::Hello(.., hello), _)) = wire::decode(&bytes, usize::MAX).unwrap()
-        {
-            return hello.fleet;
-        }
-    }
-    panic!("the station hung up");
 }
 
 /// As release 0.4.0 left it after two runs, with an announcement that no station has been given.
