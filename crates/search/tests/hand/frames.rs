@@ -22,7 +22,7 @@ fn fuzz(play: impl Fn(&Setup, &mut [Host; 3], Slot, &mut SmallRng)) {
     for seed in seeds() {
         let mut rng = SmallRng::seed_from_u64(seed);
         let setup = clique(SIZES[seed as usize % SIZES.len()]);
-        let timing = *setup.fleet.timing();
+        let timing = setup.fleet.timing().clone();
         let mut stations = [0, 1, 1].map(|id| start(&setup, id, 0, u32::from(id) + 1));
         let per_block = 200_u64.div_ceil(timing.blocks_per_run());
         for run in 0..3 {
