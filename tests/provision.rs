@@ -187,7 +187,10 @@ fn a_later_epoch_cancels_one_that_starts_no_sooner() {
         assert_eq!(epochs_of(dir, &station), [(0, 0), (2 + id, 500 + id)]);
     }
     printed(dir, "rekey fleet/station-0 --from c-0");
-    assert_eq!(epochs_of(dir, "fleet/station-0"), [(0, 0), (2, 500), (4, 502)]);
+    assert_eq!(
+        epochs_of(dir, "fleet/station-0"),
+        [(0, 0), (2, 500), (4, 502)]
+    );
 }
 
 #[test]

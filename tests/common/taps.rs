@@ -1,22 +1,22 @@
 //! Compares two taps of one fence slot by slot, with no classifier.
 //!
-//! The rovers may change only which half of a poll has its frame, and which contests have one. They
-//! must not change who hears a frame, nor how often the contests give one. With spares a poll's
-//! slots are drawn too, and count as contests.
+//! The rovers may change only which slots of an open cell have a frame. They must not change who hears
+//! it, nor how often.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::f64::consts::TAU;
 use std::path::Path;
 
-use quiet_mesh_core::{CellSlot, PhaseKind, Place, Slot, Timing};
-use quiet_mesh_scenario::{Post, Scenario};
+use quiet_mesh_core::{Place, Slot, Timing};
+use quiet_mesh_scenario::{FenceDuty, Post, Scenario};
 
 /// Posts in every hole, round its edge, and on the ground that a guard's failure bares.
 pub fn dense_posts(scenario: &Scenario) -> Vec<Post> {
-    let map = scenario.fence_map().unwrap().unwrap();
-    let listeners = (0..map.shape().relays).filter(|&it| map.colour(it).is_some());
-    let spiral = |listener| {
-        let Place { x_m, y_m } = map.place(listener);
+    let stations = scenario.stations.iter();
+    let listeners = stations
+        .filter(|it| it.duty == Some(FenceDuty::Listener))
+        .map(|it| it.place);
+    let spiral = |Place { x_m, y_m }| {
         (0..24).map(move |step| {
             let (metres, angle) = (0.5 * 1.27_f64.powi(step), 0.382 * TAU * f64::from(step));
             Place {
@@ -33,13 +33,10 @@ type Audience = Vec<u32>;
 
 /// One run's tap, without what the rovers may change.
 pub struct Recording {
-    /// Each frame outside the contests: its slot, its length and who heard it. A poll's has the
-    /// first slot of its pair.
+    /// Each frame outside the open cells: its slot, its length and who heard it.
     frames: Vec<(Slot, usize, Audience)>,
-    /// The frames that the contests of each colour gave each audience.
-    pub contests: BTreeMap<(usize, Audience), usize>,
-    /// The colours and audiences of the parcels, whose cells are those of the contests, and of drawn polls.
-    holes: BTreeSet<(usize, Audience)>,
+    /// The frames that the open cells gave each audience.
+    pub contests: BTreeMap<Audience, usize>,
 }
 
 impl Recording {
@@ -54,39 +51,23 @@ impl Recording {
             let frame = (slot, len.parse().unwrap(), frame);
             heard.entry(frame).or_default().push(post);
         }
-        let (mut frames, mut contests, mut holes) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
+        let (mut frames, mut contests) = (Vec::new(), BTreeMap::new());
         for ((slot, len, _), audience) in heard {
-            let block = timing.block_at(slot).unwrap();
-            let timetable = timing.timetable.as_ref().unwrap();
-            let cell = (block.kind.opens_cells()).then(|| {
-                timetable
-                    .cell_slots(&block)
-                    .nth((slot - block.first_slot) as usize)
-            });
-            match cell.flatten() {
-                Some((_, colour, CellSlot::Contest { .. })) => {
-                    *contests.entry((colour, audience)).or_default() += 1;
-                }
-                Some((_, colour, CellSlot::DrawnPoll { .. })) => {
-                    // A hole grows at each roll call that a guard has missed.
-                    holes.insert((colour, audience.clone()));
-                    *contests.entry((colour, audience)).or_default() += 1;
-                }
-                Some((_, colour, CellSlot::Poll { half, .. })) => {
-                    if block.kind == PhaseKind::Parcels {
-                        holes.insert((colour, audience.clone()));
-                    }
-                    frames.push((slot - Slot::from(half), len, audience));
-                }
-                _ => frames.push((slot, len, audience)),
+            match timing.block_at(slot).unwrap().kind.opens_cells() {
+                true => *contests.entry(audience).or_default() += 1,
+                false => frames.push((slot, len, audience)),
             }
         }
         frames.sort_unstable();
-        Recording {
-            frames,
-            contests,
-            holes,
+        Recording { frames, contests }
+    }
+
+    /// What posts learn of the open cells if they do not compare their recordings.
+    pub fn singly(mut self) -> Self {
+        for (audience, count) in std::mem::take(&mut self.contests) {
+            (audience.iter()).for_each(|&it| *self.contests.entry(vec![it]).or_default() += count);
         }
+        self
     }
 }
 
@@ -102,7 +83,7 @@ pub fn difference(with: &[Recording], without: &[Recording]) -> Option<String> {
         }
         for (side, recording) in [with, without].into_iter().enumerate() {
             for (hole, count) in &recording.contests {
-                if !without.holes.contains(hole) {
+                if !without.contests.contains_key(hole) {
                     return Some(format!(
                         "run {run} has a contest in {hole:?}, which is no hole"
                     ));

@@ -17,7 +17,6 @@ fn counted_fleet() -> Fleet {
     fleet
 }
 
-
 /// Gives station `id` the folder that the next epoch made for it.
 fn install_new_hardware(fleet: &mut Fleet, id: usize) {
     fleet.stations.remove(&id);
@@ -83,7 +82,6 @@ fn an_announcement_that_cancels_another_leaves_its_rover_before_the_others_have_
     fleet.play(run + 1..=run + 2);
     assert!((ROVERS..fleet.stations.len()).any(|id| has(id, 2)));
 }
-
 
 #[test]
 fn an_announcement_enters_the_fence_in_two_runs_however_many_orders_wait() {
@@ -337,4 +335,3 @@ fn the_first_run_that_rekey_names_is_in_time_on_a_thinned_fence_with_orders_wait
         assert_eq!(fleet.result(id, first_run), result, "rover {id}");
     }
 }
-

@@ -288,7 +288,6 @@ fn an_epoch_whose_files_are_overwritten_as_it_is_erased_is_remembered() {
     }
 }
 
-
 #[test]
 fn replaced_hardware_gets_no_folder_once_its_id_is_retired_and_reinstated() {
     let fleet = Fleet::provision("one-speaker");

@@ -168,8 +168,6 @@ fn new_hardware_passes_on_no_epoch_that_the_fleet_was_never_given() {
     (0..7).for_each(|id| assert_eq!(fleet.status(id)["epoch"], 0));
 }
 
-
-
 /// That release left no note of such an epoch in the folder before it.
 #[test]
 fn an_epoch_that_0_2_0_made_by_hand_gives_up_its_number() {

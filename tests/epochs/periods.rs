@@ -21,7 +21,12 @@ impl Fleet {
 /// The operator need not know whether the fleet was given the change.
 #[test]
 fn time_goes_on_with_no_leap_when_a_change_of_the_period_is_taken_back() {
-    for (period_s, is_given, last_run, first_run) in [(300, true, 19, 20), (1200, true, 19, 32), (300, false, 13, 20), (1200, false, 31, 32)] {
+    for (period_s, is_given, last_run, first_run) in [
+        (300, true, 19, 20),
+        (1200, true, 19, 32),
+        (300, false, 13, 20),
+        (1200, false, 31, 32),
+    ] {
         let fleet = Fleet::huddled();
         fleet.change_scenario(|it| it.class.period_s = period_s);
         fleet.make("wrong", "fleet", 8, AIR);
@@ -29,7 +34,10 @@ fn time_goes_on_with_no_leap_when_a_change_of_the_period_is_taken_back() {
         let due_ns = fleet.start_ns(if is_given { "wrong" } else { "fleet" }, last_run + 1);
         fleet.erase("wrong");
         fleet.change_scenario(|it| it.class.period_s = 600);
-        assert_eq!(fleet.make("right", "fleet", 20, AIR)["first_run"], first_run);
+        assert_eq!(
+            fleet.make("right", "fleet", 20, AIR)["first_run"],
+            first_run
+        );
         assert_eq!(fleet.start_ns("right", first_run), due_ns);
         fleet.give([0], "right");
         for run in 1..=last_run {
@@ -37,7 +45,10 @@ fn time_goes_on_with_no_leap_when_a_change_of_the_period_is_taken_back() {
             fleet.play_through(run);
             assert_eq!(fleet.result(0, run)["sum"], 255, "run {run}");
         }
-        wait_until(|| (0..ROVERS).all(|id| fleet.status(id)["epoch"] == 2 && fleet.status(id)["radio"] == "attached"));
+        wait_until(|| {
+            (0..ROVERS)
+                .all(|id| fleet.status(id)["epoch"] == 2 && fleet.status(id)["radio"] == "attached")
+        });
         fleet.play_through(first_run);
         assert_eq!(fleet.result(0, first_run)["follows"], last_run);
     }

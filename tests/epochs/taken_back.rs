@@ -99,13 +99,26 @@ fn a_doubling_is_undone_in_two_steps_that_lose_no_run() {
         fleet.start_channel("virtual");
         for run in 1..=10 {
             for id in (ROVERS..2 * ROVERS).filter(|_| run == on_before) {
-                fleet.rename(&format!("wrong/station-{id}"), &format!("fleet/station-{id}"));
+                fleet.rename(
+                    &format!("wrong/station-{id}"),
+                    &format!("fleet/station-{id}"),
+                );
                 fleet.start_station(id);
             }
-            (0..ROVERS).for_each(|id| fleet.await_epoch(id, 1 + u32::from(run >= 6) + u32::from(run >= 10)));
+            (0..ROVERS).for_each(|id| {
+                fleet.await_epoch(id, 1 + u32::from(run >= 6) + u32::from(run >= 10))
+            });
             if run == 4 {
-                fleet.refuses("provision small --out right --after fleet --first-run 6", "keep 1 more");
-                fleet.make("most", "wrong", 6, "--over-the-air --retire 9,10,11,12,13,14,15");
+                fleet.refuses(
+                    "provision small --out right --after fleet --first-run 6",
+                    "keep 1 more",
+                );
+                fleet.make(
+                    "most",
+                    "wrong",
+                    6,
+                    "--over-the-air --retire 9,10,11,12,13,14,15",
+                );
                 fleet.give(0..ROVERS + usize::from(on_before <= run), "most --catch-up");
             } else if run == 8 {
                 let line = "provision mesh --out rest --after most --first-run 10 --over-the-air --retire 8";
