@@ -136,12 +136,12 @@ fn one_mesh_gets_a_verdict_a_place_and_a_remedy() {
 #[test]
 fn the_commands_of_a_leak_close_it() {
     let bare = "canyon --stations 40 --fence none --out bare";
-    let folder = Folder::with(&[bare, "canyon --stations 40 --out rough"]);
-    let settings = folder.read("rough/scenario.toml") + "\n[impairments]\nposition_error_m = 20\n";
-    folder.write("rough/scenario.toml", &settings);
-    for mesh in ["bare", "rough"] {
+    let frail = "canyon --stations 40 --stretch 0 0.3 --rule plain --k 0 --out frail";
+    let folder = Folder::with(&[bare, frail]);
+    for (mesh, failing) in [("bare", "mixed"), ("frail", "entries")] {
         let effort = "--rivals 1 --meshes 0 --train 100";
-        let line = format!("audit {mesh} {effort} --test 100 --out {mesh}-audit");
+        let line =
+            format!("audit {mesh} {effort} --with failing={failing} --test 400 --out {mesh}-audit");
         let words = String::from_utf8(run(folder.0.path(), &line).stdout).unwrap();
         assert!(words.contains("LEAK: "), "{words}");
         let [plan, again] = commands(&words)[..] else {
@@ -163,23 +163,15 @@ fn commands(words: &str) -> Vec<&str> {
 #[test]
 fn the_advice_names_every_cause_and_keeps_the_posts_that_leaked() {
     let folder = Folder::with_two_meshes();
-    let settings = folder.read("a/scenario.toml") + "\n[impairments]\nposition_error_m = 15\n";
-    folder.write("a/scenario.toml", &settings);
     let line = "audit a b --posts pairs --post-gap 30 --with down=2 --train 30 --test 30 --out out";
     let words = String::from_utf8(run(folder.0.path(), line).stdout).unwrap();
     let report: Value = serde_json::from_str(&folder.read("out/audit.json")).unwrap();
     assert_eq!(report["posts"].as_array().unwrap().len(), 50);
     assert!(folder.read("out/audit.html").contains("with 50 posts"));
     assert_eq!(report["cause"], "no-fence");
-    assert_eq!(
-        report["further_causes"],
-        json!(["other-fence", {"wide-fixes": 15.0}])
-    );
+    assert_eq!(report["further_causes"], json!(["other-fence"]));
     let commands = commands(&words);
-    assert!(
-        commands[0].contains("--fence sides --fix-error 15"),
-        "{words}"
-    );
+    assert!(commands[0].contains("--fence new"), "{words}");
     assert!(
         commands[2].contains("--posts pairs --post-gap 30 --seed 1 --with 'down=2'"),
         "{words}"
@@ -236,12 +228,7 @@ fn meshes_whose_posts_would_hear_other_turns_get_no_pass() {
     folder.write("a/posts.csv", posts);
     for (name, impairment, posts, obstacle) in [
         ("same", "position_error_m = 4", posts, None),
-        (
-            "fixes",
-            "position_error_m = 6",
-            posts,
-            Some("unplayed-turns"),
-        ),
+        ("deaf", "deaf_db = 1", posts, Some("unplayed-turns")),
         ("shadows", "shadowing = 0.01", posts, Some("unplayed-turns")),
         (
             "posts",
@@ -373,7 +360,10 @@ fn what_cannot_be_audited_is_refused() {
         ("a b --with receiver=ears", "expected one of `packet`"),
         ("a b --with top=48", "no such rover"),
         ("a b --with control=no-masks", "no effect on `one-speaker`"),
-        ("a b --with split=on --with reach=2", "is played only"),
+        (
+            "a b --with split=on --with receiver=energy",
+            "is played only",
+        ),
         ("a --schedule apertures", "need a ground"),
     ];
     for (line, message) in refusals {

@@ -134,14 +134,14 @@ fn posts_at_random_learn_nothing_under_shadowing() {
 fn every_flaw_in_the_rule_the_contests_or_the_poll_is_caught() {
     let flaws = [
         ("no-roll-call failing=whole down=40", Depots, Holes),
-        ("dead-listener", Camps, Holes),
+        ("dead-listener failing=whole down=20", Camps, Holes),
         ("wide-invitation", Canyons, Corners),
         ("too-quiet", Canyons, Corners),
         ("shared-level", Depots, Holes),
         ("few-levels", Depots, Holes),
         ("fixed-poll", Canyons, Holes),
         ("half-vote", Canyons, Holes),
-        ("stale-relay", Camps, Holes),
+        ("stale-relay failing=whole", Camps, Holes),
     ];
     for (flaw, population, posts) in flaws {
         let played = play(

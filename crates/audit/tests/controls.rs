@@ -5,8 +5,8 @@ use quiet_mesh_audit::{
     RunCounts, Subject,
 };
 use quiet_mesh_core::ScheduleKind::{self, Apertures, OneSpeaker};
-use quiet_mesh_scenario::generate::{CanyonRecipe, fenced_canyon, scatter};
-use quiet_mesh_scenario::{Post, Scenario};
+use quiet_mesh_scenario::generate::{CanyonRecipe, scatter};
+use quiet_mesh_scenario::{FenceRule, Post, Scenario};
 
 fn canyon(recipe: CanyonRecipe, schedule: ScheduleKind) -> Scenario {
     let mut scenario = recipe.generate(1).unwrap().scenario;
@@ -97,10 +97,16 @@ fn flaws_in_one_speaker_are_caught() {
 
 #[test]
 fn real_frames_in_cells_show_rovers_only_if_they_falter() {
-    let mut spread = fenced_canyon(40, 1_000.0, 1);
+    let mut spread = canyon(CanyonRecipe::new(40), Apertures);
+    // No post hears the cells of the default rule.
+    spread.relays.rule = Some(FenceRule::Plain);
+    spread.lay_fence().unwrap();
     let mut camped = spread.clone();
     scatter(&mut camped, 20, 1);
-    let subjects = [&spread, &camped].map(|it| subject(it, "", 0));
+    let subjects = [
+        subject(&spread, "control=too-quiet", 0),
+        subject(&camped, "", 0),
+    ];
     spread.posts = Post::numbered(Deployment::Corners.places(&subjects.each_ref(), 12, None, 1));
     camped.posts.clone_from(&spread.posts);
     assert!(!leaks([&camped, &spread], "", "inputs=huge", 30));
