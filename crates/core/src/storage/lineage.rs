@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::book::count;
 use crate::book::orders::Moment;
 use crate::storage::log::Log;
+use crate::storage::log::passed_over::list_passed_over;
 use crate::storage::outbox::MAX_WAITING;
 use crate::storage::store::load;
 use crate::{MemoryStore, OrderId, Record, Run, StationId, Time};
@@ -124,13 +125,18 @@ impl MemoryStore {
         copy
     }
 
-    /// Takes the log in `other` whole if a start [prefers](Lineage::prefers) that.
+    /// Takes the log in `other` whole if a start [prefers](Lineage::prefers) that, and lists what it
+    /// [passes over](list_passed_over).
     pub fn take_log(&mut self, other: &MemoryStore) {
         let head = |it: &MemoryStore| load(it, Record::Log).ok().flatten();
+        let mut passed_over = other.log();
         if head(other).is_some_and(|own| head(self).is_none_or(|it| Lineage::prefers(&own, &it))) {
+            let taken = core::mem::replace(&mut passed_over, self.log());
             self.0.retain(|&record, _| !is_of_log(record));
-            self.0.extend(other.log().0);
+            self.0.extend(taken.0);
         }
+        let listed = list_passed_over(self, &passed_over);
+        self.0.extend(listed.unwrap_or_default());
     }
 }
 

@@ -14,6 +14,9 @@ impl<D: Drive> World<D> {
     pub(super) fn serve_clients(&mut self) {
         self.take_events();
         for (ticket, client) in (0..).zip(&mut self.clients) {
+            if client.is_cut_off && matches!(client.delivery, Some((_, Manner::Waits))) {
+                client.track(&self.sim[client.offer.station], &mut self.witness);
+            }
             client.send(ticket, &mut self.sim[client.offer.station]);
         }
         for sender in &mut self.senders {

@@ -31,10 +31,8 @@ pub(super) struct Client {
     /// While it waits for one: the next run when it was sent.
     sent_before: Option<Run>,
     pub has_lost_disk: bool,
-    /// The logs that its station has lost since it was last seen to have recovered, and whether that has
-    /// been two. The one between may have had a claim counted, and has told nobody what that held.
-    losses_in_a_row: u32,
-    has_missed_a_log: bool,
+    /// Whether its station has died since it last asked. One that waits asks as soon as it can connect.
+    pub is_cut_off: bool,
     /// The latest answer on its fate.
     pub fate: Option<Fate>,
 }
@@ -49,8 +47,7 @@ impl Client {
             is_due: true,
             sent_before: None,
             has_lost_disk: false,
-            losses_in_a_row: 0,
-            has_missed_a_log: false,
+            is_cut_off: false,
             fate: None,
         }
     }
@@ -124,8 +121,7 @@ impl Client {
     /// The station died. Keys go with a lost disk, so a client that has only its key gives up.
     pub fn hang_up(&mut self, has_lost_disk: bool) {
         self.has_lost_disk |= has_lost_disk;
-        self.losses_in_a_row += u32::from(has_lost_disk);
-        self.has_missed_a_log |= self.losses_in_a_row > 1;
+        self.is_cut_off = true;
         match (self.sent_before.take(), &mut self.delivery) {
             (Some(run), Some((delivery, _))) => delivery.unanswered(run),
             (_, None) => self.is_due &= !has_lost_disk,
@@ -160,9 +156,13 @@ impl Client {
         witness.note(format_args!("station {station}, offer {id}: {tracked:?}"));
         let fate = tracked.fate.clone();
         delivery.tracked(tracked);
-        self.losses_in_a_row *= u32::from(host.node.status().recovering);
-        let must_know =
-            waits && !self.has_missed_a_log && self.first_run >= Some(witness.season_from);
+        self.is_cut_off = false;
+        // An input that is due in a season's first run was sent in the season before.
+        let is_of_this_season = witness.season_from == 0 && self.first_run.is_some()
+            || self.first_run > Some(witness.season_from);
+        // A run came between a sending with no answer and the acknowledgement, and could have counted it.
+        let was_unanswered = (delivery.receipt()).is_some_and(|it| it.since().run < it.first_run);
+        let must_know = waits && is_of_this_season && !was_unanswered;
         if matches!(fate, Fate::Counted { .. }) && self.first_run.is_none() {
             let first_run = delivery.receipt().expect("it is not lost").first_run;
             self.acknowledge(first_run, witness);

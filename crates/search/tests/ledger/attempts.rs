@@ -1,38 +1,21 @@
 //! One key that is sent more than once, by its client or by an operator.
 
-use quiet_mesh_core::{Fate, Input, MemoryStore, Refusal};
+use quiet_mesh_core::{Fate, Input, Refusal};
 
 use crate::{Fleet, Lost, X, again, by};
-
-fn swap(fleet: &mut Fleet) -> MemoryStore {
-    let original = fleet.0[X].store.clone();
-    fleet.replace(true);
-    fleet.wipe(Lost);
-    original
-}
-
-fn back(fleet: &mut Fleet, original: &MemoryStore) {
-    fleet.0.crash(X);
-    fleet.replace(false);
-    fleet.put_back(X, original, Lost);
-}
-
-fn by_run(fleet: &Fleet, run: u64, key: Option<&str>) -> Fate {
-    fleet.0[X].node.fate(run, key, &fleet.0[X].store).unwrap()
-}
 
 #[test]
 fn a_later_attempt_is_not_called_lost_for_an_earlier_one() {
     let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
     let first = fleet.offer(input.clone()).unwrap().receipt;
-    let original = swap(&mut fleet);
+    let original = fleet.swap_hardware();
     fleet.play(2);
     assert!(fleet.is_lost(&first));
     let second = fleet.offer(again(input.clone(), &first)).unwrap();
     assert_eq!(fleet.play(1), 600);
-    back(&mut fleet, &original);
+    fleet.take_back(&original);
     fleet.play(3);
-    let fate = by_run(&fleet, second.first_run, Some("k"));
+    let fate = fleet.by_run(second.first_run, Some("k"));
     if let Fate::Lost { .. } = fate {
         _ = fleet.offer(Input {
             replaces: Some(second.first_run),
@@ -52,7 +35,7 @@ fn a_void_correction_is_not_called_counted_by_its_first_run() {
     fleet.cut_off(false);
     fleet.play(4);
     assert!(fleet.is_lost(&correction));
-    let fate = by_run(&fleet, correction.first_run, None);
+    let fate = fleet.by_run(correction.first_run, None);
     assert!(!matches!(fate, Fate::Counted { .. }), "{fate:?}");
 }
 
@@ -60,19 +43,13 @@ fn a_void_correction_is_not_called_counted_by_its_first_run() {
 fn an_input_that_the_operator_has_resent_is_not_called_lost() {
     let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
     let receipt = fleet.offer(input.clone()).unwrap().receipt;
-    let original = swap(&mut fleet);
+    let original = fleet.swap_hardware();
     fleet.play(2);
-    back(&mut fleet, &original);
+    fleet.take_back(&original);
     fleet.play(3);
-    let listed = fleet.0[X]
-        .node
-        .inquiry(None)
-        .dropped(0, 9, &fleet.0[X].store)
-        .unwrap();
-    fleet.0[X].call(|node, _| node.submit_screened(9, listed[0].again()));
-    fleet.0.take_events();
+    fleet.resend_dropped();
     assert_eq!(fleet.play(1), 600);
-    swap(&mut fleet);
+    fleet.swap_hardware();
     fleet.play(2);
     let fate = fleet.fate(&receipt);
     if let Fate::Lost { .. } = fate {
@@ -85,7 +62,7 @@ fn an_input_that_the_operator_has_resent_is_not_called_lost() {
 fn a_receipt_with_the_replacement_s_mark_stays_counted() {
     let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
     let run = fleet.offer(input.clone()).unwrap().first_run; // The answer is lost.
-    let original = swap(&mut fleet);
+    let original = fleet.swap_hardware();
     fleet.play(2);
     let mut receipt = fleet
         .offer(Input {
@@ -96,7 +73,7 @@ fn a_receipt_with_the_replacement_s_mark_stays_counted() {
         .receipt;
     assert_eq!(fleet.play(1), 600);
     assert!(matches!(fleet.track(&mut receipt), Fate::Counted { .. }));
-    back(&mut fleet, &original);
+    fleet.take_back(&original);
     fleet.play(3);
     assert!(
         fleet.is_counted(&receipt),
@@ -123,9 +100,9 @@ fn a_counted_input_is_not_lost_to_a_stale_receipt() {
 fn a_backup_that_lists_an_input_does_not_call_it_lost_once_it_was_resent() {
     let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
     fleet.offer(input).unwrap();
-    let original = swap(&mut fleet);
+    let original = fleet.swap_hardware();
     fleet.play(2);
-    back(&mut fleet, &original);
+    fleet.take_back(&original);
     fleet.play(3);
     let backup = fleet.0[X].store.clone();
     for _ in 0..2 {
@@ -148,18 +125,13 @@ fn a_backup_that_lists_an_input_does_not_call_it_lost_once_it_was_resent() {
 fn a_keyless_input_that_was_resent_is_not_lost_by_a_mark() {
     let mut fleet = Fleet::new();
     let mut receipt = fleet.add(500);
-    let original = swap(&mut fleet);
+    let original = fleet.swap_hardware();
     fleet.play(1);
     assert!(matches!(fleet.track(&mut receipt), Fate::Waiting { .. }));
     fleet.play(1);
-    back(&mut fleet, &original);
+    fleet.take_back(&original);
     fleet.play(3);
-    let listed = fleet.0[X]
-        .node
-        .inquiry(None)
-        .dropped(0, 9, &fleet.0[X].store)
-        .unwrap();
-    fleet.0[X].call(|node, _| node.submit_screened(9, listed[0].again()));
+    fleet.resend_dropped();
     assert_eq!(fleet.play(1), 600);
     assert!(!fleet.is_lost(&receipt));
 }
@@ -168,21 +140,55 @@ fn a_keyless_input_that_was_resent_is_not_lost_by_a_mark() {
 fn a_client_that_was_told_lost_does_not_replace_what_the_operator_has_resent_since() {
     let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
     let receipt = fleet.offer(input.clone()).unwrap().receipt;
-    let original = swap(&mut fleet);
+    let original = fleet.swap_hardware();
     fleet.play(2);
     assert!(fleet.is_lost(&receipt));
     let replacement = fleet.0[X].store.clone();
-    back(&mut fleet, &original);
+    fleet.take_back(&original);
     fleet.play(3);
-    let inquiry = fleet.0[X].node.inquiry(None);
-    let listed = inquiry.dropped(0, 9, &fleet.0[X].store).unwrap();
-    fleet.0[X].call(|node, _| node.submit_screened(9, listed[0].again()));
-    fleet.0.take_events();
+    fleet.resend_dropped();
     assert_eq!(fleet.play(1), 600);
-    swap(&mut fleet);
+    fleet.swap_hardware();
     fleet.put_back(X, &replacement, Lost);
     for refusal in [Refusal::Busy, Refusal::ChangedHands] {
         assert_eq!(fleet.offer(again(input.clone(), &receipt)), Err(refusal));
         assert_eq!(fleet.play(2), 600);
     }
+}
+
+#[test]
+fn a_key_that_went_to_both_machines_is_not_called_lost_by_its_first_run() {
+    let (mut fleet, mut input) = (Fleet::new(), by(500).key("k"));
+    let run = fleet.offer(input.clone()).unwrap().first_run; // The answer is lost.
+    let original = fleet.swap_hardware();
+    fleet.play(2);
+    input.unanswered = Some(run);
+    fleet.offer(input).unwrap();
+    assert_eq!(fleet.play(1), 600);
+    fleet.take_back(&original);
+    fleet.play(3);
+    assert!(matches!(fleet.by_run(run, Some("k")), Fate::Unknown { .. }));
+}
+
+#[test]
+fn a_resend_to_a_spare_and_a_resume_from_the_lost_receipt_count_once() {
+    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
+    let mut receipt = fleet.offer(input.clone()).unwrap().receipt;
+    fleet.wipe(Lost);
+    fleet.play(2);
+    assert!(matches!(fleet.track(&mut receipt), Fate::Lost { .. }));
+    let mut spare = Fleet::new();
+    spare.play(2);
+    spare.swap_hardware();
+    _ = spare.offer(again(input.clone(), &receipt)); // The answer is lost, and so is the client.
+    let resumed = Input {
+        unanswered: Some(0),
+        receipt: Some(receipt),
+        ..input
+    };
+    fleet.offer(resumed).unwrap();
+    assert_eq!(fleet.play(1), 600);
+    fleet.replace(true);
+    fleet.put_back(X, &spare.0[X].store, Lost);
+    assert_eq!(fleet.play(3), 600);
 }

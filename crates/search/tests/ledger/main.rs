@@ -3,7 +3,9 @@
 mod attempts;
 mod histories;
 mod late_wipes;
+mod limits;
 mod replacements;
+mod sums;
 mod two_logs;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -98,6 +100,33 @@ impl Fleet {
         let listed = node.inquiry(None).dropped(0, usize::MAX, store).unwrap();
         assert_eq!(listed.len() as u64, node.status().dropped);
         listed.into_iter().map(|it| it.change).collect()
+    }
+
+    /// As an operator does with the first of those.
+    fn resend_dropped(&mut self) {
+        let Host { node, store, .. } = &self.0[X];
+        let listed = node.inquiry(None).dropped(0, 1, store).unwrap();
+        self.0[X].call(|node, _| node.submit_screened(9, listed[0].again()));
+        self.0.take_events();
+    }
+
+    /// The fate, as a client hears it that has no receipt.
+    fn by_run(&self, run: Run, key: Option<&str>) -> Fate {
+        self.0[X].node.fate(run, key, &self.0[X].store).unwrap()
+    }
+
+    /// Starts new hardware with X's id, and returns the earlier one's disk.
+    fn swap_hardware(&mut self) -> MemoryStore {
+        let original = self.0[X].store.clone();
+        self.replace(true);
+        self.wipe(Lost);
+        original
+    }
+
+    fn take_back(&mut self, original: &MemoryStore) {
+        self.0.crash(X);
+        self.replace(false);
+        self.put_back(X, original, Lost);
     }
 
     fn cut_off(&mut self, is_cut: bool) {

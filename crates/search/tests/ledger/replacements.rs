@@ -8,20 +8,6 @@ use quiet_mesh_sim::{Host, Sim};
 use crate::{Fleet, Kept, Lost, ROVERS, X, again, by, priority};
 
 impl Fleet {
-    /// Starts new hardware with X's id, and returns the earlier one's disk.
-    fn swap_hardware(&mut self) -> MemoryStore {
-        let original = self.0[X].store.clone();
-        self.replace(true);
-        self.wipe(Lost);
-        original
-    }
-
-    fn take_back(&mut self, original: &MemoryStore) {
-        self.0.crash(X);
-        self.replace(false);
-        self.put_back(X, original, Lost);
-    }
-
     /// X's reading in the last run, as the row holds it.
     fn counted_priority(&self) -> u32 {
         let outcome = self.0.outcome(X, self.next_run() - 1).unwrap().unwrap();

@@ -45,11 +45,6 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         shared.store.log_error().map(|error| {
             format!("identity/own-entry is not up to date, so do not put the store back: {error}")
         }),
-        shared.store.has_passed_over_inputs.then(|| {
-            "state/store.redb and identity/own-entry held two different logs, and the station has taken \
-             the later: the other's uncounted inputs are lost until their clients send them again"
-                .to_owned()
-        }),
         state.shut_out.as_ref().map(ToString::to_string),
         state.announcement_error.clone(),
     ];

@@ -78,6 +78,9 @@ impl Disk {
                 erase_stack();
             }
         }
+        // A stop may have overtaken the note of a deadline that clients were told of.
+        let last_run = shared.lock().last_run;
+        last_run.inspect(|&run| drop(self.last_run.write(run)));
         Ok(())
     }
 

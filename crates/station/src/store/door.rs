@@ -6,11 +6,11 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, RwLock};
 use std::thread;
 
-use quiet_mesh_core::layout::{Lineage, Log};
-use quiet_mesh_core::{Fleet, Record, StoreError};
+use quiet_mesh_core::layout::{Lineage, Log, list_passed_over};
+use quiet_mesh_core::{Fleet, Record, Store, StoreError, Write};
 use quiet_mesh_upgrade::{BOOK, Files, convert, convert_book, is_older_store};
 
-use super::frame::{Key, PAGE, synced_by};
+use super::frame::{Frame, Key, PAGE, synced_by};
 use super::seat::{Seat, forget_folios};
 use super::tape::{Draft, Tape};
 use super::{
@@ -126,26 +126,22 @@ impl DiskStore {
             let [of_own, of_copy] = [&own, &copy].map(|it| it.as_ref().map(lineage).transpose());
             // The core refuses another station's store by the log in it.
             let (of_own, of_copy) = (of_own?, of_copy?);
-            let is_later = match (&of_own, &of_copy) {
-                (Some(own), Some(copy)) => {
-                    own.0.station == copy.0.station && Lineage::prefers(own, copy)
-                }
-                (own, _) => own.is_some(),
-            };
-            let taken_log = is_later && own != copy;
-            let whole = taken_log.then(|| Tape::read(log.file.clone(), is_logged).map_err(of_log));
-            let whole = whole.transpose()?;
-            if let Some((own, copy)) = of_own.zip(of_copy) {
-                self.has_passed_over_inputs = match &whole {
-                    Some(tape) => has_other_inputs(&copy.1, (&own.1, tape))?,
-                    None => has_other_inputs(&own.1, (&copy.1, &view.store))?,
-                };
-            }
+            let is_foreign = (of_own.as_ref().zip(of_copy.as_ref()))
+                .is_some_and(|(own, copy)| own.0.station != copy.0.station);
             if own == copy {
                 seat.tip = Some(log.tip);
-            } else if is_later {
-                view.log = whole;
-                (writer.store.tip, seat.tip) = (None, Some(log.tip));
+            } else if let Some(own) = of_own.filter(|_| !is_foreign) {
+                let whole = Tape::read(log.file.clone(), is_logged).map_err(of_log)?;
+                let listed = if of_copy.is_none_or(|copy| Lineage::prefers(&own, &copy)) {
+                    (writer.store.tip, seat.tip) = (None, Some(log.tip));
+                    list_passed_over(view.log.insert(whole), &view.store)?
+                } else {
+                    list_passed_over(&view.store, &whole)?
+                };
+                if !listed.is_empty() {
+                    view.log = Some(view.log_with(&listed)?);
+                    (writer.store.tip, seat.tip) = (None, None);
+                }
             }
             forget_folios(&*log.file);
         }
@@ -181,7 +177,6 @@ impl DiskStore {
             writer: writer.into(),
             condemned: Default::default(),
             log_error: Default::default(),
-            has_passed_over_inputs: false,
         })
     }
 }
@@ -221,12 +216,28 @@ fn find_log(volume: impl Volume) -> (Seat, Result<Found, Fault>) {
     (seat, found.map_err(of_log))
 }
 
-/// Whether the `other` log has uncounted inputs, and is no earlier state of the one that is `taken`.
-fn has_other_inputs(other: &Log, (taken, tape): (&Log, &Tape)) -> Result<bool, Fault> {
-    let session = Some(other.session.id).filter(|_| other.session.taken > 0);
-    let session = (session.or(other.session.previous)).filter(|&it| it != taken.session.id);
-    let known = session.map(|id| tape.get(Record::Session(id).key()));
-    Ok(other.totals != other.base && known.transpose()? == Some(None))
+impl View {
+    /// Its log once that has taken `write`, on no disk yet.
+    fn log_with(&self, write: &Write) -> Result<Tape, Fault> {
+        let mut draft = Draft::new(Arc::new(RwLock::new(Vec::new())));
+        self.copy_to(&mut draft, is_logged)?;
+        let (file, tip) = draft.finish()?;
+        let mut frame = Frame::default();
+        (write.iter()).for_each(|(record, value)| frame.push(record.key(), value));
+        tip.write(&*file, &frame)?;
+        Tape::read(file, is_logged)
+    }
+}
+
+/// Lets the core compare two copies of a log.
+impl Store for Tape {
+    fn get(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(Tape::get(self, record.key())?)
+    }
+
+    fn put(&mut self, _: &Write) -> Result<(), StoreError> {
+        unreachable!("a tape is written through its seat")
+    }
 }
 
 /// A store with these records, which is on no disk yet.

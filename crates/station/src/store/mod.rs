@@ -40,8 +40,6 @@ pub struct DiskStore {
     condemned: OnceLock<Fault>,
     /// Why the log lacks the last write.
     log_error: Mutex<Option<String>>,
-    /// Whether the copy of the log that this start did not take had uncounted inputs of its own.
-    pub(crate) has_passed_over_inputs: bool,
 }
 
 /// What the last write that was synced left.

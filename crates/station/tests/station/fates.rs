@@ -433,7 +433,7 @@ fn a_key_that_two_logs_took_counts_once_whichever_comes_back() {
 }
 
 #[test]
-fn a_store_with_uncounted_inputs_of_another_log_raises_an_alarm_and_an_earlier_one_does_not() {
+fn the_uncounted_inputs_of_another_log_s_store_are_listed_and_those_of_an_earlier_one_are_not() {
     for is_of_another_log in [false, true] {
         let mut site = Site::start(&rovers(4));
         site.play_through(0);
@@ -447,8 +447,11 @@ fn a_store_with_uncounted_inputs_of_another_log_raises_an_alarm_and_an_earlier_o
         site.add(0, 1, "later");
         site.play_through(1);
         replace_store(&mut site, "backup");
-        let alarms = site.status(0).alarms.concat();
-        assert_eq!(alarms.contains("two different logs"), is_of_another_log);
+        for _ in 0..2 {
+            let alarms = site.status(0).alarms.concat();
+            assert_eq!(alarms.contains("has dropped 1 of"), is_of_another_log);
+            site.start_stations([0]);
+        }
         for run in 2..=5 {
             attend(&site, &mut first);
             site.play_through(run);

@@ -135,8 +135,9 @@ impl Inquiry {
         let is_whole = !self.is_in_gap(first_run) && !log.void_runs.contains(&first_run);
         match (known.map(|it| it.1), log.has_all(first_run, store)?) {
             (Some(it), _) if [it.told, it.due].contains(&first_run) => {
-                let state = Some((it.state, it.due));
-                self.of(&mut self.receipt_as_told(&it), state, store)
+                // Only a receipt can show that the key went to no other machine.
+                receipt = self.keeper.receipt(&it, Receipt::default());
+                self.of(&mut receipt, Some((it.state, it.due)), store)
             }
             (Some(it), _) if it.state == State::Held && it.since.run <= first_run => {
                 self.of_held(self.due_of_twin(&it, first_run), store)
@@ -201,9 +202,9 @@ impl Inquiry {
             }
             _ => {}
         }
-        // Only a held input's record expires.
-        if place.is_some() && !self.is_in_gap(receipt.first_run) {
-            return Ok(Some((State::Held, receipt.first_run)));
+        if let Some(place) = place.filter(|_| !self.is_in_gap(receipt.first_run)) {
+            let state = log.state_of_unrecorded((place, receipt.first_run), store)?;
+            return Ok(Some((state, receipt.first_run)));
         }
         // A first sending on a wrong clock could have been at any time.
         if let Some(next_run) = self.next_run.filter(|&it| receipt.first_run > it) {
@@ -282,7 +283,8 @@ impl Inquiry {
         }
         // A process that has slept does not know what its term has taken since. Nor does a mark stay
         // true if an operator may send the input again, or a client that has had no answer.
-        if !self.is_stale && state.is_none() && receipt.number.is_some() {
+        let has_slept = self.is_stale && !self.keeper.is_fresh();
+        if !has_slept && state.is_none() && receipt.number.is_some() {
             receipt.mark(self.keeper.standing.writer(), false);
         }
         self.when_member(receipt.last(), |run| Fate::Lost { run }, store)

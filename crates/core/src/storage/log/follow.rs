@@ -208,14 +208,9 @@ impl Log {
                 false => Verdict::Kept,
             };
         };
-        // This log is a backup of the one that went on in that term.
-        let was_owners = self
-            .owned
-            .is_some_and(|(term, len)| term == gap.row.term && place < len);
-        let is_in_row = (Some(gap.named_from)..=gap.row.run).contains(&Some(input.due));
         let is_resent_reading =
             input.change.kind() == FieldKind::Reading && input.given.number != Some(input.number);
-        if Some(input.due) <= gap.after || was_owners && is_in_row {
+        if Some(input.due) <= gap.after || self.was_owners(gap, (place, input)) {
             Verdict::Counted
         } else if self.is_within_horizon(input.since) {
             Verdict::Dropped { is_void: false }
@@ -224,6 +219,18 @@ impl Log {
         } else {
             Verdict::Kept
         }
+    }
+
+    /// Whether this log is a backup of the one that wrote the row of `gap`, with the input at `place`.
+    pub(super) fn was_owners(&self, gap: Gap, (place, input): (u64, &Logged)) -> bool {
+        (self.owned).is_some_and(|(term, len)| term == gap.row.term && place < len)
+            && (Some(gap.named_from)..=gap.row.run).contains(&Some(input.due))
+    }
+
+    /// Lists the input at `place`, which the commit of `run` has dropped.
+    pub(super) fn list(&mut self, place: u64, run: Run) {
+        widen(&mut self.dropped_places, place);
+        (self.dropped, self.dropped_in) = (self.dropped + 1, Some(run));
     }
 
     /// Lays the inputs from place `first` on the base afresh, as the commit of `run` has it. A correction
@@ -274,10 +281,7 @@ impl Log {
             // Even one that is unchanged, since a write that failed may have changed it.
             edit.set(Record::Input(place), &input);
         }
-        for place in dropped {
-            widen(&mut self.dropped_places, place);
-            (self.dropped, self.dropped_in) = (self.dropped + 1, Some(run));
-        }
+        dropped.into_iter().for_each(|place| self.list(place, run));
         Ok(true)
     }
 

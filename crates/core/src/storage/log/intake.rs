@@ -245,6 +245,12 @@ impl Keeper {
         if since.is_some_and(|since| self.is_unsettled(since, now, (field, change, given))) {
             return Err(Refusal::Unsettled);
         }
+        // Hardware of an earlier epoch may still be counted. It would take the lost input's receipt for
+        // the only sending, and no row of its epoch would have this log drop the replacement.
+        let may_be_spare = self.standing.term().is_none() && self.log.row.epoch < epoch;
+        if may_be_spare && input.replaces.is_some() {
+            return Err(Refusal::Busy);
+        }
         if let Some(lost) = input.replaces.filter(|_| dropped.is_none()) {
             self.check_replacement(lost)?;
         }

@@ -123,6 +123,11 @@ impl Keeper {
         keeper
     }
 
+    /// Whether this start has yet to save a reading of the clock.
+    pub fn is_fresh(&self) -> bool {
+        self.sole_from == Run::MAX
+    }
+
     /// Draws a salt that no receipt has yet, and numbers inputs afresh.
     fn claim_after(&mut self, since: Option<Run>, is_first: bool) {
         self.end_session(count(since));
@@ -199,6 +204,7 @@ impl Keeper {
     ) -> Result<(), StoreError> {
         match step {
             Step::Wake { time, is_first } => {
+                let is_fresh = self.is_fresh();
                 match &mut self.standing {
                     _ if is_first => self.log.is_new = true,
                     // The salt is fresh at the first reading, and receipts may have it already.
@@ -206,7 +212,7 @@ impl Keeper {
                         since,
                         is_first: false,
                         ..
-                    } if self.sole_from == Run::MAX => {
+                    } if is_fresh => {
                         *since = time.run();
                         self.end_session(time.next_run());
                     }

@@ -17,6 +17,7 @@ pub(crate) mod follow;
 pub(crate) mod input;
 pub(crate) mod intake;
 pub(crate) mod keeper;
+pub(crate) mod passed_over;
 pub(crate) mod receipt;
 pub(crate) mod records;
 

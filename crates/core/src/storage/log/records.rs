@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Log, Stamp};
 use crate::storage::store::{Edit, encode, load, require};
+use crate::wire::mix::mix;
 use crate::{Change, InputNumber, Record, Run, Store, StoreError};
 
 /// A station remembers at least so many keys, however old they are.
@@ -98,6 +99,24 @@ impl Hash for Session {
 impl Hash for Given {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.run.hash(state);
+    }
+}
+
+impl Session {
+    /// Leads from the `number` of an input that another log took to its `place` in this one.
+    pub(super) fn of_one(number: InputNumber, place: u64) -> Self {
+        Session {
+            id: mix(!number.session, number.serial),
+            first: place,
+            taken: 1,
+            ..Session::default()
+        }
+    }
+
+    /// The number of its last input. Only a session that has taken one is saved.
+    pub(super) fn last(&self) -> InputNumber {
+        let (session, serial) = (self.id, self.taken - 1);
+        InputNumber { session, serial }
     }
 }
 
@@ -197,7 +216,42 @@ impl Log {
             true => Some(self.session.clone()),
             false => load::<Session>(store, Record::Session(number.session))?,
         };
-        Ok((session.filter(|it| number.serial < it.taken)).map(|it| it.first + number.serial))
+        if let Some(session) = session.filter(|it| number.serial < it.taken) {
+            return Ok(Some(session.first + number.serial));
+        }
+        let alone = Record::Session(Session::of_one(number, 0).id);
+        Ok(load::<Session>(store, alone)?.map(|it| it.first))
+    }
+
+    /// The session that no start had. Each of its inputs with no key is a sum: it stands for the pending
+    /// ones of earlier sessions that have no record, from its since to that of the next sum.
+    pub(super) fn sums(&self, store: &dyn Store) -> Result<Option<Session>, StoreError> {
+        let mut session = self.session.clone();
+        while session.sole_runs.start < Run::MAX || session.taken == 0 {
+            let Some(previous) = session.previous else {
+                return Ok(None);
+            };
+            session = require(store, Record::Session(previous))?;
+        }
+        Ok(Some(session))
+    }
+
+    /// The state of an input with this `first_run` whose `place` has no record. Only a held input's
+    /// record expires, but a sum may stand for it.
+    pub(super) fn state_of_unrecorded(
+        &self,
+        (place, first_run): (u64, Run),
+        store: &dyn Store,
+    ) -> Result<State, StoreError> {
+        let mut state = State::Held;
+        if let Some(sums) = self.sums(store)?.filter(|it| place < it.first) {
+            for place in sums.first..sums.first + sums.taken {
+                let stands_for_it = |it: &Logged| it.key == Key::None && it.since.run <= first_run;
+                state =
+                    (self.get(place, store)?.filter(stands_for_it)).map_or(state, |it| it.state);
+            }
+        }
+        Ok(state)
     }
 
     /// Whether the log is sure to have taken every input that was acknowledged with `first_run`.

@@ -1,0 +1,89 @@
+//! What a start saves of the copy of the log that it does not take.
+
+use alloc::vec::Vec;
+
+use super::records::{Logged, Session, State};
+use super::{Gap, Log, Stamp};
+use crate::storage::lineage::Lineage;
+use crate::storage::store::{encode, load};
+use crate::{Record, Store, StoreError, Time, Write, index_of};
+
+/// The records by which the `taken` log lists the uncounted inputs that only the `other` has. They are
+/// dropped, and not entered, since the taken log may have called them lost.
+pub fn list_passed_over(taken: &dyn Store, other: &dyn Store) -> Result<Write, StoreError> {
+    let head = |store| load::<(Lineage, Log)>(store, Record::Log);
+    let mut write = Write::new();
+    let Some(((lineage, mut log), (_, other_log))) = head(taken)?.zip(head(other)?) else {
+        return Ok(write);
+    };
+    let run = log.followed.max(log.dropped_in).unwrap_or(0);
+    let next_run = lineage.saved_at.map_or(0, Time::next_run);
+    for mut input in other_log
+        .unknown_to(other, (&log, taken))?
+        .into_iter()
+        .rev()
+    {
+        // Only a wrong clock puts the earlier log ahead, and the input may then have been sent at any time.
+        if input.due > next_run {
+            (input.due, input.given.run, input.since) = (next_run, 0, Stamp::default());
+        }
+        input.state = State::Dropped {
+            run,
+            is_void: matches!(input.state, State::Dropped { is_void: true, .. }),
+            is_settled: false,
+        };
+        let session = Session::of_one(input.number, log.len);
+        let record = encode(Record::Input(log.len), &input);
+        write.extend(index_of(&record).inspect(|_| log.keys += 1));
+        write.extend([record, encode(Record::Session(session.id), &session)]);
+        log.list(log.len, run);
+        log.len += 1;
+    }
+    if !write.is_empty() {
+        write.push(encode(Record::Log, &(lineage, log)));
+    }
+    Ok(write)
+}
+
+impl Log {
+    /// Its pending and listed inputs that the `taken` log knows by neither number nor key, latest first.
+    fn unknown_to(
+        &self,
+        store: &dyn Store,
+        (taken, taken_store): (&Log, &dyn Store),
+    ) -> Result<Vec<Logged>, StoreError> {
+        let listed_from = self.dropped_places.clone().next();
+        let first = self
+            .first_pending(store)?
+            .min(listed_from.unwrap_or(self.len));
+        let (sums, mut unknown) = (self.sums(store)?, Vec::new());
+        for place in (first..self.len).rev() {
+            let Some(input) = self.get(place, store)? else {
+                continue;
+            };
+            // A sum has a number that no other log has, and stands for inputs of earlier sessions.
+            let summed = sums.as_ref().filter(|it| it.id == input.number.session);
+            let summed = summed.and_then(|it| it.previous).map(Record::Session);
+            let summed = summed.map_or(Ok(None), |it| load::<Session>(store, it))?;
+            let number = summed.map_or(input.number, |it| it.last());
+            let (twin, key) = (
+                taken.place_of_number(number, taken_store)?,
+                input.key.hash(),
+            );
+            if twin == Some(place) {
+                break; // The two are one log up to here.
+            }
+            let is_known = twin.is_some()
+                || (key.map_or(Ok(None), |it| taken.find(it, taken_store))?).is_some();
+            let is_in = |gap: &Gap| {
+                self.has(gap.row) && Some(input.due) <= gap.row.run
+                    || self.was_owners(*gap, (place, &input))
+            };
+            let is_counted = Some(input.due) <= self.row.run || taken.gaps.iter().any(is_in);
+            if !is_known && (input.is_listed() || input.state == State::Held && !is_counted) {
+                unknown.push(input);
+            }
+        }
+        Ok(unknown)
+    }
+}

@@ -1,0 +1,69 @@
+//! Pairs of histories that leave X the same log and its client the same question. The promises fix the
+//! answer in the first, so it is false in the second.
+
+use quiet_mesh_core::{Fate, Receipt};
+
+use crate::{Fleet, Lost, X, by};
+
+/// X starts, is counted, and loses its log. Before it was counted, it or a copy took an input.
+fn taken_before_a_first_commit(by_a_copy: bool) -> (Fate, u64) {
+    let (mut fleet, mut copy) = (Fleet::new(), Fleet::new());
+    fleet.restart(X);
+    copy.add(0); // This gives it another salt.
+    copy.restart(X);
+    for it in [&mut fleet, &mut copy] {
+        it.0.play_to(it.0.fleet().timing().guard_slot, &mut ());
+    }
+    let receipt: Receipt = if by_a_copy { &mut copy } else { &mut fleet }.add(500);
+    fleet.play(2);
+    fleet.wipe(Lost);
+    let sum = fleet.play(2);
+    (fleet.fate(&receipt), sum)
+}
+
+#[test]
+fn an_input_from_before_a_first_commit_is_counted_after_a_lost_log() {
+    let told = taken_before_a_first_commit(false);
+    assert!(matches!(told, (Fate::Counted { .. }, 600)), "{told:?}");
+}
+
+#[test]
+#[should_panic(expected = "no run has it")]
+fn known_issue_a_copy_s_input_is_not_called_counted_after_a_lost_log() {
+    let told = taken_before_a_first_commit(true);
+    assert!(
+        !matches!(told, (Fate::Counted { .. }, 100)),
+        "no run has it"
+    );
+}
+
+/// X starts on a log that lacks an input, which a later state of that log took, or else a spare.
+fn asked_with_no_receipt(of_a_spare: bool) -> (Fate, u64) {
+    let (mut fleet, mut other) = (Fleet::new(), Fleet::new());
+    if of_a_spare {
+        other.swap_hardware();
+    }
+    let run = other.offer(by(500).key("k")).unwrap().first_run;
+    fleet.restart(X);
+    fleet.play(2);
+    let fate = fleet.by_run(run, Some("k"));
+    fleet.replace(of_a_spare);
+    fleet.put_back(X, &other.0[X].store, Lost);
+    (fate, fleet.play(3))
+}
+
+#[test]
+fn an_input_that_a_backup_lacks_is_lost_by_its_first_run() {
+    let told = asked_with_no_receipt(false);
+    assert!(matches!(told, (Fate::Lost { .. }, 100)), "{told:?}");
+}
+
+#[test]
+#[should_panic(expected = "it counts after all")]
+fn known_issue_a_spare_s_input_is_not_called_lost_by_its_first_run() {
+    let told = asked_with_no_receipt(true);
+    assert!(
+        !matches!(told, (Fate::Lost { .. }, 600)),
+        "it counts after all"
+    );
+}
