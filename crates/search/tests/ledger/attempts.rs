@@ -192,3 +192,21 @@ fn a_resend_to_a_spare_and_a_resume_from_the_lost_receipt_count_once() {
     fleet.put_back(X, &spare.0[X].store, Lost);
     assert_eq!(fleet.play(3), 600);
 }
+
+#[test]
+fn a_correction_that_stale_hardware_took_again_stays_in_its_season() {
+    let (mut stale, input) = (Fleet::new(), by(-40).key("k"));
+    let first = Fleet::new().offer(input.clone()).unwrap().receipt;
+    stale.play(3);
+    let resumed = Input {
+        unanswered: Some(0),
+        receipt: Some(first),
+        ..input.clone()
+    };
+    let second = stale.offer(resumed).unwrap().receipt;
+    let mut fleet = Fleet::new();
+    fleet.new_season();
+    fleet.add(50);
+    assert_eq!(fleet.play(5), 50);
+    assert_eq!(fleet.offer(again(input, &second)), Err(Refusal::SeasonClosed));
+}

@@ -125,7 +125,7 @@ impl Input {
     fn given(&self) -> Option<Given> {
         let receipt = self.receipt.as_ref().filter(|it| it.number.is_some());
         let runs = receipt
-            .map(|it| it.first_run)
+            .map(|it| it.since().run)
             .into_iter()
             .chain(self.replaces);
         let number = receipt.and_then(|it| it.number);
