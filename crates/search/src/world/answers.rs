@@ -124,6 +124,10 @@ impl<D: Drive> World<D> {
         };
         self.take_decision(*run, decision);
         if self.committed.insert(*run) {
+            let from = &mut self.witness.season_from;
+            if let Some(&first) = self.committed.range(*from..).next().filter(|_| *from > 0) {
+                *from = first;
+            }
             for (id, dossier) in (0..).zip(&mut self.dossiers) {
                 let is_member = decision.excluded.binary_search(&id).is_err();
                 dossier.counted_in = dossier.counted_in.max(is_member.then_some(*run));

@@ -157,9 +157,7 @@ impl Client {
         let fate = tracked.fate.clone();
         delivery.tracked(tracked);
         self.is_cut_off = false;
-        // An input that is due in a season's first run was sent in the season before.
-        let is_of_this_season = witness.season_from == 0 && self.first_run.is_some()
-            || self.first_run > Some(witness.season_from);
+        let is_of_this_season = self.first_run >= Some(witness.season_from);
         // A run came between a sending with no answer and the acknowledgement, and could have counted it.
         let was_unanswered = (delivery.receipt()).is_some_and(|it| it.since().run < it.first_run);
         let must_know = waits && is_of_this_season && !was_unanswered;

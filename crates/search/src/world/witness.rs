@@ -19,7 +19,7 @@ pub(super) struct Witness {
     /// What is wrong that a client's record cannot show.
     pub faults: Vec<String>,
     pub coverage: Coverage,
-    /// The first run of the latest season. A log that is lost can name no run of an earlier one.
+    /// The first run of the latest season, or the first that has committed. A log that is lost can name no run of an earlier one.
     pub season_from: Run,
 }
 

@@ -208,5 +208,8 @@ fn a_correction_that_stale_hardware_took_again_stays_in_its_season() {
     fleet.new_season();
     fleet.add(50);
     assert_eq!(fleet.play(5), 50);
-    assert_eq!(fleet.offer(again(input, &second)), Err(Refusal::SeasonClosed));
+    assert_eq!(
+        fleet.offer(again(input, &second)),
+        Err(Refusal::SeasonClosed)
+    );
 }
