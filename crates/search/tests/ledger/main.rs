@@ -544,7 +544,7 @@ fn a_restart_after_every_store_is_put_back_loses_no_tally() {
     fleet.add(1000);
     fleet.play(1);
     fleet.put_back_all(&backups);
-    let timing = *fleet.0.fleet().timing();
+    let timing = fleet.0.fleet().timing().clone();
     fleet
         .0
         .play_to(timing.guard_slot - timing.block_slots, &mut ());
@@ -1030,7 +1030,7 @@ fn a_rover_whose_motion_is_not_saved_in_time_aborts_at_the_deadline_and_learns_t
 #[should_panic(expected = "late")]
 fn known_issue_a_disk_that_stalls_after_the_vote_lets_the_run_end_at_its_deadline() {
     let mut fleet = Fleet::new();
-    let timing = *fleet.0.fleet().timing();
+    let timing = fleet.0.fleet().timing().clone();
     assert!(
         ends_on_time(&mut fleet, timing.guard_slot - timing.block_slots),
         "late"
