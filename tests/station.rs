@@ -226,7 +226,7 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     let dir = &Scratch::new();
     printed(
         dir,
-        "generate canyon --stations 16 --length 800 --faults 0 --fence sides --out mesh",
+        "generate canyon --stations 16 --length 800 --faults 0 --out mesh",
     );
     printed(dir, "provision mesh --out fleet");
     let _channel = Process::start(dir, CHANNEL, "air.log");
@@ -236,20 +236,15 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     assert_eq!(play_through(dir, 0)["result"]["relays_down"], json!([]));
     assert_eq!(json(dir, "status fleet/station-1")["alarms"], json!([]));
 
-    // An outer guard at the end, which no rover needs, and a spare of the first relay.
-    let spares = Scenario::load(dir.join("mesh")).unwrap().spares();
-    let (relay, spare) = (spares[0] - 1, spares[0]);
-    stations.retain(|&id, _| id != relay && id != spare);
+    let fence = Scenario::load(dir.join("mesh")).unwrap().fence().unwrap();
+    let relay = fence.stations.iter().rfind(|it| it.colour.is_none()).unwrap().id;
+    stations.remove(&relay);
     assert_eq!(
         play_through(dir, 2)["result"]["relays_down"],
-        json!([relay, spare])
+        json!([relay])
     );
     let mend = format!("mend     first relay {relay} at");
     dir.says("status fleet/station-1", &[&mend, "relays are down"]);
-    dir.says(
-        "status fleet/station-1",
-        &[&format!("spares   down: {spare}\n")],
-    );
 
     stations.retain(|id, _| !(6..16).contains(id));
     let abort = &play_through(dir, 5)["abort"];
@@ -260,7 +255,7 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     ];
     assert_eq!(
         json!(told),
-        json!(["too-few-rovers", 6, stations.range(..relay).count() - 6])
+        json!(["too-few-rovers", 6, stations.len() - 6])
     );
     dir.says(
         "status fleet/station-1",

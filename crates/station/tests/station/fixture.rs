@@ -8,7 +8,7 @@ use quiet_mesh_client::{Ack, Client, Error, Fate, RunReport, RunStatus, Status, 
 use quiet_mesh_core::{Catalog, Class, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::{Clock, Control};
 use quiet_mesh_radio::{Address, with_short_path};
-use quiet_mesh_scenario::Mesh;
+use quiet_mesh_scenario::{Mesh, Scenario, generate};
 use quiet_mesh_sim::air::TapFormat;
 use quiet_mesh_station::{Daemon, Folder, Roster, Secret, Stopper, Volume, provision};
 use quiet_mesh_testbed::channel::{Channel, Config};
@@ -24,6 +24,13 @@ pub fn roster(roles: &[Role]) -> Roster {
 
 pub fn rovers(count: usize) -> Roster {
     roster(&vec![Role::Rover; count])
+}
+
+/// The shortest fence, round so many rovers.
+pub fn canyon(rovers: usize) -> Scenario {
+    let mut scenario = generate::fenced_canyon(rovers, 200.0, 1);
+    scenario.class.period_s = 1;
+    scenario
 }
 
 /// A daemon on a thread.
@@ -68,6 +75,10 @@ impl Air {
             posts: vec![place(0)],
             ..Mesh::default()
         };
+        Air::over(mesh, dir, clock)
+    }
+
+    pub fn over(mesh: Mesh, dir: &Path, clock: Clock) -> Self {
         let mut config = Config::new(mesh, dir);
         (config.hold, config.patience, config.clock) = (true, LONG, clock);
         config.tap.tap = TapFormat::Csv;

@@ -1,7 +1,7 @@
 //! Real answers, checked against the description that the station serves.
 
 use quiet_mesh_client::FenceReport;
-use quiet_mesh_core::{Fence, FenceMap, Role};
+use quiet_mesh_core::Role;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -123,8 +123,9 @@ fn every_kind_of_answer_fits_the_description() {
     }
     api.ask(&site, 4, "GET /v1/status", "", 200);
     api.ask(&site, 0, "GET /v1/fence", "", 404);
-    let map = FenceMap::new(Fence::straight(2000.0, 250.0, 0), 1).unwrap();
-    let upkeep = map.upkeep(&[16, 17, 18, 19, 20, 40, 41]);
+let scenario = quiet_mesh_scenario::generate::fenced_canyon(4, 1_000.0, 1);
+let upkeep = scenario.layout().unwrap().unwrap().upkeep(&Vec::from_iter(4..12));
+assert!(!upkeep.down.is_empty() && !upkeep.unserved.is_empty());
     let fence = json!(FenceReport { run: 0, upkeep });
     api.check("/components/schemas/Fence", &fence).unwrap();
     (1..4).for_each(|id| site.stop(id));

@@ -4,16 +4,17 @@ use std::collections::HashSet;
 use std::fs;
 use std::io::Write;
 
-use quiet_mesh_core::{Fence, FenceRelay, PhaseKind, Place, Role, Run, StationId, Time};
+use quiet_mesh_core::{PhaseKind, Place, Role, Run, StationId, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::ToStation;
+use quiet_mesh_scenario::{Post, Scenario};
 use quiet_mesh_station::{
     Folder, OperatorFolder, Roster, RosterChanges, Secret, announce, install_announcement,
 };
 
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
-use crate::script::{Script, answers, encoded, next_plan};
+use crate::script::{Script, answers, encoded};
 
 /// Whether the station at `place` has a plan for a block, and a frame for its first slot.
 fn play(site: &Site, clock: Clock, script: &Script, place: Place, at: (Run, u64)) -> [bool; 2] {
@@ -60,93 +61,77 @@ fn no_frame_is_heard_twice_when_slots_are_played_again() {
     assert!(frames_heard_twice(&[0, 1, 2]) > 10);
 }
 
-/// A roster with a fence, and a listener of it. So many rovers' polls never fall alike by chance.
-fn fenced() -> (Roster, FenceRelay) {
-    let fence = Fence::straight(500.0, 250.0, 40);
-    let listener = *fence.relays.iter().find(|it| it.listens()).unwrap();
-    let mut roles = vec![Role::Rover; 40];
-    roles.resize(40 + fence.relays.len(), Role::Relay);
-    (roster(&roles).fenced(fence).unwrap(), listener)
+/// A roster with a fence, and a listener of it.
+fn fenced() -> (Roster, StationId) {
+    let scenario = canyon(40);
+    let listener = scenario.fence().unwrap().stations.into_iter().find(|it| it.colour.is_some());
+    (quiet_mesh_testbed::roster_of(&scenario).unwrap(), listener.unwrap().id)
 }
 
-/// A listener's plans for the cells of run 5, phase by phase.
-fn draws(site: &Site, clock: Clock, script: &Script, place: Place) -> Vec<Vec<u8>> {
-    let (run, timing, mut phases) = (5, site.timing(), Vec::<Vec<u8>>::new());
-    let mut stream = script.attach(&[ToStation::Welcome(clock)]);
-    let blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
-    for layout in blocks.filter(|it| it.pledged_at.is_some()) {
-        let (block, slot) = (layout.index, layout.first_slot);
-        let time = Some(Time::At { run, slot }).filter(|_| layout.kind == PhaseKind::RollCall);
-        let asked = Vec::from_iter(time.map(ToStation::Time));
-        stream.write_all(&encoded(&asked)).unwrap();
-        let plan = next_plan(&mut stream, ToStation::AskPlan { run, block, place });
-        if layout.kind == PhaseKind::Entries {
-            phases.extend((layout.in_phase == 0).then(Vec::new));
-            phases.last_mut().unwrap().extend(plan);
-        } else if layout.kind.opens_cells() {
-            phases.push(plan);
-        }
-    }
-    phases
+/// Plays run 0 with the relays alone, and gives the slots in which a deaf post beside a listener heard calls:
+/// in the contests, and in the poll.
+fn calls(site: &mut Site, scenario: &Scenario) -> [Vec<u64>; 2] {
+    let _ = fs::remove_dir_all(site.path("air"));
+    site.air = Some(Air::over(scenario.mesh(), &site.path("air"), Clock::Virtual));
+    site.start_stations(scenario.ids_of(Role::Relay));
+    let timing = site.timing();
+    let kind = |&slot: &u64| timing.block_at(slot).unwrap().kind;
+    site.play_to(0, (0..).find(|it| kind(it) == PhaseKind::Count).unwrap());
+    site.stations.clear();
+    site.air = None;
+    [PhaseKind::Contest, PhaseKind::Poll].map(|phase| Vec::from_iter(site.slots_heard([0]).into_iter().filter(|it| kind(it) == phase)))
 }
 
-/// Whatever its disk has kept, on either clock, also if the whole folder is from before its first start.
+/// Whatever its disk has kept, also if the whole folder is from before its first start.
 #[test]
 fn a_listeners_draws_never_sound_twice() {
-    let (roster, listener) = fenced();
-    for clock in [Clock::Real, Clock::Virtual] {
-        let mut site = Site::provision(&roster);
-        let (script, folder) = (Script::of(&site), site.folder(listener.id));
-        copy_folder(folder.path(), &site.path("seeded"));
-        let start = |site: &mut Site| {
-            site.start_stations([listener.id]);
-            let draws = draws(site, clock, &script, listener.place);
-            site.stop(listener.id);
-            draws
-        };
-        let mut heard = vec![start(&mut site)];
-        copy_folder(folder.path(), &site.path("used"));
-        heard.push(start(&mut site));
-        folder.wipe().unwrap();
-        heard.push(start(&mut site));
-        copy_folder(&site.path("used"), folder.path());
-        heard.push(start(&mut site));
-        for _ in 0..2 {
-            // As `provision` leaves it without a seed.
-            copy_folder(&site.path("seeded"), folder.path());
-            fs::write(folder.path().join("identity/never-started"), "").unwrap();
-            heard.push(start(&mut site));
+    let mut scenario = canyon(40);
+    scenario.posts = Post::numbered([scenario.stations[usize::from(fenced().1)].place]);
+    scenario.impairments.deaf_db = 3.2;
+    let mut site = Site::provision(&fenced().0);
+    let fleet = site.path("fleet");
+    copy_folder(&fleet, &site.path("seeded"));
+    let mut heard = vec![calls(&mut site, &scenario)];
+    copy_folder(&fleet, &site.path("used"));
+    heard.push(calls(&mut site, &scenario));
+    site.roster.ids().for_each(|id| site.folder(id).wipe().unwrap());
+    heard.push(calls(&mut site, &scenario));
+    copy_folder(&site.path("used"), &fleet);
+    heard.push(calls(&mut site, &scenario));
+    for _ in 0..2 {
+        // As `provision` leaves it without a seed.
+        copy_folder(&site.path("seeded"), &fleet);
+        for id in site.roster.ids() {
+            fs::write(site.folder(id).path().join("identity/never-started"), "").unwrap();
         }
-        let (contests, votes) = (0, heard[0].len() - 1);
-        for phase in [contests, votes] {
-            let distinct: HashSet<_> = heard.iter().map(|it| &it[phase]).collect();
-            assert_eq!(distinct.len(), heard.len(), "{clock:?}, phase {phase}");
-        }
-        // The control: a seeded folder's first start draws no salt.
-        copy_folder(&site.path("seeded"), folder.path());
-        assert_eq!(start(&mut site), heard[0]);
+        heard.push(calls(&mut site, &scenario));
     }
+    for phase in 0..2 {
+        let distinct: HashSet<_> = heard.iter().map(|it| &it[phase]).filter(|it| !it.is_empty()).collect();
+        assert_eq!(distinct.len(), heard.len(), "phase {phase}");
+    }
+    // The control: a seeded folder's first start draws no salt.
+    copy_folder(&site.path("seeded"), &fleet);
+    assert_eq!(calls(&mut site, &scenario), heard[0]);
 }
 
 /// The radio may still hold an earlier start's draws, which this start's salt does not describe.
 #[test]
-fn a_relay_answers_only_a_roll_call_that_it_has_planned() {
-    let (roster, FenceRelay { id, place, .. }) = fenced();
-    for has_planned in [false, true] {
+fn a_relay_that_starts_in_a_roll_call_replaces_no_pledge() {
+    let ((roster, id), place) = (fenced(), Place::default());
+    for is_in_time in [false, true] {
         let mut site = Site::provision(&roster);
         let (script, timing) = (Script::of(&site), site.timing());
         site.start_stations([id]);
-        let mut blocks = (0..).map(|it| timing.block(it));
-        let roll_call = blocks.find(|it| it.kind == PhaseKind::RollCall).unwrap();
-        let (run, block, slot) = (5, roll_call.index, roll_call.first_slot);
-        let block = block + u64::from(!has_planned);
-        let mut stream = script.attach(&[
-            ToStation::Welcome(Clock::Virtual),
-            ToStation::Time(Time::At { run, slot }),
-            ToStation::AskPlan { run, block, place },
-            ToStation::AskFrame(slot),
-        ]);
-        assert_eq!(answers(&mut stream, 2).unwrap()[1], has_planned);
+        let (run, time) = (5, |slot| ToStation::Time(Time::At { run: 5, slot }));
+        let mut stream = script.attach(&[ToStation::Welcome(Clock::Virtual), time((!is_in_time).into())]);
+        let pledging = (0..timing.blocks_per_run()).filter(|&it| !timing.pledge(it).is_empty());
+        for index in pledging {
+            let block = timing.pledge(index).start;
+            let asked = [time(timing.block(index).first_slot), ToStation::AskPlan { run, block, place }];
+            stream.write_all(&encoded(&asked)).unwrap();
+        }
+        assert_eq!(answers(&mut stream, 6).unwrap(), [[is_in_time; 3], [true; 3]].concat());
     }
 }
 
@@ -179,10 +164,10 @@ fn a_fleet_that_is_killed_in_a_run_is_counted_in_the_next() {
     }
 }
 
-/// A radio asks 2 s ahead, which on a short period is before the epoch begins.
+/// A radio that was written for an earlier fence asks 2 s ahead, which may be before the epoch begins.
 #[test]
-fn a_roll_call_is_planned_under_the_epoch_that_it_falls_in_or_is_not_answered() {
-    let (roster, FenceRelay { id, place, .. }) = fenced();
+fn a_roll_call_is_planned_under_the_epoch_that_it_falls_in() {
+    let ((roster, id), place) = (fenced(), Place::default());
     for is_in_time in [true, false] {
         let mut site = Site::provision(&roster);
         let (script, timing, out) = (Script::of(&site), site.timing(), site.path("next"));
@@ -214,14 +199,16 @@ fn a_roll_call_is_planned_under_the_epoch_that_it_falls_in_or_is_not_answered() 
             ToStation::Time(Time::At { run: 4, slot: 0 }),
             ToStation::AskPlan { run, block, place },
         ]);
-        assert_eq!(answers(&mut stream, 1), Some(vec![true]));
+        assert_eq!(answers(&mut stream, 1), Some(vec![false]));
         (!is_in_time).then(rekey);
         let asked = [
+            ToStation::Time(Time::At { run, slot: 0 }),
             ToStation::Time(Time::At { run, slot }),
+            ToStation::AskPlan { run, block, place },
             ToStation::AskFrame(slot),
         ];
         stream.write_all(&encoded(&asked)).unwrap();
-        assert_eq!(answers(&mut stream, 1), Some(vec![is_in_time]));
+        assert_eq!(answers(&mut stream, 2), Some(vec![true; 2]));
         assert_eq!(site.status(id).epoch, 1);
     }
 }

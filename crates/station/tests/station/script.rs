@@ -84,7 +84,7 @@ pub fn messages(
         match message {
             FromStation::Plan(plan) => answers.push(plan.is_some()),
             FromStation::Frame(frame) => answers.push(frame.is_some()),
-            FromStation::Standing(..) | FromStation::Done => answers.push(true),
+            FromStation::Done => answers.push(true),
             FromStation::AskTime => answers.extend(counts_questions.then_some(true)),
             FromStation::Hello(..) | FromStation::Shard(..) | FromStation::Overheard(_) => {}
         }

@@ -5,11 +5,13 @@ use std::sync::{Arc, RwLock};
 
 use quiet_mesh_client::{RunStatus, Submission};
 use quiet_mesh_core::{
-    Algorithm, Catalog, Fence, FenceDuty, FenceRelay, Field, Member, PhaseKind, Place, Role, Run,
+    Algorithm, Catalog, Field, Member, PhaseKind, StationId, Run,
     Time,
 };
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_station::{Daemon, Folder, install_epoch};
+use quiet_mesh_scenario::{FenceDuty, Post};
+use quiet_mesh_testbed::roster_of;
 use serde_json::{Value, json};
 
 use crate::epochs::provision_next;
@@ -74,98 +76,91 @@ fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
     assert_eq!(site.slots_heard(0..5), quick.slots_heard(0..5));
 }
 
-/// A rover, a listener of this `role` and its spare, with what stalls the algorithm of all three.
-fn start_fence(role: Role) -> (Site, Arc<Stall>, Catalog) {
-    let mut roster = roster(&[Role::Rover, role, Role::Relay]);
-    (roster.algorithms, roster.class.save_ms) = (vec!["slow".into()], 100);
-    roster.class.radio.overhead_us = 2_000;
-    let place = Place { x_m: 1.5, y_m: 0.0 };
-    let relay = |(id, duty)| FenceRelay { id, place, duty };
-    let fence = Fence {
-        relays: Vec::from([(1, FenceDuty::Listener), (2, FenceDuty::Spare)].map(relay)),
-        ..Fence::empty(100.0)
-    };
-    let mut site = Site::provision(&roster.fenced(fence).unwrap());
+/// A fence with a rover parked in a listener's place, and a post beside that. It gives what stalls
+/// every station's algorithm, and that rover.
+fn start_fence(clock: Clock) -> (Site, Arc<Stall>, StationId) {
+    let mut scenario = canyon(2);
+    let parked = scenario.stations.iter().position(|it| it.duty == Some(FenceDuty::Listener)).unwrap();
+    scenario.stations[parked].role = quiet_mesh_core::Role::Rover;
+    scenario.posts = Post::numbered([scenario.stations[parked].place]);
+    (scenario.algorithms, scenario.class.save_ms) = (vec!["slow".into()], 200);
+    scenario.class.radio.overhead_us = 500;
+    scenario.fit_fence().unwrap();
+    let mut site = Site::provision(&roster_of(&scenario).unwrap());
     let stall = Arc::<Stall>::default();
     let catalog = Catalog::default().with(Slow(stall.clone()));
-    site.start_air(Clock::Real);
-    for id in 0..3 {
+    site.air = Some(Air::over(scenario.mesh(), &site.path("air"), clock));
+    for id in site.roster.clone().ids() {
         let daemon = Daemon::open(&site.folder(id), site.address(), &catalog);
         site.stations.insert(id, Running::start(daemon.unwrap()));
     }
-    site.await_time();
-    (site, stall, catalog)
+site.await_time();
+(site, stall, parked as StationId)
 }
 
 /// The same, with an epoch that begins with run 1.
-fn start_fence_before_an_epoch(role: Role) -> (Site, Arc<Stall>, Catalog) {
-    let (site, stall, catalog) = start_fence(role);
+fn start_fence_before_an_epoch() -> (Site, Arc<Stall>, StationId) {
+    let (site, stall, parked) = start_fence(Clock::Real);
+let catalog = Catalog::default().with(Slow(stall.clone()));
     let mut next = site.roster.clone();
     next.first_run = 1;
     let next = next.after(&site.roster, &Default::default()).unwrap();
     let out = site.provision_in("epoch-1", &next, 2).unwrap();
-    for id in 0..3 {
+for id in next.ids() {
         install_epoch(&site.folder(id), &Folder::of(&out, id), &catalog).unwrap();
         site.client(id).reload().unwrap();
     }
-    (site, stall, catalog)
+(site, stall, parked)
 }
 
-/// Whether a post hears a spare greet in any of `runs`, while the algorithm of run 0 has not ended at
-/// any station.
-fn hears_a_spare_meanwhile(
-    (mut site, stall, catalog): (Site, Arc<Stall>, Catalog),
-    mut runs: std::ops::Range<Run>,
-) -> bool {
-    let fleet = site.roster.fleet(&catalog).unwrap();
-    let _held = stall.gate.write();
-    let timing = fleet.timing();
-    let is_greeting = |&slot: &u64| {
-        let block = timing.block_at(slot).unwrap();
-        block.kind == PhaseKind::Parcels && block.end_slot() - slot <= 4 * timing.lap_slots
+/// Whether that listener invites in any of `runs`, while the algorithm of run 0 has not ended at any station.
+/// It has then called its roll, and had its callers acknowledge.
+fn invites_meanwhile((mut site, stall, _): (Site, Arc<Stall>, StationId), mut runs: std::ops::Range<Run>) -> bool {
+    let (mut quick, timing) = (start_fence(Clock::Virtual).0, site.timing());
+    let invitations = |site: &Site, run| {
+        let mut slots = site.slots_heard([run]);
+        slots.retain(|&it| timing.block_at(it).unwrap().kind == PhaseKind::Invitations);
+        slots
     };
+    quick.play_through(0);
+    let (expected, _held) = (invitations(&quick, 0), stall.gate.write());
+    assert!(!expected.is_empty());
     runs.any(|run| {
-        site.play_to(run, timing.slots_per_run);
+        site.play_through(run);
         wait_until(|| stall.has_begun.load(Ordering::SeqCst));
         // The channel skips a run that has begun before the first station of a new epoch attaches.
         let was_played = site.path(&format!("air/tap/run-{run}.csv")).exists();
-        was_played && site.slots_heard([run]).iter().any(is_greeting)
+        was_played && invitations(&site, run) == expected
     })
-}
-
-/// On a busy machine a spare may be too late for some runs.
-#[test]
-fn a_spare_stays_at_work_while_the_algorithm_overruns() {
-    assert!(hears_a_spare_meanwhile(start_fence(Role::Relay), 1..30));
 }
 
 /// The change has syncs of its own, for which the next run's first silence is too short.
 #[test]
-fn relays_and_spares_change_epoch_between_runs_while_the_algorithm_overruns() {
-    let (mut site, stall, catalog) = start_fence_before_an_epoch(Role::Relay);
+fn relays_change_epoch_between_runs_while_the_algorithm_overruns() {
+    let (mut site, stall, parked) = start_fence_before_an_epoch();
     let _held = stall.gate.write();
-    let deadline = site.roster.fleet(&catalog).unwrap().timing().slots_per_run;
-    site.play_to(0, deadline);
+    site.play_through(0);
     wait_until(|| stall.has_begun.load(Ordering::SeqCst));
-    wait_until(|| [1, 2].iter().all(|&id| site.status(id).epoch == 1));
-    assert_eq!(site.status(0).epoch, 0, "a rover waits for its algorithm");
+    let relays = || site.roster.ids().filter(|&id| id > 1 && id != parked);
+    wait_until(|| relays().all(|id| site.status(id).epoch == 1));
+    assert_eq!(site.status(parked).epoch, 0, "a rover waits for its algorithm");
+}
+
+/// On a busy machine a relay may be too late for some runs.
+#[test]
+fn a_parked_rover_keeps_its_cell_open_while_the_algorithm_overruns() {
+    assert!(invites_meanwhile(start_fence(Clock::Real), 1..30));
 }
 
 #[test]
-fn the_spare_of_a_parked_rover_stays_at_work_while_the_algorithm_overruns() {
-    assert!(hears_a_spare_meanwhile(start_fence(Role::Rover), 1..4));
-}
-
-#[test]
-fn it_stays_at_work_in_an_epoch_that_the_parked_rover_has_yet_to_begin() {
-    let fence = start_fence_before_an_epoch(Role::Rover);
-    assert!(hears_a_spare_meanwhile(fence, 1..30));
+fn it_does_so_in_an_epoch_that_it_has_yet_to_begin() {
+    assert!(invites_meanwhile(start_fence_before_an_epoch(), 1..30));
 }
 
 /// On a busy machine the change itself may outlast the gap between the runs, whatever the algorithm does.
 #[test]
 fn an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns() {
-    wait_until(|| hears_a_spare_meanwhile(start_fence_before_an_epoch(Role::Rover), 1..2));
+    wait_until(|| invites_meanwhile(start_fence_before_an_epoch(), 1..2));
 }
 
 #[test]

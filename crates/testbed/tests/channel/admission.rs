@@ -71,7 +71,7 @@ fn clones_and_strangers_are_refused_and_listed() {
         (5, epoch(2), "another class, algorithm or epoch"),
     ];
     for (id, fleet, words) in cases {
-        let stranger = station_of(fleet, &config, id);
+        let stranger = station_of(&fleet, &config, id);
         assert!(eventually(|| stranger.refusal()).contains(words));
         assert!(stranger.toy().times.is_empty());
         let status = channel.control.status().unwrap();
@@ -109,7 +109,7 @@ fn a_new_epoch_takes_over_from_fewer_stations_at_the_next_run() {
     let (mut channel, mut retired) = Running::with_stations(&config);
     channel.play_to(at(0, 3));
     retired.drain(..10);
-    let stations = [0, 1, 2].map(|id| station_of(epoch(2), &config, id));
+    let stations = [0, 1, 2].map(|id| station_of(&epoch(2), &config, id));
     channel.await_stations(&[0, 1, 2]);
     channel.play_to(at(1, 1));
     assert_eq!(stations[0].toy().times, [deadline(0), at(1, 0), at(1, 1)]);
@@ -125,7 +125,7 @@ fn retired_relays_do_not_keep_the_rovers_off_the_channel() {
     config.relays = (3..STATIONS).collect();
     let (mut channel, mut retired) = Running::with_stations(&config);
     retired.drain(..3);
-    let rovers = [0, 1, 2].map(|id| station_of(epoch(2), &config, id));
+    let rovers = [0, 1, 2].map(|id| station_of(&epoch(2), &config, id));
     channel.await_stations(&[0, 1, 2]);
     for relay in &retired {
         assert!(eventually(|| relay.refusal()).contains("epoch"));
@@ -143,7 +143,7 @@ fn the_first_to_change_epoch_wait_for_the_rest_and_one_left_alone_is_refused() {
         drop(stations.remove(id.into()));
         stations.insert(
             id.into(),
-            station_of(epoch(number), &config(dir.path()), id),
+            station_of(&epoch(number), &config(dir.path()), id),
         );
     };
     let started = Instant::now();
@@ -153,30 +153,6 @@ fn the_first_to_change_epoch_wait_for_the_rest_and_one_left_alone_is_refused() {
     assert!(started.elapsed() >= Duration::from_secs(2));
     everyone().into_iter().for_each(|id| change(id, 3));
     channel.await_stations(&everyone());
-    channel.stop();
-}
-
-#[test]
-fn a_plan_may_not_stand_beyond_its_phase() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut config = config(dir.path());
-    config.clock = Clock::Real;
-    let mut channel = Running::start(&config);
-    let mut station = UnixStream::connect(dir.path().join(Address::SOCKET)).unwrap();
-    station.write_all(&hello(0, 0, false)).unwrap();
-    eventually(|| (channel.control.status().unwrap().attached == 1).then_some(()));
-    // It is asked to confirm its joining and the hold, and then for its plans.
-    let blocks = toy_fleet().timing.blocks_per_run() as u32;
-    let (standing, mut bytes) = (
-        FromStation::Standing(Plan::default().into(), blocks),
-        vec![],
-    );
-    for answer in [FromStation::Done, FromStation::Done, standing] {
-        wire::encode(&answer, &mut bytes);
-    }
-    station.write_all(&bytes).unwrap();
-    let refusal = eventually(|| channel.control.status().unwrap().refusals.pop());
-    assert!(refusal.reason.contains("outlasts its phase"), "{refusal:?}");
     channel.stop();
 }
 
@@ -238,7 +214,7 @@ fn change_epoch(clock: Clock, then: impl FnOnce(&mut Running, Instant)) {
     if clock == Clock::Virtual {
         channel.control.release().unwrap();
     }
-    let start = |id| station_of(epoch(2), &config, id);
+    let start = |id| station_of(&epoch(2), &config, id);
     let _new: Vec<Station> = (0..STATIONS - 1).map(start).collect();
     channel.await_stations(&everyone()[..usize::from(STATIONS) - 1]);
     then(&mut channel, started);

@@ -1,9 +1,11 @@
 //! Runs with phases: cued plans, pledges, the turnaround and the real clock's lateness.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use quiet_mesh_core::cells::Shape;
 use quiet_mesh_core::{Class, FenceShape, PhaseKind, RadioRate, ScheduleKind, Slot, Time, Timing};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::{Planning, PublicFleet};
@@ -19,16 +21,7 @@ fn fleet_saving_in(save_ms: u64, radio: RadioRate) -> PublicFleet {
     let class = Class {
         schedule: ScheduleKind::Cells,
         fence: Some(FenceShape {
-            relays: 6,
-            period: 11,
-            sweep: 20,
-            crossing: 25,
-            colours: 4,
-            roll_len: 6,
-            parked: 0,
-            retired: 0,
-            spares: 0,
-            listener_spares: 0,
+shape: Shape { stations: 6, colours: 4, callers: 3, answer_slots: 10, echo_slots: 3, verdict_slots: 40, muster_slots: 6, crossing: 8 }, parked: 0, retired: 0,
         }),
         save_ms,
         radio,
@@ -50,11 +43,8 @@ fn in_run_0(slot: Slot) -> Time {
 pub fn first_pledge(timing: &Timing) -> [Range<Slot>; 2] {
     let blocks = || (0..timing.blocks_per_run()).map(|index| timing.block(index));
     let first = blocks().find(|it| it.kind == PhaseKind::RollCall).unwrap();
-    let last = blocks().rfind(|it| it.pledged_at == Some(first.index));
-    [
-        first.first_slot..first.end_slot(),
-        first.end_slot()..last.unwrap().end_slot(),
-    ]
+let cells = timing.pledge(first.index);
+[first.index..first.index + 1, cells].map(|it| timing.block(it.start).first_slot..timing.block(it.end).first_slot)
 }
 
 #[test]
@@ -66,11 +56,11 @@ fn plans_follow_cues_and_frames_keep_the_turnaround() {
         });
         let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         let config = config(dir.path());
-        let (mut channel, stations) = Running::with_fleet(&config, fleet);
+        let (mut channel, stations) = Running::with_fleet(&config, &fleet);
         let slot = fleet.timing.slots_per_run;
         channel.play_to(Time::At { run: 3, slot });
 
-        let toys = reference_for(fleet.timing, &config, 4, expected.path(), |_, _| {});
+        let toys = reference_for(&fleet.timing, &config, 4, expected.path(), |_, _| {});
         for (station, toy) in stations.iter().zip(&toys) {
             assert!(toy.heard > 100 && *station.toy() == *toy);
         }
@@ -83,41 +73,54 @@ fn plans_follow_cues_and_frames_keep_the_turnaround() {
 }
 
 /// Kills relay 0 at the slot `dies`, and starts it again at `returns`. Gives the frames that the post
-/// beside it heard in `slots`, and the slots in which it would have heard any with no fault.
+/// beside it heard in `slots`, and those of them in which it had last pledged to speak, or else would have
+/// spoken with no fault.
 fn relay_is_away(dies: Slot, returns: Slot, slots: &Range<Slot>) -> (Vec<Row>, Vec<Slot>) {
     let fleet = fleet(RadioRate::REFERENCE);
     let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let config = config(dir.path());
-    let (mut channel, mut stations) = Running::with_fleet(&config, fleet);
+    let (mut channel, mut stations) = Running::with_fleet(&config, &fleet);
     channel.play_to(in_run_0(dies));
     stations.remove(0);
     channel.play_to(in_run_0(returns));
-    let _reborn = station_of(fleet, &config, 0);
+    let _reborn = station_of(&fleet, &config, 0);
     channel.await_stations(&everyone());
     channel.play_to(in_run_0(fleet.timing.slots_per_run));
     channel.stop();
-    reference_for(fleet.timing, &config, 1, expected.path(), |_, _| {});
+let toys = reference_for(&fleet.timing, &config, 1, expected.path(), |_, _| {});
     let heard = |dir| {
         let mut rows = tap_rows(dir, 0);
         rows.retain(|row| row.post == 0 && slots.contains(&row.slot));
         rows
     };
     let faultless = heard(expected.path()).into_iter().map(|row| row.slot);
-    (heard(&config.tap_dir), faultless.collect())
+let pledged = || (toys[0].pledged.iter()).filter(|it| it.0 < in_run_0(dies) && slots.contains(&it.1));
+let expected = match pledged().next_back() {
+Some(last) => pledged().filter(|it| it.0 == last.0).map(|it| it.1).collect(),
+None => faultless.collect(),
+};
+(heard(&config.tap_dir), expected)
 }
 
 #[test]
-fn a_relay_plays_the_cells_if_and_only_if_it_began_their_roll_call() {
+fn a_dead_relays_radio_plays_the_cells_as_last_pledged_and_nothing_else() {
     let timing = fleet(RadioRate::REFERENCE).timing;
     let [roll_call, cells] = first_pledge(&timing);
 
-    let (heard, faultless) = relay_is_away(cells.start, timing.guard_slot, &cells);
-    assert!(faultless.len() > 10 && heard.iter().map(|row| row.slot).eq(faultless));
+let pledging = (0..timing.blocks_per_run()).filter(|&it| !timing.pledge(it).is_empty());
+let mut pledges = BTreeSet::new();
+for dies in pledging.take(3).map(|it| timing.block(it).end_slot()) {
+    let (heard, pledged) = relay_is_away(dies, timing.guard_slot, &cells);
     assert!(heard.iter().all(|row| !row.frame.starts_with(MAGIC_HEX)));
+    assert_eq!(Vec::from_iter(heard.iter().map(|row| row.slot)), pledged);
+    assert!(pledged.len() > 10 && pledges.insert(pledged));
+}
     let rest = cells.end..timing.slots_per_run;
     assert_eq!(relay_is_away(cells.start, timing.guard_slot, &rest).0, []);
 
     assert_eq!(relay_is_away(roll_call.start, cells.start, &cells).0, []);
+let silence = rest.clone().find(|&it| timing.frame_len_at(it) == 0).unwrap();
+let rest = silence..rest.end;
     let (heard, faultless) = relay_is_away(roll_call.start, cells.start, &rest);
     assert!(heard.iter().map(|row| row.slot).eq(faultless));
 }
@@ -126,7 +129,7 @@ fn a_relay_plays_the_cells_if_and_only_if_it_began_their_roll_call() {
 fn a_restarted_channel_skips_the_pledges_that_it_lost() {
     let (fleet, dir) = (fleet(RadioRate::REFERENCE), tempfile::tempdir().unwrap());
     let (config, [_, cells]) = (config(dir.path()), first_pledge(&fleet.timing));
-    let (mut channel, _stations) = Running::with_fleet(&config, fleet);
+    let (mut channel, _stations) = Running::with_fleet(&config, &fleet);
     channel.play_to(in_run_0(cells.start));
     channel.stop();
     let mut channel = Running::start(&config);
@@ -146,7 +149,7 @@ fn the_real_clock_counts_what_it_cannot_keep_and_ends_the_run_all_the_same() {
         let dir = tempfile::tempdir().unwrap();
         let mut config = config(dir.path());
         config.clock = clock;
-        let (mut channel, stations) = Running::with_fleet(&config, fleet);
+        let (mut channel, stations) = Running::with_fleet(&config, &fleet);
         let deadline = in_run_0(fleet.timing.slots_per_run);
         channel.play_to(deadline);
         let has_ended = |it: &Station| it.toy().times.last() == Some(&deadline);
@@ -175,7 +178,7 @@ fn start_slow_fleet(dir: &Path) -> (Timing, Running, Vec<Station>) {
     };
     let (fleet, mut config) = (fleet_saving_in(2_000, radio), config(dir));
     config.clock = Clock::Real;
-    let (channel, stations) = Running::with_fleet(&config, fleet);
+    let (channel, stations) = Running::with_fleet(&config, &fleet);
     (fleet.timing, channel, stations)
 }
 
@@ -194,13 +197,13 @@ fn stations_that_freeze_together_cost_the_others_no_block() {
     eventually(|| others.iter().all(has_ended).then_some(()));
     assert!(channel.control.status().unwrap().counts.lost_frames > 0);
     drop(stalls);
-    assert_hear_as_much(others, 9, timing, dir.path());
+    assert_hear_as_much(others, 9, &timing, dir.path());
     channel.stop();
 }
 
 /// Checks that the stations from `first` on heard a frame in each slot in which they would on
 /// the virtual clock, up to the run's last.
-fn assert_hear_as_much(stations: &[Station], first: usize, timing: Timing, dir: &Path) {
+fn assert_hear_as_much(stations: &[Station], first: usize, timing: &Timing, dir: &Path) {
     let toys = reference_for(timing, &config(dir), 1, &dir.join("expected"), |_, _| {});
     let last = timing.block(timing.blocks_per_run() - 2);
     assert!(
@@ -227,7 +230,7 @@ fn air_that_is_behind_still_carries_the_last_frames_of_a_run() {
     (stations.iter()).for_each(|it| it.delay_frames(from, Duration::from_millis(15)));
     channel.play_to(in_run_0(timing.slots_per_run));
     assert!(channel.control.status().unwrap().counts.late_frames > 0);
-    assert_hear_as_much(&stations, 0, timing, dir.path());
+    assert_hear_as_much(&stations, 0, &timing, dir.path());
     channel.stop();
 }
 

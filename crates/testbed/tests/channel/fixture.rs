@@ -1,4 +1,4 @@
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::thread::{self, JoinHandle};
 
@@ -81,13 +81,13 @@ impl Running {
 
     /// Starts a channel, and attaches every station to its Unix socket.
     pub fn with_stations(config: &Config) -> (Self, Vec<Station>) {
-        Running::with_fleet(config, toy_fleet())
+        Running::with_fleet(config, &toy_fleet())
     }
 
-    pub fn with_fleet(config: &Config, fleet: PublicFleet) -> (Self, Vec<Station>) {
+    pub fn with_fleet(config: &Config, fleet: &PublicFleet) -> (Self, Vec<Station>) {
         let mut running = Running::start(config);
         let stations = (0..STATIONS)
-            .map(|id| station_of(fleet, config, id))
+            .map(|id| station_of(&fleet, config, id))
             .collect();
         running.await_stations(&everyone());
         (running, stations)
@@ -109,12 +109,12 @@ impl Running {
 }
 
 pub fn station(config: &Config, id: StationId) -> Station {
-    station_of(toy_fleet(), config, id)
+    station_of(&toy_fleet(), config, id)
 }
 
-pub fn station_of(fleet: PublicFleet, config: &Config, id: StationId) -> Station {
+pub fn station_of(fleet: &PublicFleet, config: &Config, id: StationId) -> Station {
     let address = Address::of_channel(&config.dir);
-    Station::start(address, id, fleet, Time::BeforeFirstRun)
+    Station::start(address, id, fleet.clone(), Time::BeforeFirstRun)
 }
 
 /// Plays `runs` in the simulator's order with no sockets, and writes the tap to `tap_dir`.
@@ -125,22 +125,23 @@ pub fn reference(
     tap_dir: &Path,
     before_block: impl Fn(Time, &mut Medium),
 ) -> Vec<Toy> {
-    reference_for(toy_fleet().timing, config, runs, tap_dir, before_block)
+    reference_for(&toy_fleet().timing, config, runs, tap_dir, before_block)
 }
 
 pub fn reference_for(
-    timing: Timing,
+    timing: &Timing,
     config: &Config,
     runs: Run,
     tap_dir: &Path,
     before_block: impl Fn(Time, &mut Medium),
 ) -> Vec<Toy> {
     let mut medium = Medium::with_loss_key(config.mesh.clone(), config.loss_key);
-    let mut toys: Vec<Toy> = (0..STATIONS).map(|id| Toy::new(id, timing)).collect();
+    let mut toys: Vec<Toy> = (0..STATIONS).map(|id| Toy::new(id, timing.clone())).collect();
     let tell = |toys: &mut [Toy], time| toys.iter_mut().for_each(|toy| toy.advance(time));
     tell(&mut toys, Time::BeforeFirstRun);
     for run in 0..runs {
-        let mut tap = Tap::open(tap_dir, config.tap, &timing, &config.post_ids, run).unwrap();
+        let mut tap = Tap::open(tap_dir, config.tap, timing, &config.post_ids, run).unwrap();
+let mut pledges = BTreeMap::new();
         let mut unheard: VecDeque<(Slot, StationId, Vec<u8>)> = VecDeque::new();
         let pass_on = |toys: &mut [Toy], unheard: &mut VecDeque<_>, slot| {
             let is_silent = timing.frame_len_at(slot) == 0;
@@ -155,7 +156,12 @@ pub fn reference_for(
             pass_on(&mut toys, &mut unheard, slot);
             tell(&mut toys, Time::At { run, slot });
             before_block(Time::At { run, slot }, &mut medium);
-            let plan = |(id, toy): (_, &mut Toy)| toy.plan(run, block, medium.fix(id, run));
+            let plan = |(id, toy): (_, &mut Toy)| {
+                let (place, is_relay) = (medium.fix(id, run), toy.planning() == Planning::Pledged);
+                let pledged = timing.pledge(block).filter(|_| is_relay);
+                pledges.extend(pledged.map(|it| ((id, it), toy.plan(run, it, place))));
+                (pledges.remove(&(id, block))).unwrap_or_else(|| toy.plan(run, block, place))
+            };
             let plans: Vec<_> = (0..).zip(&mut toys).map(plan).collect();
             let listens = |id: StationId, heard: Slot| {
                 let (plan, offset) = (plans[usize::from(id)].as_ref(), (heard - slot) as usize);
@@ -164,7 +170,7 @@ pub fn reference_for(
             // The channel asks for every frame that reaches a rover which cannot transmit.
             let mut overheard = plans.clone();
             for (toy, plan) in toys.iter().zip(&mut overheard) {
-                if toy.planning() == Planning::Cued && !timing.block(block).kind.opens_cells() {
+                if toy.planning() == Planning::Cued && timing.block(block).kind.is_for_rovers() {
                     plan.iter_mut().for_each(|it| it.listen.fill(!0));
                 }
             }

@@ -20,7 +20,7 @@ pub fn start(
 ) -> (Vec<Config>, Vec<Running>, Vec<Station>) {
     let configs = configs(dir, adjust);
     let mut shards = Vec::from_iter(configs.iter().map(Running::start));
-    let start = |id| station_of(fleet, &configs[usize::from(id / 4)], id);
+    let start = |id| station_of(&fleet, &configs[usize::from(id / 4)], id);
     let stations = (0..STATIONS).map(start).collect();
     for (shard, ids) in shards.iter_mut().zip(everyone().chunks(4)) {
         shard.await_stations(ids);
@@ -87,7 +87,7 @@ fn shards_give_the_simulators_states_and_tap_though_a_station_drives_across_them
         }
         assert!(rows.len() > 100 && rows == whole);
 
-        let stray = station_of(fleet, &configs[0], 7);
+        let stray = station_of(&fleet, &configs[0], 7);
         assert!(eventually(|| stray.refusal()).contains("another shard"));
         shards.into_iter().for_each(Running::stop);
     }
@@ -145,7 +145,7 @@ fn a_dead_shards_relay_plays_out_the_cells_of_its_roll_call() {
     play_to(&mut shards, in_run_0(fleet.timing.slots_per_run));
     shards.into_iter().for_each(Running::stop);
 
-    reference_for(fleet.timing, &configs[0], 1, expected.path(), |_, _| {});
+    reference_for(&fleet.timing, &configs[0], 1, expected.path(), |_, _| {});
     let heard = |dir: &Path, until| {
         let rows = tap_rows(dir, 0).into_iter().filter(|row| row.post == 0);
         Vec::from_iter(

@@ -147,7 +147,7 @@ fn a_stranger_that_reaches_a_restarted_channel_first_does_not_end_the_run() {
         ..toy_fleet()
     };
     let (started, mut channel) = (Instant::now(), Running::start(&config));
-    let _stranger = station_of(stranger, &config, 0);
+    let _stranger = station_of(&stranger, &config, 0);
     std::thread::sleep(Duration::from_millis(300));
     // After 2 s it is all the fleet that there is.
     assert!(time_of(&mut channel) == at(0, 7) || started.elapsed() > Duration::from_secs(2));
@@ -160,7 +160,7 @@ fn a_restart_starts_no_run_early_whether_or_not_the_folder_is_kept() {
     for is_kept in [true, false] {
         let dir = tempfile::tempdir().unwrap();
         let (started, mut config) = (Instant::now(), real_config(dir.path()));
-        let (channel, stations) = Running::with_fleet(&config, every(4));
+        let (channel, stations) = Running::with_fleet(&config, &every(4));
         stations[0].first_told(deadline(0));
         channel.stop();
         if !is_kept {
@@ -177,7 +177,7 @@ fn a_restart_starts_no_run_early_whether_or_not_the_folder_is_kept() {
 fn a_run_whose_deadline_passed_during_a_restart_ends_at_once() {
     let dir = tempfile::tempdir().unwrap();
     let config = real_config(dir.path());
-    let (channel, stations) = Running::with_fleet(&config, every(600));
+    let (channel, stations) = Running::with_fleet(&config, &every(600));
     stations[0].first_told(at(0, 1));
     channel.stop();
     std::thread::sleep(Duration::from_millis(2500));
@@ -346,7 +346,7 @@ fn the_computers_of_a_shard_with_an_empty_folder_do_not_move_the_shards_that_kee
 fn stations_that_come_late_from_the_epoch_before_do_not_multiply_the_run() {
     let dir = tempfile::tempdir().unwrap();
     let (started, config, old) = (Instant::now(), real_config(dir.path()), every(600));
-    let (channel, stations) = Running::with_fleet(&config, old);
+    let (channel, stations) = Running::with_fleet(&config, &old);
     stations[0].first_told(at(0, 1));
     channel.stop();
     drop(stations);
@@ -354,7 +354,7 @@ fn stations_that_come_late_from_the_epoch_before_do_not_multiply_the_run() {
     let mut channel = Running::start(&config);
     let new = with_period(old, 10, 1);
     for fleet in [new, old, new] {
-        let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(fleet, &config, id)));
+        let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(&fleet, &config, id)));
         stations.iter().for_each(|it| _ = it.first_told(at(11, 0)));
     }
     assert!(time_of(&mut channel) <= deadline(13 + started.elapsed().as_secs() / 10));
@@ -365,13 +365,13 @@ fn stations_that_come_late_from_the_epoch_before_do_not_multiply_the_run() {
 fn a_channel_that_is_restarted_between_two_changes_of_period_does_not_multiply_the_run() {
     let dir = tempfile::tempdir().unwrap();
     let (started, config, old) = (Instant::now(), real_config(dir.path()), every(600));
-    let (channel, stations) = Running::with_fleet(&config, old);
+    let (channel, stations) = Running::with_fleet(&config, &old);
     stations[0].first_told(at(0, 1));
     channel.stop();
     drop(stations);
     age_anchor(dir.path(), 700);
     let visit = |fleet| {
-        let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(fleet, &config, id)));
+        let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(&fleet, &config, id)));
         stations.iter().for_each(|it| _ = it.first_told(at(11, 0)));
     };
     let (channel, new) = (Running::start(&config), with_period(old, 10, 1));
@@ -401,11 +401,11 @@ fn an_epochs_first_run_starts_by_its_period_and_its_shift() {
     let mut new = with_period(old, 2, 1);
     new.shift_ns += SECOND_NS as i64;
     let (started, config) = (Instant::now(), real_config(dir.path()));
-    let (mut channel, stations) = Running::with_fleet(&config, old);
+    let (mut channel, stations) = Running::with_fleet(&config, &old);
     channel.control.hold_at(deadline(0)).unwrap();
     stations[0].first_told(deadline(0));
     drop(stations);
-    let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(new, &config, id)));
+    let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(&new, &config, id)));
     channel.await_stations(&everyone());
     channel.control.release().unwrap();
     assert!(stations[0].first_told(at(1, 0)).1 - started >= Duration::from_secs(4));
@@ -424,7 +424,7 @@ fn a_channel_that_was_dead_while_a_longer_period_began_does_not_wait_for_it_to_c
     stations[0].first_told(deadline(500));
     drop(stations);
     let new = with_period(toy_fleet(), 2, 2);
-    let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(new, &config, id)));
+    let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(&new, &config, id)));
     channel.await_stations(&everyone());
     stations[0].first_told(at(time_of(&mut channel).next_run(), 0));
     channel.stop();
@@ -442,7 +442,7 @@ fn a_clock_that_was_moved_up_for_one_period_starts_the_next_no_sooner_than_it_is
     stations[0].first_told(deadline(500));
     drop(stations);
     let (started, long) = (Instant::now(), with_period(toy_fleet(), 6, 2));
-    let start = |fleet| Vec::from_iter((0..STATIONS).map(|id| station_of(fleet, &config, id)));
+    let start = |fleet| Vec::from_iter((0..STATIONS).map(|id| station_of(&fleet, &config, id)));
     let stations = start(long);
     stations[0].first_told(deadline(500));
     let run = time_of(&mut channel).next_run();
@@ -463,7 +463,7 @@ fn a_shard_that_was_dead_while_a_longer_period_began_reads_what_the_others_do() 
     shards.remove(2).stop();
     drop(stations);
     let new = with_period(toy_fleet(), 600, time_of(&mut shards[0]).next_run());
-    let start = |id| station_of(new, &configs[usize::from(id / 4)], id);
+    let start = |id| station_of(&new, &configs[usize::from(id / 4)], id);
     let _changed = Vec::from_iter((0..8).map(start));
     shards[0].await_stations(&[0, 1, 2, 3]);
     shards[1].await_stations(&[4, 5, 6, 7]);
@@ -534,7 +534,7 @@ fn a_shard_that_keeps_an_old_period_does_not_run_the_clock_away() {
         let (configs, shards, mut stations) = shards::start(dir.path(), old, real);
         stations[0].first_told(deadline(0));
         stations.drain(..if is_manned { 8 } else { 12 });
-        let start = |id| station_of(new, &configs[usize::from(id / 4)], id);
+        let start = |id| station_of(&new, &configs[usize::from(id / 4)], id);
         let changed = Vec::from_iter((0..8).map(start));
         let (time, when) = changed[0].first_told(at(4, 0));
         assert!((when - started).as_secs() >= 2 + 2 * time.run().unwrap());

@@ -13,7 +13,8 @@ use rand::{Rng, SeedableRng};
 pub const MAGIC: &[u8; 8] = b"toyframe";
 
 /// A station whose every frame depends on all that it has been told and has heard, in order. On a
-/// fence those with even ids are relays, and the others' plans depend on all that too.
+/// fence those with even ids are relays, whose plans depend on what they have heard of each other since the
+/// last silence. The others' depend on everything.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Toy {
     id: StationId,
@@ -25,6 +26,9 @@ pub struct Toy {
     /// Each with whether it is a reply: built after hearing a frame, with no silence between.
     pub spoken: Vec<(Time, Slot, bool)>,
     has_news: bool,
+    relays_heard: u64,
+    /// When it was asked, and a slot in which it then undertook to speak.
+    pub pledged: Vec<(Time, Slot)>,
 }
 
 impl Toy {
@@ -37,7 +41,7 @@ impl Toy {
             heard: 0,
             last_heard: 0,
             spoken: Vec::new(),
-            has_news: false,
+has_news: false, relays_heard: 0, pledged: Vec::new(),
         }
     }
 
@@ -48,12 +52,14 @@ impl Toy {
     pub fn advance(&mut self, now: Time) {
         assert!(self.times.last() < Some(&now), "time went back");
         self.times.push(now);
-        self.has_news &= matches!(now, Time::At { slot, .. } if self.timing.frame_len_at(slot) > 0);
+let is_on_air = matches!(now, Time::At { slot, .. } if self.timing.frame_len_at(slot) > 0);
+self.has_news &= is_on_air;
+self.relays_heard = (self.relays_heard + 1) * u64::from(is_on_air);
         self.absorb(now);
     }
 
     pub fn planning(&self) -> Planning {
-        match (self.timing.timetable, self.id % 2) {
+        match (&self.timing.timetable, self.id % 2) {
             (None, _) => Planning::Ahead,
             (_, 0) => Planning::Pledged,
             _ => Planning::Cued,
@@ -61,7 +67,8 @@ impl Toy {
     }
 
     pub fn plan(&mut self, run: Run, block: u64, place: Place) -> Option<Plan> {
-        let seed = [run, block, self.id.into(), place.x_m.to_bits()].map(u64::to_le_bytes);
+        let own = self.relays_heard << 16 | u64::from(self.id);
+let seed = [run, block, own, place.x_m.to_bits()].map(u64::to_le_bytes);
         let mut rng = StdRng::from_seed(match self.planning() {
             Planning::Cued => self.digest,
             _ => seed.as_flattened().try_into().unwrap(),
@@ -79,16 +86,17 @@ impl Toy {
         let listen = transmit.iter().map(|word| !word).collect();
         if self.planning() == Planning::Cued && !block.kind.opens_cells() {
             transmit.fill(0);
+block.kind.is_for_rovers().then_some(())?;
         }
         let speak = (0..block.slots as u32)
             .filter(|slot| transmit[*slot as usize / 64] >> (slot % 64) & 1 == 1)
             .filter(|_| sweeps || rng.random_ratio(1, 2));
-        Some(Plan {
-            ranges: Vec::new(),
-            speak: speak.collect(),
-            listen,
-            transmit,
-        })
+let speak = Vec::from_iter(speak);
+if self.planning() == Planning::Pledged && block.pledged_at.is_some() {
+let now = *self.times.last()?;
+(self.pledged).extend(speak.iter().map(|&it| (now, block.first_slot + Slot::from(it))));
+}
+Some(Plan { speak, listen, transmit, ..Plan::default() })
     }
 
     pub fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
@@ -105,7 +113,9 @@ impl Toy {
 
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
         (self.heard, self.last_heard, self.has_news) = (self.heard + 1, slot, true);
-        self.absorb((slot, frame));
+self.absorb((slot, frame));
+let is_relays = self.timing.timetable.is_some() && !self.timing.block_at(slot).unwrap().kind.opens_cells();
+self.relays_heard += slot * u64::from(is_relays);
     }
 }
 
@@ -158,7 +168,7 @@ impl Station {
         first_start: Option<Instant>,
     ) -> Self {
         let shared = Arc::new(Shared {
-            toy: Mutex::new(Toy::new(id, fleet.timing)),
+            toy: Mutex::new(Toy::new(id, fleet.timing.clone())),
             latest_at_start: latest,
             decided,
             first_start,
