@@ -237,7 +237,12 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     assert_eq!(json(dir, "status fleet/station-1")["alarms"], json!([]));
 
     let fence = Scenario::load(dir.join("mesh")).unwrap().fence().unwrap();
-    let relay = fence.stations.iter().rfind(|it| it.colour.is_none()).unwrap().id;
+    let relay = fence
+        .stations
+        .iter()
+        .rfind(|it| it.colour.is_none())
+        .unwrap()
+        .id;
     stations.remove(&relay);
     assert_eq!(
         play_through(dir, 2)["result"]["relays_down"],

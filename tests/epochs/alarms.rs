@@ -11,7 +11,12 @@ fn a_station_names_what_keeps_it_out_of_the_cells_until_that_is_mended() {
     let mut fleet = Fleet::fenced(&["census"]);
     fleet.count_each();
     let fence = fleet.scenario().fence().unwrap().stations;
-    let [listener, guard] = [true, false].map(|listens| *fence.iter().find(|it| it.colour.is_some() == listens).unwrap());
+    let [listener, guard] = [true, false].map(|listens| {
+        *fence
+            .iter()
+            .find(|it| it.colour.is_some() == listens)
+            .unwrap()
+    });
     let alarms = |id: StationId| fleet.status(id.into())["alarms"].to_string();
     let (deaf, all) = (3, || [3, listener.id, guard.id].map(alarms));
     // A relay's gauges close in its first runs.

@@ -30,8 +30,10 @@ fn plan(speak: &[u32]) -> Plan {
         transmit: vec![0b1010],
         listen: vec![!0b1010],
         speak: speak.into(),
-ranges: Vec::new(), muffled: vec![0b101], hearing: 54_000,
-}
+        ranges: Vec::new(),
+        muffled: vec![0b101],
+        hearing: 54_000,
+    }
 }
 
 fn unpacked(packed: &PackedPlan, block_slots: Slot) -> Result<Plan, WireError> {

@@ -3,6 +3,7 @@
 mod fence;
 mod gauge;
 mod hiding;
+mod upkeep;
 
 use quiet_mesh_core::Place;
 use quiet_mesh_core::fence::{Design, Fence, Station};

@@ -383,7 +383,7 @@ mod tests {
         /// It has read all of run 0 on time.
         fn after_run_0() -> Self {
             let timing = Timing::of(&Class::new(3, 1, 2, 3));
-            let mut clock = Real(keeper_at(timing, Time::BeforeFirstRun));
+            let mut clock = Real(keeper_at(timing.clone(), Time::BeforeFirstRun));
             let starts = (0..timing.blocks_per_run()).map(|it| timing.block(it).first_slot);
             for slot in starts.chain([timing.slots_per_run]) {
                 assert!(clock.read(0, slot, 0));
@@ -504,7 +504,7 @@ mod tests {
     fn a_new_epoch_holds_its_first_reading_against_the_old_one() {
         let old = Real::after_run_0().0;
         let latest = Time::At { run: 0, slot: 0 };
-        let mut clock = Real(old.succeed(old.calendar, latest, 0));
+        let mut clock = Real(old.succeed(old.calendar.clone(), latest, 0));
         assert!(!clock.read(900, 0, -899 * 600));
         assert!(clock.read(1, 0, 0));
     }
@@ -526,7 +526,7 @@ mod tests {
     #[test]
     fn a_step_is_followed_only_if_time_has_passed_to_match() {
         let timing = Timing::of(&Class::new(3, 1, 2, 3));
-        let mut keeper = keeper_at(timing, Time::BeforeFirstRun);
+        let mut keeper = keeper_at(timing.clone(), Time::BeforeFirstRun);
         // The run that the clock reads, how many periods have really passed, and the verdict.
         #[rustfmt::skip]
         let readings = [
@@ -553,7 +553,7 @@ mod tests {
         for seed in 0..2000 {
             let mut rng = StdRng::seed_from_u64(seed);
             let (mut now, mut last_frame) = (Time::At { run: 1, slot: 0 }, None);
-            let mut keeper = keeper_at(timing, now);
+            let mut keeper = keeper_at(timing.clone(), now);
             for _ in 0..60 {
                 let block = [0, 1, blocks - 1, blocks, blocks + 1][rng.random_range(0..5)];
                 let run = rng.random_range(0..4);

@@ -123,9 +123,13 @@ fn every_kind_of_answer_fits_the_description() {
     }
     api.ask(&site, 4, "GET /v1/status", "", 200);
     api.ask(&site, 0, "GET /v1/fence", "", 404);
-let scenario = quiet_mesh_scenario::generate::fenced_canyon(4, 1_000.0, 1);
-let upkeep = scenario.layout().unwrap().unwrap().upkeep(&Vec::from_iter(4..12));
-assert!(!upkeep.down.is_empty() && !upkeep.unserved.is_empty());
+    let scenario = quiet_mesh_scenario::generate::fenced_canyon(4, 1_000.0, 1);
+    let upkeep = scenario
+        .layout()
+        .unwrap()
+        .unwrap()
+        .upkeep(&Vec::from_iter(4..12));
+    assert!(!upkeep.down.is_empty() && !upkeep.unserved.is_empty());
     let fence = json!(FenceReport { run: 0, upkeep });
     api.check("/components/schemas/Fence", &fence).unwrap();
     (1..4).for_each(|id| site.stop(id));

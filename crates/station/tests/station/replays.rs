@@ -64,22 +64,40 @@ fn no_frame_is_heard_twice_when_slots_are_played_again() {
 /// A roster with a fence, and a listener of it.
 fn fenced() -> (Roster, StationId) {
     let scenario = canyon(40);
-    let listener = scenario.fence().unwrap().stations.into_iter().find(|it| it.colour.is_some());
-    (quiet_mesh_testbed::roster_of(&scenario).unwrap(), listener.unwrap().id)
+    let listener = scenario
+        .fence()
+        .unwrap()
+        .stations
+        .into_iter()
+        .find(|it| it.colour.is_some());
+    (
+        quiet_mesh_testbed::roster_of(&scenario).unwrap(),
+        listener.unwrap().id,
+    )
 }
 
 /// Plays run 0 with the relays alone, and gives the slots in which a deaf post beside a listener heard calls:
 /// in the contests, and in the poll.
 fn calls(site: &mut Site, scenario: &Scenario) -> [Vec<u64>; 2] {
     let _ = fs::remove_dir_all(site.path("air"));
-    site.air = Some(Air::over(scenario.mesh(), &site.path("air"), Clock::Virtual));
+    site.air = Some(Air::over(
+        scenario.mesh(),
+        &site.path("air"),
+        Clock::Virtual,
+    ));
     site.start_stations(scenario.ids_of(Role::Relay));
     let timing = site.timing();
     let kind = |&slot: &u64| timing.block_at(slot).unwrap().kind;
     site.play_to(0, (0..).find(|it| kind(it) == PhaseKind::Count).unwrap());
     site.stations.clear();
     site.air = None;
-    [PhaseKind::Contest, PhaseKind::Poll].map(|phase| Vec::from_iter(site.slots_heard([0]).into_iter().filter(|it| kind(it) == phase)))
+    [PhaseKind::Contest, PhaseKind::Poll].map(|phase| {
+        Vec::from_iter(
+            site.slots_heard([0])
+                .into_iter()
+                .filter(|it| kind(it) == phase),
+        )
+    })
 }
 
 /// Whatever its disk has kept, also if the whole folder is from before its first start.
@@ -94,7 +112,9 @@ fn a_listeners_draws_never_sound_twice() {
     let mut heard = vec![calls(&mut site, &scenario)];
     copy_folder(&fleet, &site.path("used"));
     heard.push(calls(&mut site, &scenario));
-    site.roster.ids().for_each(|id| site.folder(id).wipe().unwrap());
+    site.roster
+        .ids()
+        .for_each(|id| site.folder(id).wipe().unwrap());
     heard.push(calls(&mut site, &scenario));
     copy_folder(&site.path("used"), &fleet);
     heard.push(calls(&mut site, &scenario));
@@ -107,7 +127,11 @@ fn a_listeners_draws_never_sound_twice() {
         heard.push(calls(&mut site, &scenario));
     }
     for phase in 0..2 {
-        let distinct: HashSet<_> = heard.iter().map(|it| &it[phase]).filter(|it| !it.is_empty()).collect();
+        let distinct: HashSet<_> = heard
+            .iter()
+            .map(|it| &it[phase])
+            .filter(|it| !it.is_empty())
+            .collect();
         assert_eq!(distinct.len(), heard.len(), "phase {phase}");
     }
     // The control: a seeded folder's first start draws no salt.
@@ -124,14 +148,23 @@ fn a_relay_that_starts_in_a_roll_call_replaces_no_pledge() {
         let (script, timing) = (Script::of(&site), site.timing());
         site.start_stations([id]);
         let (run, time) = (5, |slot| ToStation::Time(Time::At { run: 5, slot }));
-        let mut stream = script.attach(&[ToStation::Welcome(Clock::Virtual), time((!is_in_time).into())]);
+        let mut stream = script.attach(&[
+            ToStation::Welcome(Clock::Virtual),
+            time((!is_in_time).into()),
+        ]);
         let pledging = (0..timing.blocks_per_run()).filter(|&it| !timing.pledge(it).is_empty());
         for index in pledging {
             let block = timing.pledge(index).start;
-            let asked = [time(timing.block(index).first_slot), ToStation::AskPlan { run, block, place }];
+            let asked = [
+                time(timing.block(index).first_slot),
+                ToStation::AskPlan { run, block, place },
+            ];
             stream.write_all(&encoded(&asked)).unwrap();
         }
-        assert_eq!(answers(&mut stream, 6).unwrap(), [[is_in_time; 3], [true; 3]].concat());
+        assert_eq!(
+            answers(&mut stream, 6).unwrap(),
+            [[is_in_time; 3], [true; 3]].concat()
+        );
     }
 }
 

@@ -92,19 +92,3 @@ pub fn messages(
     }
     Some(answers)
 }
-
-/// Asks for a plan, which must not be silence, and returns its bytes.
-pub fn next_plan(stream: &mut UnixStream, question: ToStation) -> Vec<u8> {
-    stream.write_all(&encoded(&[question])).unwrap();
-    let (mut input, mut byte) = (Vec::new(), [0]);
-    loop {
-        stream.read_exact(&mut byte).unwrap();
-        input.extend(byte);
-        match wire::decode(&input, usize::MAX).unwrap() {
-            Some((FromStation::Plan(Some(_)), _)) => return input,
-            Some((FromStation::Plan(None), _)) => panic!("the station is silent"),
-            Some(_) => input.clear(),
-            None => {}
-        }
-    }
-}

@@ -4,13 +4,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 
 use quiet_mesh_client::{RunStatus, Submission};
-use quiet_mesh_core::{
-    Algorithm, Catalog, Field, Member, PhaseKind, StationId, Run,
-    Time,
-};
+use quiet_mesh_core::{Algorithm, Catalog, Field, Member, PhaseKind, Run, StationId, Time};
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{Daemon, Folder, install_epoch};
 use quiet_mesh_scenario::{FenceDuty, Post};
+use quiet_mesh_station::{Daemon, Folder, install_epoch};
 use quiet_mesh_testbed::roster_of;
 use serde_json::{Value, json};
 
@@ -80,7 +77,11 @@ fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
 /// every station's algorithm, and that rover.
 fn start_fence(clock: Clock) -> (Site, Arc<Stall>, StationId) {
     let mut scenario = canyon(2);
-    let parked = scenario.stations.iter().position(|it| it.duty == Some(FenceDuty::Listener)).unwrap();
+    let parked = scenario
+        .stations
+        .iter()
+        .position(|it| it.duty == Some(FenceDuty::Listener))
+        .unwrap();
     scenario.stations[parked].role = quiet_mesh_core::Role::Rover;
     scenario.posts = Post::numbered([scenario.stations[parked].place]);
     (scenario.algorithms, scenario.class.save_ms) = (vec!["slow".into()], 200);
@@ -94,28 +95,31 @@ fn start_fence(clock: Clock) -> (Site, Arc<Stall>, StationId) {
         let daemon = Daemon::open(&site.folder(id), site.address(), &catalog);
         site.stations.insert(id, Running::start(daemon.unwrap()));
     }
-site.await_time();
-(site, stall, parked as StationId)
+    site.await_time();
+    (site, stall, parked as StationId)
 }
 
 /// The same, with an epoch that begins with run 1.
 fn start_fence_before_an_epoch() -> (Site, Arc<Stall>, StationId) {
     let (site, stall, parked) = start_fence(Clock::Real);
-let catalog = Catalog::default().with(Slow(stall.clone()));
+    let catalog = Catalog::default().with(Slow(stall.clone()));
     let mut next = site.roster.clone();
     next.first_run = 1;
     let next = next.after(&site.roster, &Default::default()).unwrap();
     let out = site.provision_in("epoch-1", &next, 2).unwrap();
-for id in next.ids() {
+    for id in next.ids() {
         install_epoch(&site.folder(id), &Folder::of(&out, id), &catalog).unwrap();
         site.client(id).reload().unwrap();
     }
-(site, stall, parked)
+    (site, stall, parked)
 }
 
 /// Whether that listener invites in any of `runs`, while the algorithm of run 0 has not ended at any station.
 /// It has then called its roll, and had its callers acknowledge.
-fn invites_meanwhile((mut site, stall, _): (Site, Arc<Stall>, StationId), mut runs: std::ops::Range<Run>) -> bool {
+fn invites_meanwhile(
+    (mut site, stall, _): (Site, Arc<Stall>, StationId),
+    mut runs: std::ops::Range<Run>,
+) -> bool {
     let (mut quick, timing) = (start_fence(Clock::Virtual).0, site.timing());
     let invitations = |site: &Site, run| {
         let mut slots = site.slots_heard([run]);
@@ -143,7 +147,11 @@ fn relays_change_epoch_between_runs_while_the_algorithm_overruns() {
     wait_until(|| stall.has_begun.load(Ordering::SeqCst));
     let relays = || site.roster.ids().filter(|&id| id > 1 && id != parked);
     wait_until(|| relays().all(|id| site.status(id).epoch == 1));
-    assert_eq!(site.status(parked).epoch, 0, "a rover waits for its algorithm");
+    assert_eq!(
+        site.status(parked).epoch,
+        0,
+        "a rover waits for its algorithm"
+    );
 }
 
 /// On a busy machine a relay may be too late for some runs.

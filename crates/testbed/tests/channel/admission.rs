@@ -4,7 +4,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::{Plan, Time};
+use quiet_mesh_core::Time;
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::{self, FromStation, Hello};
 use quiet_mesh_radio::{Address, PublicFleet, control};

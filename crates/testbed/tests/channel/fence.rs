@@ -21,7 +21,18 @@ fn fleet_saving_in(save_ms: u64, radio: RadioRate) -> PublicFleet {
     let class = Class {
         schedule: ScheduleKind::Cells,
         fence: Some(FenceShape {
-shape: Shape { stations: 6, colours: 4, callers: 3, answer_slots: 10, echo_slots: 3, verdict_slots: 40, muster_slots: 6, crossing: 8 }, parked: 0, retired: 0,
+            shape: Shape {
+                stations: 6,
+                colours: 4,
+                callers: 3,
+                answer_slots: 10,
+                echo_slots: 3,
+                verdict_slots: 40,
+                muster_slots: 6,
+                crossing: 8,
+            },
+            parked: 0,
+            retired: 0,
         }),
         save_ms,
         radio,
@@ -43,8 +54,9 @@ fn in_run_0(slot: Slot) -> Time {
 pub fn first_pledge(timing: &Timing) -> [Range<Slot>; 2] {
     let blocks = || (0..timing.blocks_per_run()).map(|index| timing.block(index));
     let first = blocks().find(|it| it.kind == PhaseKind::RollCall).unwrap();
-let cells = timing.pledge(first.index);
-[first.index..first.index + 1, cells].map(|it| timing.block(it.start).first_slot..timing.block(it.end).first_slot)
+    let cells = timing.pledge(first.index);
+    [first.index..first.index + 1, cells]
+        .map(|it| timing.block(it.start).first_slot..timing.block(it.end).first_slot)
 }
 
 #[test]
@@ -87,19 +99,23 @@ fn relay_is_away(dies: Slot, returns: Slot, slots: &Range<Slot>) -> (Vec<Row>, V
     channel.await_stations(&everyone());
     channel.play_to(in_run_0(fleet.timing.slots_per_run));
     channel.stop();
-let toys = reference_for(&fleet.timing, &config, 1, expected.path(), |_, _| {});
+    let toys = reference_for(&fleet.timing, &config, 1, expected.path(), |_, _| {});
     let heard = |dir| {
         let mut rows = tap_rows(dir, 0);
         rows.retain(|row| row.post == 0 && slots.contains(&row.slot));
         rows
     };
     let faultless = heard(expected.path()).into_iter().map(|row| row.slot);
-let pledged = || (toys[0].pledged.iter()).filter(|it| it.0 < in_run_0(dies) && slots.contains(&it.1));
-let expected = match pledged().next_back() {
-Some(last) => pledged().filter(|it| it.0 == last.0).map(|it| it.1).collect(),
-None => faultless.collect(),
-};
-(heard(&config.tap_dir), expected)
+    let pledged =
+        || (toys[0].pledged.iter()).filter(|it| it.0 < in_run_0(dies) && slots.contains(&it.1));
+    let expected = match pledged().next_back() {
+        Some(last) => pledged()
+            .filter(|it| it.0 == last.0)
+            .map(|it| it.1)
+            .collect(),
+        None => faultless.collect(),
+    };
+    (heard(&config.tap_dir), expected)
 }
 
 #[test]
@@ -107,20 +123,23 @@ fn a_dead_relays_radio_plays_the_cells_as_last_pledged_and_nothing_else() {
     let timing = fleet(RadioRate::REFERENCE).timing;
     let [roll_call, cells] = first_pledge(&timing);
 
-let pledging = (0..timing.blocks_per_run()).filter(|&it| !timing.pledge(it).is_empty());
-let mut pledges = BTreeSet::new();
-for dies in pledging.take(3).map(|it| timing.block(it).end_slot()) {
-    let (heard, pledged) = relay_is_away(dies, timing.guard_slot, &cells);
-    assert!(heard.iter().all(|row| !row.frame.starts_with(MAGIC_HEX)));
-    assert_eq!(Vec::from_iter(heard.iter().map(|row| row.slot)), pledged);
-    assert!(pledged.len() > 10 && pledges.insert(pledged));
-}
+    let pledging = (0..timing.blocks_per_run()).filter(|&it| !timing.pledge(it).is_empty());
+    let mut pledges = BTreeSet::new();
+    for dies in pledging.take(3).map(|it| timing.block(it).end_slot()) {
+        let (heard, pledged) = relay_is_away(dies, timing.guard_slot, &cells);
+        assert!(heard.iter().all(|row| !row.frame.starts_with(MAGIC_HEX)));
+        assert_eq!(Vec::from_iter(heard.iter().map(|row| row.slot)), pledged);
+        assert!(pledged.len() > 10 && pledges.insert(pledged));
+    }
     let rest = cells.end..timing.slots_per_run;
     assert_eq!(relay_is_away(cells.start, timing.guard_slot, &rest).0, []);
 
     assert_eq!(relay_is_away(roll_call.start, cells.start, &cells).0, []);
-let silence = rest.clone().find(|&it| timing.frame_len_at(it) == 0).unwrap();
-let rest = silence..rest.end;
+    let silence = rest
+        .clone()
+        .find(|&it| timing.frame_len_at(it) == 0)
+        .unwrap();
+    let rest = silence..rest.end;
     let (heard, faultless) = relay_is_away(roll_call.start, cells.start, &rest);
     assert!(heard.iter().map(|row| row.slot).eq(faultless));
 }

@@ -136,12 +136,14 @@ pub fn reference_for(
     before_block: impl Fn(Time, &mut Medium),
 ) -> Vec<Toy> {
     let mut medium = Medium::with_loss_key(config.mesh.clone(), config.loss_key);
-    let mut toys: Vec<Toy> = (0..STATIONS).map(|id| Toy::new(id, timing.clone())).collect();
+    let mut toys: Vec<Toy> = (0..STATIONS)
+        .map(|id| Toy::new(id, timing.clone()))
+        .collect();
     let tell = |toys: &mut [Toy], time| toys.iter_mut().for_each(|toy| toy.advance(time));
     tell(&mut toys, Time::BeforeFirstRun);
     for run in 0..runs {
         let mut tap = Tap::open(tap_dir, config.tap, timing, &config.post_ids, run).unwrap();
-let mut pledges = BTreeMap::new();
+        let mut pledges = BTreeMap::new();
         let mut unheard: VecDeque<(Slot, StationId, Vec<u8>)> = VecDeque::new();
         let pass_on = |toys: &mut [Toy], unheard: &mut VecDeque<_>, slot| {
             let is_silent = timing.frame_len_at(slot) == 0;

@@ -65,7 +65,7 @@ fn shards_give_the_simulators_states_and_tap_though_a_station_drives_across_them
         play_to(&mut shards, Time::At { run: 1, slot });
 
         let toys = reference_for(
-            fleet.timing,
+            &fleet.timing,
             &configs[0],
             2,
             expected.path(),
@@ -137,7 +137,7 @@ fn a_dead_shards_relay_plays_out_the_cells_of_its_roll_call() {
         config.mesh.ranges_m =
             Vec::from_iter((0..STATIONS).map(|id| if id == 4 { 100.0 } else { 25.0 }));
     };
-    let (configs, mut shards, _stations) = start(dir.path(), fleet, raise_mast);
+    let (configs, mut shards, _stations) = start(dir.path(), fleet.clone(), raise_mast);
     let [_, cells] = crate::fence::first_pledge(&fleet.timing);
     let in_run_0 = |slot| Time::At { run: 0, slot };
     play_to(&mut shards, in_run_0(cells.start));
@@ -164,7 +164,7 @@ fn posts_hear_no_cells_while_their_shard_lacks_covers_that_another_counts_on() {
     for is_cut in [true, false] {
         let dir = tempfile::tempdir().unwrap();
         // The last shard reaches the first and not the second. Post 2 is its own.
-        let (configs, mut shards, _stations) = start(dir.path(), fleet, |config| {
+        let (configs, mut shards, _stations) = start(dir.path(), fleet.clone(), |config| {
             if is_cut && config.shard == 2 {
                 config.shards[1] = Address::Unix(dir.path().join("nowhere"));
             }

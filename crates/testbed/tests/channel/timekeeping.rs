@@ -21,7 +21,7 @@ const SECOND_NS: u64 = 1_000_000_000;
 
 /// The toy fleet, whose runs take a second, with another period from `first_run` on.
 fn with_period(before: PublicFleet, period_s: u64, first_run: Run) -> PublicFleet {
-    let mut fleet = before;
+    let mut fleet = before.clone();
     fleet.timing.period_ns = period_s * SECOND_NS;
     let change = before.timing.period_ns as i64 - fleet.timing.period_ns as i64;
     fleet.shift_ns += first_run as i64 * change;
@@ -352,8 +352,8 @@ fn stations_that_come_late_from_the_epoch_before_do_not_multiply_the_run() {
     drop(stations);
     age_anchor(dir.path(), 700);
     let mut channel = Running::start(&config);
-    let new = with_period(old, 10, 1);
-    for fleet in [new, old, new] {
+    let new = with_period(old.clone(), 10, 1);
+    for fleet in [new.clone(), old, new] {
         let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(&fleet, &config, id)));
         stations.iter().for_each(|it| _ = it.first_told(at(11, 0)));
     }
@@ -374,8 +374,8 @@ fn a_channel_that_is_restarted_between_two_changes_of_period_does_not_multiply_t
         let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(&fleet, &config, id)));
         stations.iter().for_each(|it| _ = it.first_told(at(11, 0)));
     };
-    let (channel, new) = (Running::start(&config), with_period(old, 10, 1));
-    visit(new);
+    let (channel, new) = (Running::start(&config), with_period(old.clone(), 10, 1));
+    visit(new.clone());
     visit(old);
     channel.stop();
     let mut channel = Running::start(&config);
@@ -398,7 +398,7 @@ fn age_anchor(dir: &Path, seconds: u64) {
 #[test]
 fn an_epochs_first_run_starts_by_its_period_and_its_shift() {
     let (old, dir) = (every(3), tempfile::tempdir().unwrap());
-    let mut new = with_period(old, 2, 1);
+    let mut new = with_period(old.clone(), 2, 1);
     new.shift_ns += SECOND_NS as i64;
     let (started, config) = (Instant::now(), real_config(dir.path()));
     let (mut channel, stations) = Running::with_fleet(&config, &old);
@@ -443,7 +443,7 @@ fn a_clock_that_was_moved_up_for_one_period_starts_the_next_no_sooner_than_it_is
     drop(stations);
     let (started, long) = (Instant::now(), with_period(toy_fleet(), 6, 2));
     let start = |fleet| Vec::from_iter((0..STATIONS).map(|id| station_of(&fleet, &config, id)));
-    let stations = start(long);
+    let stations = start(long.clone());
     stations[0].first_told(deadline(500));
     let run = time_of(&mut channel).next_run();
     stations[0].first_told(deadline(run));
@@ -530,7 +530,7 @@ fn a_shard_with_an_empty_folder_and_one_station_learns_the_time_from_the_others(
 fn a_shard_that_keeps_an_old_period_does_not_run_the_clock_away() {
     for is_manned in [false, true] {
         let (old, dir) = (every(4), tempfile::tempdir().unwrap());
-        let (new, started) = (with_period(old, 2, 1), Instant::now());
+        let (new, started) = (with_period(old.clone(), 2, 1), Instant::now());
         let (configs, shards, mut stations) = shards::start(dir.path(), old, real);
         stations[0].first_told(deadline(0));
         stations.drain(..if is_manned { 8 } else { 12 });

@@ -41,7 +41,9 @@ impl Toy {
             heard: 0,
             last_heard: 0,
             spoken: Vec::new(),
-has_news: false, relays_heard: 0, pledged: Vec::new(),
+            has_news: false,
+            relays_heard: 0,
+            pledged: Vec::new(),
         }
     }
 
@@ -52,9 +54,9 @@ has_news: false, relays_heard: 0, pledged: Vec::new(),
     pub fn advance(&mut self, now: Time) {
         assert!(self.times.last() < Some(&now), "time went back");
         self.times.push(now);
-let is_on_air = matches!(now, Time::At { slot, .. } if self.timing.frame_len_at(slot) > 0);
-self.has_news &= is_on_air;
-self.relays_heard = (self.relays_heard + 1) * u64::from(is_on_air);
+        let is_on_air = matches!(now, Time::At { slot, .. } if self.timing.frame_len_at(slot) > 0);
+        self.has_news &= is_on_air;
+        self.relays_heard = (self.relays_heard + 1) * u64::from(is_on_air);
         self.absorb(now);
     }
 
@@ -68,7 +70,7 @@ self.relays_heard = (self.relays_heard + 1) * u64::from(is_on_air);
 
     pub fn plan(&mut self, run: Run, block: u64, place: Place) -> Option<Plan> {
         let own = self.relays_heard << 16 | u64::from(self.id);
-let seed = [run, block, own, place.x_m.to_bits()].map(u64::to_le_bytes);
+        let seed = [run, block, own, place.x_m.to_bits()].map(u64::to_le_bytes);
         let mut rng = StdRng::from_seed(match self.planning() {
             Planning::Cued => self.digest,
             _ => seed.as_flattened().try_into().unwrap(),
@@ -86,17 +88,26 @@ let seed = [run, block, own, place.x_m.to_bits()].map(u64::to_le_bytes);
         let listen = transmit.iter().map(|word| !word).collect();
         if self.planning() == Planning::Cued && !block.kind.opens_cells() {
             transmit.fill(0);
-block.kind.is_for_rovers().then_some(())?;
+            block.kind.is_for_rovers().then_some(())?;
         }
         let speak = (0..block.slots as u32)
             .filter(|slot| transmit[*slot as usize / 64] >> (slot % 64) & 1 == 1)
             .filter(|_| sweeps || rng.random_ratio(1, 2));
-let speak = Vec::from_iter(speak);
-if self.planning() == Planning::Pledged && block.pledged_at.is_some() {
-let now = *self.times.last()?;
-(self.pledged).extend(speak.iter().map(|&it| (now, block.first_slot + Slot::from(it))));
-}
-Some(Plan { speak, listen, transmit, ..Plan::default() })
+        let speak = Vec::from_iter(speak);
+        if self.planning() == Planning::Pledged && block.pledged_at.is_some() {
+            let now = *self.times.last()?;
+            (self.pledged).extend(
+                speak
+                    .iter()
+                    .map(|&it| (now, block.first_slot + Slot::from(it))),
+            );
+        }
+        Some(Plan {
+            speak,
+            listen,
+            transmit,
+            ..Plan::default()
+        })
     }
 
     pub fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
@@ -113,9 +124,10 @@ Some(Plan { speak, listen, transmit, ..Plan::default() })
 
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
         (self.heard, self.last_heard, self.has_news) = (self.heard + 1, slot, true);
-self.absorb((slot, frame));
-let is_relays = self.timing.timetable.is_some() && !self.timing.block_at(slot).unwrap().kind.opens_cells();
-self.relays_heard += slot * u64::from(is_relays);
+        self.absorb((slot, frame));
+        let is_relays = self.timing.timetable.is_some()
+            && !self.timing.block_at(slot).unwrap().kind.opens_cells();
+        self.relays_heard += slot * u64::from(is_relays);
     }
 }
 
