@@ -5,6 +5,7 @@
 //! of the rule's own geometry, and counts the stations that would have to fail for either.
 
 use std::f64::consts::TAU;
+use std::iter::zip;
 
 use itertools::Itertools;
 use quiet_mesh_core::fence::Index;
@@ -23,6 +24,8 @@ const CELLS: usize = 400;
 const REHEARSALS: usize = 4;
 /// The places that are tried at random in a cell, since shadowed covers have no edges to walk.
 const TRIES: usize = 300;
+/// Under shadowing as many more are tried, so many times, round the least covered so far.
+const DESCENTS: i32 = 4;
 /// A probe stands this far outside the edges of two covers, or beside the listener.
 const CLEAR_M: f64 = 0.1;
 /// Pairs are made of so many of a cell's least covered places.
@@ -107,7 +110,9 @@ fn scout(
         _ => thinnest.map(|it| vec![it]).collect(),
     };
     let prospects = choices.into_iter().map(prospect);
-    Vec::from_iter(prospects.k_largest_by(PAIRED, |a, b| a.worth.total_cmp(&b.worth)))
+    // Two single posts in one cell would be a pair.
+    let most = if spot == Deployment::Thin { 1 } else { PAIRED };
+    Vec::from_iter(prospects.k_largest_by(most, |a, b| a.worth.total_cmp(&b.worth)))
 }
 
 impl Sound {
@@ -168,14 +173,23 @@ impl<'a> Rehearsal<'a> {
             .tuple_combinations()
             .flat_map(crossings);
         places.extend(corners.filter(|it| it.distance(centre) < within_m));
-        let mut anywhere = || {
+        let mut near = |place, within_m: f64| {
             shifted(
-                centre,
+                place,
                 rng.random_range(0.0..within_m),
                 rng.random_range(0.0..TAU),
             )
         };
-        places.extend((0..TRIES).map(|_| anywhere()));
+        places.extend((0..TRIES).map(|_| near(centre, within_m)));
+        let mut sounds = Vec::new();
+        for descent in (0..DESCENTS).filter(|_| self.mesh.impairments.shadowing > 0.0) {
+            sounds.extend(self.sounds(listener, &places[sounds.len()..]));
+            let heard = zip(places.clone(), &sounds)
+                .filter(|it| it.1.rovers.len() + it.1.callers.len() > 0);
+            let thinnest = heard.k_smallest_by_key(PAIRED / 3, |it| it.1.covers.len());
+            let step_m = design.range_m / 8.0 * 0.6f64.powi(descent);
+            places.extend(thinnest.cycle().take(TRIES).map(|it| near(it.0, step_m)));
+        }
         places
     }
 
