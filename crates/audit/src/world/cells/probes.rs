@@ -19,9 +19,9 @@ use crate::world::faults::fence_script;
 use crate::world::scouting::FAILING;
 use crate::world::{Deployment, Prospect, Subject, draws};
 
-/// The most cells that are scouted, and the most runs: the first, and those in which the fence moves.
+/// The most cells that are scouted, and the most moves of the fence.
 const CELLS: usize = 400;
-const REHEARSALS: usize = 4;
+const MOVES: usize = 3;
 /// The places that are tried at random in a cell, since shadowed covers have no edges to walk.
 const TRIES: usize = 300;
 /// Under shadowing as many more are tried, so many times, round the least covered so far.
@@ -52,16 +52,18 @@ pub(in crate::world) fn prospects(
     spot: Deployment,
     rng: &mut SmallRng,
 ) -> Vec<Prospect> {
-    let layout = &meshes[0].cells().layout;
+    let (cells, season) = meshes[0].fenced.as_ref().expect("the mesh is on cells");
+    let layout = &cells.layout;
     let is_alike =
         |it: &&&Subject| (it.fenced.iter()).any(|it| it.0.layout.fence() == layout.fence());
     let alike = Vec::from_iter(meshes.iter().filter(is_alike).map(|it| it.standing_still()));
     let listeners = (0..layout.shape().stations as Index).filter(|&it| layout.colour(it).is_some());
     let (listeners, seed) = (listeners.choose_multiple(rng, CELLS), rng.random());
     let moves = fence_script(&meshes[0].scenario).1;
-    let runs = [0].into_iter().chain(moves.iter().map(|it| it.run)).dedup();
+    let moves = moves.iter().map(|it| it.run).dedup().take(MOVES);
+    let runs = [0, 1, 2].map(|thirds| thirds * season.runs() / 3);
     let mut all = Vec::new();
-    for run in runs.take(REHEARSALS) {
+    for run in moves.chain(runs).unique() {
         let rehearsals = Vec::from_iter(alike.iter().map(|it| Rehearsal::of(it, run)));
         all.par_extend(listeners.par_iter().flat_map_iter(|&listener| {
             let rng = &mut draws("probes", &[seed, listener.into()]);

@@ -37,8 +37,12 @@ impl Season {
     /// Each station's power swings by `swing_db` either way in a day, with its peak at an hour of its own.
     pub fn of(cells: &Cells, scenario: &Scenario, swing_db: f64) -> Self {
         let (fence, moves) = (cells.layout.fence(), fence_script(scenario).1);
-        let scripted = if moves.is_empty() { 1 } else { scenario.runs };
-        let length = (if swing_db > 0.0 { DAY } else { 1 }).next_multiple_of(scripted.max(1));
+        let scripted = if moves.is_empty() {
+            1
+        } else {
+            scenario.runs.max(1)
+        };
+        let length = (if swing_db > 0.0 { DAY } else { 1 }).next_multiple_of(scripted);
         let rng = &mut draws("season", &[scenario.ground_seed]);
         let hours = Vec::from_iter(fence.stations.iter().map(|_| rng.random::<f64>()));
         let laid = (0..fence.stations.len()).map(|it| Gauges::new(fence, it as Index));
@@ -55,7 +59,7 @@ impl Season {
             }
             let wave = |hour: f64, run: Run| (TAU * (hour + run as f64 / DAY as f64)).sin();
             let gain = |&hour: &f64| range_ratio(swing_db * (wave(hour, run) - wave(hour, 0)));
-            let paths = scenario.mesh_at(run % scripted.max(1)).paths();
+            let paths = scenario.mesh_at(run % scripted).paths();
             let outset = Outset::new(cells, gauges.clone(), &paths, hours.iter().map(gain));
             if is_changing {
                 let mut fixed = Fixed::new(cells, &outset, run, 0..gauges.len() as Index, rng);
@@ -71,6 +75,10 @@ impl Season {
             outsets.push(outset.into());
         }
         Season(outsets)
+    }
+
+    pub fn runs(&self) -> Run {
+        self.0.len() as Run
     }
 
     /// Whether every run begins alike.
