@@ -13,7 +13,7 @@ use super::spread::Spread;
 use super::{Clerk, Gather, Lock, Offer, Sign, Text};
 use crate::Run;
 use crate::fence::{Gauges, Index, Step};
-use crate::schedule::cells::widths::{DISTANCE, INDEX, KEY, MARK, ROWS_HEAD, STEP, VERDICT, WORD};
+use crate::schedule::cells::widths::{DISTANCE, INDEX, MARK, ROWS_HEAD, STEP, VERDICT, WORD};
 use crate::schedule::cells::{
     Act, Block, CellDraws, DEPUTIES, Duty, Layout, Order, Stage, Timetable,
 };
