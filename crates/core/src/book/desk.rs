@@ -78,16 +78,6 @@ impl Desk {
         Some(())
     }
 
-    /// The newest book whose state has come, for another relay to take.
-    pub fn book_bytes(&self) -> Vec<u8> {
-        let Copy {
-            book,
-            handed,
-            state,
-        } = &self.whole;
-        book_bytes(&self.sealed, book, *handed, state.as_deref())
-    }
-
     /// Takes a state that a rover has [sealed](super::Veil::seal_state).
     pub fn take_state(&mut self, edition: Edition, bytes: &[u8]) {
         let is_its = |it: &mut Copy| it.book.edition(&self.fleet) == Some(edition);

@@ -81,14 +81,6 @@ impl Office {
         Some(relay)
     }
 
-    /// Sends its book to deputies that lack it.
-    pub fn offer(&self, relay: &mut Relay) {
-        let own = relay.holdings.book;
-        if relay.deputies_holdings().is_some_and(|it| it.book < own) {
-            (relay.freight).offer(Kind::Book.label(own), &self.desk.book_bytes());
-        }
-    }
-
     pub fn take_parcels(&mut self, relay: &Relay) {
         let freight = &relay.freight;
         self.announcement = relay.deputies_holdings().unwrap_or_default().announcement;

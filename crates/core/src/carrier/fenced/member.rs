@@ -85,10 +85,12 @@ impl Member {
         }
     }
 
-    /// Offers the run's parcels to a fence that holds the book with this key.
+    /// Offers the run's parcels to deputies that hold the book with this key.
     pub fn offer(&mut self, fence_book: u64, freight: &mut Freight) -> Option<()> {
         let (veil, key) = (self.veil.as_ref()?, key_of(self.book.edition(&self.fleet)));
-        if key > fence_book {
+        let is_left_to_others =
+            self.has_many_cells() && (self.bundle.is_some() || freight.lacked().count() > 0);
+        if key > fence_book && !is_left_to_others {
             freight.offer(Kind::Book.label(key), &veil.seal_book(&self.book));
         }
         if key >= fence_book.max(1) {
@@ -99,6 +101,11 @@ impl Member {
             freight.offer(Kind::Orders.label(key), bytes);
         }
         self.offer_results(freight)
+    }
+
+    /// Whether a few of any quorum's cells can be spared from bringing the book.
+    fn has_many_cells(&self) -> bool {
+        self.timetable.load().rovers >= 8 * self.timetable.seats()
     }
 
     /// The oldest that are asked for, as many as a run delivers. One that is longer takes several.
@@ -132,6 +139,7 @@ impl Member {
         let age = self.run.saturating_sub((label.key as u32).into());
         let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
         (match label.kind {
+            Kind::Book if self.has_many_cells() => 1 + u64::from(age == 0),
             Kind::Book => most - age.min(BOOK_GRADES - 1),
             Kind::Announcement => most - BOOK_GRADES,
             Kind::Orders => (3 + wait).min(most - BOOK_GRADES - 1),

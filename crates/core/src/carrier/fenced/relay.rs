@@ -116,9 +116,7 @@ impl Relay {
                     }
                 }
             }
-            Stage::Invitations if self.is_holder() => {
-                self.entries.add_holder(None, Some(self.station));
-            }
+            Stage::Invitations => self.mark_own_row(),
             Stage::Echoes if block.nth + GRANTING_ECHOES >= self.timetable.contests() => {
                 self.seating.grant();
             }
@@ -236,9 +234,7 @@ impl Relay {
                 match self.block.nth {
                     0 => {
                         bits.put(self.naming.as_ref()?.name.0, WORD);
-                        let mut holdings = self.deputies_holdings()?;
-                        holdings.book = holdings.book.max(self.holdings.book);
-                        holdings.write(bits);
+                        self.deputies_holdings()?.write(bits);
                     }
                     _ => bits.put(self.seating.given() as u64, WORD),
                 }
@@ -347,6 +343,7 @@ impl Relay {
                     (false, Stage::Count) => self.votes.read(distance, bits)?,
                     (false, _) => self.entries.read(distance, bits)?,
                 }
+                self.mark_own_row();
             }
             Stage::Orders => {
                 let (listener, salt) = (from?, bits.take(WORD));
@@ -415,6 +412,11 @@ impl Relay {
     /// The book that every deputy holds, and the root's announcement.
     pub(super) fn deputies_holdings(&self) -> Option<Holdings> {
         Some(self.naming.as_ref()?.holdings)
+    }
+
+    /// A guard has none until a listener has reported it.
+    fn mark_own_row(&mut self) {
+        (self.entries).add_holder(None, self.is_holder().then_some(self.station));
     }
 
     fn is_holder(&self) -> bool {

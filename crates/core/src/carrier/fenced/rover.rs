@@ -187,9 +187,10 @@ impl Rover {
         })
     }
 
-    /// The key of a book that the fence does not lack.
-    pub(super) fn fence_book(&self) -> Option<u64> {
-        self.cells.values().map(|it| it.holdings.book).max()
+    /// The key of the book that every deputy holds.
+    pub(super) fn deputies_book(&self) -> Option<u64> {
+        let cell = self.cells.values().find(|it| Some(it.name) == self.name)?;
+        Some(cell.holdings.book)
     }
 
     /// Chooses what to send at `offset` in the parcels. It hears nothing between its turns.

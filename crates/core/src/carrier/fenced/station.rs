@@ -147,9 +147,6 @@ impl Fenced {
                 let label = Kind::Announcement.label(hash(bytes));
                 either!(&mut round.player, it => it.freight.offer(label, bytes));
             }
-            if let (Some(office), Player::Relay(relay)) = (&self.office, &mut round.player) {
-                office.offer(relay);
-            }
         }
         let member = self.member.as_mut().filter(|_| round.may_enter)?;
         let (row, ask) = (member.row.clone()?, member.archive.ask());
@@ -157,14 +154,11 @@ impl Fenced {
         match &mut round.player {
             Player::Relay(relay) => {
                 relay.enter(member.number, &row, ask);
-                member.offer(
-                    relay.holdings.book.max(relay.deputies_holdings()?.book),
-                    &mut relay.freight,
-                )
+                member.offer(relay.deputies_holdings()?.book, &mut relay.freight)
             }
             Player::Rover(rover) => {
                 rover.enter(row);
-                member.offer(rover.fence_book()?, &mut rover.freight);
+                member.offer(rover.deputies_book()?, &mut rover.freight);
                 let urgency = rover.freight.lacked().map(|it| member.urgency(it)).max();
                 (rover.urgency, rover.ask) = (urgency.unwrap_or(0), ask);
                 rover.is_pressed = (rover.freight.lacked()).any(|it| it.kind == Kind::Announcement);
