@@ -11,7 +11,7 @@ use crate::basics::set::StationSet;
 use crate::{Fleet, Run, StationId};
 
 /// Claims may lengthen a motion by its room divided by this, since that gets through a whole fence.
-const CLAIMS_SHARE: usize = 8;
+const CLAIMS_SHARE: usize = 4;
 
 /// Anything else is cut before the salts of a fleet's first motion get shorter than this.
 const LEAST_SALT_BITS: u32 = 7;

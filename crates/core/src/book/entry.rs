@@ -79,11 +79,6 @@ impl Entry {
         values
     }
 
-    /// The bits that [`write`](Self::write) takes.
-    pub fn bits(&self, fields: &[Field], run: Run) -> usize {
-        self.fitted(fields, run).full_bits(fields, run)
-    }
-
     pub fn write(&self, fields: &[Field], run: Run, bits: &mut BitWriter<'_>) {
         let entry = self.fitted(fields, run);
         let [book_lag, commit_lag] = entry.lags(run);

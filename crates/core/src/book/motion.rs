@@ -15,12 +15,6 @@ use crate::basics::set::StationSet;
 use crate::wire::mix::mix;
 use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
 
-/// Claims may always lengthen a motion by its room divided by this, and so may first salts.
-const SALTS_SHARE: usize = 8;
-
-/// First salts get more room than that if they would otherwise be shorter than this.
-const LEAST_SALT_BITS: u32 = 7;
-
 /// All that a run's result and the next book follow from.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Motion {
@@ -46,16 +40,6 @@ pub(crate) struct Papers<'a> {
     pub relays_down: &'a [StationId],
 }
 
-/// What a motion leaves out for length.
-#[derive(Clone, Copy, PartialEq)]
-enum Cut {
-    Nothing,
-    /// All but the newest receipts.
-    Past,
-    /// New orders too, if there are such receipts. They then wait a run.
-    Orders,
-}
-
 /// Why there is no motion.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum WhyNot {
@@ -69,84 +53,30 @@ pub(crate) enum WhyNot {
 }
 
 impl Motion {
-    /// Lays the entries of `run` on their base, within `room` bytes if it can, and twice that at most.
-    pub fn draft(fleet: &Fleet, run: Run, papers: Papers<'_>, room: usize) -> Result<Self, WhyNot> {
-        let motion = Motion::cut_to_fit(fleet, run, papers, room)?;
-        if room == usize::MAX {
-            return Ok(motion);
-        }
-        // Nearly every row of a fleet's first motion has a salt, and no run is sized for that.
-        let short = |bits| motion.with_first_salts_of(papers.base, bits);
-        let len = |bits| short(bits).to_bytes(fleet).len();
-        let room = len(LEAST_SALT_BITS).clamp(room + room / SALTS_SHARE, 2 * room);
-        let bits = (1..=Salt::BITS).rfind(|&bits| len(bits) <= room);
-        Ok(short(bits.unwrap_or(0)))
+    /// Lays the entries of `run` on their base.
+    pub fn draft(fleet: &Fleet, run: Run, papers: Papers<'_>) -> Result<Self, WhyNot> {
+        Motion::draft_granting(fleet, run, papers, usize::MAX)
     }
 
-    /// Lays the entries of `run` on their base, and puts off all but so many `claims`.
+    /// The same, with all but so many `claims` put off.
     pub(super) fn draft_granting(
         fleet: &Fleet,
         run: Run,
         papers: Papers<'_>,
         claims: usize,
     ) -> Result<Self, WhyNot> {
-        let head = Motion::draft(fleet, run, papers, usize::MAX)?.book.head;
-        let entries = papers.base.admit(fleet, run, papers.entries)?;
-        Ok(Motion::lay(
-            fleet,
-            head,
-            &entries,
-            papers,
-            Cut::Nothing,
-            claims,
-        ))
+        if run >= u32::MAX.into() {
+            // A row holds the count of a run in 32 bits.
+            return Err(WhyNot::TooLong);
+        }
+        let (head, entries) = papers.base.next_head(fleet, run, papers.entries)?;
+        Ok(Motion::lay(fleet, head, &entries, papers, claims))
     }
 
     pub(super) fn with_first_salts_of(&self, base: &Book, bits: u32) -> Self {
         let mut motion = self.clone();
         motion.book.rows.shorten_first_salts(&base.rows, bits);
         motion
-    }
-
-    /// The motion that would fit if the salts of the rows that it is the first to write took no room.
-    fn cut_to_fit(
-        fleet: &Fleet,
-        run: Run,
-        papers: Papers<'_>,
-        room: usize,
-    ) -> Result<Self, WhyNot> {
-        if run >= u32::MAX.into() {
-            // A row holds the count of a run in 32 bits.
-            return Err(WhyNot::TooLong);
-        }
-        let (head, entries) = papers.base.next_head(fleet, run, papers.entries)?;
-        let claims = entries.iter().filter(|it| it.1.claim.is_some()).count();
-        let lay = |cut, claims| Motion::lay(fleet, head, &entries, papers, cut, claims);
-        let len = |it: &Motion| it.with_first_salts_of(papers.base, 0).to_bytes(fleet).len();
-        let whole = lay(Cut::Nothing, claims);
-        if room == usize::MAX || len(&whole) <= room {
-            return Ok(whole);
-        }
-        let brief = lay(Cut::Past, claims);
-        if len(&brief) <= room {
-            return Ok(brief);
-        }
-        // Still short of room, it puts orders off, and then claims. But they always have some room,
-        // since a longer motion than usual gets through wherever the fence is whole.
-        let (bare, most) = (len(&lay(Cut::Orders, 0)), 2 * room);
-        if bare > room && len(&whole) <= most {
-            return Ok(whole);
-        }
-        let room = room.max(bare + room / SALTS_SHARE).min(most);
-        let fewer = core::iter::successors(Some(claims), |&it| (it > 1).then_some(it / 2));
-        let mut drafts = fewer.map(|claims| {
-            (
-                lay(Cut::Orders, claims),
-                if claims > 1 { room } else { most },
-            )
-        });
-        let fitting = drafts.find(|(motion, room)| len(motion) <= *room);
-        fitting.map(|it| it.0).ok_or(WhyNot::TooLong)
     }
 
     pub fn epoch(&self) -> u32 {
@@ -209,10 +139,9 @@ impl Motion {
         head: Head,
         entries: &[(StationId, Entry)],
         papers: Papers<'_>,
-        cut: Cut,
         most_claims: usize,
     ) -> Motion {
-        let (base, mut claims, is_brief) = (papers.base, Vec::new(), cut != Cut::Nothing);
+        let (base, mut claims) = (papers.base, Vec::new());
         let mut rows = base.rows.clone();
         for id in 0..fleet.class().stations as StationId {
             let mut row = rows.get(id);
@@ -271,11 +200,7 @@ impl Motion {
         };
         let standings = Vec::from_iter(entries.iter().map(|(id, it)| (*id, Standing::of(it))));
         orders::confirm(fleet, &mut book.dispatches, &standings);
-        let mut letters = letters(fleet, &book, papers);
-        if is_brief {
-            book.dispatches.retain(|it| Some(it.run) == base.run());
-            letters.retain(|_| cut == Cut::Past || book.dispatches.is_empty());
-        }
+        let letters = letters(fleet, &book, papers);
         Motion {
             book,
             follows: base.run(),

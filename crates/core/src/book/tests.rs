@@ -69,23 +69,22 @@ fn claim(salt: u64) -> Claim {
     }
 }
 
-/// Plays runs in each of which a twentieth of the rovers are down, and so claim in the next. Returns
-/// the longest motion and the fewest members, after the first run.
-fn season(tally_bits: u32, room: usize) -> (usize, usize) {
+/// A twentieth of the rovers are down in each run, and so claim in the next.
+#[test]
+fn a_season_of_motions_and_books_reads_back() {
     let fleet = fleet(&["census"]);
     let (mut book, mut must_claim) = (Book::new(&fleet), vec![true; ROVERS.into()]);
-    let (mut longest, mut fewest) = (0, usize::MAX);
     for run in 0..60 {
         let draw = |id: StationId| mix(run, id.into());
         let is_up = |&id: &StationId| draw(id) % 20 != 0;
         let entries = (0..ROVERS).filter(is_up).map(|id| {
-            let (tally, priority) = (draw(id) >> (64 - tally_bits), draw(id) >> 8 & 127);
+            let (tally, priority) = (draw(id) >> (32 + run % 30), draw(id) >> 8 & 127);
             let claim = must_claim[usize::from(id)].then_some(claim(draw(id)));
             let entry = entry(&book, tally as u32, priority as u32);
             (id, Entry { claim, ..entry })
         });
         let entries = Vec::from_iter(entries);
-        let motion = Motion::draft(&fleet, run, papers(&book, &entries), room).unwrap();
+        let motion = Motion::draft(&fleet, run, papers(&book, &entries)).unwrap();
         let bytes = motion.to_bytes(&fleet);
         assert_eq!(Motion::from_bytes(&fleet, &bytes).as_ref(), Some(&motion));
         assert_eq!(
@@ -95,68 +94,10 @@ fn season(tally_bits: u32, room: usize) -> (usize, usize) {
         for (id, must) in (0..).zip(&mut must_claim) {
             *must = !is_up(&id) || *must && motion.book.row(id).name.run != Some(run);
         }
-        let decision;
-        (book, decision) = motion.settle(&fleet);
+        book = motion.settle(&fleet).0;
         let read = Book::from_bytes(&fleet, &book.to_bytes(&fleet));
         assert_eq!(read.as_ref(), Some(&book));
-        if run > 0 {
-            longest = longest.max(bytes.len());
-            fewest = fewest.min(usize::from(ROVERS) - decision.unwrap().excluded.len());
-        }
     }
-    (longest, fewest)
-}
-
-#[test]
-fn a_motion_fits_its_room_or_an_eighth_more_at_full_width_and_loses_no_member() {
-    let room = fleet(&["census"]).class().motion_room();
-    for bits in [10, 20, 32] {
-        let [(longest, fewest), (unbounded, most)] = [room, usize::MAX].map(|it| season(bits, it));
-        println!("{bits} bits: {longest} of {room} bytes, and {unbounded} with no bound");
-        assert!(longest <= room + usize::from(bits == 32) * room / 8);
-        assert_eq!(fewest, most);
-    }
-}
-
-#[test]
-fn a_first_motion_keeps_as_much_of_each_salt_as_it_has_room_for() {
-    let fleet = fleet(&["census"]);
-    let (base, room) = (Book::new(&fleet), fleet.class().motion_room());
-    for (tally_bits, least_bits) in [(8, 16), (23, 16), (32, 7)] {
-        let first = |id: StationId| claim(mix(2, id.into()));
-        let entries = Vec::from_iter((0..ROVERS).map(|id| {
-            let draw = mix(1, id.into());
-            let mut entry = entry(&base, (draw >> (64 - tally_bits)) as u32, draw as u32 & 127);
-            entry.claim = Some(first(id));
-            (id, entry)
-        }));
-        let motion = Motion::draft(&fleet, 0, papers(&base, &entries), room).unwrap();
-        let bytes = motion.to_bytes(&fleet);
-        assert!(bytes.len() <= room + room / 8);
-        let book = Motion::from_bytes(&fleet, &bytes).unwrap().book;
-        assert!((0..ROVERS).all(|id| book.row(id).name.salt.is_of(first(id).salt)));
-        let telling_bit = 1 << (16 - least_bits);
-        assert!((0..ROVERS).all(|id| !book.row(id).name.salt.is_of(first(id).salt ^ telling_bit)));
-    }
-}
-
-#[test]
-fn a_first_motion_that_is_over_its_room_still_tells_copies_apart() {
-    let fleet = fleet(&["census"]);
-    let base = Book::new(&fleet);
-    let first = |id: StationId| claim(mix(2, id.into()));
-    let draft = |has_claims: bool, room| {
-        let entries = Vec::from_iter((0..ROVERS).map(|id| {
-            let mut entry = entry(&base, mix(1, id.into()) as u32, 0);
-            entry.claim = has_claims.then(|| first(id));
-            (id, entry)
-        }));
-        Motion::draft(&fleet, 0, papers(&base, &entries), room).unwrap()
-    };
-    let room = draft(false, usize::MAX).to_bytes(&fleet).len() * 3 / 4;
-    let book = draft(true, room).book;
-    assert!((0..ROVERS).all(|id| book.row(id).name.salt.is_of(first(id).salt)));
-    assert!((0..ROVERS).all(|id| !book.row(id).name.salt.is_of(first(id).salt ^ 1 << 9)));
 }
 
 #[test]
@@ -174,12 +115,7 @@ fn entries_that_name_a_newer_book_are_left_out_and_do_not_count() {
                 },
             )
         });
-        let motion = Motion::draft(
-            &fleet,
-            5,
-            papers(&base, &Vec::from_iter(entries)),
-            usize::MAX,
-        );
+        let motion = Motion::draft(&fleet, 5, papers(&base, &Vec::from_iter(entries)));
         motion.map(|motion| motion.settle(&fleet).1.unwrap().result["sum"].clone())
     };
     assert_eq!(draft(379), Ok(421.into()));
@@ -209,7 +145,7 @@ fn two_orders_with_one_bid_make_motions_with_different_digests() {
             bundles: &[(7, bundle)],
             ..papers(&base, &entries)
         };
-        let motion = Motion::draft(&fleet, 0, papers, usize::MAX).unwrap();
+        let motion = Motion::draft(&fleet, 0, papers).unwrap();
         assert_eq!(motion.letters.len(), 1);
         motion.digest(&fleet)
     });
@@ -252,9 +188,11 @@ fn any_entry_reads_back_within_its_bound() {
         // A first claim, or one after a single restart, always has room for its values.
         let is_usual = lags == [0; 2] && basis.is_some_and(|it| it.earlier.is_none());
         assert!(!is_usual || entry.values[..2] == values[..2]);
-        let mut bytes = vec![0; entry_room(fields).div_ceil(8)];
-        entry.write(fields, run, &mut BitWriter::new(&mut bytes));
-        assert!(entry.bits(fields, run) <= entry_room(fields));
+        let mut bytes = vec![0; entry_room(fields)];
+        let bits = &mut BitWriter::new(&mut bytes);
+        let room = bits.room();
+        entry.write(fields, run, bits);
+        assert!(room - bits.room() <= entry_room(fields));
         let read = Entry::read(fields, run, &mut BitReader::new(&bytes)).unwrap();
         // Only long lags cost an entry its values, and it then says so.
         let cramped = Entry {
@@ -310,34 +248,9 @@ fn a_book_of_an_epoch_that_went_on_by_itself_is_older_than_any_of_a_later_one() 
             Entry::of_lags(25, sent.lags(25), None, sent.values).unwrap(),
         )
     }));
-    let follows =
-        |base| Motion::draft(&fleet, 25, papers(base, &entries), usize::MAX).map(|it| it.follows);
+    let follows = |base| Motion::draft(&fleet, 25, papers(base, &entries)).map(|it| it.follows);
     assert_eq!(follows(&astray), Err(WhyNot::NeedsBook));
     assert_eq!(follows(&sound), Ok(Some(23)));
-}
-
-#[test]
-fn claims_are_granted_however_little_room_the_rest_leaves() {
-    let fleet = fleet(&["census"]);
-    let base = Book::new(&fleet);
-    let entries = Vec::from_iter((0..ROVERS).map(|id| {
-        let claim = (id % 40 == 0).then_some(Claim {
-            basis: None,
-            ..claim(mix(1, id.into()))
-        });
-        (
-            id,
-            Entry {
-                claim,
-                ..entry(&base, mix(2, id.into()) as u32, 0)
-            },
-        )
-    }));
-    let draft = |room| Motion::draft(&fleet, 2_100, papers(&base, &entries), room).unwrap();
-    let longest = draft(usize::MAX).to_bytes(&fleet).len();
-    for room in longest - 200..longest {
-        assert_eq!(draft(room).claims.len(), 20, "{room} bytes");
-    }
 }
 
 #[test]
@@ -346,42 +259,11 @@ fn a_run_whose_number_does_not_fit_a_row_has_no_motion() {
     let base = Book::new(&fleet);
     let entries = Vec::from_iter((0..ROVERS).map(|id| (id, entry(&base, 1, 0))));
     let entrants = |run: u32| {
-        let motion = Motion::draft(&fleet, run.into(), papers(&base, &entries), usize::MAX);
+        let motion = Motion::draft(&fleet, run.into(), papers(&base, &entries));
         motion.map(|it| it.entrants(&fleet))
     };
     assert_eq!(entrants(u32::MAX - 1), Ok(ROVERS.into()));
     assert_eq!(entrants(u32::MAX), Err(WhyNot::TooLong));
-}
-
-#[test]
-fn a_motion_that_fits_without_old_receipts_carries_new_orders() {
-    let (fleet, run) = (fleet(&["census", "orders"]), 9);
-    let mut base = Book::new(&fleet);
-    base.head.heading = heading(&fleet, 0, run - 1);
-    base.dispatches.extend((0..run).map(|run| Dispatch {
-        from: ROVERS - 1,
-        to: None,
-        content: [0; 8],
-        run,
-        unconfirmed: Some(0),
-    }));
-    let letter = orders::Letter {
-        id: OrderId::of_key("go"),
-        given: Default::default(),
-        last_run: None,
-        to: None,
-        text: "go".into(),
-    };
-    let bundles = [(0, Bundle::fill(&fleet, [(0, &letter)].into_iter()).unwrap())];
-    let mut entries = Vec::from_iter((0..ROVERS - 1).map(|id| (id, entry(&base, 1, 0))));
-    entries[0].1.values[orders::bid_field(&fleet).unwrap()] = bundles[0].1.bid(&fleet, run);
-    let papers = Papers {
-        bundles: &bundles,
-        ..papers(&base, &entries)
-    };
-    let draft = |room| Motion::draft(&fleet, run, papers, room).unwrap();
-    let cut = draft(draft(usize::MAX).to_bytes(&fleet).len() - 1);
-    assert_eq!((cut.book.dispatches.len(), cut.letters.len()), (1, 1));
 }
 
 #[test]
@@ -428,6 +310,6 @@ fn an_entry_with_no_room_for_its_memo_is_no_member_and_counts_toward_the_quorum(
     wide.write(fields, run, &mut BitWriter::new(&mut bytes));
     let mut entries = Vec::from_iter((0..421).map(|id| (id, entry(&base, 1, 0))));
     entries[0].1 = Entry::read(fields, run, &mut BitReader::new(&bytes)).unwrap();
-    let motion = Motion::draft(&fleet, run, papers(&base, &entries), usize::MAX).unwrap();
+    let motion = Motion::draft(&fleet, run, papers(&base, &entries)).unwrap();
     assert_eq!(motion.settle(&fleet).1.unwrap().excluded[0], 0);
 }

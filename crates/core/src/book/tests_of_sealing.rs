@@ -1,7 +1,7 @@
 use alloc::sync::Arc;
 
 use super::claim::{Basis, Claim};
-use super::orders::{Letter, bid_field};
+use super::orders::{Dispatch, Letter, bid_field};
 use super::*;
 use crate::algorithms::Values;
 use crate::wire::mix::mix;
@@ -16,6 +16,8 @@ struct Table {
     run: Run,
     /// Each rover's last commit, and its term.
     rovers: Vec<(Option<Run>, u32)>,
+    /// The longest motion.
+    most: usize,
     /// Picks every value and order.
     secret: u64,
     /// All that the desk has been given, or has made.
@@ -35,6 +37,7 @@ impl Table {
             desk: Desk::new(fleet.clone()),
             book: Book::new(&fleet),
             run: 0,
+            most: fleet.class().sealed_lengths().motion * 5 / 4,
             rovers: vec![(None, 0); rovers],
             seen: Vec::new(),
             fleet,
@@ -99,8 +102,7 @@ impl Table {
         let bundles = Vec::from_iter(bundles);
         self.seen
             .extend(rows.iter().chain(&bundles).map(|it| it.1.to_vec()));
-        let most = self.fleet.class().sealed_lengths().motion * 5 / 4;
-        let bytes = self.desk.draft(self.run, &rows, &bundles, &[], most)?;
+        let bytes = self.desk.draft(self.run, &rows, &bundles, &[], self.most)?;
         self.seen.push(bytes.clone());
         let papers = Papers {
             entries: &Vec::from_iter(own.iter().map(|(id, it)| (*id, it.0))),
@@ -108,10 +110,7 @@ impl Table {
             bundles: &Vec::from_iter(own.iter().filter_map(|(id, it)| Some((*id, it.1.clone()?)))),
             relays_down: &[],
         };
-        Ok((
-            bytes,
-            Motion::draft(&self.fleet, self.run, papers, usize::MAX)?,
-        ))
+        Ok((bytes, Motion::draft(&self.fleet, self.run, papers)?))
     }
 
     /// Plays a run that commits, and checks that it opens as the plain one. Returns its length and result.
@@ -228,4 +227,55 @@ fn a_relay_has_no_veil_and_equal_values_look_unalike() {
     let rows = [(0, 0), (0, 1), (1, 0)].map(row);
     assert!(rows[0] != rows[1] && rows[0] != rows[2] && !rows.contains(&entry.values));
     assert!((0..40).filter(|&id| table.veil.alias(id) == id).count() < 5);
+}
+
+/// The motion of all rovers, if it must be so many bytes shorter than the whole one.
+fn cut_by(table: &mut Table, bytes: usize) -> Motion {
+    table.most = usize::MAX;
+    table.most = table.draft(|_| true).unwrap().0.len() - bytes;
+    let bytes = table.draft(|_| true).unwrap().0;
+    assert!(bytes.len() <= table.most);
+    table.veil.open_motion(&bytes, &table.book).unwrap()
+}
+
+#[test]
+fn a_first_motion_keeps_as_much_of_each_salt_as_it_has_room_for() {
+    let table = &mut Table::new(800, &["census"], 0);
+    for bits in [16, 12, 7] {
+        let book = cut_by(table, 100 * (16 - bits)).book;
+        let is_of =
+            |id, flipped| (book.row(id).name.salt).is_of(mix(0, id.into()) as u16 ^ flipped);
+        assert!((0..800).all(|id| is_of(id, 0) && !is_of(id, 1 << (16 - bits))));
+    }
+}
+
+#[test]
+fn a_motion_that_lacks_room_puts_some_claims_off_and_leaves_their_rows() {
+    let table = &mut Table::new(200, &["census"], 0);
+    (0..120).for_each(|_| _ = table.play(|_| true));
+    let book = cut_by(table, 20).book;
+    let put_off = Vec::from_iter((0..200).filter(|&id| book.row(id).name.run != book.run()));
+    assert!((1..200).contains(&put_off.len()));
+    assert!(
+        put_off
+            .iter()
+            .all(|&id| book.row(id).values[..2] == table.book.row(id).values[..2])
+    );
+}
+
+#[test]
+fn old_receipts_hold_new_orders_up_for_one_run() {
+    let table = &mut Table::new(40, &["census", "orders"], 0);
+    (0..2).for_each(|_| _ = table.play(|id| id != 39));
+    table.book.dispatches.extend((0..60).map(|nth| Dispatch {
+        from: 39,
+        to: None,
+        content: [nth; 8],
+        run: 0,
+        unconfirmed: Some(0),
+    }));
+    table.desk.take_book(&table.veil.seal_book(&table.book));
+    let [whole, cut] = [0, 10].map(|bytes| cut_by(table, bytes));
+    assert!(whole.book.dispatches.len() > 60 && whole.letters.len() == 2);
+    assert_eq!((cut.book.dispatches.len(), cut.letters.len()), (2, 0));
 }

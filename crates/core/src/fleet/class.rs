@@ -3,7 +3,7 @@ use core::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::cells::{Layout, Shape};
-use super::lengths::room::{entry_room, motion_room};
+use super::lengths::room::entry_room;
 use super::lengths::sealed::TERM_BITS;
 use crate::algorithms::sealed_widths;
 use crate::{Algorithm, Census, Role};
@@ -187,12 +187,6 @@ impl Class {
                 .input_bits
                 .max((bits as usize).saturating_sub(TERM_BITS));
         }
-    }
-
-    /// The bytes that its motions need. Only a fleet with most of its values at their full width,
-    /// and many rovers long absent, can need more.
-    pub(crate) fn motion_room(&self) -> usize {
-        motion_room(self.rovers(), self.input_bits, self.order_bytes) + self.state_bytes
     }
 
     /// The rovers, whether or not they are retired.

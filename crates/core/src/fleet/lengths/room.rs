@@ -1,4 +1,4 @@
-//! The room that a run gives an entry, a bundle of orders and a motion.
+//! The room that a run gives an entry and a bundle of orders.
 
 use crate::wire::bits::number_len;
 use crate::{Field, FieldKind};
@@ -23,12 +23,6 @@ pub(crate) const MAX_SENDERS: usize = 4;
 /// The most bytes that an order has beyond its text.
 const MAX_OVERHEAD: usize = 25;
 
-/// The bits that a run allows for each row beyond its input: its runs, and its share of claims.
-const ROW_OVERHEAD_BITS: usize = 4;
-
-/// The bytes that a run allows for a motion's head, its columns' codes, and a few wide memos.
-pub(super) const HEAD_LEN: usize = 96;
-
 /// The longest result that is passed on. With the number of runs held, it bounds a station's memory.
 pub(crate) const MAX_RESULT_LEN: usize = 16 * 1024;
 
@@ -48,13 +42,4 @@ pub(crate) fn entry_room(fields: &[Field]) -> usize {
 pub(crate) fn bundle_room(order_bytes: usize) -> usize {
     let room = order_bytes + ORDER_OVERHEAD;
     1 + room + room / ORDER_OVERHEAD * (MAX_OVERHEAD - ORDER_OVERHEAD)
-}
-
-/// The bytes that a motion needs beside the algorithms' state.
-pub(crate) fn motion_room(rovers: usize, input_bits: usize, order_bytes: usize) -> usize {
-    let orders = match order_bytes {
-        0 => 0,
-        bytes => bundle_room(bytes),
-    };
-    HEAD_LEN + (rovers * (input_bits + ROW_OVERHEAD_BITS)).div_ceil(8) + orders
 }

@@ -1,6 +1,6 @@
 //! The room that a run on a fence gives to what rovers seal.
 
-use super::room::{HEAD_LEN, MAX_SENDERS, bundle_room};
+use super::room::{MAX_SENDERS, bundle_room};
 use crate::algorithms::BID_BITS;
 use crate::{Class, MAX_FIELDS, TAG_LEN};
 
@@ -15,6 +15,9 @@ const LEAST_VALUES_LEN: usize = 3;
 
 /// What a motion needs for each row's runs and salt, and its share of claims, if rovers often restart.
 const OPEN_ROW_BITS: usize = 12;
+
+/// What a motion needs for its head and its columns' codes.
+const HEAD_LEN: usize = 96;
 
 /// The room in a state for its run, the census's seat and the lengths of the others.
 pub(crate) const STATE_HEAD_LEN: usize = 32;

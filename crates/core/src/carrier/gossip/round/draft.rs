@@ -134,7 +134,7 @@ impl Round {
             bundles,
             relays_down: &[],
         };
-        let motion = Motion::draft(&self.fleet, self.run, papers, usize::MAX);
+        let motion = Motion::draft(&self.fleet, self.run, papers);
         motion.ok().map(|motion| self.named(motion))
     }
 
