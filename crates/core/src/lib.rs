@@ -41,8 +41,11 @@ pub use carrier::fenced;
 pub use carrier::report::{RunReport, Stall};
 pub use chain::quorum_of;
 pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
-pub use crypto::keys::{Keys, MAX_RUN_JUMP, erase_stack, erasing_stack, insecure_secret};
+pub use crypto::keys::{
+    Keys, MAX_RUN_JUMP, erase_stack, erasing_stack, insecure_secret, operator_secret,
+};
 pub use crypto::seal::Seal;
+pub use crypto::secrets::{Readers, Secrets};
 pub use crypto::square::Square;
 pub use fleet::calendar::Calendar;
 pub use fleet::class::{Class, FenceShape, RadioRate, ScheduleKind};

@@ -72,6 +72,14 @@ impl Keys {
         }
     }
 
+    /// The same for an epoch that is announced. Its squares keep the keys that the `operator`'s secret gave them.
+    pub fn under(mut self, operator: &[u8; 32]) -> Self {
+        if let Lasting::Rover { map, .. } = &mut self.lasting {
+            *map = map_key(operator);
+        }
+        self
+    }
+
     /// All of them that station `id` of `fleet` may hold.
     pub fn of_station(&self, fleet: &Fleet, id: StationId) -> Self {
         match (fleet.fence(), fleet.index_of(id)) {
@@ -101,7 +109,7 @@ impl Keys {
     }
 
     /// The bytes in which an announcement carries them, and the secret of a ground with apertures.
-    pub fn to_message(&self, ground: Option<&[u8; 32]>) -> Zeroizing<Vec<u8>> {
+    pub(super) fn to_message(&self, ground: Option<&[u8; 32]>) -> Zeroizing<Vec<u8>> {
         // A buffer that grew would leave a copy behind.
         let mut bytes = Zeroizing::new(vec![0; MOST_MESSAGE_LEN]);
         let all = (self.run, &self.schedule, &self.seal, ground, &self.lasting);
@@ -111,7 +119,7 @@ impl Keys {
     }
 
     /// The reverse. A message for a fleet with no fence ends early.
-    pub fn from_message(bytes: &[u8]) -> Option<(Self, Option<[u8; 32]>)> {
+    pub(super) fn from_message(bytes: &[u8]) -> Option<(Self, Option<[u8; 32]>)> {
         let ((run, schedule, seal, ground), rest) = postcard::take_from_bytes(bytes).ok()?;
         let lasting = match rest {
             [] => Lasting::None,
@@ -186,6 +194,22 @@ impl Keys {
             Lasting::None => None,
             Lasting::Rover { map, .. } => Some(map.derive(square.name().as_flattened())),
             Lasting::Relay(held) => Some(Key::clone(&held.iter().find(|it| it.0 == square)?.1)),
+        }
+    }
+
+    /// Those of a relay.
+    pub(super) fn squares(&self) -> &[(Square, Box<Key>)] {
+        match &self.lasting {
+            Lasting::Relay(held) => held,
+            _ => &[],
+        }
+    }
+
+    pub(super) fn add_square(&mut self, square: Square, key: &Key) {
+        if let Lasting::Relay(held) = &mut self.lasting
+            && held.iter().all(|it| it.0 != square)
+        {
+            held.push((square, Box::new(key.clone())));
         }
     }
 

@@ -6,4 +6,5 @@ pub(crate) mod golden;
 pub(crate) mod keys;
 pub(crate) mod rows;
 pub(crate) mod seal;
+pub(crate) mod secrets;
 pub(crate) mod square;

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use quiet_mesh_core::chain::{Electorate, Tenure};
 use quiet_mesh_core::{
-    Broadcast, Class, Field, KeyTree, Keys, Leaf, MAX_ANNOUNCEMENT_LEN, PathKeys, Role, Run,
+    Class, Field, KeyTree, Keys, Leaf, MAX_ANNOUNCEMENT_LEN, PathKeys, Role, Run, Secrets,
 };
 use quiet_mesh_upgrade::convert_announcement;
 use serde::{Deserialize, Serialize};
@@ -34,7 +34,7 @@ pub(super) struct Announcement {
     pub key_id: String,
     terrain_id: [u8; 8],
     terrain_patch: Option<TerrainPatch>,
-    secrets: Broadcast,
+    secrets: Secrets,
 }
 
 /// A roster as it travels. The rest of the [`Announcement`] follows it.
@@ -56,13 +56,6 @@ struct PackedRoster {
     stations: Vec<((Role, Tenure), usize)>,
 }
 
-/// The encrypted part of an announcement.
-pub(super) struct EpochSecrets {
-    pub keys: Keys,
-    /// On apertures.
-    pub ground_secret: Option<[u8; 32]>,
-}
-
 impl OperatorKey {
     /// What the station at `leaf` is given during `epoch`.
     pub fn recipient(&self, leaf: Leaf, epoch: u32) -> Recipient {
@@ -73,22 +66,20 @@ impl OperatorKey {
         }
     }
 
-    /// The signed announcement of `roster`'s epoch, with its `secrets`.
+    /// The signed announcement of `roster`'s epoch, with a rover's `keys`.
     pub fn announce(
         &self,
         roster: &Roster,
         terrain: &Terrain,
         key_id: &str,
-        secrets: &EpochSecrets,
+        (keys, ground_secret): (&Keys, Option<&[u8; 32]>),
     ) -> Result<Vec<u8>> {
-        let revoked = roster.revoked_leaves();
-        let active = roster.ids().filter(|&id| roster.role(id) != Role::Retired);
-        let readers: Vec<_> = active.map(|id| roster.leaf(id)).collect();
-        let secrets = (self.tree()).encrypt(
+        let secrets = Secrets::new(
+            &self.tree(),
             roster.epoch,
-            &readers,
-            &revoked,
-            &secrets.keys.to_message(secrets.ground_secret.as_ref()),
+            &roster.readers(),
+            keys,
+            ground_secret,
         );
         let patch = roster.moved.as_ref().map(|moved| terrain.patch(moved));
         let content = (
@@ -135,8 +126,11 @@ impl Recipient {
                 (PackedRoster::unpack(roster), cargo)
             }
             _ => {
-                let (roster, cargo) = convert_announcement(signed)?;
-                (Roster::deserialize(roster)?, cargo)
+                let (roster, (key_id, id, patch, keys)) = convert_announcement(signed)?;
+                (
+                    Roster::deserialize(roster)?,
+                    (key_id, id, patch, keys.into()),
+                )
             }
         };
         Ok(Announcement {
@@ -153,16 +147,16 @@ impl Recipient {
         self.path.epoch() <= announcement.roster.epoch
     }
 
-    /// The announced secrets, unless this station is shut out. It can never open them again.
-    pub fn open(&mut self, announcement: &Announcement) -> Option<EpochSecrets> {
+    /// The announced keys and ground secret, unless this station is shut out. It can never open them again.
+    pub fn open(
+        &mut self,
+        announcement: &Announcement,
+        earlier: &[Keys],
+    ) -> Option<(Keys, Option<[u8; 32]>)> {
         self.path.advance_to(announcement.roster.epoch);
-        let bytes = self.path.decrypt(&announcement.secrets);
+        let secrets = announcement.secrets.open(&self.path, earlier);
         self.path.advance_to(announcement.roster.epoch + 1);
-        let (keys, ground_secret) = Keys::from_message(&bytes?)?;
-        Some(EpochSecrets {
-            keys,
-            ground_secret,
-        })
+        secrets
     }
 }
 
@@ -238,15 +232,11 @@ mod tests {
         let roles = [Role::Rover, Role::Retired, Role::Rover, Role::Relay];
         let mut roster = Roster::new(Class::new(4, 3, 1, 2), &roles, vec!["census".into()]);
         (roster.epoch, roster.first_run, roster.class.input_bits) = (5, 6, 7);
-        let secrets = EpochSecrets {
-            keys: Keys::new(&[1; 32], 5).unfenced(),
-            ground_secret: Some([2; 32]),
-        };
         let bytes = OperatorKey([3; 32].into()).announce(
             &roster,
             &Terrain::of(&roster, None),
             "id",
-            &secrets,
+            (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
         assert_eq!((LAYOUT, &digest[..16]), (5, "27a9b9687cdd51de"));

@@ -113,15 +113,20 @@ pub(super) fn install_marked(
         &roster,
         &last.card.roster,
     )?;
-    let secrets = erasing_stack(|| recipient.open(&announced));
-    let secrets = secrets.ok_or_else(|| shut_out(&roster, "it is retired or replaced".into()))?;
+    let kin = epochs
+        .all()
+        .filter(|it| it.card.roster.lineage == roster.lineage);
+    let earlier = Vec::from_iter(kin.filter_map(|it| Some(it.open_keys().ok()?.1)));
+    let secrets = erasing_stack(|| recipient.open(&announced, &earlier));
+    let (keys, ground_secret) =
+        secrets.ok_or_else(|| shut_out(&roster, "it is retired or replaced".into()))?;
     let known = |it: &Identity| Terrain::of(&it.card.roster, it.site.as_ref());
     let terrain = epochs.all().find_map(|it| announced.terrain(&known(it)));
     let missed = "it has missed the epoch that changed the ground or the fence: `rekey` it with that one first";
     let terrain = terrain.ok_or_else(|| shut_out(&roster, missed.into()))?;
     (roster.origin, roster.fence) = (terrain.origin, terrain.fence);
     (roster.fleet(catalog)).map_err(|error| shut_out(&roster, format!("{error:#}")))?;
-    let site = terrain.site.zip(secrets.ground_secret);
+    let site = terrain.site.zip(ground_secret);
     let site = site.map(|(site, secret)| Site { secret, ..site });
     let (places, recipient) = (
         identity::place_files(&roster, site.as_ref())?,
@@ -136,7 +141,14 @@ pub(super) fn install_marked(
         ..last.card.clone()
     };
     let write = |path: &Path| {
-        erasing_stack(|| identity::write(path, &card, &extras, &secrets.keys))?;
+        erasing_stack(|| {
+            identity::write(
+                path,
+                &card,
+                &extras,
+                &card.roster.keys_of(card.station, &keys),
+            )
+        })?;
         mark.map_or(Ok(()), |it| {
             create_private_file(&path.join(it), &[]).map(drop)
         })

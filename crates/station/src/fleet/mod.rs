@@ -13,6 +13,7 @@ mod operator;
 mod outlook;
 mod provision;
 mod roster;
+mod shares;
 mod succession;
 mod terrain;
 mod timeliness;

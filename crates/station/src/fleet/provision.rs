@@ -5,11 +5,13 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{Keys, LEAVES, Role, ScheduleKind, Site, StationId, insecure_secret};
+use quiet_mesh_core::{
+    Keys, LEAVES, Role, ScheduleKind, Site, StationId, insecure_secret, operator_secret,
+};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
-use super::announcement::{EpochSecrets, OperatorKey};
+use super::announcement::OperatorKey;
 use super::history::{Gap, History};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
@@ -92,6 +94,7 @@ pub fn announce(
     );
     let mut draft = Draft::new(roster, site, secret)?;
     draft.operator = last.key()?;
+    draft.keys = draft.keys.under(&draft.operator.0);
     let site = site.filter(|_| roster.class.schedule == ScheduleKind::Apertures);
     let terrain = Terrain::of(roster, site);
     let last_terrain = Terrain::of(&last.roster, last.site()?.as_ref());
@@ -118,12 +121,9 @@ pub fn announce(
     let leaves: Option<_> = roster.ids().map(leaf).collect();
     draft.roster.leaves = leaves.context("the key tree is full: carry this epoch by hand")?;
     draft.roster.lineage.clone_from(&last.lineage);
-    let secrets = EpochSecrets {
-        keys: draft.keys.clone(),
-        ground_secret: site.map(|site| site.secret),
-    };
+    let secrets = (&draft.keys, site.map(|site| &site.secret));
     let announcement =
-        (draft.operator).announce(&draft.roster, &terrain, &draft.key_id, &secrets)?;
+        (draft.operator).announce(&draft.roster, &terrain, &draft.key_id, secrets)?;
     draft.shared.insert(ANNOUNCEMENT, announcement);
     let new: Vec<_> = roster.ids().filter(is_new).collect();
     draft.write(out, Some(folder), new.clone()).map(|()| new)
@@ -141,16 +141,20 @@ impl Draft {
             Secret::Random => random_secret()?,
             Secret::Insecure { seed } => Zeroizing::new(insecure_secret(seed)),
         };
-        let operator = blake3::derive_key("quiet-mesh operator key", &*secret);
-        let operator = OperatorKey(Zeroizing::new(operator));
+        let operator = OperatorKey(Zeroizing::new(operator_secret(&secret)));
         let key_id = identity::id_of(&secret);
         let mut roster = roster.clone();
         roster.fleet_id.get_or_insert_with(|| key_id.clone());
         (roster.format, roster.lineage) = (FORMAT, Some(key_id.clone()));
         (roster.leaves, roster.leaves_given, roster.moved) = Default::default();
+        // A station follows the clock from the deadline before its first run, to take inputs.
+        let keys = Keys::new(&secret, roster.first_run.saturating_sub(1));
         Ok(Draft {
-            // A station follows the clock from the deadline before its first run, to take inputs.
-            keys: Keys::new(&secret, roster.first_run.saturating_sub(1)),
+            keys: if roster.fence.is_some() {
+                keys
+            } else {
+                keys.unfenced()
+            },
             is_seeded: source != Secret::Random,
             roster,
             operator,
@@ -231,7 +235,12 @@ impl Draft {
         let recipient = secret_bytes(&recipient);
         let files = (self.shared.iter()).map(|(name, content)| (*name, &content[..]));
         let files = files.chain([(RECIPIENT, &recipient[..])]).collect();
-        identity::write(&folder.epoch(roster.epoch), &card, &files, &self.keys)?;
+        identity::write(
+            &folder.epoch(roster.epoch),
+            &card,
+            &files,
+            &roster.keys_of(id, &self.keys),
+        )?;
         if roster.epoch == 0 {
             let mark = if self.is_seeded { SEEDED } else { "" };
             create_private_file(&folder.never_started(), mark.as_bytes())?;

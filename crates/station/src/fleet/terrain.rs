@@ -45,7 +45,11 @@ impl Terrain {
     pub fn moved_since(&self, earlier: &Terrain) -> impl Iterator<Item = StationId> {
         let (is, was) = (self.relays(), earlier.relays());
         let ids: BTreeSet<_> = is.keys().chain(was.keys()).copied().collect();
-        ids.into_iter().filter(move |id| is.get(id) != was.get(id))
+        // The reach is the width of a square, so with another every relay needs new keys.
+        let [reach_m, earlier_m] =
+            [self, earlier].map(|it| Some(it.fence.as_ref()?.design.reach_m));
+        ids.into_iter()
+            .filter(move |id| reach_m != earlier_m || is.get(id) != was.get(id))
     }
 
     /// What turns any terrain into this one, if their relays differ only in the `moved`.
