@@ -49,7 +49,7 @@ pub struct Design {
     pub deaf_k: u8,
 }
 
-/// Listeners muffle, so that covers go 17% past them and an ordinary post finds no hole. Hiding is
+/// Listeners muffle, so that covers go 19% past them and an ordinary post finds no hole. Hiding is
 /// exact with any two stations gone, and with none gone for posts that hear 10% less far. A deafer
 /// one finds a hole, where it learns nothing alone until the listener and both its callers are gone.
 /// `journal/thin-fence-muffled-listeners.md` has what each field costs in stations.
@@ -57,7 +57,7 @@ impl Default for Design {
     fn default() -> Design {
         Design {
             muffle: 11,
-            backoff: 2,
+            backoff: 1,
             deaf_db: 1.5,
             deaf_k: 0,
             ..Design::reference(2)

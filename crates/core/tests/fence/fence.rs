@@ -112,7 +112,7 @@ fn the_default_leaves_no_hole_and_a_cell_with_a_hole_needs_callers() {
     let opening = open(Design::default()).unwrap();
     assert_eq!((opening.hole_m, opening.callers().len()), (0.0, 2));
     assert!(opening.invitation_m > 200.0);
-    for (step_db, steps) in [(0.25, (11, 2)), (0.5, (6, 1)), (1.0, (4, 1))] {
+    for (step_db, steps) in [(0.25, (11, 1)), (0.5, (6, 1)), (1.0, (4, 1))] {
         let design = Design::default().with_steps_of(step_db);
         assert_eq!((design.muffle, design.backoff), steps);
         assert_eq!(open(design).unwrap().hole_m, 0.0);

@@ -17,6 +17,7 @@
 
 mod bridges;
 pub(crate) mod colours;
+mod exposure;
 mod forecast;
 mod kit;
 mod odds;
@@ -31,6 +32,7 @@ use anyhow::{Result, ensure};
 use quiet_mesh_core::fence::{Design, Fence, Station};
 use quiet_mesh_core::{MAX_STATIONS, Place};
 
+pub use self::exposure::Exposure;
 pub use self::kit::{Kit, Part, Region, walk_m};
 use self::search::Search;
 pub use self::terrain::Terrain;
@@ -58,7 +60,8 @@ impl Default for Aim {
         Aim {
             colours: 12..=32,
             down_share: 0.05,
-            served_share: 0.99,
+            // So that 99% are counted although frames are lost.
+            served_share: 0.991,
             disasters: vec![Disaster::Flood(1_500.0), Disaster::Rockfall(1_000.0)],
         }
     }
@@ -85,12 +88,14 @@ impl Terrain {
         let listeners = search.listeners();
         let mut colours = *aim.colours.start();
         let mut best = search.drafted(&listeners, colours);
-        while best.is_hopeless() && colours < *aim.colours.end() {
+        let mut least = best.judged_loss();
+        while best.is_hopeless(least) && colours < *aim.colours.end() {
             colours = (colours + colours.div_ceil(4)).min(*aim.colours.end());
             let wider = search.drafted(&listeners, colours);
             // Where a keep-out area is at fault, more colours are no cure.
-            if wider.lost_share() < 0.75 * best.lost_share() {
-                best = wider;
+            let lost = wider.judged_loss();
+            if lost < 0.75 * least {
+                (best, least) = (wider, lost);
             }
         }
         best.refine();

@@ -190,7 +190,9 @@ impl Odds {
         if !bears_a_hole {
             shut = about_listener(0.4 * self.range_m).max(about_listener(self.range_m));
         }
-        for (cover, chance) in covers.iter().zip(calls).take(standby) {
+        // Covers that go past the listener leave none, and then any call will do.
+        let reaching = standby * usize::from(self.over * threat.hearing < 1.0);
+        for (cover, chance) in covers.iter().zip(calls).take(reaching) {
             let (away_m, error_m) = (cover.away_m, self.error_m);
             let least_m =
                 (away_m + USUAL_HOLE * self.range_m + error_m) * self.step.sqrt() / threat.hearing;

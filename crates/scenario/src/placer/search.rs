@@ -37,6 +37,9 @@ const HEAT: f64 = 0.2;
 const PARTING: f64 = 25.0;
 /// A verdict is good to about 2% of the loss, so the rule must find this share of what is allowed.
 const MARGIN: f64 = 0.96;
+/// In squares of a rover's range. On a smaller floor one cell may hold a quorum, and a few more
+/// stations cut the loss to a third.
+const SMALL_FLOOR: f64 = 16.0;
 
 #[derive(Clone)]
 pub(super) struct Search<'a> {
@@ -49,6 +52,8 @@ pub(super) struct Search<'a> {
     standing: &'a [Station],
     spots: Vec<Spot>,
     samples: Vec<Rc<[Sample]>>,
+    /// The share of the floor that the rule may find to be lost.
+    allowed_share: f64,
     /// The floor that the forecast may expect to be lost.
     allowed_m2: f64,
     rng: StdRng,
@@ -66,6 +71,8 @@ impl<'a> Search<'a> {
         let spot = |it: &Station| Spot::new(coord(it.place()), it.colour.map(usize::from));
         let spots = Vec::from_iter(standing.iter().map(spot));
         let colours = spots.iter().filter_map(|it| it.colour).max().unwrap_or(0) + 1;
+        let size = servable.floor.area_m2() / design.range_m.powi(2) / SMALL_FLOOR;
+        let allowed_share = (1.0 - aim.served_share) * size.clamp(1.0 / 3.0, 1.0);
         Search {
             terrain,
             aim,
@@ -78,7 +85,8 @@ impl<'a> Search<'a> {
             standing,
             spots,
             samples: (0..SAMPLE_SETS).map(samples).collect(),
-            allowed_m2: (1.0 - aim.served_share) * servable.floor.area_m2(),
+            allowed_share,
+            allowed_m2: allowed_share * servable.floor.area_m2(),
             servable,
             rng: StdRng::seed_from_u64(0),
         }
@@ -170,7 +178,7 @@ impl<'a> Search<'a> {
     }
 
     /// The share of the floor that the forecast expects to be lost.
-    pub(super) fn lost_share(&self) -> f64 {
+    fn lost_share(&self) -> f64 {
         let of = |samples: &Rc<[Sample]>| {
             Forecast::new(self.setting, self.spots.clone(), samples.clone())
         };
@@ -178,9 +186,14 @@ impl<'a> Search<'a> {
         lost_m2 / SAMPLE_SETS as f64 / self.servable.floor.area_m2()
     }
 
-    /// Whether a draft loses more than refining can win back.
-    pub(super) fn is_hopeless(&self) -> bool {
-        self.lost_share() > 1.5 * (1.0 - self.aim.served_share)
+    /// The same by the rule. It alone knows that cells of one colour take each other's callers.
+    pub(super) fn judged_loss(&self) -> f64 {
+        1.0 - self.judge(&self.servable, &self.fence(), 2).served_share
+    }
+
+    /// Whether a draft that loses this share loses more than refining can win back.
+    pub(super) fn is_hopeless(&self, lost_share: f64) -> bool {
+        lost_share > 1.5 * (1.0 - self.aim.served_share)
     }
 
     pub(super) fn refine(&mut self) {
@@ -197,7 +210,7 @@ impl<'a> Search<'a> {
             let has_gaps = self.close_gaps();
             let fence = self.fence();
             let verdict = self.judge(&self.servable, &fence, 20);
-            let spent = (1.0 - verdict.served_share) / (1.0 - self.aim.served_share);
+            let spent = (1.0 - verdict.served_share) / self.allowed_share;
             let is_met = spent <= MARGIN && !has_gaps;
             if let Some((true, met, _)) = &kept {
                 if is_met && fence.stations.len() < met.stations.len() {
@@ -206,7 +219,7 @@ impl<'a> Search<'a> {
                 break;
             }
             kept = Some((is_met, fence, verdict));
-            let is_hopeless = self.is_hopeless();
+            let is_hopeless = self.is_hopeless(self.lost_share());
             if is_met && spent > MARGIN - 0.04 || attempt > 1 && is_hopeless {
                 break;
             }
@@ -277,8 +290,7 @@ impl<'a> Search<'a> {
     /// Allows the forecast what the rule would find to be `margin` of the aim's loss.
     fn calibrate(&mut self, verdict: Verdict, margin: f64) {
         let bias = (self.lost_share() / (1.0 - verdict.served_share).max(1e-9)).clamp(0.5, 2.0);
-        self.allowed_m2 =
-            margin * bias * (1.0 - self.aim.served_share) * self.servable.floor.area_m2();
+        self.allowed_m2 = margin * bias * self.allowed_share * self.servable.floor.area_m2();
     }
 
     /// Makes it worth a station that the rule's gaps are served, and nudges the stations about

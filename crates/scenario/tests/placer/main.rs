@@ -82,6 +82,33 @@ fn a_winding_floor_is_served_by_seven_stations_a_kilometre_and_its_ends() {
     assert!(terrain.try_fence(&unguarded, &FIVE_DOWN).served_share < 0.9);
 }
 
+/// Three stations that must all fail give 1.9, as a relay and its two spares did.
+#[test]
+fn lost_power_seldom_bares_a_post_on_a_narrow_floor_a_wide_one_or_a_basin() {
+    let area = |corner| Terrain::new(None, &[rectangle([0.0; 2], corner)], &[]);
+    for terrain in [area([2_500.0, 300.0]), area([800.0; 2])] {
+        let exposure = terrain.exposure(&lay(&terrain).fence, 1.0);
+        assert!(
+            exposure.bared < 0.1 && exposure.alone < 0.002,
+            "{exposure:?}"
+        );
+    }
+    assert!(winding().exposure(&WINDING.fence, 1.0).bared < 0.1);
+}
+
+#[test]
+fn a_single_deaf_post_hears_rovers_alone_only_once_callers_are_gone_too() {
+    let mut fence = WINDING.fence.clone();
+    let [deaf, deafer] = [0.9, 0.8].map(|it| winding().exposure(&fence, it));
+    // A cell in which the listener's death is enough would add 15.
+    assert!(
+        deaf.alone < 0.2 && deafer.alone < 15.0,
+        "{deaf:?}, {deafer:?}"
+    );
+    fence.design.callers = 0;
+    assert!(winding().exposure(&fence, 0.8).alone > 300.0, "the control");
+}
+
 #[test]
 fn the_floor_that_is_named_as_unserved_is_the_floor_that_trials_miss() {
     let terrain = Terrain::new(Some(&ground(&[&[[0.0, 0.0], [2_000.0, 0.0]]])), &[], &[]);
