@@ -38,7 +38,9 @@ pub enum Thrower {
 pub struct KeyedDice<'a> {
     draws: &'a Draws,
     counter: u128,
-    unused: Option<u64>,
+    /// A round takes about eight words, and a call of the cipher costs more than its blocks.
+    bits: [[u8; 16]; 4],
+    used: usize,
 }
 
 impl<'a> KeyedDice<'a> {
@@ -52,18 +54,20 @@ impl<'a> KeyedDice<'a> {
         KeyedDice {
             draws,
             counter: u128::from(salt) << 64 | u128::from(slot) << 32 | thrower << 15,
-            unused: None,
+            bits: Default::default(),
+            used: 0,
         }
     }
 
     fn word(&mut self) -> u64 {
-        self.unused.take().unwrap_or_else(|| {
-            let mut bits = [self.counter.to_le_bytes()];
-            self.draws.resolve(&mut bits);
-            let bits = u128::from_le_bytes(bits[0]);
-            (self.counter, self.unused) = (self.counter + 1, Some((bits >> 64) as u64));
-            bits as u64
-        })
+        let nth = self.used % 8;
+        if nth == 0 {
+            let first = self.counter + self.used as u128 / 2;
+            self.bits = core::array::from_fn(|it| (first + it as u128).to_le_bytes());
+            self.draws.resolve(&mut self.bits);
+        }
+        self.used += 1;
+        u64::from_le_bytes(self.bits.as_flattened().as_chunks().0[nth])
     }
 }
 
