@@ -276,13 +276,13 @@ fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
     scenario.keep_out = vec![vec![
         at(1e3, 130.0),
         at(2e3, 130.0),
-        at(2e3, 900.0),
-        at(1e3, 900.0),
+        at(2e3, 1500.0),
+        at(1e3, 1500.0),
     ]];
     let is_inside = |it: &Station| {
         it.is_in_fence()
             && (1e3..2e3).contains(&it.place.x_m)
-            && (130.0..900.0).contains(&it.place.y_m)
+            && (130.0..1500.0).contains(&it.place.y_m)
     };
     assert!(scenario.stations.iter().any(is_inside));
     scenario.extend_fence().unwrap();

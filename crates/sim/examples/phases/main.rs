@@ -32,6 +32,9 @@ struct Options {
     /// The deviation of the logarithm of each path's range.
     #[arg(long, default_value_t = 0.0)]
     shadowing: f64,
+    /// How that varies: pairs, smooth or places.
+    #[arg(long, default_value = "pairs")]
+    shadows: String,
     #[arg(long, default_value = "reference")]
     radio: String,
     /// The rovers on each spot. They drive to new spots before every run.
@@ -49,9 +52,15 @@ struct Options {
     /// The relay nearest the centre fails in every run, at any moment.
     #[arg(long)]
     root: bool,
-    /// A rockfall takes all relays within half as many metres of one, in each run.
+    /// A rockfall takes all stations within half as many metres of a listener, in each run.
     #[arg(long, default_value_t = 0.0)]
     rockfall: f64,
+    /// So does a flood, but it spares the guards.
+    #[arg(long, default_value_t = 0.0)]
+    flood: f64,
+    /// A further share of the relays is down.
+    #[arg(long, default_value_t = 0.0)]
+    bad_batch: f64,
     /// The share of frames lost on each link.
     #[arg(long, default_value_t = 0.0)]
     loss: f64,
@@ -101,6 +110,7 @@ fn scenario(options: &Options, seed: u64) -> Result<Scenario> {
         .radio;
     (scenario.relays.relay_range_m, scenario.relays.colours) = (options.reach, options.colours);
     (scenario.impairments.shadowing, scenario.ground_seed) = (options.shadowing, seed);
+    scenario.impairments.shadows = serde_json::from_value(options.shadows.clone().into())?;
     scenario.lay_fence()?;
     Ok(scenario)
 }

@@ -64,7 +64,7 @@ pub fn play(
     let mut play_run = |run| {
         let mesh = mesh(scenario, options, rng);
         *sim.medium() = Medium::new(mesh.clone(), rng.random());
-        let (mut sample, failures) = (Sample::default(), failures(&sim, options, rng));
+        let (mut sample, failures) = (Sample::default(), failures(&sim, &mesh, options, rng));
         let is_up = |&id: &StationId| {
             failures.iter().all(|it| it.0 != id)
                 && sim.node(id).is_some_and(|it| !it.status().recovering)
@@ -166,7 +166,7 @@ fn mesh(scenario: &Scenario, options: &Options, rng: &mut StdRng) -> Mesh {
 }
 
 /// Who fails in the next run, and when.
-fn failures(sim: &Sim, options: &Options, rng: &mut StdRng) -> Vec<(StationId, u64)> {
+fn failures(sim: &Sim, mesh: &Mesh, options: &Options, rng: &mut StdRng) -> Vec<(StationId, u64)> {
     let (fleet, timing) = (sim.fleet(), sim.fleet().timing());
     let layout = fleet.fence().expect("the scenario has a fence");
     let (relays, deadline_ns) = (&layout.fence().stations, timing.ns_at(timing.slots_per_run));
@@ -191,10 +191,17 @@ fn failures(sim: &Sim, options: &Options, rng: &mut StdRng) -> Vec<(StationId, u
             rng.random_range(0..deadline_ns),
         ));
     }
-    let rock: Place = relays.choose(rng).expect("a fence has relays").place();
-    let buried = relays
-        .iter()
-        .filter(|it| it.place().distance(rock) < options.rockfall / 2.0);
-    failures.extend(buried.map(|it| (it.id, 0)));
+    let listeners = Vec::from_iter(relays.iter().filter(|it| it.colour.is_some()));
+    let middle: Place = listeners.choose(rng).expect("a fence has some").place();
+    for (id, place) in (0..).zip(&mesh.stations) {
+        let (across_m, index) = (2.0 * place.distance(middle), fleet.index_of(id));
+        let is_guard = index.is_some_and(|it| layout.colour(it).is_none());
+        if across_m < options.rockfall
+            || across_m < options.flood && !is_guard
+            || index.is_some() && rng.random_bool(options.bad_batch)
+        {
+            failures.push((id, 0));
+        }
+    }
     failures
 }

@@ -13,7 +13,7 @@ use super::spread::Spread;
 use super::{Clerk, Gather, Lock, Offer, Sign, Text};
 use crate::Run;
 use crate::fence::{Gauges, Index, Step};
-use crate::schedule::cells::widths::{DISTANCE, INDEX, MARK, ROWS_HEAD, STEP, VERDICT, WORD};
+use crate::schedule::cells::widths::{self, DISTANCE, INDEX, MARK, ROWS_HEAD, STEP, VERDICT, WORD};
 use crate::schedule::cells::{
     Act, Block, CellDraws, DEPUTIES, Duty, Layout, Order, Stage, Timetable,
 };
@@ -220,7 +220,12 @@ impl Relay {
                     .for_each(|it| bits.put(it.into(), VERDICT));
                 self.naming.iter().for_each(|it| it.write(bits));
             }
-            Stage::Naming => self.naming.as_ref()?.write(bits),
+            Stage::Naming => {
+                self.naming.as_ref()?.write(bits);
+                let (most, width) = widths::down(self.layout.shape().stations);
+                let down = self.duty.roll_call().down().into_iter().take(most);
+                down.for_each(|it| bits.put(u64::from(it) + 1, width));
+            }
             Stage::Orders => {
                 bits.put(self.salt, WORD);
                 for caller in self.duty.opening()?.callers() {
@@ -329,7 +334,12 @@ impl Relay {
                 (self.duty.roll_call_mut()).hear_verdict(from?, heard, &mut self.gauges);
                 self.hear_naming(from?, bits)?;
             }
-            Stage::Naming => self.hear_naming(from?, bits)?,
+            Stage::Naming => {
+                self.hear_naming(from?, bits)?;
+                let (most, width) = widths::down(shape.stations);
+                let down = (0..most).map_while(|_| bits.take(width).checked_sub(1));
+                down.for_each(|it| self.duty.roll_call_mut().hear_down(it as Index));
+            }
             Stage::Muster if self.answered.get(&from?) == Some(&sign) => {
                 self.duty.hear_muster(from?)
             }

@@ -7,7 +7,7 @@ use core::cmp::Reverse;
 use fixedbitset::FixedBitSet;
 
 use super::PASSES;
-use super::waves::{CYCLE, Waves};
+use super::waves::Waves;
 use super::{Shape, Stage};
 use crate::Place;
 use crate::fence::{Fence, Index};
@@ -16,8 +16,9 @@ use crate::wire::mix::mix;
 /// Terrain may carry an answer this much further than to its listener.
 const ANSWER_MARGIN: f64 = 1.7;
 
-/// In rovers' ranges. Listeners that are further apart invite and echo in one slot.
-const ECHOES_APART: f64 = 3.0;
+/// In rovers' ranges. Listeners that are further apart invite and echo in one slot: on flat ground,
+/// and on ground that had to be sounded.
+const ECHOES_APART: [f64; 2] = [3.0, 5.0];
 
 /// In reaches. The same for verdicts and the muster.
 const VERDICTS_APART: f64 = 2.5;
@@ -37,6 +38,8 @@ pub struct Layout {
     echo_slots: BTreeMap<Index, usize>,
     verdict_slots: BTreeMap<Index, usize>,
     muster_slots: BTreeMap<Index, usize>,
+    /// The stations that each one reaches at full power.
+    links: Vec<Vec<Index>>,
     turns: Vec<u64>,
     depths_m: Vec<f64>,
     ranks: Vec<u16>,
@@ -75,8 +78,7 @@ impl Layout {
                 );
             }
         }
-        let packings: [_; PASSES] =
-            core::array::from_fn(|it| pack_answers(&fence, &places, &pairs, it));
+        let packings: [_; PASSES] = core::array::from_fn(|it| pack_answers(&fence, &pairs, it));
         for (nth, &(station, listener)) in pairs.iter().enumerate() {
             let slots = packings.each_ref().map(|it| it[nth]);
             rolls[usize::from(listener)].push((station, slots));
@@ -85,9 +87,27 @@ impl Layout {
         let all = Vec::from_iter(by_depth.into_iter().map(|it| it as Index));
         let is_listener = |&it: &Index| fence.stations[usize::from(it)].colour.is_some();
         let listeners = Vec::from_iter(all.iter().copied().filter(is_listener));
-        let echo_slots = pack(&places, &listeners, ECHOES_APART * fence.design.range_m);
-        let [verdict_slots, muster_slots] =
-            [listeners, all].map(|it| pack(&places, &it, VERDICTS_APART * fence.design.reach_m));
+        let (range_m, reach_m) = (fence.design.range_m, fence.design.reach_m);
+        let reached = |a| {
+            (all.iter().copied())
+                .filter(|&b| a != b && fence.path_m(a, b) <= reach_m)
+                .collect()
+        };
+        let links: Vec<Vec<Index>> = (0..places.len() as Index).map(reached).collect();
+        let apart_m = |a: Index, b: Index| places[usize::from(a)].distance(places[usize::from(b)]);
+        let echoes_m = ECHOES_APART[usize::from(!fence.soundings.is_empty())] * range_m;
+        let echo_slots = pack(&listeners, |a, b| apart_m(a, b) < echoes_m);
+        // A sounded path may be far longer than the reach.
+        let jams = |a: Index, b: Index| {
+            let is_near = |&&it: &&Index| apart_m(it, b) <= reach_m;
+            (links[usize::from(a)].iter().filter(is_near))
+                .any(|it| links[usize::from(b)].contains(it))
+        };
+        let clashes = |a, b| match apart_m(a, b) / reach_m {
+            ..VERDICTS_APART => true,
+            _ => !fence.soundings.is_empty() && (jams(a, b) || jams(b, a)),
+        };
+        let [verdict_slots, muster_slots] = [&listeners, &all].map(|it| pack(it, clashes));
         let answer_slots = packings.iter().flatten().map(|&it| usize::from(it) + 1);
         let shape = Shape {
             stations: places.len(),
@@ -105,6 +125,7 @@ impl Layout {
             fence,
             places,
             open,
+            links,
             rolls,
             answers,
             echo_slots,
@@ -176,26 +197,19 @@ impl Layout {
         self.echo_slots.get(&listener).copied()
     }
 
-    /// Whether `station` speaks in this slot of a crossing. Inward, each listener first has turns of its own.
-    pub(crate) fn has_turn(&self, station: Index, stage: Stage, offset: usize) -> bool {
-        let slot = match offset.checked_sub(self.shape.first_turns()) {
-            _ if !stage.is_inward() => offset % CYCLE,
-            Some(since) => CYCLE - 1 - since % CYCLE,
-            None => return self.colour(station) == Some(offset % self.shape.colours),
-        };
-        self.turns[usize::from(station)] >> slot & 1 == 1
+    pub(crate) fn links(&self, station: Index) -> &[Index] {
+        &self.links[usize::from(station)]
+    }
+
+    /// Its turns in a cycle of the waves while all are up, as bits.
+    pub(crate) fn turns(&self, station: Index) -> u64 {
+        self.turns[usize::from(station)]
     }
 }
 
 /// Gives each answer the first slot in which it reaches no listener that waits for another, and no
 /// other reaches its own. The loudest go first, and equals in an order of the `packing`'s own.
-fn pack_answers(
-    fence: &Fence,
-    places: &[Place],
-    pairs: &[(Index, Index)],
-    packing: usize,
-) -> Vec<u16> {
-    let apart_m = |a: Index, b: Index| places[usize::from(a)].distance(places[usize::from(b)]);
+fn pack_answers(fence: &Fence, pairs: &[(Index, Index)], packing: usize) -> Vec<u16> {
     let listeners = (0..)
         .zip(&fence.stations)
         .filter(|it| it.1.colour.is_some());
@@ -203,17 +217,17 @@ fn pack_answers(
     let reach_m = fence.design.reach_m;
     let mut due = Vec::from_iter(0..pairs.len());
     due.sort_by_cached_key(|&nth| {
-        let tenths = (10.0 * apart_m(pairs[nth].0, pairs[nth].1) / reach_m) as u64;
+        let tenths = (10.0 * fence.path_m(pairs[nth].0, pairs[nth].1) / reach_m) as u64;
         (Reverse(tenths), mix(packing as u64, nth as u64))
     });
     // For each station: the slots in which it is reached, must hear, and speaks.
-    let mut busy = vec![FixedBitSet::new(); places.len()];
+    let mut busy = vec![FixedBitSet::new(); fence.stations.len()];
     let mut waits = busy.clone();
     let (mut speaks, mut slots) = (busy.clone(), vec![0; pairs.len()]);
     for nth in due {
         let (station, listener) = pairs[nth];
-        let loud_m = ANSWER_MARGIN * apart_m(station, listener).min(reach_m);
-        let is_reached = |&it: &Index| it == listener || apart_m(station, it) <= loud_m;
+        let loud_m = ANSWER_MARGIN * fence.path_m(station, listener);
+        let is_reached = |&it: &Index| it == listener || fence.path_m(station, it) <= loud_m;
         let reached = Vec::from_iter(listeners.iter().copied().filter(is_reached));
         let mut taken = busy[usize::from(listener)].clone();
         taken.union_with(&speaks[usize::from(station)]);
@@ -227,12 +241,11 @@ fn pack_answers(
     slots
 }
 
-/// Gives each station the first slot that no other within `apart_m` has.
-fn pack(places: &[Place], stations: &[Index], apart_m: f64) -> BTreeMap<Index, usize> {
-    let place = |it: Index| places[usize::from(it)];
+/// Gives each station the first slot that is not taken by one with which it `clashes`.
+fn pack(stations: &[Index], clashes: impl Fn(Index, Index) -> bool) -> BTreeMap<Index, usize> {
     let mut slots = BTreeMap::new();
     for &station in stations {
-        let near = (slots.iter()).filter(|it| place(*it.0).distance(place(station)) < apart_m);
+        let near = slots.iter().filter(|it| clashes(*it.0, station));
         let taken = Vec::from_iter(near.map(|it| *it.1));
         let slot = (0..).find(|it| !taken.contains(it));
         slots.insert(station, slot.expect("slots have no end"));

@@ -8,6 +8,7 @@ mod waves;
 pub use law::*;
 pub use layout::*;
 pub use timetable::*;
+pub(crate) use waves::CYCLE;
 
 /// The passes of a roll call.
 pub(crate) const PASSES: usize = 3;

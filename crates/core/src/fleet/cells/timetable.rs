@@ -80,6 +80,11 @@ pub(crate) mod widths {
     /// The different asks for missed results that one gather carries.
     pub const ASKS: usize = 16;
 
+    /// How many of the `stations` a naming lists as down, and the bits for one of them or for none.
+    pub fn down(stations: usize) -> (usize, u32) {
+        ((stations / 2).min(24), super::width_of(stations as u64))
+    }
+
     /// For one of so many seats, for the number after them, or for none.
     pub fn seat(seats: usize) -> u32 {
         super::width_of(seats as u64 + 1)
@@ -329,7 +334,8 @@ impl Timetable {
             shape.verdict_slots,
             name + ROLL as u32 * VERDICT,
         );
-        it.push(Stage::Naming, flood, name);
+        let (most, width) = widths::down(shape.stations);
+        it.push(Stage::Naming, flood, name + most as u32 * width);
         it.open_cells();
         let slots = |it: Haul| it.parcels + it.gather + it.pool + it.delivery;
         let (_, len) = it.shortest(|len| it.haul_with(len).map(slots))?;

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 use crate::Place;
 
 /// The slots after which the waves repeat. A station's turns are the bits of one word.
-pub(super) const CYCLE: usize = u64::BITS as usize;
+pub(crate) const CYCLE: usize = u64::BITS as usize;
 
 /// How many waves pass a place in a cycle. It is odd, so no two slots have the waves in one place.
 const WAVES: u64 = 23;
@@ -23,6 +23,9 @@ const FAIRNESS: f64 = 0.1;
 
 /// The same for a guard over a listener. It stands off the floor, so it reaches less far along it.
 const OFF_THE_FLOOR: f64 = 0.15;
+
+/// A station that falls behind so many turns a cycle comes ever sooner, since it may alone hold a parcel.
+const FEWEST_TURNS: f64 = 2.0;
 
 /// In reaches. A longer link is not counted on.
 const LINK: f64 = 0.9;
@@ -51,9 +54,10 @@ impl Waves {
         for slot in 0..CYCLE {
             let cost = |&station: &usize| {
                 let off_m = libm::remainder(depths_m[station] - slot as f64 * hop_m, wavelength_m);
-                let handicap = FAIRNESS * f64::from(turns[station].count_ones())
-                    + OFF_THE_FLOOR * f64::from(is_guard(station));
-                (off_m.abs() + handicap * reach_m) as u64
+                let had = f64::from(turns[station].count_ones());
+                let owed = (FEWEST_TURNS * slot as f64 / CYCLE as f64 - had).max(0.0);
+                let handicap = FAIRNESS * had + OFF_THE_FLOOR * f64::from(is_guard(station));
+                (off_m.abs() + (handicap - owed * owed / 2.0) * reach_m) as i64
             };
             let mut keen = Vec::from_iter(0..places.len());
             keen.sort_by_cached_key(cost);

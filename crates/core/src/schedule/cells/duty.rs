@@ -4,8 +4,10 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use super::detour::detour;
 use super::{Act, Block, CellDraws, DEPUTIES, Layout, RollCall, Stage, Timetable};
 use crate::fence::{Caller, Gauges, Index, Opening, Step};
+use crate::fleet::cells::CYCLE;
 use crate::{Run, Slot};
 
 /// An order and its acknowledgement go so many steps over the answer's, which only just arrives.
@@ -37,8 +39,8 @@ pub struct Duty {
     covers: Vec<Option<Step>>,
     roll_call: RollCall,
     pledges: Pledges,
-    /// The stations whose turns it has: itself, and those near it that are down.
-    turns_of: Vec<Index>,
+    /// Its turns in a cycle of the waves, as bits.
+    turns: u64,
     /// Its place among the deputies.
     deputy: Option<usize>,
     is_author: bool,
@@ -69,7 +71,7 @@ impl Duty {
             covers: (0..layout.shape().colours).map(cover).collect(),
             roll_call: RollCall::missed(layout.clone(), station),
             pledges: Pledges::default(),
-            turns_of: vec![station],
+            turns: layout.turns(station),
             deputy: None,
             is_author: false,
             layout,
@@ -93,7 +95,12 @@ impl Duty {
             self.roll_call = RollCall::new(layout.clone(), station, self.run, &self.gauges);
         }
         if block.stage == Stage::Naming {
-            self.turns_of.extend(self.roll_call.bequeathers());
+            self.turns = self.roll_call.turns();
+        }
+        // The naming has told it of more that are down.
+        if block.nth == 0 && block.index == block.roll_call + 3 {
+            let detour = detour(layout, station, &self.roll_call.down());
+            self.turns = detour.unwrap_or(self.turns);
         }
         if let Some(colour) = layout.colour(station)
             && block.index == block.roll_call + 1
@@ -239,13 +246,13 @@ impl Duty {
                 | Stage::Count
                 | Stage::Decision
                 | Stage::Delivery => {
-                    let is_first = block.stage.is_inward() && offset < shape.first_turns();
-                    let mut stations =
-                        self.turns_of
-                            .iter()
-                            .take(if is_first { 1 } else { usize::MAX });
-                    let has_turn = stations.any(|&it| layout.has_turn(it, block.stage, offset));
-                    or_listen(has_turn.then_some(if is_first { half_way } else { top }))
+                    let has_turn = |slot: usize| self.turns >> (slot % CYCLE) & 1 == 1;
+                    // Inward, each listener first has turns of its own.
+                    or_listen(match offset.checked_sub(shape.first_turns()) {
+                        _ if !block.stage.is_inward() => has_turn(offset).then_some(top),
+                        Some(since) => has_turn(!since).then_some(top),
+                        None => (own_colour == Some(colour)).then_some(half_way),
+                    })
                 }
             }
         };

@@ -6,6 +6,7 @@
 //! The invariant: nothing that a rover sends reaches a [`Duty`], and a rover transmits only as the
 //! [`Law`] of a cell that has invited it says. See `journal/the-thin-carrier.md`.
 
+mod detour;
 mod dice;
 mod duty;
 mod guest;

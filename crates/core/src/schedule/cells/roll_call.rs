@@ -149,8 +149,28 @@ impl RollCall {
         }
     }
 
-    /// Those that are down, and that no station which is up stands in for better than this one. It takes their turns.
-    pub(super) fn bequeathers(&self) -> impl Iterator<Item = Index> {
+    /// The stations that it knows to be down, nearest first.
+    pub fn down(&self) -> Vec<Index> {
+        let mut down = Vec::from_iter(self.is_up.iter().filter(|it| !it.1).map(|it| *it.0));
+        down.sort_by_key(|&it| self.layout.apart_m(it, self.station) as u64);
+        down
+    }
+
+    /// Takes another station's word that `station` is down. It prevails, so that all come to agree.
+    pub fn hear_down(&mut self, station: Index) {
+        if usize::from(station) < self.layout.shape().stations {
+            self.is_up.insert(station, false);
+        }
+    }
+
+    /// Its turns in the waves, with those that it takes over.
+    pub(super) fn turns(&self) -> u64 {
+        let own = self.layout.turns(self.station);
+        (self.bequeathers()).fold(own, |turns, it| turns | self.layout.turns(it))
+    }
+
+    /// Those that are down, and that no station which is up stands in for better than this one.
+    fn bequeathers(&self) -> impl Iterator<Item = Index> {
         let others = |is_up| {
             (self.is_up.iter())
                 .filter(move |it| *it.1 == is_up)
