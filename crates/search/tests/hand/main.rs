@@ -3,6 +3,7 @@
 mod clocks;
 mod clones;
 mod frames;
+mod guards;
 mod shuffles;
 mod turns;
 

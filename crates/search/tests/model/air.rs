@@ -1,13 +1,10 @@
-//! One block on the fence, with no geometry: all speak in turn, and the adversary picks who hears.
+//! One block on the fence, with no collisions: the adversary picks who hears.
 //!
 //! A rover speaks with or without a seat, so this allows all that a real fence does, and more.
 
-use quiet_mesh_core::{Block, CellSlot, Slot, Timing};
+use quiet_mesh_core::{Block, FULL_RANGE, Fleet, PhaseKind, Plan, StationId};
 
 use crate::fleet::Group;
-
-/// Two are enough for news and its answer, and the third has the next piece.
-const ROUNDS: usize = 3;
 
 /// Who hears whom, until it changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -32,24 +29,36 @@ impl Air {
     }
 }
 
-/// The slots of `block` that are played: one of each kind, a few times over.
-pub fn slots(timing: &Timing, period: usize, block: &Block) -> Vec<Slot> {
-    let offsets: Vec<usize> = match block.kind.opens_cells() {
-        _ if block.frame_len == 0 => Vec::new(),
-        true => {
-            let all = timing.timetable.iter().flat_map(|it| it.cell_slots(block));
-            let is_played = |&(_, colour, slot): &_| match slot {
-                CellSlot::Contest { round } => (colour, round) == (0, 0),
-                CellSlot::Echo => colour == 0,
-                CellSlot::DrawnPoll { .. } => colour == 0,
-                CellSlot::Poll { half, .. } => (colour, half) == (0, 0),
-            };
-            all.filter(is_played).take(ROUNDS).map(|it| it.0).collect()
-        }
-        false => (0..block.slots as usize)
-            .step_by(period)
-            .take(2 * ROUNDS)
-            .collect(),
+/// With no collisions one contest is enough, and the last echo, which gives the parcels too.
+pub fn is_played(fleet: &Fleet, block: &Block) -> bool {
+    let contests = fleet.timetable().map_or(0, |it| it.contests() as u64);
+    match block.kind {
+        PhaseKind::Contest => block.in_phase == 0,
+        PhaseKind::Echoes => block.in_phase + 1 == contests,
+        PhaseKind::Reports | PhaseKind::Notice => false,
+        _ => true,
+    }
+}
+
+/// The offsets in `block` at which station `id` speaks.
+pub fn turns(fleet: &Fleet, id: StationId, block: &Block, plan: &Plan) -> Vec<u32> {
+    let colours = fleet.fence().unwrap().shape().colours as u32;
+    match (block.kind, fleet.index_of(id)) {
+        (PhaseKind::Contest | PhaseKind::Poll, None) => (0..colours).collect(),
+        (kind, Some(_)) if kind.opens_cells() => Vec::new(),
+        (PhaseKind::RollCall, _) => plan.speak.clone(),
+        (PhaseKind::Pool | PhaseKind::Launch | PhaseKind::Parcels, _) => plan.speak.clone(),
+        // Two are enough for news and its answer, and the third has the next piece.
+        _ => plan.speak.iter().copied().take(3).collect(),
+    }
+}
+
+/// Fixed stations measure how far they reach, so among them distance counts.
+pub fn reaches(fleet: &Fleet, ends: [StationId; 2], plan: &Plan, offset: u32) -> bool {
+    let ([Some(a), Some(b)], layout) = (ends.map(|it| fleet.index_of(it)), fleet.fence().unwrap())
+    else {
+        return true;
     };
-    (offsets.into_iter().map(|it| block.first_slot + it as Slot)).collect()
+    let share = f64::from(plan.ranges[offset as usize]) / f64::from(FULL_RANGE);
+    layout.apart_m(a, b) <= share * layout.fence().design.reach_m
 }

@@ -1,7 +1,7 @@
 //! The bounds of one exhaustive search, as a stateright model.
 
-use quiet_mesh_core::{MAX_SPARES, PhaseKind, Role, Run, StationId};
-use quiet_mesh_search::{clique, fenced, refit, with_spares};
+use quiet_mesh_core::{PhaseKind, Role, Run, StationId};
+use quiet_mesh_search::{clique, fenced, refit};
 use quiet_mesh_sim::WriteFault;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -12,8 +12,8 @@ use crate::host::Hosts;
 
 pub const UNLIMITED: u8 = u8::MAX;
 
-/// The relays at the centre of a fence that are up: two roots and one more.
-const RELAYS: usize = 3;
+/// The relays fare alike in so many parties, which take turns from the centre outward. So each has deputies.
+const PARTIES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub enum Talks {
@@ -23,7 +23,7 @@ pub enum Talks {
     Groups,
     /// All meet, or all but one, or X and one other; or that other overhears the rest.
     Few,
-    /// The rovers are in a fence, and the last may have a copy. Any of the relays may be cut off
+    /// The rovers are in a fence, and the last may have a copy. Any parties of the relays may be cut off
     /// or deaf, with no rover or with a few.
     Fence { has_copy: bool },
 }
@@ -34,7 +34,7 @@ pub struct Bounds {
     pub rovers: usize,
     pub runs: Run,
     pub air: Talks,
-    /// The stations below this id can restart, stall or lose their disk. Any relay can restart.
+    /// The stations below this id can restart, stall or lose their disk. So can the first relay of each party.
     pub frail: StationId,
     /// In each run, or [`UNLIMITED`]. On the fence: the changes of who hears whom, in all runs.
     pub talks: u8,
@@ -45,8 +45,6 @@ pub struct Bounds {
     pub stalls: u8,
     /// The blocks of a gather that some relays sleep through.
     pub lapses: u8,
-    /// Whether the fence has spares, and so the polls that go with them. They are all down.
-    pub has_spares: bool,
     /// Each is 0 or 1. With an order the fleet keeps a state too.
     pub orders: u8,
     pub swaps: u8,
@@ -78,10 +76,12 @@ impl Bounds {
                 groups.map(meet).chain(singles().map(overhear)).collect()
             }
             Talks::Fence { has_copy } => {
-                let (first, copy) = (self.rovers, Group::from(has_copy) << (self.rovers + RELAYS));
+                let (first, copy) = (self.rovers, Group::from(has_copy) << everyone.ilog2());
                 let rovers = [0, 1 << X, last | 1 << X, (1 << first) - 1];
                 let rovers = rovers.map(|it| it | copy);
-                let groups = (0..1 << RELAYS).flat_map(|it| rovers.map(|with| it << first | with));
+                let groups = self
+                    .parties(everyone ^ copy)
+                    .flat_map(|it| rovers.map(|with| it | with));
                 let groups = groups.filter(|&it| it != 0 && it != everyone);
                 let airs = groups.flat_map(|it| [Air::Split(it), Air::Deaf(it)]);
                 airs.chain([Air::Whole]).map(Move::Air).collect()
@@ -91,6 +91,14 @@ impl Bounds {
                 [&groups.map(meet)[..], &[overhear(last)]].concat()
             }
         }
+    }
+
+    /// The relays of each choice of parties.
+    fn parties(&self, everyone: Group) -> impl Iterator<Item = Group> {
+        (0..1 << PARTIES).map(move |choice: Group| {
+            let relays = (self.rovers..Group::BITS as usize).step_by(PARTIES);
+            relays.fold(0, |all, it| all | choice << it) & everyone
+        })
     }
 
     /// One thread, since the first node that is met with a fingerprint stands for all that have it.
@@ -106,10 +114,9 @@ impl Bounds {
         let rovers = self.rovers as StationId;
         let (fleet, ids) = match self.air {
             Talks::Fence { has_copy } => {
-                let ids = (0..rovers + RELAYS as StationId).chain(has_copy.then_some(rovers - 1));
-                let spares = || MAX_SPARES * usize::from(self.has_spares);
-                let setup = with_spares(fenced(self.rovers, 0, 100.0, 1), spares);
-                (setup.fleet, ids.collect())
+                let fleet = fenced(self.rovers, 0, 100.0, 1).fleet;
+                let ids = 0..fleet.class().stations as StationId;
+                (fleet, ids.chain(has_copy.then_some(rovers - 1)).collect())
             }
             _ => (clique(self.rovers).fleet, Vec::from_iter(0..rovers)),
         };
@@ -151,7 +158,7 @@ impl Model for Search {
             state.run < bounds.runs || !state.is_at_deadline(),
         );
         // Who hears whom matters only while something is said.
-        let is_idle = matches!(state.phase(), Some(PhaseKind::Silence | PhaseKind::Notice));
+        let is_idle = state.phase() == Some(PhaseKind::Silence);
         for talk in bounds.talks(state.everyone()) {
             let is_new = talk != Move::Air(state.air) && !point.has_new_air;
             allow(
@@ -161,14 +168,17 @@ impl Model for Search {
         }
         allow(Move::Order, left.orders > 0 && state.is_at_deadline());
         allow(Move::Swap, left.swaps > 0 && state.is_at_deadline());
-        if let Talks::Fence { .. } = bounds.air {
-            for relay in bounds.rovers..bounds.rovers + RELAYS {
+        if let Talks::Fence { has_copy } = bounds.air {
+            for relay in bounds.rovers..bounds.rovers + PARTIES {
                 allow(Move::Restart(relay as StationId), left.restarts > 0);
             }
             let may_lapse =
                 left.lapses > 0 && state.phase() == Some(PhaseKind::Gather) && state.asleep == 0;
-            for relays in 1..1 << RELAYS {
-                allow(Move::Lapse(relays << bounds.rovers), may_lapse);
+            for relays in bounds
+                .parties(state.everyone() >> u8::from(has_copy))
+                .skip(1)
+            {
+                allow(Move::Lapse(relays), may_lapse);
             }
         }
         allow(Move::Add, left.adds > 0 && !state.is_stalled(X));
@@ -225,7 +235,7 @@ impl Model for Search {
         }
         let reachable = |sight: &Sight| {
             reachable!(sight, Commit Abort CommitBesideAbort TwoProposals
-            RecoveryFromTheMesh InputLostWithADisk Delivery CommitOfANewRoster Abstention)
+            RecoveryFromTheMesh InputLostWithADisk Delivery CommitOfANewRoster)
         };
         let promises = Property::always("promises 1 to 3", |_, it: &Point| {
             it.state.history.broken.is_none()

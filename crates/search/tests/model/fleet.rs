@@ -13,7 +13,7 @@ use crate::history::{ADDRESSEE, History, Sight, X};
 use crate::host::{After, Backup, Befall, Host, Hosts, hash_of};
 
 /// A set of stations, a bit for each.
-pub type Group = u16;
+pub type Group = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Move {
@@ -141,7 +141,6 @@ impl State {
             Sight::CommitOfANewRoster => {
                 self.host(X).fleet.epoch() > 0 && self.shows(Sight::Commit) && self.run > 1
             }
-            Sight::Abstention => self.is_second_attempt_from_nothing(),
             _ => self.history.shows(sight),
         }
     }
@@ -166,14 +165,6 @@ impl State {
             Move::Unstall(id, fault) => self.befall(id, Befall::Unstall(fault)),
         }
         self.ask_everyone();
-    }
-
-    fn is_second_attempt_from_nothing(&self) -> bool {
-        let timing = self.known.fleet.timing();
-        let mut blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
-        self.phase() == Some(PhaseKind::Gather)
-            && blocks.any(|it| it.kind == PhaseKind::Spread && it.first_slot < self.slot)
-            && self.hosts.iter().all(|it| it.told.motion.is_none())
     }
 
     fn host(&self, id: StationId) -> &Host {
@@ -207,7 +198,7 @@ impl State {
     fn tick(&mut self) {
         let timing = self.known.fleet.timing();
         if let Some(block) = timing.block_at(self.slot).filter(|_| self.is_fenced()) {
-            self.slot = block.end_slot();
+            self.slot = self.known.slot_after(&block);
             let asleep = std::mem::take(&mut self.asleep);
             for (place, after) in (0..).zip(self.known.play_block(&self.hosts, self.air, asleep)) {
                 self.replace(place, after);

@@ -25,8 +25,6 @@ pub enum Sight {
     InputLostWithADisk,
     Delivery,
     CommitOfANewRoster,
-    /// The first attempt has brought no motion.
-    Abstention,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,7 +44,7 @@ type Answer = Option<(Vec<StationId>, Value)>;
 pub struct History {
     inputs: Vec<Input>,
     /// What each station told of the latest run.
-    told: [Option<Answer>; 10],
+    told: [Option<Answer>; 24],
     /// The motion that any station has saved in that run.
     saved: Option<u64>,
     /// The same for one that any station has held.

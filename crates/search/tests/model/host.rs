@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use dashmap::DashMap;
 use quiet_mesh_core::{
-    Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Order, OrderFate, OrderId, Outcome,
-    PhaseKind, Record, Run, Slot, StationId, Time, insecure_secret,
+    Block, Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Order, OrderFate, OrderId, Outcome,
+    PhaseKind, Plan, Record, Run, Slot, StationId, Time, insecure_secret,
 };
 use quiet_mesh_search::next_epoch;
 use quiet_mesh_sim::{Disk, WriteFault};
 
-use crate::air::{Air, slots};
+use crate::air::{Air, is_played, reaches, turns};
 use crate::fleet::Group;
 
 pub const ORDER: &str = "go";
@@ -175,30 +175,54 @@ impl Hosts {
             return known.clone();
         }
         let mut hosts = Vec::from_iter(hosts.iter().map(|it| Host::clone(it)));
-        let (timing, block) = (self.fleet.timing(), hosts[0].block().unwrap());
+        let block = hosts[0].block().unwrap();
         let mut frame = vec![0; block.frame_len];
-        let period = self.fleet.fence().unwrap().shape().period;
-        let is_awake = |place: usize| asleep >> place & 1 == 0;
-        // Few slots are played. Noise in the others has a root draft however little it has heard,
-        // unless it is asleep.
-        let turns = (block.first_slot..block.end_slot()).step_by(period);
-        for slot in turns.filter(|_| block.kind == PhaseKind::Gather) {
-            let awake = hosts.iter_mut().enumerate().filter(|it| is_awake(it.0));
-            awake.for_each(|it| it.1.station.node.hear(slot, &frame));
+        let plan = |it: &Host| {
+            (
+                it.station.id,
+                it.station.node.plan(block.index).unwrap_or_default(),
+            )
+        };
+        let plans = Vec::from_iter(hosts.iter().map(plan));
+        let mut speeches = Vec::new();
+        for (speaker, (id, plan)) in plans.iter().enumerate() {
+            speeches.extend(
+                turns(&self.fleet, *id, &block, plan)
+                    .iter()
+                    .map(|&it| (it, speaker)),
+            );
         }
-        for slot in slots(timing, period, &block) {
-            for speaker in 0..hosts.len() {
-                hosts[speaker].station.node.frame(slot, &mut frame);
-                for (listener, host) in hosts.iter_mut().enumerate() {
-                    if air.carries(speaker, listener) && is_awake(listener) {
-                        host.station.node.hear(slot, &frame);
-                    }
+        speeches.sort_unstable();
+        for (offset, speaker) in speeches {
+            let (slot, (from, plan)) = (block.first_slot + u64::from(offset), &plans[speaker]);
+            hosts[speaker].station.node.frame(slot, &mut frame);
+            for (listener, (to, Plan { listen, .. })) in plans.iter().enumerate() {
+                if listen
+                    .get(offset as usize / 64)
+                    .is_some_and(|it| it >> (offset % 64) & 1 == 1)
+                    && air.carries(speaker, listener)
+                    && asleep >> listener & 1 == 0
+                    && reaches(&self.fleet, [*from, *to], plan, offset)
+                {
+                    hosts[listener].station.node.hear(slot, &frame);
                 }
             }
         }
-        hosts.iter_mut().for_each(Host::tick);
+        let (run, slot) = (hosts[0].run(), self.slot_after(&block));
+        for host in &mut hosts {
+            host.time = Time::At { run, slot };
+            host.advance();
+        }
         let after = Box::from_iter(hosts.into_iter().map(|host| self.finish(host)));
         self.blocks.entry(key).or_insert(after).clone()
+    }
+
+    /// Where the next block that is played begins.
+    pub fn slot_after(&self, block: &Block) -> Slot {
+        match self.fleet.timing().block_at(block.end_slot()) {
+            Some(next) if !is_played(&self.fleet, &next) => self.slot_after(&next),
+            _ => block.end_slot(),
+        }
     }
 
     fn finish(&self, mut host: Host) -> After {
@@ -227,7 +251,15 @@ impl Hosts {
                 _ => None,
             },
         };
-        let disk = (host.stalled, host.kept_disk, host.saved, host.store_hash());
+        let disk = (
+            host.stalled,
+            host.kept_disk,
+            host.saved,
+            self.fleet
+                .index_of(host.station.id)
+                .is_none()
+                .then(|| host.store_hash()),
+        );
         host.hash = hash_of((node, host.salt, host.fleet.epoch(), disk));
         let known = self.known.entry(host.hash);
         After {
@@ -257,7 +289,7 @@ impl Host {
         hash_of((node, records.map(|record| store.0.get(&record))))
     }
 
-    fn block(&self) -> Option<quiet_mesh_core::Block> {
+    fn block(&self) -> Option<Block> {
         match self.time {
             Time::At { slot, .. } => self.fleet.timing().block_at(slot),
             Time::BeforeFirstRun => None,

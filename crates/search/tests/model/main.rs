@@ -24,7 +24,6 @@ const ONE_RUN: Bounds = Bounds {
     disk_losses: 0,
     stalls: 0,
     lapses: 0,
-    has_spares: false,
     orders: 0,
     swaps: 0,
     sights: &[Commit, Abort, CommitBesideAbort],
@@ -48,7 +47,7 @@ const RECOVERY: Bounds = Bounds {
     ..ONE_RUN
 };
 
-/// Three relays, and one change of who hears whom.
+/// The shortest fence, and one change of who hears whom.
 const FENCE: Bounds = Bounds {
     air: Fence { has_copy: false },
     frail: 1,
@@ -70,10 +69,7 @@ macro_rules! cases {
 cases! {
     #[cfg(test)]
     a_fence_with_one_cut: FENCE {}
-    spares_and_one_cut: FENCE { has_spares: true }
-    roots_that_sleep_through_a_gather: FENCE {
-        talks: 0, lapses: 2, restarts: 1, sights: &[Commit, Abort, Abstention]
-    }
+    deputies_that_sleep_through_a_gather: FENCE { talks: 0, lapses: 1, restarts: 1, sights: &[Commit, Abort] }
     three_rovers_in_every_order_of_messages: ONE_RUN { rovers: 3, frail: 0 }
     four_rovers_with_a_restart: ONE_RUN { air: Groups, frail: 1, talks: 2, restarts: 1 }
     four_rovers_with_two_proposals: ONE_RUN {
@@ -85,10 +81,7 @@ cases! {
 
 cases! {
     #[ignore = "run by .ci/steps/model-check"]
-    deep_fence_with_a_cut_and_a_restart: FENCE { restarts: 1 }
-    deep_fence_with_spares_a_cut_a_restart_and_a_root_that_sleeps: FENCE {
-        has_spares: true, restarts: 1, lapses: 1
-    }
+    deep_fence_with_a_cut_a_restart_and_deputies_that_sleep: FENCE { restarts: 1, lapses: 1 }
     deep_fence_with_two_cuts_and_a_copy: FENCE {
         air: Fence { has_copy: true }, talks: 2, sights: &[Commit, Abort]
     }

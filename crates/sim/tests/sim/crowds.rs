@@ -152,7 +152,8 @@ fn a_restarted_listener_draws_anew_and_the_rovers_follow() {
     let (empty, camp) = (contests(true, false), contests(true, true));
     assert!(empty != contests(false, false));
     let change = camp.len() as f64 / empty.len() as f64 - 1.0;
-    assert!(change.abs() < 0.004, "{change}");
+    // Each slot is drawn alone, so this is three deviations.
+    assert!(change.abs() < 3.0 / (empty.len() as f64).sqrt(), "{change}");
 }
 
 #[test]

@@ -209,7 +209,7 @@ fn a_rover_that_is_parked_as_a_guard_learns_what_it_missed() {
     sim.pause(parked);
     let missed = sim.play_run(&mut ());
     sim.resume(parked);
-    sim.play_run(&mut ());
+    (0..2).for_each(|_| _ = sim.play_run(&mut ()));
     assert!(has_learned(&sim, parked, missed));
 }
 
@@ -292,17 +292,17 @@ fn orders_in_every_run_leave_room_to_hand_results_back() {
     assert_eq!(lost, [0; 0]);
 }
 
-/// The relays forget one result in each run, so they must pass on one in each.
+/// Relays keep none, so a long one takes as many runs as rovers need to hand it in.
 #[test]
 fn a_rover_learns_thirty_long_results() {
-    for (result_len, loss) in [(1_300, 0.0), (3_000, 0.0), (16_000, 0.0), (16_000, 0.1)] {
+    for (result_len, loss, runs) in [(3_000, 0.0, 48), (16_000, 0.1, 160)] {
         let mut scenario = canyon(12, 1_000.0, 1);
         let mut sim = fleet(&mut scenario, bulk(0, result_len));
         sim.medium().set_cuts(&[vec![0]]);
         (0..30).for_each(|_| _ = sim.play_run(&mut ()));
         sim.medium().set_cuts(&[]);
         impair(&mut sim, &scenario, |_, _| loss);
-        (0..32).for_each(|_| _ = sim.play_run(&mut ()));
+        (0..runs).for_each(|_| _ = sim.play_run(&mut ()));
         let lost = Vec::from_iter((0..30).filter(|&run| !has_learned(&sim, 0, run)));
         assert_eq!(lost, [0; 0], "of {result_len} bytes, with {loss} lost");
     }
@@ -359,20 +359,16 @@ fn results_of_any_length_are_learned_though_the_relays_restart_as_the_rover_retu
         restart_relays(&mut sim);
         assert!(runs_to_learn(&mut sim, 0..LEARNABLE_RUNS) <= most_runs);
     }
-    let mut scenario = canyon(12, 500.0, 12);
-    let mut sim = fleet(&mut scenario, bulk(0, 16_000));
-    sim.medium().set_cuts(&[vec![0]]);
-    (0..LEARNABLE_RUNS).for_each(|_| _ = sim.play_run(&mut ()));
-    sim.medium().set_cuts(&[]);
+    let mut sim = fleet_without_rover_0(12, bulk(0, 16_000), 6);
     restart_relays(&mut sim);
-    assert!(runs_to_learn(&mut sim, 0..LEARNABLE_RUNS) <= 192);
+    assert!(runs_to_learn(&mut sim, 0..6) <= 192);
 }
 
 #[test]
-fn relays_keep_their_results_through_an_epoch() {
+fn missed_results_are_learned_through_an_epoch() {
     let mut sim = fleet_without_rover_0(12, bulk(0, 0), 40);
     begin_epoch(&mut sim, 0);
-    assert!(runs_to_learn(&mut sim, 0..40) <= 4);
+    assert!(runs_to_learn(&mut sim, 0..40) <= 16);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use core::hash::{Hash, Hasher};
 
 use serde::Serialize;
 
+use crate::cells::Timetable;
 use crate::cells::widths::{KEY, KIND};
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::blob::{Blob, Share};
@@ -92,10 +93,10 @@ impl Kind {
 }
 
 impl Freight {
-    pub fn new(piece_len: usize, room: usize) -> Freight {
+    pub fn new(timetable: &Timetable) -> Freight {
         Freight {
-            piece_len,
-            room,
+            piece_len: timetable.haul().piece_len,
+            room: timetable.haul().inward,
             parcels: BTreeMap::new(),
         }
     }
@@ -220,7 +221,8 @@ impl Freight {
                 self.make_room(label.kind);
             }
         }
-        sent.map(|way| self.note_sent(way, &(label, bare)))
+        sent.inspect(|&way| self.note_sent(way, &(label, bare)));
+        Some(())
     }
 
     /// Drops the parcels of a `kind` that those before them leave no time for.

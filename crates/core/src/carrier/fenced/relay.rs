@@ -79,7 +79,7 @@ impl Relay {
             answered: BTreeMap::new(),
             holdings: Holdings::default(),
             other_books: Vec::new(),
-            freight: Freight::default(),
+            freight: Freight::new(&timetable),
             naming: None,
             seating: Seating::new(timetable.seats()),
             entries: Gather::of_entries(timetable.load().rovers, layout.shape().stations),
@@ -490,6 +490,8 @@ impl Hash for Relay {
         (self.is_barred, self.naming.as_ref().map(|it| it.name)).hash(state);
         (self.lock, self.spread.digest(), self.text().is_some()).hash(state);
         (self.entries.rows().chain(self.votes.rows())).for_each(|it| it.hash(state));
+        (&self.answered, self.duty.opening().is_some(), &self.seating).hash(state);
+        (self.gathered, self.draft.as_ref().map(Text::digest)).hash(state);
         (self.is_decided, &self.freight).hash(state);
     }
 }

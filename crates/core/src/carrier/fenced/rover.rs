@@ -84,7 +84,7 @@ impl Rover {
             is_pressed: false,
             ask: None,
             awaits_delivery: true,
-            freight: Freight::default(),
+            freight: Freight::new(&timetable),
             parcels: BTreeMap::new(),
             name: None,
             cells: BTreeMap::new(),
@@ -313,7 +313,8 @@ impl Rover {
 impl Hash for Rover {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (self.is_barred, self.name, &self.entry).hash(state);
-        (self.cells.iter()).for_each(|(listener, it)| (listener, it.seat).hash(state));
+        (self.cells.iter())
+            .for_each(|(listener, it)| (listener, it.name, it.seat, it.granted).hash(state));
         (self.spread.digest(), self.text().is_some(), self.is_decided).hash(state);
     }
 }

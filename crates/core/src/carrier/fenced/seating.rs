@@ -7,7 +7,7 @@ use super::Sign;
 use crate::cells::widths::{ECHOED, seat};
 use crate::wire::bits::{BitReader, BitWriter};
 
-#[derive(Clone)]
+#[derive(Clone, Hash)]
 pub(super) struct Seating {
     seats: usize,
     /// In the order of their seats.
@@ -15,7 +15,7 @@ pub(super) struct Seating {
     granted: Option<usize>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Hash)]
 struct Seated {
     sign: Sign,
     /// How much it wants the parcels.
@@ -99,5 +99,16 @@ impl Echo {
                 Some((Sign::read(bits), seat))
             })),
         }
+    }
+}
+
+/// A rover that has missed the last echo still takes the parcels for its own.
+#[test]
+fn parcels_stay_with_the_seat_that_they_were_given_to() {
+    let mut seating = Seating::new(2);
+    for number in [0, 1] {
+        seating.hear(Sign::new(number, 2, 0), 1 + number as u8);
+        seating.grant();
+        assert_eq!(seating.granted, Some(0), "guard: parcels for a second seat");
     }
 }

@@ -74,15 +74,15 @@ struct Round {
 impl Fenced {
     /// None for a station that is retired.
     pub fn new(fleet: &Arc<Fleet>, id: StationId, salt: u64) -> Option<Fenced> {
-        let (timetable, haul) = fleet.timetable().map(|it| (it.clone(), it.haul()))?;
+        let timetable = fleet.timetable()?;
         let it = Fenced {
             fleet: fleet.clone(),
-            timetable,
+            timetable: timetable.clone(),
             id,
             salt,
             office: Office::new(fleet, id),
             member: Member::new(fleet, id),
-            freight: Freight::new(haul.piece_len, haul.inward),
+            freight: Freight::new(timetable),
             announced: Vec::new(),
             announcements: Vec::new(),
             round: None,

@@ -295,12 +295,11 @@ pub struct Timetable {
     blocks: Vec<Block>,
 }
 
-/// The frames that a cell's contests have time for. A fleet of a few camps may need every rover of one
-/// that has a single cell. Many camps average out, and most of them share themselves between two.
-fn contest_frames(crowd: usize, rovers: usize) -> f64 {
-    let (crowd, camps) = (crowd as f64, rovers as f64 / crowd as f64);
-    let deviations = (7.0 - 0.4 * camps).clamp(-1.0, 4.0);
-    FRAMES_A_ROVER * crowd + SPARE_FRAMES + deviations * libm::sqrt(crowd)
+/// The spare turns of a cell with a full crowd. A fleet of a few camps may need every rover of one that
+/// has a single cell. Many camps average out, and most of them share themselves between two.
+fn margin(crowd: usize, rovers: usize, least: f64) -> f64 {
+    let camps = rovers as f64 / crowd as f64;
+    SPARE_FRAMES + (7.0 - camps / 2.0).clamp(least, 3.0) * libm::sqrt(crowd as f64)
 }
 
 impl Timetable {
@@ -316,10 +315,12 @@ impl Timetable {
             haul: Haul::default(),
             blocks: Vec::new(),
         };
-        let frames = contest_frames(crowd.max(LEAST_CROWD), load.rovers);
+        let frames = crowd.max(LEAST_CROWD);
+        let frames = FRAMES_A_ROVER * frames as f64 + margin(frames, load.rovers, 0.0);
         let slots_a_frame = it.contest_for(crowd as f64 / 2.0).slots_a_frame();
         it.contests = libm::ceil(frames * slots_a_frame / ROUNDS as f64) as usize;
-        let poll = it.poll_slots(it.seats as f64 + SPARE_FRAMES);
+        // A large fleet has votes to spare.
+        let poll = it.poll_slots(crowd as f64 + margin(crowd, load.rovers, -2.0));
         let name = (DEPUTIES as u32 + 1) * SIGN + LEN + DISTANCE + KEY + widths::TAG;
         let flood = it.crossing(1);
 
@@ -508,7 +509,7 @@ impl Timetable {
         let frames = self.frames_of_rows(len, load.usual_row, load.longest_row.max(8))?
             + shape.stations / len;
         // A book also takes the turns that the rows leave over.
-        let inward = (outward.max(2 * bundle + state)).max(book.saturating_sub(frames / 2));
+        let inward = (outward.max(2 * bundle + state)).max(book.saturating_sub(frames / 4));
         // Each wave falls on another station, so a listener has few turns for what it alone holds.
         let handing_on =
             self.crossing(0) + shape.muster_slots.min(SLOTS_A_TURN) * (of_one_cell + 2);

@@ -1,0 +1,241 @@
+//! The fence's guards that only mixed, replayed or missing frames test, which whole fleets seldom meet.
+
+use std::collections::BTreeSet;
+
+use quiet_mesh_core::fence::Gauges;
+use quiet_mesh_core::fenced::{Clerk, Gather, Relay, Rover, Text};
+use quiet_mesh_core::{Block, Draws, PhaseKind, Slot, StationId};
+use quiet_mesh_search::fenced;
+use quiet_mesh_sim::{Disk, Host, Setup, Sim, on_frames};
+use rand::prelude::*;
+
+use crate::{at, restarted};
+
+const ROVERS: StationId = 5;
+const ROOT: StationId = ROVERS;
+
+/// The frames that each station heard in a run, after their slots.
+type Tape = Vec<(StationId, Slot, Vec<u8>)>;
+
+fn setup() -> Setup {
+    fenced(ROVERS.into(), 0, 400.0, 1)
+}
+
+/// Those before the run closes.
+fn blocks(setup: &Setup) -> impl Iterator<Item = Block> {
+    let timing = setup.fleet.timing();
+    (0..timing.blocks_per_run() - 1).map(|it| timing.block(it))
+}
+
+/// Plays those blocks, in which the frames of a speaker are lost where it `is_mute`.
+fn play(sim: &mut Sim, is_mute: impl Fn(StationId, PhaseKind) -> bool) -> Tape {
+    let mut tape = Tape::new();
+    while let Some(block) = sim.fleet().timing().block_at(sim.next_block().1)
+        && block.first_slot < sim.fleet().timing().guard_slot
+    {
+        sim.step(&mut on_frames(|it, frame| {
+            frame[0] ^= u8::from(is_mute(it.speaker, block.kind));
+            tape.extend(it.listeners.iter().map(|&id| (id, it.slot, frame.to_vec())));
+        }));
+    }
+    tape
+}
+
+fn frames(tape: &Tape, id: StationId, block: &Block) -> Vec<(Slot, Vec<u8>)> {
+    let own = tape
+        .iter()
+        .filter(|it| it.0 == id && (block.first_slot..block.end_slot()).contains(&it.1));
+    own.map(|it| (it.1, it.2.clone())).collect()
+}
+
+fn replay(host: &mut Host, block: &Block, frames: &[(Slot, Vec<u8>)]) {
+    host.advance(at(0, block.first_slot));
+    frames.iter().for_each(|it| host.node.hear(it.0, &it.1));
+}
+
+/// The tapes of one run with two motions, and their digests. In the second, the last rover is not heard.
+fn two_motions(setup: &Setup) -> [(Tape, Option<u64>); 2] {
+    let plays = [false, true].map(|is_short| {
+        let mut sim = Sim::new(setup);
+        let tape = play(&mut sim, |id, _| is_short && id == ROVERS - 1);
+        (tape, sim[0].node.motion_digest())
+    });
+    assert!(plays[0].1.zip(plays[1].1).is_some_and(|(a, b)| a != b));
+    plays
+}
+
+#[test]
+fn of_two_motions_in_any_order_a_rover_keeps_the_first_that_is_whole_and_only_its_quorum() {
+    let (setup, mut held) = (setup(), BTreeSet::new());
+    let (played, fresh) = (two_motions(&setup), Sim::new(&setup)[0].clone());
+    for seed in 0..60 {
+        let (mut host, rng) = (fresh.clone(), &mut SmallRng::seed_from_u64(seed));
+        let (first, is_mixed, counted) = (seed as usize % 2, seed >= 4, seed as usize / 2 % 2);
+        for block in blocks(&setup) {
+            let mut heard = match block.kind {
+                PhaseKind::Spread => [first, 1 - first]
+                    .map(|it| frames(&played[it].0, 0, &block))
+                    .concat(),
+                _ => frames(&played[counted].0, 0, &block),
+            };
+            if is_mixed {
+                heard.shuffle(rng);
+            }
+            replay(&mut host, &block, &heard);
+        }
+        let motion = host.node.motion_digest();
+        assert!(
+            is_mixed || motion == played[first].1,
+            "guard: a second motion"
+        );
+        let is_decided = host.node.status().decided;
+        assert_eq!(
+            is_decided,
+            motion == played[counted].1,
+            "guard: another motion's quorum"
+        );
+        held.insert(motion);
+    }
+    assert_eq!(held, BTreeSet::from(played.map(|it| it.1)));
+}
+
+#[test]
+fn no_motion_is_sent_until_most_deputies_have_locked_it() {
+    for are_locks_lost in [false, true] {
+        let mut sim = Sim::new(&setup());
+        play(&mut sim, |_, kind| {
+            are_locks_lost && kind == PhaseKind::Locks
+        });
+        let is_sent = (0..ROVERS).any(|id| sim[id].node.motion_digest().is_some());
+        assert_ne!(is_sent, are_locks_lost, "guard: too few locks");
+    }
+}
+
+#[test]
+fn no_motion_is_decided_until_a_quorum_has_voted() {
+    let setup = setup();
+    let quorum = setup.fleet.quorum() as StationId;
+    for voters in [quorum - 1, quorum] {
+        let mut sim = Sim::new(&setup);
+        play(&mut sim, |id, kind| {
+            (voters..ROVERS).contains(&id) && kind == PhaseKind::Poll
+        });
+        let is_decided = sim[0].node.status().decided;
+        assert_eq!(is_decided, voters == quorum, "guard: too few votes");
+    }
+}
+
+/// A clock that steps back lets a restarted station hear again what its earlier start answered. Its
+/// salt is the same here, as its sign may be by chance.
+#[test]
+fn a_station_that_started_during_a_run_neither_enters_nor_locks() {
+    let setup = setup();
+    let (fresh, tape) = (Sim::new(&setup), play(&mut Sim::new(&setup), |_, _| false));
+    let stations = setup.fleet.class().stations as StationId;
+    for (ids, phase, harm) in [
+        (0..ROVERS, PhaseKind::Contest, "a second entry"),
+        (ROOT..stations, PhaseKind::Locks, "a second lock"),
+    ] {
+        let takes_part = [false, true].map(|has_restarted| {
+            ids.clone().any(|id| {
+                let mut host = match has_restarted {
+                    true => restarted(&setup, &fresh[id], 0),
+                    false => fresh[id].clone(),
+                };
+                blocks(&setup).any(|block| {
+                    replay(&mut host, &block, &frames(&tape, id, &block));
+                    let plan = host.node.plan(block.index).unwrap_or_default();
+                    block.kind == phase && !plan.speak.is_empty()
+                })
+            })
+        });
+        assert_eq!(takes_part, [true, false], "guard: {harm}");
+    }
+}
+
+#[test]
+fn a_seat_is_no_vote() {
+    for save in [true, false] {
+        let (setup, mut sim) = (setup(), Sim::new(&setup()));
+        let gather = blocks(&setup).find(|it| it.kind == PhaseKind::Gather);
+        sim.play_to(gather.unwrap().first_slot, &mut ());
+        for id in (0..ROVERS).filter(|_| !save) {
+            sim[id].disk = Disk::new(u32::MAX, None);
+        }
+        play(&mut sim, |_, _| false);
+        assert!((0..ROVERS).all(|id| sim[id].node.motion_digest().is_some()));
+        let is_decided = sim[ROOT].node.status().decided;
+        assert_eq!(is_decided, save, "guard: a vote with nothing saved");
+    }
+}
+
+#[test]
+fn a_relay_that_misses_the_roll_call_is_down_and_blames_no_other() {
+    let (setup, mut sim) = (setup(), Sim::new(&setup()));
+    let sleeper = setup.fleet.class().stations as StationId - 1;
+    sim.pause(sleeper);
+    (0..2).for_each(|_| sim.step(&mut ()));
+    sim.resume(sleeper);
+    sim.play_run(&mut ());
+    let decision = sim.outcome(0, 0).unwrap().unwrap().decision.unwrap();
+    let down = &decision.result["relays_down"];
+    assert_eq!(
+        down.to_string(),
+        format!("[{sleeper}]"),
+        "guard: the wrong relays are down"
+    );
+}
+
+struct Agreeable;
+
+impl Clerk for Agreeable {
+    fn draft(&self, _: &Gather) -> Text {
+        Text::Motion(vec![7; 300])
+    }
+
+    fn is_quorum(&self, _: &[u8], _: &Gather) -> bool {
+        true
+    }
+}
+
+/// Whoever holds a key can lie, so nothing is asked of the results. A panic would silence the radio.
+#[test]
+fn garbage_that_opens_never_stops_a_relay_or_a_rover() {
+    let fleet = setup().fleet;
+    let (layout, timetable) = (fleet.fence().unwrap(), fleet.timetable().unwrap());
+    let (draws, mut taken) = (Draws::new(&[0; 32]), BTreeSet::new());
+    for seed in 0..60 {
+        let (rng, index) = (&mut SmallRng::seed_from_u64(seed), seed as u16 % 11);
+        let gauges = Gauges::new(layout.fence(), index);
+        let mut relay = Relay::new(
+            layout.clone(),
+            timetable.clone(),
+            (index, 0),
+            0,
+            gauges,
+            false,
+        );
+        let mut rover = Rover::new(layout.clone(), timetable.clone(), (0, 0), false);
+        rover.enter(vec![1]);
+        for block in timetable.blocks() {
+            relay.begin(block, &Agreeable);
+            rover.begin(block);
+            assert_eq!(relay.plan(&draws).len(), rover.plan(&draws).len());
+            for offset in 0..block.slots {
+                // Sparse bits make counts and numbers that are in range.
+                let density = [0.02, 0.1, 0.5, 0.95][rng.random_range(0..4)];
+                let byte =
+                    |_| (0..8).fold(0, |all, _| all << 1 | u8::from(rng.random_bool(density)));
+                let mut body = Vec::from_iter((0..block.body_len).map(byte));
+                body[0] = rng.random_range(0..ROVERS) as u8;
+                taken.extend(relay.hear(offset, &body).and(Some(block.stage)));
+                rover.hear(offset, &body);
+                relay.frame(offset, &mut body);
+                relay.note_sent(offset);
+                rover.frame(offset, &mut body);
+            }
+        }
+    }
+    let stages = [PhaseKind::Parcels, PhaseKind::Gather, PhaseKind::Spread];
+    assert!(stages.iter().all(|it| taken.contains(it)), "{taken:?}");
+}
