@@ -185,3 +185,43 @@ fn an_epoch_that_0_2_0_made_by_hand_gives_up_its_number() {
         "the number is given again"
     );
 }
+
+/// Each epoch puts the runs at another time, and the last has frames of another length.
+#[test]
+fn stations_that_were_away_for_several_changes_of_the_timing_catch_up_over_the_air() {
+    for is_fenced in [false, true] {
+        let mut fleet = match is_fenced {
+            true => Fleet::unprovisioned_fence(&["census"]),
+            false => Fleet::unprovisioned_huddle(),
+        };
+        fleet.change_scenario(|it| it.class.period_s = 600);
+        fleet.run("provision mesh --out fleet --unfenced");
+        fleet.count_each();
+        let away = [3, fleet.stations.len() - 1];
+        fleet.run("submit fleet/station-3 --add 1000");
+        fleet.stations.retain(|id, _| !away.contains(id));
+        let retire = format!("{AIR} --retire {}", away[1] - 1);
+        let names = ["fleet", "first", "second", "third"];
+        for (epoch, period_s, options) in [(1, 300, AIR), (2, 1200, &retire), (3, 600, AIR)] {
+            fleet.change_scenario(|it| {
+                it.class.period_s = period_s;
+                it.algorithms.extend((epoch == 3).then(|| "max".into()));
+            });
+            let (first_run, options) =
+                (8 * epoch as u64, format!("{options} --via fleet/station-0"));
+            fleet.make(names[epoch], names[epoch - 1], first_run, &options);
+            fleet.give([0], names[epoch]);
+            fleet.play(first_run - 7..=first_run - 1);
+            fleet
+                .stations
+                .retain(|&id, _| epoch < 2 || id != away[1] - 1);
+            (fleet.stations.keys()).for_each(|&id| fleet.await_epoch(id, epoch as u32));
+            fleet.play_through(first_run);
+        }
+        away.iter().for_each(|&id| fleet.start_station(id));
+        fleet.play_until(25..65, |run| {
+            away.iter().all(|&id| fleet.status(id)["epoch"] == 3)
+                && fleet.result(0, run)["season_sum"] == 1255
+        });
+    }
+}

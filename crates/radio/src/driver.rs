@@ -35,6 +35,8 @@ struct Session {
     hello: Hello,
     greeted_at: Instant,
     state: LinkState,
+    /// When to ask for a seat again, if it only overhears.
+    astray_until: Option<Instant>,
     /// Frames that the radio is too slow to have passed on yet.
     heard: VecDeque<(Slot, Vec<u8>)>,
     /// The current block's first slot and [`Plan::listen`], if the channel leaves that to the radio.
@@ -70,6 +72,7 @@ impl Driver for Address {
                 },
                 greeted_at: Instant::now(),
                 state: LinkState::Connecting,
+                astray_until: None,
                 heard: VecDeque::new(),
                 listening: None,
                 overheard: Overheard::default(),
@@ -127,6 +130,14 @@ impl ChannelRadio {
 
 impl Radio for ChannelRadio {
     fn serve(&mut self, host: &mut dyn Host) {
+        if (self
+            .session
+            .astray_until
+            .take_if(|it| *it <= Instant::now()))
+        .is_some()
+        {
+            self.connection = None;
+        }
         if self.connection.is_none() && self.wake.is_some_and(|wake| Instant::now() < wake) {
             return;
         }
@@ -137,6 +148,9 @@ impl Radio for ChannelRadio {
             }
             self.session.state = state;
             self.connection = None;
+            if self.session.astray_until.take().is_some() {
+                self.retry = FIRST_RETRY;
+            }
             // Spread out, so that a fleet does not overflow a restarted channel's backlog.
             self.wake = Some(Instant::now() + self.retry.mul_f32(rand::random_range(0.5..1.0)));
             self.retry = LAST_RETRY.min(2 * self.retry);
@@ -144,15 +158,17 @@ impl Radio for ChannelRadio {
     }
 
     fn ask_time(&mut self) -> bool {
-        if let Some(connection) = &mut self.connection {
-            wire::encode(&FromStation::AskTime, &mut connection.output);
-            self.wake = Some(Instant::now());
-        }
-        self.connection.is_some()
+        let seated = (self.connection.as_mut()).filter(|_| self.session.astray_until.is_none());
+        let Some(connection) = seated else {
+            return false;
+        };
+        wire::encode(&FromStation::AskTime, &mut connection.output);
+        self.wake = Some(Instant::now());
+        true
     }
 
     fn timeout(&self) -> Option<Duration> {
-        self.wake
+        (self.wake.or(self.session.astray_until))
             .map(|wake| wake.saturating_duration_since(Instant::now()))
     }
 
@@ -178,6 +194,15 @@ impl Session {
                 ToStation::Refused(reason) => {
                     return Err(LinkState::Refused(reason.replace(char::is_control, " ")));
                 }
+                ToStation::Astray(reason) => {
+                    self.state = LinkState::Refused(reason.replace(char::is_control, " "));
+                    self.astray_until = Some(Instant::now() + LAST_RETRY);
+                }
+                ToStation::Heard(_, frame) if self.astray_until.is_some() => host.overhear(frame),
+                ToStation::AskDone | ToStation::Ping if self.astray_until.is_some() => {
+                    self.confirm(output)
+                }
+                _ if self.astray_until.is_some() => {}
                 ToStation::Welcome(clock) => {
                     host.delay(self.greeted_at.elapsed());
                     host.clock(clock == Clock::Virtual);

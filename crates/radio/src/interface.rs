@@ -67,6 +67,15 @@ pub trait Host {
     /// A frame was received in a slot of the current block, or within the radio's turnaround
     /// before it.
     fn hear(&mut self, slot: Slot, frame: &[u8]);
+
+    /// Whether the receiver should stay on until the next run. Ask after each deadline. The station has
+    /// lost its fleet, which may have gone on to an epoch whose runs are at another time.
+    fn searches(&mut self) -> bool {
+        false
+    }
+
+    /// A frame was received between runs.
+    fn overhear(&mut self, _frame: &[u8]) {}
 }
 
 /// When a radio asks for its station's plans, and what they bind it to.

@@ -97,6 +97,9 @@ pub enum ToStation<'a> {
     },
     /// Asks for [`FromStation::Done`] from the radio alone, to see whether it still answers.
     Ping,
+    /// A refusal, since the channel plays another epoch of the station's fleet. The station stays, to
+    /// overhear that epoch's notice as a radio that searches would.
+    Astray(&'a str),
 }
 
 /// A message from a station to the channel.

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::time::{Duration, Instant};
 
 use mio_serial::SerialStream;
-use quiet_mesh_core::StationId;
+use quiet_mesh_core::{StationId, Time};
 use quiet_mesh_radio::mio::{Interest, Registry, Token};
 use quiet_mesh_radio::{Driver, Fix, Host, LinkState, PublicFleet, Radio};
 
@@ -170,6 +170,7 @@ impl Modem {
             }
             FromModem::WantFrame(slot) => return Some(ToModem::Frame(slot, host.frame(slot))),
             FromModem::Heard(slot, frame) => host.hear(slot, &frame),
+            FromModem::Overheard(frame) => host.overhear(&frame),
             FromModem::Clock(None) => self.go_down("the modem has no GPS time".into(), host),
             FromModem::Clock(Some(now)) => {
                 self.state = LinkState::Attached;
@@ -177,6 +178,9 @@ impl Modem {
                 if self.question.take_if(|it| *it == Question::Sent).is_some() {
                     host.told_time(now);
                 }
+                let is_idle =
+                    matches!(now, Time::At { slot, .. } if slot == self.fleet.timing.slots_per_run);
+                return (is_idle && host.searches()).then_some(ToModem::Search);
             }
         }
         None

@@ -26,6 +26,8 @@ pub enum FromModem {
     WantFrame(Slot),
     /// A frame was received in a slot of this block, or within the turnaround before it.
     Heard(Slot, Vec<u8>),
+    /// A frame was received during a [`ToModem::Search`].
+    Overheard(Vec<u8>),
 }
 
 /// A message to the modem.
@@ -40,6 +42,8 @@ pub enum ToModem {
     Frame(Slot, Option<Vec<u8>>),
     /// Asks for [`FromModem::Clock`] at once.
     WantClock,
+    /// Keeps the receiver on until the next run.
+    Search,
 }
 
 /// A message's bytes, with a zero on each side, so that noise before it cannot spoil it.

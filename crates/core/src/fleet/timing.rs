@@ -64,6 +64,17 @@ impl Class {
 }
 
 impl Timing {
+    /// Whether `slot` carries the announcement of the epoch in force. With no fence, one slot in four of a
+    /// run's last eighth does, by when most runs are decided.
+    pub fn is_notice(&self, slot: Slot) -> bool {
+        match self.timetable {
+            Some(_) => self
+                .block_at(slot)
+                .is_some_and(|it| it.kind == PhaseKind::Notice),
+            None => slot >= self.slots_per_run / 8 * 7 && slot % 4 == 1,
+        }
+    }
+
     /// The timing of a valid class.
     pub fn of(class: &Class) -> Self {
         Self::with(class, class.timetable().as_ref())

@@ -29,6 +29,10 @@ use crate::{Keys, PhaseKind, Run, Slot, StationId, TAG_LEN, Timing};
 /// Of the frames that go to the next epoch, one in this many carries the roll.
 const ROLL_SHARE: u8 = 4;
 
+/// A station that has missed an epoch may not know the run or the slot. The cipher resists a repeated
+/// nonce: it shows only whether two frames are equal, and each has at least 56 random bits.
+const NOTICE_NONCE: u64 = 0;
+
 /// One station's part in carrying announcements. It sees only bytes: its driver checks them.
 pub struct Courier {
     timing: Timing,
@@ -251,35 +255,52 @@ impl Courier {
 
     /// Takes what the radio received in `slot` of the run that `keys` are at.
     pub fn hear(&mut self, keys: &Keys, slot: Slot, frame: &[u8]) {
-        let Some(lane) = self.lane(slot, frame) else {
-            return;
+        match self.lane(slot, frame) {
+            Some(Lane::Public) => _ = self.overhear(frame),
+            Some(Lane::Gossip) => _ = self.hear_gossip(keys, slot, frame),
+            None => {}
+        }
+    }
+
+    /// Takes a frame that was received at any time. Returns whether it is the notice of an epoch that the
+    /// station lacks. The lasting key must let a retired rover start nothing that spreads, so this makes
+    /// no hearsay.
+    pub fn overhear(&mut self, frame: &[u8]) -> bool {
+        let Some((
+            Header {
+                serial,
+                content: Content::Pieces { len },
+            },
+            payload,
+        )) = open(&self.lasting, NOTICE_NONCE, frame)
+        else {
+            return false;
         };
-        let (mut frame, (cipher, nonce)) = (frame.to_vec(), self.cipher(keys, lane, slot));
-        let body = cipher.open(nonce, &mut frame);
-        let Some((header, payload)) = body.and_then(<[u8]>::split_first_chunk) else {
-            return;
-        };
-        let Some(Header { serial, content }) = Header::read(header) else {
-            return;
-        };
-        let is_known = self.knows(serial);
-        let is_latest = serial > self.latest();
-        let next = self.place_of(serial).ok().map(|it| &mut self.waiting[it]);
-        match (content, next) {
-            (Content::Pieces { len }, _) if !is_known => {
-                (self.inbox).add_first_hand(serial, len, payload, lane == Lane::Public);
-                if is_latest && lane != Lane::Public {
-                    self.inbox.add_hearsay(serial, len, payload);
+        if !self.knows(serial) {
+            self.inbox.add_first_hand(serial, len, &payload, true);
+        }
+        !self.knows(serial)
+    }
+
+    fn hear_gossip(&mut self, keys: &Keys, slot: Slot, frame: &[u8]) -> Option<()> {
+        let (cipher, nonce) = self.cipher(keys, Lane::Gossip, slot);
+        let (Header { serial, content }, payload) = open(cipher, nonce, frame)?;
+        match content {
+            Content::Roll { offset } => {
+                let place = self.place_of(serial).ok()?;
+                self.waiting[place].roll.merge(offset, &payload);
+            }
+            _ if self.knows(serial) => {}
+            Content::Pieces { len } | Content::Hearsay { len } => {
+                if matches!(content, Content::Pieces { .. }) {
+                    self.inbox.add_first_hand(serial, len, &payload, false);
+                }
+                if serial > self.latest() {
+                    self.inbox.add_hearsay(serial, len, &payload);
                 }
             }
-            // The lasting key must let a retired rover start nothing that spreads.
-            _ if lane == Lane::Public => {}
-            (Content::Hearsay { len }, _) if is_latest && !is_known => {
-                self.inbox.add_hearsay(serial, len, payload);
-            }
-            (Content::Roll { offset }, Some(next)) => next.roll.merge(offset, payload),
-            _ => {}
         }
+        Some(())
     }
 
     /// Enough pieces of an announcement, if there are by `slot`. One of an epoch that has begun is
@@ -292,12 +313,8 @@ impl Courier {
         let block = self.timing.block_at(slot)?;
         match block.kind {
             _ if frame.len() != block.frame_len || pieces_in(frame.len()) == 0 => None,
-            // One slot in four of a run's last eighth, by when most runs are decided.
-            PhaseKind::Gossip if slot >= self.timing.slots_per_run / 8 * 7 && slot % 4 == 1 => {
-                Some(Lane::Public)
-            }
+            _ if self.timing.is_notice(slot) => Some(Lane::Public),
             PhaseKind::Gossip => Some(Lane::Gossip),
-            PhaseKind::Notice => Some(Lane::Public),
             _ => None,
         }
     }
@@ -305,15 +322,18 @@ impl Courier {
     /// The cipher of a lane, and the nonce of `slot`.
     fn cipher(&mut self, keys: &Keys, lane: Lane, slot: Slot) -> (&Cipher, u64) {
         if lane == Lane::Public {
-            // Two slots share a nonce only after the class has changed, and the cipher then shows
-            // no more than whether their frames are equal.
-            let first = keys.run().wrapping_mul(self.timing.slots_per_run);
-            return (&self.lasting, first.wrapping_add(slot));
+            return (&self.lasting, NOTICE_NONCE);
         }
         self.of_run.take_if(|it| it.0 != keys.run());
         let of_run = || (keys.run(), Cipher::new(&keys.courier_key()));
         (&self.of_run.get_or_insert_with(of_run).1, slot)
     }
+}
+
+fn open(cipher: &Cipher, nonce: u64, frame: &[u8]) -> Option<(Header, Vec<u8>)> {
+    let mut frame = frame.to_vec();
+    let (header, payload) = cipher.open(nonce, &mut frame)?.split_first_chunk()?;
+    Some((Header::read(header)?, payload.into()))
 }
 
 /// The pieces that a frame of this length holds.

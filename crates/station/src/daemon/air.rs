@@ -78,7 +78,7 @@ impl<'a> Air<'a> {
 
     /// Returns when the station stops, or is to be tuned to another epoch.
     fn serve_radio(&mut self, mut radio: Box<dyn Radio>, poll: &mut Poll) -> Result<()> {
-        let mut events = Events::with_capacity(4);
+        let (mut events, mut retune_at) = (Events::with_capacity(4), None);
         while !self.shared.is_stopping() {
             let run = |air: &Self| air.reading.map(|(now, salt)| (now.run(), salt));
             let before = run(self);
@@ -96,12 +96,16 @@ impl<'a> Air<'a> {
                 return Ok(());
             }
             self.show_link(radio.state());
+            let mut timeout = radio.timeout();
             if let (LinkState::Refused(_), Some(other)) = (radio.state(), self.other_epoch()) {
-                std::thread::sleep(RETUNE_PAUSE);
-                self.tuned = other;
-                return Ok(());
+                let due = *retune_at.get_or_insert_with(|| Instant::now() + RETUNE_PAUSE);
+                let Some(left) = due.checked_duration_since(Instant::now()) else {
+                    self.tuned = other;
+                    return Ok(());
+                };
+                timeout = Some(timeout.map_or(left, |it| it.min(left)));
             }
-            match poll.poll(&mut events, radio.timeout()) {
+            match poll.poll(&mut events, timeout) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 polled => polled?,
             }
@@ -432,6 +436,14 @@ impl Host for Air<'_> {
         let mut frame = vec![0; len];
         understudy.frame(slot, &mut frame);
         Some(frame)
+    }
+
+    fn searches(&mut self) -> bool {
+        self.errands.ask(|state| Some(state.searches())) == Some(true)
+    }
+
+    fn overhear(&mut self, frame: &[u8]) {
+        self.errands.overhear(frame);
     }
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {

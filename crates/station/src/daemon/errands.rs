@@ -108,6 +108,14 @@ impl<'a> Errands<'a> {
         let _ = self.queue.send(Box::new(errand));
     }
 
+    /// A notice is sent in every run, so a busy node may miss a frame of it.
+    pub fn overhear(&mut self, frame: &[u8]) {
+        if let Some(state) = self.node() {
+            self.shared
+                .update_locked(state, |state| state.overhear(frame));
+        }
+    }
+
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
         if let Some(mut state) = self.node() {
             return state.hear(slot, frame);

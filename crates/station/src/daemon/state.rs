@@ -22,6 +22,9 @@ use crate::fleet::{Identity, Offer, ShutOut};
 /// The most notices that wait for a blocked API thread.
 const MAX_NOTICES: usize = 2048;
 
+/// A search keeps the receiver on for a whole period, and a rover may be out of reach for weeks.
+const RUNS_BETWEEN_SEARCHES: u64 = 6;
+
 pub(crate) struct State {
     pub node: Node,
     /// That of the node, and of the draws that go with it.
@@ -37,6 +40,8 @@ pub(crate) struct State {
     pub next: Option<Arc<Identity>>,
     pub(super) former: Option<Former>,
     pub shut_out: Option<ShutOut>,
+    /// The runs in a row in which it has not heard most of its fleet.
+    runs_lost: u64,
     /// The gate's.
     pub(super) silence: Option<Silence>,
     /// Whether the last run gave it too few frames for its fix to be right.
@@ -148,6 +153,7 @@ impl State {
             next: None,
             former,
             shut_out: None,
+            runs_lost: 0,
             silence: None,
             doubts_fix: false,
             is_uninvited: false,
@@ -222,14 +228,32 @@ impl State {
             courier.release(|| self.node.status().last_run.is_some_and(has_fleet));
             self.node.announce(&courier.parcels());
         }
-        if let (Some(courier), Time::At { slot, .. }) = (&mut self.courier, now)
-            && !self.chores.is_taking_announcement
+        if let Time::At { slot, .. } = now {
+            self.take_announcements(slot);
+        }
+    }
+
+    fn take_announcements(&mut self, slot: Slot) {
+        if let Some(courier) =
+            (self.courier.as_mut()).filter(|_| !self.chores.is_taking_announcement)
         {
             let (pieces, whole) = (courier.take_pieces(slot), self.node.take_announcements());
             self.chores.announcement =
                 (pieces.is_some() || !whole.is_empty()).then_some((pieces, whole));
             self.chores.is_taking_announcement = self.chores.announcement.is_some();
         }
+    }
+
+    pub(super) fn overhear(&mut self, frame: &[u8]) {
+        if self.courier.as_mut().is_some_and(|it| it.overhear(frame)) {
+            self.runs_lost = 0;
+            self.take_announcements(Slot::MAX);
+        }
+    }
+
+    /// Whether to listen for another epoch's notice until the next run.
+    pub(super) fn searches(&self) -> bool {
+        self.runs_lost % RUNS_BETWEEN_SEARCHES == 1
     }
 
     fn fence_news(&self) -> Option<FenceNews> {
@@ -318,6 +342,9 @@ impl State {
             self.last_run = run;
             self.chores.last_run = true;
             self.fence = self.fence_news().or(self.fence.take());
+            let report = self.node.status().last_run;
+            let is_lost = !report.is_some_and(|it| self.identity.has_most_of_the_fleet(&it));
+            self.runs_lost = (self.runs_lost + 1) * u64::from(is_lost);
             self.tell(Notice::Deadline);
         }
     }
@@ -422,6 +449,7 @@ impl State {
             in_step: _,
             // No clock moves these.
             announcement_error: _,
+            runs_lost: _,
             link: _,
             clock_waits: _,
             has_lost_store: _,

@@ -148,7 +148,7 @@ fn known_to_most(seats: &Seats, is_deserted: bool) -> Time {
 /// there are two, since an epoch can retire all of a fence but leaves a quorum of them.
 fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, seats: &'a Seats) -> bool {
     let wants = |seat: &'a Seat| match &seat.wish {
-        _ if seat.is_on_air() => playing.fleet,
+        _ if seat.is_manned() => playing.fleet,
         Some((fleet, at)) if seats.now - *at < WISH_LASTS => Some(fleet),
         _ => playing
             .fleet

@@ -61,6 +61,8 @@ pub(crate) struct Seat {
     pub is_retired: bool,
     /// Whether the scenario has a rover under it.
     pub is_rover: bool,
+    /// Whether its station is of another epoch, and only overhears the notice.
+    pub is_astray: bool,
     /// The process that attached last.
     pub boot: Option<u64>,
     /// Whether that process had been attached before, here or to an earlier channel.
@@ -92,7 +94,12 @@ pub(crate) struct Seat {
 
 impl Seat {
     pub fn is_missing(&self) -> bool {
-        self.presence == Presence::Absent && !self.is_retired
+        (self.presence == Presence::Absent || self.is_astray) && !self.is_retired
+    }
+
+    /// Whether it plays the channel's epoch.
+    pub fn is_manned(&self) -> bool {
+        self.is_on_air() && !self.is_astray
     }
 
     pub fn is_on_air(&self) -> bool {

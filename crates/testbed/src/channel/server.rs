@@ -228,6 +228,7 @@ impl Channel {
         let stranger = |error| (None, format!("not a station: it sent {error}"));
         let input = newcomer.connection.buffers().0;
         let other_version = wire::version_in(input).filter(|&it| it != wire::VERSION);
+        let mut astray = None;
         let verdict = match (wire::decode(input, wire::MAX_SMALL_MESSAGE), other_version) {
             (Ok(None), _) => {
                 self.newcomers.insert(token, newcomer);
@@ -241,6 +242,9 @@ impl Channel {
                 ),
             )),
             (Ok(Some((FromStation::Hello(_, hello), length))), _) => {
+                astray = conductor
+                    .is_astray(&hello)
+                    .then_some((hello.station, length));
                 let may_wait = newcomer.since.elapsed() < CHANGEOVER;
                 conductor
                     .admit(&hello, may_wait)?
@@ -283,6 +287,13 @@ impl Channel {
             Err((station, reason)) => {
                 let mut connection = newcomer.connection;
                 conductor.refusals.note(station, &reason);
+                if let Some((id, length)) = astray {
+                    connection.consume(length);
+                    connection.rename(registry, Token(id.into()))?;
+                    wire::encode(&ToStation::Astray(&reason), &mut connection.output);
+                    conductor.attach_astray(id, connection, newcomer.pid);
+                    return Ok(());
+                }
                 wire::encode(&ToStation::Refused(&reason), &mut connection.output);
                 // It is closed whether or not the reason gets through.
                 let _ = connection.flush(registry);

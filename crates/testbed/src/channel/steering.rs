@@ -94,7 +94,7 @@ fn carry_out(
             timeout_ms,
         } => {
             let mut seats = stations.iter().map(|&id| &conductor.seats[id]);
-            let met = seats.all(|seat| seat.is_on_air() && seat.unconfirmed == 0);
+            let met = seats.all(|seat| seat.is_manned() && seat.unconfirmed == 0);
             return wait(met, *timeout_ms);
         }
         Request::HoldAt(time) => conductor.set_hold(Some(*time)),

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use quiet_mesh_core::StationId;
-use quiet_mesh_radio::Connection;
 use quiet_mesh_radio::wire::{self, FromStation, Hello, ToStation, WireError};
+use quiet_mesh_radio::{Connection, PublicFleet};
 
 use super::{Conductor, Phase};
 use crate::channel::admission::{self, Admission, CHANGEOVER, Playing};
 use crate::channel::calendar::Calendar;
-use crate::channel::seats::{Owed, Presence};
+use crate::channel::seats::{Owed, Presence, Seat};
 
 /// The most unsent bytes at which a station's question is still answered.
 const MAX_BACKLOG: usize = 1 << 20;
@@ -20,6 +20,9 @@ impl Conductor {
     pub fn admit(&mut self, hello: &Hello, may_wait: bool) -> Result<Result<Admission, String>> {
         if let Err(reason) = admission::check_fit(hello, &self.seats) {
             return Ok(Err(reason));
+        }
+        if self.seats[hello.station].is_astray {
+            self.detach(hello.station);
         }
         self.skip_decided_runs(hello)?;
         let (now, is_new) = (self.seats.now, self.seats[hello.station].latest.is_none());
@@ -63,6 +66,24 @@ impl Conductor {
         (seat.wish, seat.planning) = (None, hello.planning);
         seat.is_returning = hello.returning;
         self.seats.send(id, &ToStation::Welcome(self.clock));
+        self.join(id);
+    }
+
+    /// Whether a station that is refused could open the notice of the epoch in play, and its seat is free.
+    pub fn is_astray(&self, hello: &Hello) -> bool {
+        let is_kin =
+            |it: &PublicFleet| *it != hello.fleet && it.fingerprint == hello.fleet.fingerprint;
+        let is_free = |seat: &Seat| seat.connection.is_none() || seat.is_astray;
+        self.fleet.as_ref().is_some_and(is_kin)
+            && self.seats.own.contains(&hello.station)
+            && is_free(&self.seats[hello.station])
+    }
+
+    /// Seats such a station, to do nothing but overhear.
+    pub fn attach_astray(&mut self, id: StationId, connection: Connection, pid: Option<i32>) {
+        self.detach(id);
+        let seat = &mut self.seats[id];
+        (seat.connection, seat.pid, seat.is_astray) = (Some(connection), pid, true);
         self.join(id);
     }
 
@@ -112,6 +133,7 @@ impl Conductor {
         self.withdraw(id, Presence::Absent);
         let seat = &mut self.seats[id];
         (seat.connection, seat.told, seat.unconfirmed) = (None, None, 0);
+        seat.is_astray = false;
         seat.owed.clear();
     }
 

@@ -188,7 +188,7 @@ impl Conductor {
     /// How many of this shard's rovers are on the air.
     pub(super) fn rovers_on_air(&self) -> usize {
         let rovers = self.seats.iter().filter(|it| it.is_rover);
-        rovers.filter(|it| it.is_on_air()).count()
+        rovers.filter(|it| it.is_manned()).count()
     }
 
     /// Whether over half of the rovers are on the air, here or at another shard.

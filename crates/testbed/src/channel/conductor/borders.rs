@@ -263,7 +263,7 @@ impl Conductor {
             fleet: self.fleet.clone().expect("a fleet plays"),
             time: self.time,
             air,
-            is_manned: self.seats.iter().any(|seat| seat.is_on_air()),
+            is_manned: self.seats.iter().any(|seat| seat.is_manned()),
             is_lost: self.guess.is_some(),
             rovers_on_air,
             reckoned,

@@ -236,7 +236,7 @@ impl Conductor {
     }
 
     fn is_manned(&self) -> bool {
-        self.seats.iter().any(Seat::is_on_air)
+        self.seats.iter().any(Seat::is_manned)
     }
 
     /// The next block to be played.

@@ -84,7 +84,7 @@ impl Conductor {
     fn ask_station(&mut self, id: StationId, needs: &Needs, calendar: &Calendar) {
         let seat = &self.seats[id];
         let (first, planning) = (seat.unasked.max(needs.serial), seat.planning);
-        if !seat.is_on_air() {
+        if !seat.is_manned() {
             return;
         }
         if planning == Planning::Ahead {
@@ -189,6 +189,8 @@ impl Conductor {
     pub(super) fn play_block(&mut self, calendar: &Calendar) {
         let needs = self.needs(calendar);
         let (serial, layout) = (needs.serial, needs.block);
+        let has_notice =
+            || (layout.first_slot..layout.end_slot()).any(|it| calendar.0.is_notice(it));
         let mut parts = vec![Part::Off; self.seats.roster().into()];
         for id in self.seats.ids() {
             let packed = self.take_plan(id, &needs);
@@ -203,7 +205,8 @@ impl Conductor {
                         false => Part::Rover(packed),
                     }
                 }
-                None if !seat.is_on_air() || needs.of(seat.planning).next().is_some() => Part::Off,
+                None if seat.is_astray && seat.is_on_air() && has_notice() => Part::Overhears,
+                None if !seat.is_manned() || needs.of(seat.planning).next().is_some() => Part::Off,
                 None if is_cued && layout.kind.is_for_rovers() => Part::Overhears,
                 _ => {
                     *counts.radios.of(is_relay) += RadioUse::of(&Plan::default(), &layout);
@@ -263,6 +266,6 @@ impl Needs {
     }
 
     fn lacks(&self, seat: &Seat) -> bool {
-        seat.is_on_air() && self.of(seat.planning).nth(seat.plans.len()).is_some()
+        seat.is_manned() && self.of(seat.planning).nth(seat.plans.len()).is_some()
     }
 }
