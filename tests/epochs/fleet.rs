@@ -11,7 +11,7 @@ use quiet_mesh_testing::wait_until;
 use serde_json::Value;
 
 use crate::common::process::Process;
-use crate::common::{Scratch, json, printed};
+use crate::common::{Scratch, json, printed, run};
 
 /// They stand in a row, and each hears two on either side.
 pub const ROVERS: usize = 8;
@@ -138,6 +138,15 @@ impl Fleet {
 
     pub fn start_station(&mut self, id: usize) {
         self.stations.insert(id, Process::station(self.dir(), id));
+    }
+
+    /// The same, with no wait for its radio.
+    pub fn switch_on(&mut self, id: usize) {
+        let line = format!("station fleet/station-{id} --channel air");
+        self.stations
+            .insert(id, Process::start(self.dir(), &line, &format!("{id}.log")));
+        let status = format!("status fleet/station-{id}");
+        wait_until(|| !run(self.dir(), &status).stdout.is_empty());
     }
 
     /// Signs the next epoch, and gives it to station 0 alone.

@@ -218,7 +218,7 @@ fn stations_that_were_away_for_several_changes_of_the_timing_catch_up_over_the_a
             (fleet.stations.keys()).for_each(|&id| fleet.await_epoch(id, epoch as u32));
             fleet.play_through(first_run);
         }
-        away.iter().for_each(|&id| fleet.start_station(id));
+        away.iter().for_each(|&id| fleet.switch_on(id));
         fleet.play_until(25..65, |run| {
             away.iter().all(|&id| fleet.status(id)["epoch"] == 3)
                 && fleet.result(0, run)["season_sum"] == 1255

@@ -6,7 +6,6 @@ use std::process::Command;
 
 use quiet_mesh_station::Roster;
 use quiet_mesh_testing::wait_until;
-use serde_json::Value;
 
 use crate::common::process::Process;
 use crate::common::{Scratch, json, printed, run};
@@ -107,30 +106,68 @@ fn a_station_on_a_fence_of_0_3_0_starts_and_says_why_it_is_silent() {
     }
 }
 
+fn unpacked(archive: &str) -> Fleet {
+    let fleet = Fleet::unprovisioned_huddle();
+    fleet.erase("mesh");
+    let old = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/epochs/{archive}.tar.gz"));
+    let tar = Command::new("tar")
+        .arg("-xf")
+        .arg(old)
+        .current_dir(fleet.dir())
+        .status();
+    assert!(tar.unwrap().success());
+    fleet
+}
+
 /// As release 0.4.0 left it after two runs, with an announcement that no station has been given.
 #[test]
-fn a_fenced_fleet_of_0_4_0_goes_on_and_takes_that_release_s_announcement() {
-    let mut fleet = Fleet::unprovisioned_huddle();
-    fleet.erase("mesh");
-    let old =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/epochs/fenced-fleet-of-0.4.0.tar.gz");
-    let mut unpack = Command::new("tar");
-    assert!(
-        unpack
-            .arg("-xf")
-            .arg(old)
-            .current_dir(fleet.dir())
-            .status()
-            .unwrap()
-            .success()
+fn a_fenced_fleet_of_0_4_0_keeps_its_results_and_refuses_an_epoch_on_the_old_fence() {
+    let fleet = unpacked("fenced-fleet-of-0.4.0");
+    let _station = Process::start(
+        fleet.dir(),
+        "station fleet/station-0 --channel air",
+        "0.log",
     );
-    fleet.start("virtual");
+    wait_until(|| !run(fleet.dir(), "status fleet/station-0").stdout.is_empty());
     assert_eq!(fleet.result(0, 1)["sum"], 7);
-    // Its runs took two periods of a second.
-    let timing = Timing::of(&fleet.roster("fleet").class);
-    assert_eq!(timing.period_ns, 2_000_000_000);
-    fleet.give([0], "next");
-    fleet.play(2..=12);
-    assert_eq!(fleet.status(2)["epoch"], 1);
-    assert_eq!(fleet.result(2, 12)["sum"], 7);
+    fleet.refuses("rekey fleet/station-0 --from next", "lay it again");
+}
+
+/// After run 9. Epoch 1 has retired rover 7. Every station holds epoch 2, which retires rover 6 from
+/// run 16. None was given `right`, which takes that back and replaces rover 5.
+#[test]
+fn a_take_back_that_0_8_0_left_half_done_goes_on_and_loses_no_run() {
+    for is_made_again in [false, true] {
+        let mut fleet = unpacked("fleet-of-0.8.0");
+        fleet.start_channel("virtual");
+        // The channel takes none until most have told it the time.
+        (0..8).for_each(|id| fleet.switch_on(id));
+        (0..7).for_each(|id| fleet.await_epoch(id, 1));
+        assert_eq!(fleet.result(3, 0)["sum"], 255);
+        assert!(
+            fleet.status(6)["alarms"]
+                .to_string()
+                .contains("cannot join epoch 2")
+        );
+        fleet.await_epoch(7, 0);
+        fleet.refuses("submit fleet/station-7 --add 1", "retired or replaced");
+        if is_made_again {
+            fleet.erase("right");
+            assert_eq!(
+                fleet.make("right", "first", 16, "--over-the-air --replace 5")["epoch"],
+                4
+            );
+        }
+        fleet.give([0], "right/announcement");
+        for run in 10..=24 {
+            if run == 18 {
+                fleet.make("next", "right", 24, "--over-the-air --via fleet/station-0");
+                fleet.give([0], "next");
+            }
+            fleet.play_through(run);
+            let result = fleet.result(6, run);
+            assert_eq!([&result["follows"], &result["season_sum"]], [run - 1, 255]);
+            assert_eq!(result["sum"], if run < 16 { 127 } else { 127 - 32 });
+        }
+    }
 }
