@@ -173,7 +173,11 @@ fn a_start_while_it_was_shut_out_leaves_no_old_announcement_key_in_memory() {
     fleet.give([1], "wrong");
     fleet.play(1..=6);
     let identity = fleet.dir().join("fleet/station-0/identity");
-    assert!(identity.join("refused-announcement").exists());
+    assert!(
+        fleet.status(0)["alarms"]
+            .to_string()
+            .contains("cannot join")
+    );
     fleet.stations.remove(&0);
     fleet.start_station(0);
     fleet.erase("wrong");

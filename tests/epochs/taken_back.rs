@@ -97,7 +97,7 @@ fn a_doubling_is_undone_in_two_steps_that_lose_no_run() {
         fleet.make("wrong", "fleet", 1, AIR);
         fleet.give(0..ROVERS, "wrong/announcement --catch-up");
         fleet.start_channel("virtual");
-        for run in 1..=10 {
+        for run in 1..=16 {
             for id in (ROVERS..2 * ROVERS).filter(|_| run == on_before) {
                 fleet.rename(
                     &format!("wrong/station-{id}"),
@@ -106,25 +106,25 @@ fn a_doubling_is_undone_in_two_steps_that_lose_no_run() {
                 fleet.start_station(id);
             }
             (0..ROVERS).for_each(|id| {
-                fleet.await_epoch(id, 1 + u32::from(run >= 6) + u32::from(run >= 10))
+                fleet.await_epoch(id, 1 + u32::from(run >= 9) + u32::from(run >= 16))
             });
             if run == 4 {
                 fleet.refuses(
-                    "provision small --out right --after fleet --first-run 6",
+                    "provision small --out right --after fleet --first-run 9",
                     "keep 1 more",
                 );
                 fleet.make(
                     "most",
                     "wrong",
-                    6,
+                    9,
                     "--over-the-air --retire 9,10,11,12,13,14,15",
                 );
-                fleet.give(0..ROVERS + usize::from(on_before <= run), "most --catch-up");
-            } else if run == 8 {
-                let line = "provision mesh --out rest --after most --first-run 10 --over-the-air --retire 8";
+                fleet.give([0], "most");
+            } else if run == 11 {
+                let line = "provision mesh --out rest --after most --first-run 16 --over-the-air --retire 8";
                 fleet.refuses(line, "--via");
                 fleet.run(&format!("{line} --via fleet/station-0"));
-                fleet.give(0..ROVERS, "rest --catch-up");
+                fleet.give([0], "rest");
             }
             fleet.play_through(run);
             assert_eq!(fleet.result(0, run)["sum"], 255, "run {run} of {on_before}");

@@ -3,8 +3,8 @@
 //! Until the epoch begins, its announcement goes in the frames that a run can spare, under a key of
 //! that run, and so does the roll of the stations that have it. A fence's carrier takes it as a parcel
 //! instead. From then on it goes in a few public slots, under a key that outlives epochs, for the
-//! stations that were away. A retired rover holds that key, so
-//! nothing that a station hears or decides bears on the frames that it seals.
+//! stations that were away. A retired rover holds that key, so nothing that a station hears or decides
+//! bears on the frames that it seals.
 
 mod fountain;
 mod header;
@@ -164,10 +164,16 @@ impl Courier {
             .binary_search_by_key(&serial, |it| it.fountain.serial)
     }
 
-    /// The announcements that it passes on, for [`Node::announce`](crate::Node::announce). Those that
-    /// have had their runs give way to any that has not.
-    pub fn parcels(&self) -> Vec<&[u8]> {
-        Vec::from_iter(self.waiting.get(self.turn).map(|it| &it.fountain.bytes[..]))
+    /// The announcement whose turn it is, for [`Node::announce`](crate::Node::announce).
+    pub fn parcel(&self) -> Option<&[u8]> {
+        Some(&self.waiting.get(self.turn)?.fountain.bytes)
+    }
+
+    /// Adds each announcement's [`holders`](crate::Node::holders) to its roll.
+    pub fn enrol(&mut self, holders: impl Fn(&[u8]) -> Vec<StationId>) {
+        for next in &mut self.waiting {
+            (holders(&next.fountain.bytes).into_iter()).for_each(|id| next.roll.insert(id));
+        }
     }
 
     /// Whether the station has had that announcement.
@@ -189,11 +195,9 @@ impl Courier {
         }
     }
 
-    /// Whether station `id` is known to have saved that epoch. None unless this one passes it on, and
-    /// on a fence, which carries no roll.
+    /// Whether station `id` is known to have saved that epoch. None unless this one passes it on.
     pub fn has_answered(&self, serial: Serial, id: StationId) -> Option<bool> {
-        let roll = &self.waiting[self.place_of(serial).ok()?].roll;
-        self.timing.timetable.is_none().then(|| roll.contains(id))
+        Some(self.waiting[self.place_of(serial).ok()?].roll.contains(id))
     }
 
     /// Writes to `frame` and returns true, if `slot` of the run that `keys` are at is given to an

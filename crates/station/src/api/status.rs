@@ -65,6 +65,8 @@ fn next_epoch(state: &State, next: &Identity) -> NextEpoch {
     let (roster, epoch) = (&next.card.roster, state.identity.fleet.epoch());
     let courier =
         (state.courier.as_ref()).filter(|it| it.has_answered(next.serial(), next.id()).is_some());
+    // A relay cannot tell one rover from another.
+    let courier = courier.filter(|_| state.identity.fleet.is_rover(state.identity.id()));
     let staying = || (roster.ids()).filter(|&id| roster.has_stayed_since(epoch, id));
     NextEpoch {
         epoch: roster.epoch,

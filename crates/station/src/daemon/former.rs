@@ -56,7 +56,8 @@ impl State {
         let mut epochs = self.former_epochs().to_vec();
         epochs.push(self.identity.clone());
         let sure_run = self.proven_run();
-        (sure_run + 1 < next.first_run()).then_some(Former { epochs, sure_run })
+        let first_run = epochs[0].run_at_start_of(next).min(next.first_run());
+        (sure_run + 1 < first_run).then_some(Former { epochs, sure_run })
     }
 
     /// The epoch of that reading, if the station may go back to it.

@@ -87,7 +87,9 @@ impl Gate {
     pub fn enter(&mut self, epoch: &Identity) {
         if let Some(next) = (self.next).take_if(|it| it.identity.card.key_id == epoch.card.key_id) {
             let last_run = self.identity().last_run_at(self.clock.latest());
-            let latest = last_run.map_or(epoch.begins(), |run| epoch.deadline(run));
+            let latest = last_run.map_or(epoch.begins(), |run| {
+                epoch.deadline(run).max(epoch.begins())
+            });
             self.clock = self.clock.succeed(calendar(epoch), latest, next.run());
             // One that was left out until this epoch is so no longer.
             (self.shut_out_from).take_if(|&mut first| first <= epoch.first_run());

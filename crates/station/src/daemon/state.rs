@@ -226,7 +226,7 @@ impl State {
             courier.advance_to(self.node.keys().run());
             let has_fleet = |it: RunReport| self.identity.has_most_of_the_fleet(&it);
             courier.release(|| self.node.status().last_run.is_some_and(has_fleet));
-            self.node.announce(&courier.parcels());
+            self.node.announce(courier.parcel().as_slice());
         }
         if let Time::At { slot, .. } = now {
             self.take_announcements(slot);
@@ -342,6 +342,7 @@ impl State {
             self.last_run = run;
             self.chores.last_run = true;
             self.fence = self.fence_news().or(self.fence.take());
+            (self.courier.iter_mut()).for_each(|it| it.enrol(|bytes| self.node.holders(bytes)));
             let report = self.node.status().last_run;
             let is_lost = !report.is_some_and(|it| self.identity.has_most_of_the_fleet(&it));
             self.runs_lost = (self.runs_lost + 1) * u64::from(is_lost);

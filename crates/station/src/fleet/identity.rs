@@ -111,7 +111,10 @@ impl Identity {
                 .lost_cover
                 .get_or_insert(LostCover::PlannedPlaces);
         }
-        let fence = extras.get(FENCE).map(|it| serde_json::from_slice(it));
+        let fence = extras
+            .get(FENCE)
+            .filter(|_| card.roster.lost_cover.is_none())
+            .map(|it| serde_json::from_slice(it));
         card.roster.fence = fence.transpose().with_context(damaged(FENCE))?;
         let fleet = (card.roster.fleet(catalog))
             .with_context(|| format!("this program cannot run the fleet of {}", path.display()))?;
