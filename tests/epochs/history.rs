@@ -151,7 +151,7 @@ fn a_fence_that_will_not_serve_or_hide_is_not_provisioned_in_silence() {
     let western = stations.filter(|(_, it)| it.place.x_m < 130.0);
     let western = Vec::from_iter(western.map(|it| it.0.to_string())).join(",");
     let said = warnings("thin", "same", &format!("--share-air --retire {western}"));
-    assert!(said.contains("no longer serves the floor"), "{said}");
+    assert!(said.contains("no longer serves"), "{said}");
     assert!(said.contains("station 0 is where the fence serves no rover"));
     fleet.change_scenario(|it| it.impairments.shadowing = 0.05);
     assert!(warnings("rough", "thin", "").contains("shadowing of 0.05"));

@@ -12,6 +12,16 @@ impl Fleet {
         Calendar::new(&Timing::of(&roster.class), roster.shift_ns)
     }
 
+    /// Gives it a radio on which a run takes 1.6 s.
+    fn slow_down(&self, period_s: u64) {
+        self.change_scenario(|it| {
+            (it.class.period_s, it.class.save_ms) = (period_s, 200);
+            while Timing::of(&it.class).deadline_seconds() < 1.6 {
+                it.class.radio.overhead_us += 10;
+            }
+        });
+    }
+
     fn start_ns(&self, epoch: &str, run: u64) -> i64 {
         let roster = self.roster(epoch);
         roster.shift_ns + (run * Timing::of(&roster.class).period_ns) as i64
@@ -124,7 +134,7 @@ fn a_fence_whose_periods_hold_no_two_runs_transmits_in_the_old_epoch_s_silences(
 /// ends. A run takes about 1.6 s.
 fn in_an_erased_part_of(period_s: u64) -> (Fleet, i64) {
     let mut fleet = Fleet::unprovisioned_fence(&["census"]);
-    fleet.change_scenario(|it| (it.class.period_s, it.class.save_ms) = (period_s, 200));
+    fleet.slow_down(period_s);
     fleet.run("provision mesh --out fleet");
     fleet.change_scenario(|it| it.class.save_ms = 198);
     fleet.make("wrong", "fleet", 1, "");
@@ -253,7 +263,7 @@ fn a_stopped_station_that_lacks_a_change_of_the_period_enters_no_epoch_that_is_t
 /// A fence whose runs take about 1.6 s. Epoch 1 has a timing of its own, and the scenario a third.
 fn with_a_waiting_epoch(period_s: u64) -> Fleet {
     let fleet = Fleet::unprovisioned_fence(&["census"]);
-    fleet.change_scenario(|it| (it.class.period_s, it.class.save_ms) = (period_s, 200));
+    fleet.slow_down(period_s);
     fleet.run("provision mesh --out fleet");
     fleet.change_scenario(|it| it.class.save_ms = 198);
     fleet.make("wrong", "fleet", 1, "");

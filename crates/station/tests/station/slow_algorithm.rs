@@ -168,7 +168,7 @@ fn it_does_so_in_an_epoch_that_it_has_yet_to_begin() {
 /// On a busy machine the change itself may outlast the gap between the runs, whatever the algorithm does.
 #[test]
 fn an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns() {
-    wait_until(|| invites_meanwhile(start_fence_before_an_epoch(), 1..2));
+    assert!(invites_meanwhile(start_fence_before_an_epoch(), 1..2));
 }
 
 #[test]
