@@ -75,7 +75,7 @@ fn opened(dump: &[u8], frames: &[(u64, Vec<u8>)]) -> Vec<bool> {
 
 /// With its slot. A station that is late sends filler, which no key would open.
 fn first_sealed_frame(fleet: &Fleet, [schedule, seal]: [Key; 2], run: u64) -> (u64, Vec<u8>) {
-    let keys = json!({"run": 0, "schedule": schedule, "seal": seal});
+    let keys = json!({"run": 0, "schedule": schedule, "seal": seal, "lasting": "None"});
     let mut keys: Keys = serde_json::from_value(keys).unwrap();
     keys.advance_to(run);
     let roster = Roster::load(&fleet.dir().join("fleet")).unwrap();

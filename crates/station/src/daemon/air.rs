@@ -117,10 +117,11 @@ impl<'a> Air<'a> {
     fn epoch_to_tune_to(&self) -> Option<Arc<Identity>> {
         let gate = self.shared.gate();
         let (current, reading) = (gate.identity(), self.reading.map(|it| it.0));
+        let tries_a_later = self.tuned.fleet.epoch() > current.fleet.epoch()
+            && gate.later_epochs().any(|it| self.is_tuned_to(it))
+            && (reading.is_none() || gate.begun_epoch().is_some());
         let wanted = match reading.map(|it| self.former_at(&gate, it)) {
-            _ if !self.is_tuned_to(current)
-                && gate.later_epochs().any(|it| self.is_tuned_to(it)) =>
-            {
+            _ if !self.is_tuned_to(current) && tries_a_later => {
                 return None;
             }
             Some(former) => self.step_towards(&gate, former.unwrap_or(current)),

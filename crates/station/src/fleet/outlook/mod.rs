@@ -1,11 +1,14 @@
 //! What a running station is to expect, by what its folder holds.
 
+use std::fs;
+use std::path::PathBuf;
+
 use anyhow::Result;
 use quiet_mesh_core::chain::is_wanted;
 use quiet_mesh_core::{Catalog, Fountain, Run, Serial, runs_to_spread};
 
 use super::epochs::{Epochs, refused_in};
-use super::{Identity, Roster, install_announcement};
+use super::{Identity, Roster, Unwanted, install_announcement};
 use crate::Folder;
 
 /// An epoch that the operator has signed, and that the fleet plays without this station.
@@ -63,8 +66,12 @@ impl ShutOut {
 impl Outlook {
     pub fn read(folder: &Folder, running: &Identity, catalog: &Catalog) -> Result<Self> {
         // Each is tried again: a new program, or an epoch that was missed, may have made it possible.
-        let retry = |(_, bytes): (_, Vec<u8>)| {
-            Some((install_announcement(folder, &bytes, catalog).err()?, bytes))
+        let retry = |(path, bytes): (PathBuf, Vec<u8>)| {
+            let error = install_announcement(folder, &bytes, catalog).err()?;
+            if error.is::<Unwanted>() {
+                drop(fs::remove_file(path));
+            }
+            Some((error, bytes))
         };
         let errors = Vec::from_iter(refused_in(folder).filter_map(retry));
         let epochs = Epochs::lock(folder, catalog)?;
