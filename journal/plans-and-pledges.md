@@ -47,3 +47,17 @@ An invitation lasts for two contests or a whole poll. `Timing::invited_seconds` 
 
 `check` holds a fleet to the rovers that it should have counted. Asking each rover whether it was invited would excuse a fence that invites nobody.
 So `Service` works out each cell from the true paths, the rule and the stations that stayed up, and asks no station. It takes all gauges to be right, and any two-way path to join the fence, so slow measuring and poor routes count against the product.
+
+## The simulator's speed
+
+A run of 800 rovers and 200 fixed stations, in a release build with no tap. The machine was busy, so each figure is the least of three medians of five runs, taken by turns. Each row adds to the one before.
+
+| Change | Seconds a run | Share of the profile before |
+|---|---|---|
+| As first wired | 1.84 | |
+| Rows are compared without `memcmp` | 1.43 | 19% |
+| A station works out its covers once a run | 1.37 | 7% |
+| Dice take four blocks from each call of the cipher | 1.33 | 11% |
+| A gather keeps its rows in an array. Not kept, since 10,000 rovers would need 700 MB | 1.10 | 13% |
+
+We had expected the medium to matter, since relays reach six times as far. It takes 2%. The surprise was `memcmp` of two empty vectors, for each vote that a relay hears again. We think that its masked load is slow on their dangling pointers.
