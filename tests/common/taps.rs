@@ -35,8 +35,8 @@ type Audience = Vec<u32>;
 pub struct Recording {
     /// Each frame outside the open cells: its slot, its length and who heard it.
     frames: Vec<(Slot, usize, Audience)>,
-    /// The frames that the open cells gave each audience.
-    pub contests: BTreeMap<Audience, usize>,
+    /// The frames that the open cells of each roll call gave each audience.
+    pub contests: BTreeMap<(Option<u64>, Audience), usize>,
 }
 
 impl Recording {
@@ -53,8 +53,9 @@ impl Recording {
         }
         let (mut frames, mut contests) = (Vec::new(), BTreeMap::new());
         for ((slot, len, _), audience) in heard {
-            match timing.block_at(slot).unwrap().kind.opens_cells() {
-                true => *contests.entry(audience).or_default() += 1,
+            let block = timing.block_at(slot).unwrap();
+            match block.kind.opens_cells() {
+                true => *contests.entry((block.pledged_at, audience)).or_default() += 1,
                 false => frames.push((slot, len, audience)),
             }
         }
@@ -64,8 +65,9 @@ impl Recording {
 
     /// What posts learn of the open cells if they do not compare their recordings.
     pub fn singly(mut self) -> Self {
-        for (audience, count) in std::mem::take(&mut self.contests) {
-            (audience.iter()).for_each(|&it| *self.contests.entry(vec![it]).or_default() += count);
+        for ((roll_call, audience), count) in std::mem::take(&mut self.contests) {
+            (audience.iter())
+                .for_each(|&it| *self.contests.entry((roll_call, vec![it])).or_default() += count);
         }
         self
     }

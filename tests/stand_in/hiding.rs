@@ -1,9 +1,11 @@
 //! A fence sounds the same with its rovers as with none, slot by slot.
 
-use quiet_mesh_core::PhaseKind::{Canvass, Entries, Gather, Votes};
+use quiet_mesh_core::PhaseKind::{
+    Acknowledgements, Contest, Gather, Invitations, Muster, Poll, Verdicts,
+};
 use quiet_mesh_core::{PhaseKind, Role, Run, StationId, Timing};
 use quiet_mesh_scenario::FaultKind::{Crash, Outage, Pause};
-use quiet_mesh_scenario::{Fault, FaultKind, Scenario};
+use quiet_mesh_scenario::{Fault, FaultKind, FenceDuty, Scenario};
 use serde_json::Value;
 
 use crate::common::taps::{Recording, dense_posts, difference};
@@ -12,10 +14,8 @@ use crate::workbench::Workbench;
 
 const RUNS: Run = 4;
 
-fn canyon(rovers: usize, spares: usize) -> Scenario {
-    let line = format!(
-        "canyon --stations {rovers} --length 1000 --camps 1 --runs {RUNS} --spares {spares}"
-    );
+fn canyon(rovers: usize, design: &str) -> Scenario {
+    let line = format!("canyon --stations {rovers} --length 1000 --camps 1 --runs {RUNS} {design}");
     let mut scenario = Scenario::load(Workbench::generate(&line).join("mesh")).unwrap();
     scenario.posts = dense_posts(&scenario);
     scenario.inputs.clear();
@@ -62,70 +62,118 @@ fn play(scenario: &Scenario) -> (Value, Vec<Recording>) {
     (summary, (0..RUNS).map(tap).collect())
 }
 
-#[test]
-fn a_depot_retired_rovers_restarts_and_a_lost_attempt_change_nothing_that_a_post_hears() {
-    hides_a_depot(0);
+/// Both recordings, and the runs that committed with the rovers.
+fn compare(scenario: &Scenario) -> (Value, [Vec<Recording>; 2]) {
+    let [(summary, with), (_, without)] = [scenario, &deserted(scenario)].map(play);
+    (summary["committed_runs"].clone(), [with, without])
 }
 
 #[test]
-fn nor_do_they_on_a_fence_with_spares() {
-    hides_a_depot(2);
+fn a_depot_retired_rovers_and_restarts_change_nothing_that_a_post_hears() {
+    hides_a_depot("");
 }
 
-fn hides_a_depot(spares: usize) {
-    let mut scenario = canyon(150, spares);
-    let map = scenario.fence_map().unwrap().unwrap();
-    let [root, next] = [0, 1].map(|rank| map.fence().relays[map.by_rank()[rank]].id);
-    let mut depot = map.place(map.by_rank()[0]);
-    depot.y_m += 20.0;
-    (scenario.stations[..140].iter_mut()).for_each(|it| it.place = depot);
-    let most = Vec::from_iter(0..90);
-    scenario.faults = vec![
-        fault(&scenario, 1, Gather, Crash, &[root]),
-        fault(&scenario, 2, Entries, Crash, &[next]),
-        fault(&scenario, 2, Entries, Pause, &[0, 140]),
-        fault(&scenario, 2, Votes, Crash, &[1, 141]),
-        fault(&scenario, 3, Canvass, Crash, &most),
-    ];
-    let [(summary, with), (_, without)] = [&scenario, &deserted(&scenario)].map(play);
-    assert_eq!(difference(&with, &without), None);
-    assert_eq!(summary["committed_runs"], RUNS - 1);
-
+#[test]
+fn nor_do_they_under_the_plain_rule() {
+    let [mut thinned, without] = hides_a_depot("--rule plain");
     // The control for the rate: every frame is where it may be, but a crowd has spoilt a fifth.
-    let mut thinned = with;
     let counts = thinned.iter_mut().flat_map(|it| it.contests.values_mut());
     counts.for_each(|count| *count -= *count / 5);
     assert!(difference(&thinned, &without).is_some());
 }
 
-/// Each run takes the power of other stations, as the entries or the votes begin.
-#[test]
-fn relays_that_lose_power_change_nothing_that_a_post_hears_of_the_rovers_unless_they_lack_spares() {
-    let [bare, spared] = [0, 2].map(|spares| {
-        let mut scenario = canyon(30, spares);
-        let map = scenario.fence_map().unwrap().unwrap();
-        let (relays, mut faults) = (0..map.shape().relays, Vec::new());
-        for (run, phase) in (0..RUNS).zip([Entries, Votes].into_iter().cycle()) {
-            let mut struck = Vec::new();
-            for relay in relays.clone().skip(run as usize).step_by(7) {
-                struck.push(map.fence().relays[relay].id);
-                struck.extend(map.spares().of(relay).get(run as usize));
-            }
-            faults.push(fault(&scenario, run, phase, Outage, &struck));
-        }
-        scenario.faults = faults;
-        let [(summary, with), (_, without)] = [&scenario, &deserted(&scenario)].map(play);
-        assert_eq!(summary["committed_runs"], RUNS);
-        difference(&with, &without)
-    });
-    assert!(bare.is_some());
-    assert_eq!(spared, None);
+fn hides_a_depot(design: &str) -> [Vec<Recording>; 2] {
+    let mut scenario = canyon(150, design);
+    let layout = scenario.layout().unwrap().unwrap();
+    let mut listeners = Vec::from_iter(
+        (0..)
+            .zip(&layout.fence().stations)
+            .filter(|it| it.1.colour.is_some()),
+    );
+    listeners.sort_by_key(|it| layout.rank(it.0));
+    let [root, next, third] = [0, 1, 2].map(|nth| listeners[nth].1.id);
+    let mut depot = listeners[0].1.place();
+    depot.y_m += 20.0;
+    (scenario.stations[..140].iter_mut()).for_each(|it| it.place = depot);
+    let most = Vec::from_iter(0..90);
+    scenario.faults = vec![
+        fault(&scenario, 1, Gather, Crash, &[root]),
+        fault(&scenario, 2, Contest, Crash, &[third]),
+        fault(&scenario, 2, Contest, Pause, &[0, 140]),
+        fault(&scenario, 2, Poll, Crash, &[1, 141]),
+        fault(&scenario, 3, Verdicts, Pause, &[third]),
+        fault(&scenario, 3, Acknowledgements, Crash, &[next]),
+        fault(&scenario, 3, Invitations, Pause, &[root]),
+        fault(&scenario, 3, Muster, Crash, &most),
+    ];
+    let (committed, [with, without]) = compare(&scenario);
+    assert_eq!(difference(&with, &without), None);
+    assert_eq!(committed, RUNS - 1);
+    [with, without]
+}
+
+/// Posts so deaf that they hear into every cell. Listeners fail in each run, as the contests or the poll begin.
+fn deaf_posts_find_rovers(
+    kind: FaultKind,
+    struck: impl Fn(&[StationId], usize) -> &[StationId],
+) -> Option<String> {
+    let mut scenario = canyon(30, "");
+    scenario.impairments.deaf_db = 3.2;
+    let stations = (0..).zip(&scenario.stations);
+    let listeners = Vec::from_iter(
+        stations
+            .filter(|it| it.1.duty == Some(FenceDuty::Listener))
+            .map(|it| it.0),
+    );
+    let phases = (0..RUNS).zip([Contest, Poll].into_iter().cycle());
+    scenario.faults = phases
+        .map(|(run, phase)| {
+            fault(
+                &scenario,
+                run,
+                phase,
+                kind,
+                struck(&listeners, run as usize),
+            )
+        })
+        .collect();
+    let [with, without] = compare(&scenario)
+        .1
+        .map(|it| Vec::from_iter(it.into_iter().map(Recording::singly)));
+    assert!(with.iter().all(|it| it.contests.len() > 50));
+    difference(&with, &without)
 }
 
 #[test]
-fn the_comparison_finds_the_rovers_on_rough_ground() {
-    let mut scenario = canyon(20, 0);
-    scenario.impairments.shadowing = 0.05;
-    let [with, without] = [&scenario, &deserted(&scenario)].map(|it| play(it).1);
-    assert!(difference(&with, &without).is_some());
+fn listeners_that_lose_power_in_pairs_show_no_single_post_the_rovers() {
+    assert_eq!(
+        deaf_posts_find_rovers(Outage, |all, run| &all[run..run + 2]),
+        None
+    );
+}
+
+#[test]
+fn nor_do_all_of_them_if_they_only_crash() {
+    assert_eq!(deaf_posts_find_rovers(Crash, |all, _| all), None);
+    assert!(deaf_posts_find_rovers(Outage, |all, _| all).is_some());
+}
+
+/// Each run takes the power of other stations, as the contests or the poll begin.
+#[test]
+fn relays_that_lose_power_change_nothing_that_posts_hear_of_the_rovers_unless_the_fence_has_no_margin()
+ {
+    let [bare, plain, muffled] = ["--rule plain --k 0", "--rule plain", ""].map(|design| {
+        let mut scenario = canyon(30, design);
+        let relays = scenario.ids_of(Role::Relay);
+        for (run, phase) in (0..RUNS).zip([Contest, Poll].into_iter().cycle()) {
+            let struck = relays.iter().skip(run as usize).step_by(7).take(2).copied();
+            let outage = fault(&scenario, run, phase, Outage, &Vec::from_iter(struck));
+            scenario.faults.push(outage);
+        }
+        let (committed, [with, without]) = compare(&scenario);
+        assert_eq!(committed, RUNS);
+        difference(&with, &without)
+    });
+    assert!(bare.is_some());
+    assert_eq!([plain, muffled], [None, None]);
 }

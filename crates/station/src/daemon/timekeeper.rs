@@ -514,7 +514,7 @@ mod tests {
         for (run, is_believed) in [(9, true), (12, false)] {
             let mut old = Real::after_run_0();
             assert!(old.read(8, 0, 0));
-            let (mut longer, pace) = (old.0.calendar, old.pace(8, 0, 1));
+            let (mut longer, pace) = (old.0.calendar.clone(), old.pace(8, 0, 1));
             longer.shift_ns -= 3 * longer.timing.period_ns as i64;
             longer.timing.period_ns *= 4;
             let mut keeper = old.0.succeed(longer, Time::At { run: 0, slot: 0 }, 1);

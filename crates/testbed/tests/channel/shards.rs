@@ -56,7 +56,7 @@ fn play_to(shards: &mut [Running], time: Time) {
 fn shards_give_the_simulators_states_and_tap_though_a_station_drives_across_them() {
     for fleet in [toy_fleet(), crate::fence::fleet(RadioRate::REFERENCE)] {
         let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let (configs, mut shards, stations) = start(dir.path(), fleet, |_| {});
+        let (configs, mut shards, stations) = start(dir.path(), fleet.clone(), |_| {});
         let (slot, place) = (fleet.timing.slots_per_run, Place { x_m: 5.0, y_m: 1.0 });
         play_to(&mut shards, Time::At { run: 0, slot });
         for shard in &mut shards {

@@ -69,8 +69,11 @@ impl Toy {
     }
 
     pub fn plan(&mut self, run: Run, block: u64, place: Place) -> Option<Plan> {
-        let own = self.relays_heard << 16 | u64::from(self.id);
-        let seed = [run, block, own, place.x_m.to_bits()].map(u64::to_le_bytes);
+        let cue = match self.planning() {
+            Planning::Ahead => place.x_m.to_bits(),
+            _ => self.relays_heard,
+        };
+        let seed = [run, block, self.id.into(), cue].map(u64::to_le_bytes);
         let mut rng = StdRng::from_seed(match self.planning() {
             Planning::Cued => self.digest,
             _ => seed.as_flattened().try_into().unwrap(),
@@ -314,8 +317,9 @@ impl Host for &Shared {
     }
 
     fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan> {
-        let Some(Fix::Metres(place)) = fix else {
-            panic!("the channel gives metres")
+        let place = match fix {
+            Some(Fix::Metres(place)) => place,
+            _ => Place::default(),
         };
         self.toy.lock().unwrap().plan(run, block, place)
     }
