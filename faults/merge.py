@@ -127,7 +127,7 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
             lasting = (it for it in faults if it["t"] < start and it["until"] > deadline)
             down = {it["station"] for it in lasting if not it["kind"].endswith("-disk")}
             events.append(about | {"type": "joined", "stations": owed})
-            down &= scenario.fence | scenario.spares
+            down &= scenario.fence
             events.append(about | {"type": "relays", "up": piece, "down": sorted(down)})
             continue
         for kind, reach in (("joined", longest_link), ("joined-by-long-links", 1)):

@@ -39,11 +39,10 @@ class Scenario:
         stations = {int(it["id"]): it for it in self.rows("stations.csv")}
         self.first_places = {key: place_of(it) for key, it in stations.items()}
         self.rovers = [key for key, it in stations.items() if it.get("role", "") in ("", "rover")]
-        self.spares = {key for key, it in stations.items() if it.get("fence") == "spare"}
         # The relays that take turns, and the rovers that are parked in a relay's place.
         self.fence = {
             key for key, it in stations.items() if it.get("role") == "relay" or it.get("fence")
-        } - self.spares
+        }
         self.moves = self.rows("moves.csv")
         self.faults = [
             Fault(
@@ -110,7 +109,7 @@ def draw_faults(scenario: Scenario, share: float, draw: random.Random) -> Iterat
         yield Fault(at, min(at + draw.random(), end), "cut", stations)
     for run, relay in zip(range(1, end), cycle(scenario.centre()), strict=False):
         yield Fault(run + draw.random(), run + 1, "crash", [relay])
-    if relays := sorted((scenario.fence | scenario.spares) - set(scenario.rovers)):
+    if relays := sorted(scenario.fence - set(scenario.rovers)):
         yield Fault(end // 2 + 0.9, end // 2 + 1, "crash", relays)
 
 

@@ -16,7 +16,7 @@ const RUNS: Run = 4;
 
 fn canyon(rovers: usize, design: &str) -> Scenario {
     let line = format!("canyon --stations {rovers} --length 1000 --camps 1 --runs {RUNS} {design}");
-    let mut scenario = Scenario::load(Workbench::generate(&line).join("mesh")).unwrap();
+    let mut scenario = Scenario::load(Workbench::generate(line.trim()).join("mesh")).unwrap();
     scenario.posts = dense_posts(&scenario);
     scenario.inputs.clear();
     scenario

@@ -203,11 +203,16 @@ fn start_slow_fleet(dir: &Path) -> (Timing, Running, Vec<Station>) {
 
 #[test]
 fn stations_that_freeze_together_cost_the_others_no_block() {
+    // Their plans for the block under way are in, and the next finds them silent.
+    (0..2).for_each(freeze_with_blocks_to_come);
+}
+
+fn freeze_with_blocks_to_come(blocks: u64) {
     let dir = tempfile::tempdir().unwrap();
     let (timing, mut channel, stations) = start_slow_fleet(dir.path());
     let last = timing.block(timing.blocks_per_run() - 2);
     let (frozen, others) = stations.split_at(9);
-    let from = timing.block(last.index - 1).first_slot;
+    let from = timing.block(last.index - blocks).first_slot;
     channel.play_to(in_run_0(from));
     let stalls = Vec::from_iter(frozen.iter().map(Station::freeze));
     let deadline = in_run_0(timing.slots_per_run);
@@ -216,7 +221,16 @@ fn stations_that_freeze_together_cost_the_others_no_block() {
     eventually(|| others.iter().all(has_ended).then_some(()));
     assert!(channel.control.status().unwrap().counts.lost_frames > 0);
     drop(stalls);
-    assert_hear_as_much(others, 9, &timing, dir.path());
+    assert!(
+        others[1]
+            .toy()
+            .spoken
+            .iter()
+            .any(|it| it.1 >= last.first_slot)
+    );
+    if blocks == 0 {
+        assert_hear_as_much(others, 9, &timing, dir.path());
+    }
     channel.stop();
 }
 
