@@ -34,6 +34,8 @@ pub(super) struct Office {
     pub gauges: Gauges,
     pub desk: Desk,
     run: Run,
+    /// The run after the last that it has played from its start.
+    senior_in: Option<Run>,
     /// The parcels that had arrived by the offers.
     bundles: Vec<(StationId, Vec<u8>)>,
     has_deliveries: bool,
@@ -67,6 +69,7 @@ impl Office {
             gauges: Gauges::new(fleet.fence()?.fence(), index),
             desk: Desk::new(fleet.clone()),
             run: 0,
+            senior_in: None,
             bundles: Vec::new(),
             has_deliveries: false,
             announcement: 0,
@@ -78,6 +81,8 @@ impl Office {
         let (own, gauges) = ((self.index, salt), self.gauges.clone());
         let mut relay = Relay::new(layout, timetable, own, run, gauges, under_way_at_boot);
         (self.run, relay.holdings.book) = (run, key_of(self.desk.edition()));
+        relay.is_senior = self.senior_in == Some(run);
+        self.senior_in = (!under_way_at_boot).then_some(run + 1);
         Some(relay)
     }
 

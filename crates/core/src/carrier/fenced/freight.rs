@@ -16,11 +16,8 @@ use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::blob::{Blob, Share};
 use crate::wire::mix::mix;
 
-/// The most parcels of one kind that a station keeps, besides its own.
-const MOST_OF_A_KIND: usize = 4;
-
-/// A parcel is dropped after so many runs with no news of it. A part is sent on for only one of them,
-/// and a whole one for none, so no neighbour brings it back.
+/// A parcel is kept for so many runs after it was last heard. It is sent on only in a run in which it is
+/// heard or offered, so it dies out with its last offer.
 const IDLE_RUNS: u8 = 4;
 
 /// One turn in so many may repeat a more urgent parcel, in case a frame of it was lost.
@@ -86,6 +83,11 @@ impl Kind {
         matches!(self, Kind::Results | Kind::Announcement)
     }
 
+    /// The most that a station keeps, besides its own. Holders of results mostly offer the same ones.
+    fn most(self) -> usize {
+        if self == Kind::Results { 1 } else { 4 }
+    }
+
     pub fn label(self, key: u64) -> Label {
         let key = key % (1 << KEY);
         Label { kind: self, key }
@@ -101,11 +103,10 @@ impl Freight {
         }
     }
 
-    /// Drops what has arrived or stalled. Its own parcels stay only if they are offered again.
+    /// Its own parcels are sent only if they are offered again.
     pub fn start_run(&mut self) {
         self.parcels.retain(|label, it| {
-            let has_arrived = it.blob.is_whole() && it.idle_runs == 0;
-            it.idle_runs += 1 + u8::from(has_arrived);
+            it.idle_runs += 1;
             it.is_own = false;
             it.delivered = [false, it.delivered[0]];
             (it.sent.iter_mut().filter(|it| it.is_whole())).for_each(|it| *it = Blob::default());
@@ -156,7 +157,7 @@ impl Freight {
 
     fn live(&self, way: Way) -> impl DoubleEndedIterator<Item = (&Label, &Parcel)> {
         self.parcels.iter().filter(move |(label, it)| {
-            it.idle_runs <= 1
+            it.idle_runs == 0
                 && it.blob.rank() > 0
                 && (way != Way::Outward || label.kind.is_delivered())
         })
@@ -183,7 +184,9 @@ impl Freight {
 
     /// Notes that this station, or one further that `way`, has sent a sum.
     pub fn note_sent(&mut self, way: Way, (label, share): &(Label, Share)) {
-        if let Some(it) = self.parcels.get_mut(label) {
+        if let Some(it) = self.parcels.get_mut(label)
+            && it.blob.pieces() == share.count
+        {
             it.sent[Way::Around as usize].add(share.bare());
             it.sent[way as usize].add(share.bare());
         }
@@ -207,19 +210,17 @@ impl Freight {
             .label(bits.take(KEY));
         let share = Share::read(bits, self.piece_len)?;
         let (it, bare) = (self.parcels.entry(label).or_default(), share.bare());
-        // Somebody still sends it, so somebody lacks it.
-        if it.idle_runs > 0 && it.blob.is_whole() {
-            it.idle_runs = 0;
-            if it.blob.unpack::<Vec<u8>>(&label).is_none() {
-                *it = Parcel::default();
-            }
+        let is_false = |it: &Blob| it.is_whole() && it.unpack::<Vec<u8>>(&label).is_none();
+        if it.idle_runs > 0 && is_false(&it.blob) {
+            *it = Parcel::default();
         }
+        let is_new = core::mem::take(&mut it.idle_runs) > 0 || it.blob.rank() == 0;
         it.delivered[0] |= is_delivery && share.is_whole;
-        if !it.blob.is_whole() && it.blob.add(share) {
-            it.idle_runs = 0;
-            if it.blob.rank() == 1 {
-                self.make_room(label.kind);
-            }
+        if !it.blob.is_whole() {
+            it.blob.add(share);
+        }
+        if is_new {
+            self.make_room(label.kind);
         }
         sent.inspect(|&way| self.note_sent(way, &(label, bare)));
         Some(())
@@ -231,10 +232,12 @@ impl Freight {
         let parcels = self.live(Way::Around).rev().filter(|it| it.0.kind == kind);
         let first_late = parcels.enumerate().find(|(nth, (_, it))| {
             pieces += it.blob.pieces();
-            *nth == MOST_OF_A_KIND || pieces - it.blob.pieces() >= self.room
+            *nth == kind.most() || pieces - it.blob.pieces() >= self.room
         });
         if let Some((_, (&late, _))) = first_late {
-            (self.parcels).retain(|label, it| it.is_own || label.kind != kind || *label > late);
+            (self.parcels).retain(|label, it| {
+                it.is_own || it.idle_runs > 0 || label.kind != kind || *label > late
+            });
         }
     }
 }

@@ -44,7 +44,9 @@ pub struct Relay {
     gauges: Gauges,
     answered: BTreeMap<Index, Sign>,
     pub(super) holdings: Holdings,
-    /// Those of the `answered` that hold another book.
+    /// Whether it has played the last run from its start. If not it is seldom the author, so it needs no book.
+    pub(super) is_senior: bool,
+    /// The seniors among the `answered` that hold another book.
     other_books: Vec<Sign>,
     pub(super) freight: Freight,
     naming: Option<Naming>,
@@ -78,6 +80,7 @@ impl Relay {
             gauges,
             answered: BTreeMap::new(),
             holdings: Holdings::default(),
+            is_senior: true,
             other_books: Vec::new(),
             freight: Freight::new(&timetable),
             naming: None,
@@ -128,7 +131,8 @@ impl Relay {
                 self.duty.appoint(place);
                 self.lock = place.map(|it| Lock::new(it, deputies.len()));
                 let heard = MERITS * self.gathered / self.timetable.blocks()[block.index - 1].slots;
-                self.merit = ((heard + 1) * DEPUTIES - 1 - place.unwrap_or(0)) as u16;
+                let grade = heard + MERITS / 4 * usize::from(self.is_senior);
+                self.merit = ((grade + 1) * DEPUTIES - 1 - place.unwrap_or(0)) as u16;
             }
             Stage::Offers => {
                 if let Some(lock) = &mut self.lock {
@@ -211,7 +215,7 @@ impl Relay {
                 let (sent_at, cover) = self.duty.roll_call().sending(offset)?;
                 bits.put(sent_at.0.into(), STEP);
                 bits.put(cover.map_or(0, |it| u64::from(it.0) + 1), STEP + 1);
-                bits.put(mark(self.holdings.book), MARK);
+                bits.put(mark(self.holdings.book) * u64::from(self.is_senior), MARK);
             }
             Stage::Verdicts => {
                 let verdict = self.duty.roll_call().verdict()?;
@@ -325,8 +329,9 @@ impl Relay {
                     self.answered.insert(from?, sign);
                     self.entries.add_station(from?);
                     self.entries.add_station(self.station);
-                    (self.other_books)
-                        .extend((bits.take(MARK) != mark(self.holdings.book)).then_some(sign));
+                    (self.other_books).extend(
+                        (![0, mark(self.holdings.book)].contains(&bits.take(MARK))).then_some(sign),
+                    );
                 }
             }
             Stage::Verdicts => {
@@ -496,9 +501,9 @@ impl Hash for Relay {
     }
 }
 
-/// Tells a book from the hundred before it, and from none.
+/// Tells a book from the hundred before it. It is never 0.
 fn mark(book: u64) -> u64 {
-    book.min(1) + book % ((1 << MARK) - 1)
+    1 + book.min(1) + book % ((1 << MARK) - 2)
 }
 
 /// In the pool, the deputies ask in the first and the third round, and hand over in the others.
