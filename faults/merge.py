@@ -21,6 +21,8 @@ FIRST_EPOCH: Line = {"epoch": 0, "retired": []}
 NOTICE_S = 15
 # `rekey` allows an announcement so many runs to cross the fence.
 HEARING_RUNS = 6
+# A muffled listener invites to this share of a rover's range.
+INVITATION = 0.8
 # What only `verify` reads.
 NOTICES = ("epoch", "latest", "repeat", "status", "unsettled", "unanswered-fate")
 
@@ -241,13 +243,14 @@ def served(
     scenario: Scenario, run: int, steady: set[int], cut: set[int], quorum: int
 ) -> tuple[list[int], list[int]]:
     """The rovers that one piece of the fence served, if they are a quorum, and that piece. A rover
-    counts as served if the piece lacks at most one of the relays in its range."""
-    in_range = scenario.links(run, scenario.range_m, scenario.fence)
+    counts as served if one of its listeners invites it, and lacks at most one relay in reach."""
+    inviters = scenario.links(run, INVITATION * scenario.range_m, scenario.listeners)
     links = scenario.links(run, scenario.relay_range_m, scenario.fence)
     for piece in map(set, parts(steady & scenario.fence, links, cut)):
         side = bool(piece & cut)
         rovers = [it for it in scenario.rovers if it in steady and (it in cut) == side]
-        rovers = [it for it in rovers if in_range[it] & piece and len(in_range[it] - piece) <= 1]
+        sound = {it for it in piece if len(links[it] - piece) <= 1}
+        rovers = [it for it in rovers if inviters[it] & sound]
         if len(rovers) >= quorum:
             return rovers, sorted(piece)
     return [], []

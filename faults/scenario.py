@@ -32,17 +32,19 @@ class Scenario:
         settings = tomllib.loads((folder / "scenario.toml").read_text())
         self.runs: int = settings["runs"]
         self.range_m: float = settings["range_m"]
-        self.relay_range_m: float = settings.get("relays", {}).get("relay_range_m", self.range_m)
+        relays = settings.get("relays", {})
+        self.relay_range_m: float = relays.get("relay_range_m", 6 * self.range_m)
         # Apertures owe progress only over links of this share of the range.
         self.longest_link: float = settings.get("longest_link", 0.9)
         self.has_orders = "orders" in settings.get("algorithms", [])
         stations = {int(it["id"]): it for it in self.rows("stations.csv")}
         self.first_places = {key: place_of(it) for key, it in stations.items()}
         self.rovers = [key for key, it in stations.items() if it.get("role", "") in ("", "rover")]
-        # The relays that take turns, and the rovers that are parked in a relay's place.
+        # The relays, and the rovers that are parked in a relay's place.
         self.fence = {
             key for key, it in stations.items() if it.get("role") == "relay" or it.get("fence")
         }
+        self.listeners = {key for key, it in stations.items() if it.get("fence") == "listener"}
         self.moves = self.rows("moves.csv")
         self.faults = [
             Fault(
@@ -68,17 +70,13 @@ class Scenario:
         return {a: {b for b in ids if math.dist(at[a], at[b]) <= most_m} for a in at}
 
     def centre(self) -> list[int]:
-        """The relays with the fewest hops to the farthest. One of them is the root."""
-        links = self.links(0, self.relay_range_m, self.fence)
+        """The three listeners that are nearest to the farthest relay. One of them is the root."""
+        at = self.first_places
 
-        def depth(relay: int) -> int:
-            reached, edge, hops = {relay}, {relay}, 0
-            while edge := {it for near in edge for it in links[near]} - reached:
-                reached, hops = reached | edge, hops + 1
-            return hops
+        def depth(listener: int) -> float:
+            return max(math.dist(at[listener], at[it]) for it in self.fence)
 
-        depths = {it: depth(it) for it in self.fence}
-        return sorted(it for it in depths if depths[it] == min(depths.values()))
+        return sorted(self.listeners, key=depth)[:3]
 
 
 def place_of(row: dict[str, str]) -> Place:

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::process::Command;
 
+use quiet_mesh_scenario::Scenario;
 use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -261,10 +262,18 @@ fn a_record_that_spans_epochs_with_other_lengths_of_run_passes() {
 }
 
 #[test]
-fn after_an_epoch_with_another_radio_rovers_are_owed_what_that_radio_can_give() {
-    // Without relay 11, only the radio with the finer power serves every rover.
-    let bench = Workbench::generate("canyon --stations 8 --length 300");
-    bench.set_faults("0.1,,crash,11");
+fn after_an_epoch_with_another_fence_rovers_are_owed_what_that_fence_can_give() {
+    let bench = Workbench::generate("canyon --stations 24 --length 1000");
+    let scenario = Scenario::load(bench.join("mesh")).unwrap();
+    let listeners = scenario
+        .fence()
+        .unwrap()
+        .stations
+        .into_iter()
+        .filter(|it| it.colour.is_some());
+    let (near, far): (Vec<_>, Vec<_>) =
+        listeners.partition(|it| it.place().distance(scenario.stations[0].place) < 250.0);
+    let near = Vec::from_iter(near.iter().map(|it| it.id.to_string()));
     let launcher = Running::start(&bench, KEPT);
     let owed = |out| {
         Vec::from_iter(
@@ -275,18 +284,27 @@ fn after_an_epoch_with_another_radio_rovers_are_owed_what_that_radio_can_give() 
         )
     };
     wait_until(|| !owed("out").is_empty());
-    bench.change("\"reference\"", "\"802.15.4\"");
     launcher.signal(Signal::STOP);
     let first_run = owed("out").len() + 8;
     let after = format!("--after out/fleet --first-run {first_run} --over-the-air");
-    printed(&bench, &format!("provision mesh --out epoch {after}"));
     printed(
         &bench,
-        "rekey out/fleet/station-0 --from epoch/announcement --catch-up",
+        &format!(
+            "provision mesh --out epoch {after} --retire {}",
+            near.join(",")
+        ),
+    );
+    printed(
+        &bench,
+        &format!(
+            "rekey out/fleet/station-{} --from epoch/announcement --catch-up",
+            far[0].id
+        ),
     );
     launcher.signal(Signal::CONT);
     wait_until(|| owed("out").len() > first_run + 1);
     launcher.end(Signal::INT);
+    bench.set_faults(&format!("0,,crash,{}", near.join(" ")));
     bench.play("simulate", "new");
     let (played, new) = (owed("out"), owed("new"));
     assert_ne!(played[first_run - 1], new[1]);

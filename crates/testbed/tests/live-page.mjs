@@ -7,6 +7,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { get } from "node:http";
 import { chromium } from "playwright-core";
 
+const LONG_LIST = 25;
 const run = (...words) => execFileSync(process.env.QUIET_MESH, words, { encoding: "utf8" });
 const fault = (...words) => run("fault", "fenced-out", ...words);
 const writeRows = (path, rows) => writeFileSync(path, rows.join("\n"));
@@ -86,13 +87,12 @@ const counts = await page.evaluate(() => [
 assert.deepEqual(counts.slice(0, 3), Array(3).fill(rovers - 10));
 assert.ok(counts[3] > 10);
 
-// Relays fail one by one, until the page says that the fence hangs on one.
-for (const relay of nearest(rovers - 40, relays)) {
-  if (await page.locator("circle.weak").count()) break;
-  fault("crash", `${relay}`);
-  await station(relay, "relay down").waitFor();
-}
-const weak = await page.getByText("fails too").first().getByRole("button").textContent();
+// A flood leaves one listener, on which the fence then hangs.
+const [weak] = nearest(rovers - 60, listeners);
+fault("heal");
+fault("crash", `${relays.filter((id) => id !== weak && distance(id, weak) < 1100)}`);
+await page.getByText(`If relay ${weak} fails too`).waitFor();
+await page.locator("circle.weak").first().waitFor();
 await page.getByLabel("this run's progress").check();
 await page.waitForFunction(() => {
   const raster = document.getElementById("raster");
@@ -101,8 +101,8 @@ await page.waitForFunction(() => {
 });
 await page.screenshot({ path: process.argv[2] });
 assert.equal(await page.locator("#counts div").count(), await page.locator("path.post").count());
-fault("crash", weak);
-await page.getByText(/and [1-9]\d+ more down or cut off/).waitFor();
+fault("crash", `${weak}`);
+await page.getByText(/and [1-9]\d* more down or cut off/).waitFor();
 await page.getByLabel("who committed").check();
 await page.locator('[data-state="relay up but not heard"]').first().waitFor();
 const painted = () => page.locator('[data-state="relay down"]').count();
@@ -206,7 +206,8 @@ await page.goto(await bent.says(/http:\S+\/(?=\n)/));
 await page.getByText(/relays: 0 down/).waitFor();
 await page.getByLabel("who committed").check();
 const fence = await page.locator('[data-state="relay up"]').evaluateAll((all) => [...new Set(all.map((it) => it.dataset.station))]);
-strike("crash", "113,116,117,121,122,123,125,126,127");
+const bends = readFileSync("hairpins/stations.csv", "utf8").split("\n").filter((row) => row.includes("listener"));
+strike("crash", `${bends.slice(5, 10).map((row) => parseInt(row))}`);
 await page.waitForFunction(() => {
   const middle = (it) => (({ x, y, width, height }) => [x + width / 2, y + height / 2])(it.getBoundingClientRect());
   const [tiles, excluded, rovers] = ["polygon.unserved", "circle.excluded", '[data-state="committed"], [data-state="aborted"]'].map((it) =>
@@ -219,7 +220,7 @@ await page.screenshot({ path: process.argv[2].replace(".png", "-hairpins.png") }
 
 // Relays that lie behind dead ones may be dead too, and no list of them is cut off in silence.
 strike("heal");
-strike("crash", "120-131");
+strike("crash", `${fence.toSorted((a, b) => a - b).slice(-LONG_LIST)}`);
 await page.getByText(/ down, and \d+ more down or cut off/).waitFor();
 await page.getByRole("cell", { name: /relays_down \d+ in all/ }).first().waitFor();
 

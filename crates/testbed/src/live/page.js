@@ -3,6 +3,18 @@ import { draw, forget, overlay, zoomBy, zoomTo } from "./map.js";
 const RETRY_MS = 500;
 const STALE_MS = 5000;
 const LISTED = 24;
+// The blocks that begin a part of the bar. A run on a fence has too many to show each.
+const STAGES = {
+  gossip: "gossip",
+  silence: "silence",
+  "roll-call": "roll call",
+  contest: "entries",
+  gather: "gather",
+  launch: "spread",
+  muster: "votes",
+  count: "count",
+  decision: "decision",
+};
 const COLOURS = {
   gathering: "#3d9be0",
   voted: "#004c78",
@@ -83,13 +95,19 @@ function afterRun(id) {
 
 function showClock({ run, slot, ns, phases, air_seconds, ended, runs }) {
   let [slots, current] = [0, "over"];
-  const parts = phases.map(({ kind, blocks, block_slots, slot_ns }) => {
-    const part = element("div", { title: kind.replace("-", " ") });
-    const done = (slot - slots) / (blocks * block_slots);
-    slots += blocks * block_slots;
+  const stages = [];
+  for (const { kind, blocks, block_slots, slot_ns } of phases) {
+    if (STAGES[kind] && STAGES[kind] !== stages.at(-1)?.title) stages.push({ title: STAGES[kind], length: 0, ms: 0 });
+    stages.at(-1).length += blocks * block_slots;
+    stages.at(-1).ms += (blocks * block_slots * slot_ns) / 1e6;
+  }
+  const parts = stages.map(({ title, length, ms }) => {
+    const part = element("div", { title });
+    const done = (slot - slots) / length;
+    slots += length;
     if (done >= 0 && done < 1) [current, part.className] = [part.title, "current"];
     // Silences are most of a run, and would leave the other phases no room.
-    part.style.flexGrow = kind === "silence" ? 4 : Math.sqrt((blocks * block_slots * slot_ns) / 1e6);
+    part.style.flexGrow = title === "silence" ? 4 : Math.sqrt(ms);
     part.style.setProperty("--done", `${100 * done}%`);
     part.append(part.title);
     return part;
