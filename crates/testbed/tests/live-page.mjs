@@ -7,7 +7,6 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { get } from "node:http";
 import { chromium } from "playwright-core";
 
-const LONG_LIST = 25;
 const run = (...words) => execFileSync(process.env.QUIET_MESH, words, { encoding: "utf8" });
 const fault = (...words) => run("fault", "fenced-out", ...words);
 const writeRows = (path, rows) => writeFileSync(path, rows.join("\n"));
@@ -101,7 +100,10 @@ await page.waitForFunction(() => {
 });
 await page.screenshot({ path: process.argv[2] });
 assert.equal(await page.locator("#counts div").count(), await page.locator("path.post").count());
+
+// Relays that lie behind dead ones may be dead too, and no long list is cut off in silence.
 fault("crash", `${weak}`);
+await page.getByRole("cell", { name: /\d+ in all/ }).first().waitFor();
 await page.getByText(/and [1-9]\d* more down or cut off/).waitFor();
 await page.getByLabel("who committed").check();
 await page.locator('[data-state="relay up but not heard"]').first().waitFor();
@@ -207,7 +209,7 @@ await page.getByText(/relays: 0 down/).waitFor();
 await page.getByLabel("who committed").check();
 const fence = await page.locator('[data-state="relay up"]').evaluateAll((all) => [...new Set(all.map((it) => it.dataset.station))]);
 const bends = readFileSync("hairpins/stations.csv", "utf8").split("\n").filter((row) => row.includes("listener"));
-strike("crash", `${bends.slice(5, 10).map((row) => parseInt(row))}`);
+strike("crash", `${bends.toSorted((a, b) => a.split(",")[1] - b.split(",")[1]).slice(0, bends.length * 0.45).map((row) => parseInt(row))}`);
 await page.waitForFunction(() => {
   const middle = (it) => (({ x, y, width, height }) => [x + width / 2, y + height / 2])(it.getBoundingClientRect());
   const [tiles, excluded, rovers] = ["polygon.unserved", "circle.excluded", '[data-state="committed"], [data-state="aborted"]'].map((it) =>
@@ -217,12 +219,6 @@ await page.waitForFunction(() => {
   return excluded.length > 10 && share(excluded, tiles, 25) > 0.9 && share(tiles, rovers, 60) > 0.9;
 });
 await page.screenshot({ path: process.argv[2].replace(".png", "-hairpins.png") });
-
-// Relays that lie behind dead ones may be dead too, and no list of them is cut off in silence.
-strike("heal");
-strike("crash", `${fence.toSorted((a, b) => a - b).slice(-LONG_LIST)}`);
-await page.getByText(/ down, and \d+ more down or cut off/).waitFor();
-await page.getByRole("cell", { name: /relays_down \d+ in all/ }).first().waitFor();
 
 // With the whole fence dead, nothing that an earlier run told is shown.
 strike("crash", `${fence}`);
