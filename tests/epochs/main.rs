@@ -10,6 +10,7 @@ mod hiding;
 mod history;
 mod lost_files;
 mod missed;
+mod old_fence;
 mod over_the_air;
 mod periods;
 mod seasons;
