@@ -1,7 +1,7 @@
 //! What each choice of a fence's design costs in relays.
 
 use quiet_mesh_core::fence::Design;
-use quiet_mesh_scenario::placer::{Aim, Region};
+use quiet_mesh_scenario::placer::Region;
 use quiet_mesh_scenario::{FenceRule, RelaySettings, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -34,10 +34,7 @@ pub(crate) fn prices(scenario: &Scenario, others: bool) -> Vec<Price> {
         ),
         ("--rule muffled".into(), with(&|it| it.rule = None)),
         (format!("--k {}", usual.k), with(&|it| it.k = None)),
-        (
-            format!("--colours {}", Aim::default().colours.start()),
-            with(&|it| it.colours = None),
-        ),
+        ("the usual colours".into(), with(&|it| it.colours = None)),
     ];
     let mut deaf = vec![with(&|it| it.deaf_db = None)];
     if others {

@@ -140,9 +140,16 @@ impl Fencing {
         before: &[Station],
         wishes: Wishes,
     ) -> Result<CrewWork> {
-        let laid_for = (scenario.relays.rule.unwrap_or_default(), scenario.aim());
+        let laid_for = (
+            scenario.relays.rule.unwrap_or_default(),
+            scenario.relays.colours,
+        );
         self.design.apply(scenario);
-        let is_alike = laid_for == (scenario.relays.rule.unwrap_or_default(), scenario.aim());
+        let is_alike = laid_for
+            == (
+                scenario.relays.rule.unwrap_or_default(),
+                scenario.relays.colours,
+            );
         let relays = &mut scenario.relays;
         relays.region = self.region.or(relays.region);
         relays.mast_m = self.mast.or(relays.mast_m);

@@ -1,9 +1,12 @@
 //! What a scenario asks of its fence, and the design and hardware that follow.
 
-use quiet_mesh_core::ROVER_SPEED_M_S;
+use std::f64::consts::PI;
+
 use quiet_mesh_core::fence::Design;
+use quiet_mesh_core::{Place, ROVER_SPEED_M_S};
 use serde::{Deserialize, Serialize};
 
+use crate::outline::place;
 use crate::placer::{Aim, Kit, Region, TOLERANCE};
 use crate::{RadioProfile, Scenario};
 
@@ -13,6 +16,11 @@ pub const USUAL_ANTENNA_M: f64 = 0.5;
 const TALLEST_MAST_M: f64 = 10.0;
 /// One invitation lasts a whole poll, which has about so many slots, for frames of so many bytes.
 const POLL: (f64, usize) = (1_500.0, 20);
+const SLOW_SLOT_NS: u64 = 5_000_000;
+const SLOW_COLOURS: u8 = 9;
+/// The colours that are added for the share of the ground round a place that is floor, beyond a quarter.
+const OPEN_COLOURS: f64 = 12.0;
+const WIDTH_SAMPLES: usize = 1_000;
 
 /// What a listener hears while its cell is open.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,11 +113,30 @@ impl Scenario {
     pub fn aim(&self) -> Aim {
         let usual = Aim::default();
         let (least, most) = usual.colours.clone().into_inner();
-        let least = self.relays.colours.unwrap_or(least);
+        let least = (self.relays.colours).unwrap_or_else(|| self.usual_colours(least));
         Aim {
             colours: least..=most.max(least),
             ..usual
         }
+    }
+
+    /// A slow radio has fewer than a `narrow` floor's, for its air time. Open country has more, or
+    /// cells of one colour would stand so close that guards must part them (`journal/planning-the-thin-fence.md`).
+    fn usual_colours(&self, narrow: u8) -> u8 {
+        let floor = self.floor();
+        let places = floor.spread(WIDTH_SAMPLES, 0).into_iter().map(place);
+        let (places, radius_m) = (Vec::from_iter(places), 3.0 * self.range_m);
+        let near = |at: &Place| {
+            places
+                .iter()
+                .filter(|it| it.distance(*at) < radius_m)
+                .count()
+        };
+        let pairs = places.iter().map(near).sum::<usize>() as f64;
+        let near_m2 = floor.area_m2() * pairs / places.len().max(1).pow(2) as f64;
+        let more = (OPEN_COLOURS * (near_m2 / (PI * radius_m * radius_m) - 0.25)).round() as u8;
+        let is_slow = self.class.radio.slot_ns(POLL.1) > SLOW_SLOT_NS;
+        more + if is_slow { SLOW_COLOURS } else { narrow }
     }
 
     /// How far a station of the fence is heard.

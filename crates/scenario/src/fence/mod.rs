@@ -105,6 +105,9 @@ impl Scenario {
 
     /// Each listener's own colour, or else the one that is least crowded there.
     fn colours(&self, listeners: &[&Station]) -> Vec<u8> {
+        if let Some(stated) = listeners.iter().map(|it| it.colour).collect() {
+            return stated;
+        }
         let usual = usize::from(*self.aim().colours.start());
         let stated = |it: &&Station| Some((usize::from(it.colour?), it.place));
         let mut given = Vec::from_iter(listeners.iter().filter_map(stated));
