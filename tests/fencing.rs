@@ -668,7 +668,7 @@ fn a_survey_is_taken_to_be_as_rough_as_a_fix_unless_its_error_is_stated() {
     let error_m = |from: &str, options: &str, out: &str| {
         let built = format!("--built planned/relays.gpx --out {out} {options}");
         printed(folder, format!("plan {from} --runs 0 {built}").trim());
-        load(folder, out).fence().unwrap().survey_error_m
+        load(folder, out).design().survey_m
     };
     assert_eq!(error_m("planned", "", "rough"), 5.0);
     assert_eq!(error_m("planned", "--survey-error 0", "exact"), 0.0);
