@@ -97,7 +97,7 @@ fn a_fence_is_refused_on_a_radio_so_slow_that_an_invited_rover_could_leave_its_c
 
 #[test]
 fn a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period() {
-    let mut class = canyon(40, 3_000.0, 40).class;
+    let mut class = canyon(40, 2_000.0, 40).class;
     class.save_ms = 5_000;
     assert!(Timing::of(&class).air_seconds() < 2.0);
     for (period_s, save_s, silent_s) in [(600, 10, 30.0), (20, 5, 15.0)] {
@@ -112,7 +112,7 @@ fn a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period() {
 /// Release 0.4.0 counted such a card, since it saved no entry.
 #[test]
 fn a_run_that_fills_its_period_shares_its_silence_evenly_among_the_three_saves() {
-    let mut class = canyon(40, 3_000.0, 40).class;
+    let mut class = canyon(40, 2_000.0, 40).class;
     for (save_ms, period_s) in [(5_000, 14), (5_000, 15), (500, 2), (1_300, 4)] {
         (class.save_ms, class.period_s) = (save_ms, period_s);
         let timing = Timing::of(&class);
@@ -127,7 +127,7 @@ fn a_run_that_fills_its_period_shares_its_silence_evenly_among_the_three_saves()
 #[test]
 #[should_panic(expected = "three saves do not fit")]
 fn known_issue_a_run_that_fills_its_period_gives_each_save_the_time_of_one_sync() {
-    let mut class = canyon(40, 3_000.0, 40).class;
+    let mut class = canyon(40, 2_000.0, 40).class;
     (class.save_ms, class.period_s) = (5_000, 15);
     let save_s = Timing::of(&class).save_ns() / 1_000_000_000;
     assert!(save_s >= 5, "three saves do not fit");
@@ -135,7 +135,7 @@ fn known_issue_a_run_that_fills_its_period_gives_each_save_the_time_of_one_sync(
 
 #[test]
 fn a_camp_of_forty_is_counted_and_the_relays_that_are_down_are_named() {
-    let scenario = canyon(40, 3_000.0, 40);
+    let scenario = canyon(40, 2_000.0, 40);
     let mut sim = fleet(&scenario);
     assert_eq!(
         counted(&mut sim, &scenario.rovers()).result["relays_down"],
@@ -151,7 +151,7 @@ fn a_camp_of_forty_is_counted_and_the_relays_that_are_down_are_named() {
 
 #[test]
 fn a_rover_is_counted_although_its_listener_dies_after_the_echo() {
-    let scenario = canyon(40, 3_000.0, 1);
+    let scenario = canyon(40, 2_000.0, 1);
     for rover in (0..40).step_by(5) {
         let mut sim = fleet(&scenario);
         let seat = loop {
@@ -167,7 +167,7 @@ fn a_rover_is_counted_although_its_listener_dies_after_the_echo() {
 
 #[test]
 fn a_relay_that_was_moved_is_named() {
-    let scenario = canyon(20, 3_000.0, 1);
+    let scenario = canyon(20, 2_000.0, 1);
     let (mut sim, moved) = (fleet(&scenario), relays(&scenario)[9]);
     let mut place = scenario.stations[usize::from(moved)].place;
     place.y_m += 20.0;
@@ -183,7 +183,7 @@ fn a_relay_that_was_moved_is_named() {
 
 #[test]
 fn a_missed_result_arrives_although_every_relay_has_lost_power_since() {
-    let scenario = canyon(40, 3_000.0, 1);
+    let scenario = canyon(40, 2_000.0, 1);
     let (mut sim, rovers) = (fleet(&scenario), scenario.rovers());
     counted(&mut sim, &rovers);
     sim.pause(0);
@@ -203,7 +203,7 @@ fn a_missed_result_arrives_although_every_relay_has_lost_power_since() {
 
 #[test]
 fn after_an_abort_a_rover_knows_how_many_were_heard_and_how_far() {
-    let scenario = canyon(60, 7_500.0, 1);
+    let scenario = canyon(60, 4_000.0, 1);
     let (mut sim, relays) = (fleet(&scenario), relays(&scenario));
     let (kept, lost) = relays.split_at(relays.len() / 3);
     lost.iter().for_each(|&id| sim.crash(id));
@@ -269,7 +269,7 @@ fn runs_to_recover(scenario: &Scenario, tally_bits: u32) -> Run {
 
 #[test]
 fn a_motion_that_is_cut_for_length_puts_claims_off_and_loses_no_input() {
-    let scenario = canyon(200, 7_500.0, 1);
+    let scenario = canyon(200, 4_000.0, 1);
     assert_eq!(runs_to_recover(&scenario, 8), 2);
     assert!(runs_to_recover(&scenario, 32) > 2, "nothing was cut");
 }
