@@ -116,7 +116,7 @@ impl Identity {
             .filter(|_| card.roster.lost_cover.is_none())
             .map(|it| serde_json::from_slice(it));
         card.roster.fence = fence.transpose().with_context(damaged(FENCE))?;
-        let fleet = (card.roster.fleet(catalog))
+        let fleet = (card.roster.fleet_at(Some(card.station), catalog))
             .with_context(|| format!("this program cannot run the fleet of {}", path.display()))?;
         Ok(Identity {
             path: path.into(),

@@ -166,7 +166,8 @@ impl Roster {
     /// Has the fleet play cells inside `fence`.
     pub fn fenced(mut self, mut fence: Fence) -> Result<Self> {
         fence.stations.sort_by_key(|it| it.id);
-        self.class.set_fence(&self.lay_out(&fence)?, &self.roles());
+        self.class
+            .set_fence(&self.lay_out(&fence, None)?, &self.roles());
         self.fence = Some(fence);
         Ok(self)
     }
@@ -217,6 +218,15 @@ impl Roster {
 
     /// The fleet, with its algorithms from `catalog`.
     pub fn fleet(&self, catalog: &Catalog) -> Result<Arc<Fleet>> {
+        self.fleet_at(None, catalog)
+    }
+
+    /// The same for one `station`.
+    pub(super) fn fleet_at(
+        &self,
+        station: Option<StationId>,
+        catalog: &Catalog,
+    ) -> Result<Arc<Fleet>> {
         let algorithm = self.algorithm(catalog)?;
         let class = self.class.clone();
         let fleet = match &self.fence {
@@ -225,7 +235,7 @@ impl Roster {
                 self.epoch,
                 self.roles(),
                 algorithm,
-                self.lay_out(fence)?.into(),
+                self.lay_out(fence, station)?.into(),
             ),
             None => Fleet::new(class, self.epoch, self.roles(), algorithm),
         };
@@ -284,12 +294,14 @@ impl Roster {
         (Serial::from(self.epoch) << ISSUED_BITS) | (self.issued_ms % (1 << ISSUED_BITS))
     }
 
-    fn lay_out(&self, fence: &Fence) -> Result<Layout> {
+    fn lay_out(&self, fence: &Fence, station: Option<StationId>) -> Result<Layout> {
         fence.validate()?;
-        Ok(Layout::new(
-            fence.clone(),
-            self.class.radio.turnaround_slots,
-        ))
+        let roams = station.is_some_and(|id| fence.stations.iter().all(|it| it.id != id));
+        let (fence, turnaround) = (fence.clone(), self.class.radio.turnaround_slots);
+        Ok(match self.class.fence.filter(|_| roams) {
+            Some(it) => Layout::of_shape(fence, turnaround, Some(it.shape)),
+            None => Layout::new(fence, turnaround),
+        })
     }
 
     pub(super) fn roles(&self) -> Vec<Role> {

@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use fixedbitset::FixedBitSet;
+use once_cell::race::OnceBox;
 
 use super::PASSES;
 use super::waves::Waves;
@@ -32,6 +33,13 @@ pub struct Layout {
     places: Vec<Place>,
     /// The listeners of each colour.
     open: Vec<Vec<Index>>,
+    turnaround: u64,
+    shape: Option<Shape>,
+    slotting: OnceBox<Slotting>,
+}
+
+/// What only fixed stations need.
+struct Slotting {
     /// For each listener its roll, and for each station the listeners that it answers.
     rolls: Vec<Vec<(Index, Slots)>>,
     answers: Vec<Vec<(Index, Slots)>>,
@@ -49,13 +57,34 @@ pub struct Layout {
 impl Layout {
     /// For a [valid](Fence::validate) fence, whose radios need `turnaround` slots to pass a frame on.
     pub fn new(fence: Fence, turnaround: u64) -> Layout {
-        let places = Vec::from_iter(fence.stations.iter().map(|it| it.place()));
-        let open = Vec::from_iter((0..fence.colours()).map(|it| fence.listeners(it)));
+        let layout = Layout::of_shape(fence, turnaround, None);
+        layout.slotting();
+        layout
+    }
+
+    /// The same for a rover, whose class has the `shape`. It is spared the work of giving out the slots.
+    pub fn of_shape(fence: Fence, turnaround: u64, shape: Option<Shape>) -> Layout {
+        Layout {
+            places: fence.stations.iter().map(|it| it.place()).collect(),
+            open: (0..fence.colours()).map(|it| fence.listeners(it)).collect(),
+            fence,
+            turnaround,
+            shape,
+            slotting: OnceBox::new(),
+        }
+    }
+
+    fn slotting(&self) -> &Slotting {
+        self.slotting.get_or_init(|| self.give_out_slots().into())
+    }
+
+    fn give_out_slots(&self) -> Slotting {
+        let (fence, places, open) = (&self.fence, &self.places, &self.open);
         let waves = Waves::new(
-            &places,
+            places,
             |it| fence.stations[it].colour.is_none(),
             fence.design.reach_m,
-            turnaround,
+            self.turnaround,
         );
         let mut by_depth = Vec::from_iter(0..places.len());
         by_depth.sort_by(|&a, &b| waves.depths_m[a].total_cmp(&waves.depths_m[b]));
@@ -68,7 +97,7 @@ impl Layout {
             vec![Vec::new(); places.len()],
         );
         let mut pairs = Vec::new();
-        for open in &open {
+        for open in open {
             for &listener in open {
                 pairs.extend(
                     fence
@@ -78,7 +107,15 @@ impl Layout {
                 );
             }
         }
-        let packings: [_; PASSES] = core::array::from_fn(|it| pack_answers(&fence, &pairs, it));
+        let paths_from = |station| {
+            let mut paths =
+                Vec::from_iter((open.iter().flatten()).map(|&it| (fence.path_m(station, it), it)));
+            paths.sort_unstable_by_key(|it| it.0.to_bits());
+            paths
+        };
+        let paths = Vec::from_iter((0..places.len() as Index).map(paths_from));
+        let packings: [_; PASSES] =
+            core::array::from_fn(|it| pack_answers(fence, &paths, &pairs, it));
         for (nth, &(station, listener)) in pairs.iter().enumerate() {
             let slots = packings.each_ref().map(|it| it[nth]);
             rolls[usize::from(listener)].push((station, slots));
@@ -119,12 +156,9 @@ impl Layout {
             muster_slots: muster_slots.values().max().map_or(1, |it| it + 1),
             crossing: waves.crossing,
         };
-        Layout {
+        Slotting {
             turns: waves.turns,
             depths_m: waves.depths_m,
-            fence,
-            places,
-            open,
             links,
             rolls,
             answers,
@@ -143,7 +177,7 @@ impl Layout {
 
     /// What a class says of it.
     pub fn shape(&self) -> Shape {
-        self.shape
+        self.shape.unwrap_or_else(|| self.slotting().shape)
     }
 
     /// None for a guard.
@@ -165,55 +199,59 @@ impl Layout {
     /// How ill one station would do in another's turns. To be as far along the fence counts most, so
     /// that guards bridge a flood.
     pub(crate) fn unlikeness_m(&self, a: Index, b: Index) -> f64 {
-        let [depth_a, depth_b] = [a, b].map(|it| self.depths_m[usize::from(it)]);
+        let [depth_a, depth_b] = [a, b].map(|it| self.slotting().depths_m[usize::from(it)]);
         (depth_a - depth_b).abs() + self.apart_m(a, b) / 4.0
     }
 
     /// 0 at the centre, and higher further out.
     pub fn rank(&self, station: Index) -> u16 {
-        self.ranks[usize::from(station)]
+        self.slotting().ranks[usize::from(station)]
     }
 
     /// The listeners that `station` answers.
     pub(crate) fn answers(&self, station: Index) -> impl Iterator<Item = (Index, Slots)> {
-        self.answers[usize::from(station)].iter().copied()
+        self.slotting().answers[usize::from(station)]
+            .iter()
+            .copied()
     }
 
     /// The stations that answer `listener`.
     pub(crate) fn roll(&self, listener: Index) -> &[(Index, Slots)] {
-        &self.rolls[usize::from(listener)]
+        &self.slotting().rolls[usize::from(listener)]
     }
 
     pub(crate) fn muster_slot(&self, station: Index) -> usize {
-        self.muster_slots[&station]
+        self.slotting().muster_slots[&station]
     }
 
     pub(crate) fn verdict_slot(&self, listener: Index) -> Option<usize> {
-        self.verdict_slots.get(&listener).copied()
+        self.slotting().verdict_slots.get(&listener).copied()
     }
 
     /// A listener's slot in each round of invitations or echoes.
     pub(crate) fn echo_slot(&self, listener: Index) -> Option<usize> {
-        self.echo_slots.get(&listener).copied()
+        self.slotting().echo_slots.get(&listener).copied()
     }
 
     pub(crate) fn links(&self, station: Index) -> &[Index] {
-        &self.links[usize::from(station)]
+        &self.slotting().links[usize::from(station)]
     }
 
     /// Its turns in a cycle of the waves while all are up, as bits.
     pub(crate) fn turns(&self, station: Index) -> u64 {
-        self.turns[usize::from(station)]
+        self.slotting().turns[usize::from(station)]
     }
 }
 
 /// Gives each answer the first slot in which it reaches no listener that waits for another, and no
 /// other reaches its own. The loudest go first, and equals in an order of the `packing`'s own.
-fn pack_answers(fence: &Fence, pairs: &[(Index, Index)], packing: usize) -> Vec<u16> {
-    let listeners = (0..)
-        .zip(&fence.stations)
-        .filter(|it| it.1.colour.is_some());
-    let listeners = Vec::from_iter(listeners.map(|it| it.0));
+/// `paths` has each station's to every listener, the shortest first.
+fn pack_answers(
+    fence: &Fence,
+    paths: &[Vec<(f64, Index)>],
+    pairs: &[(Index, Index)],
+    packing: usize,
+) -> Vec<u16> {
     let reach_m = fence.design.reach_m;
     let mut due = Vec::from_iter(0..pairs.len());
     due.sort_by_cached_key(|&nth| {
@@ -227,13 +265,13 @@ fn pack_answers(fence: &Fence, pairs: &[(Index, Index)], packing: usize) -> Vec<
     for nth in due {
         let (station, listener) = pairs[nth];
         let loud_m = ANSWER_MARGIN * fence.path_m(station, listener);
-        let is_reached = |&it: &Index| it == listener || fence.path_m(station, it) <= loud_m;
-        let reached = Vec::from_iter(listeners.iter().copied().filter(is_reached));
+        let paths = &paths[usize::from(station)];
+        let reached = &paths[..paths.partition_point(|it| it.0 <= loud_m)];
         let mut taken = busy[usize::from(listener)].clone();
         taken.union_with(&speaks[usize::from(station)]);
-        (reached.iter()).for_each(|&it| taken.union_with(&waits[usize::from(it)]));
+        (reached.iter()).for_each(|&(_, it)| taken.union_with(&waits[usize::from(it)]));
         let slot = taken.zeroes().next().unwrap_or(taken.len());
-        (reached.iter()).for_each(|&it| busy[usize::from(it)].grow_and_insert(slot));
+        (reached.iter()).for_each(|&(_, it)| busy[usize::from(it)].grow_and_insert(slot));
         waits[usize::from(listener)].grow_and_insert(slot);
         speaks[usize::from(station)].grow_and_insert(slot);
         slots[nth] = slot as u16;
