@@ -148,7 +148,7 @@ fn the_commands_of_a_leak_close_it() {
             panic!("{words}");
         };
         folder.run(&format!("{plan} --runs 0"));
-        let words = folder.run(&format!("{again} {effort} --test 1500"));
+        let words = folder.run(&format!("{again} {effort} --test 1500").replace('\'', ""));
         assert!(words.contains("PASS: "), "{words}");
     }
     let few = "bare-fenced --rivals 1 --meshes 0 --train 20 --test 1500 --out few";
@@ -191,13 +191,12 @@ fn meshes_whose_fences_differ_get_no_pass() {
     let line = "a b --train 100 --test 1500";
     folder.audit(&format!("{line} --out same"), "pass");
     let stations = folder.read("a/stations.csv");
-    let slots = |mesh: &str| {
+    let times = |mesh: &str| {
         let scenario = Scenario::load(folder.0.path().join(mesh)).ok()?;
-        let class = serde_json::to_value(&scenario.class).unwrap();
-        Some((class, Timing::of(&scenario.class).slots_per_run))
+        Some(Timing::of(&scenario.class))
     };
-    let (class, usual) = slots("a").unwrap();
-    // The first moves of one relay that keep the class as it is written, and the run's length or not.
+    let usual = times("a").unwrap();
+    // The first moves of one relay that keep the run's times, and that do not.
     for (keeps_length, verdict) in [(true, "inconclusive"), (false, "leak")] {
         let mut rows = (1 + 40..stations.lines().count())
             .flat_map(|row| [(row, 30.0), (row, -30.0), (row, 0.1)]);
@@ -213,7 +212,7 @@ fn meshes_whose_fences_differ_get_no_pass() {
                 "b/stations.csv",
                 &String::from_iter(rows.iter().map(|it| it.join(",") + "\n")),
             );
-            slots("b").is_some_and(|it| it.0 == class && (it.1 == usual) == keeps_length)
+            times("b").is_some_and(|it| (it == usual) == keeps_length)
         });
         assert!(found, "{verdict}");
         let report = folder.audit(&format!("{line} --out {verdict}"), verdict);

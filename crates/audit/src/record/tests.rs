@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use quiet_mesh_core::{FULL_RANGE, ScheduleKind, StationId};
 use quiet_mesh_scenario::generate::{CanyonRecipe, fenced_canyon};
-use quiet_mesh_scenario::{Impairments, Scenario};
+use quiet_mesh_scenario::{Impairments, Move, Scenario};
 use quiet_mesh_sim::player::rehearse;
 use quiet_mesh_sim::{Block, Probe};
 
@@ -114,7 +114,8 @@ impl Probe for InCells {
 /// compares who transmits, and how far.
 #[test]
 fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
-    let scenario = fenced_canyon(200, 7_500.0, 1);
+    let mut scenario = fenced_canyon(200, 7_500.0, 1);
+    move_a_listener(&mut scenario, 2);
     let subject = |settings: [&str; 2]| {
         Subject::new(
             scenario.clone(),
@@ -126,7 +127,7 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
     };
     let modelled = |subject: &Subject, run| {
         let trial = subject.trial(run);
-        let mut played = CellRun::new(subject, &trial.faults, 0);
+        let mut played = CellRun::new(subject, &trial.faults, run);
         played.play(&trial.mesh, &|_, _| true);
         let voices = played.voices();
         BTreeSet::from_iter(
@@ -170,4 +171,38 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
         let flawed = modelled(&subject([settings[0], "control=short-covers"]), run);
         assert_ne!(fixed(&simulated), fixed(&flawed));
     }
+}
+
+/// Moves the middle one by 25 m, from `run` on.
+fn move_a_listener(scenario: &mut Scenario, run: Run) -> StationId {
+    let mut listeners = scenario.fence().unwrap().stations;
+    listeners.retain(|it| it.colour.is_some());
+    let middle = listeners[listeners.len() / 2];
+    let (station, mut place) = (middle.id, middle.place());
+    place.x_m += 25.0;
+    scenario.moves = vec![Move {
+        run,
+        station,
+        place,
+    }];
+    station
+}
+
+#[test]
+fn a_listener_that_is_moved_comes_to_keep_its_cell_shut_and_drift_shuts_none() {
+    let mut scenario = fenced_canyon(200, 7_500.0, 1);
+    let open = |scenario: &Scenario, settings: &[&str], run| {
+        let conditions = Conditions::parse(settings).unwrap();
+        let subject = Subject::new(scenario.clone(), conditions, 1, 0).unwrap();
+        let mut played = CellRun::new(&subject, &[], run);
+        played.play(&subject.trial(run).mesh, &|_, _| true);
+        let guests = played.voices().filter(|it| played.is_rover(it));
+        let stations = &subject.cells().layout.fence().stations;
+        BTreeSet::from_iter(guests.filter_map(|it| Some(stations[usize::from(it.cell?)].id)))
+    };
+    let usual = open(&scenario, &[], 0);
+    assert_eq!(&usual - &open(&scenario, &["swing=1"], 72), BTreeSet::new());
+    scenario.runs = 40;
+    let moved = move_a_listener(&mut scenario, 1);
+    assert_eq!(&usual - &open(&scenario, &[], 39), BTreeSet::from([moved]));
 }

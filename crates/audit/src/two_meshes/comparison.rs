@@ -175,6 +175,11 @@ impl<'a> Recordings<'a> {
     /// Trains and scores the rival.
     pub fn compare(&self) -> Result<Comparison> {
         let scenario = &self.subjects[0].scenario;
+        let [a, b] = self.meshes().map(|it| it[0].details.concat().len());
+        ensure!(
+            a == b,
+            "the meshes' frames differ in length: give both one fence"
+        );
         let posts: Vec<u32> = scenario.posts.iter().map(|post| post.id).collect();
         let Judgement {
             attempts, clues, ..
@@ -300,10 +305,12 @@ fn places(scenario: &Scenario) -> Vec<Place> {
 fn common_groups(subjects: [&Subject; 2]) -> Result<Groups> {
     let [a, b] = subjects.map(|it| &it.scenario);
     let [class_a, class_b] = [a, b].map(|it| serde_json::json!(it.class));
+    // What follows from two fences is a cause for the report to name.
+    let has_like_crews = a.has_fence() && b.has_fence() && a.class.rovers() == b.class.rovers();
     for (key, value) in class_a.as_object().into_iter().flatten() {
         let other = &class_b[key];
         ensure!(
-            value == other,
+            value == other || has_like_crews && ["fence", "stations"].contains(&key.as_str()),
             "a class is public, so both meshes must share one, but `{key}` is {value} in A and {other} in B"
         );
     }
