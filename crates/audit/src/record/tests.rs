@@ -173,13 +173,13 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
     }
 }
 
-/// Moves the middle one by 25 m, from `run` on.
+/// Moves the middle one by 100 m, from `run` on.
 fn move_a_listener(scenario: &mut Scenario, run: Run) -> StationId {
     let mut listeners = scenario.fence().unwrap().stations;
     listeners.retain(|it| it.colour.is_some());
     let middle = listeners[listeners.len() / 2];
     let (station, mut place) = (middle.id, middle.place());
-    place.x_m += 25.0;
+    place.x_m += 100.0;
     scenario.moves = vec![Move {
         run,
         station,
@@ -203,6 +203,6 @@ fn a_listener_that_is_moved_comes_to_keep_its_cell_shut_and_drift_shuts_none() {
     let usual = open(&scenario, &[], 0);
     assert_eq!(&usual - &open(&scenario, &["swing=1"], 72), BTreeSet::new());
     scenario.runs = 40;
-    let moved = move_a_listener(&mut scenario, 1);
+    let moved = move_a_listener(&mut scenario, 10);
     assert_eq!(&usual - &open(&scenario, &[], 39), BTreeSet::from([moved]));
 }

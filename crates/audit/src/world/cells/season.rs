@@ -16,7 +16,7 @@ use crate::world::faults::fence_script;
 
 /// The runs in which powers swing up and down once.
 const DAY: Run = 144;
-/// The runs after a move in which gauges are taken to change.
+/// The runs after the laying, or a move, in which gauges are taken to change.
 const SETTLING: Run = 48;
 
 /// The fence as each run begins. After the last, the first comes again.
@@ -49,10 +49,9 @@ impl Season {
         let (mut gauges, mut outsets) = (Vec::from_iter(laid), Vec::<Arc<Outset>>::new());
         let lives = Lives::of(cells, &[]);
         for run in 0..length {
-            let has_moved = moves
-                .iter()
-                .any(|it| (it.run..it.run + SETTLING).contains(&run));
-            let is_changing = has_moved || swing_db > 0.0;
+            let mut changes = moves.iter().flat_map(|it| [0, it.run]);
+            let is_changing =
+                swing_db > 0.0 || changes.any(|it| (it..it + SETTLING).contains(&run));
             if let Some(last) = outsets.last().filter(|_| !is_changing) {
                 outsets.push(last.clone());
                 continue;
