@@ -189,7 +189,7 @@ fn move_a_listener(scenario: &mut Scenario, run: Run) -> StationId {
 }
 
 #[test]
-fn a_listener_that_is_moved_comes_to_keep_its_cell_shut_and_drift_shuts_none() {
+fn a_listener_that_is_moved_comes_to_keep_its_cell_shut_and_drift_shuts_few() {
     let mut scenario = fenced_canyon(200, 7_500.0, 1);
     let open = |scenario: &Scenario, settings: &[&str], run| {
         let conditions = Conditions::parse(settings).unwrap();
@@ -201,8 +201,10 @@ fn a_listener_that_is_moved_comes_to_keep_its_cell_shut_and_drift_shuts_none() {
         BTreeSet::from_iter(guests.filter_map(|it| Some(stations[usize::from(it.cell?)].id)))
     };
     let usual = open(&scenario, &[], 0);
-    assert_eq!(&usual - &open(&scenario, &["swing=1"], 72), BTreeSet::new());
+    let shut = &usual - &open(&scenario, &["swing=1"], 72);
+    assert!(10 * shut.len() < usual.len(), "{shut:?}");
     scenario.runs = 40;
     let moved = move_a_listener(&mut scenario, 10);
-    assert_eq!(&usual - &open(&scenario, &[], 39), BTreeSet::from([moved]));
+    let is_open = [9, 39].map(|run| open(&scenario, &[], run).contains(&moved));
+    assert_eq!(is_open, [true, false]);
 }

@@ -15,7 +15,7 @@ pub(crate) enum Control {
     NoMasks,
     /// All the open apertures or cells of a slot have the same draws.
     SharedLevel,
-    /// Covers stop short of muffled listeners. Every other flaw in cells does this too
+    /// Covers end a fifth of the way short of the listeners.
     ShortCovers,
     /// Listeners take every station to be up.
     NoRollCall,
@@ -77,7 +77,12 @@ impl Control {
     pub fn cover_share(self, design: &Design) -> f64 {
         let is_in_cells = !self.needs_protocol() && self != Control::Aloha;
         let steps = design.muffle.saturating_sub(design.backoff) * u8::from(is_in_cells);
-        range_ratio(-f64::from(steps) * design.step_db)
+        let short = if self == Control::ShortCovers {
+            0.8
+        } else {
+            1.0
+        };
+        short * range_ratio(-f64::from(steps) * design.step_db)
     }
 
     /// How far a rover on a fence is heard.
