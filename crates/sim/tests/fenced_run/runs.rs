@@ -292,6 +292,7 @@ fn the_main_job_takes_under_a_second_of_air_and_a_radio_with_short_frames_is_ref
         colours: 10,
         callers: 1,
         answer_slots: 400,
+        order_slots: 8,
         echo_slots: 8,
         verdict_slots: 31,
         muster_slots: 50,

@@ -26,6 +26,7 @@ fn fleet_saving_in(save_ms: u64, radio: RadioRate) -> PublicFleet {
                 colours: 4,
                 callers: 3,
                 answer_slots: 10,
+                order_slots: 8,
                 echo_slots: 3,
                 verdict_slots: 40,
                 muster_slots: 6,

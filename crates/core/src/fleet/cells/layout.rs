@@ -8,7 +8,7 @@ use fixedbitset::FixedBitSet;
 use once_cell::race::OnceBox;
 
 use super::PASSES;
-use super::waves::Waves;
+use super::waves::{APART, Waves};
 use super::{Shape, Stage};
 use crate::Place;
 use crate::fence::{Fence, Index};
@@ -16,6 +16,9 @@ use crate::wire::mix::mix;
 
 /// Terrain may carry an answer this much further than to its listener.
 const ANSWER_MARGIN: f64 = 1.7;
+
+/// The same for an order and its acknowledgement.
+const ORDER_MARGIN: f64 = 1.2;
 
 /// In rovers' ranges. Listeners that are further apart invite and echo in one slot: on flat ground,
 /// and on ground that had to be sounded.
@@ -43,6 +46,7 @@ struct Slotting {
     /// For each listener its roll, and for each station the listeners that it answers.
     rolls: Vec<Vec<(Index, Slots)>>,
     answers: Vec<Vec<(Index, Slots)>>,
+    order_slots: BTreeMap<Index, usize>,
     echo_slots: BTreeMap<Index, usize>,
     verdict_slots: BTreeMap<Index, usize>,
     muster_slots: BTreeMap<Index, usize>,
@@ -134,6 +138,7 @@ impl Layout {
         let apart_m = |a: Index, b: Index| places[usize::from(a)].distance(places[usize::from(b)]);
         let echoes_m = ECHOES_APART[usize::from(!fence.soundings.is_empty())] * range_m;
         let echo_slots = pack(&listeners, |a, b| apart_m(a, b) < echoes_m);
+        let order_slots = pack_orders(&fence, &open, &listeners);
         // A sounded path may be far longer than the reach.
         let jams = |a: Index, b: Index| {
             let is_near = |&&it: &&Index| apart_m(it, b) <= reach_m;
@@ -151,6 +156,7 @@ impl Layout {
             colours: open.len(),
             callers: 1 + usize::from(fence.design.callers),
             answer_slots: answer_slots.max().unwrap_or(1),
+            order_slots: order_slots.values().max().map_or(1, |it| it + 1),
             echo_slots: echo_slots.values().max().map_or(1, |it| it + 1),
             verdict_slots: verdict_slots.values().max().map_or(1, |it| it + 1),
             muster_slots: muster_slots.values().max().map_or(1, |it| it + 1),
@@ -162,6 +168,7 @@ impl Layout {
             links,
             rolls,
             answers,
+            order_slots,
             echo_slots,
             verdict_slots,
             muster_slots,
@@ -228,9 +235,23 @@ impl Layout {
         self.slotting().verdict_slots.get(&listener).copied()
     }
 
+    /// A listener's slot in each round of orders or acknowledgements.
+    pub(crate) fn order_slot(&self, listener: Index) -> Option<usize> {
+        self.order_slots.get(&listener).copied()
+    }
+
     /// A listener's slot in each round of invitations or echoes.
     pub(crate) fn echo_slot(&self, listener: Index) -> Option<usize> {
         self.slotting().echo_slots.get(&listener).copied()
+    }
+
+    /// Whether it is within reach of the centre, along the fence.
+    pub(crate) fn is_central(&self, station: Index) -> bool {
+        self.depths_m[usize::from(station)] < self.fence.design.reach_m
+    }
+
+    pub(crate) fn may_share_a_slot(&self, a: Index, b: Index) -> bool {
+        self.apart_m(a, b) >= APART * self.fence.design.reach_m
     }
 
     pub(crate) fn links(&self, station: Index) -> &[Index] {
@@ -277,6 +298,20 @@ fn pack_answers(
         slots[nth] = slot as u16;
     }
     slots
+}
+
+/// Two listeners share a slot if neither's order reaches the other's standby, nor its acknowledgements the other.
+fn pack_orders(fence: &Fence, open: &[Vec<Index>], listeners: &[Index]) -> BTreeMap<Index, usize> {
+    let standbys =
+        |open: &Vec<Index>| Vec::from_iter(open.iter().map(|&it| (it, fence.standby(it, open))));
+    let standby = BTreeMap::from_iter(open.iter().flat_map(standbys));
+    let loud_m = |from, to| ORDER_MARGIN * fence.path_m(from, to);
+    let jams = |a: Index, b: Index| {
+        let order_m = (standby[&a].iter().map(|&it| loud_m(a, it))).fold(0.0, f64::max);
+        standby[&b].iter().any(|&it| fence.path_m(a, it) <= order_m)
+            || (standby[&a].iter()).any(|&it| fence.path_m(it, b) <= loud_m(it, a))
+    };
+    pack(listeners, |a, b| jams(a, b) || jams(b, a))
 }
 
 /// Gives each station the first slot that is not taken by one with which it `clashes`.

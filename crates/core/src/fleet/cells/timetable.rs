@@ -105,6 +105,8 @@ pub struct Shape {
     pub callers: usize,
     /// The slots of one pass of a roll call.
     pub answer_slots: usize,
+    /// The slots in which every listener reaches its callers once.
+    pub order_slots: usize,
     /// The slots in which every listener reaches its rovers once.
     pub echo_slots: usize,
     /// The same for the stations on its roll.
@@ -460,10 +462,10 @@ impl Timetable {
         let (shape, others) = (self.shape, self.shape.callers - 1);
         let order = SIGN + WORD + others as u32 * (INDEX + STEP);
         if others > 0 {
-            self.push(Stage::Orders, REPEATS * shape.colours, order);
+            self.push(Stage::Orders, REPEATS * shape.order_slots, order);
             self.push(
                 Stage::Acknowledgements,
-                REPEATS * shape.colours * others,
+                REPEATS * shape.order_slots * others,
                 SIGN,
             );
         }

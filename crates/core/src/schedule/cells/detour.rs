@@ -6,7 +6,6 @@
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use core::cmp::Reverse;
 
 use super::Layout;
 use crate::fence::Index;
@@ -47,58 +46,81 @@ pub(super) fn detour(layout: &Layout, station: Index, down: &[Index]) -> Option<
         Vec::from_iter(others.filter_map(|it| numbers.get(it).copied()))
     };
     let links = Vec::from_iter(all.iter().map(links));
-    let waves = Vec::from_iter(all.iter().map(|&it| layout.turns(it)));
-    let source = (0..all.len()).min_by_key(|&it| layout.rank(all[it]))?;
-    let is_source = |it: usize| it == source || layout.rank(all[it]) < layout.rank(all[0]);
-    Some(flow(&links, ashore, &waves, is_source)[own])
+    let first = all.iter().map(|&it| layout.rank(it)).min()?;
+    let node = |(&it, links)| Node {
+        links,
+        station: it,
+        turns: layout.turns(it),
+        is_listener: layout.colour(it).is_some(),
+        pieces: match layout.rank(it) {
+            rank if rank == first || rank < layout.rank(all[0]) => u32::MAX,
+            // It hears the launch.
+            _ if !is_ashore(&it) && layout.is_central(it) => u32::MAX,
+            _ => 0,
+        },
+    };
+    let mut nodes = Vec::from_iter(all.iter().zip(links).map(node));
+    for cycle in 0..2 {
+        flow(layout, &mut nodes, ashore, cycle > 0);
+    }
+    Some(nodes[own].turns)
 }
 
-/// Plays endless pieces outward from the sources. In each slot the first `free` stations are matched to
-/// the neighbours that they are furthest ahead of, and the others keep their `turns`. Returns those of
-/// the second cycle, when the flow has settled.
-fn flow(
-    links: &[Vec<usize>],
-    free: usize,
-    turns: &[u64],
-    is_source: impl Fn(usize) -> bool,
-) -> Vec<u64> {
-    let count = links.len();
-    let mut pieces = vec![0_i32; count];
-    let mut new = vec![0_u64; free];
-    for slot in 0..2 * CYCLE {
-        let bit = 1 << (slot % CYCLE);
-        (0..count)
-            .filter(|&it| is_source(it))
-            .for_each(|it| pieces[it] = 1 + slot as i32 / 3);
-        let mut speakers = Vec::from_iter((free..count).filter(|&it| turns[it] & bit != 0));
-        // What each station gains in this slot, and whether anything reaches it.
-        let (mut gains, mut is_reached) = (vec![0; count], vec![false; count]);
+struct Node {
+    station: Index,
+    links: Vec<usize>,
+    turns: u64,
+    is_listener: bool,
+    /// How much it holds of an endless message from the centre.
+    pieces: u32,
+}
+
+/// Plays one cycle, and chooses the turns of the first `free` nodes so that the oldest piece moves first.
+/// They keep as far apart as in the waves, so the same turns played backward carry rows inward.
+/// Once `is_settled`, a guard that passed nothing on is no longer waited for.
+fn flow(layout: &Layout, nodes: &mut [Node], free: usize, is_settled: bool) {
+    let matters =
+        |(nth, it): (usize, &Node)| it.is_listener || nth < free && (!is_settled || it.turns != 0);
+    let matters = Vec::from_iter(nodes.iter().enumerate().map(matters));
+    nodes[..free].iter_mut().for_each(|it| it.turns = 0);
+    for bit in (0..CYCLE).map(|slot| 1 << slot) {
+        let mut speakers =
+            Vec::from_iter((free..nodes.len()).filter(|&it| nodes[it].turns & bit != 0));
+        // For each that is reached, whether it gains a piece.
+        let mut gains = vec![None; nodes.len()];
+        let mut keen = Vec::from_iter(0..free);
         loop {
             for speaker in speakers.drain(..) {
-                for &it in links[speaker].iter().chain([&speaker]) {
-                    gains[it] = (pieces[speaker] - pieces[it]).max(0) * i32::from(!is_reached[it]);
-                    is_reached[it] = true;
+                keen.retain(|&it| {
+                    layout.may_share_a_slot(nodes[it].station, nodes[speaker].station)
+                });
+                for &it in nodes[speaker].links.iter().chain([&speaker]) {
+                    gains[it] =
+                        Some(gains[it].is_none() && nodes[speaker].pieces > nodes[it].pieces);
                 }
             }
-            let worth = |speaker: usize| -> i32 {
-                let gain = |&it: &usize| match is_reached[it] {
-                    true => -gains[it].pow(POWER),
-                    false => (pieces[speaker] - pieces[it]).max(0).pow(POWER),
+            let worth = |speaker: usize| -> i128 {
+                let change = |&it: &usize| {
+                    let is_behind = nodes[speaker].pieces > nodes[it].pieces;
+                    let change = gains[it].map_or(is_behind.into(), |it| -i128::from(it));
+                    (change * i128::from(matters[it]))
+                        << (2 * 56_u32.saturating_sub(nodes[it].pieces))
                 };
-                links[speaker].iter().chain([&speaker]).map(gain).sum()
+                (nodes[speaker].links.iter().chain([&speaker]))
+                    .map(change)
+                    .sum()
             };
-            let keen = (0..free).map(|it| (worth(it), Reverse(new[it].count_ones()), it));
-            let Some((1.., _, best)) = keen.max() else {
+            let Some((1.., best)) = keen.iter().map(|&it| (worth(it), it)).max() else {
                 break;
             };
-            new[best] |= bit * u64::from(slot >= CYCLE);
+            nodes[best].turns |= bit;
             speakers.push(best);
         }
-        (pieces.iter_mut().zip(gains)).for_each(|(it, gain)| *it += gain.min(1));
+        for (node, gain) in nodes.iter_mut().zip(gains) {
+            node.pieces += u32::from(gain == Some(true));
+        }
     }
-    new
 }
-const POWER: u32 = 2;
 
 /// Of the gaps that are within `near_m` of `station`.
 fn widest_gap(layout: &Layout, station: Index, down: &[Index], near_m: f64) -> Option<Vec<Index>> {

@@ -143,7 +143,7 @@ impl Duty {
 
     /// Takes what `from` has sent in this slot of the acknowledgements.
     pub fn hear_acknowledgement(&mut self, offset: usize, from: Index) {
-        if self.layout.colour(self.station) == Some(offset % self.layout.shape().colours) {
+        if self.layout.order_slot(self.station) == Some(offset % self.layout.shape().order_slots) {
             self.pledges.acknowledged.push(from);
         }
     }
@@ -190,6 +190,7 @@ impl Duty {
         let act = |offset: usize| {
             let colour = offset % shape.colours;
             let order = self.pledges.orders.get(&colour);
+            let has_order_slot = |it| layout.order_slot(it) == Some(offset % shape.order_slots);
             match block.stage {
                 Stage::Silence | Stage::Gossip => Act::Sleep,
                 Stage::RollCall => match self.roll_call.sending(offset) {
@@ -204,15 +205,17 @@ impl Duty {
                         .then_some(top),
                 ),
                 Stage::Orders => {
-                    let opening = self.opening().filter(|_| own_colour == Some(colour));
+                    let opening = self.opening().filter(|_| has_order_slot(self.station));
                     let callers = opening.into_iter().flat_map(Opening::callers);
                     let steps = callers
                         .filter_map(|it| Some(self.roll_call.answer_of(it.station)?.sent_at));
                     or_listen(steps.max().map(louder))
                 }
                 Stage::Acknowledgements => {
-                    let nth = 1 + offset / shape.colours % (shape.callers - 1);
-                    let order = order.filter(|it| usize::from(it.nth) == nth);
+                    let nth = 1 + offset / shape.order_slots % (shape.callers - 1);
+                    let mut orders = self.pledges.orders.values();
+                    let order =
+                        orders.find(|it| has_order_slot(it.listener) && usize::from(it.nth) == nth);
                     let order = order.filter(|it| draws.of(it.listener).is_some());
                     let step = order.and_then(|it| self.gauges.answer_step(it.listener));
                     or_listen(step.map(louder))

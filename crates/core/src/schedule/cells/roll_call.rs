@@ -18,6 +18,9 @@ const ANSWER: usize = 0;
 const LOUDER: usize = 1;
 const PROBE: usize = 2;
 
+/// So many verdicts must miss a station before others are told. One may only have lost its answers.
+const SURELY_DOWN: u8 = 2;
+
 /// One roll call at one station.
 #[derive(Clone)]
 pub struct RollCall {
@@ -30,8 +33,8 @@ pub struct RollCall {
     /// A bit for each pass in which a station was heard.
     heard: BTreeMap<Index, u8>,
     answers: BTreeMap<Index, Answer>,
-    /// Whether any verdict has a station up, of those that have it on their roll.
-    is_up: BTreeMap<Index, bool>,
+    /// The verdicts that have a station down, or 0 if any has it up.
+    absences: BTreeMap<Index, u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,7 +56,7 @@ impl RollCall {
             awaits: BTreeMap::new(),
             heard: BTreeMap::new(),
             answers: BTreeMap::new(),
-            is_up: BTreeMap::new(),
+            absences: BTreeMap::new(),
         }
     }
 
@@ -138,10 +141,13 @@ impl RollCall {
         mut heard: impl FnMut() -> u8,
         gauges: &mut Gauges,
     ) {
-        self.is_up.insert(listener, true);
+        self.absences.insert(listener, 0);
         for &(station, _) in self.layout.roll(listener) {
             let heard = heard();
-            *self.is_up.entry(station).or_default() |= heard != 0;
+            let absences = self.absences.entry(station);
+            *absences
+                .and_modify(|it| *it = it.saturating_add(u8::from(*it > 0)))
+                .or_insert(1) *= u8::from(heard == 0);
             let own = self.sends.values().filter(|_| station == self.station);
             for it in own.filter(|it| it.listener == listener && it.pass != LOUDER) {
                 gauges.learn(listener, it.step, heard >> it.pass & 1 == 1);
@@ -151,7 +157,12 @@ impl RollCall {
 
     /// The stations that it knows to be down, nearest first.
     pub fn down(&self) -> Vec<Index> {
-        let mut down = Vec::from_iter(self.is_up.iter().filter(|it| !it.1).map(|it| *it.0));
+        let mut down = Vec::from_iter(
+            self.absences
+                .iter()
+                .filter(|it| *it.1 >= SURELY_DOWN)
+                .map(|it| *it.0),
+        );
         down.sort_by_key(|&it| self.layout.apart_m(it, self.station) as u64);
         down
     }
@@ -159,7 +170,7 @@ impl RollCall {
     /// Takes another station's word that `station` is down. It prevails, so that all come to agree.
     pub fn hear_down(&mut self, station: Index) {
         if usize::from(station) < self.layout.shape().stations {
-            self.is_up.insert(station, false);
+            self.absences.insert(station, SURELY_DOWN);
         }
     }
 
@@ -172,8 +183,8 @@ impl RollCall {
     /// Those that are down, and that no station which is up stands in for better than this one.
     fn bequeathers(&self) -> impl Iterator<Item = Index> {
         let others = |is_up| {
-            (self.is_up.iter())
-                .filter(move |it| *it.1 == is_up)
+            (self.absences.iter())
+                .filter(move |it| (*it.1 == 0) == is_up)
                 .map(|it| *it.0)
         };
         others(false).filter(move |&down| {
