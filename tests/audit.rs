@@ -305,6 +305,20 @@ fn recorded_taps_are_scored() {
 }
 
 #[test]
+fn taps_of_a_fence_count_as_heard_though_no_post_hears_a_cell() {
+    let folder = Folder::with(&["canyon --stations 20 --length 1000 --faults 0 --out a"]);
+    for seed in [1, 2] {
+        folder.run(&format!(
+            "simulate a --runs 9 --seed {seed} --tap csv --out taps-{seed}"
+        ));
+    }
+    let line = "taps a a --taps-a taps-1 --taps-b";
+    let report = folder.audit(&format!("{line} taps-2 --out out"), "inconclusive");
+    assert!(report["obstacle"].is_null(), "{report}");
+    folder.refuses(&format!("{line} taps-1 --out same"), "same tap");
+}
+
+#[test]
 fn the_order_of_a_tap_s_rows_is_read_and_empty_taps_get_no_pass() {
     let folder = Folder::with(&["ladder --stations 6 --faults 0 --out a"]);
     let stations = Scenario::load(folder.0.path().join("a")).unwrap().stations;

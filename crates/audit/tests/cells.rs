@@ -105,7 +105,7 @@ fn callers_hide_rovers_from_single_deaf_posts_when_a_listener_dies() {
     let (posts, settings) = ((Stretches, &[Holes][..]), "reach=0.8 failing=entries");
     assert_eq!(play(&muffled(), posts, settings, MANY).verdict, Pass);
     let uncalled = fenced(|it| it.relays.k = Some(0));
-    assert_eq!(play(&uncalled, posts, settings, FEW).verdict, Leak);
+    assert_eq!(play(&uncalled, posts, settings, 6 * FEW).verdict, Leak);
 }
 
 #[test]

@@ -54,6 +54,16 @@ families! {
     PostSkew: Axis::Posts(1), "chi-square of the least random byte";
 }
 
+/// Whether a run with these details had any frame, and whether its tap kept any of their bytes.
+pub(super) fn frames_and_bytes(details: &[Vec<f32>]) -> [bool; 2] {
+    let has = |family| {
+        details
+            .get(family as usize)
+            .is_some_and(|it| it.iter().any(|&it| it > 0.0))
+    };
+    [WindowFrames, ByteValues].map(has)
+}
+
 /// Takes the details from one run's tap as it is heard, and keeps no frame.
 pub(crate) struct Details {
     timing: Timing,

@@ -25,8 +25,15 @@ pub(crate) struct Heard {
 }
 
 impl Heard {
+    /// On cells that may be in no slot that is counted.
     pub fn has_a_frame(&self) -> bool {
+        self.has_luck() || details::frames_and_bytes(&self.details)[0]
+    }
+
+    /// Whether it holds anything that the key decides, and so is like no other run.
+    pub fn has_luck(&self) -> bool {
         self.counts.all.iter().flatten().any(|&count| count > 0)
+            || details::frames_and_bytes(&self.details)[1]
     }
 }
 

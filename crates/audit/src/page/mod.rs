@@ -41,7 +41,11 @@ impl Comparison {
                 secret,
                 &["A", "B"],
             ),
-            figure("The tap: frames a run at each post", tap, &["A", "B"]),
+            figure(
+                "The tap: frames a run at each post, in the slots that rovers may use",
+                tap,
+                &["A", "B"],
+            ),
             figure(pooled, charts::pooling(&self.classifiers)?, &classifiers),
         ];
         let words = self.explain(meshes.map(|it| it.0));

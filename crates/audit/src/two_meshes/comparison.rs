@@ -156,7 +156,7 @@ impl<'a> Recordings<'a> {
                 .map(|it| it.to_bits())
                 .collect_vec()
         };
-        let runs = heard.iter().flatten().filter(|it| it.has_a_frame());
+        let runs = heard.iter().flatten().filter(|it| it.has_luck());
         ensure!(
             runs.map(|run| (&run.counts, details(run))).all_unique(),
             "the same tap is given twice; record each fleet with a --seed of its own"
