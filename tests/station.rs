@@ -14,6 +14,7 @@ use common::fleet::{CHANNEL, await_log, play_through, start_fleet, start_fleet_w
 use common::process::Process;
 use common::{Scratch, json, printed, run};
 use quiet_mesh_client::{Submission, Timestamp};
+use quiet_mesh_core::fence::Station;
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::{Folder, Roster};
 use quiet_mesh_testing::{eventually, wait_until};
@@ -221,28 +222,74 @@ fn an_export_marks_the_runs_that_it_lacks_and_fills_them_from_a_stopped_station(
     );
 }
 
-#[test]
-fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
-    let dir = &Scratch::new();
+/// A fenced fleet's channel and stations, and its middle listener, its last one and a guard.
+fn start_fence(dir: &Scratch) -> (Process, BTreeMap<u16, Process>, [Station; 3]) {
     printed(
         dir,
         "generate canyon --stations 16 --length 800 --faults 0 --out mesh",
     );
     printed(dir, "provision mesh --out fleet");
-    let _channel = Process::start(dir, CHANNEL, "air.log");
+    let channel = Process::start(dir, CHANNEL, "air.log");
     let roster = Roster::load(&dir.join("fleet")).unwrap();
-    let start = |id: u16| (id, Process::station(dir, id.into()));
-    let mut stations = BTreeMap::from_iter(roster.ids().map(start));
+    let stations = roster
+        .ids()
+        .map(|id| (id, Process::station(dir, id.into())));
+    let mut fence = Scenario::load(dir.join("mesh"))
+        .unwrap()
+        .fence()
+        .unwrap()
+        .stations;
+    fence.sort_by_key(|it| (it.place().x_m - 400.0).abs() as u32);
+    let (listeners, guards): (Vec<_>, Vec<_>) =
+        fence.into_iter().partition(|it| it.colour.is_some());
+    (
+        channel,
+        stations.collect(),
+        [listeners[0], *listeners.last().unwrap(), guards[0]],
+    )
+}
+
+#[test]
+fn a_station_names_what_keeps_it_out_of_the_cells_until_that_is_mended() {
+    let dir = &Scratch::new();
+    let (_channel, mut stations, [moved, listener, _]) = start_fence(dir);
+    let status = |id| format!("status fleet/station-{id}");
+    let alarms =
+        || json!([3, listener.id, moved.id].map(|id| json(dir, &status(id))["alarms"].take()));
+    let move_by = |by_m: f64| {
+        let (x_m, y_m) = (moved.place().x_m + by_m, moved.place().y_m);
+        printed(dir, &format!("steer air move -- {} {x_m} {y_m}", moved.id));
+    };
+    // A relay's gauges close in its first runs.
+    play_through(dir, 3);
+    assert_eq!(alarms(), json!([[], [], []]));
+
+    printed(dir, &format!("steer air cut 3 {}", listener.id));
+    move_by(60.0);
+    play_through(dir, 18);
+    dir.says(&status(3), &["no listener of the fence has invited it"]);
+    dir.says(
+        &status(listener.id),
+        &["hears no other relay", "keeps its cell shut"],
+    );
+    // What it has measured outlives it.
+    stations.remove(&moved.id);
+    stations.insert(moved.id, Process::station(dir, moved.id.into()));
+    dir.says(&status(moved.id), &["it has moved"]);
+
+    printed(dir, "steer air heal");
+    move_by(0.0);
+    assert_eq!(play_through(dir, 38)["result"]["count"], 16);
+    assert_eq!(alarms(), json!([[], [], []]));
+}
+
+#[test]
+fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
+    let dir = &Scratch::new();
+    let (_channel, mut stations, [_, Station { id: relay, .. }]) = start_fence(dir);
     assert_eq!(play_through(dir, 0)["result"]["relays_down"], json!([]));
     assert_eq!(json(dir, "status fleet/station-1")["alarms"], json!([]));
 
-    let fence = Scenario::load(dir.join("mesh")).unwrap().fence().unwrap();
-    let relay = fence
-        .stations
-        .iter()
-        .rfind(|it| it.colour.is_none())
-        .unwrap()
-        .id;
     stations.remove(&relay);
     assert_eq!(
         play_through(dir, 2)["result"]["relays_down"],

@@ -1,6 +1,5 @@
 //! Keys and epochs in a fleet of real station processes.
 
-mod alarms;
 #[path = "../common/mod.rs"]
 mod common;
 mod erasure;

@@ -87,7 +87,7 @@ assert.deepEqual(counts.slice(0, 3), Array(3).fill(rovers - 10));
 assert.ok(counts[3] > 10);
 
 // A flood leaves one listener, on which the fence then hangs.
-const [weak] = nearest(rovers - 60, listeners);
+const [weak] = listeners.toSorted((a, b) => xs[a] - xs[b]).slice(listeners.length / 3);
 fault("heal");
 fault("crash", `${relays.filter((id) => id !== weak && distance(id, weak) < 1100)}`);
 await page.getByText(`If relay ${weak} fails too`).waitFor();
