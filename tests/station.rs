@@ -286,7 +286,7 @@ fn a_station_names_what_keeps_it_out_of_the_cells_until_that_is_mended() {
 #[test]
 fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
     let dir = &Scratch::new();
-    let (_channel, mut stations, [_, Station { id: relay, .. }]) = start_fence(dir);
+    let (_channel, mut stations, [.., Station { id: relay, .. }]) = start_fence(dir);
     assert_eq!(play_through(dir, 0)["result"]["relays_down"], json!([]));
     assert_eq!(json(dir, "status fleet/station-1")["alarms"], json!([]));
 

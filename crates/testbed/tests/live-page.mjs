@@ -89,7 +89,7 @@ assert.ok(counts[3] > 10);
 // A flood leaves one listener, on which the fence then hangs.
 const [weak] = listeners.toSorted((a, b) => xs[a] - xs[b]).slice(listeners.length / 3);
 fault("heal");
-fault("crash", `${relays.filter((id) => id !== weak && distance(id, weak) < 1100)}`);
+fault("crash", `${relays.filter((id) => id !== weak && Math.abs(xs[id] - xs[weak]) < 760)}`);
 await page.getByText(`If relay ${weak} fails too`).waitFor();
 await page.locator("circle.weak").first().waitFor();
 await page.getByLabel("this run's progress").check();
