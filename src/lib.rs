@@ -86,6 +86,7 @@ pub fn main(catalog: Catalog) -> ExitCode {
 }
 
 fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
+    quiet_mesh_testbed::die_with_launcher()?;
     let command_line = || help::arrange(Cli::command());
     match Cli::from_arg_matches(&command_line().get_matches())? {
         Cli::StandIn(command) => command.run(catalog),

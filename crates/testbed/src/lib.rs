@@ -12,4 +12,5 @@ mod roster;
 
 pub use cluster::ClusterSettings;
 pub use fault_socket::request_fault;
+pub use processes::die_with_launcher;
 pub use roster::roster_of;

@@ -36,7 +36,8 @@ struct Launch {
 impl Launch {
     fn start(&self) -> Result<(Child, Control)> {
         let log = self.out.join(LOGS).join("channel.log");
-        let mut child = Child::spawn(self.program.command().args(&self.arguments), log)?;
+        let mut child = (self.program)
+            .start(|| Child::spawn(self.program.command().args(&self.arguments), log))?;
         let started = Instant::now();
         loop {
             match (

@@ -9,15 +9,28 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rustix::process::{
-    Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal,
-};
+use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
 
 use crate::channel::thread_states;
 use quiet_mesh_sim::player::ProcessUsage;
 
 /// How long a process gets to act on a signal.
 const GRACE: Duration = Duration::from_secs(10);
+
+/// Gives a child the id of the process that started it.
+const LAUNCHER: &str = "QUIET_MESH_LAUNCHER";
+
+/// If a cluster has started this process, has the kernel kill it when that ends. Call it first of all.
+pub fn die_with_launcher() -> io::Result<()> {
+    let Ok(launcher) = std::env::var(LAUNCHER) else {
+        return Ok(());
+    };
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    match launcher.parse() == Ok(Pid::as_raw(getppid())) {
+        true => Ok(()),
+        false => Err(io::Error::other("the cluster has ended")),
+    }
+}
 
 /// Dropping it kills it.
 pub(super) struct Child {
@@ -40,19 +53,7 @@ impl Child {
         let file = file.with_context(|| format!("opening {}", log.display()))?;
         command.stdin(Stdio::null()).process_group(0);
         command.stdout(file.try_clone()?).stderr(file);
-        let parent = getpid();
-        let die_with_parent = move || {
-            set_parent_process_death_signal(Some(Signal::KILL))?;
-            match getppid() == Some(parent) {
-                true => Ok(()),
-                false => Err(io::ErrorKind::Interrupted.into()),
-            }
-        };
-        // SAFETY: between fork and exec, the closure makes two system calls and allocates nothing.
-        #[allow(unsafe_code)]
-        unsafe {
-            command.pre_exec(die_with_parent);
-        }
+        command.env(LAUNCHER, process::id().to_string());
         let program = command.get_program().display().to_string();
         let process = command
             .spawn()

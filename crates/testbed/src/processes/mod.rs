@@ -29,6 +29,7 @@ use crate::cluster::ClusterSettings;
 use crate::layout::{FLEET, LOGS};
 use air::Air;
 use child::Exit;
+pub use child::die_with_launcher;
 pub(crate) use exchanges::ask_all;
 pub(crate) use load::Load;
 use program::Program;

@@ -1,12 +1,13 @@
 //! This executable, and where its copies run.
 
 use std::env;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use quiet_mesh_radio::control::Clock;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use crate::cluster::ClusterSettings;
@@ -18,12 +19,16 @@ const VIRTUAL_CORES: usize = 16;
 /// With this many cores, one that the channel has to itself saves more than the stations lose by it.
 const CORES_TO_SPARE_ONE: u32 = 8;
 
+/// How many threads start processes side by side.
+const PARENTS: usize = 8;
+
 #[derive(Clone)]
 pub(super) struct Program {
     path: PathBuf,
     cores: CpuSet,
     /// Whether a process that wakes should wait its turn, which suits throughput and not deadlines.
     batch: bool,
+    parents: OnceLock<Arc<ThreadPool>>,
 }
 
 impl Program {
@@ -42,12 +47,18 @@ impl Program {
             cores.set(core);
         }
         let path = env::current_exe().context("finding this program")?;
-        Ok(Program { path, cores, batch })
+        Ok(Program {
+            path,
+            cores,
+            batch,
+            parents: OnceLock::new(),
+        })
     }
 
     /// The same for stations, which all wait for the channel and so should leave it a core.
     pub fn for_stations(&self) -> Self {
         let mut program = self.clone();
+        program.parents.take();
         let first = (0..CpuSet::MAX_CPU).find(|&core| self.cores.is_set(core));
         if let Some(core) = first.filter(|_| self.batch && self.cores.count() >= CORES_TO_SPARE_ONE)
         {
@@ -56,10 +67,12 @@ impl Program {
         program
     }
 
+    /// Has `start` start processes, from threads that last as long as this does, and whose placing they
+    /// inherit. Code between fork and exec would have each start copy this process's page tables.
     #[allow(unsafe_code)]
-    pub fn command(&self) -> Command {
+    pub fn start<T: Send>(&self, start: impl FnOnce() -> Result<T> + Send) -> Result<T> {
         let (cores, batch) = (self.cores, self.batch);
-        let place = move || {
+        let place = move |_| {
             // These only save time, so a system that refuses them changes nothing else.
             let _ = sched_setaffinity(None, &cores);
             // With their code at one address, the stations share what the processor has learned of
@@ -70,11 +83,20 @@ impl Program {
                 // SAFETY: all zeros is a valid `sched_param`, and it outlives the call.
                 unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
             }
-            Ok(())
         };
-        let mut command = Command::new(&self.path);
-        // SAFETY: between fork and exec, the closure makes three system calls and allocates nothing.
-        unsafe { command.pre_exec(place) };
-        command
+        if self.parents.get().is_none() {
+            let _ = self.parents.set(
+                ThreadPoolBuilder::new()
+                    .num_threads(PARENTS)
+                    .start_handler(place)
+                    .build()?
+                    .into(),
+            );
+        }
+        self.parents.wait().install(start)
+    }
+
+    pub fn command(&self) -> Command {
+        Command::new(&self.path)
     }
 }

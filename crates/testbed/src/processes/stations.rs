@@ -71,7 +71,9 @@ impl Stations {
             let log = self.out.join(LOGS).join(format!("station-{id}.log"));
             Ok((id, Child::spawn(&mut command, log)?))
         };
-        for (id, child) in ids.par_iter().map(spawn).collect::<Result<Vec<_>>>()? {
+        for (id, child) in
+            (self.program).start(|| ids.par_iter().map(spawn).collect::<Result<Vec<_>>>())?
+        {
             self.children[usize::from(id)] = Some(child);
         }
         Ok(())
