@@ -237,7 +237,7 @@ impl Layout {
 
     /// A listener's slot in each round of orders or acknowledgements.
     pub(crate) fn order_slot(&self, listener: Index) -> Option<usize> {
-        self.order_slots.get(&listener).copied()
+        self.slotting().order_slots.get(&listener).copied()
     }
 
     /// A listener's slot in each round of invitations or echoes.
@@ -247,7 +247,7 @@ impl Layout {
 
     /// Whether it is within reach of the centre, along the fence.
     pub(crate) fn is_central(&self, station: Index) -> bool {
-        self.depths_m[usize::from(station)] < self.fence.design.reach_m
+        self.slotting().depths_m[usize::from(station)] < self.fence.design.reach_m
     }
 
     pub(crate) fn may_share_a_slot(&self, a: Index, b: Index) -> bool {
