@@ -8,7 +8,7 @@
 //! by all of a cell's speakers or by none. Nothing here takes any input from a rover.
 
 mod cell;
-mod fence;
+mod design;
 mod gauge;
 mod ladder;
 mod luck;
@@ -17,7 +17,7 @@ mod soundings;
 mod weak;
 
 pub use cell::{Answer, Caller, Cell, Opening, Shut};
-pub use fence::{Design, Fence, FenceError, Index, MAX_CALLERS, Station};
+pub use design::{Design, Fence, FenceError, Index, MAX_CALLERS, Station};
 pub use gauge::Gauges;
 pub use ladder::{Ladder, PATH_LOSS_EXPONENT, Step, decibels, range_ratio};
 pub use roll::{ROLL, SPARE_CALLERS};

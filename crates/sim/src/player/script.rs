@@ -154,7 +154,7 @@ impl Script {
         let moved = |time| match time {
             Time::BeforeFirstRun => time,
             Time::At { run, slot } => {
-                let block = timing.block_at(slot_of(share_of(slot, &old), &timing));
+                let block = timing.block_at(slot_of(share_of(slot, &old), timing));
                 let slot = block.map_or(timing.slots_per_run, |block| block.first_slot);
                 Time::At { run, slot }
             }
