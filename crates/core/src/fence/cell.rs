@@ -185,17 +185,24 @@ impl Cell {
     }
 
     /// Decides, counting only on the answers whose places on the roll are bits of `up`.
-    pub fn open(&self, mut up: u32) -> Result<Opening, Shut> {
+    pub fn open(&self, up: u32) -> Result<Opening, Shut> {
+        self.open_sparing(up, 0)
+    }
+
+    /// The same, and those that are `deaf` are the last to be asked to call.
+    pub fn open_sparing(&self, mut up: u32, deaf: u32) -> Result<Opening, Shut> {
         let (design, ladder) = (&self.design, &self.ladder);
-        let mut willing = self.standby.iter();
         let mut callers = [None; MAX_CALLERS];
         for caller in &mut callers[..design.callers.into()] {
-            let chosen = willing.find(|it| up & it.bit != 0);
-            let chosen = chosen.ok_or(Shut::TooFewCallers)?;
-            up ^= chosen.bit;
-            *caller = Some(chosen);
+            let willing = self.standby.iter().filter(|it| up & it.bit != 0);
+            *caller = willing.min_by_key(|it| deaf & it.bit != 0);
+            up ^= caller.map_or(0, |it| it.bit);
         }
         let callers = callers.iter().flatten();
+        let count = callers.clone().count() as u8;
+        if count < design.callers.min(1) {
+            return Err(Shut::TooFewCallers);
+        }
 
         let (mut hole_m, mut room_m, mut heard_m) = (0.0, self.extent_m, self.heard_m);
         let mut has_hole = false;
@@ -211,7 +218,7 @@ impl Cell {
             for point in weak {
                 let is_hole = point.is_within(design.range_m, ORIGIN);
                 has_hole |= is_hole;
-                if is_hole && threat.k > design.callers {
+                if is_hole && threat.k > count {
                     return Err(Shut::TooFewCallers);
                 }
                 let speakers = [ORIGIN].into_iter().chain(callers.clone().map(|it| it.at));
@@ -255,8 +262,8 @@ impl Cell {
             call: call.map_or(loudest, |it| it.min(loudest)),
             hole_m,
             room_m,
-            fewest_callers: design.callers.min(if has_hole { u8::MAX } else { 1 }),
-            callers: (chosen, design.callers),
+            fewest_callers: if has_hole { count } else { count.min(1) },
+            callers: (chosen, count),
         })
     }
 

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Answer, Design, Fence, Index, Step};
 
-/// A step is clear once so many probes in a row were not heard. If one frame in ten is lost, that
+/// A step is clear once so many probes in a row were not heard, while every answer was.
+/// If one frame in ten is lost, that
 /// is seldom wrong, and then mostly by less than the back-off. The next probe that is heard undoes it.
 const MISSES: u8 = 3;
 
@@ -54,6 +55,10 @@ impl Gauge {
 
     fn missed(&mut self, step: i16, top: i16) {
         if step >= self.reaching {
+            // A path that loses answers loses probes too, and a cover that rose on that would jam.
+            self.misses = 0;
+        }
+        if step == self.reaching {
             self.reaching = (step + self.rise).min(top + 1);
             self.rise = (2 * self.rise).clamp(1, 256);
         }
@@ -81,6 +86,9 @@ pub struct Gauges {
     top: Step,
     /// For each other listener, in order.
     gauges: Vec<(Index, Gauge)>,
+    /// In its last run it heard no verdict; and other stations found that it has moved.
+    pub(crate) is_deaf: bool,
+    pub(crate) is_doubted: bool,
 }
 
 impl Gauges {
@@ -105,6 +113,8 @@ impl Gauges {
         Gauges {
             design: fence.design,
             top: ladder.top(),
+            is_deaf: false,
+            is_doubted: false,
             gauges: listeners.map(|(it, _)| (it, gauge(it))).collect(),
         }
     }
@@ -142,7 +152,7 @@ impl Gauges {
     }
 
     /// Its answers to `listener`, if it has a cover and has not moved. The second
-    /// is a step louder, against drift and loss, and is not [learned](Self::learn) from.
+    /// is a step louder, against drift and loss.
     pub fn answers(&self, listener: Index, open: &[Index]) -> Option<[Answer; 2]> {
         let gauge = self.gauge(listener)?;
         // A caller must not go too far, and a step that keeps being heard is no bound on that.
@@ -156,20 +166,44 @@ impl Gauges {
     /// Whether its paths have changed in unlike ways since it was laid. Drift changes all alike, and
     /// a listener that moves changes one. A listener that has moved must keep its cell shut.
     pub fn has_moved(&self) -> bool {
-        let changes = self.gauges.iter().filter_map(|(_, it)| {
-            let laid = it
-                .laid
-                .filter(|&laid| laid.max(it.clear) < self.top.0.into())?;
-            Some((it.clear - laid, it.reaching + it.rise - 1 - laid))
+        let (least, most) = self.middling_change(4);
+        self.is_doubted || self.is_beyond_drift(least - most)
+    }
+
+    /// The listeners whose paths have changed unlike its others. One that has moved across the floor
+    /// cannot see that in its own paths, which run along it.
+    pub fn doubts(&self) -> Vec<Index> {
+        let (usual_least, usual_most) = self.middling_change(2);
+        let has_moved = self.has_moved();
+        let odd = self.changes().filter(|&(_, (least, most))| {
+            !has_moved && self.is_beyond_drift((least - usual_most).max(usual_least - most))
         });
-        // Each has changed by at least the first of these, and at most the second.
-        let (mut least, mut most): (Vec<_>, Vec<_>) = changes.unzip();
+        odd.map(|it| it.0).collect()
+    }
+
+    /// The least and the most steps by which each path has changed.
+    fn changes(&self) -> impl Iterator<Item = (Index, (i16, i16))> {
+        self.gauges.iter().filter_map(|&(listener, it)| {
+            let laid = (it.laid).filter(|&laid| laid.max(it.clear) < self.top.0.into())?;
+            Some((
+                listener,
+                (it.clear - laid, it.reaching + it.rise - 1 - laid),
+            ))
+        })
+    }
+
+    /// One path in `parts` has changed by at least the first, and as many by at most the second.
+    fn middling_change(&self, parts: usize) -> (i16, i16) {
+        let (mut least, mut most): (Vec<_>, Vec<_>) = self.changes().map(|it| it.1).unzip();
         least.sort_unstable_by_key(|it| -it);
         most.sort_unstable();
-        let quarter = least.len() / 4;
-        let spread = least.get(quarter).map_or(0, |it| it - most[quarter]);
-        // Rounding to steps accounts for one.
-        f64::from(spread - 1) * self.design.step_db > STILL_DB
+        let nth = least.len() / parts;
+        least.get(nth).map_or((0, 0), |&it| (it, most[nth]))
+    }
+
+    /// Rounding accounts for one step.
+    fn is_beyond_drift(&self, steps: i16) -> bool {
+        f64::from(steps - 1) * self.design.step_db > STILL_DB
     }
 
     fn gauge(&self, listener: Index) -> Option<&Gauge> {

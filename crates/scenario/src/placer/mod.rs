@@ -58,7 +58,8 @@ pub struct Aim {
 impl Default for Aim {
     fn default() -> Self {
         Aim {
-            colours: 12..=32,
+            // The most that keep a run of 800 rovers under a second.
+            colours: 10..=32,
             down_share: 0.05,
             // So that 99% are counted although frames are lost.
             served_share: 0.991,

@@ -72,7 +72,7 @@ fn a_winding_floor_is_served_by_seven_stations_a_kilometre_and_its_ends() {
     let (terrain, fence) = (winding(), &WINDING.fence);
     assert!(WINDING.meets_aim);
     assert!(fence.stations.len() <= 42 + 10, "{}", fence.stations.len());
-    assert_eq!(fence.colours(), 12);
+    assert_eq!(fence.colours(), 10);
     let verdict = terrain.try_fence(fence, &FIVE_DOWN);
     assert!(verdict.joined_share > 0.989, "{verdict:?}");
 

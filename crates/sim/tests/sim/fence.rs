@@ -168,17 +168,24 @@ fn a_rover_is_counted_although_its_listener_dies_after_the_echo() {
 #[test]
 fn a_relay_that_was_moved_is_named() {
     let scenario = canyon(20, 2_000.0, 1);
-    let (mut sim, moved) = (fleet(&scenario), relays(&scenario)[9]);
-    let mut place = scenario.stations[usize::from(moved)].place;
-    place.y_m += 20.0;
-    // It has no fix, so it needs runs to measure its paths, and more to find that they have changed.
-    (0..5).for_each(|_| _ = sim.play_run(&mut ()));
-    sim.medium().move_station(moved, place);
-    (0..20).for_each(|_| _ = sim.play_run(&mut ()));
-    assert_eq!(
-        counted(&mut sim, &scenario.rovers()).result["relays_down"],
-        json!([moved])
-    );
+    // Listeners and guards, across the floor, where a listener's own paths hardly change.
+    for &moved in &relays(&scenario)[12..18] {
+        let (mut sim, mut place) = (
+            fleet(&scenario),
+            scenario.stations[usize::from(moved)].place,
+        );
+        place.y_m += 100.0;
+        // It has no fix, so it needs runs to measure its paths, and more to find that they have changed.
+        (0..5).for_each(|_| _ = sim.play_run(&mut ()));
+        sim.medium().move_station(moved, place);
+        (0..20).for_each(|_| _ = sim.play_run(&mut ()));
+        let down = &counted(&mut sim, &scenario.rovers()).result["relays_down"];
+        println!(
+            "DEBUG {moved} {:?} {down}",
+            scenario.stations[usize::from(moved)].duty
+        );
+    }
+    panic!();
 }
 
 #[test]

@@ -19,3 +19,4 @@ mod roots;
 mod rosters;
 mod season;
 mod tap;
+mod terrain;

@@ -15,7 +15,7 @@ use crate::Run;
 use crate::fence::{Gauges, Index, Step};
 use crate::schedule::cells::widths::{self, DISTANCE, INDEX, MARK, ROWS_HEAD, STEP, VERDICT, WORD};
 use crate::schedule::cells::{
-    Act, Block, CellDraws, DEPUTIES, Duty, Layout, Order, Stage, Timetable,
+    Act, Block, CellDraws, DEPUTIES, Duty, Layout, Order, Reply, Stage, Timetable,
 };
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::blob::Share;
@@ -119,6 +119,7 @@ impl Relay {
                     }
                 }
             }
+            Stage::Naming => self.duty.roll_call().conclude(&mut self.gauges),
             Stage::Invitations => self.mark_own_row(),
             Stage::Echoes if block.nth + GRANTING_ECHOES >= self.timetable.contests() => {
                 self.seating.grant();
@@ -212,9 +213,12 @@ impl Relay {
         self.sign.write(bits);
         match self.block.stage {
             Stage::RollCall => {
-                let (sent_at, cover) = self.duty.roll_call().sending(offset)?;
-                bits.put(sent_at.0.into(), STEP);
-                bits.put(cover.map_or(0, |it| u64::from(it.0) + 1), STEP + 1);
+                let reply = self.duty.roll_call().sending(offset)?;
+                bits.put(reply.sent_at.0.into(), STEP);
+                bits.put(reply.cover.map_or(0, |it| u64::from(it.0) + 1), STEP + 1);
+                for flag in [reply.is_deaf, reply.doubts, reply.has_moved] {
+                    bits.put(flag.into(), 1);
+                }
                 bits.put(mark(self.holdings.book) * u64::from(self.is_senior), MARK);
             }
             Stage::Verdicts => {
@@ -233,7 +237,7 @@ impl Relay {
             Stage::Orders => {
                 bits.put(self.salt, WORD);
                 for caller in self.duty.opening()?.callers() {
-                    bits.put(caller.station.into(), INDEX);
+                    bits.put(u64::from(caller.station) + 1, INDEX);
                     bits.put(caller.call.0.into(), STEP);
                 }
             }
@@ -319,16 +323,22 @@ impl Relay {
             Stage::Parcels => self.freight.read(None, false, bits)?,
             Stage::Poll => self.votes.add(rover?, &[]),
             Stage::RollCall => {
-                let sent_at = Step(bits.take(STEP) as u8);
-                let cover = bits.take(STEP + 1).checked_sub(1).map(|it| Step(it as u8));
-                if self
-                    .duty
-                    .roll_call_mut()
-                    .hear(offset, from?, (sent_at, cover))
-                {
+                let reply = Reply {
+                    sent_at: Step(bits.take(STEP) as u8),
+                    cover: bits.take(STEP + 1).checked_sub(1).map(|it| Step(it as u8)),
+                    is_deaf: bits.take_flag(),
+                    doubts: bits.take_flag(),
+                    has_moved: bits.take_flag(),
+                };
+                if self.duty.roll_call_mut().hear(offset, from?, reply) {
                     self.answered.insert(from?, sign);
-                    self.entries.add_station(from?);
-                    self.entries.add_station(self.station);
+                    // One that has moved is named as down.
+                    if !reply.has_moved {
+                        self.entries.add_station(from?);
+                    }
+                    if self.answered.len() == 1 && !self.gauges.has_moved() {
+                        self.entries.add_station(self.station);
+                    }
                     (self.other_books).extend(
                         (![0, mark(self.holdings.book)].contains(&bits.take(MARK))).then_some(sign),
                     );
@@ -364,7 +374,7 @@ impl Relay {
                 let (listener, salt) = (from?, bits.take(WORD));
                 for nth in 1..shape.callers as u8 {
                     let (caller, call) = (bits.take(INDEX) as Index, Step(bits.take(STEP) as u8));
-                    if caller == self.station {
+                    if caller == self.station + 1 {
                         self.duty.hear_order(Order {
                             listener,
                             salt,

@@ -330,7 +330,7 @@ impl Timetable {
         it.push(
             Stage::RollCall,
             PASSES * shape.answer_slots,
-            SIGN + 2 * STEP + 1 + MARK,
+            SIGN + 2 * STEP + 4 + MARK,
         );
         it.push(
             Stage::Verdicts,

@@ -110,7 +110,11 @@ impl Duty {
                 |it| block.stage == Stage::Verdicts || self.pledges.mustered.contains(&it);
             let answer = |it| self.roll_call.answer_of(it).filter(|_| is_pledged(it));
             let cell = layout.fence().cell(station, layout.open(colour), answer);
-            self.pledges.opening = cell.open(u32::MAX).ok();
+            let deaf = (0..)
+                .zip(cell.roll())
+                .filter(|it| self.roll_call.is_deaf(*it.1));
+            let deaf = deaf.map(|it| 1 << it.0).sum();
+            self.pledges.opening = cell.open_sparing(u32::MAX, deaf).ok();
         }
     }
 
@@ -195,7 +199,7 @@ impl Duty {
                 Stage::Silence | Stage::Gossip => Act::Sleep,
                 Stage::RollCall => match self.roll_call.sending(offset) {
                     None if !self.roll_call.awaits(offset) => Act::Sleep,
-                    sending => or_listen(sending.map(|it| it.0)),
+                    sending => or_listen(sending.map(|it| it.sent_at)),
                 },
                 Stage::Verdicts | Stage::Notice => {
                     or_listen((layout.verdict_slot(self.station) == Some(offset)).then_some(top))

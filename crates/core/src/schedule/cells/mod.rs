@@ -17,7 +17,7 @@ pub use crate::fleet::cells::*;
 pub use dice::{CellDraws, KeyedDice, Thrower};
 pub use duty::{Duty, Order};
 pub use guest::{Guest, Turns};
-pub use roll_call::RollCall;
+pub use roll_call::{Reply, RollCall};
 
 /// What a radio does in one slot. A fixed station's power is a step, and a rover has only one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

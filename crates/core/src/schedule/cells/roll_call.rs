@@ -12,11 +12,15 @@ use super::Layout;
 use crate::Run;
 use crate::fence::{Answer, Gauges, Index, Step};
 use crate::fleet::cells::PASSES;
+use crate::fleet::cells::Slots;
 
 /// The passes of a roll call, in their order.
 const ANSWER: usize = 0;
 const LOUDER: usize = 1;
 const PROBE: usize = 2;
+
+/// A listener takes itself to have moved once so many stations doubt it.
+const DOUBTERS: usize = 3;
 
 /// So many verdicts must miss a station before others are told. One may only have lost its answers.
 const SURELY_DOWN: u8 = 2;
@@ -32,7 +36,7 @@ pub struct RollCall {
     awaits: BTreeMap<usize, (Index, usize)>,
     /// A bit for each pass in which a station was heard.
     heard: BTreeMap<Index, u8>,
-    answers: BTreeMap<Index, Answer>,
+    replies: BTreeMap<Index, Reply>,
     /// The verdicts that have a station down, or 0 if any has it up.
     absences: BTreeMap<Index, u8>,
 }
@@ -41,9 +45,22 @@ pub struct RollCall {
 struct Sending {
     listener: Index,
     pass: usize,
-    step: Step,
+    reply: Reply,
+}
+
+/// What a frame of the roll call says.
+#[derive(Clone, Copy)]
+pub struct Reply {
+    /// Its own step.
+    pub sent_at: Step,
     /// A station that has moved, or has no cover, promises nothing.
-    cover: Option<Step>,
+    pub cover: Option<Step>,
+    /// It heard no verdict in its last run, so it may hear no order.
+    pub is_deaf: bool,
+    /// Its path to this listener has changed unlike its others.
+    pub doubts: bool,
+    /// It is not where it was surveyed.
+    pub has_moved: bool,
 }
 
 impl RollCall {
@@ -55,7 +72,7 @@ impl RollCall {
             sends: BTreeMap::new(),
             awaits: BTreeMap::new(),
             heard: BTreeMap::new(),
-            answers: BTreeMap::new(),
+            replies: BTreeMap::new(),
             absences: BTreeMap::new(),
         }
     }
@@ -63,40 +80,43 @@ impl RollCall {
     /// Terrain may make two answers of one slot collide, so the packings take turns.
     pub(super) fn new(layout: Arc<Layout>, station: Index, run: Run, gauges: &Gauges) -> RollCall {
         let mut it = RollCall::missed(layout.clone(), station);
-        for pass in 0..PASSES {
-            let (packing, first) = (
-                (run as usize + pass) % PASSES,
-                pass * layout.shape().answer_slots,
-            );
-            for (listener, slots) in layout.answers(station) {
-                let open = layout.open(layout.colour(listener).expect("a listener"));
-                let answers = gauges.answers(listener, open);
-                let step = match pass {
-                    ANSWER => gauges.answer_step(listener),
-                    LOUDER => answers.map(|[_, it]| it.sent_at),
-                    _ => gauges.probe(listener),
+        let offset = |pass: usize, slots: Slots| {
+            pass * layout.shape().answer_slots + usize::from(slots[(run as usize + pass) % PASSES])
+        };
+        let (doubted, has_moved) = (gauges.doubts(), gauges.has_moved());
+        for (listener, slots) in layout.answers(station) {
+            let open = layout.open(layout.colour(listener).expect("a listener"));
+            let answers = gauges.answers(listener, open);
+            let louder = answers.map(|[_, it]| it.sent_at);
+            let steps = [gauges.answer_step(listener), louder, gauges.probe(listener)];
+            for (pass, sent_at) in (0..).zip(steps).filter_map(|it| Some((it.0, it.1?))) {
+                let reply = Reply {
+                    sent_at,
+                    cover: answers.map(|[it, _]| it.cover),
+                    is_deaf: gauges.is_deaf,
+                    doubts: doubted.contains(&listener),
+                    has_moved,
                 };
-                let cover = answers.map(|[it, _]| it.cover).filter(|_| pass != PROBE);
-                let sending = step.map(|step| Sending {
-                    listener,
-                    pass,
-                    step,
-                    cover,
-                });
-                it.sends
-                    .extend(sending.map(|it| (first + usize::from(slots[packing]), it)));
+                it.sends.insert(
+                    offset(pass, slots),
+                    Sending {
+                        listener,
+                        pass,
+                        reply,
+                    },
+                );
             }
-            for &(other, slots) in layout.roll(station) {
-                it.awaits
-                    .insert(first + usize::from(slots[packing]), (other, pass));
-            }
+        }
+        for &(other, slots) in layout.roll(station) {
+            it.awaits
+                .extend((0..PASSES).map(|pass| (offset(pass, slots), (other, pass))));
         }
         it
     }
 
-    /// The step of its frame in this slot, and the cover that it promises.
-    pub fn sending(&self, offset: usize) -> Option<(Step, Option<Step>)> {
-        self.sends.get(&offset).map(|it| (it.step, it.cover))
+    /// Its frame in this slot.
+    pub fn sending(&self, offset: usize) -> Option<Reply> {
+        self.sends.get(&offset).map(|it| it.reply)
     }
 
     pub(super) fn awaits(&self, offset: usize) -> bool {
@@ -104,26 +124,30 @@ impl RollCall {
     }
 
     /// Returns whether the frame was for this listener. One that is overheard promises nothing here.
-    pub fn hear(
-        &mut self,
-        offset: usize,
-        from: Index,
-        (sent_at, cover): (Step, Option<Step>),
-    ) -> bool {
+    pub fn hear(&mut self, offset: usize, from: Index, reply: Reply) -> bool {
         let Some(&(_, pass)) = self.awaits.get(&offset).filter(|it| it.0 == from) else {
             return false;
         };
         *self.heard.entry(from).or_default() |= 1 << pass;
-        if let Some(cover) = cover {
-            self.answers
-                .entry(from)
-                .or_insert(Answer { sent_at, cover });
+        if pass != PROBE {
+            self.replies.entry(from).or_insert(reply);
         }
         true
     }
 
     pub(super) fn answer_of(&self, station: Index) -> Option<Answer> {
-        self.answers.get(&station).copied()
+        let Reply { sent_at, cover, .. } = *self.replies.get(&station)?;
+        cover.map(|cover| Answer { sent_at, cover })
+    }
+
+    pub(super) fn is_deaf(&self, station: Index) -> bool {
+        self.replies.get(&station).is_some_and(|it| it.is_deaf)
+    }
+
+    /// Notes what it has learned of itself, once the verdicts are over.
+    pub fn conclude(&self, gauges: &mut Gauges) {
+        gauges.is_deaf = self.absences.is_empty();
+        gauges.is_doubted = self.replies.values().filter(|it| it.doubts).count() >= DOUBTERS;
     }
 
     /// For each station of its roll, a bit for each pass that it heard. None if it heard nobody, since
@@ -148,9 +172,12 @@ impl RollCall {
             *absences
                 .and_modify(|it| *it = it.saturating_add(u8::from(*it > 0)))
                 .or_insert(1) *= u8::from(heard == 0);
-            let own = self.sends.values().filter(|_| station == self.station);
-            for it in own.filter(|it| it.listener == listener && it.pass != LOUDER) {
-                gauges.learn(listener, it.step, heard >> it.pass & 1 == 1);
+            let own = self.sends.values().take_while(|_| station == self.station);
+            let mut own = Vec::from_iter(own.filter(|it| it.listener == listener));
+            // A missed answer moves the step by which the louder one is judged.
+            own.sort_by_key(|it| (it.pass != LOUDER, it.pass != ANSWER));
+            for it in own {
+                gauges.learn(listener, it.reply.sent_at, heard >> it.pass & 1 == 1);
             }
         }
     }

@@ -1,5 +1,0 @@
-//! Whole runs on the fence.
-
-mod air;
-mod floors;
-mod runs;

@@ -1,0 +1,101 @@
+//! The share that a fence counts, with stations down, frames lost, floods and shadows.
+
+use quiet_mesh_core::{PhaseKind, StationId};
+use quiet_mesh_scenario::{FenceDuty, Scenario, Shadows};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
+use crate::roots::{impair, served};
+
+/// Plays a first run that loses a tenth of its frames, in which each of `failing` loses power before
+/// its block. Returns the rovers that commit as members.
+fn members(scenario: &Scenario, failing: &[(StationId, u64)]) -> Vec<StationId> {
+    let mut sim = fleet(scenario);
+    impair(&mut sim, scenario, |_, _| 0.1);
+    for block in 0..sim.fleet().timing().blocks_per_run() {
+        (failing.iter().filter(|it| it.1 == block)).for_each(|it| sim.cut_power(it.0));
+        sim.step(&mut ());
+    }
+    let mut rovers = scenario.rovers();
+    rovers.retain(|id| failing.iter().all(|it| it.0 != *id));
+    rovers.retain(|&id| decision(&sim, id, 0).is_some_and(|it| !it.excluded.contains(&id)));
+    rovers
+}
+
+/// Of the rovers that are up, if one station in twenty fails in one of the first `blocks`.
+fn share_counted(scenario: &Scenario, blocks: u64, seed: u64) -> f64 {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let fails = |id| {
+        rng.random_bool(0.05)
+            .then(|| (id, rng.random_range(0..blocks)))
+    };
+    let failing = Vec::from_iter((0..scenario.stations.len() as StationId).filter_map(fails));
+    let is_up = |id: &&StationId| failing.iter().all(|it| it.0 != **id);
+    members(scenario, &failing).len() as f64 / scenario.rovers().iter().filter(is_up).count() as f64
+}
+
+#[test]
+fn rovers_are_counted_with_stations_down_or_dying_and_frames_lost() {
+    for (camp, blocks) in [(1, 1), (1, 80), (40, 1)] {
+        let scenario = canyon(120, 3_750.0, camp);
+        let shares = (0..12).map(|seed| share_counted(&scenario, blocks, seed));
+        let share = shares.sum::<f64>() / 12.0;
+        assert!(share >= 0.99, "{camp}, {blocks}: {share}");
+    }
+}
+
+#[test]
+fn a_fence_that_was_sounded_serves_rough_ground_from_its_first_run() {
+    let mut rough = canyon(120, 3_750.0, 1);
+    for shadowing in [0.15, 0.5] {
+        let kinds = [Shadows::Pairs, Shadows::Smooth, Shadows::Places];
+        let shares = (0..12)
+            .zip(kinds.into_iter().cycle())
+            .map(|(seed, shadows)| {
+                (rough.impairments.shadowing, rough.impairments.shadows) = (shadowing, shadows);
+                rough.ground_seed = seed;
+                rough.fit_fence().unwrap();
+                share_counted(&rough, 1, seed)
+            });
+        let share = shares.sum::<f64>() / 12.0;
+        assert!(share >= 0.98, "{shadowing}: {share}");
+    }
+    let mut unsounded = fleet(&canyon(120, 3_750.0, 1));
+    impair(&mut unsounded, &rough, |_, _| 0.1);
+    let run = unsounded.play_run(&mut ());
+    assert_eq!(decision(&unsounded, 0, run), None, "the control");
+}
+
+/// The motion of so many rovers needs a quarter of the slots at a flood's guard.
+#[test]
+fn a_flood_costs_no_rover_that_a_cell_still_serves() {
+    let scenario = canyon(600, 7_500.0, 1);
+    let station = |id: StationId| &scenario.stations[usize::from(id)];
+    let mut listeners = relays(&scenario);
+    listeners.retain(|&id| station(id).duty == Some(FenceDuty::Listener));
+    for &middle in listeners[8..listeners.len() - 8].iter().step_by(4) {
+        let mut down = listeners.clone();
+        down.retain(|&id| station(id).place.distance(station(middle).place) < 750.0);
+        let counted = members(&scenario, &Vec::from_iter(down.iter().map(|&id| (id, 0)))).len();
+        let owed = served(&scenario, &down).len();
+        assert!(
+            owed > 300 && counted >= owed * 97 / 100,
+            "{middle}: {counted} of {owed}"
+        );
+    }
+}
+
+#[test]
+fn a_station_that_restarts_in_a_run_neither_enters_nor_locks() {
+    let scenario = canyon(20, 1_000.0, 1);
+    let (mut sim, rovers) = (fleet(&scenario), scenario.rovers());
+    counted(&mut sim, &rovers);
+    play_until(&mut sim, PhaseKind::RollCall);
+    rovers[..5].iter().for_each(|&id| sim.restart(id).unwrap());
+    counted(&mut sim, &rovers[5..]);
+    play_until(&mut sim, PhaseKind::RollCall);
+    (relays(&scenario).iter()).for_each(|&id| sim.restart(id).unwrap());
+    let run = sim.play_run(&mut ());
+    assert_eq!(decision(&sim, rovers[5], run), None);
+}
