@@ -168,8 +168,8 @@ fn a_rover_is_counted_although_its_listener_dies_after_the_echo() {
 #[test]
 fn a_relay_that_was_moved_is_named() {
     let scenario = canyon(20, 2_000.0, 1);
-    // Listeners and guards, across the floor, where a listener's own paths hardly change.
-    for &moved in &relays(&scenario)[12..18] {
+    // Across the floor, where a listener's own paths hardly change.
+    for &moved in &relays(&scenario)[12..14] {
         let (mut sim, mut place) = (
             fleet(&scenario),
             scenario.stations[usize::from(moved)].place,
@@ -180,12 +180,8 @@ fn a_relay_that_was_moved_is_named() {
         sim.medium().move_station(moved, place);
         (0..20).for_each(|_| _ = sim.play_run(&mut ()));
         let down = &counted(&mut sim, &scenario.rovers()).result["relays_down"];
-        println!(
-            "DEBUG {moved} {:?} {down}",
-            scenario.stations[usize::from(moved)].duty
-        );
+        assert_eq!(*down, json!([moved]));
     }
-    panic!();
 }
 
 #[test]

@@ -8,8 +8,8 @@ use fixedbitset::FixedBitSet;
 use once_cell::race::OnceBox;
 
 use super::PASSES;
+use super::Shape;
 use super::waves::{APART, Waves};
-use super::{Shape, Stage};
 use crate::Place;
 use crate::fence::{Fence, Index};
 use crate::wire::mix::mix;
@@ -138,7 +138,7 @@ impl Layout {
         let apart_m = |a: Index, b: Index| places[usize::from(a)].distance(places[usize::from(b)]);
         let echoes_m = ECHOES_APART[usize::from(!fence.soundings.is_empty())] * range_m;
         let echo_slots = pack(&listeners, |a, b| apart_m(a, b) < echoes_m);
-        let order_slots = pack_orders(&fence, &open, &listeners);
+        let order_slots = pack_orders(fence, open, &listeners);
         // A sounded path may be far longer than the reach.
         let jams = |a: Index, b: Index| {
             let is_near = |&&it: &&Index| apart_m(it, b) <= reach_m;
