@@ -45,6 +45,8 @@ pub struct Bounds {
     pub stalls: u8,
     /// The blocks of a gather that some relays sleep through.
     pub lapses: u8,
+    /// Whether the fence's air changes only before the blocks that it matters most in.
+    pub is_coarse: bool,
     /// Each is 0 or 1. With an order the fleet keeps a state too.
     pub orders: u8,
     pub swaps: u8,
@@ -158,7 +160,11 @@ impl Model for Search {
             state.run < bounds.runs || !state.is_at_deadline(),
         );
         // Who hears whom matters only while something is said.
-        let is_idle = state.phase() == Some(PhaseKind::Silence);
+        let is_idle = state.phase().is_some_and(|it| {
+            use PhaseKind::*;
+            let is_key = matches!(it, Verdicts | Gather | Offers | Locks | Spread | Poll | Decision);
+            it == Silence || bounds.is_coarse && !is_key
+        });
         for talk in bounds.talks(state.everyone()) {
             let is_new = talk != Move::Air(state.air) && !point.has_new_air;
             allow(

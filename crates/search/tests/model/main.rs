@@ -24,6 +24,7 @@ const ONE_RUN: Bounds = Bounds {
     disk_losses: 0,
     stalls: 0,
     lapses: 0,
+    is_coarse: false,
     orders: 0,
     swaps: 0,
     sights: &[Commit, Abort, CommitBesideAbort],
@@ -81,9 +82,12 @@ cases! {
 
 cases! {
     #[ignore = "run by .ci/steps/model-check"]
-    deep_fence_with_a_cut_a_restart_and_deputies_that_sleep: FENCE { restarts: 1, lapses: 1 }
+    deep_fence_with_a_cut_and_a_restart: FENCE { restarts: 1 }
+    deep_fence_with_a_cut_a_restart_and_deputies_that_sleep: FENCE {
+        restarts: 1, lapses: 1, is_coarse: true
+    }
     deep_fence_with_two_cuts_and_a_copy: FENCE {
-        air: Fence { has_copy: true }, talks: 2, sights: &[Commit, Abort]
+        air: Fence { has_copy: true }, talks: 2, is_coarse: true, sights: &[Commit, Abort]
     }
     deep_fence_over_two_runs_with_an_order_and_a_lost_disk: FENCE {
         runs: 2, orders: 1, disk_losses: 1, sights: &[CommitBesideAbort, Delivery]
