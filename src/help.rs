@@ -8,7 +8,7 @@ use clap::Command;
 use clap_complete::Shell;
 
 /// The commands in the order in which a new user needs them. Any other follows.
-const MAIN_COMMANDS: [&str; 18] = [
+const MAIN_COMMANDS: [&str; 19] = [
     "demo",
     "generate",
     "plan",
@@ -18,6 +18,7 @@ const MAIN_COMMANDS: [&str; 18] = [
     "check",
     "audit",
     "provision",
+    "fleet",
     "rekey",
     "channel",
     "steer",

@@ -1,8 +1,8 @@
 //! Epochs that travel on cells.
 
-use quiet_mesh_core::{Place, Role};
+use quiet_mesh_core::{Place, Record, Role, Store};
 use quiet_mesh_scenario::Station;
-use quiet_mesh_station::Folder;
+use quiet_mesh_station::{DiskStore, FileVolume, Folder};
 use quiet_mesh_testing::wait_until;
 use serde_json::json;
 
@@ -60,7 +60,15 @@ fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away(
     assert!(fleet.result(3, FIRST_RUN).is_null());
     for &id in fleet.stations.keys() {
         let store = Folder::of(&fleet.dir().join("fleet"), id as u16).store();
-        assert_eq!(store.exists(), id < ROVERS, "a relay keeps no input");
+        let store =
+            DiskStore::open(FileVolume(store), &fleet.roster("fleet").fleet_id.unwrap()).unwrap();
+        for record in [Record::Book, Record::Input(0), Record::Outcome(0)] {
+            assert_eq!(
+                store.get(record).unwrap().is_some(),
+                id < ROVERS,
+                "a relay keeps no input"
+            );
+        }
     }
 }
 

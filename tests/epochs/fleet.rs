@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 
+use quiet_mesh_client::Client;
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::{OperatorFolder, RosterChanges, Secret, announce, provision};
 use quiet_mesh_testbed::roster_of;
@@ -196,7 +197,8 @@ impl Fleet {
     }
 
     pub fn status(&self, id: usize) -> Value {
-        json(self.dir(), &format!("status fleet/station-{id}"))
+        let client = Client::new(self.dir().join(format!("fleet/station-{id}")));
+        serde_json::json!(client.status().unwrap())
     }
 
     pub fn await_epoch(&self, id: usize, epoch: u32) {

@@ -4,6 +4,7 @@
 mod common;
 mod erasure;
 mod fence;
+mod field;
 mod fleet;
 mod hiding;
 mod history;

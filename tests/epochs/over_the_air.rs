@@ -30,7 +30,7 @@ fn an_epoch_crosses_the_mesh(schedule: &str) {
     fleet.stations.remove(&AWAY);
     fleet.announce_seeded(FIRST_RUN, CAPTURED);
     let mut written = fs::read_dir(fleet.dir().join("next")).unwrap();
-    assert!(written.all(|entry| entry.unwrap().path().is_file()));
+    assert!(written.all(|entry| !entry.unwrap().path().join("identity").exists()));
 
     (1..FIRST_RUN - 1).for_each(|run| fleet.play_through(run));
     // What a station has heard outlives a crash.

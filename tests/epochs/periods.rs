@@ -12,13 +12,18 @@ impl Fleet {
         Calendar::new(&Timing::of(&roster.class), roster.shift_ns)
     }
 
-    /// Gives it a radio on which a run takes 1.6 s.
+    /// Gives it a radio on which 2 s hold the air time of two runs and not of three, and 4 s two whole runs.
     fn slow_down(&self, period_s: u64) {
+        let holds_three = |run: Calendar| {
+            let second = run.interleaved_with(&[run]).expect("it holds two");
+            run.interleaved_with(&[run, second]).is_some()
+        };
         self.change_scenario(|it| {
-            (it.class.period_s, it.class.save_ms) = (period_s, 200);
-            while Timing::of(&it.class).deadline_seconds() < 1.6 {
+            (it.class.period_s, it.class.save_ms) = (2, 300);
+            while holds_three(Calendar::new(&Timing::of(&it.class), 0)) {
                 it.class.radio.overhead_us += 10;
             }
+            it.class.period_s = period_s;
         });
     }
 
@@ -131,12 +136,12 @@ fn a_fence_whose_periods_hold_no_two_runs_transmits_in_the_old_epoch_s_silences(
 }
 
 /// Station 0 is in epoch 1, which has the same period as epoch 0 and is erased. Returns when its run 19
-/// ends. A run takes about 1.6 s.
+/// ends.
 fn in_an_erased_part_of(period_s: u64) -> (Fleet, i64) {
     let mut fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.slow_down(period_s);
     fleet.run("provision mesh --out fleet");
-    fleet.change_scenario(|it| it.class.save_ms = 198);
+    fleet.change_scenario(|it| it.class.save_ms = 298);
     fleet.make("wrong", "fleet", 1, "");
     fleet.give([0, 1], "wrong");
     fleet.start_channel("virtual");
@@ -146,7 +151,7 @@ fn in_an_erased_part_of(period_s: u64) -> (Fleet, i64) {
     let timing = Timing::of(&fleet.roster("wrong").class);
     let end_ns = fleet.start_ns("wrong", 19) + timing.ns_at(timing.slots_per_run) as i64;
     fleet.erase("wrong");
-    fleet.change_scenario(|it| it.class.save_ms = 200);
+    fleet.change_scenario(|it| it.class.save_ms = 300);
     (fleet, end_ns)
 }
 
@@ -260,14 +265,14 @@ fn a_stopped_station_that_lacks_a_change_of_the_period_enters_no_epoch_that_is_t
     fleet.give([3], "first --catch-up");
 }
 
-/// A fence whose runs take about 1.6 s. Epoch 1 has a timing of its own, and the scenario a third.
+/// Epoch 1 has a timing of its own, and the scenario a third.
 fn with_a_waiting_epoch(period_s: u64) -> Fleet {
     let fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.slow_down(period_s);
     fleet.run("provision mesh --out fleet");
-    fleet.change_scenario(|it| it.class.save_ms = 198);
+    fleet.change_scenario(|it| it.class.save_ms = 298);
     fleet.make("wrong", "fleet", 1, "");
-    fleet.change_scenario(|it| it.class.save_ms = 196);
+    fleet.change_scenario(|it| it.class.save_ms = 296);
     fleet
 }
 

@@ -1,6 +1,7 @@
 //! The commands that make a fleet's keys and carry them to its stations.
 
 mod changes;
+mod field;
 mod provision;
 mod rekey;
 mod warnings;
@@ -14,6 +15,9 @@ use quiet_mesh_core::Catalog;
 pub enum Command {
     /// Make a fleet's keys and its stations' folders, or its next epoch
     Provision(provision::Provision),
+    /// Change a running fleet
+    #[command(subcommand)]
+    Fleet(field::Change),
     /// Install a new epoch in a station's folder
     Rekey(rekey::Rekey),
 }
@@ -22,6 +26,7 @@ impl Command {
     pub fn run(self, catalog: &Catalog) -> Result<ExitCode> {
         match self {
             Command::Provision(command) => command.run(catalog),
+            Command::Fleet(command) => command.run(catalog),
             Command::Rekey(command) => command.run(catalog),
         }
         .map(|()| ExitCode::SUCCESS)

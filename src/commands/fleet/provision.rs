@@ -20,6 +20,8 @@ const UNFENCED: &str = "this fleet has no fence. A post then hears nothing where
     range, so posts can tell which ground the rovers are on. Well-placed ones also find where the \
     mesh is dense or narrow, and which rovers are down, and what they learn adds up over runs.";
 
+pub(super) const SCENARIO: &str = "scenario";
+
 /// The book counts runs in 32 bits. This leaves a fleet 68 years at one run a second.
 const LATEST_FIRST_RUN: Run = 1 << 31;
 
@@ -137,7 +139,7 @@ impl Provision {
             }
             None => provision(out, &roster, site, Secret::Random).map(|()| None)?,
         };
-        sync_tree(out).context("cannot sync the new folders")?;
+        keep(&scenario, out)?;
         let last = last.as_ref().map_or(&roster, |last| &last.roster);
         let mut lines = difference.lines(last, &roster);
         lines.extend(notes);
@@ -309,13 +311,21 @@ fn last_commit(via: &Path, last: &Roster) -> Result<Option<Heading>> {
     Ok(status.last_commit)
 }
 
+/// Keeps an epoch's `scenario` in its folder, less its script, and syncs the whole.
+pub(super) fn keep(scenario: &Scenario, out: &Path) -> Result<()> {
+    let mut scenario = scenario.clone();
+    (scenario.inputs, scenario.faults, scenario.moves) = Default::default();
+    scenario.save(out.join(SCENARIO))?;
+    sync_tree(out).context("cannot sync the new folders")
+}
+
 fn is_fenced(roster: &Roster) -> bool {
     roster.fence.is_some() || roster.lost_cover().is_some()
 }
 
 /// The scenario's own ground secret is for the stand-in. A fleet keeps its secret until a rival
 /// may have it, since the posts could average many away.
-fn site_of(scenario: &Scenario, last: Option<&Site>) -> Result<Option<Site>> {
+pub(super) fn site_of(scenario: &Scenario, last: Option<&Site>) -> Result<Option<Site>> {
     let secret = last.map_or(*random_secret()?, |site| site.secret);
     let site = (scenario.site()).filter(|_| scenario.class.schedule == ScheduleKind::Apertures);
     Ok(site.map(|site| Site { secret, ..site }))

@@ -120,7 +120,7 @@ impl Rekey {
 
 /// The next run to start, if the station is running and has the time. It lacks that for a moment when
 /// it starts or changes over.
-fn next_run_of(folder: &Folder) -> Option<Run> {
+pub(super) fn next_run_of(folder: &Folder) -> Option<Run> {
     for _ in 0..20 {
         match folder.client().status().ok()?.clock {
             Some(clock) => return Some(clock.run.map_or(0, |run| run + 1)),

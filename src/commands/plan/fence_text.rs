@@ -61,7 +61,7 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     lines
 }
 
-pub(super) fn crew_lines(work: &CrewWork) -> Vec<String> {
+pub(crate) fn crew_lines(work: &CrewWork) -> Vec<String> {
     let errand = |it: &Errand| match (it.id, it.duty) {
         (Some(id), _) => format!("{id} to {}", it.to),
         (None, Some(FenceDuty::Guard)) => format!("a guard at {}", it.to),

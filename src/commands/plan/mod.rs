@@ -1,6 +1,6 @@
 //! `plan`.
 
-mod fence_text;
+pub(super) mod fence_text;
 mod fencing;
 mod figures;
 mod output;

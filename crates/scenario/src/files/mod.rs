@@ -4,6 +4,7 @@
 //! CSV, GeoJSON, GPX, NetJSON and edge lists.
 
 mod built;
+mod changes;
 mod crew;
 mod crs;
 mod delimited;

@@ -63,6 +63,18 @@ pub(super) struct Roster {
 }
 
 impl Roster {
+    /// For a file that names no station.
+    pub(super) fn of(stations: Vec<Station>, frame: Frame) -> Self {
+        let (has_old_duties, by_label, by_name) = Default::default();
+        Roster {
+            stations,
+            frame,
+            has_old_duties,
+            by_label,
+            by_name,
+        }
+    }
+
     pub(super) fn read(
         reader: &Reader,
         path: &Path,

@@ -52,9 +52,17 @@ impl<D: Drive> World<D> {
     /// Whether each roster that may have the vote keeps a quorum without rover `id`. `provision` replaces
     /// no other.
     fn can_spare_vote_of(&self, id: StationId) -> bool {
-        let commits = self.stations().filter_map(|it| self.sim.node(it)?.last_commit());
-        let voters = commits.max().map_or(0, |it| it.joining.unwrap_or(it.voters).epoch);
-        let mut rosters = self.epochs.iter().map(|it| &it.1).filter(|it| it.epoch() >= voters);
+        let commits = self
+            .stations()
+            .filter_map(|it| self.sim.node(it)?.last_commit());
+        let voters = commits
+            .max()
+            .map_or(0, |it| it.joining.unwrap_or(it.voters).epoch);
+        let mut rosters = self
+            .epochs
+            .iter()
+            .map(|it| &it.1)
+            .filter(|it| it.epoch() >= voters);
         rosters.all(|it| !it.is_rover(id) || it.rovers() > it.quorum())
     }
 
@@ -67,7 +75,9 @@ impl<D: Drive> World<D> {
         heir: Option<Heir>,
     ) {
         let heir = self.marked.zip(heir);
-        if !self.sim.is_between_runs() || heir.is_some_and(|it| retired.contains(&it.0) || !self.can_spare_vote_of(it.0)) {
+        if !self.sim.is_between_runs()
+            || heir.is_some_and(|it| retired.contains(&it.0) || !self.can_spare_vote_of(it.0))
+        {
             return;
         }
         let (old, reinstated) = (self.sim.fleet().clone(), self.retired());

@@ -93,11 +93,11 @@ impl Record {
 }
 
 impl History {
-    /// Reads the folder of `last`, and the fleet's other folders: those beside it, and those at
+    /// Reads the folder of `last`, and the fleet's other folders: those in it, around it and beside it, and those at
     /// any place on record.
     pub fn around(last: &OperatorFolder) -> Result<Self> {
         let (mut history, home) = (History::default(), fs::canonicalize(last.path())?);
-        let (mut to_see, mut seen) = (Vec::from_iter(beside(&home)), BTreeSet::new());
+        let (mut to_see, mut seen) = (Vec::from_iter(near(&home)), BTreeSet::new());
         to_see.push(home);
         while let Some(place) = to_see.pop() {
             let place = fs::canonicalize(place).ok();
@@ -146,9 +146,13 @@ impl History {
     }
 
     /// An epoch is taken back only on purpose, by erasing its folder.
-    pub fn check_is_latest(&self, last: &Roster) -> Result<()> {
-        let latest = self.folders.iter().max_by_key(|(_, made)| **made);
-        if let Some((path, made)) = latest.filter(|(_, made)| **made > last.rank()) {
+    pub fn check_is_latest(&self, last: &OperatorFolder) -> Result<()> {
+        let latest = self
+            .folders
+            .iter()
+            .max_by_key(|(_, made)| **made)
+            .filter(|_| !last.is_chosen);
+        if let Some((path, made)) = latest.filter(|(_, made)| **made > last.roster.rank()) {
             bail!(
                 "epoch {} follows this one already, so say --after {1}. To undo its changes, erase {1} first",
                 made.1,
@@ -156,6 +160,11 @@ impl History {
             );
         }
         Ok(())
+    }
+
+    /// A folder of each epoch that still has one, from the oldest.
+    pub fn folders(&self) -> impl Iterator<Item = &PathBuf> {
+        BTreeMap::from_iter(self.folders.iter().map(|(path, rank)| (rank, path))).into_values()
     }
 
     pub fn rosters(&self) -> impl DoubleEndedIterator<Item = &Roster> {
@@ -217,7 +226,7 @@ impl History {
         let turn = File::open(last.path())?;
         turn.lock()?;
         let mut history = Self::around(last)?;
-        history.check_is_latest(&last.roster)?;
+        history.check_is_latest(last)?;
         ensure!(
             history.rosters().all(|it| it.epoch < next.epoch),
             "another epoch {} has been made meanwhile",
@@ -277,9 +286,14 @@ fn records_in(file: &Path) -> io::Result<Vec<Record>> {
     Ok(text_of(file)?.lines().filter_map(record).collect())
 }
 
-fn beside(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    let entries = fs::read_dir(folder.join("..")).into_iter().flatten();
-    entries.flatten().map(|it| it.path())
+fn near(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let parent = folder.join("..");
+    let entries = [folder, &parent].map(fs::read_dir).into_iter().flatten();
+    entries
+        .flatten()
+        .flatten()
+        .map(|it| it.path())
+        .chain([parent])
 }
 
 /// The id of the fleet whose operator's folder is at `place`, if one is.

@@ -28,7 +28,9 @@ pub(crate) use key_file::KeyFile;
 pub use operator::OperatorFolder;
 pub(crate) use outlook::{Offer, Outlook, ShutOut};
 pub(crate) use provision::SEEDED;
-pub use provision::{Secret, announce, provision, provision_after, random_secret};
+pub use provision::{
+    Secret, announce, announcement_len, provision, provision_after, random_secret,
+};
 pub use roster::Roster;
 pub use succession::RosterChanges;
 pub use timeliness::{Spreading, catch_up, check_time_to_spread};

@@ -19,6 +19,8 @@ pub(super) const OPERATOR_KEY: &str = "operator-key";
 /// The operator's record of one epoch, from which the next one is made.
 pub struct OperatorFolder {
     path: PathBuf,
+    /// Whether it was picked from all the fleet's, so that it is no slip if a later one is still there.
+    pub(super) is_chosen: bool,
     /// The epoch's roster.
     pub roster: Roster,
 }
@@ -47,6 +49,7 @@ impl OperatorFolder {
         Ok(OperatorFolder {
             roster: read().with_context(|| format!("cannot read the roster {}", file.display()))?,
             path: file.with_file_name(""),
+            is_chosen: false,
         })
     }
 
@@ -80,7 +83,7 @@ impl OperatorFolder {
         let next = next.after_all(&history, &self.roster, changes);
         // A folder that a first step would need must not be erased.
         if !next.as_ref().is_err_and(|it| it.is::<TooFewLeft>()) {
-            history.check_is_latest(&self.roster)?;
+            history.check_is_latest(self)?;
         }
         next
     }
@@ -92,7 +95,27 @@ impl OperatorFolder {
         Ok(later.map(|it| it.roster.clone()).collect())
     }
 
-    pub(super) fn path(&self) -> PathBuf {
+    /// All the fleet's folders, from the oldest. It fails unless the latest epoch has one.
+    pub fn all(&self) -> Result<Vec<Self>> {
+        let history = History::around(self)?;
+        let open = |path: &PathBuf| {
+            Ok(OperatorFolder {
+                is_chosen: true,
+                ..Self::open(path)?
+            })
+        };
+        let all: Vec<_> = history.folders().map(open).collect::<Result<_>>()?;
+        let kept = all.last().map(|it| it.roster.epoch);
+        match history.rosters().rfind(|it| Some(it.epoch) > kept) {
+            Some(Roster { epoch, .. }) => anyhow::bail!(
+                "the folder of epoch {epoch} is gone: put it back, or take that epoch back with `provision --after`"
+            ),
+            None => Ok(all),
+        }
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> PathBuf {
         Path::new(".").join(&self.path)
     }
 

@@ -78,6 +78,36 @@ pub fn announce(
     secret: Secret,
     changes: &RosterChanges,
 ) -> Result<Vec<StationId>> {
+    let new = Vec::from_iter(
+        roster
+            .ids()
+            .filter(|id| roster.joined.get(id) == Some(&roster.epoch)),
+    );
+    let draft = announced(last, roster, site, secret, changes)?;
+    draft.write(out, Some(last), new.clone()).map(|()| new)
+}
+
+/// The length of the announcement that [`announce`] would make. It writes nothing.
+pub fn announcement_len(
+    last: &OperatorFolder,
+    roster: &Roster,
+    site: Option<&Site>,
+    changes: &RosterChanges,
+) -> Result<u16> {
+    Ok(
+        announced(last, roster, site, Secret::Random, changes)?.shared[ANNOUNCEMENT]
+            .len()
+            .try_into()?,
+    )
+}
+
+fn announced(
+    last: &OperatorFolder,
+    roster: &Roster,
+    site: Option<&Site>,
+    secret: Secret,
+    changes: &RosterChanges,
+) -> Result<Draft> {
     ensure!(
         last.roster.lost_cover().is_none(),
         "this fleet's stations are silent, so they cannot pass an announcement on: carry this epoch by hand"
@@ -98,7 +128,7 @@ pub fn announce(
     let site = site.filter(|_| roster.class.schedule == ScheduleKind::Apertures);
     let terrain = Terrain::of(roster, site);
     let last_terrain = Terrain::of(&last.roster, last.site()?.as_ref());
-    let (folder, last) = (last, &last.roster);
+    let last = &last.roster;
     draft.roster.moved = last
         .moved
         .clone()
@@ -125,8 +155,7 @@ pub fn announce(
     let announcement =
         (draft.operator).announce(&draft.roster, &terrain, &draft.key_id, secrets)?;
     draft.shared.insert(ANNOUNCEMENT, announcement);
-    let new: Vec<_> = roster.ids().filter(is_new).collect();
-    draft.write(out, Some(folder), new.clone()).map(|()| new)
+    Ok(draft)
 }
 
 impl Draft {

@@ -247,7 +247,7 @@ impl Roster {
     }
 
     /// All of it that bears on consensus.
-    pub(super) fn link(&self) -> Epoch {
+    pub fn link(&self) -> Epoch {
         let tenure = |id| (self.role(id) == Role::Rover).then(|| self.tenure(id));
         Epoch {
             number: self.epoch,

@@ -48,7 +48,7 @@ pub(crate) fn check_fit(hello: &Hello, seats: &Seats) -> Result<(), String> {
         hello.fleet.timing.stations,
         usize::from(seats.roster()),
     );
-    if roster != stations || usize::from(id) >= stations {
+    if roster > stations || usize::from(id) >= roster {
         return Err(format!(
             "station {id} of a roster of {roster} does not fit the channel's mesh of {stations} stations"
         ));

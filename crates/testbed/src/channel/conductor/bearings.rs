@@ -38,7 +38,7 @@ impl Conductor {
     }
 
     fn can_play(&self, fleet: &PublicFleet) -> bool {
-        is_sane(&fleet.timing) && fleet.timing.stations == usize::from(self.seats.roster())
+        is_sane(&fleet.timing) && fleet.timing.stations <= usize::from(self.seats.roster())
     }
 
     /// Starts to play `fleet`, in place of any other.
