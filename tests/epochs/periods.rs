@@ -19,7 +19,7 @@ impl Fleet {
             run.interleaved_with(&[run, second]).is_some()
         };
         self.change_scenario(|it| {
-            (it.class.period_s, it.class.save_ms) = (2, 300);
+            (it.class.period_s, it.class.save_ms) = (2, 200);
             while holds_three(Calendar::new(&Timing::of(&it.class), 0)) {
                 it.class.radio.overhead_us += 10;
             }
@@ -141,7 +141,7 @@ fn in_an_erased_part_of(period_s: u64) -> (Fleet, i64) {
     let mut fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.slow_down(period_s);
     fleet.run("provision mesh --out fleet");
-    fleet.change_scenario(|it| it.class.save_ms = 298);
+    fleet.change_scenario(|it| it.class.save_ms = 198);
     fleet.make("wrong", "fleet", 1, "");
     fleet.give([0, 1], "wrong");
     fleet.start_channel("virtual");
@@ -151,7 +151,7 @@ fn in_an_erased_part_of(period_s: u64) -> (Fleet, i64) {
     let timing = Timing::of(&fleet.roster("wrong").class);
     let end_ns = fleet.start_ns("wrong", 19) + timing.ns_at(timing.slots_per_run) as i64;
     fleet.erase("wrong");
-    fleet.change_scenario(|it| it.class.save_ms = 300);
+    fleet.change_scenario(|it| it.class.save_ms = 200);
     (fleet, end_ns)
 }
 
@@ -270,9 +270,9 @@ fn with_a_waiting_epoch(period_s: u64) -> Fleet {
     let fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.slow_down(period_s);
     fleet.run("provision mesh --out fleet");
-    fleet.change_scenario(|it| it.class.save_ms = 298);
+    fleet.change_scenario(|it| it.class.save_ms = 198);
     fleet.make("wrong", "fleet", 1, "");
-    fleet.change_scenario(|it| it.class.save_ms = 296);
+    fleet.change_scenario(|it| it.class.save_ms = 196);
     fleet
 }
 

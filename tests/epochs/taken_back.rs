@@ -639,7 +639,12 @@ fn on_apertures_less_time_than_rekey_allows_is_enough_for_a_forced_epoch() {
 fn take_a_replacement_back(last: u64, [before, meanwhile]: [fn(&Fleet); 2]) -> (Fleet, u64) {
     let mut fleet = Fleet::huddled();
     fleet.run("steer air cut 3");
-    fleet.run("submit fleet/station-3 --add 500 --key k");
+    let client = Client::new(fleet.dir().join("fleet/station-3"));
+    let receipt = client
+        .submit(&Submission::add(500).key("k"))
+        .unwrap()
+        .receipt;
+    std::fs::write(fleet.dir().join("receipt"), json!(receipt).to_string()).unwrap();
     before(&fleet);
     fleet.play(1..=1);
     fleet.stations.remove(&3);
@@ -684,7 +689,9 @@ fn a_rover_whose_replacement_was_counted_has_its_uncounted_input_sent_again() {
     let alarms = fleet.status(3)["alarms"].to_string();
     assert!(alarms.contains("has dropped 1 of") && !alarms.contains("wiped"));
     let client = Client::new(fleet.dir().join("fleet/station-3"));
-    assert_eq!(client.fate(1, Some("k")).unwrap(), Fate::Lost { run });
+    let receipt = serde_json::from_slice(&std::fs::read(fleet.dir().join("receipt")).unwrap());
+    let tracked = client.track(&receipt.unwrap(), Some("k"), 0, Default::default());
+    assert_eq!(tracked.unwrap().fate, Fate::Lost { run });
     let mut again = Submission::add(500).key("k");
     assert!(client.submit(&again).is_err());
     again.replaces = Some(1);

@@ -51,17 +51,16 @@ impl Roster {
         may_share_air: bool,
     ) -> Result<()> {
         let calendar = self.calendar();
-        let in_use = Vec::from_iter(
-            all.iter()
-                .filter(|it| it.0.epoch >= self.reached)
-                .map(|it| it.1),
+        let [was, is] = [latest[0], self].map(|it| Timing::of(&it.class));
+        let (latest, unpassed) = (
+            latest.map(Roster::calendar),
+            all.iter().filter(|it| it.0.epoch >= self.reached),
         );
+        let in_use = Vec::from_iter(unpassed.map(|it| it.1).chain(latest));
         let clear_of = match calendar.clear_of(&in_use) {
             Some(_) => Calendar::clear_of,
             None => Calendar::interleaved_with,
         };
-        let [was, is] = [latest[0], self].map(|it| Timing::of(&it.class));
-        let latest = latest.map(Roster::calendar);
         ensure!(
             may_share_air || clear_of(calendar, &latest[..1]).is_some(),
             "this epoch changes the fence or the timing, and its runs cannot keep clear of the last one's, so a station that misses it would show posts the rovers near it. The two periods, {} s and {} s, need a common divisor that holds the air time of both runs, and one of {:.1} s always does. Change `period_s`, or say --share-air and see that no station stays on the old epoch",

@@ -18,7 +18,7 @@ pub fn keys_of(run: u64) -> [Vec<u8>; 2] {
     let mut keys = Keys::new(&insecure_secret(1), 0);
     keys.advance_to(run);
     let bytes = postcard::to_stdvec(&keys).unwrap();
-    [bytes[1..33].to_vec(), bytes[34..].to_vec()]
+    [bytes[1..33].to_vec(), bytes[34..66].to_vec()]
 }
 
 pub fn holds_keys_of(folder: &Folder, run: u64) -> [bool; 2] {
