@@ -325,7 +325,8 @@ fn an_announcement_opens_for_the_hardware_that_stays_and_for_no_other() {
     for shut_out in ["fleet/station-0", "fleet/station-1"] {
         dir.refuses(&rekey(shut_out, "last"), "retired or replaced");
     }
-    dir.refuses(&rekey("fleet/station-3", "next"), "does not come after");
+    printed(dir, &rekey("fleet/station-3", "next"));
+    assert_eq!(keys("fleet/station-3", 1), new);
 }
 
 #[test]

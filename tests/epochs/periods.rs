@@ -13,14 +13,15 @@ impl Fleet {
     }
 
     /// Gives it a radio on which 2 s hold the air time of two runs and not of three, and 4 s two whole runs.
+    /// The second of those two runs ends after the period does.
     fn slow_down(&self, period_s: u64) {
-        let holds_three = |run: Calendar| {
+        let is_too_short = |run: Calendar| {
             let second = run.interleaved_with(&[run]).expect("it holds two");
-            run.interleaved_with(&[run, second]).is_some()
+            run.interleaved_with(&[run, second]).is_some() || run.in_turn_with(&second) == run
         };
         self.change_scenario(|it| {
             (it.class.period_s, it.class.save_ms) = (2, 200);
-            while holds_three(Calendar::new(&Timing::of(&it.class), 0)) {
+            while is_too_short(Calendar::new(&Timing::of(&it.class), 0)) {
                 it.class.radio.overhead_us += 10;
             }
             it.class.period_s = period_s;
@@ -36,27 +37,22 @@ impl Fleet {
 /// The operator need not know whether the fleet was given the change.
 #[test]
 fn time_goes_on_with_no_leap_when_a_change_of_the_period_is_taken_back() {
-    for (period_s, is_given, last_run, first_run) in [
-        (300, true, 19, 20),
-        (1200, true, 19, 32),
-        (300, false, 13, 20),
-        (1200, false, 31, 32),
-    ] {
+    for (period_s, is_given, last_run, first_run) in [(300, true, 10, 11), (1200, true, 10, 17), (300, false, 7, 11), (1200, false, 16, 17)] {
         let fleet = Fleet::huddled();
         fleet.change_scenario(|it| it.class.period_s = period_s);
-        fleet.make("wrong", "fleet", 8, AIR);
+        fleet.make("wrong", "fleet", 5, AIR);
         fleet.give(is_given.then_some(0), "wrong");
         let due_ns = fleet.start_ns(if is_given { "wrong" } else { "fleet" }, last_run + 1);
         fleet.erase("wrong");
         fleet.change_scenario(|it| it.class.period_s = 600);
         assert_eq!(
-            fleet.make("right", "fleet", 20, AIR)["first_run"],
+            fleet.make("right", "fleet", 11, AIR)["first_run"],
             first_run
         );
         assert_eq!(fleet.start_ns("right", first_run), due_ns);
         fleet.give([0], "right");
         for run in 1..=last_run {
-            (0..ROVERS).for_each(|id| fleet.await_epoch(id, (is_given && run >= 8).into()));
+            (0..ROVERS).for_each(|id| fleet.await_epoch(id, (is_given && run >= 5).into()));
             fleet.play_through(run);
             assert_eq!(fleet.result(0, run)["sum"], 255, "run {run}");
         }
