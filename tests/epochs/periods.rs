@@ -37,7 +37,12 @@ impl Fleet {
 /// The operator need not know whether the fleet was given the change.
 #[test]
 fn time_goes_on_with_no_leap_when_a_change_of_the_period_is_taken_back() {
-    for (period_s, is_given, last_run, first_run) in [(300, true, 10, 11), (1200, true, 10, 17), (300, false, 7, 11), (1200, false, 16, 17)] {
+    for (period_s, is_given, last_run, first_run) in [
+        (300, true, 10, 11),
+        (1200, true, 10, 17),
+        (300, false, 7, 11),
+        (1200, false, 16, 17),
+    ] {
         let fleet = Fleet::huddled();
         fleet.change_scenario(|it| it.class.period_s = period_s);
         fleet.make("wrong", "fleet", 5, AIR);

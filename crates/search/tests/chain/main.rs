@@ -61,6 +61,9 @@ cases! {
     one_is_replaced_and_an_image_put_back: ROUGH ["abcd", "abcD"] { images: 1 } [
         NewHardwareHasOldVotes => TwoResults | RunUndone
     ]
+    a_false_word_of_the_operator_costs_no_result: ROUGH ["abcd", "abcD+", "abCD?"] { ticks: 5 } [
+        NoOldQuorum => TwoResults | RunUndone
+    ]
     a_second_change_overtakes_the_first: ROUGH ["a", "abc", "abcde"] {}
     the_period_grows: ROUGH ["abcd", "abcd+"] { ticks: 5 } [
         EndorsementsAreForgotten => TwoResults | RunUndone,

@@ -63,7 +63,7 @@ impl Story {
                 ns: start_ns,
                 period_ns: self.period(index),
             },
-            ruled_out: Vec::new(),
+            ruled_out: Vec::from_iter((0..index as u32).filter(|_| self.is_marked(index, '?'))),
             season: if self.is_marked(index, '*') {
                 chain.next_season()
             } else {

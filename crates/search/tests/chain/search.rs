@@ -276,6 +276,7 @@ impl Model for Story {
                 // A broken rule is to show its own breach, which this one could hide.
                 if let None | Some(AnyRosterMayFollow | NoticeKeepsTheEpochsCalendar) =
                     self.bounds.broken
+                    && !self.bounds.epochs.iter().any(|it| it.contains('?'))
                 {
                     let converges = point.fleet.clone().converges(self);
                     point.fleet.judge(converges, Breach::NoConvergence);

@@ -21,7 +21,8 @@ pub fn subsets(set: Set) -> impl Iterator<Item = Set> + Clone {
 pub struct Bounds {
     /// Each epoch's rovers, a letter for each machine. `D` is other hardware for the id of `d`. Marks:
     /// `+` a period of two ticks, `*` a new season, `!` a new era, `~` made by an earlier release,
-    /// `>` planned far ahead, and `$` a machine that the last epoch had is stolen.
+    /// `>` planned far ahead, `?` made with every earlier epoch ruled out, and
+    /// `$` a machine that the last epoch had is stolen.
     pub epochs: &'static [&'static str],
     pub ticks: i128,
     /// The ticks from the making of an epoch to its start that the operator may choose.

@@ -165,10 +165,43 @@ fn it_does_so_in_an_epoch_that_it_has_yet_to_begin() {
     assert!(invites_meanwhile(start_fence_before_an_epoch(), 1..30));
 }
 
-/// On a busy machine the change itself may outlast the gap between the runs, whatever the algorithm does.
+/// The clock is held until the radios are open again, since a busy machine may take any time for that.
 #[test]
 fn an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns() {
-    assert!(invites_meanwhile(start_fence_before_an_epoch(), 1..2));
+    for ends_between_runs in [true, false] {
+        let (mut site, stall, parked) = start_fence_before_an_epoch();
+        let held = stall.gate.write();
+        site.play_through(0);
+        wait_until(|| stall.has_begun.load(Ordering::SeqCst));
+        let ids = Vec::from_iter(site.roster.ids());
+        let entered = |id| site.folder(id).path().join("identity/epoch-1/used-slots");
+        wait_until(|| ids.iter().all(|&id| entered(id).exists()));
+        let relays = || ids.iter().filter(|&&id| id > 1 && id != parked);
+        wait_until(|| {
+            relays()
+                .map(|&id| site.status(id))
+                .all(|it| it.epoch == 1 && it.clock.is_some())
+        });
+        assert!(site.control().wait_attached(&ids, LONG).unwrap());
+        if ends_between_runs {
+            drop(held);
+            wait_until(|| site.status(parked).epoch == 1 && site.status(parked).clock.is_some());
+            let metrics = site.client(parked).metrics().unwrap();
+            let waits = metrics.lines().rfind(|it| it.contains("protocol_stalls"));
+            assert!(
+                waits.unwrap().ends_with(" 0"),
+                "the radio waited for the algorithm"
+            );
+        } else {
+            ids.iter()
+                .filter(|&&id| id != parked)
+                .for_each(|&id| site.stop(id));
+            site.play_through(1);
+            let timing = site.timing();
+            let is_roll_call = |&it: &u64| timing.block_at(it).unwrap().kind == PhaseKind::RollCall;
+            assert!(site.slots_heard([1]).iter().any(is_roll_call));
+        }
+    }
 }
 
 #[test]
