@@ -25,3 +25,5 @@ No station can do better: it cannot tell a round that was finished in time from 
 
 Without `--has-committed` a station still does not hear the missed epoch, for the reason under the options that lost. `known_issue_a_rover_that_holds_a_later_epoch_hears_the_one_that_has_begun` shows it.
 [An attempt to mend both](a-station-that-follows-the-fleet.md) lost. `rekey` [gives such a station no announcement to pass on](bug-an-announcement-entered-at-a-stranded-rover.md).
+
+What this left open went with [one chain of epochs](one-chain-of-epochs.md).

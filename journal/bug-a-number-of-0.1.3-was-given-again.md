@@ -18,3 +18,5 @@
 Erase the refused epoch and make it again, and it gets the next number.
 Such a folder is the same as one with no later epoch, so the only cure is to skip numbers and half of the key tree for every fleet of 0.2.0 and 0.3.0.
 `known_issue_an_epoch_that_0_2_0_made_by_hand_…` shows it, on a folder whose history is removed.
+
+What this left open went with [one chain of epochs](one-chain-of-epochs.md).

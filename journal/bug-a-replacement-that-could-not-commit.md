@@ -24,3 +24,5 @@ for want of the added rovers. A station that takes it with `--catch-up` keeps it
 
 **What is left.** The added rovers may be switched on, and commit, while the replacement spreads or waits. No check at one station can foresee that, no replacement can then commit safely, and to stay in the larger epoch
 would keep hardware that was shut out. `known_issue_an_epoch_with_many_new_rovers_first_commits_while_its_replacement_waits` shows it.
+
+What this left open went with [one chain of epochs](one-chain-of-epochs.md).

@@ -26,6 +26,7 @@ one change of epoch. Any one of them used up the gap in which the radio had to b
 
 **Fix.** On a fence and a real clock, the thread does not wait from an epoch's last run until the next one's first. It waits on being told the clock only if that is virtual. We did not trace the one silent play: a change of epoch has syncs, and the gap is 0.14 s.
 
-**Test.** `an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns`. A busy machine can silence one play, so it plays until it hears the run.
+**Test.** `an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns`. It first played until it heard the run. On the new fence 24 single plays of 24 were heard, at a load of 27 on 32 cores. It now plays once, with the clock
+held until the radios are open again, and asserts that the radio never waited for the algorithm.
 
 **Cost.** A real clock that is held at an epoch's end may say so a moment before a station shows that run's outcome.

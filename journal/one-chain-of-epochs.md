@@ -1,11 +1,11 @@
 # One chain of epochs
 
-**State.** The rules are in `crates/core/src/chain`, and `crates/search/tests/chain` checks that very code. **No station follows them yet.** The last four sections are the plan for that, and are on paper.
+The rules are in `crates/core/src/chain`, and `crates/search/tests/chain` checks that very code. Stations follow them since 0589c6cd.
 
 ## The problem
 
-Who votes is decided outside the consensus, by `provision`, which cannot know which epochs have begun. A later epoch also supersedes an earlier one, so history is a tree, and each roster must allow for every branch.
-So a `Roster` has 35 fields, and the operator swears to `--has-committed` and `--taken-back-has-begun`. Four stalls had no fix: [a doubling that is taken back](bug-a-replacement-that-could-not-commit.md),
+Up to 0.8.0, who votes was decided outside the consensus, by `provision`, which cannot know which epochs have begun. A later epoch also superseded an earlier one, so history was a tree, and each roster had to allow for every branch.
+So a `Roster` had 35 fields, and the operator swore to `--has-committed` and `--taken-back-has-begun`. Four stalls had no fix: [a doubling that is taken back](bug-a-replacement-that-could-not-commit.md),
 [a missed epoch and a slow round by hand](bug-a-later-epoch-barred-the-one-in-force.md), and [a number that is given again](bug-a-number-of-0.1.3-was-given-again.md).
 
 ## The rules
@@ -26,7 +26,7 @@ Keys change by the clock, and voters by consensus. A commit must not trigger the
 | 10 | A rover enters no run up to the last in which it may have endorsed a motion. No motion builds on a book of a later run or epoch | `may_enter` |
 | 11 | A new epoch keeps a quorum of the floor and of every roster since. Its first run has a number that none of those has used by then | `TooFewLeft` |
 | 12 | A book's season never falls | `Epoch::draft` |
-| 13 | The notice of the epoch in force has a time and a key that no epoch changes. Its nonce is the time | The model only |
+| 13 | A station on any epoch can hear the notice of the one in force | `Courier::overhear` |
 
 An entry gains no bit: `is_current` is today's. A heading takes 12 bytes for its voters in place of `proven_epoch`'s 4. The operator's knowledge bears only on what rule 11 lets him change, never on a result.
 
@@ -79,7 +79,7 @@ in which any rovers enter, endorse and save. A run counts as committed once a qu
 
 240 of the 243 cases of the last row were played. In 42 of them the second epoch is refused, or cannot commit in the time. Each of 22 rules and assumptions is broken in turn, 21 of them in CI, and each gives its breach.
 
-`stalls.rs` plays the stalls. A missed epoch costs one rover one run, and a slow round by hand costs nothing. Under today's rule, as their control, both last until the later epoch. A doubling that first commits while its undoing waits loses no run.
+`stalls.rs` plays the stalls. A missed epoch costs one rover one run, and a slow round by hand costs nothing. Under 0.8.0's rule, as their control, both last until the later epoch. A doubling that first commits while its undoing waits loses no run.
 
 **What is left.**
 
@@ -91,65 +91,45 @@ in which any rovers enter, endorse and save. A run counts as committed once a qu
 
 **Not modelled:** runs that overlap in time, wrong clocks, clones and `Disk::Copied`, relays, air that two epochs share, rows and inputs, and how long an announcement really takes.
 
-## Wiring it in
+## Where the build departs from the plan
 
-1. **Book.** `Head` becomes `Heading` and `season_from`. `Book::admit` calls `Epoch::draft`, and keeps only its choice of `WhyNot`. The motion carries the heading. `Fleet` holds an `Epoch` in place of `old_rosters`, `taken_back` and `joined`. A stamp's hardware is `Tenure::hardware`. Add `chain` after `fleet` in the core's `layers.rs`.
-2. **Rule 10.** `endorsed` is the last run whose entry is logged, unless its outcome says that no motion was heard. Later time is taken back as today.
-3. **Folder.** `identity/epoch-N` stays. An epoch that the station cannot open is kept there too, with no keys, in place of `refused-announcement`. An announcement is opened with the tree keys of the epoch in force. A changeover waits for the deadline of the last run whose period has begun.
-4. **Courier.** It spreads the lowest waiting epoch until that starts or its roll is full, and then the next. A serial is the number. Nothing is withheld: a station that alone has a started epoch draws the fleet into it, which is safe.
-5. **Notice.** It leaves the run for a window of its own, whose period and place are fixed by the first epoch of this layout. Every epoch's runs keep clear of it. Relays send in it by turns whether or not anyone is away, and a station listens to all of it if it heard no motion in its last run.
-   It alternates the announcement with the patch from the first terrain, so `moved` is never cleared. The channel must seat any epoch in that window.
+| The plan | The build | Why |
+|---|---|---|
+| The notice gets a window of its own, which every epoch keeps clear of | It stays in the run. Its nonce is constant, and a lost station keeps its receiver on between runs | A receiver needs no slot to take a frame. The window would have changed the timing, the radio's interface, pledges and the channel, and cost air. The cipher is GCM-SIV, and each frame has 56 random bits or more. A search costs one period of listening in six while a station is lost |
+| Nothing is withheld | `--catch-up` and new hardware still withhold | A notice moves one hop a run. A station that draws the fleet after it is safe, but cuts the fence for as long as the border creeps: [13 runs on 2 km](bug-a-take-back-forgot-the-epoch.md) when that was last allowed. The model has no distances |
+| The two oaths are accepted and ignored | They are hidden hints, which only relax rule 11 | Without `--via` the floor never rises. A script that retired a third of the fleet twice would be refused, and after a longer period every `--first-run` would be renumbered. `a_false_word_of_the_operator_costs_no_result` checks that a false hint only stalls |
+| Any take-back of a doubling is refused | One that cancels the doubling is taken | A mistyped roster that was never handed out would otherwise need an era, since its folder is erased by then. The fleet stalls if a quorum misses the cancellation and the added rovers are switched on |
+| A serial is the number | It still has the time at which the epoch was made | That is what lets an epoch by hand displace higher ones that a stolen operator key has signed |
+| A stamp's hardware is the epoch that last let it in | It is the first, as before | The log was built and searched on that |
+| An epoch with no keys lies in `epoch-N` | Its announcement lies in `refused-SERIAL` | A folder with no keys means lost files |
+| Times are 64 bits | 128 | Run 2³¹ at 600 s is past 2⁶⁴ ns |
+| Rule 10 is read from the log | A record, written at the end of a run in which the rover may have endorsed a motion and held none | It costs a usual run nothing. A rover that is killed in that very run forgets. That matters only if the period has grown, a quorum was late for it, and all who are in both quorums forgot |
 
-**Announcement, layout 5.** The byte 5, then these in postcard, then the signature.
+A stolen relay is replaced and not retired. Its place then stays in the fence, so the timing stays too.
 
-| Fields | Against layout 4 |
-|---|---|
-| `number`, `start` (`run`, `ns`, `period_ns`), `offset_ns`, `season`, `floor` | For `epoch`, `issued_ms`, `first_run`, `shift_ns` and `old_quorums`. A run is on the air `offset_ns` into its period |
-| `key_id`, `class`, `algorithms`, `plain_fields`, `kept_fields` | The same |
-| `stations`: runs of (role, `Tenure`) | A tenure for `joined` |
-| `terrain_id`, `terrain_patch`, `secrets` | The same. The patch is from the epoch before |
+## What running it found
 
-`taken_back` and `supersedes_oldest` go. A roster and an identity get format 4, with the same changes.
+| Fault | Cause | Cure |
+|---|---|---|
+| A fleet had no time for a whole epoch | The next epoch took a change of the period back, and so had the first one's calendar. The radio stayed on that, taking it for the later epoch's | It is tuned to a later epoch only to ask whether that has begun |
+| Stations changed calendar back and forth for ever where numbers skip | The new first run was far beyond the last proven one, so the change looked like a wrong clock | Proof is counted in the old calendar |
+| 23 of 300 seeds of `search --machines` stalled | The search replaced one of two rovers, which rule 11 refuses. Before, it had counted new hardware as an old voter | It replaces only where `provision` would: 0 of 300 |
+| Gossip would not draft with added rovers off | It waited for the roster's own quorum in four places. Found by reading | `Book::least_quorum` |
 
 ## Migration
 
-One function in the converter turns a released roster into an `Epoch`. Identities of formats 1 to 3 and announcements of layouts 2 to 4 all give a roster first, as they do today.
+A released roster becomes its own floor, with **a quorum so large that it includes every old one**: the greatest, over itself and each roster that it listed, of that one's quorum plus its own rovers that had no vote in it. So a take-back that is half
+done needs no code. A stored book keeps its epoch's usual quorum if it shows that epoch proven, and otherwise gets the floor. That costs one run with the larger quorum: 422 of 800 after one replacement.
 
-| Field | From |
-|---|---|
-| `number`, `season`, `start.run` | `epoch`, `season`, `first_run` |
-| `start.ns`, `offset_ns` | `start_ns(first_run)` after `keep_numbers_rising`, and 0. If the epoch before it in the folder would start that run sooner, that time, and the difference |
-| Tenures | `joined`, or 0, with no gap |
-| `floor` | Its own number, and **a quorum so large that it includes every old one**: the greatest, over itself, `old_quorums` and `taken_back`, of that roster's quorum plus this one's rovers that had no vote in it |
-| A book's voters | If `proven_epoch` is its epoch and the one in force, that epoch with its usual quorum. Otherwise epoch 0 with the quorum of the floor, which then stands in |
-
-So a take-back that is half done needs no code of its own. It costs one run with the larger quorum: 422 of 800 after one replacement. The model's `~` epochs are made so. It does not play the old rules before the upgrade.
-A take-back that has too few rovers left, and has not yet committed twice, needs an era even if its epoch never began. The upgrade's steps must say to finish that first.
-
-- **A station's folder** keeps what today's `Standing` calls in force, next and latest, and loses the other epochs. Of two with one number it keeps the one made later.
-- **The operator's chain** starts with the last released epoch. If `Spent` gives a higher number, the chain also gets a copy of it under that number, with a floor that allows for what was taken back. `history` then gets a line for each `Epoch`.
-- **`provision --after`** an earlier folder is still a take-back: it makes the chain's next epoch, with `Holder::AsIn` that one. `--has-committed`, `--taken-back-has-begun` and `--catch-up` are accepted and ignored. `--via FOLDER` raises the floor.
-- **Upgrade steps.** A later epoch no longer puts off a waiting one. A take-back of about a doubling is refused, and takes two epochs.
+If released epochs were taken back, or a folder has no history, the operator's chain starts with a copy of the last under the highest number that may have been given. Release 0.2.0 noted nothing of an epoch by hand, so
+every folder with no history now skips ten numbers.
 
 ## The commands
 
-Each reads the station of `--via`: its time, its highest epoch, and the heading of its last commit, which `status` gains. A relay gives that of the last run that it counted.
+`fleet` starts from the scenario that `provision` keeps, and from the last commit of the station of `--via`. It signs a trial announcement to learn its length, and takes `Chain::earliest_start_ns`. If a run begins meanwhile, it makes one more epoch.
+A theft that cancels a planned epoch makes that again after it. The other commands refuse then: new hardware would have to be in both.
 
-1. Refuse if the station holds a number above the chain's last, or lacks the time.
-2. Take the roster of the chain's last epoch, and make the change. `add` gives `Holder::New` to new ids, and `replace` to one. `stolen` clears the id, or every id of a relay's mast, and notes the machine in `history`, so that no take-back lets it in again. `move` changes only the terrain and the relays.
-3. The start is `Chain::earliest_start_ns(now, runs_to_spread(…))`. `move` also allows for `clear_of`.
-4. Call `Chain::next`. On `TooFewLeft`, say how many must stay until the vote has moved.
-5. If this cancels a waiting epoch that changes the season, period, algorithms or ground, keep those as they are in force, and make a second epoch that has them, at the old start and with the old season's number.
-6. Record, sign, and hand over. It has taken effect when the station's last commit is of that epoch.
+**Three runs hold only for the first nine or so stations that are shut out,** of 800. The key tree's cover grows by about 100 bytes for each, and 1,500 cross a fence in two runs. Sending only the change would be shorter, but a station
+that missed one epoch could then open no later one.
 
-`provision --first-run N` starts at run N of the last epoch that starts by then. **Three runs hold only if an announcement spreads in two.** Today's allowance on a fence is five or more, and a theft's 407 bytes took 2 runs from a relay and 4 from a rover, which hands over 170 a run.
-So the carrier must give a rover's announcement a whole run's parcels, and `RUNS_TO_CROSS_A_FENCE` must be measured again.
-
-## What goes
-
-| Where | What |
-|---|---|
-| `station/src/fleet` | `standing.rs`, `hazards.rs`, `taken_back.rs`; all of `timeliness.rs` but the time to spread; `keep_old_quorums` and the guesses of `keep_time`; `Made`, `check_is_of_use`, `keep_refused`; the marks `caught-up` and `begun`; `missed` and `offer_until`. `Spent`, `Gap` and `released_period.rs` move to the converter |
-| `core` | `OldRoster` and its methods in `fleet/past.rs`, `proven_epoch`, `may_follow`, and the courier's `withhold`, `release` and `look_for` |
-| `commands/fleet/rekey.rs` | `check_can_commit`, `check_keeps_time`, `check_can_pass_on` |
-| `tests/epochs` | `outnumbered.rs`, the refusals in `missed.rs` and `periods.rs`. Their histories stay, and must now lose no run |
+**Not built.** The stand-in's channel does not grow by itself: it is restarted on the new scenario, which it now takes before the epoch begins. `history` does not mark a machine as stolen, so a take-back lets it in again, and says so.
