@@ -66,3 +66,21 @@ pub fn convert_announcement<Patch: DeserializeOwned>(
     let cargo = (old.key_id, old.terrain_id, old.terrain_patch, old.secrets);
     Ok((convert_roster(roster, &Catalog::default())?, cargo))
 }
+
+#[test]
+fn layout_3_reads_as_layout_2_with_what_it_added() {
+    let second = include_bytes!("../tests/announcement-of-0.3.0");
+    let taken_back = Some(vec![(0u32, 5usize, vec![0u16], false)]);
+    let third = postcard::to_extend(
+        &(taken_back, vec!["priority"]),
+        [&[3], &second[1..]].concat(),
+    );
+    let [second, third] =
+        [second, &third.unwrap()[..]].map(|it| convert_announcement::<()>(it).unwrap().0);
+    assert_eq!(
+        [&third["epoch"], &third["joined"]],
+        [&json!(1), &json!({ "3": 1 })]
+    );
+    assert_eq!(third["plain_fields"], json!(["priority"]));
+    assert!(third["floor"]["quorum"].as_u64() > second["floor"]["quorum"].as_u64());
+}
