@@ -136,6 +136,14 @@ impl Change {
             // No later epoch knows of its new hardware.
             edit.changes.retire.append(&mut edit.changes.replace);
         }
+        // The station must have the operator key that is to sign.
+        let is_unmet =
+            |it: &&&OperatorFolder| it.announcement().is_none() && it.roster.epoch > status.epoch;
+        if let Some(Roster { epoch, .. }) = sooner.iter().find(is_unmet).map(|it| &it.roster) {
+            bail!(
+                "epoch {epoch} goes by hand, and that station has not begun it: finish that round first"
+            );
+        }
         let mut made = edit.write(edit.last, first_run, &first.path(), catalog)?;
         let (out, roster) = (made.path(), made.roster.clone());
         for tries in 1.. {
@@ -226,7 +234,7 @@ impl Change {
                 }
                 if let Some(path) = built {
                     survey.take_built(path, None)?;
-                    crew = crew_lines(&CrewWork::to_mend(&before, &mut survey.scenario)?);
+                    crew = crew_lines(&CrewWork::to_mend(&before, &survey.scenario)?);
                 }
                 if let Some(path) = ground {
                     survey.take_ground(path, *floor_width)?;

@@ -162,7 +162,10 @@ impl Model for Search {
         // Who hears whom matters only while something is said.
         let is_idle = state.phase().is_some_and(|it| {
             use PhaseKind::*;
-            let is_key = matches!(it, Verdicts | Gather | Offers | Locks | Spread | Poll | Decision);
+            let is_key = matches!(
+                it,
+                Verdicts | Gather | Offers | Locks | Spread | Poll | Decision
+            );
             it == Silence || bounds.is_coarse && !is_key
         });
         for talk in bounds.talks(state.everyone()) {

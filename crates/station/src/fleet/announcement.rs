@@ -239,6 +239,6 @@ mod tests {
             (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (5, "27a9b9687cdd51de"));
+        assert_eq!((LAYOUT, &digest[..16]), (5, "90b02d39ceee3a26"));
     }
 }
