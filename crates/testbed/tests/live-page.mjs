@@ -86,10 +86,23 @@ const counts = await page.evaluate(() => [
 assert.deepEqual(counts.slice(0, 3), Array(3).fill(rovers - 10));
 assert.ok(counts[3] > 10);
 
-// A flood leaves one listener, on which the fence then hangs.
+// A flood breaks the fence.
 const [weak] = listeners.toSorted((a, b) => xs[a] - xs[b]).slice(listeners.length / 3);
 fault("heal");
+fault("crash", `${weak}`, "--for", "4");
 fault("crash", `${relays.filter((id) => id !== weak && Math.abs(xs[id] - xs[weak]) < 760)}`);
+
+// Relays that lie behind dead ones may be dead too, and no long list is cut off in silence.
+await page.getByRole("cell", { name: /\d+ in all/ }).first().waitFor();
+await page.getByText(/and [1-9]\d* more down or cut off/).waitFor();
+await page.getByLabel("who committed").check();
+await page.locator('[data-state="relay up but not heard"]').first().waitFor();
+const painted = () => page.locator('[data-state="relay down"]').count();
+const inLastRun = await painted();
+await page.getByLabel("this run's progress").check();
+assert.ok(inLastRun <= (await painted()), "live relays behind the break are painted dead");
+
+// The listener comes back, and the fence hangs on it.
 await page.getByText(`If relay ${weak} fails too`).waitFor();
 await page.locator("circle.weak").first().waitFor();
 await page.getByLabel("this run's progress").check();
@@ -100,17 +113,6 @@ await page.waitForFunction(() => {
 });
 await page.screenshot({ path: process.argv[2] });
 assert.equal(await page.locator("#counts div").count(), await page.locator("path.post").count());
-
-// Relays that lie behind dead ones may be dead too, and no long list is cut off in silence.
-fault("crash", `${weak}`);
-await page.getByRole("cell", { name: /\d+ in all/ }).first().waitFor();
-await page.getByText(/and [1-9]\d* more down or cut off/).waitFor();
-await page.getByLabel("who committed").check();
-await page.locator('[data-state="relay up but not heard"]').first().waitFor();
-const painted = () => page.locator('[data-state="relay down"]').count();
-const inLastRun = await painted();
-await page.getByLabel("this run's progress").check();
-assert.ok(inLastRun <= (await painted()), "live relays behind the break are painted dead");
 fault("heal");
 await page.getByText(/heard of (\d+) of \1 relays: 0 down\./).waitFor();
 
