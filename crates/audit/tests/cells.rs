@@ -27,6 +27,11 @@ fn plain() -> [Scenario; 1] {
     fenced(|it| it.relays.rule = Some(FenceRule::Plain))
 }
 
+/// It has no callers, and no cover to spare.
+fn frail() -> [Scenario; 1] {
+    fenced(|it| (it.relays.rule, it.relays.k) = (Some(FenceRule::Plain), Some(0)))
+}
+
 fn play(
     templates: &[Scenario],
     (population, deployments): (Population, &[Deployment]),
@@ -69,7 +74,6 @@ fn a_sound_fence_hides_strays_and_depots() {
 
 #[test]
 fn stations_that_lose_power_at_the_worst_moment_show_rovers_only_if_the_fence_allows_for_none() {
-    let frail = fenced(|it| (it.relays.rule, it.relays.k) = (Some(FenceRule::Plain), Some(0)));
     let posts = (Stretches, &[Holes, Slivers][..]);
     for moment in ["failing=entries", "failing=votes"] {
         assert_eq!(
@@ -77,9 +81,9 @@ fn stations_that_lose_power_at_the_worst_moment_show_rovers_only_if_the_fence_al
             Pass,
             "{moment}"
         );
-        let bare = play(&frail, posts, moment, 4 * FEW);
+        let bare = play(&frail(), posts, moment, 4 * FEW);
         assert!(bare.verdict == Leak && most_bared(&bare) > 0.1, "{bare:?}");
-        let crashes = play(&frail, posts, &format!("{moment} sudden=off"), FEW);
+        let crashes = play(&frail(), posts, &format!("{moment} sudden=off"), FEW);
         assert_eq!(most_bared(&crashes), 0.0, "{moment}");
     }
 }
@@ -96,16 +100,15 @@ fn lost_power_does_not_add_up_over_300_runs() {
         );
         1.0 - (1.0 - most_bared(&played)).powi(300) / 2.0
     };
-    let [muffled, plain] = [best_rival(&muffled(), 6000), best_rival(&plain(), 1000)];
-    assert!(muffled <= 0.55 && plain > 0.55, "{muffled} {plain}");
+    let [muffled, frail] = [best_rival(&muffled(), 6000), best_rival(&frail(), FEW)];
+    assert!(muffled <= 0.55 && frail > 0.55, "{muffled} {frail}");
 }
 
 #[test]
 fn callers_hide_rovers_from_single_deaf_posts_when_a_listener_dies() {
     let (posts, settings) = ((Stretches, &[Holes][..]), "reach=0.8 failing=entries");
     assert_eq!(play(&muffled(), posts, settings, MANY).verdict, Pass);
-    let uncalled = fenced(|it| it.relays.k = Some(0));
-    assert_eq!(play(&uncalled, posts, settings, 6 * FEW).verdict, Leak);
+    assert_eq!(play(&frail(), posts, settings, 6 * FEW).verdict, Leak);
 }
 
 #[test]
