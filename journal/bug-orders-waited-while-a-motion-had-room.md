@@ -1,6 +1,6 @@
 # A motion put orders off although it had room for them
 
-A model read this in the code, while it looked for why orders piled up in [the fleet of 96](../docs/fault-tests.md#eight-nodes-on-one-machine).
+A model read this in the code, while it looked for why orders piled up in [the fleet of 96](fault-tests-on-earlier-fences.md#eight-nodes-on-one-machine).
 
 **Cause.** A motion that was too long was cut twice at once: it forgot terms and old receipts, and it also put new orders off whenever the last run had carried some.
 

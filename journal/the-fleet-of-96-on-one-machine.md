@@ -1,6 +1,6 @@
 # The fleet of 96 on one machine
 
-It had missed 99% of commits and members over eight machines since 0.2.0. For 0.5.0 a model played it as [eight nodes on one](../docs/fault-tests.md#eight-nodes-on-one-machine), twice with one seed.
+It had missed 99% of commits and members over eight machines since 0.2.0. For 0.5.0 a model played it as [eight nodes on one](fault-tests-on-earlier-fences.md#eight-nodes-on-one-machine), twice with one seed.
 
 | Play | Commits | Members | What the missing members were |
 |---|---|---|---|

@@ -87,7 +87,7 @@ impl Running {
     pub fn with_fleet(config: &Config, fleet: &PublicFleet) -> (Self, Vec<Station>) {
         let mut running = Running::start(config);
         let stations = (0..STATIONS)
-            .map(|id| station_of(&fleet, config, id))
+            .map(|id| station_of(fleet, config, id))
             .collect();
         running.await_stations(&everyone());
         (running, stations)

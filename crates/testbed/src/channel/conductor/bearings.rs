@@ -129,7 +129,7 @@ impl Conductor {
         };
         // The runs that it has seen since may have been decided without it.
         let is_believed = (Some(run)..=Some(run + BELIEVED_STEP)).contains(&hello.latest.run());
-        let calendar = Calendar::of(&fleet);
+        let calendar = Calendar::of(fleet);
         let decided = calendar.deadline(Time::At { run, slot: 0 });
         self.catch_up_with(if is_believed { hello.latest } else { decided }, &calendar)
     }
