@@ -105,7 +105,10 @@ fn rovers_beside_a_gap_are_counted_under_the_covers_from_beyond_it() {
         &[(2_200.0, 0.0), (3_400.0, 0.0)],
     ];
     let scenario = fenced(&lines, 40.0, &rovers, "nrf54l15-pa");
-    let gap = struck(&scenario, |it| (2_300.0..2_900.0).contains(&it.x_m));
+    let listeners = scenario.stations.iter().filter(|it| it.colour.is_some());
+    let own_m =
+        (listeners.map(|it| it.place.x_m).filter(|&it| it > 2_000.0)).fold(f64::MAX, f64::min);
+    let gap = struck(&scenario, |it| (1.0..490.0).contains(&(it.x_m - own_m)));
     counted_without(&scenario, &gap);
 }
 

@@ -9,7 +9,7 @@ use once_cell::race::OnceBox;
 
 use super::PASSES;
 use super::Shape;
-use super::waves::{APART, Waves};
+use super::waves::Waves;
 use crate::Place;
 use crate::fence::{Fence, Index};
 use crate::wire::mix::mix;
@@ -248,10 +248,6 @@ impl Layout {
     /// Whether it is within reach of the centre, along the fence.
     pub(crate) fn is_central(&self, station: Index) -> bool {
         self.slotting().depths_m[usize::from(station)] < self.fence.design.reach_m
-    }
-
-    pub(crate) fn may_share_a_slot(&self, a: Index, b: Index) -> bool {
-        self.apart_m(a, b) >= APART * self.fence.design.reach_m
     }
 
     pub(crate) fn links(&self, station: Index) -> &[Index] {

@@ -16,7 +16,7 @@ const WAVES: u64 = 23;
 
 /// In reaches: from one wave to the next, and the least between two speakers of a slot.
 const WAVELENGTH: f64 = 2.2;
-pub(super) const APART: f64 = 1.8;
+const APART: f64 = 1.8;
 
 /// In reaches: how much nearer a wave a station must stand to be chosen over one with a turn fewer.
 const FAIRNESS: f64 = 0.1;

@@ -18,7 +18,11 @@ const ADJOINING: f64 = 1.3;
 const NARROWEST: f64 = 0.5;
 
 /// In reaches. Stations so near a gap take part in its detour.
-const SHORE: f64 = 1.2;
+const SHORE: f64 = 1.6;
+
+/// In reaches: from a speaker of the detour to another in its slot, and to one of the waves. Nearer ones
+/// would often do outward, but the same turns played backward must carry rows inward.
+const APART: [f64; 2] = [1.7, 1.4];
 
 /// The turns of `station` in a cycle, if it is near a gap.
 pub(super) fn detour(layout: &Layout, station: Index, down: &[Index]) -> Option<u64> {
@@ -63,7 +67,25 @@ pub(super) fn detour(layout: &Layout, station: Index, down: &[Index]) -> Option<
     for cycle in 0..2 {
         flow(layout, &mut nodes, ashore, cycle > 0);
     }
+    (0..ashore).for_each(|it| adopt(layout, &mut nodes, it));
     Some(nodes[own].turns)
+}
+
+/// A listener hands its rows to those within half a reach. If none of them has turns, it takes the
+/// two that disturb least.
+fn adopt(layout: &Layout, nodes: &mut [Node], nth: usize) {
+    let (fence, station) = (layout.fence(), nodes[nth].station);
+    let path_m = |it: &Node| fence.path_m(it.station, station);
+    let takes_rows =
+        |it: &Node| it.turns.count_ones() > 1 && path_m(it) < 0.45 * fence.design.reach_m;
+    if nodes[nth].is_listener && !nodes.iter().any(takes_rows) {
+        let mut slots = Vec::from_iter(0..CYCLE);
+        slots.sort_by_cached_key(|slot| {
+            let speakers = nodes.iter().filter(|it| it.turns >> slot & 1 == 1);
+            speakers.map(|it| -path_m(it) as i64).max()
+        });
+        nodes[nth].turns |= 1 << slots[0] | 1 << slots[1];
+    }
 }
 
 struct Node {
@@ -76,7 +98,6 @@ struct Node {
 }
 
 /// Plays one cycle, and chooses the turns of the first `free` nodes so that the oldest piece moves first.
-/// They keep as far apart as in the waves, so the same turns played backward carry rows inward.
 /// Once `is_settled`, a guard that passed nothing on is no longer waited for.
 fn flow(layout: &Layout, nodes: &mut [Node], free: usize, is_settled: bool) {
     let matters =
@@ -91,8 +112,9 @@ fn flow(layout: &Layout, nodes: &mut [Node], free: usize, is_settled: bool) {
         let mut keen = Vec::from_iter(0..free);
         loop {
             for speaker in speakers.drain(..) {
+                let least_m = APART[usize::from(speaker >= free)] * layout.fence().design.reach_m;
                 keen.retain(|&it| {
-                    layout.may_share_a_slot(nodes[it].station, nodes[speaker].station)
+                    layout.apart_m(nodes[it].station, nodes[speaker].station) >= least_m
                 });
                 for &it in nodes[speaker].links.iter().chain([&speaker]) {
                     gains[it] =
