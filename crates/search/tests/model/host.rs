@@ -10,7 +10,7 @@ use std::sync::Arc;
 use dashmap::DashMap;
 use quiet_mesh_core::{
     Block, Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Order, OrderFate, OrderId, Outcome,
-    PhaseKind, Plan, Record, Run, Slot, StationId, Time, insecure_secret,
+    Plan, Record, Run, Slot, StationId, Time, insecure_secret,
 };
 use quiet_mesh_search::next_epoch;
 use quiet_mesh_sim::{Disk, WriteFault};

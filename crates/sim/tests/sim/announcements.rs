@@ -48,7 +48,11 @@ fn too_slow(scenario: &Scenario, step: usize, len: usize, loss: f64) -> Vec<Stat
 #[test]
 fn an_announcement_reaches_a_short_fence_from_every_station() {
     for (camp, len) in [(1, 400), (1, 1_500), (12, 1_500)] {
-        assert_eq!(too_slow(&canyon(12, 3_000.0, camp), 1, len, 0.1), [0; 0]);
+        assert_eq!(
+            too_slow(&canyon(12, 3_000.0, camp), 1, len, 0.1),
+            [0; 0],
+            "{len} bytes, camps of {camp}"
+        );
     }
 }
 

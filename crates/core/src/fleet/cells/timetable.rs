@@ -299,9 +299,9 @@ pub struct Timetable {
 
 /// The spare turns of a cell with a full crowd. A fleet of a few camps may need every rover of one that
 /// has a single cell. Many camps average out, and most of them share themselves between two.
-fn margin(crowd: usize, rovers: usize, least: f64) -> f64 {
+fn margin(crowd: usize, rovers: usize, [least, most]: [f64; 2]) -> f64 {
     let camps = rovers as f64 / crowd as f64;
-    SPARE_FRAMES + (7.0 - camps / 2.0).clamp(least, 3.0) * libm::sqrt(crowd as f64)
+    SPARE_FRAMES + (7.0 - camps / 2.0).clamp(least, most) * libm::sqrt(crowd as f64)
 }
 
 impl Timetable {
@@ -318,11 +318,11 @@ impl Timetable {
             blocks: Vec::new(),
         };
         let frames = crowd.max(LEAST_CROWD);
-        let frames = FRAMES_A_ROVER * frames as f64 + margin(frames, load.rovers, 0.0);
+        let frames = FRAMES_A_ROVER * frames as f64 + margin(frames, load.rovers, [0.0, 2.5]);
         let slots_a_frame = it.contest_for(crowd as f64 / 2.0).slots_a_frame();
         it.contests = libm::ceil(frames * slots_a_frame / ROUNDS as f64) as usize;
         // A large fleet has votes to spare.
-        let poll = it.poll_slots(crowd as f64 + margin(crowd, load.rovers, -2.0));
+        let poll = it.poll_slots(crowd as f64 + margin(crowd, load.rovers, [-2.0, 1.5]));
         let name = (DEPUTIES as u32 + 1) * SIGN + LEN + DISTANCE + KEY + widths::TAG;
         let flood = it.crossing(1);
 
@@ -503,9 +503,11 @@ impl Timetable {
         let turns = |pieces: usize| 1.2 * pieces as f64 + 3.0 * libm::sqrt(pieces as f64);
         // The cells of any quorum bring a whole book.
         let share = (self.seats as f64 / quorum_of(load.rovers) as f64).min(1.0);
+        // A rover has two runs for an announcement. A large fleet has no air for one that a single cell hears.
+        let announcing = (0.6 * outward as f64).max(share * turns(outward) / 2.0);
         let turns = (share * turns(book))
             .max(turns(bundle + state))
-            .max(0.6 * outward as f64);
+            .max(announcing);
         let of_one_cell =
             (outward.div_ceil(2).max(bundle + state)).max((share * book as f64) as usize);
         let frames = self.frames_of_rows(len, load.usual_row, load.longest_row.max(8))?
