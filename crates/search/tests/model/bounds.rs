@@ -45,7 +45,7 @@ pub struct Bounds {
     pub stalls: u8,
     /// The blocks of a gather that some relays sleep through.
     pub lapses: u8,
-    /// Whether the fence's air changes only before the blocks that it matters most in.
+    /// Whether cuts and restarts on the fence come only before the blocks that they matter most in.
     pub is_coarse: bool,
     /// Each is 0 or 1. With an order the fleet keeps a state too.
     pub orders: u8,
@@ -175,11 +175,14 @@ impl Model for Search {
                 left.talks > 0 && !state.is_closed() && !is_idle && is_new,
             );
         }
+        let is_due = !(bounds.is_coarse && is_idle);
+        let may_restart = left.restarts > 0 && is_due;
+        let may_lose = |id| may_lose(id) && is_due;
         allow(Move::Order, left.orders > 0 && state.is_at_deadline());
         allow(Move::Swap, left.swaps > 0 && state.is_at_deadline());
         if let Talks::Fence { has_copy } = bounds.air {
             for relay in bounds.rovers..bounds.rovers + PARTIES {
-                allow(Move::Restart(relay as StationId), left.restarts > 0);
+                allow(Move::Restart(relay as StationId), may_restart);
             }
             let may_lapse =
                 left.lapses > 0 && state.phase() == Some(PhaseKind::Gather) && state.asleep == 0;
@@ -197,7 +200,7 @@ impl Model for Search {
         );
         allow(Move::Rollback, may_lose(X) && state.has_backup());
         for id in 0..bounds.frail {
-            allow(Move::Restart(id), left.restarts > 0);
+            allow(Move::Restart(id), may_restart);
             allow(Move::Wipe(id), may_lose(id));
             allow(Move::Stall(id), left.stalls > 0 && !state.is_stalled(id));
             for fault in [None, Some(WriteFault::Landed), Some(WriteFault::Lost)] {

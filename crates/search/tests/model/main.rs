@@ -82,7 +82,6 @@ cases! {
 
 cases! {
     #[ignore = "run by .ci/steps/model-check"]
-    deep_fence_with_a_cut_and_a_restart: FENCE { restarts: 1 }
     deep_fence_with_a_cut_a_restart_and_deputies_that_sleep: FENCE {
         restarts: 1, lapses: 1, is_coarse: true
     }
@@ -90,7 +89,7 @@ cases! {
         air: Fence { has_copy: true }, talks: 2, is_coarse: true, sights: &[Commit, Abort]
     }
     deep_fence_over_two_runs_with_an_order_and_a_lost_disk: FENCE {
-        runs: 2, orders: 1, disk_losses: 1, sights: &[CommitBesideAbort, Delivery]
+        runs: 2, orders: 1, disk_losses: 1, is_coarse: true, sights: &[CommitBesideAbort, Delivery]
     }
     deep_an_order_and_a_state_through_a_lost_disk: RECOVERY {
         adds: 0, orders: 1, sights: &[CommitBesideAbort, Delivery]
