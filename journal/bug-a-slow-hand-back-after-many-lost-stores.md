@@ -1,6 +1,6 @@
 # A fleet that has lost most stores stalls if its book takes over a run to hand back
 
-Found by an independent test of leads that earlier tests had left, by a model. It is open.
+Found by an independent test of leads that earlier tests had left, by a model. The rule is unchanged, but the thin fence sizes its parcels so that one cell brings the whole book in a run. It now takes a second fault in that very run.
 
 **How it showed.** 60 rovers with 15 wide fields stood in one camp, on a fence with no spares, and two of the three listeners near them were down. Between two runs, one rover was
 switched off, 40 lost their stores, and the relays restarted. The next run aborted with `fetching-book`, and every later one with `too-few-disks`
@@ -13,5 +13,4 @@ whole book, that book is two runs old, and nothing shows the root that no other 
 A safe cure has each such entry say in which run its rover started, and counts it if the book is of that run or a later one. That changes the entries and the rule that
 `agreement` rests on, and has not been tried. Nothing is lost meanwhile: the alarm names the rover, and runs go on once it is back or retired.
 
-**Tests.** `known_issue_a_camp_that_has_lost_most_stores_goes_on_after_a_slow_hand_back`. Its control is
-`a_camp_that_has_lost_most_stores_goes_on_if_the_root_has_the_book_at_once`.
+**Test.** `a_camp_that_has_lost_most_stores_goes_on_though_the_relays_restart`.

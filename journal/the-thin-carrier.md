@@ -1,7 +1,7 @@
 # The carrier of the thin fence
 
 The carrier of 0.7.0 takes 2.4 s of air, and rests on a gate, spares and turns that the thin fence does not have. This is its successor. The census's whole path is built, as `schedule/thin` and `carrier/thin` in the core, and is played slot by slot in `crates/sim/tests/thin_run`.
-No fleet plays it yet. [What is left](#what-is-left-to-build) is at the end, in the order in which it is needed.
+[What was left](#what-is-left-to-build) is at the end. [A later entry](parcels-and-missed-results.md) has how that was built.
 
 ## The run
 
