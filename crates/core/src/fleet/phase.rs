@@ -68,8 +68,14 @@ impl Block {
 
 /// The phases of a run on a fence, which have one block each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<Phase>", into = "Vec<Phase>")]
+#[serde(from = "Listed", into = "Listed")]
 pub struct Phases(pub(super) Arc<[Placed]>);
+
+/// The phases as a channel's status gives them.
+#[derive(Serialize, Deserialize)]
+struct Listed {
+    phases: Vec<Phase>,
+}
 
 /// A block, and what follows from its place in the run.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -127,9 +133,16 @@ impl From<Vec<Phase>> for Phases {
     }
 }
 
-impl From<Phases> for Vec<Phase> {
+impl From<Listed> for Phases {
+    fn from(listed: Listed) -> Self {
+        listed.phases.into()
+    }
+}
+
+impl From<Phases> for Listed {
     fn from(phases: Phases) -> Self {
-        phases.iter().collect()
+        let phases = phases.iter().collect();
+        Listed { phases }
     }
 }
 

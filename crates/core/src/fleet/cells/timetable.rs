@@ -212,6 +212,7 @@ pub enum Stage {
     /// Each listener that has opened invites the rovers.
     Invitations,
     /// Invited rovers offer their entries.
+    #[serde(rename = "entries")]
     Contest,
     /// Each listener names those that it has heard, and so gives them seats.
     Echoes,
@@ -234,6 +235,7 @@ pub enum Stage {
     /// Each fixed station says that its promises still hold.
     Muster,
     /// Each seat is polled for its vote.
+    #[serde(rename = "votes")]
     Poll,
     /// The votes travel to the centre.
     Count,
