@@ -7,7 +7,8 @@
 //! - [`Recordings`] of two meshes give a [`Comparison`], which is promise 4's own test;
 //! - a [`Tournament`] repeats that over many pairs and [`Deployment`]s of posts in an [`Arena`];
 //! - [`Pooling`] asks what many runs give away of a mesh that the rival has never heard;
-//! - an [`Exposure`] does both for one mesh.
+//! - an [`Exposure`] does both for one mesh;
+//! - [`Thefts`] ask what a stolen relay adds to the posts.
 
 #![warn(missing_docs)]
 
@@ -18,6 +19,7 @@ mod learn;
 mod page;
 mod pooled;
 mod record;
+mod thief;
 mod two_meshes;
 mod wording;
 mod world;
@@ -27,6 +29,7 @@ pub use exposure::{Effort, Exposure, Glance, Hotspot, Remedy, glance};
 pub use learn::Score;
 pub use pooled::{Located, PooledScore, Pooling};
 pub use record::{Progress, Recorder};
+pub use thief::{Question, Thefts};
 pub use two_meshes::{
     Attempt, Clue, Comparison, DeploymentScore, Finding, LIMIT, MeshSummary, Obstacle, PoolScore,
     Recordings, RunCounts, Tournament,

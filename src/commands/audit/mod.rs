@@ -3,6 +3,7 @@
 mod generated;
 mod output;
 mod scenarios;
+mod thief;
 
 use std::process::ExitCode;
 
@@ -37,6 +38,8 @@ enum Other {
     /// Pool many runs of generated meshes, and look for chokepoints, crashes, density and depth
     #[command(after_help = Conditions::help(), visible_alias = "chokepoints")]
     Pooled(generated::Pooled),
+    /// Steal a relay, and guess tallies, sums, coordinators, orders and places with all that it holds
+    Thief(thief::Thief),
 }
 
 #[derive(Debug, clap::Args)]
@@ -81,6 +84,7 @@ impl Audit {
             Some(Other::Taps(taps)) => taps.run(catalog)?,
             Some(Other::Pairs(pairs)) => pairs.run(catalog)?,
             Some(Other::Pooled(pooled)) => pooled.run(catalog)?,
+            Some(Other::Thief(thief)) => thief.run(catalog)?,
             None => {
                 let meshes = self.meshes.expect("clap requires them");
                 meshes.run(&self.playing, self.runs, catalog)?

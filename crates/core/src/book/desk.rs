@@ -240,6 +240,11 @@ impl Desk {
         Some((motion.entrants(&self.fleet), motion.relays_down.clone()))
     }
 
+    /// The book of `motion`, whose values are sealed.
+    pub fn book_of(&self, motion: &[u8]) -> Option<Book> {
+        Some(self.read(motion)?.motion.book.clone())
+    }
+
     fn read(&self, motion: &[u8]) -> Option<Arc<SealedMotion>> {
         SealedMotion::from_bytes(&self.fleet, &self.sealed, motion)
     }

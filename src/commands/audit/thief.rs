@@ -1,0 +1,42 @@
+//! The audit of a stolen relay.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use quiet_mesh_audit::Thefts;
+use quiet_mesh_core::{Catalog, StationId};
+
+use super::count;
+use crate::commands::terminal::open_scenario;
+
+#[derive(Debug, clap::Args)]
+pub struct Thief {
+    /// The folder of a scenario with a fence
+    scenario: PathBuf,
+    /// The relay to steal [default: the one at the centre, which hears the most]
+    #[arg(long, value_name = "ID")]
+    relay: Option<StationId>,
+    /// The thefts to play, half to train on and half to score
+    #[arg(long, value_name = "N", default_value_t = 200, value_parser = count(4))]
+    thefts: usize,
+    /// The seed that every fleet's keys, places and tallies derive from
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Thief {
+    pub(super) fn run(self, catalog: &Catalog) -> Result<bool> {
+        let scenario = open_scenario(&self.scenario, catalog)?.0;
+        let thefts = Thefts::of(&scenario, self.relay, self.thefts, self.seed, catalog)?;
+        let text = match self.json {
+            true => serde_json::to_string_pretty(&thefts)?,
+            false => thefts.to_string(),
+        };
+        writeln!(std::io::stdout(), "{text}")?;
+        Ok(thefts.is_blind())
+    }
+}
