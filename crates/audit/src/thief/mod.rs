@@ -103,8 +103,10 @@ fn score([train, test]: [Vec<&Choice>; 2]) -> Result<Option<Score>> {
     if train.is_empty() || test.is_empty() {
         return Ok(None);
     }
+    let lead = |a: &[f32], b: &[f32]| Vec::from_iter(a.iter().zip(b).map(|(a, b)| a - b));
+    let both_ways = |[right, wrong]: &&Choice| [lead(right, wrong), lead(wrong, right)];
     let samples =
-        |choices: &[&Choice]| from_rows(&Vec::from_iter(choices.iter().copied().flatten()));
+        |choices: &[&Choice]| from_rows(&Vec::from_iter(choices.iter().flat_map(both_ways)));
     let trees = Trees::classify(&samples(&train), &[1.0, 0.0].repeat(train.len()), TREES)?;
     let odds = trees.predict(&samples(&test));
     // Every other tie is a right guess.

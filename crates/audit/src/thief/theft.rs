@@ -24,8 +24,8 @@ pub(super) const QUESTIONS: [(&str, &str); 5] = [
     ),
 ];
 
-/// In reaches. A relay's squares end within 2.7, and a listener's reports carry a reach further at most.
-const STRETCH: f64 = 4.0;
+/// In reaches. A relay's squares end within 1.7, and a listener's reports carry half a reach further.
+const STRETCH: f64 = 2.2;
 
 /// The pairs of rovers that are asked about in each theft.
 const PAIRS: usize = 10;
@@ -196,7 +196,10 @@ impl Target {
             .context("the census failed")?
             .result;
         let coordinator = result["coordinator"].as_u64().context("no coordinator")? as StationId;
-        let other = rovers[usize::from(rovers[0] == coordinator)];
+        let other = *rovers
+            .iter()
+            .rfind(|&&it| it != coordinator)
+            .expect("there are two");
         Ok(Some(Theft {
             richer: pairs(&rovers, &|id| tallies[usize::from(id)].into()),
             coordinator: numbers([coordinator, other]),

@@ -11,7 +11,7 @@ use crate::{Fleet, Run, Square, StationId};
 /// jumps further is wrong, and following it would take the station off the air for good.
 pub const MAX_RUN_JUMP: Run = 1_000_000;
 
-const MOST_MESSAGE_LEN: usize = 1024;
+const MOST_MESSAGE_LEN: usize = 256;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
 pub(crate) struct Key(pub [u8; 32]);

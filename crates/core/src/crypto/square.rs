@@ -6,11 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::fence::{Fence, Index};
 
-/// In reaches. No station is on the roll of a listener that is further off.
-const HEARING: f64 = 1.3;
+/// In reaches. Narrower squares would shorten a stretch little, and each is a key to try on a frame.
+const WIDTH: f64 = 0.5;
 
-/// A square that is one reach wide. Keys go by place, so a relay needs no new one when a neighbour is
-/// replaced.
+/// Keys go by place, so a relay needs no new one when a neighbour is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Square([i32; 2]);
 
@@ -19,15 +18,16 @@ impl Square {
     pub fn of(fence: &Fence, station: Index) -> Square {
         let place = fence.stations[usize::from(station)].place();
         // Rounding keeps a canyon that lies along an axis in one row of squares.
-        Square([place.x_m, place.y_m].map(|it| libm::round(it / fence.design.reach_m) as i32))
+        Square(
+            [place.x_m, place.y_m]
+                .map(|it| libm::round(it / (WIDTH * fence.design.reach_m)) as i32),
+        )
     }
 
     /// The **stretch** of `station`: the squares of the stations that it may hear. The nearest come first.
     pub fn around(fence: &Fence, station: Index) -> Vec<Square> {
-        let place = fence.stations[usize::from(station)].place();
-        let apart_m = fence.stations.iter().map(|it| it.place().distance(place));
-        let mut near = Vec::from_iter(apart_m.zip(0..));
-        near.retain(|it| it.0 <= HEARING * fence.design.reach_m);
+        let paths_m = (0..fence.stations.len() as Index).map(|it| (fence.path_m(station, it), it));
+        let mut near = Vec::from_iter(paths_m.filter(|it| it.0 <= fence.design.reach_m));
         near.sort_by(|a, b| a.0.total_cmp(&b.0));
         let mut squares = Vec::new();
         for square in near.into_iter().map(|it| Square::of(fence, it.1)) {

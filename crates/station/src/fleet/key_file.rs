@@ -19,9 +19,6 @@ const COPY_LEN: usize = 4096;
 /// The checksum follows the keys, which are padded to at least this.
 const LEAST_LEN: usize = 128;
 
-/// With the checksum. A relay has 16 squares at most.
-const MOST_LEN: usize = 1024;
-
 pub(crate) struct KeyFile {
     path: PathBuf,
     binding: [u8; 32],
@@ -46,10 +43,10 @@ impl KeyFile {
     pub fn open(path: &Path, binding: [u8; 32]) -> Result<(Self, Keys)> {
         let file = File::open(path)?;
         let read = |copy: usize| {
-            let mut bytes = Zeroizing::new([0; MOST_LEN]);
+            let mut bytes = Zeroizing::new(vec![0; COPY_LEN]);
             let offset = (copy * COPY_LEN) as u64;
-            file.read_exact_at(&mut *bytes, offset).ok()?;
-            let (keys, rest): (Keys, _) = postcard::take_from_bytes(&*bytes).ok()?;
+            file.read_exact_at(&mut bytes, offset).ok()?;
+            let (keys, rest): (Keys, _) = postcard::take_from_bytes(&bytes).ok()?;
             let (content, rest) = bytes.split_at(LEAST_LEN.max(bytes.len() - rest.len()));
             let sum = rest.get(..blake3::OUT_LEN)?;
             (blake3::keyed_hash(&binding, content) == *sum).then_some((copy, keys))

@@ -45,7 +45,7 @@ impl Terrain {
     pub fn moved_since(&self, earlier: &Terrain) -> impl Iterator<Item = StationId> {
         let (is, was) = (self.relays(), earlier.relays());
         let ids: BTreeSet<_> = is.keys().chain(was.keys()).copied().collect();
-        // The reach is the width of a square, so with another every relay needs new keys.
+        // The reach sets the width of a square, so with another every relay needs new keys.
         let [reach_m, earlier_m] =
             [self, earlier].map(|it| Some(it.fence.as_ref()?.design.reach_m));
         ids.into_iter()

@@ -34,11 +34,8 @@ impl Overhearing {
     /// For the run that `keys` are at. None with no fence.
     pub fn new(fleet: &Arc<Fleet>, keys: &Keys) -> Option<Overhearing> {
         let mut office = Office::new(fleet, fleet.fence()?.fence().stations.first()?.id)?;
-        let (mut relay, haul) = (
-            office.start_run(keys.run(), 0, true)?,
-            fleet.timetable()?.haul(),
-        );
-        relay.freight = Freight::new(haul.piece_len, haul.inward);
+        let mut relay = office.start_run(keys.run(), 0, true)?;
+        relay.freight = Freight::new(fleet.timetable()?);
         let mut voices = Voices::new(fleet, keys, None)?;
         voices.tune_in(Stage::Delivery, [].into_iter());
         let (fleet, veil) = (fleet.clone(), Veil::new(fleet, keys));
