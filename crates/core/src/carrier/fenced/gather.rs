@@ -3,6 +3,9 @@
 //!
 //! A relay keeps every row that it hears, with how near the root anyone has sent it. Each turn goes
 //! to the rows that it brings furthest. So whoever has a lost row sends it next, and no link is named.
+//!
+//! A row goes no further than its listener's neighbours until its number is due. Otherwise the time at
+//! which it passed a stolen relay would say how far it had come.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -25,9 +28,20 @@ pub struct Gather {
     rows: BTreeMap<usize, Held>,
 }
 
+/// One frame of a relay.
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    /// How near the root it brings a row.
+    pub front: u16,
+    /// The rovers' numbers below this are due.
+    pub due: usize,
+}
+
 #[derive(Clone)]
 struct Held {
     bytes: Vec<u8>,
+    /// Whether it is from the relay's own cell.
+    is_own: bool,
     /// Whether its station has said that it holds the root's announcement.
     is_holder: bool,
     /// The least distance from which it has been sent, less a little for each time that this relay has.
@@ -100,20 +114,30 @@ impl Gather {
         self.rovers + ASKS
     }
 
-    /// Whether it has a row that nobody has sent from as near the root as this `distance`.
-    pub(super) fn has_news(&self, distance: u16) -> bool {
-        self.rows.values().any(|it| it.front > distance.into())
+    /// Whether it has a row for this `turn` that nobody has sent from as near the root.
+    pub(super) fn has_news(&self, turn: Turn) -> bool {
+        self.ready(turn).any(|it| it.1.front > turn.front.into())
+    }
+
+    fn ready(&self, turn: Turn) -> impl Iterator<Item = (&usize, &Held)> {
+        self.rows.iter().filter(move |&(&number, it)| {
+            let is_report = it.front == i32::MAX || it.is_own && turn.front == u16::MAX;
+            let is_due = number < turn.due || number >= self.rovers && turn.due > 0;
+            is_report || is_due || number >= self.first_station()
+        })
     }
 
     /// Takes a row from the relay's own cell.
     pub(super) fn add(&mut self, rover: u16, bytes: &[u8]) {
         self.take(rover.into(), bytes, i32::MAX);
+        (self.rows.entry(rover.into())).and_modify(|it| it.is_own = true);
     }
 
     /// Of two copies of one rover, every relay keeps the same one's row.
     fn take(&mut self, number: usize, bytes: &[u8], front: i32) {
         let held = self.rows.entry(number).or_insert_with(|| Held {
             bytes: bytes.to_vec(),
+            is_own: false,
             is_holder: false,
             front,
         });
@@ -124,8 +148,8 @@ impl Gather {
     }
 
     /// The rows that go in the next frame, which has `room` bits after its head. Ascending.
-    fn due(&self, room: usize) -> Vec<usize> {
-        let mut keen = Vec::from_iter(&self.rows);
+    fn due(&self, turn: Turn, room: usize) -> Vec<usize> {
+        let mut keen = Vec::from_iter(self.ready(turn));
         keen.sort_by_key(|it| Reverse(it.1.front));
         let (mut count, mut sized, mut bytes) = (0, 0, 0);
         let (mut shortest, mut longest, mut marks) = (usize::MAX, 0, 0);
@@ -150,8 +174,8 @@ impl Gather {
         (self.numbers / count.max(1)).max(1).ilog2()
     }
 
-    pub(super) fn write(&self, bits: &mut BitWriter) {
-        let due = self.due(bits.room() - (COUNT + LEN + EXCESS + 1) as usize);
+    pub(super) fn write(&self, turn: Turn, bits: &mut BitWriter) {
+        let due = self.due(turn, bits.room() - (COUNT + LEN + EXCESS + 1) as usize);
         let sized = due.iter().filter(|&&it| it < self.first_station());
         let lens = sized.map(|it| self.rows[it].bytes.len() as u64);
         let shortest = lens.clone().min().unwrap_or(0);
@@ -174,11 +198,11 @@ impl Gather {
         }
     }
 
-    /// Notes that a relay at this `distance` has sent that frame, which had `room` bits after its head.
-    pub(super) fn note_sent(&mut self, distance: u16, room: usize) {
-        for number in self.due(room) {
+    /// Notes that the relay has sent that frame, which had `room` bits after its head.
+    pub(super) fn note_sent(&mut self, turn: Turn, room: usize) {
+        for number in self.due(turn, room) {
             let held = self.rows.get_mut(&number).expect("it is due");
-            held.front = held.front.min(distance.into()) - REPEAT;
+            held.front = held.front.min(turn.front.into()) - REPEAT;
         }
     }
 
@@ -190,7 +214,13 @@ impl Gather {
         };
         let numbers = (0..self.numbers).filter(|it| !self.rows.contains_key(it));
         numbers.for_each(|it| lacked.take(it, &[], 0));
-        lacked.write(bits);
+        lacked.write(
+            Turn {
+                front: 0,
+                due: self.rovers,
+            },
+            bits,
+        );
     }
 
     /// The rows that the sender lacks go first in the next frame.

@@ -7,6 +7,7 @@ use core::hash::{Hash, Hasher};
 
 use super::archive::Ask;
 use super::freight::{Freight, Label, Way};
+use super::gather::Turn;
 use super::naming::{Holdings, Naming};
 use super::seating::Seating;
 use super::spread::Spread;
@@ -264,8 +265,8 @@ impl Relay {
                 match (parcel, self.block.stage) {
                     (Some(it), _) => Freight::write(&it, bits),
                     (None, Stage::Delivery) => return None,
-                    (None, Stage::Count) => self.votes.write(bits),
-                    (None, _) => self.entries.write(bits),
+                    (None, Stage::Count) => self.votes.write(self.turn(offset), bits),
+                    (None, _) => self.entries.write(self.turn(offset), bits),
                 }
             }
             Stage::Offers => self.lock?.write_offer(bits)?,
@@ -292,9 +293,11 @@ impl Relay {
         match self.block.stage {
             Stage::Echoes => self.seating.note_echoed(),
             Stage::Pool if asks(offset) => {}
-            Stage::Reports | Stage::Gather | Stage::Pool => self.entries.note_sent(distance, room),
+            Stage::Reports | Stage::Gather | Stage::Pool => {
+                self.entries.note_sent(self.turn(offset), room)
+            }
             Stage::Spread => self.spread.note_sent(offset, self.draw(offset)),
-            Stage::Count => self.votes.note_sent(distance, room),
+            Stage::Count => self.votes.note_sent(self.turn(offset), room),
             _ => {}
         }
     }
@@ -453,7 +456,10 @@ impl Relay {
     /// turn brings nearer the root. Of each, rows go before parcels, for as long as they have their time.
     fn parcel(&self, offset: usize) -> Option<(Label, Share)> {
         let (front, draw) = (self.front(offset), self.draw(offset));
-        let reaches = 10.0 * f64::from(self.distance()) / self.layout.fence().design.reach_m;
+        let (turn, reaches) = (
+            self.turn(offset),
+            10.0 * f64::from(self.distance()) / self.layout.fence().design.reach_m,
+        );
         let is_late = match self.block.stage {
             Stage::Reports => false,
             Stage::Gather => front < u16::MAX && self.timetable.rows_have_passed(offset, reaches),
@@ -462,9 +468,15 @@ impl Relay {
             _ => return None,
         };
         let way = match () {
-            () if self.entries.has_news(u16::MAX) => return None,
+            () if self.entries.has_news(Turn {
+                front: u16::MAX,
+                ..turn
+            }) =>
+            {
+                return None;
+            }
             () if self.freight.has_news(Way::Around) => Way::Around,
-            () if !is_late && self.entries.has_news(front) => return None,
+            () if turn.due == 0 || !is_late && self.entries.has_news(turn) => return None,
             () if self.freight.has_news(self.way(front)) => self.way(front),
             () if self.block.stage == Stage::Pool || is_late && draw % 2 == 0 => Way::Around,
             () => return None,
@@ -484,6 +496,14 @@ impl Relay {
     fn draw(&self, offset: usize) -> u64 {
         let own = mix(self.salt ^ self.run, self.station.into());
         mix(own, self.block.first_slot + offset as u64)
+    }
+
+    fn turn(&self, offset: usize) -> Turn {
+        let share = 10.0 * f64::from(self.distance()) / self.layout.depth_m();
+        Turn {
+            front: self.front(offset),
+            due: (self.timetable).rows_due(self.block.stage, offset, share),
+        }
     }
 
     /// How near the root its frame brings a row. A first turn is quiet, and brings it no nearer.

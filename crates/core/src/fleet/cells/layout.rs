@@ -210,6 +210,11 @@ impl Layout {
         (depth_a - depth_b).abs() + self.apart_m(a, b) / 4.0
     }
 
+    /// From the centre to the furthest station.
+    pub(crate) fn depth_m(&self) -> f64 {
+        self.slotting().depths_m.iter().copied().fold(1.0, f64::max)
+    }
+
     /// 0 at the centre, and higher further out.
     pub fn rank(&self, station: Index) -> u16 {
         self.slotting().ranks[usize::from(station)]

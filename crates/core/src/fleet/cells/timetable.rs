@@ -38,6 +38,10 @@ const SLOTS_A_HOP: usize = 3;
 const SLOTS_A_FRAME: usize = 5;
 const SPARE_SLOTS: usize = 16;
 
+/// Rows fall due at a pace between those, so one that was lost catches up, and the rest is still to spare.
+const DUE_SLOTS_A_HOP: f64 = 2.0;
+const DUE_SLOTS_A_FRAME: usize = 4;
+
 /// From one of a station's turns in the waves to its next.
 const SLOTS_A_TURN: usize = 24;
 
@@ -183,6 +187,8 @@ pub(crate) struct Haul {
     /// The pieces that a gather and a delivery have time for.
     pub inward: usize,
     pub outward: usize,
+    /// The frames that hold every rover's row.
+    frames: usize,
     /// The slots of each block, and those of the gather in which rows go first.
     parcels: usize,
     rows: usize,
@@ -423,6 +429,23 @@ impl Timetable {
             || 2 * given * self.contests <= self.seats * nth && 4 * nth < 3 * self.contests
     }
 
+    /// How many rovers' numbers are due by this slot of a block, this `share` of the way out. Each is due
+    /// once it has had time to come from the fence's far end, wherever it does come from.
+    pub(crate) fn rows_due(&self, stage: Stage, offset: usize, share: f64) -> usize {
+        let frames = match stage {
+            Stage::Gather => self.haul.frames,
+            Stage::Count => 1,
+            Stage::Pool => return self.load.rovers,
+            _ => return 0,
+        };
+        let hops = self.shape.crossing as f64 * (1.0 - share);
+        let start = self.shape.first_turns() + (DUE_SLOTS_A_HOP * hops) as usize;
+        let steps = offset
+            .checked_sub(start)
+            .map_or(0, |it| it / DUE_SLOTS_A_FRAME + 1);
+        self.load.rovers * steps.min(frames) / frames
+    }
+
     /// Whether rows have had their time by this slot of the gather, so many `reaches` from the root.
     pub(crate) fn rows_have_passed(&self, offset: usize, reaches: f64) -> bool {
         offset + (SLOTS_A_HOP as f64 * reaches) as usize >= self.haul.rows
@@ -523,6 +546,7 @@ impl Timetable {
             piece_len,
             inward,
             outward,
+            frames,
             parcels: self.poll_slots(turns),
             rows: shape.first_turns() + self.crossing(frames),
             gather: shape.first_turns() + self.crossing(frames + inward).max(handing_on),
