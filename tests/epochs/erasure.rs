@@ -16,7 +16,7 @@ use crate::fleet::Fleet;
 type Key = [u8; 32];
 
 /// All that the process of station `id` can write to, as it is now.
-fn dump(fleet: &Fleet, id: usize) -> Vec<u8> {
+pub fn dump(fleet: &Fleet, id: usize) -> Vec<u8> {
     let proc = format!("/proc/{}", fleet.stations[&id].0.id());
     let memory = File::open(format!("{proc}/mem")).unwrap();
     let maps = fs::read_to_string(format!("{proc}/maps")).unwrap();
@@ -35,7 +35,7 @@ fn dump(fleet: &Fleet, id: usize) -> Vec<u8> {
 }
 
 /// Registers are spilled in halves, so half a key counts.
-fn holds(dump: &[u8], key: &Key) -> bool {
+pub fn holds(dump: &[u8], key: &Key) -> bool {
     key.chunks(16)
         .any(|half| memmem::find(dump, half).is_some())
 }

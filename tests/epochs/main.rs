@@ -15,5 +15,6 @@ mod over_the_air;
 mod periods;
 mod seasons;
 mod taken_back;
+mod theft;
 mod upgrade;
 mod wrong_clock;

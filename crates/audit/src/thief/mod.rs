@@ -157,3 +157,16 @@ impl fmt::Display for Thefts {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stolen_relay_answers_no_question_and_a_stolen_rover_every_one() {
+        let scenario = quiet_mesh_scenario::generate::fenced_canyon(60, 15_000.0, 1);
+        let thefts = Thefts::of(&scenario, None, 72, 1, &Catalog::default()).unwrap();
+        println!("{thefts}");
+        assert!(thefts.questions.len() == QUESTIONS.len() && thefts.is_blind());
+    }
+}
