@@ -264,6 +264,13 @@ fn a_motion_that_lacks_room_puts_some_claims_off_and_leaves_their_rows() {
 }
 
 #[test]
+fn there_is_no_motion_if_the_rows_alone_are_too_long() {
+    let mut table = Table::new(40, &["census"], 0);
+    table.most = 40 * 5;
+    assert_eq!(table.draft(|_| true).err(), Some(WhyNot::TooLong));
+}
+
+#[test]
 fn old_receipts_hold_new_orders_up_for_one_run() {
     let table = &mut Table::new(40, &["census", "orders"], 0);
     (0..2).for_each(|_| _ = table.play(|id| id != 39));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Census, Change, Decision, FleetError, Input, MemoryStore, PhaseKind, Role, Run, Stall,
+    Catalog, Census, Change, Decision, FleetError, Input, MemoryStore, PhaseKind, Role, Run, Stall,
     StationId, Timing,
 };
 use quiet_mesh_scenario::{RadioProfile, Scenario, generate};
@@ -232,12 +232,21 @@ fn after_an_abort_a_rover_knows_how_many_were_heard_and_how_far() {
     );
 }
 
+/// A fleet whose class has no room for its state, which is that of so many `sites`.
+pub fn cramped(scenario: &Scenario, sites: StationId) -> Sim {
+    let algorithm = Catalog::default().resolve(&["census".into(), "sites".into()]);
+    let mut sim = Sim::new(&player::setup(scenario, algorithm.unwrap(), 1).unwrap());
+    (0..sites)
+        .for_each(|id| _ = sim.submit(id, 0, &Input::new("site", Change::Set(1 + u32::from(id)))));
+    sim
+}
+
 /// Restarts every rover, wipes some, and gives each one more. Returns the runs until all count.
-fn runs_to_recover(scenario: &Scenario, tally_bits: u32) -> Run {
-    let mut sim = Sim::new(&player::setup(scenario, Arc::new(Census), 1).unwrap());
+fn runs_to_recover(scenario: &Scenario, sites: StationId) -> Run {
+    let mut sim = cramped(scenario, sites);
     let (rovers, rng) = (scenario.rovers(), &mut SmallRng::seed_from_u64(1));
     let tallies = Vec::from_iter(rovers.iter().map(|&id| {
-        let tally = rng.random::<u32>() >> (32 - tally_bits) & !1;
+        let tally = rng.random::<u32>() & !1;
         sim.submit(id, 0, &Input::add(tally));
         let priority = Change::Set(rng.random_range(0..128));
         sim.submit(id, 0, &Input::new("priority", priority));
@@ -273,8 +282,8 @@ fn runs_to_recover(scenario: &Scenario, tally_bits: u32) -> Run {
 #[test]
 fn a_motion_that_is_cut_for_length_puts_claims_off_and_loses_no_input() {
     let scenario = canyon(200, 4_000.0, 1);
-    assert_eq!(runs_to_recover(&scenario, 8), 2);
-    assert!(runs_to_recover(&scenario, 32) > 2, "nothing was cut");
+    assert_eq!(runs_to_recover(&scenario, 0), 2);
+    assert!(runs_to_recover(&scenario, 150) > 2, "nothing was cut");
 }
 
 /// Stations of two versions must not read each other's frames wrongly. If this changes, raise the

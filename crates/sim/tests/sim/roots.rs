@@ -341,17 +341,25 @@ fn a_relay_at_the_centre_that_loses_half_of_its_frames_splits_no_run() {
 
 /// The class has room for about half of these tallies.
 #[test]
-fn a_motion_of_nearly_twice_its_room_crosses_a_thinned_fence() {
-    let mut scenario = canyon(400, 7_500.0, 1);
+fn a_motion_well_over_its_room_crosses_a_thinned_fence() {
+    let scenario = canyon(400, 7_500.0, 1);
     let down = Vec::from_iter(central(&scenario).into_iter().skip(6).step_by(7));
-    let [(mut fitting, served), (mut overlong, _)] = [11, 7].map(|bits| {
-        scenario.class.input_bits = bits;
-        served_without(&scenario, &down)
-    });
-    counted(&mut fitting, &served);
-    overlong.play_run(&mut ());
-    let report = overlong.node(served[0]).unwrap().status().last_run;
-    assert_eq!(report.unwrap().stall, Some(Stall::MotionTooLong));
+    let (mut sim, served) = (
+        crate::fence::cramped(&scenario, 400),
+        served_without(&scenario, &down).1,
+    );
+    down.iter().for_each(|&id| sim.crash(id));
+    // This rover can open the second motion only if that has the state.
+    sim.medium().set_cuts(&[vec![served[0]]]);
+    sim.play_run(&mut ());
+    sim.medium().set_cuts(&[]);
+    let run = sim.play_run(&mut ());
+    let count = |id| Some(crate::fence::decision(&sim, id, run)?.result["count"].take());
+    assert!(
+        served
+            .iter()
+            .all(|&id| count(id).is_some_and(|it| it == served.len()))
+    );
 }
 
 #[test]

@@ -40,7 +40,7 @@ const SPARE_SLOTS: usize = 16;
 
 /// Rows fall due at a pace between those, so one that was lost catches up, and the rest is still to spare.
 const DUE_SLOTS_A_HOP: f64 = 2.0;
-const DUE_SLOTS_A_FRAME: usize = 4;
+const DUE_SLOTS_A_FRAME: usize = 3;
 
 /// From one of a station's turns in the waves to its next.
 const SLOTS_A_TURN: usize = 24;
