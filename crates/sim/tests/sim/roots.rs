@@ -3,7 +3,7 @@
 use std::f64::consts::PI;
 use std::ops::Range;
 
-use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, Run, Slot, Stall, StationId};
+use quiet_mesh_core::{Ground, GroundPoint, PhaseKind, Place, Role, Run, Slot, StationId};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{FenceDuty, Link, Scenario, generate};
 use quiet_mesh_sim::air::{Medium, Reception, Service};
