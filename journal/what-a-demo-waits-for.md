@@ -3,7 +3,7 @@
 ## The problem
 
 On 32 cores a run of `demo` took 2.3 s, which was 4.7 times as fast as `49a1d5f` where the aim was five. Three runs took 18 s, of which 11 were before the first and after the last. With no fence a run was slower than in that release.
-Figures here are single plays on an idle 32-core virtual machine, unless they say otherwise. [The manual](../docs/performance.md#beside-earlier-versions) has the final comparison.
+Figures here are single plays on an idle 32-core virtual machine, unless they say otherwise. [The last section](#beside-earlier-versions) has the final comparison.
 
 ## Starting
 
@@ -50,3 +50,15 @@ The final program took 10.0 s with no fence, although its run had meanwhile lost
 ## Not built
 
 Several shards in one `cluster` would use all 32 cores. The launcher would have to merge their taps, counts and holds, and the demo's rovers drive anywhere, so nearly every frame would cross a border.
+
+## Beside earlier versions
+
+`demo --runs 3` on an idle 32-core machine, three times. A run's time is the third's, and the totals include starting the processes. Each figure is the median, with the range in brackets.
+The first two rows took turns with earlier commits of this program, and the last two with single runs of `49a1d5f`, which took 10.7 to 11.9 s.
+
+| Commit | Schedule | Stations | A run, seconds | In all | CPU seconds in all |
+|---|---|---|---|---|---|
+| `59a51f1`, the first census | `one-speaker` | 800 rovers | 9.1 (8.2 to 9.4) | 32 (31 to 33) | 245 (244 to 254) |
+| `49a1d5f` | `apertures` | 800 rovers, and 200 that only cover | 10.6 (10.6 to 12.1) | 40 (40 to 44) | 161 (161 to 174) |
+| 0.3.0 | `cells` | 800 rovers, 512 relays | 1.44 (1.42 to 1.45) | 9.0 (8.7 to 9.1) | 69 (66 to 69) |
+| 0.3.0, with `--fence none --runs 1` | `apertures` | 800 rovers | 10.0 (9.7 to 10.1) | | 95 (93 to 96) in the run |
