@@ -8,7 +8,7 @@ const STAGES = {
   gossip: "gossip",
   silence: "silence",
   "roll-call": "roll call",
-  contest: "entries",
+  entries: "entries",
   gather: "gather",
   launch: "spread",
   muster: "votes",
