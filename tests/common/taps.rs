@@ -37,6 +37,8 @@ pub struct Recording {
     frames: Vec<(Slot, usize, Audience)>,
     /// The frames that the open cells of each roll call gave each audience.
     pub contests: BTreeMap<(Option<u64>, Audience), usize>,
+    /// The most times that one frame is counted in those.
+    repeats: usize,
 }
 
 impl Recording {
@@ -60,12 +62,17 @@ impl Recording {
             }
         }
         frames.sort_unstable();
-        Recording { frames, contests }
+        Recording {
+            frames,
+            contests,
+            repeats: 1,
+        }
     }
 
     /// What posts learn of the open cells if they do not compare their recordings.
     pub fn singly(mut self) -> Self {
         for ((roll_call, audience), count) in std::mem::take(&mut self.contests) {
+            self.repeats = self.repeats.max(audience.len());
             (audience.iter())
                 .for_each(|&it| *self.contests.entry((roll_call, vec![it])).or_default() += count);
         }
@@ -96,8 +103,12 @@ pub fn difference(with: &[Recording], without: &[Recording]) -> Option<String> {
         }
     }
     // Six deviations, since a start that is not the first has a random salt.
-    let differ = |[a, b]: [usize; 2]| a.abs_diff(b).pow(2) > 36 * (a + b);
-    let (hole, counts) = counts.into_iter().find(|it| differ(it.1))?;
+    let differ = |[a, b]: [usize; 2], repeats: usize| a.abs_diff(b).pow(2) > 36 * repeats * (a + b);
+    // A sum that counts a frame many times varies so much more.
+    let repeats = with.iter().map(|it| it.repeats).max()?;
+    let (hole, counts) = counts
+        .into_iter()
+        .find(|it| differ(it.1, it.0.map_or(repeats, |_| 1)))?;
     let place = hole.map_or("all holes".to_owned(), |it| format!("{it:?}"));
     Some(format!("the contests in {place} have {counts:?} frames"))
 }

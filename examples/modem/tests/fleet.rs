@@ -59,7 +59,7 @@ impl Modem {
     fn receive(&mut self) -> ToModem {
         loop {
             match self.receive_any() {
-                ToModem::Timing(..) => {}
+                ToModem::Timing(..) | ToModem::Search => {}
                 message => return message,
             }
         }
@@ -312,8 +312,8 @@ fn a_modem_that_missed_the_timing_is_told_again_without_asking() {
         let told = eventually(|| {
             modem.send(FromModem::Clock(Some(now)));
             let told = (modem.port.bytes_to_read().unwrap() > 0).then(|| modem.receive_any());
-            // The station also times the line.
-            told.filter(|it| !matches!(it, ToModem::WantClock))
+            // The station also times the line, and searches for its fleet.
+            told.filter(|it| !matches!(it, ToModem::WantClock | ToModem::Search))
         });
         assert!(matches!(told, ToModem::Timing(..)));
     });
