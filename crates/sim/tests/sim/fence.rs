@@ -113,7 +113,7 @@ fn a_save_gets_the_time_of_two_syncs_unless_that_would_change_the_period() {
 #[test]
 fn a_run_that_fills_its_period_shares_its_silence_evenly_among_the_three_saves() {
     let mut class = canyon(40, 2_000.0, 40).class;
-    for (save_ms, period_s) in [(5_000, 14), (5_000, 15), (800, 3), (1_300, 4)] {
+    for (save_ms, period_s) in [(5_000, 14), (5_000, 15), (800, 3), (1_250, 4)] {
         (class.save_ms, class.period_s) = (save_ms, period_s);
         let timing = Timing::of(&class);
         assert_eq!(timing.period_ns, period_s * 1_000_000_000);
