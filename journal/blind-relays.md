@@ -55,6 +55,7 @@ For 800 rovers on 30 km, in a run of 970 ms. The times are the timetable's, with
 |---|---|---|
 | Rows at full width: 5,371 bytes of motion for about 4,520 | 19 ms | Without sealing, tallies of 32 bits were already 7% over their room |
 | The state's parcel, of 48 bytes | None: it fits the room of an announcement | A large state crosses the fence twice in each run |
+| The book, handed back in each epoch | None | An order may wait out the epoch's first run, since the book goes first in its cell |
 | Entries | None: the longest has 13 bytes either way | |
 | Squares' keys | None | A relay tries up to about ten keys on a frame |
 | FF1 | None | 1% of the simulator's time, since its rovers open a motion once between them. Real stations each open 800 rows, which is about 40% of their time in a run. The `fpe` crate uses big integers even for 40 bits, and numerals on `u64` are not tried |

@@ -50,7 +50,7 @@ fn keys(fleet: &Fleet, id: usize, epoch: u32) -> Keys {
 fn assert_blind(fleet: &Fleet, run: u64, epoch: u32) {
     let result = fleet.result(7, run);
     assert_eq!(result["sum"], TALLIES.map(u64::from).iter().sum::<u64>());
-    assert_eq!(result["orders"][0]["text"], ORDER);
+    assert_eq!(result["orders"][0]["text"], ORDER, "run {run}");
     let lasting = &serde_json::json!(keys(fleet, 7, epoch))["lasting"]["Rover"];
     let rovers_keys =
         ["rows", "map"].map(|it| serde_json::from_value(lasting[it].clone()).unwrap());
@@ -90,14 +90,17 @@ fn no_relay_holds_a_tally_a_sum_or_an_order_and_a_stolen_one_is_shut_out() {
     (2..4).for_each(|run| fleet.play_through(run));
     let others = fleet.stations.keys().filter(|&&id| id != stolen);
     others.for_each(|&id| fleet.await_epoch(id, 1));
-    order(&fleet);
     fleet.play_through(4);
+    assert_eq!(fleet.result(7, 4)["count"], ROVERS);
+    // In an epoch's first run the book may take the parcels that an order needs.
+    order(&fleet);
+    fleet.play_through(5);
     let chain =
         serde_json::from_value(serde_json::json!(keys(&fleet, 7, 1))["seal"].take()).unwrap();
     assert!(loot(&fleet, stolen).iter().all(|it| !holds(it, &chain)));
     assert!(holds(&dump(&fleet, ROVERS), &chain));
     fleet.stations.remove(&stolen);
-    assert_blind(&fleet, 4, 1);
+    assert_blind(&fleet, 5, 1);
 }
 
 #[test]
