@@ -97,7 +97,7 @@ in which any rovers enter, endorse and save. A run counts as committed once a qu
 |---|---|---|
 | The notice gets a window of its own, which every epoch keeps clear of | It stays in the run. Its nonce is constant, and a lost station keeps its receiver on between runs | A receiver needs no slot to take a frame. The window would have changed the timing, the radio's interface, pledges and the channel, and cost air. The cipher is GCM-SIV, and each frame has 56 random bits or more. A search costs one period of listening in six while a station is lost |
 | Nothing is withheld | `--catch-up` and new hardware still withhold | A notice moves one hop a run. A station that draws the fleet after it is safe, but cuts the fence for as long as the border creeps: [13 runs on 2 km](bug-a-forced-epoch-split-the-fleet.md) when that was last allowed. The model has no distances |
-| The two oaths are accepted and ignored | They are hidden hints, which only relax rule 11 | Without `--via` the floor never rises. A script that retired a third of the fleet twice would be refused, and after a longer period every `--first-run` would be renumbered. `a_false_word_of_the_operator_costs_no_result` checks that a false hint only stalls |
+| The two oaths are accepted and ignored | They are hidden hints, which only relax rule 11 | Without `--via` the floor never rises. A script that retired a third of the fleet twice would be refused, and after a longer period every `--first-run` would be renumbered. `deep_a_false_word_of_the_operator_costs_no_result` checks that a false hint only stalls |
 | Any take-back of a doubling is refused | One that cancels the doubling is taken | A mistyped roster that was never handed out would otherwise need an era, since its folder is erased by then. The fleet stalls if a quorum misses the cancellation and the added rovers are switched on |
 | A serial is the number | It still has the time at which the epoch was made | That is what lets an epoch by hand displace higher ones that a stolen operator key has signed |
 | A stamp's hardware is the epoch that last let it in | It is the first, as before | The log was built and searched on that |

@@ -61,9 +61,6 @@ cases! {
     one_is_replaced_and_an_image_put_back: ROUGH ["abcd", "abcD"] { images: 1 } [
         NewHardwareHasOldVotes => TwoResults | RunUndone
     ]
-    a_false_word_of_the_operator_costs_no_result: ROUGH ["abcd", "abcD+", "abCD?"] { ticks: 5 } [
-        NoOldQuorum => TwoResults | RunUndone
-    ]
     a_second_change_overtakes_the_first: ROUGH ["a", "abc", "abcde"] {}
     the_period_grows: ROUGH ["abcd", "abcd+"] { ticks: 5 } [
         EndorsementsAreForgotten => TwoResults | RunUndone,
@@ -103,6 +100,9 @@ cases! {
     #[ignore = "deep"]
     deep_a_second_change_and_an_image: ROUGH ["ab", "abcd", "abcD"] { images: 1, ticks: 4 } [
         SecondChangeAtOnce => TwoResults | RunUndone
+    ]
+    deep_a_false_word_of_the_operator_costs_no_result: ROUGH ["abcd", "abcD+", "abCD?"] { ticks: 5 } [
+        NoOldQuorum => TwoResults | RunUndone
     ]
     deep_a_doubling_is_undone_in_two_steps: ROUGH ["ab", "abcd", "abc"] { ticks: 5 }
     deep_three_periods: ROUGH ["abcd", "abcd+", "abcd"] { ticks: 6, leads: &[0, 1] }

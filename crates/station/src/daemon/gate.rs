@@ -27,7 +27,8 @@ pub(crate) enum Silence {
     NotInvited,
     #[error(
         "the station is silent, and keeps its inputs: its hiding rests on {0}, which this release \
-         does not have. Provision a new epoch with a fence, and `rekey` the station"
+         does not have. Its cover must be laid again: provision a new epoch with a fence, and `rekey` \
+         the station"
     )]
     LostCover(&'static str),
 }
