@@ -49,9 +49,9 @@ impl<D: Drive> World<D> {
         fleet.expect("it has a rover")
     }
 
-    /// Whether each roster that may have the vote keeps a quorum without rover `id`. `provision` replaces
-    /// no other.
-    fn can_spare_vote_of(&self, id: StationId) -> bool {
+    /// Whether each roster that may have the vote keeps a quorum without the rovers that are `gone`, as
+    /// `provision` demands.
+    fn can_spare_votes_of(&self, gone: &[StationId]) -> bool {
         let commits = self
             .stations()
             .filter_map(|it| self.sim.node(it)?.last_commit());
@@ -63,7 +63,9 @@ impl<D: Drive> World<D> {
             .iter()
             .map(|it| &it.1)
             .filter(|it| it.epoch() >= voters);
-        rosters.all(|it| !it.is_rover(id) || it.rovers() > it.quorum())
+        let left = self.stations().filter(|id| !gone.contains(id));
+        let (now, left) = (self.sim.fleet().link(), Vec::from_iter(left));
+        rosters.all(|it| now.margin(it.link().electorate(), left.iter().copied()) >= 0)
     }
 
     /// In every other epoch the whole fleet crashes at the changeover. In the rest only stations
@@ -75,8 +77,16 @@ impl<D: Drive> World<D> {
         heir: Option<Heir>,
     ) {
         let heir = self.marked.zip(heir);
+        // Letting a rover in again undoes its first retirement only, since a tenure has one gap.
+        let has_gap = |&id: &StationId| {
+            let tenure = self.sim.fleet().link().rovers.get(usize::from(id));
+            matches!(tenure, Some(Some(it)) if !it.gap.is_empty())
+        };
+        let is_for_good = heir.is_some() || retired.iter().any(has_gap);
+        let gone = Vec::from_iter(retired.iter().copied().chain(heir.map(|it| it.0)));
         if !self.sim.is_between_runs()
-            || heir.is_some_and(|it| retired.contains(&it.0) || !self.can_spare_vote_of(it.0))
+            || heir.is_some_and(|it| retired.contains(&it.0))
+            || is_for_good && !self.can_spare_votes_of(&gone)
         {
             return;
         }
