@@ -111,7 +111,7 @@ A stolen relay is replaced and not retired. Its place then stays in the fence, s
 
 | Fault | Cause | Cure |
 |---|---|---|
-| The search stalled with every rover present | It retired a rover that the voters could not spare, for the second time. A tenure has one gap, so letting it in again did not give that vote back. `provision` refuses such a retirement | The search skips it too |
+| The search stalled with every rover present | It shut out a rover that the voters could not spare, for the second time: by a retirement, or a spare's epoch. A tenure has one gap, so letting it in again did not give that vote back. `provision` refuses such an epoch | The search skips it too |
 | A fleet had no time for a whole epoch | The next epoch took a change of the period back, and so had the first one's calendar. The radio stayed on that, taking it for the later epoch's | It is tuned to a later epoch only to ask whether that has begun |
 | Stations changed calendar back and forth for ever where numbers skip | The new first run was far beyond the last proven one, so the change looked like a wrong clock | Proof is counted in the old calendar |
 | 23 of 300 seeds of `search --machines` stalled | The search replaced one of two rovers, which rule 11 refuses. Before, it had counted new hardware as an old voter | It replaces only where `provision` would: 0 of 300 |

@@ -51,7 +51,7 @@ impl<D: Drive> World<D> {
 
     /// Whether each roster that may have the vote keeps a quorum without the rovers that are `gone`, as
     /// `provision` demands.
-    fn can_spare_votes_of(&self, gone: &[StationId]) -> bool {
+    pub(super) fn can_spare_votes_of(&self, gone: &[StationId]) -> bool {
         let commits = self
             .stations()
             .filter_map(|it| self.sim.node(it)?.last_commit());
@@ -83,7 +83,9 @@ impl<D: Drive> World<D> {
             matches!(tenure, Some(Some(it)) if !it.gap.is_empty())
         };
         let is_for_good = heir.is_some() || retired.iter().any(has_gap);
-        let gone = Vec::from_iter(retired.iter().copied().chain(heir.map(|it| it.0)));
+        let has_spare = self.chain.len() as u32 > self.sim.fleet().epoch() + 1;
+        let replaced = self.marked.filter(|_| has_spare || heir.is_some());
+        let gone = Vec::from_iter(retired.iter().copied().chain(replaced));
         if !self.sim.is_between_runs()
             || heir.is_some_and(|it| retired.contains(&it.0))
             || is_for_good && !self.can_spare_votes_of(&gone)

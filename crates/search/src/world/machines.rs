@@ -82,7 +82,7 @@ impl<D: Drive> World<D> {
     /// New hardware begins an epoch that the fleet has put off.
     pub(super) fn start_spare(&mut self, id: StationId) {
         let roles = self.sim.fleet().roles().to_vec();
-        if !self.rovers.contains(&id) {
+        if !self.rovers.contains(&id) || !self.can_spare_votes_of(&[id]) {
             return;
         }
         let fleet = self.draft_epoch(roles, self.sim.fleet().season(), Some(id));
