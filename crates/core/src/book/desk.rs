@@ -25,6 +25,8 @@ pub(crate) struct Desk {
     whole: Copy,
     /// A newer one from a motion, with the state from before that motion. Only rovers can work out the next.
     latest: Option<Copy>,
+    /// Whether the run of that one has committed.
+    is_decided: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -36,7 +38,7 @@ struct Copy {
 
 impl Hash for Desk {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.whole, &self.latest).hash(state);
+        (&self.whole, &self.latest, self.is_decided).hash(state);
     }
 }
 
@@ -53,6 +55,7 @@ impl Desk {
             sealed,
             whole,
             latest: None,
+            is_decided: false,
         }
     }
 
@@ -89,7 +92,8 @@ impl Desk {
 
     /// Ends a run, with its `motion` if the relay holds one. A book that nobody has completed in a whole
     /// run may be one that no rover holds, and would keep them from handing in theirs.
-    pub fn follow(&mut self, motion: Option<&[u8]>) {
+    pub fn follow(&mut self, motion: Option<&[u8]>, is_decided: bool) {
+        self.is_decided = is_decided;
         let read = motion.and_then(|it| self.read(it));
         if let Some(Enclosures {
             base,
@@ -165,8 +169,8 @@ impl Desk {
             if latest.book.admit(&self.sealed, run, &holders).is_ok() {
                 return (latest, None);
             }
-            // No rover has that run any more, so its rows stand as if its algorithm had failed.
-            let has_lost = entries.iter().any(|it| it.1.caveat.is_some());
+            // Every voter has lost a committed run. Its states are gone, but its tallies can be saved.
+            let has_lost = self.is_decided && entries.iter().any(|it| it.1.caveat.is_some());
             let has_state = latest.state.is_some() || self.whole.book.run().is_none();
             if holders.is_empty() && entries.len() == self.fleet.rovers() && has_lost && has_state {
                 return (

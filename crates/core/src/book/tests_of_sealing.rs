@@ -136,7 +136,7 @@ impl Table {
             Some(&decision)
         );
         assert_eq!(self.veil.open_decision(self.run + 1, &result), None);
-        self.desk.follow(Some(&bytes));
+        self.desk.follow(Some(&bytes), true);
         self.seen
             .extend([state, result, self.veil.seal_book(&book)]);
         (self.book, self.run) = (book, self.run + 1);
@@ -206,7 +206,7 @@ fn a_motion_that_no_rover_heard_is_passed_over() {
     let edition = table.book.edition(&table.fleet).unwrap();
     (table.desk).take_state(edition, &table.veil.seal_state(&table.book));
     let (unheard, _) = table.draft(|_| true).unwrap();
-    table.desk.follow(Some(&unheard));
+    table.desk.follow(Some(&unheard), false);
     table.run += 1;
     assert_eq!(table.play_any().1.result["follows"], 0);
 }

@@ -114,7 +114,7 @@ impl Office {
             _ => None,
         };
         self.take_parcels(relay);
-        self.desk.follow(motion);
+        self.desk.follow(motion, relay.is_decided());
     }
 
     fn by_alias<'a>(&self, gather: &'a Gather) -> Vec<(StationId, &'a [u8])> {
