@@ -36,5 +36,5 @@ Under smooth shadowing of 15%, covers' crossings and 300 random places bared nob
 - **That covers which end at the listener would leak.** In a small fence they did not. `short-covers` takes a fifth more.
 - **That a post always hears a cell.** The first 2,000 real runs were called inconclusive, as "no post heard a frame", since only the cells' slots were counted. No tap of the default fence could have passed.
 - **That energy detectors always win.** A cover's energy is always there. They need a higher threshold too, and then score 95%.
-- **That a moved relay would show.** We moved up to 30 of 110 stations by up to 500 m, and none of 300 runs of each case bared a rover. Nor did powers that swing by 3 dB. Those relays had not yet measured, so none noticed its move:
+- **That a moved relay would show.** We moved up to 30 of 107 stations by up to 500 m, and none of 300 runs of each case bared a rover. Nor did powers that swing by 3 dB. Those relays had not yet measured, so none noticed its move:
   a station takes the first paths that it measures for those of its place.
