@@ -38,7 +38,22 @@ impl Fence {
             }
         }
         near.sort_by(|a, b| a.0.total_cmp(&b.0));
-        near.iter().take(ROLL).map(|it| it.1).collect()
+        // On ground that was not sounded, one that is just out of reach must measure too if it covers so far.
+        let may_jam = |&it: &Index| {
+            let apart_m = self.apart_m(it, listener);
+            self.soundings.is_empty()
+                && reach_m < apart_m
+                && apart_m < LUCK * reach_m
+                && open
+                    .iter()
+                    .all(|&other| apart_m < LUCK * self.apart_m(it, other))
+        };
+        let beyond = (0..self.stations.len() as Index).filter(may_jam);
+        near.iter()
+            .map(|it| it.1)
+            .chain(beyond)
+            .take(ROLL)
+            .collect()
     }
 
     /// What `station` answers `listener`, if the ground is flat and the survey exact.

@@ -65,14 +65,23 @@ fn winding() -> Terrain {
 }
 
 /// Six kilometres.
-static WINDING: LazyLock<Laid> = LazyLock::new(|| lay(&winding()));
+static WINDING: LazyLock<Laid> =
+    LazyLock::new(|| winding().lay(Design::default(), &thinnest()).unwrap());
+
+/// Twelve colours need the fewest guards.
+fn thinnest() -> Aim {
+    Aim {
+        colours: 12..=32,
+        ..Aim::default()
+    }
+}
 
 #[test]
 fn a_winding_floor_is_served_by_seven_stations_a_kilometre_and_its_ends() {
     let (terrain, fence) = (winding(), &WINDING.fence);
     assert!(WINDING.meets_aim);
     assert!(fence.stations.len() <= 42 + 10, "{}", fence.stations.len());
-    assert_eq!(fence.colours(), 10);
+    assert_eq!(fence.colours(), 12);
     let verdict = terrain.try_fence(fence, &FIVE_DOWN);
     assert!(verdict.joined_share > 0.989, "{verdict:?}");
 
@@ -158,7 +167,7 @@ fn guards_carry_the_network_past_a_rockfall_or_a_flood() {
     // The usual fence has a third of those guards, so it matters where they stand.
     let aim = Aim {
         disasters: Vec::new(),
-        ..Aim::default()
+        ..thinnest()
     };
     let heedless = winding().lay(Design::default(), &aim).unwrap().fence;
     let floods = [&WINDING.fence, &heedless].map(|it| breaks(it, Disaster::Flood(1_500.0)));

@@ -273,15 +273,15 @@ fn a_crew_is_asked_for_the_relays_that_make_a_fence_sturdy_again() {
 #[test]
 fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
     let mut scenario = fenced(straight(0.0, 3e3));
-    scenario.keep_out = vec![vec![
-        at(1e3, 130.0),
-        at(2e3, 130.0),
-        at(2e3, 1500.0),
-        at(1e3, 1500.0),
-    ]];
+    let places = scenario.stations.iter().map(|it| it.place);
+    let guard =
+        (places.filter(|it| it.y_m > 200.0)).min_by_key(|it| (it.x_m - 1500.0).abs() as u64);
+    let [west, east] = [-500.0, 500.0].map(|it| guard.unwrap().x_m + it);
+    let corners = [(west, 130.0), (east, 130.0), (east, 1500.0), (west, 1500.0)];
+    scenario.keep_out = vec![corners.map(|(x, y)| at(x, y)).into()];
     let is_inside = |it: &Station| {
         it.is_in_fence()
-            && (1e3..2e3).contains(&it.place.x_m)
+            && (west..east).contains(&it.place.x_m)
             && (130.0..1500.0).contains(&it.place.y_m)
     };
     assert!(scenario.stations.iter().any(is_inside));

@@ -2,6 +2,7 @@
 
 use quiet_mesh_core::{PhaseKind, StationId};
 use quiet_mesh_scenario::{FenceDuty, Scenario, Shadows};
+use quiet_mesh_sim::air::Service;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -65,6 +66,22 @@ fn a_fence_that_was_sounded_serves_rough_ground_from_its_first_run() {
     impair(&mut unsounded, &rough, |_, _| 0.1);
     let run = unsounded.play_run(&mut ());
     assert_eq!(decision(&unsounded, 0, run), None, "the control");
+
+    // On milder ground it finds its steps by itself.
+    let mut unsounded = fleet(&canyon(120, 3_750.0, 1));
+    (rough.impairments.shadowing, rough.impairments.shadows) = (0.15, Shadows::Pairs);
+    impair(&mut unsounded, &rough, |_, _| 0.1);
+    let (fence, mesh) = (canyon(120, 3_750.0, 1).fence().unwrap(), rough.mesh());
+    let owed = Service::new(&fence, &mesh).best_piece(&rough.rovers(), |_| true, |_, _| true);
+    (0..20).for_each(|_| _ = unsounded.play_run(&mut ()));
+    let (owed, left_out) = (
+        owed.rovers.len(),
+        decision(&unsounded, 0, 19).unwrap().excluded.len(),
+    );
+    assert!(
+        owed >= 114 && 100 * (120 - left_out) >= 97 * owed,
+        "{owed}, {left_out}"
+    );
 }
 
 /// The motion of so many rovers needs a quarter of the slots at a flood's guard.

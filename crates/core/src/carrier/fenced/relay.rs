@@ -77,7 +77,7 @@ impl Relay {
             sign: Sign::new(station, layout.shape().stations, salt),
             is_barred: under_way_at_boot,
             block: timetable.blocks()[0],
-            duty: Duty::new(layout.clone(), (station, salt), run, gauges.clone()),
+            duty: Duty::new(layout.clone(), (station, salt), gauges.clone()),
             gauges,
             answered: BTreeMap::new(),
             holdings: Holdings::default(),

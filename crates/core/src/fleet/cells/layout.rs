@@ -7,7 +7,6 @@ use core::cmp::Reverse;
 use fixedbitset::FixedBitSet;
 use once_cell::race::OnceBox;
 
-use super::PASSES;
 use super::Shape;
 use super::waves::Waves;
 use crate::Place;
@@ -27,9 +26,6 @@ const ECHOES_APART: [f64; 2] = [3.0, 5.0];
 /// In reaches. The same for verdicts and the muster.
 const VERDICTS_APART: f64 = 2.5;
 
-/// An answer's slot in each of the packings.
-pub(crate) type Slots = [u16; PASSES];
-
 /// A fence, with all that is worked out from it.
 pub struct Layout {
     fence: Fence,
@@ -44,8 +40,8 @@ pub struct Layout {
 /// What only fixed stations need.
 struct Slotting {
     /// For each listener its roll, and for each station the listeners that it answers.
-    rolls: Vec<Vec<(Index, Slots)>>,
-    answers: Vec<Vec<(Index, Slots)>>,
+    rolls: Vec<Vec<(Index, u16)>>,
+    answers: Vec<Vec<(Index, u16)>>,
     order_slots: BTreeMap<Index, usize>,
     echo_slots: BTreeMap<Index, usize>,
     verdict_slots: BTreeMap<Index, usize>,
@@ -118,12 +114,10 @@ impl Layout {
             paths
         };
         let paths = Vec::from_iter((0..places.len() as Index).map(paths_from));
-        let packings: [_; PASSES] =
-            core::array::from_fn(|it| pack_answers(fence, &paths, &pairs, it));
-        for (nth, &(station, listener)) in pairs.iter().enumerate() {
-            let slots = packings.each_ref().map(|it| it[nth]);
-            rolls[usize::from(listener)].push((station, slots));
-            answers[usize::from(station)].push((listener, slots));
+        let packing = pack_answers(fence, &paths, &pairs);
+        for (&slot, &(station, listener)) in packing.iter().zip(&pairs) {
+            rolls[usize::from(listener)].push((station, slot));
+            answers[usize::from(station)].push((listener, slot));
         }
         let all = Vec::from_iter(by_depth.into_iter().map(|it| it as Index));
         let is_listener = |&it: &Index| fence.stations[usize::from(it)].colour.is_some();
@@ -150,7 +144,7 @@ impl Layout {
             _ => !fence.soundings.is_empty() && (jams(a, b) || jams(b, a)),
         };
         let [verdict_slots, muster_slots] = [&listeners, &all].map(|it| pack(it, clashes));
-        let answer_slots = packings.iter().flatten().map(|&it| usize::from(it) + 1);
+        let answer_slots = packing.iter().map(|&it| usize::from(it) + 1);
         let shape = Shape {
             stations: places.len(),
             colours: open.len(),
@@ -221,14 +215,14 @@ impl Layout {
     }
 
     /// The listeners that `station` answers.
-    pub(crate) fn answers(&self, station: Index) -> impl Iterator<Item = (Index, Slots)> {
+    pub(crate) fn answers(&self, station: Index) -> impl Iterator<Item = (Index, u16)> {
         self.slotting().answers[usize::from(station)]
             .iter()
             .copied()
     }
 
     /// The stations that answer `listener`.
-    pub(crate) fn roll(&self, listener: Index) -> &[(Index, Slots)] {
+    pub(crate) fn roll(&self, listener: Index) -> &[(Index, u16)] {
         &self.slotting().rolls[usize::from(listener)]
     }
 
@@ -266,19 +260,14 @@ impl Layout {
 }
 
 /// Gives each answer the first slot in which it reaches no listener that waits for another, and no
-/// other reaches its own. The loudest go first, and equals in an order of the `packing`'s own.
+/// other reaches its own. The loudest go first, and equals in no order.
 /// `paths` has each station's to every listener, the shortest first.
-fn pack_answers(
-    fence: &Fence,
-    paths: &[Vec<(f64, Index)>],
-    pairs: &[(Index, Index)],
-    packing: usize,
-) -> Vec<u16> {
+fn pack_answers(fence: &Fence, paths: &[Vec<(f64, Index)>], pairs: &[(Index, Index)]) -> Vec<u16> {
     let reach_m = fence.design.reach_m;
     let mut due = Vec::from_iter(0..pairs.len());
     due.sort_by_cached_key(|&nth| {
         let tenths = (10.0 * fence.path_m(pairs[nth].0, pairs[nth].1) / reach_m) as u64;
-        (Reverse(tenths), mix(packing as u64, nth as u64))
+        (Reverse(tenths), mix(0, nth as u64))
     });
     // For each station: the slots in which it is reached, must hear, and speaks.
     let mut busy = vec![FixedBitSet::new(); fence.stations.len()];

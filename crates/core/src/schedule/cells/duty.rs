@@ -6,9 +6,9 @@ use alloc::vec::Vec;
 
 use super::detour::detour;
 use super::{Act, Block, CellDraws, DEPUTIES, Layout, RollCall, Stage, Timetable};
+use crate::Slot;
 use crate::fence::{Caller, Gauges, Index, Opening, Step};
 use crate::fleet::cells::CYCLE;
-use crate::{Run, Slot};
 
 /// An order and its acknowledgement go so many steps over the answer's, which only just arrives.
 const LOUDER: u8 = 4;
@@ -32,7 +32,6 @@ pub struct Duty {
     layout: Arc<Layout>,
     station: Index,
     salt: u64,
-    run: Run,
     /// As the run began. Every step of the run follows from these, so a cover keeps to its promise.
     gauges: Gauges,
     /// By colour.
@@ -59,12 +58,7 @@ struct Pledges {
 
 impl Duty {
     /// For the start of `station` that has this `salt`.
-    pub fn new(
-        layout: Arc<Layout>,
-        (station, salt): (Index, u64),
-        run: Run,
-        gauges: Gauges,
-    ) -> Duty {
+    pub fn new(layout: Arc<Layout>, (station, salt): (Index, u64), gauges: Gauges) -> Duty {
         let cover =
             |it| (gauges.cover(layout.open(it))).filter(|_| layout.colour(station) != Some(it));
         Duty {
@@ -77,7 +71,6 @@ impl Duty {
             layout,
             station,
             salt,
-            run,
             gauges,
         }
     }
@@ -92,7 +85,7 @@ impl Duty {
             };
         }
         if block.stage == Stage::RollCall {
-            self.roll_call = RollCall::new(layout.clone(), station, self.run, &self.gauges);
+            self.roll_call = RollCall::new(layout.clone(), station, &self.gauges);
         }
         if block.stage == Stage::Naming {
             self.turns = self.roll_call.turns();

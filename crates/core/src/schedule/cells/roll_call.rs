@@ -9,10 +9,8 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::Layout;
-use crate::Run;
 use crate::fence::{Answer, Gauges, Index, Step};
 use crate::fleet::cells::PASSES;
-use crate::fleet::cells::Slots;
 
 /// The passes of a roll call, in their order.
 const ANSWER: usize = 0;
@@ -77,14 +75,12 @@ impl RollCall {
         }
     }
 
-    /// Terrain may make two answers of one slot collide, so the packings take turns.
-    pub(super) fn new(layout: Arc<Layout>, station: Index, run: Run, gauges: &Gauges) -> RollCall {
+    pub(super) fn new(layout: Arc<Layout>, station: Index, gauges: &Gauges) -> RollCall {
         let mut it = RollCall::missed(layout.clone(), station);
-        let offset = |pass: usize, slots: Slots| {
-            pass * layout.shape().answer_slots + usize::from(slots[(run as usize + pass) % PASSES])
-        };
+        let offset =
+            |pass: usize, slot: u16| pass * layout.shape().answer_slots + usize::from(slot);
         let (doubted, has_moved) = (gauges.doubts(), gauges.has_moved());
-        for (listener, slots) in layout.answers(station) {
+        for (listener, slot) in layout.answers(station) {
             let open = layout.open(layout.colour(listener).expect("a listener"));
             let answers = gauges.answers(listener, open);
             let louder = answers.map(|[_, it]| it.sent_at);
@@ -98,7 +94,7 @@ impl RollCall {
                     has_moved,
                 };
                 it.sends.insert(
-                    offset(pass, slots),
+                    offset(pass, slot),
                     Sending {
                         listener,
                         pass,
@@ -107,9 +103,9 @@ impl RollCall {
                 );
             }
         }
-        for &(other, slots) in layout.roll(station) {
+        for &(other, slot) in layout.roll(station) {
             it.awaits
-                .extend((0..PASSES).map(|pass| (offset(pass, slots), (other, pass))));
+                .extend((0..PASSES).map(|pass| (offset(pass, slot), (other, pass))));
         }
         it
     }
@@ -168,10 +164,13 @@ impl RollCall {
         self.absences.insert(listener, 0);
         for &(station, _) in self.layout.roll(listener) {
             let heard = heard();
-            let absences = self.absences.entry(station);
-            *absences
-                .and_modify(|it| *it = it.saturating_add(u8::from(*it > 0)))
-                .or_insert(1) *= u8::from(heard == 0);
+            match self.absences.get_mut(&station) {
+                _ if heard != 0 => _ = self.absences.insert(station, 0),
+                _ if !self.layout.links(listener).contains(&station) => {}
+                Some(0) => {}
+                Some(absences) => *absences = SURELY_DOWN,
+                None => _ = self.absences.insert(station, 1),
+            }
             let own = self.sends.values().take_while(|_| station == self.station);
             let mut own = Vec::from_iter(own.filter(|it| it.listener == listener));
             // A missed answer moves the step by which the louder one is judged.
