@@ -87,6 +87,17 @@ fn a_fence_that_was_sounded_serves_rough_ground_from_its_first_run() {
 /// The motion of so many rovers needs a quarter of the slots at a flood's guard.
 #[test]
 fn a_flood_costs_no_rover_that_a_cell_still_serves() {
+    floods_before(0);
+}
+
+/// Detours are laid after the naming, which is block 3.
+#[test]
+#[should_panic(expected = "the flood has cost rovers")]
+fn known_issue_nor_does_a_flood_in_mid_run() {
+    floods_before(8);
+}
+
+fn floods_before(block: u64) {
     let scenario = canyon(600, 7_500.0, 1);
     let station = |id: StationId| &scenario.stations[usize::from(id)];
     let mut listeners = relays(&scenario);
@@ -94,11 +105,15 @@ fn a_flood_costs_no_rover_that_a_cell_still_serves() {
     for &middle in listeners[8..listeners.len() - 8].iter().step_by(4) {
         let mut down = listeners.clone();
         down.retain(|&id| station(id).place.distance(station(middle).place) < 750.0);
-        let counted = members(&scenario, &Vec::from_iter(down.iter().map(|&id| (id, 0)))).len();
+        let counted = members(
+            &scenario,
+            &Vec::from_iter(down.iter().map(|&id| (id, block))),
+        )
+        .len();
         let owed = served(&scenario, &down).len();
         assert!(
             owed > 300 && counted >= owed * 97 / 100,
-            "{middle}: {counted} of {owed}"
+            "the flood has cost rovers at {middle}: {counted} of {owed}"
         );
     }
 }
