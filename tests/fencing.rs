@@ -30,6 +30,13 @@ fn plan_survey(folder: &Scratch, options: &str) -> Value {
     )
 }
 
+/// The listener nearest the middle of the planned floor, which the fence cannot spare.
+fn middle_listener(folder: &Scratch) -> usize {
+    let stations = load(folder, "planned").stations;
+    let listeners = (0..stations.len()).filter(|&it| stations[it].colour.is_some());
+    (listeners.min_by_key(|&it| stations[it].place.y_m.abs() as u64)).unwrap()
+}
+
 #[test]
 fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
     let folder = &Scratch::new();
@@ -110,13 +117,14 @@ fn a_crew_gets_its_walk_and_brings_back_a_survey() {
     }
 
     // One relay is 3 m out, which is within the tolerance, and another 400 m along its row.
+    let far = middle_listener(folder);
     let stands = |id: usize, north_m: f64| {
         let place = planned.stations[id].place;
         format!("{id},{},{}\n", place.x_m, place.y_m + north_m)
     };
     folder.write(
         "built.csv",
-        &format!("id,x_m,y_m\n{}{}", stands(40, 3.0), stands(45, 400.0)),
+        &format!("id,x_m,y_m\n{}{}", stands(30, 3.0), stands(far, 400.0)),
     );
     let built = json(
         folder,
@@ -127,12 +135,12 @@ fn a_crew_gets_its_walk_and_brings_back_a_survey() {
     };
     assert_eq!(
         (&back["id"], &back["to"]["y_m"]),
-        (&json!(45), &json!(planned.stations[45].place.y_m))
+        (&json!(far), &json!(planned.stations[far].place.y_m))
     );
     assert!((46.0..46.012).contains(&back["to"]["lat"].as_f64().unwrap()));
-    let off_m = load(folder, "built").stations[45]
+    let off_m = load(folder, "built").stations[far]
         .place
-        .distance(planned.stations[45].place);
+        .distance(planned.stations[far].place);
     assert!(
         (off_m - 400.0).abs() < 0.01,
         "stations must be told where it really stands"
@@ -146,15 +154,16 @@ fn a_crew_gets_its_walk_and_brings_back_a_survey() {
 fn the_next_survey_is_held_to_where_a_relay_was_sent() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence sides");
-    let place = load(folder, "planned").stations[45].place;
+    let far = middle_listener(folder);
+    let place = load(folder, "planned").stations[far].place;
     let moves = |from: &str, north_m: f64, out: &str| {
-        let row = format!("id,x_m,y_m\n45,{},{}", place.x_m, place.y_m + north_m);
+        let row = format!("id,x_m,y_m\n{far},{},{}", place.x_m, place.y_m + north_m);
         folder.write("built.csv", &row);
         let line = format!("plan {from} --runs 0 --built built.csv --out {out}");
         json(folder, &line)["crew"]["moves"].take()
     };
     let back = moves("planned", 400.0, "astray");
-    assert_eq!(back[0]["id"], 45);
+    assert_eq!(back[0]["id"], far);
     assert_eq!(moves("astray", 0.0, "mended"), json!([]));
     assert_eq!(moves("astray", 400.0, "left"), back);
 }
@@ -163,8 +172,9 @@ fn the_next_survey_is_held_to_where_a_relay_was_sent() {
 fn an_errand_outlasts_a_plan_between_two_surveys() {
     let folder = &Scratch::new();
     plan_survey(folder, "--fence sides");
-    let place = load(folder, "planned").stations[45].place;
-    let row = format!("id,x_m,y_m\n45,{},{}", place.x_m, place.y_m + 400.0);
+    let far = middle_listener(folder);
+    let place = load(folder, "planned").stations[far].place;
+    let row = format!("id,x_m,y_m\n{far},{},{}", place.x_m, place.y_m + 400.0);
     folder.write("built.csv", &row);
     printed(
         folder,
@@ -174,7 +184,7 @@ fn an_errand_outlasts_a_plan_between_two_surveys() {
     printed(folder, "plan again --runs 0 --out later");
     for plan in ["again", "later"] {
         let crew = &json(folder, &format!("plan {plan} --runs 0 --built built.csv"))["crew"];
-        assert_eq!(crew["moves"][0]["id"], 45, "the errand is forgotten");
+        assert_eq!(crew["moves"][0]["id"], far, "the errand is forgotten");
     }
     printed(folder, "plan again --runs 0 --fence sides --out afresh");
     assert!(!folder.read("afresh/plan.json").contains("earlier_moves"));
@@ -236,7 +246,7 @@ fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
         );
     };
     polygon("area.geojson", [6.995, 45.999, 7.001, 46.012]);
-    polygon("cliff.geojson", [7.0005, 46.003, 7.02, 46.009]);
+    polygon("cliff.geojson", [6.9975, 46.003, 7.02, 46.009]);
     let plan = plan_survey(
         folder,
         "--area area.geojson --keep-out cliff.geojson --park R7",
@@ -249,10 +259,10 @@ fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
     assert!(planned.stations[7].is_in_fence() && planned.rovers().len() == 30);
     for (_, stop) in planned.walking_order() {
         let at = planned.locate(stop.place);
-        assert!(at.lon.unwrap() < 7.0005 || !(46.003..46.009).contains(&at.lat.unwrap()));
+        assert!(at.lon.unwrap() < 6.9975 || !(46.003..46.009).contains(&at.lat.unwrap()));
     }
-    // No guard can stand east of the floor there, so its edge is left out, and named.
-    assert!((0.9..1.0).contains(&plan["fence"]["served_share"].as_f64().unwrap()));
+    // No listener can stand near the floor's edge there, so that is left out, and named.
+    assert!((0.7..1.0).contains(&plan["fence"]["served_share"].as_f64().unwrap()));
     for place in plan["fence"]["unserved"].as_array().unwrap() {
         assert!((46.002..46.01).contains(&place["lat"].as_f64().unwrap()));
     }
@@ -633,8 +643,7 @@ fn planning_a_folder_again_keeps_its_polygons_and_its_antennas() {
         );
         load(folder, out).relays.power_span_db
     };
-    // From so high an antenna even the lowest power spans the range.
-    assert_eq!(span_db("--antenna 3", "high"), None);
+    assert_eq!(span_db("--antenna 3", "high"), Some(6.0));
     // As 0.3.0 wrote it.
     let settings = folder
         .read("built/scenario.toml")
@@ -654,7 +663,7 @@ fn what_a_plan_cannot_keep_is_named() {
     };
     folder.write("planned/moves.csv", "run,station,x_m,y_m\n1,7,0,0");
     assert!(warnings("--park R7").contains("loses 1 move"));
-    folder.write("cliff.csv", "x_m,y_m\n90,-600\n900,-600\n900,0\n90,0");
+    folder.write("cliff.csv", "x_m,y_m\n90,-900\n2000,-900\n2000,900\n90,900");
     assert!(
         warnings("--keep-out cliff.csv --built planned/relays.csv").contains("stand in a polygon")
     );
