@@ -22,6 +22,7 @@ const USUAL_STATION_RUNS: u64 = 20 * 800;
 /// A run with more slots than this counts as several. One with fewer has busier slots.
 const USUAL_SLOTS: u64 = 1_500_000;
 const USUAL_RUNS: u64 = 100;
+const METERED_RUNS: u64 = 4;
 /// A run's memory grows with the square of its stations, and this much of that is about 10 GB.
 const SQUARES_AT_ONCE: usize = 600_000_000;
 /// A run of this many stations takes a few seconds.
@@ -125,6 +126,17 @@ pub(crate) fn fence_duties(scenario: &Scenario, asked: &PlanQuestions) -> Result
     let rovers = one.stations.iter_mut().filter(|it| it.is_free_rover());
     rovers.rev().skip(1).for_each(|it| it.role = Role::Retired);
     (one.inputs, one.faults) = Default::default();
+    metered(one, asked)
+}
+
+/// What each station does in the scenario's first runs. A rover does more in those that follow a fault.
+pub(crate) fn first_duties(scenario: &Scenario, asked: &PlanQuestions) -> Result<Vec<Duty>> {
+    let mut first = scenario.clone();
+    (first.runs, first.posts) = (scenario.runs.min(METERED_RUNS), Vec::new());
+    metered(first, asked)
+}
+
+fn metered(one: Scenario, asked: &PlanQuestions) -> Result<Vec<Duty>> {
     let setup = setup(&one, asked.algorithm.clone(), asked.seed)?;
     let mut meter = Meter {
         timing: setup.fleet.timing().clone(),

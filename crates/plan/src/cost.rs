@@ -8,7 +8,7 @@ use quiet_mesh_scenario::{FenceDuty, PowerDraw, RadioProfile, Scenario, Stop};
 use quiet_mesh_sim::player::setup;
 use serde::Serialize;
 
-use crate::commits::{Trial, fence_duties};
+use crate::commits::{Trial, fence_duties, first_duties};
 use crate::duty::Duty;
 use crate::{DutyLimit, PlanQuestions, RadioReach};
 
@@ -16,7 +16,7 @@ use crate::{DutyLimit, PlanQuestions, RadioReach};
 pub const SEASON_DAYS: f64 = 90.0;
 
 /// One run of a fleet.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct RunCost {
     pub name: Option<&'static str>,
     #[serde(flatten)]
@@ -65,17 +65,18 @@ pub struct StationCost {
 }
 
 impl RunCost {
-    /// The cost of a fleet that is only for comparison. A fenced one plays a run, unless it is large.
+    /// A fenced fleet plays a few runs, unless it is large.
     pub(crate) fn of(scenario: &Scenario, asked: &PlanQuestions) -> Result<Self> {
         let is_played = scenario.has_fence() && Trial::is_quick(scenario);
-        let trial = is_played.then(|| Trial::play(scenario, asked, (0, 1), &ProgressBar::hidden()));
-        Self::with(scenario, asked, trial.transpose()?.as_ref())
+        let played = is_played.then(|| first_duties(scenario, asked));
+        Self::with(scenario, asked, &played.transpose()?.unwrap_or_default())
     }
 
+    /// With the stations' duties as they were `played`, or with none.
     pub(crate) fn with(
         scenario: &Scenario,
         asked: &PlanQuestions,
-        trial: Option<&Trial>,
+        played: &[Duty],
     ) -> Result<Self> {
         let setup = setup(scenario, asked.algorithm.clone(), asked.seed)?;
         let duties = Duty::as_planned(&setup).map_or_else(|| fence_duties(scenario, asked), Ok)?;
@@ -83,7 +84,7 @@ impl RunCost {
         let kit = fence.and(scenario.kit());
         let class = &scenario.class;
         let (profile, timing) = (RadioProfile::of(class.radio), Timing::of(class));
-        let rovers = fence.map_or(&duties[..], |_| trial.map_or(&[], |it| &it.duties));
+        let rovers = fence.map_or(&duties[..], |_| played);
         let rovers = (scenario.stations.iter().zip(rovers)).filter(|it| it.0.is_free_rover());
         let rovers = Vec::from_iter(rovers.map(|it| it.1));
         let shortest = rovers.iter().filter_map(|it| it.shortest);

@@ -54,6 +54,10 @@ impl Duty {
     pub fn count(&mut self, plan: &Plan, block: &Block, timing: &Timing) {
         self.radio += RadioUse::of(plan, block);
         let start_ns = timing.ns_at(block.first_slot);
+        if start_ns < self.burst.end {
+            // Another run has begun.
+            (self.burst, self.second_ns, self.tenths) = Default::default();
+        }
         for (at, mut word) in plan.transmit.iter().copied().enumerate() {
             while word != 0 {
                 let slot = 64 * at + word.trailing_zeros() as usize;

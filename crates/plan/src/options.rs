@@ -38,17 +38,22 @@ const FENCES: [ScheduleKind; 4] = [
 /// How many options a report has at most.
 pub(crate) const COUNT: usize = RadioProfile::ALL.len() + FENCES.len();
 
-pub(crate) fn radios(scenario: &Scenario, asked: &PlanQuestions) -> Vec<RadioOption> {
+pub(crate) fn radios(
+    scenario: &Scenario,
+    own: &RunCost,
+    asked: &PlanQuestions,
+) -> Vec<RadioOption> {
     let cost = |profile: &RadioProfile| {
         let mut other = scenario.clone();
         other.class.radio = profile.radio;
-        // A radio that cannot be bought is worth no search for a fence of its own.
-        if scenario.has_fence() && (profile.usable.is_none() || other == *scenario) {
+        if other == *scenario {
+            return Ok(own.clone());
+        } else if scenario.has_fence() && profile.usable.is_none() {
+            // A radio that cannot be bought is worth no fence of its own, and no runs of its rovers.
             other.fit_fence()?;
-        } else {
-            other = (asked.instead)(Instead::Radio(profile.radio))?;
+            return RunCost::with(&other, asked, &[]);
         }
-        RunCost::of(&other, asked)
+        RunCost::of(&(asked.instead)(Instead::Radio(profile.radio))?, asked)
     };
     let option = |profile: &RadioProfile| {
         let cost = cost(profile);
@@ -73,7 +78,11 @@ pub(crate) fn cheapest(radios: &[RadioOption], in_europe: bool) -> Option<&'stat
 }
 
 /// The options that fit the floor, the roster and the radio.
-pub(crate) fn fences(own: &Scenario, is_audited: bool, asked: &PlanQuestions) -> Vec<FenceOption> {
+pub(crate) fn fences(
+    (own, cost): (&Scenario, &RunCost),
+    is_audited: bool,
+    asked: &PlanQuestions,
+) -> Vec<FenceOption> {
     let option = |schedule| -> Result<FenceOption> {
         let choice = match schedule == own.class.schedule {
             true => own.clone(),
@@ -81,7 +90,10 @@ pub(crate) fn fences(own: &Scenario, is_audited: bool, asked: &PlanQuestions) ->
         };
         let hides = matches!(schedule, ScheduleKind::Apertures | ScheduleKind::OneSpeaker);
         Ok(FenceOption {
-            cost: RunCost::of(&choice, asked)?,
+            cost: match schedule == own.class.schedule {
+                true => cost.clone(),
+                false => RunCost::of(&choice, asked)?,
+            },
             told_apart: ((is_audited && hides).then(|| glance(&choice, asked.seed))).transpose()?,
         })
     };

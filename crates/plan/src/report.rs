@@ -100,19 +100,23 @@ impl PlanReport {
             grounded.ground = scenario.proposed_ground();
         }
         let is_audited = !scenario.has_fence() && grounded.ground.is_some() && asked.runs > 0;
-        let options = || {
-            let radios = || options::radios(scenario, asked);
-            rayon::join(radios, || options::fences(scenario, is_audited, asked))
+        let is_quick = Trial::is_quick(scenario);
+        let costs = |run: RunCost| {
+            let fences = || options::fences((scenario, &run), is_audited, asked);
+            (
+                rayon::join(|| options::radios(scenario, &run, asked), fences),
+                run,
+            )
         };
-        let is_thorough = asked.runs > 0 && Trial::is_quick(scenario);
-        let summary = |it| FenceSummary::of(scenario, &it, prices(scenario, is_thorough));
+        let summary =
+            |it| FenceSummary::of(scenario, &it, prices(scenario, is_quick && asked.runs > 0));
         let own = || rayon::join(|| trials(scenario, asked), || scenario.fence().map(summary));
-        let ((trials, fence), (radios, fences)) = rayon::join(own, options);
+        let quick_costs = || is_quick.then(|| RunCost::of(scenario, asked).map(costs));
+        let ((trials, fence), quick_costs) = rayon::join(own, quick_costs);
         let trials = trials?;
-        let run = match trials.first() {
-            Some(first) if scenario.has_fence() => RunCost::with(scenario, asked, Some(first))?,
-            _ => RunCost::of(scenario, asked)?,
-        };
+        let played = trials.first().map_or(&[][..], |it| &it.duties);
+        let ((radios, fences), run) =
+            quick_costs.unwrap_or_else(|| RunCost::with(scenario, asked, played).map(costs))?;
         let (mesh, covering_class) = (Measures::of(scenario), covering_class(scenario));
         let down = (asked.down_share * mesh.rovers as f64).round() as usize;
         let shadowing = scenario.impairments.shadowing;

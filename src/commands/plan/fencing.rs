@@ -48,7 +48,9 @@ pub(super) struct Fencing {
 
 /// What else decides whether there is a fence.
 #[derive(Clone, Copy)]
-pub(super) struct Wishes {
+pub(super) struct Wishes<'a> {
+    /// The moves that an earlier survey asked for.
+    pub(super) errands: &'a [(usize, Place)],
     pub(super) schedule: Option<ScheduleKind>,
     pub(super) has_old_fence: bool,
     /// Whether only positions were given, so that the rest is for `plan` to propose.
@@ -192,7 +194,10 @@ impl Fencing {
                 Err(why) if why.is::<ClassError>() => Err(why),
                 Err(why) => Err(BrokenFence { why, work }.into()),
             };
-        } else if is_kept && !scenario.has_floor() {
+        } else if is_kept
+            && (!scenario.has_floor()
+                || self.park.is_empty() && is_mended_by(wishes.errands, scenario))
+        {
             scenario.fit_fence()?;
         } else {
             self.lay(scenario, is_kept)?;
@@ -215,6 +220,15 @@ impl Fencing {
         }
         scenario.lay_fence()
     }
+}
+
+fn is_mended_by(errands: &[(usize, Place)], scenario: &Scenario) -> bool {
+    let mut done = scenario.clone();
+    for &(id, place) in errands.iter().filter(|it| it.0 < scenario.stations.len()) {
+        done.stations[id].place = place;
+    }
+    let is_sound = |fence| done.trespassers().is_empty() && done.shortfall(&fence) == 0.0;
+    !errands.is_empty() && done.fence().is_some_and(is_sound)
 }
 
 /// Sets the schedule of rovers with no fence.

@@ -112,6 +112,7 @@ impl PlanOptions {
         let algorithm = given.algorithm(catalog)?;
         let is_open = !self.scenario.is_dir();
         let radio = self.radio.map_or(given.class.radio, |it| it.radio);
+        let errands = output::asked_moves(&self.scenario);
         let planned = |instead| {
             let (radio, fencing, schedule) = match instead {
                 Instead::Radio(radio) => (radio, self.fencing.clone(), self.schedule),
@@ -123,6 +124,7 @@ impl PlanOptions {
             let spans_db = stated.into_iter().chain(power_span_db(&scenario));
             scenario.relays.power_span_db = spans_db.reduce(f64::min);
             let wishes = Wishes {
+                errands: &errands,
                 schedule,
                 has_old_fence,
                 is_open,

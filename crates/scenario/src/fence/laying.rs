@@ -79,7 +79,7 @@ impl Scenario {
     }
 
     /// As [`Self::lay_fence`], but no relay moves that stands by the floor and outside the polygons
-    /// to keep out of. Such a fence that meets its aim stays as it is, however it was laid.
+    /// to keep out of, unless no more relays would mend the fence. One that meets its aim stays as it is.
     pub fn extend_fence(&mut self) -> Result<()> {
         let Some(mut fence) = self.fence().filter(|it| it.validate().is_ok()) else {
             return self.lay_fence();
@@ -98,11 +98,16 @@ impl Scenario {
         if fence.colours() == 0 {
             return self.lay_fence();
         }
-        let mut best = self.mended(fence.clone())?;
-        if let shortfall @ 1e-9.. = self.shortfall(&best) {
-            let grafted = self.mended(self.grafted(fence)?)?;
-            if self.shortfall(&grafted) < WORTHWHILE * shortfall {
-                best = grafted;
+        let mut best = self.mended(fence.clone());
+        for is_anew in [false, true] {
+            let shortfall = self.shortfall(&best);
+            let other = match is_anew {
+                _ if shortfall == 0.0 => break,
+                false => self.mended(self.grafted(fence.clone())?),
+                true => self.new_fence(self.design(), self.aim())?,
+            };
+            if self.shortfall(&other) < WORTHWHILE * shortfall {
+                best = other;
             }
         }
         self.put_up(&best)
@@ -116,7 +121,7 @@ impl Scenario {
         self.check_reach()?;
         fence.validate()?;
         let standing = fence.stations.len();
-        let added = &self.mended(fence)?.stations[standing..];
+        let added = &self.mended(fence).stations[standing..];
         Ok(added.iter().map(Stop::of).collect())
     }
 
@@ -198,16 +203,11 @@ impl Scenario {
     }
 
     /// The fence with more relays, if it falls short and they mend much of that.
-    fn mended(&self, fence: Fence) -> Result<Fence> {
+    fn mended(&self, fence: Fence) -> Fence {
         let shortfall = self.shortfall(&fence);
-        if shortfall == 0.0 {
-            return Ok(fence);
-        }
-        let more = self.terrain().mend(&fence, &self.aim())?.fence;
-        Ok(match self.shortfall(&more) < WORTHWHILE * shortfall {
-            true => more,
-            false => fence,
-        })
+        let more = (shortfall > 0.0).then(|| self.terrain().mend(&fence, &self.aim()));
+        let more = more.and_then(Result::ok).map(|it| it.fence);
+        (more.filter(|it| self.shortfall(it) < WORTHWHILE * shortfall)).unwrap_or(fence)
     }
 
     /// The share of the floor that a fence loses, or 0 if that is near enough to its aim.

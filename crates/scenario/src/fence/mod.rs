@@ -5,7 +5,7 @@ mod laying;
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use geo::{Distance, Euclidean, MultiPoint, Polygon};
 use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::fence::{self, Fence};
@@ -133,6 +133,11 @@ impl Scenario {
             return Ok(None);
         };
         self.check_reach()?;
+        let travel_m = fence.design.travel_m;
+        ensure!(
+            travel_m <= self.range_m / 2.0,
+            "too slow for a fence: a rover could drive {travel_m} m in one poll"
+        );
         fence.validate()?;
         if let Some([one, other]) = parted(&fence) {
             bail!(

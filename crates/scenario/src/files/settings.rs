@@ -97,6 +97,7 @@ impl Keys {
             ("antenna_m", self.antenna_m, 0.001..=1e6),
             ("power_step_db", Some(poor.power_step_db), 0.0..=10.0),
             ("position_error_m", Some(poor.position_error_m), 0.0..=1e3),
+            ("impairments.deaf_db", Some(poor.deaf_db), -30.0..=30.0),
             ("shadowing", Some(poor.shadowing), 0.0..=0.5),
             ("relay_range_m", relays.relay_range_m, range..=20.0 * range),
             ("survey_error_m", relays.survey_error_m, 0.0..=range / 10.0),
