@@ -4,8 +4,8 @@ Each entry records one decision: the problem, the options with their figures, wh
 it was written, so its figures, commands and terms are those of its day. [The manual](../docs/overview.md) has today's. A hash names
 a commit in this repository.
 
-For the reasons behind today's design, read [a fence that relays](a-fence-that-relays.md), [the book](the-book.md) and
-[one log](one-log.md) first.
+For the reasons behind today's design, read [the thin fence](#the-thin-fence), [the book](the-book.md),
+[one log](one-log.md) and [one chain of epochs](one-chain-of-epochs.md) first.
 
 | State | Means |
 |---|---|
@@ -14,42 +14,51 @@ For the reasons behind today's design, read [a fence that relays](a-fence-that-r
 | Replaced | The design has left the product |
 | Record | The entry reports a measurement or a check, and decides little |
 
-## The fence
-
-| Entry | Decides | State |
-|---|---|---|
-| [A fence that relays](a-fence-that-relays.md) | Fixed relays carry the run, and an exact gate lets a rover speak | Stands |
-| [Laying a fence](laying-a-fence.md) | Rows follow the floor's contours, and the gate's own rule proves them | Stands |
-| [What a layout can buy](what-a-layout-can-buy.md) | Guards further out shorten the period and break the fence more often, so they stay | Record |
-| [Opening cells closer](opening-cells-closer.md) | A guard stops short of the nearest open listener, so fewer colours do | Stands |
-| [Ordering the turns](ordering-the-turns.md) | A beam search orders the relays, and allows a few collisions | In part: the next entry replaced its score |
-| [Turns for links that fail](turns-for-links-that-fail.md) | The order is chosen for the expected crossing, which also sizes the phases | Stands |
-| [One motion on the fence](one-motion-on-the-fence.md) | The entries name a committee, and its majority endorses | Replaced by [two attempts and an endorsement](two-attempts-and-an-endorsement.md) |
-| [Sizing the phases](sizing-the-phases.md) | Contests and polls, sums chosen by gaps, and 0.47 s of air | In part: the next two entries replaced its law of levels and its leads |
-| [A leader in each contest](a-leader-in-each-contest.md) | An exact law that needs six rounds a frame, not nine | Stands |
-| [Borrowing turns](borrowing-turns.md) | Relays keep to their own turns, and the spreading is at its floor for those | Stands |
-| [The first census on cells](first-census-on-cells.md) | The first commit that did the whole job | Record |
-| [A listener that falls silent](a-listener-that-falls-silent.md) | A rover seeks a second seat in quiet cells, and contends again after two missing echoes | Stands |
-| [Cells under shadowing](cells-under-shadowing.md) | What rough terrain would take | Record. Nothing is built |
-| [Choosing a radio](choosing-a-radio.md) | `plan` plans and plays a fleet for each radio, and recommends by a season's energy | Stands |
-| [Two attempts and an endorsement](two-attempts-and-an-endorsement.md) | Rovers endorse the motion, and a run rests on no one relay | Stands |
-| [Spares for each relay](spares-for-each-relay.md) | Two more stations at each place cover and call when a relay loses power | Stands |
-| [A relay on its radio's thread](a-relay-on-its-radios-thread.md) | Whether what a relay holds can delay its radio | Record |
-
 ## The thin fence
 
-It is built beside the fence above, and no command uses it yet. Read its second reader first, and then its carrier, which ends with what is left to build.
+This is the fence since 0.9.0. Read its second reader first, then its callers and its carrier.
 
 | Entry | Decides | State |
 |---|---|---|
 | [Read by a second reader](thin-fence-read-by-a-second-reader.md) | Single deaf posts beat a muffled cell with no callers, and muffling is outside the brief's channel | Record |
-| [Muffled listeners](thin-fence-muffled-listeners.md) | A listener attenuates its own receiver, so covers go past it and leave no hole | Not wired in |
-| [In rough terrain](thin-fence-in-rough-terrain.md) | Covers count for more where the answers show shadowing | Not wired in |
-| [Measuring](thin-fence-measuring.md) | Every colour is measured in every run | Not wired in |
-| [Where its stations stand](thin-fence-placing.md) | Annealing under a smooth forecast, judged by the rule | Not wired in |
-| [What gives the reach](thin-fence-hardware.md) | One law of path loss, and the mast, amplifier and attenuator for each radio | Not wired in, but for the law |
-| [The laws of speaking](the-laws-of-speaking-on-the-thin-fence.md) | Contests and polls with callers, and their floor | Not wired in |
-| [Its carrier](the-thin-carrier.md) | Waves of speakers, and deputies that lock the motion | Not wired in |
+| [Muffled listeners](thin-fence-muffled-listeners.md) | A listener attenuates its own receiver, so covers go past it and leave no hole | Stands, now with [callers](fence-callers.md) |
+| [In rough terrain](thin-fence-in-rough-terrain.md) | Covers count for more where the answers show shadowing | Stands. [Soundings](fence-soundings.md) has later figures |
+| [Measuring](thin-fence-measuring.md) | Every colour is measured in every run | Stands |
+| [Where its stations stand](thin-fence-placing.md) | Annealing under a smooth forecast, judged by the rule | Stands |
+| [What gives the reach](thin-fence-hardware.md) | One law of path loss, and the mast, amplifier and attenuator for each radio | Stands |
+| [The laws of speaking](the-laws-of-speaking-on-the-thin-fence.md) | Contests and polls with callers, and their floor | Stands |
+| [Its carrier](the-thin-carrier.md) | Waves of speakers, and deputies that lock the motion | Stands |
+| [The default fence: callers, margins and colours](fence-callers.md) | Two callers speak with each listener, in ten colours | Stands |
+| [Soundings: a fence on rough ground](fence-soundings.md) | The paths between relays are part of a fence on rough ground | Stands |
+| [Detours round a flood](fence-detours.md) | Guards carry the waves round a gap | Stands |
+| [Parcels, missed results, and the last second of air](parcels-and-missed-results.md) | One kind of parcel for the book, orders, announcements and results | Stands |
+| [Plans and pledges on the fence](plans-and-pledges.md) | A node makes its own plans, and its radio is pledged three times | Stands |
+| [The fence on real processes](the-fence-on-real-processes.md) | Pledges, the understudy, and where the demo's time went | Stands |
+| [Blind relays](blind-relays.md) | Sealed rows, aliases, and keys by square | Stands |
+
+## The earlier fence
+
+Up to 0.8.0, relays took turns, and each rover decided from its own fix where it might speak.
+
+| Entry | Decides | State |
+|---|---|---|
+| [A fence that relays](a-fence-that-relays.md) | Fixed relays carry the run, and an exact gate lets a rover speak | In part. Relays still carry the run. [The thin fence](#the-thin-fence) replaced the gate |
+| [Laying a fence](laying-a-fence.md) | Rows follow the floor's contours, and the gate's own rule proves them | Replaced by [the placer](thin-fence-placing.md) |
+| [What a layout can buy](what-a-layout-can-buy.md) | Guards further out shorten the period and break the fence more often, so they stay | Record |
+| [Opening cells closer](opening-cells-closer.md) | A guard stops short of the nearest open listener, so fewer colours do | Replaced by [the placer](thin-fence-placing.md) |
+| [Ordering the turns](ordering-the-turns.md) | A beam search orders the relays, and allows a few collisions | Replaced by [the thin carrier](the-thin-carrier.md) |
+| [Turns for links that fail](turns-for-links-that-fail.md) | The order is chosen for the expected crossing, which also sizes the phases | Replaced by [the thin carrier](the-thin-carrier.md) |
+| [One motion on the fence](one-motion-on-the-fence.md) | The entries name a committee, and its majority endorses | Replaced by [two attempts](two-attempts-and-an-endorsement.md), and then by [the thin carrier](the-thin-carrier.md) |
+| [Sizing the phases](sizing-the-phases.md) | Contests and polls, sums chosen by gaps, and 0.47 s of air | In part. Contests and polls stand, and [the thin carrier](the-thin-carrier.md) replaced the phases |
+| [A leader in each contest](a-leader-in-each-contest.md) | An exact law that needs six rounds a frame, not nine | In part. The leader stands, in [the laws with callers](the-laws-of-speaking-on-the-thin-fence.md) |
+| [Borrowing turns](borrowing-turns.md) | Relays keep to their own turns, and the spreading is at its floor for those | Replaced by [the thin carrier](the-thin-carrier.md) |
+| [The first census on cells](first-census-on-cells.md) | The first commit that did the whole job | Record |
+| [A listener that falls silent](a-listener-that-falls-silent.md) | A rover seeks a second seat in quiet cells, and contends again after two missing echoes | Stands |
+| [Cells under shadowing](cells-under-shadowing.md) | What rough terrain would take | Record. [Soundings](fence-soundings.md) took it up |
+| [Choosing a radio](choosing-a-radio.md) | `plan` plans and plays a fleet for each radio, and recommends by a season's energy | Stands |
+| [Two attempts and an endorsement](two-attempts-and-an-endorsement.md) | Rovers endorse the motion, and a run rests on no one relay | Replaced by [the thin carrier](the-thin-carrier.md) |
+| [Spares for each relay](spares-for-each-relay.md) | Two more stations at each place cover and call when a relay loses power | Replaced by [callers](fence-callers.md) |
+| [A relay on its radio's thread](a-relay-on-its-radios-thread.md) | Whether what a relay holds can delay its radio | Record |
 
 ## Hiding with rovers alone
 
@@ -88,6 +97,7 @@ These apply to a fleet with no fence.
 |---|---|---|
 | [The book](the-book.md) | A quorum saves all that a result depends on, and one motion a run | Stands |
 | [One log in the place of three sums](one-log.md) | A fate is looked up in a log with one horizon, and a claim carries values | Stands |
+| [The log's last wrong answers](the-log-s-last-wrong-answers.md) | Each is traced, and scripted in the place of its seed | Stands |
 | [Old formats stay at the door](old-formats-at-the-door.md) | One converter, in a crate that the core never imports | Stands |
 | [What a run takes over](what-a-run-takes-over.md) | A run builds on the newest commit that its entries name | Replaced by [the book](the-book.md) and [receipts for orders](receipts-for-orders.md) |
 | [Receipts for orders](receipts-for-orders.md) | The next run's entries show who has an order | Stands |
@@ -103,23 +113,23 @@ These apply to a fleet with no fence.
 
 | Entry | Decides | State |
 |---|---|---|
-| [One chain of epochs](one-chain-of-epochs.md) | Keys change by the clock, and voters in the book | Checked, and not wired in |
+| [One chain of epochs](one-chain-of-epochs.md) | Keys change by the clock, and voters in the book | Stands |
 | [Keys and epochs on disk](keys-and-epochs-on-disk.md) | Two copies overwritten in turn; the next epoch waits beside the current one | Stands, but for planned places |
-| [An epoch over the air](an-epoch-over-the-air.md) | A signed announcement, encrypted for all but the retired | In part. [Both rosters count](superseding-an-epoch.md#both-rosters-count) replaced its limit on retirements |
+| [An epoch over the air](an-epoch-over-the-air.md) | A signed announcement, encrypted for all but the retired | In part. The announcement stands, and [one chain](one-chain-of-epochs.md) replaced its limit on retirements |
 | [Epochs that keep apart](epochs-that-keep-apart.md) | A new fence or timing takes a part of the period that no earlier epoch used | Stands |
-| [Superseding an epoch](superseding-an-epoch.md) | The latest epoch wins, and needs the old quorum too | Stands |
+| [Superseding an epoch](superseding-an-epoch.md) | The latest epoch wins, and needs the old quorum too | Replaced by [one chain](one-chain-of-epochs.md) |
 | [A salt in every frame](a-salt-in-every-frame.md) | A call sign of 24 bits | Stands |
 | [A note of used slots](a-note-of-used-slots.md) | An unsynced note that names the kernel's boot | Replaced by [one rule for relays](doing-without-the-note.md) |
-| [Doing without the note](doing-without-the-note.md) | A relay that restarts sits out its run, and the salt does the rest | Stands |
+| [Doing without the note](doing-without-the-note.md) | A relay that restarts sits out its run, and the salt does the rest | In part. The salt stands, and [plans and pledges](plans-and-pledges.md) has today's rule for a restart |
 | [Three defences of a nonce](three-defences-of-a-nonce.md) | The cipher, the salt and the note each cover a case of their own | In part. [The note has gone](doing-without-the-note.md) |
-| [The quorum of an epoch taken back](the-quorum-of-an-epoch-taken-back.md) | It counts only if someone holds its book | Stands |
+| [The quorum of an epoch taken back](the-quorum-of-an-epoch-taken-back.md) | It counts only if someone holds its book | Replaced by [one chain](one-chain-of-epochs.md) |
 
 ## The station
 
 | Entry | Decides | State |
 |---|---|---|
 | [Three threads and one lock](three-threads-and-one-lock.md) | No lock is held across IO | In part. [The next entry](keeping-an-algorithm-off-the-air.md) split the lock |
-| [Keeping an algorithm off the air](keeping-an-algorithm-off-the-air.md) | The schedule has a lock of its own, and the node a thread | Stands |
+| [Keeping an algorithm off the air](keeping-an-algorithm-off-the-air.md) | The schedule has a lock of its own, and the node a thread | Stands with no fence. On one, [the node makes the plans](plans-and-pledges.md) |
 | [One station must not drag the fleet](one-station-must-not-drag-the-fleet.md) | Doubt a long step of the clock; the channel follows a majority | Stands. [Asking the clock](asking-the-clock.md) doubts shorter steps too |
 | [Asking the clock](asking-the-clock.md) | The radio confirms the time before a station names the latest run | Stands |
 | [A store that says when it is damaged](a-store-that-says-when-it-is-damaged.md) | Two syncs a write, and a guard on redb's flags | Replaced by [one sync a save](one-sync-a-save.md) |
@@ -134,12 +144,12 @@ These apply to a fleet with no fence.
 | Entry | Decides | State |
 |---|---|---|
 | [The channel as a dataflow](the-channel-as-a-dataflow.md) | Resolve a block at once, and ask only for frames that somebody hears | Stands. [On a fence](playing-a-fence-on-processes.md) a rover's plan now depends on what it heard |
-| [Playing a fence on processes](playing-a-fence-on-processes.md) | Plans are made ahead, pledged or cued, and frames wait out the turnaround | Stands. A rover now [overhears](keeping-the-real-clock.md) the relays' turns |
+| [Playing a fence on processes](playing-a-fence-on-processes.md) | Plans are made ahead, pledged or cued, and frames wait out the turnaround | In part. The three kinds of plan stand. [The fence on real processes](the-fence-on-real-processes.md) replaced the rest |
 | [A channel in shards](a-channel-in-shards.md) | Each machine has a whole channel for one stretch of the ground | Stands. [The floor of a border](the-floor-of-a-border.md) has later figures |
-| [The floor of a border](the-floor-of-a-border.md) | Borders pass where a period crosses least, and shards beat and hand over pledges | Stands |
-| [What a demo waits for](what-a-demo-waits-for.md) | An identity keeps the fence's turns, and the channel's loop gets a core | Stands |
+| [The floor of a border](the-floor-of-a-border.md) | Borders pass where a period crosses least, and shards beat and hand over pledges | In part. Beats and pledges stand, and the period went with the earlier fence |
+| [What a demo waits for](what-a-demo-waits-for.md) | An identity keeps the fence's turns, and the channel's loop gets a core | In part. The channel's core stands, and the turns went with the earlier fence |
 | [The last block on the real clock](the-last-block-on-the-real-clock.md) | The last block is announced on time, like the deadline | Stands. On a fence, air that is behind may delay it |
-| [Keeping the real clock](keeping-the-real-clock.md) | Rovers overhear the relays' turns, waits do not add up, and a wake sets the floor | Stands |
+| [Keeping the real clock](keeping-the-real-clock.md) | Rovers overhear the relays' turns, waits do not add up, and a wake sets the floor | Stands. Its figures are of the earlier fence |
 | [One player, two stages](one-player-two-stages.md) | `cluster` and `simulate` follow one list of cues | Stands |
 | [What a cluster spends its time on](what-a-cluster-spends-its-time-on.md) | Waking a core is the cost, so the launcher packs its children | Stands, [on 16 cores](what-a-demo-waits-for.md#cores) where it chose 6 |
 | [One stream for the live page](one-stream-for-the-live-page.md) | The map and each state come in order, on one connection | Stands |
@@ -159,9 +169,10 @@ These apply to a fleet with no fence.
 | [Keeping features, not taps](keeping-features-not-taps.md) | A cache of each run's counts | Replaced by [a rival that plays the schedule alone](a-rival-that-plays-the-schedule-alone.md) |
 | [Strengthening the rival](strengthening-the-rival.md) | Where posts stand matters more than the learner | Record. Its target was [replaced](apertures.md), and its layouts of posts stand |
 | [A rival that plays the schedule alone](a-rival-that-plays-the-schedule-alone.md) | Runs are played from the stations' own duties, under shared keys | Stands. Its figures for decoys fell to [the next rival](a-rival-built-for-the-fence.md) |
-| [A rival built for the fence](a-rival-built-for-the-fence.md) | Posts are placed from the geometry, and the rival knows which relays fail | Stands |
-| [An audit that calls the stations](an-audit-that-calls-the-stations.md) | The cells' draws and seats are the stations' code, played only near a post; the rival reads the polls | Stands |
-| [Four guards with no control](four-guards-with-no-control.md) | Each is needed, and a bench of late and replayed frames holds it | Record |
+| [A rival built for the fence](a-rival-built-for-the-fence.md) | Posts are placed from the geometry, and the rival knows which relays fail | In part. The method stands, and [a later rival](a-rival-for-the-thin-fence.md) replaced its model of the fence |
+| [An audit that calls the stations](an-audit-that-calls-the-stations.md) | The cells' draws and seats are the stations' code, played only near a post; the rival reads the polls | In part. The method stands, and [a later rival](a-rival-for-the-thin-fence.md) replaced its model of the fence |
+| [A rival for the thin fence](a-rival-for-the-thin-fence.md) | The audit plays the core's own relays, and counts the runs that bare a rover | Stands |
+| [Four guards with no control](four-guards-with-no-control.md) | Each is needed, and a bench of late and replayed frames holds it | Record, of the earlier fence |
 | [Comparing taps slot by slot](comparing-taps-slot-by-slot.md) | A check of hiding that needs no classifier | Stands |
 
 ## Checks and milestones
@@ -175,6 +186,7 @@ These apply to a fleet with no fence.
 | [Checking the fence and the book](checking-the-fence-and-the-book.md) | The search asks each node for its motion, and the model check has an air with no geometry | Stands |
 | [A second witness](a-second-witness.md) | A second judge, in another language, on real machines | Stands |
 | [A fault driver that keeps up](a-fault-driver-that-keeps-up.md) | No question is cut short, and both drivers stay | Stands |
+| [Fault tests on the fences of 0.3.0 to 0.7.0](fault-tests-on-earlier-fences.md) | The large plays of those releases | Record |
 | [What a sceptical user found](what-a-sceptical-user-found.md) | Faults in combination, on the real binary | Record. [A note of used slots](a-note-of-used-slots.md) replaced its saving of the clock |
 | [What the checks of 0.1.2 found](what-the-checks-of-0.1.2-found.md) | The figures of that release | Record |
 | [Checking a release from outside](checking-a-release-from-outside.md) | The check of 0.1.3 | Record |
@@ -199,7 +211,7 @@ These apply to a fleet with no fence.
 | [Checking the checks of 0.6.0](checking-the-checks-of-0.6.0.md) | Which tests held their fixes, and why four old cases cannot be set up | Record |
 | [Checking 0.7.0 from outside](checking-0.7.0-from-outside.md) | The last check of the four promises | Record |
 | [A leak that was a missing relay](a-leak-that-was-a-missing-relay.md) | The likeliest cause of a leak that was seen once | Record |
-| [A station that follows the fleet](a-station-that-follows-the-fleet.md) | Joining a superseded epoch by hearsay can split a fleet | Removed |
+| [A station that follows the fleet](a-station-that-follows-the-fleet.md) | Joining a superseded epoch by hearsay can split a fleet | Replaced by [one chain](one-chain-of-epochs.md) |
 | [Checking the checks](checking-the-checks.md) | Which tool finds each planted bug, and a rare failure that was not found | Record |
 | [What the ledger cannot promise](what-the-ledger-cannot-promise.md) | Why its remaining limits have no fix | Record |
 | [An abort beside a killed channel](an-abort-beside-a-killed-channel.md) | Overload explains it | Record |

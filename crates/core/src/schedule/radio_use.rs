@@ -55,7 +55,7 @@ impl AddAssign for RadioUse {
 pub struct FleetUse {
     /// Summed over the stations that hold no place in a fence.
     pub rovers: RadioUse,
-    /// Summed over those that do, less the spares, which count toward neither.
+    /// Summed over those that do.
     pub relays: RadioUse,
 }
 
