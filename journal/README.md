@@ -59,6 +59,7 @@ Up to 0.8.0, relays took turns, and each rover decided from its own fix where it
 | [Two attempts and an endorsement](two-attempts-and-an-endorsement.md) | Rovers endorse the motion, and a run rests on no one relay | Replaced by [the thin carrier](the-thin-carrier.md) |
 | [Spares for each relay](spares-for-each-relay.md) | Two more stations at each place cover and call when a relay loses power | Replaced by [callers](fence-callers.md) |
 | [A relay on its radio's thread](a-relay-on-its-radios-thread.md) | Whether what a relay holds can delay its radio | Record |
+| [Figures of the earlier fence](figures-of-the-earlier-fence.md) | Its air time, commits and real clock | Record |
 
 ## Hiding with rovers alone
 

@@ -10,4 +10,4 @@
 
 **Cost.** Those fleets keep the lengths of 0.5.0, although a relay transmits for only a part of the air time.
 
-**Left.** The limits at 2.4 GHz are not checked. In 15 small fleets on five such radios, `plan` gave the same verdict before and after. Their air and energy [do grow](../docs/air-time.md#what-a-full-run-costs).
+**Left.** The limits at 2.4 GHz are not checked. In 15 small fleets on five such radios, `plan` gave the same verdict before and after. Their air and energy [do grow](figures-of-the-earlier-fence.md#what-a-full-run-costs).

@@ -13,7 +13,7 @@ votes against entries. Three spans said how long a change was news. Each number 
 | A lottery, with tickets by urgency | Not built. Two urgent subjects get half each, and half is too little for an order |
 | **A queue by urgency, in which each takes three in four of what is left** | Built (baaaa55, f4327bd). On paper it gives most of the old shares within one eighth |
 
-[The manual](../docs/gossip.md#who-gets-a-frame) has the rule. No frame's layout changed.
+[The manual](../crates/core/src/carrier/gossip/README.md#who-gets-a-frame) has the rule. No frame's layout changed.
 
 ## Tuning it
 

@@ -53,7 +53,7 @@ the real clock most of all.
 
 `late_frames` used to count only frames that became filler, after 50 ms or more, and read 0 while most frames were slots behind. It now counts
 those that miss the turnaround, and the clock spins through its last millisecond. We expected `802.15.4` to be kept, and it is
-[not](../docs/performance.md#the-real-clock). On the real clock a run also costs three times the CPU, probably because each question passes between two of a
+[not](figures-of-the-earlier-fence.md#the-real-clock-in-030). On the real clock a run also costs three times the CPU, probably because each question passes between two of a
 station's threads, on cores that were idle.
 
 ## The note of used slots stays

@@ -82,6 +82,6 @@ With [rovers that overhear](keeping-the-real-clock.md), the first play on eight 
 Sixteen machines did not remove the lateness, and it did not follow the time that the hosts withheld from each. A relay decodes the motion before it passes on the last piece, so the delays may add up along the fence. We did not try deferring that.
 
 One play on eight machines aborted its second run, and left two shards out of its third. The benchmark had asked every rover for its outcome between runs, with that shard's clock held, and the slowest shard was let go after the others
-had begun. It now asks after the last run, and [the next play](../docs/performance.md#several-machines) committed all three. In the earlier play 19 to 36% of the first run's frames were late, with one host withholding a quarter of its machine's time.
+had begun. It now asks after the last run, and [the next play](figures-of-the-earlier-fence.md#several-machines-in-030) committed all three. In the earlier play 19 to 36% of the first run's frames were late, with one host withholding a quarter of its machine's time.
 
 An earlier comparison on the virtual clock gave 2.8 to 3.8 s for eight machines against 6.7 to 7.4 for one. Sixteen other machines were playing the 10,000 meanwhile, so we stopped it and began again without them.

@@ -1,6 +1,6 @@
 # Where a run of rovers alone goes
 
-A run of 800 took 62 s on apertures, where one bit crosses in 7.6 s, and 1,130 s on `one-speaker`. We had `laps` print [each stage](../docs/air-time.md#where-the-time-goes), and tried what had
+A run of 800 took 62 s on apertures, where one bit crosses in 7.6 s, and 1,130 s on `one-speaker`. We had `laps` print [each stage](#where-the-time-goes), and tried what had
 shortened the fence's run. All figures are for 800 rovers with 32-bit tallies and 5% failing.
 
 ## Apertures
@@ -41,3 +41,19 @@ run's proposer would need the first vote as a fallback, and a run of fixed lengt
 
 Apertures are at seven times their floor, nearly all for the weakest link of the worst run in a hundred. `one-speaker` is no shorter. Its gather is sized for cliques and its votes for ladders, and each mesh idles
 through the other's part. A fleet that knows its mesh can set `laps`.
+
+## Where the time goes
+
+    cargo run --release -p quiet-mesh-sim --example laps -- --chaos 0.05 --bits 32 canyon --drive 300
+
+These are seconds from the start of a run of 800, with 5% failing: the median, and in brackets the worst. [The stages](../docs/gossip.md) begin at a public slot, which waits for the slowest
+mesh of the class.
+
+| | Driving canyon, `apertures` | Ladder, `one-speaker` | 20-cliques that share a station, `one-speaker` |
+|---|---|---|---|
+| Runs | 144 | 6 | 6 |
+| One table has 99.5% of the entries | 11 (37) | 204 (225) | 323 (406) |
+| The motion is proposed | 37 | 471 | 471 |
+| A quorum has endorsed it | 40 (43) | 665 (670) | 610 (760) |
+| A quorum has voted | 42 (47) | 778 (783) | 709 (983) |
+| The run ends | 52 | 1,130 | 1,130 |

@@ -11,7 +11,7 @@ use crate::{Run, StationId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Stall {
-    /// It heard no relay answer the roll call.
+    /// It heard no relay.
     NoRollCall,
     /// Neither a motion nor a report reached it.
     NoWordFromRoot,
