@@ -55,7 +55,7 @@ pub(super) struct Frame {
 impl Frame {
     /// The frame of a table of stations. Unless the scenario states an origin, degrees are laid on
     /// the plane that touches the Earth at the middle of the `ground`, or with none at the median
-    /// station. The relays' turns are sensitive to the plane, and must not follow the rovers.
+    /// station. The fence's slots are sensitive to the plane, and must not follow the rovers.
     pub(super) fn of(
         table: &Table,
         stated: Option<Origin>,
