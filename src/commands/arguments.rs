@@ -53,7 +53,7 @@ pub struct DesignChoices {
     /// How far a relay is heard, if its radio and region allow [default: the scenario's, or six times the range]
     #[arg(long, alias = "relay-range", value_name = "METRES", value_parser = metres)]
     reach: Option<f64>,
-    /// The sets of cells that open in turn; fewer take less air and more relays [default: the scenario's, or 12 in a canyon]
+    /// The sets of cells that open in turn; fewer take less air and more relays [default: the scenario's, or 10 in a canyon]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(3..=32))]
     colours: Option<u8>,
 }

@@ -1,7 +1,6 @@
 //! What a run costs in time and energy.
 
 use anyhow::Result;
-use indicatif::ProgressBar;
 use quiet_mesh_core::{RadioRate, RadioUse, Role, ScheduleKind, StationId, Timing};
 use quiet_mesh_scenario::placer::{Kit, Part};
 use quiet_mesh_scenario::{FenceDuty, PowerDraw, RadioProfile, Scenario, Stop};

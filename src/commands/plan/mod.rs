@@ -276,7 +276,17 @@ fn warn_of(scenario: &Scenario, given: &Scenario, own_span_db: Option<f64>) {
         );
     }
     let (wanted_m, reach_m) = (scenario.wanted_design().reach_m, scenario.relay_range_m());
-    if scenario.has_fence() && scenario.relays.relay_range_m.is_some() && reach_m < wanted_m {
+    let is_stated = scenario.has_fence() && scenario.relays.relay_range_m.is_some();
+    if let Some(kit) = scenario
+        .kit()
+        .filter(|it| is_stated && it.amplifier_db > 0.0)
+    {
+        let (needed, own) = (kit.output_dbm, kit.radio.output_dbm);
+        eprintln!(
+            "warning: that reach takes {needed:.1} dBm and the radio has {own}, so every relay needs an amplifier"
+        );
+    }
+    if is_stated && reach_m < wanted_m {
         eprintln!(
             "warning: this radio, mast and region give a reach of {reach_m:.0} m, so the fence is laid for that and not for {wanted_m} m"
         );
