@@ -18,7 +18,8 @@ prices only the choices that were made. A full plan of 30 km took 111 to 135 s o
 
 The rule called all of that floor served. **Wrong guesses:** that cells were too crowded (twice the seats gave 725), and that two cells shared a caller (none did).
 The third guess was that two near listeners' orders collide. Orders have since got slots of their own, but that alone was not tried on the basin.
-More colours save stations there in any case, so a floor gets up to nine more, by the share of the ground within three ranges that is floor.
+More colours save stations there in any case, so a floor gets up to nine more, by the share of the ground within three ranges that is floor. That basin gets 16 colours and 162 stations.
+**It still misses 5 of its 800 rovers with all up,** and the cause is not known.
 
 ## A slow radio has fewer
 
