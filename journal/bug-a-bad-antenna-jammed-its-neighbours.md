@@ -2,7 +2,7 @@
 
 **Found** by two tests that were ported from the old fence. Beside a listener that lost 70% of the frames it sent, 22 entries were missed where 15 are allowed. At 80 to 90% a run aborted.
 
-**Wrong guess.** We blamed a caller that never acknowledges. That was a fault too, but mending it left these two red.
+**Wrong guess.** We blamed a caller that never acknowledges. That was a fault too, but mending it did not cure this.
 
 **Cause.** A relay took a step to be clear of a listener once three probes in a row were not heard. At 70% loss that happens one time in three. Its cover rose step by step, and a lost frame still collides.
 

@@ -1,9 +1,9 @@
 //! The share that a fence counts, with stations down, frames lost, floods and shadows.
 
 use quiet_mesh_core::{PhaseKind, StationId};
-use quiet_mesh_scenario::{FenceDuty, Scenario, Shadows};
+use quiet_mesh_scenario::{FenceDuty, FenceRule, Scenario, Shadows, generate};
 use quiet_mesh_sim::air::Service;
-use rand::rngs::SmallRng;
+use rand::rngs::{SmallRng, StdRng};
 use rand::{Rng, SeedableRng};
 
 use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
@@ -38,11 +38,23 @@ fn share_counted(scenario: &Scenario, blocks: u64, seed: u64) -> f64 {
 
 #[test]
 fn rovers_are_counted_with_stations_down_or_dying_and_frames_lost() {
-    for (camp, blocks) in [(1, 1), (1, 80), (40, 1)] {
-        let scenario = canyon(120, 3_750.0, camp);
-        let shares = (0..12).map(|seed| share_counted(&scenario, blocks, seed));
-        let share = shares.sum::<f64>() / 12.0;
-        assert!(share >= 0.99, "{camp}, {blocks}: {share}");
+    // The plain rule shuts a cell whose caller dies before it acknowledges.
+    for (rule, least) in [(FenceRule::Muffled, 0.99), (FenceRule::Plain, 0.98)] {
+        let mut scenario = canyon(120, 3_750.0, 1);
+        scenario.relays.rule = Some(rule);
+        scenario.lay_fence().unwrap();
+        for (camp, blocks) in [(1, 1), (1, 80), (40, 1)] {
+            generate::scatter(&mut scenario, camp, 1);
+            let shares = (0..12).map(|seed| share_counted(&scenario, blocks, seed));
+            let share = shares.sum::<f64>() / 12.0;
+            assert!(share >= least, "{rule:?}, {camp}, {blocks}: {share}");
+        }
+        // Each camp is just out of the last one's range, so a cell may have two to itself.
+        let mut spots = scenario.draw_from_floor(2_000, &mut StdRng::seed_from_u64(0));
+        spots.sort_by(|a, b| a.x_m.total_cmp(&b.x_m));
+        spots.dedup_by(|next, last| next.distance(*last) < 255.0);
+        (0..120).for_each(|it| scenario.stations[it].place = spots[it / 40]);
+        assert!(members(&scenario, &[]).len() >= 114);
     }
 }
 
