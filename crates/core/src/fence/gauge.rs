@@ -58,8 +58,13 @@ impl Gauge {
             // A path that loses answers loses probes too, and a cover that rose on that would jam.
             self.misses = 0;
         }
+        if (step, self.reaching) == (top, top) {
+            // Its answers may only be colliding, and loud ones take others with them. So it starts over.
+            (self.reaching, self.rise) = (self.clear + 1, 1);
+            return self.search();
+        }
         if step == self.reaching {
-            self.reaching = (step + self.rise).min(top + 1);
+            self.reaching = (step + self.rise).min(top);
             self.rise = (2 * self.rise).clamp(1, 256);
         }
         self.misses += u8::from(step == self.trial);
