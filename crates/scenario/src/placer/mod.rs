@@ -62,7 +62,7 @@ impl Default for Aim {
             colours: 10..=32,
             down_share: 0.05,
             // So that 99% are counted although frames are lost.
-            served_share: 0.993,
+            served_share: 0.991,
             disasters: vec![Disaster::Flood(1_500.0), Disaster::Rockfall(1_000.0)],
         }
     }

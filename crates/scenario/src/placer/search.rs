@@ -38,8 +38,8 @@ const PARTING: f64 = 25.0;
 /// A verdict is good to about 2% of the loss, so the rule must find this share of what is allowed.
 const MARGIN: f64 = 0.96;
 /// In squares of a rover's range. On a smaller floor one cell may hold a quorum, and a few more
-/// stations cut the loss by over half.
-const SMALL_FLOOR: f64 = 112.0 / 9.0;
+/// stations cut the loss to a third.
+const SMALL_FLOOR: f64 = 16.0;
 
 #[derive(Clone)]
 pub(super) struct Search<'a> {
@@ -72,7 +72,7 @@ impl<'a> Search<'a> {
         let spots = Vec::from_iter(standing.iter().map(spot));
         let colours = spots.iter().filter_map(|it| it.colour).max().unwrap_or(0) + 1;
         let size = servable.floor.area_m2() / design.range_m.powi(2) / SMALL_FLOOR;
-        let allowed_share = (1.0 - aim.served_share) * size.clamp(3.0 / 7.0, 1.0);
+        let allowed_share = (1.0 - aim.served_share) * size.clamp(1.0 / 3.0, 1.0);
         Search {
             terrain,
             aim,
