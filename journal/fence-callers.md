@@ -47,6 +47,7 @@ For 30 km of winding floor, to serve 99.1%, on two grounds each:
 
 A cover is never two steps too high under a drift of 1 dB a day, so one step of back-off does. Under 3 dB it jams 6% of cells, where two jam 0.6%.
 A run must stay under a second, so the default has ten colours and misses the goal of 200. To serve 99.3% takes 220 stations, and counts 99.2% in place of 98.9% where a tenth of all frames are lost.
+It also counts 98.2% and 98.4% at 15% and 50% shadowing. That is `5e64cd70`, taken back because one rover's announcement then needed over two runs, for a cause that we did not find.
 
 **Worth trying next.** Muffling by 15 steps takes no more stations on a narrow floor, and its last column above is 0.5 to 1.2. It shrinks invitations to about 190 m, and floods part it three or four times as often. It was not played.
 

@@ -28,3 +28,6 @@ So a station just out of reach still measures if its cover goes nearly that far.
 
 A listener that moves across the floor hardly changes its own paths, which run along it. The guards' paths to it do change. So each relay now flags a path that has changed unlike its others, and a listener that three flag takes itself to have moved.
 Six listeners of six were named after a move of 100 m across. A move of 20 m changes a guard's path by under two steps, and cannot be told from drift. A GPS fix did show that.
+
+With one packing, a moved listener cost up to 4 rovers of 20 from the twentieth run on. Our reading is that answers which collided grew louder until they took others with them. An answer that is not heard at full power
+now starts over from its clear step. In 100 runs after each of ten moves, no rover was then lost after the sixth. All eight listeners were named, and neither guard was for good: on a fence of 2 km a guard's paths all change alike.
