@@ -23,6 +23,8 @@ NOTICE_S = 15
 HEARING_RUNS = 6
 # A muffled listener invites to this share of a rover's range.
 INVITATION = 0.8
+# It owes that while it lacks up to so many relays in its reach. A short fence is all in reach.
+MOST_LACKING = 3
 # What only `verify` reads.
 NOTICES = ("epoch", "latest", "repeat", "status", "unsettled", "unanswered-fate")
 
@@ -243,13 +245,13 @@ def served(
     scenario: Scenario, run: int, steady: set[int], cut: set[int], quorum: int
 ) -> tuple[list[int], list[int]]:
     """The rovers that one piece of the fence served, if they are a quorum, and that piece. A rover
-    counts as served if one of its listeners invites it, and lacks at most one relay in reach."""
+    counts as served if one of its listeners invites it, and lacks few relays in reach."""
     inviters = scenario.links(run, INVITATION * scenario.range_m, scenario.listeners)
     links = scenario.links(run, scenario.relay_range_m, scenario.fence)
     for piece in map(set, parts(steady & scenario.fence, links, cut)):
         side = bool(piece & cut)
         rovers = [it for it in scenario.rovers if it in steady and (it in cut) == side]
-        sound = {it for it in piece if len(links[it] - piece) <= 1}
+        sound = {it for it in piece if len(links[it] - piece) <= MOST_LACKING}
         rovers = [it for it in rovers if inviters[it] & sound]
         if len(rovers) >= quorum:
             return rovers, sorted(piece)

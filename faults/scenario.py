@@ -109,6 +109,9 @@ def draw_faults(scenario: Scenario, share: float, draw: random.Random) -> Iterat
         yield Fault(run + draw.random(), run + 1, "crash", [relay])
     if relays := sorted(scenario.fence - set(scenario.rovers)):
         yield Fault(end // 2 + 0.9, end // 2 + 1, "crash", relays)
+    # Only a relay that is down for a whole run must be named in its result.
+    if guards := [it for it in relays if it not in scenario.listeners]:
+        yield Fault(end - 0.5, end + 1.3, "crash", guards[:1])
 
 
 def write_faults(scenario: Scenario, faults: Iterator[Fault]) -> None:
