@@ -166,7 +166,7 @@ fn relays_that_lose_power_change_nothing_that_posts_hear_of_the_rovers_unless_th
         let mut scenario = canyon(30, design);
         let relays = scenario.ids_of(Role::Relay);
         for (run, phase) in (0..RUNS).zip([Contest, Poll].into_iter().cycle()) {
-            let struck = relays.iter().skip(run as usize).step_by(7).take(2).copied();
+            let struck = relays.iter().skip(run as usize).step_by(7).copied();
             let outage = fault(&scenario, run, phase, Outage, &Vec::from_iter(struck));
             scenario.faults.push(outage);
         }
