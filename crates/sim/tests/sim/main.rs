@@ -12,6 +12,7 @@ mod healing;
 mod learned;
 mod loads;
 mod log;
+mod lost_runs;
 mod medium;
 mod orders;
 mod repeats;
