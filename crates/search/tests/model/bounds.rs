@@ -45,7 +45,8 @@ pub struct Bounds {
     pub stalls: u8,
     /// The blocks of a gather that some relays sleep through.
     pub lapses: u8,
-    /// Whether cuts and restarts on the fence come only before the blocks that they matter most in.
+    /// Whether cuts and restarts on the fence come only before the blocks that they matter most in, and
+    /// all parties but the root's fare alike.
     pub is_coarse: bool,
     /// Each is 0 or 1. With an order the fleet keeps a state too.
     pub orders: u8,
@@ -79,7 +80,8 @@ impl Bounds {
             }
             Talks::Fence { has_copy } => {
                 let (first, copy) = (self.rovers, Group::from(has_copy) << everyone.ilog2());
-                let rovers = [0, 1 << X, last | 1 << X, (1 << first) - 1];
+                // All but the last are a quorum, so deputies that hear only those have another draft.
+                let rovers = [0, 1 << X, last | 1 << X, last - 1, (1 << first) - 1];
                 let rovers = rovers.map(|it| it | copy);
                 let groups = self
                     .parties(everyone ^ copy)
@@ -97,7 +99,8 @@ impl Bounds {
 
     /// The relays of each choice of parties.
     fn parties(&self, everyone: Group) -> impl Iterator<Item = Group> {
-        (0..1 << PARTIES).map(move |choice: Group| {
+        let is_tried = |it: &Group| !self.is_coarse || [0b000, 0b001, 0b110, 0b111].contains(it);
+        (0..1 << PARTIES).filter(is_tried).map(move |choice| {
             let relays = (self.rovers..Group::BITS as usize).step_by(PARTIES);
             relays.fold(0, |all, it| all | choice << it) & everyone
         })
