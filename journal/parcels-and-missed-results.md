@@ -23,7 +23,7 @@ Two of 30 relays on a short fence never got one out at all, since the waves gave
 
 ## Missed results
 
-Relays keep none. The deputies repeat the asks with the motion, and in the next run every holder offers the same parcel. The oldest go first: with the latest first, each new ask would interrupt a long result.
+Relays keep none. The deputies repeat the asks with the motion, and in the next run every holder offers the same parcel. The oldest ask goes first, or each new one would interrupt a long result. Within an ask the latest does, since that is the one that a crew waits for.
 
 | A rover of 12 has missed | 0.7.0, by its tests | Now |
 |---|---|---|

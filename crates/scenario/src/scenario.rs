@@ -4,6 +4,7 @@ use quiet_mesh_core::{
     Site, StationId, insecure_secret,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{FenceDuty, Impairments, Located, RadioProfile, RelaySettings};
 
@@ -211,26 +212,49 @@ impl Scenario {
         mesh
     }
 
-    /// The links, by distance, of the fence's stations that no listed link names.
+    /// The fence's links that go by distance: those of its stations that no listed link names, and those
+    /// beyond a rover's range if the list was made at a rover's power.
     fn unlisted_links(&self, listed: &[Link], by_distance: &Mesh) -> Vec<Link> {
-        let mut unlisted: Vec<bool> = self.stations.iter().map(Station::is_in_fence).collect();
-        for id in listed.iter().flat_map(|it| [it.a, it.b]) {
-            unlisted[usize::from(id)] = false;
+        let is_fixed = |id: StationId| self.stations[usize::from(id)].is_in_fence();
+        let place = |id: StationId| by_distance.stations[usize::from(id)];
+        let ranges = |a, b| place(a).distance(place(b)) / self.range_m;
+        // The least loss at which each station that is named sends, and hears.
+        let (mut best, mut pairs) = (BTreeMap::<StationId, [f64; 2]>::new(), BTreeSet::new());
+        for it in listed {
+            let back = if it.one_way { 1.0 } else { it.loss };
+            for (id, losses) in [(it.a, [it.loss, back]), (it.b, [back, it.loss])] {
+                let known = best.entry(id).or_insert(losses);
+                *known = [0, 1].map(|way| known[way].min(losses[way]));
+            }
+            pairs.extend(
+                [(it.a, it.b), (it.b, it.a)]
+                    .into_iter()
+                    .filter(|it| is_fixed(it.0)),
+            );
         }
-        if !unlisted.contains(&true) {
+        let is_short = !pairs.is_empty() && pairs.iter().all(|it| ranges(it.0, it.1) < 2.0);
+        let link = |a, b| {
+            let loss = |id, way: usize| best.get(&id).map_or(0.0, |it| it[way]);
+            let loss = if is_short && ranges(a, b) > 1.0 && is_fixed(a) && !pairs.contains(&(a, b))
+            {
+                // A bad antenna is no better on a longer path.
+                Some(loss(a, 0).max(loss(b, 1))).filter(|&it| it < 1.0)?
+            } else {
+                let is_unlisted = |id| is_fixed(id) && !best.contains_key(&id);
+                (is_unlisted(a) || is_unlisted(b)).then_some(0.0)?
+            };
+            Some(Link {
+                a,
+                b,
+                loss,
+                one_way: true,
+            })
+        };
+        if !self.stations.iter().any(Station::is_in_fence) {
             return Vec::new();
         }
         let rows = (0..).zip(by_distance.hearers());
-        let link = |a, b| Link {
-            a,
-            b,
-            loss: 0.0,
-            one_way: true,
-        };
-        let links = rows.flat_map(|(a, row)| row.into_iter().map(move |b| link(a, b)));
-        links
-            .filter(|it| unlisted[usize::from(it.a)] || unlisted[usize::from(it.b)])
-            .collect()
+        Vec::from_iter(rows.flat_map(|(a, row)| row.into_iter().filter_map(move |b| link(a, b))))
     }
 
     /// The mesh during `run`, after the moves up to and including that run's.

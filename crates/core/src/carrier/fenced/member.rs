@@ -1,8 +1,8 @@
 //! A rover's part from run to run, whether it is parked or not: what it hands to the fence, and takes.
 
-use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use super::archive::{Archive, Ask};
 use super::clerk::{key_of, rovers};
@@ -14,7 +14,7 @@ use crate::cells::Timetable;
 use crate::wire::blob::OVERHEAD;
 use crate::{Decision, Fleet, Keys, Run, StationId};
 
-/// The key of results has their first run above so many bits, in which others with that run differ.
+/// The key of results has their ask's first run above so many bits, in which others with that run differ.
 const RESULTS_SHIFT: u32 = 16;
 
 /// The grades of urgency that tell newer books from older.
@@ -36,8 +36,10 @@ pub(super) struct Member {
     pub row: Option<Vec<u8>>,
     bundle: Option<(u32, Vec<u8>)>,
     /// The decisions that others have asked for, and those that it offers in this run.
-    asked: BTreeSet<Run>,
+    asked: Vec<Range<Run>>,
     answered: Vec<Run>,
+    /// Those that were delivered after the asks were made.
+    delivered: Vec<Run>,
 }
 
 impl Member {
@@ -54,7 +56,8 @@ impl Member {
             run: 0,
             row: None,
             bundle: None,
-            asked: BTreeSet::new(),
+            asked: Vec::new(),
+            delivered: Vec::new(),
             answered: Vec::new(),
         })
     }
@@ -108,11 +111,23 @@ impl Member {
         self.timetable.load().rovers >= 8 * self.timetable.seats()
     }
 
-    /// The oldest that are asked for, as many as a run delivers. One that is longer takes several.
+    /// The latest that the oldest ask is for, as many as a run delivers. One that is longer takes several.
     fn offer_results(&mut self, freight: &mut Freight) -> Option<()> {
         let (veil, haul) = (self.veil.as_ref()?, self.timetable.haul());
         let (room, mut bytes) = (haul.outward * haul.piece_len - OVERHEAD, Vec::new());
-        let sealed = self.asked.iter().filter_map(|&run| {
+        let held = |runs: &Range<Run>| {
+            let held = runs
+                .clone()
+                .rev()
+                .filter(|&it| self.archive.get(it).is_some());
+            held.filter(|it| !self.delivered.contains(it))
+        };
+        let first = self
+            .asked
+            .iter()
+            .find(|it| held(it).next().is_some())?
+            .start;
+        let sealed = self.asked.iter().flat_map(held).filter_map(|run| {
             let decision = self
                 .archive
                 .get(run)?
@@ -122,14 +137,16 @@ impl Member {
             Some((run, postcard::to_allocvec(&sealed).expect("plain data")))
         });
         for (run, sealed) in sealed {
-            if !bytes.is_empty() && bytes.len() + sealed.len() > room {
+            if self.answered.contains(&run) {
+                continue;
+            } else if !bytes.is_empty() && bytes.len() + sealed.len() > room {
                 break;
             }
             bytes.extend(sealed);
             self.answered.push(run);
         }
         let rest = (self.answered.len() as u64).min(0xFF) << 8 | hash(&bytes) & 0xFF;
-        freight.offer(results_from(*self.answered.first()?, rest), &bytes);
+        freight.offer(results_from(first, rest), &bytes);
         Some(())
     }
 
@@ -159,11 +176,10 @@ impl Member {
                 self.archive.note_asked(runs, is_coming);
             }
         }
-        // Those asks were made before this run's delivery.
-        let mut answered = core::mem::take(&mut self.answered);
-        answered.retain(|_| freight.has_delivered(Kind::Results));
-        let asked = asks.iter().flat_map(|it| it.runs(self.run));
-        self.asked = asked.filter(|it| !answered.contains(it)).collect();
+        self.delivered = core::mem::take(&mut self.answered);
+        (self.delivered).retain(|_| freight.has_delivered(Kind::Results));
+        self.asked = asks.iter().map(|it| it.runs(self.run)).collect();
+        self.asked.sort_by_key(|it| it.start);
         for (_, bytes) in freight.whole(Kind::Results) {
             let mut rest = &bytes[..];
             while let Ok(((run, sealed), after)) = postcard::take_from_bytes(rest) {
@@ -180,7 +196,7 @@ impl Member {
     }
 }
 
-/// The oldest go first, so that no later ask interrupts a long one.
+/// The oldest ask goes first, so that no later one interrupts a long result.
 fn results_from(first: Run, rest: u64) -> Label {
     Kind::Results.label(!first << RESULTS_SHIFT | rest)
 }
