@@ -36,6 +36,7 @@ pub(super) struct Office {
     run: Run,
     /// The run after the last that it has played from its start.
     senior_in: Option<Run>,
+    was_heard_badly: bool,
     /// The parcels that had arrived by the offers.
     bundles: Vec<(StationId, Vec<u8>)>,
     has_deliveries: bool,
@@ -70,6 +71,7 @@ impl Office {
             desk: Desk::new(fleet.clone()),
             run: 0,
             senior_in: None,
+            was_heard_badly: false,
             bundles: Vec::new(),
             has_deliveries: false,
             announcement: 0,
@@ -81,6 +83,7 @@ impl Office {
         let (own, gauges) = ((self.index, salt), self.gauges.clone());
         let mut relay = Relay::new(layout, timetable, own, run, gauges, under_way_at_boot);
         (self.run, relay.holdings.book) = (run, key_of(self.desk.edition()));
+        relay.was_heard_badly = self.was_heard_badly;
         relay.is_senior = self.senior_in == Some(run);
         self.senior_in = (!under_way_at_boot).then_some(run + 1);
         Some(relay)
@@ -109,6 +112,7 @@ impl Office {
 
     pub fn end_run(&mut self, relay: &Relay) {
         self.gauges = relay.gauges().clone();
+        self.was_heard_badly = relay.steadiness < 0;
         let motion = match relay.text() {
             Some(Text::Motion(text)) => Preface::split(text).map(|it| it.1),
             _ => None,

@@ -15,7 +15,7 @@ use crate::wire::blob::OVERHEAD;
 use crate::{Decision, Fleet, Keys, Run, StationId};
 
 /// The key of results has their ask's first run above so many bits, in which others with that run differ.
-const RESULTS_SHIFT: u32 = 16;
+const RESULTS_SHIFT: u32 = 24;
 
 /// The grades of urgency that tell newer books from older.
 const BOOK_GRADES: u64 = 4;
@@ -35,6 +35,8 @@ pub(super) struct Member {
     /// Its entry in that run, and its orders after their bid.
     pub row: Option<Vec<u8>>,
     bundle: Option<(u32, Vec<u8>)>,
+    /// Whether the deputies have a newer book. It then needs another rover to hand in that one's state.
+    lacks_state: bool,
     /// The decisions that others have asked for, and those that it offers in this run.
     asked: Vec<Range<Run>>,
     answered: Vec<Run>,
@@ -56,6 +58,7 @@ impl Member {
             run: 0,
             row: None,
             bundle: None,
+            lacks_state: false,
             asked: Vec::new(),
             delivered: Vec::new(),
             answered: Vec::new(),
@@ -96,6 +99,7 @@ impl Member {
         if key > fence_book && !is_left_to_others {
             freight.offer(Kind::Book.label(key), &veil.seal_book(&self.book));
         }
+        self.lacks_state = key < fence_book;
         if key >= fence_book.max(1) {
             freight.offer(Kind::State.label(key), &veil.seal_state(&self.book));
         }
@@ -145,7 +149,7 @@ impl Member {
             bytes.extend(sealed);
             self.answered.push(run);
         }
-        let rest = (self.answered.len() as u64).min(0xFF) << 8 | hash(&bytes) & 0xFF;
+        let rest = (self.answered.len() as u64).min(0xF) << 20 | hash(&bytes) & 0xF_FFFF;
         freight.offer(results_from(first, rest), &bytes);
         Some(())
     }
@@ -159,6 +163,7 @@ impl Member {
             Kind::Book if self.has_many_cells() => 1 + u64::from(age == 0),
             Kind::Book => most - age.min(BOOK_GRADES - 1),
             Kind::Announcement => most - BOOK_GRADES,
+            _ if self.lacks_state && !self.has_many_cells() => 0,
             Kind::Orders => (3 + wait).min(most - BOOK_GRADES - 1),
             // Nearly all who have anything else have the state too.
             Kind::Results => 2,
@@ -188,6 +193,7 @@ impl Member {
                     && let Some(decision) = self.veil.as_ref()?.open_decision(run, sealed)
                 {
                     self.archive.keep(run, PackedDecision::of(&decision));
+                    self.delivered.push(run);
                     self.learned.push((run, decision));
                 }
             }

@@ -26,6 +26,8 @@ pub(super) struct Naming {
     /// To the root, by links that were heard, in tens of metres.
     pub distance: u16,
     pub holdings: Holdings,
+    /// A root with a bad antenna comes after all others, since its name might not reach everyone in time.
+    is_weak: bool,
 }
 
 /// What a station or the deputies hold. Each is 0 for none.
@@ -56,6 +58,7 @@ impl Naming {
         root: Index,
         own: Sign,
         answered: &BTreeMap<Index, Sign>,
+        is_weak: bool,
     ) -> Option<Naming> {
         let apart_m = DEPUTIES_APART * layout.fence().design.reach_m;
         let mut chosen = vec![(root, own)];
@@ -74,7 +77,7 @@ impl Naming {
         }
         // A listener that hears nobody would draw every entry to itself, and lose them.
         let deputies = Vec::from_iter(chosen.into_iter().map(|it| it.1));
-        Naming::new(layout, deputies, 0, Holdings::default())
+        Naming::new(layout, deputies, 0, Holdings::default(), is_weak)
             .filter(|it| 2 * it.deputies.len() > DEPUTIES)
     }
 
@@ -83,29 +86,37 @@ impl Naming {
         deputies: Vec<Sign>,
         distance: u16,
         holdings: Holdings,
+        is_weak: bool,
     ) -> Option<Naming> {
         let rank = layout.rank(deputies.first()?.number(layout.shape().stations)?);
+        let rank = rank | u16::from(is_weak) << (INDEX - 1);
         Some(Naming {
             name: Name(u64::from(rank) << (u64::BITS - INDEX) | hash(&deputies) >> INDEX),
             deputies,
             distance,
             holdings,
+            is_weak,
         })
     }
 
     pub fn write(&self, bits: &mut BitWriter) {
         bits.put(self.distance.into(), DISTANCE);
         self.holdings.write(bits);
-        bits.put(self.deputies.len() as u64, LEN);
+        bits.put(self.deputies.len() as u64, LEN - 1);
+        bits.put(self.is_weak.into(), 1);
         self.deputies.iter().for_each(|it| it.write(bits));
     }
 
     /// As it stands for a relay that is `apart_m` from the sender.
     pub fn read(layout: &Layout, bits: &mut BitReader, apart_m: f64) -> Option<Naming> {
         let distance = (bits.take(DISTANCE) as u16).saturating_add(1 + (apart_m / 10.0) as u16);
-        let (holdings, count) = (Holdings::read(bits), DEPUTIES.min(bits.take(LEN) as usize));
+        let (holdings, count) = (
+            Holdings::read(bits),
+            DEPUTIES.min(bits.take(LEN - 1) as usize),
+        );
+        let is_weak = bits.take_flag();
         let deputies = (0..count).map(|_| Sign::read(bits)).collect();
-        Naming::new(layout, deputies, distance, holdings)
+        Naming::new(layout, deputies, distance, holdings, is_weak)
     }
 
     pub fn is_better_than(&self, other: &Naming) -> bool {

@@ -47,6 +47,9 @@ pub struct Relay {
     pub(super) holdings: Holdings,
     /// Whether it has played the last run from its start. If not it is seldom the author, so it needs no book.
     pub(super) is_senior: bool,
+    /// How steadily listeners have heard its answers, and whether that was bad in its last run.
+    pub(super) steadiness: i32,
+    pub(super) was_heard_badly: bool,
     /// The seniors among the `answered` that hold another book.
     other_books: Vec<Sign>,
     pub(super) freight: Freight,
@@ -82,6 +85,8 @@ impl Relay {
             answered: BTreeMap::new(),
             holdings: Holdings::default(),
             is_senior: true,
+            steadiness: 0,
+            was_heard_badly: false,
             other_books: Vec::new(),
             freight: Freight::new(&timetable),
             naming: None,
@@ -111,8 +116,17 @@ impl Relay {
         self.duty.begin(block);
         match block.stage {
             Stage::Verdicts if !self.is_barred => {
-                self.naming =
-                    Naming::of_root(&self.layout, self.station, self.sign, &self.answered);
+                let heard = self.duty.roll_call().verdict().unwrap_or_default();
+                let is_weak = self.was_heard_badly
+                    || 3 * self.answered.len() < heard.len()
+                    || heard.into_iter().map(steadiness).sum::<i32>() <= 0;
+                self.naming = Naming::of_root(
+                    &self.layout,
+                    self.station,
+                    self.sign,
+                    &self.answered,
+                    is_weak,
+                );
                 if let Some(it) = &mut self.naming {
                     it.holdings = self.holdings;
                     if it.deputies.iter().any(|it| self.other_books.contains(it)) {
@@ -348,7 +362,14 @@ impl Relay {
                 }
             }
             Stage::Verdicts => {
-                let heard = || bits.take(VERDICT) as u8;
+                let mut roll = self.layout.roll(from?).iter();
+                let heard = || {
+                    let passes = bits.take(VERDICT) as u8;
+                    if roll.next().is_some_and(|it| it.0 == self.station) {
+                        self.steadiness += steadiness(passes.max(1));
+                    }
+                    passes
+                };
                 (self.duty.roll_call_mut()).hear_verdict(from?, heard, &mut self.gauges);
                 self.hear_naming(from?, bits)?;
             }
@@ -529,6 +550,11 @@ impl Hash for Relay {
         (self.gathered, self.draft.as_ref().map(Text::digest)).hash(state);
         (self.is_decided, &self.freight).hash(state);
     }
+}
+
+/// For a station that was heard in these `passes` of a roll call: 1 for several, -1 for one, 0 for none.
+fn steadiness(passes: u8) -> i32 {
+    [0, -1, 1, 1][passes.count_ones() as usize]
 }
 
 /// Tells a book from the hundred before it. It is never 0.
