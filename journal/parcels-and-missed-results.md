@@ -37,6 +37,8 @@ That is the price of blindness. Parcels for 16 KB in one run would take 0.6 s. R
 The plan had no window. We kept the 768 runs, since a holder would have to read its disk on request, and the stream of events has that window too.
 A rover cannot tell a run that aborted everywhere from one that it missed, so an ask that goes unanswered is made less and less often. At first that also caught long results on their way: 11 of 32 came in 768 runs.
 
+A rover that had just learned some results offered them back, and took a third of the runs. The table above was measured before that was mended.
+
 ## What the air bought
 
 | Contests, at 12 colours and in 40 runs | Air | Camps of 40 | The same, packed at one end, in runs that commit |
@@ -56,8 +58,12 @@ At 10 colours, 97.2% of packed camps were counted in 120 runs, of 98.7% that a c
 
 The author was a single point of failure for 12 ms. After the pool the deputies mostly have one draft, so each whose own is the locked one now sends it in its turns. That costs no air.
 
+A root with a bad antenna lost 7 runs of 40. A listener whose answers, or whose roll's, are mostly heard in only one pass now comes after all others, and so does one that hears under a third of its roll. None of 40 was then lost.
+
 ## Left open
 
 - If all links across one place work only outward, the rovers beyond it take a root that cannot hear them.
+- All askers share one parcel a run, so rovers with new stores, which each seek 32 results, can keep others waiting for as many runs.
+- The model of whole nodes does not find a motion that too few deputies have locked. The lock's own model, and a guard, are for that. No test finds an author that is chosen without regard to what it heard, probably since the pool makes up for it.
 - The first book has long salts. From camps packed at one end, 27 of its 31 pieces came in one run.
 - [The rule for rovers that are behind](bug-a-slow-hand-back-after-many-lost-stores.md) is unchanged.

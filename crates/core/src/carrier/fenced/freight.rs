@@ -166,9 +166,14 @@ impl Freight {
     /// What the next frame that goes that `way` carries.
     pub fn due(&self, way: Way, draw: u64) -> Option<(Label, Share)> {
         let mut keen = Vec::from_iter(self.live(way));
+        let has_book = self.first(Kind::Book).is_some();
         // An announcement that the fence has had is repeated for latecomers, by turns with results.
         keen.sort_by_key(|&(&label, it)| match it.is_known(&label) {
             true => Reverse(Kind::Results.label(u64::MAX * (mix(draw, 0) % 2))),
+            // Deputies that have the book need only the state, and a short one costs the others nothing.
+            false if has_book && label.kind == Kind::State && it.blob.pieces() == 1 => {
+                Reverse(Kind::Book.label(u64::MAX))
+            }
             false => Reverse(label),
         });
         let among = match keen.iter().position(|(label, it)| it.has_news(label, way)) {

@@ -563,7 +563,10 @@ impl Timetable {
         let launch = |len| pieces(self.load.longest_motion(), len);
         // Each generation ends with a few sums that are no news to someone.
         let crossing = |pieces: usize| self.crossing(pieces + 2 * pieces.div_ceil(GENERATION));
-        let spread = |len| pieces(self.load.motion_len, len).map(crossing);
+        // Past deputies that have died only three stations may have heard the launch, and a short
+        // spread has no slack for that.
+        let least = |pieces: usize| self.crossing(0) + SLOTS_A_TURN / 3 * (pieces + 2).min(12);
+        let spread = |len| pieces(self.load.motion_len, len).map(|it| crossing(it).max(least(it)));
         let (slots, len) = self.shortest(|len| Some(launch(len)? + spread(len)?))?;
         let launch = launch(len)?;
         self.push(Stage::Launch, launch, 8 * len as u32);
