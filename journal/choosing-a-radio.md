@@ -41,3 +41,20 @@ With its turnaround, a run on `lr2021` is 3.5 times the reference radio's.
 **A frame that is too long** used to be a line in the report, and every other command accepted it. The check is now in the class's own validation, and frames
 shrink to the radio's longest first, so few classes fail it.
 A scenario's class was then checked before its fence was known, as if its rovers were alone. Their frames grow with the roster, so a fenced fleet could be refused for frames that it never sends.
+
+## Sources of the profiles
+
+| Figures | Source |
+|---|---|
+| nRF54L15 output, sensitivity, receive current | Nordic's datasheet |
+| Its steps, and 40 µs to ramp up | Zephyr's radio driver. The rest of the overhead is an estimate for preamble, address and guard |
+| nRF21540 output and currents | [Nordic's summary](https://www.nordicsemi.cn/blog/nrf21540-features-and-configuration-details). Its receive gain is left out |
+| LR2021 steps, frames, time on air, transmit currents | The [`lr2021`](https://docs.rs/lr2021/0.14.0) driver, and Semtech's `Lora-net/usp` |
+| Its sensitivity, 107 µs to switch, and other currents | Extracts of its data sheet |
+| SX1262 times on air, and receive currents | Semtech's `Lora-net/sx126x_driver` and `Lora-net/usp` |
+| Its overhead: 1.26 ms to set up a frame, and 1.75 ms in all for FSK | The Gloria flood in `ETHZ-TEC/flora-lib` |
+| nRF52840 steps and currents | Its register description, and [a calculator](https://embedwise.pages.dev/calculators/nrf52-power-profiler) |
+| `reference` and `wifi-54` currents | The ESP32-S2-WROOM datasheet |
+| Bursts and gaps | The test procedure of EN 300 328 V1.8.1. The least gap of 3.5 ms was not checked against the standard |
+| The law of path loss | Pinned to the two-ray model at 250 m. The exponent is an estimate |
+| Turnarounds; lowest powers of the SX1262 and the profiles for comparison; transmit currents of the SX1262 and the bare nRF54L15; most idle and sleep currents | None: estimates |

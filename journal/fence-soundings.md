@@ -17,7 +17,7 @@ The stand-in works the soundings out from the channel's paths, in whole steps an
 | Before | 53% |
 | First steps and rolls by the soundings | 95.8%, from the first run |
 | [Callers may fall short](fence-callers.md) | 96.6% |
-| Slots packed by the soundings, and invitations five ranges apart in place of three | All but 0.1% of those whom the rule serves. [The manual](../docs/fence.md#what-is-counted) has the share |
+| Slots packed by the soundings, and invitations five ranges apart in place of three | All but 0.1% of those whom the rule serves. [The manual](../docs/air-time.md#what-commits) has the share |
 
 Where half of the shadowing belongs to places, 50% still misses the aim of 98%: on a fence of 200, 2.3% of rovers have no live listener within an invitation's range.
 
