@@ -25,6 +25,7 @@ This is the fence since 0.9.0. Read its second reader first, then its callers an
 | [In rough terrain](thin-fence-in-rough-terrain.md) | Covers count for more where the answers show shadowing | Stands. [Soundings](fence-soundings.md) has later figures |
 | [Measuring](thin-fence-measuring.md) | Every colour is measured in every run | Stands |
 | [Where its stations stand](thin-fence-placing.md) | Annealing under a smooth forecast, judged by the rule | Stands |
+| [Planning the thin fence](planning-the-thin-fence.md) | `plan` prices choices, grows a fence, and judges one as built | Stands |
 | [What gives the reach](thin-fence-hardware.md) | One law of path loss, and the mast, amplifier and attenuator for each radio | Stands |
 | [The laws of speaking](the-laws-of-speaking-on-the-thin-fence.md) | Contests and polls with callers, and their floor | Stands |
 | [Its carrier](the-thin-carrier.md) | Waves of speakers, and deputies that lock the motion | Stands |
@@ -223,6 +224,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 
 - [A backup from a second recovery lost an input that it held, and called it counted](bug-a-backup-from-a-second-recovery-lost-its-input.md)
 - [A backup from 0.3.0 vouched for an input that it lacked](bug-a-backup-of-format-5-vouched-for-a-later-input.md)
+- [A bad antenna jammed its neighbours](bug-a-bad-antenna-jammed-its-neighbours.md)
 - [A disk that had failed was not tried again, so old keys stayed and a mended rover stayed out](bug-a-bad-disk-was-not-tried-again.md)
 - [A fleet in one camp lost the run when two of its cells closed](bug-a-camp-lost-both-its-seats.md)
 - [After a lost store, an input of a closed season was called counted by a run of the new one](bug-a-closed-seasons-input-named-a-new-run.md)
@@ -426,6 +428,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`/v1/runs/next` blamed the clock for a full disk](bug-next-run-blamed-the-clock-for-the-disk.md)
 - [A rover could not catch up with the epoch in force once it held that epoch's take-back](bug-no-catching-up-with-a-taken-back-epoch.md)
 - [A run had no room for memos that every rover fills](bug-no-room-for-memos.md)
+- [Old parcels crowded the rows out of the gather](bug-old-parcels-crowded-out-the-rows.md)
 - [`result` said of an old census that it had no members, once rovers were retired](bug-old-result-judged-by-todays-roster.md)
 - [Returning hardware called its replacement's input lost, if it had the same key for the same run](bug-one-key-for-one-run-on-two-machines.md)
 - [One relay that failed after the naming kept every entry beyond it from the root](bug-one-relay-dams-the-gather.md)

@@ -1,4 +1,4 @@
-//! The radios that a fleet could carry. `docs/radios.md` has the source of each figure.
+//! The radios that a fleet could carry. `journal/choosing-a-radio.md` has the sources.
 
 use quiet_mesh_core::RadioRate;
 use quiet_mesh_core::fence::{decibels, range_ratio};

@@ -1,4 +1,4 @@
-//! What is inside a frame's seal. docs/gossip.md has the layout.
+//! What is inside a frame's seal. `../README.md` has the layout.
 
 use crate::StationId;
 use crate::basics::set::StationSet;
