@@ -103,7 +103,7 @@ in which any rovers enter, endorse and save. A run counts as committed once a qu
 | A stamp's hardware is the epoch that last let it in | It is the first, as before | The log was built and searched on that |
 | An epoch with no keys lies in `epoch-N` | Its announcement lies in `refused-SERIAL` | A folder with no keys means lost files |
 | Times are 64 bits | 128 | Run 2³¹ at 600 s is past 2⁶⁴ ns |
-| Rule 10 is read from the log | A record, written at the end of a run in which the rover may have endorsed a motion and held none | It costs a usual run nothing. A rover that is killed in that very run forgets. That matters only if the period has grown, a quorum was late for it, and all who are in both quorums forgot |
+| Rule 10 is read from the log | A record of its own, which rides with the writes of the entry and the outcome | The log has a run's number and not its time, so it [cannot tell an old calendar from a wrong clock](bug-a-killed-rover-forgot-its-endorsement.md) |
 
 A stolen relay is replaced and not retired. Its place then stays in the fence, so the timing stays too.
 

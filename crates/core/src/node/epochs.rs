@@ -128,7 +128,7 @@ impl Node {
             .run()
             .max(newest_book)
             .max(playing)
-            .max(self.endorsed)
+            .max(self.endorsed.last)
     }
 
     /// The heading of the last motion that the station has seen decided since it started.
@@ -165,6 +165,7 @@ impl Node {
             worked,
             ended_before_boot,
             unpublished,
+            endorsed,
             // These are as good as new.
             keys: _,
             salt: _,
@@ -175,13 +176,13 @@ impl Node {
             // No clock moves these.
             id: _,
             unproven: _,
-            endorsed: _,
             last_commit: _,
             may_have_lost_commit: _,
             after_write: _,
             events: _,
         } = self;
         account.go_back(time);
+        endorsed.go_back(time.next_run(), &fleet.link().start, &mut account.saver);
         let first = fleet.timing().first_open_run(time);
         unpublished.retain(|it| it.run < first);
         ended_before_boot.take_if(|&mut run| run >= first);

@@ -18,9 +18,9 @@ use crate::algorithms::shown;
 use crate::carrier::{Carrier, carrier_of};
 use crate::chain::Heading;
 use crate::crypto::seal::fill;
+use crate::storage::endorsements::Endorsements;
 use crate::storage::log::keeper::Standing;
 use crate::storage::saver::{After, Prepared, Save};
-use crate::storage::store::load;
 use crate::storage::unproven::Unproven;
 use crate::{Fleet, Keys, Outcome, Record, Run, Slot, StationId, Store, StoreError, Time, Write};
 
@@ -69,8 +69,7 @@ pub struct Node {
     /// What the driver has worked out ahead of the close of that run.
     worked: Option<Worked>,
     unproven: Unproven,
-    /// As [`Record::Endorsed`] has it.
-    endorsed: Option<Run>,
+    endorsed: Endorsements,
     /// That of the last motion which the station has seen decided since it started.
     last_commit: Option<Heading>,
     /// The run of the last write before this start, if that had saved its outcome.
@@ -127,7 +126,7 @@ impl Node {
             is_motion_early: false,
             worked: None,
             unproven: Unproven::load(store)?,
-            endorsed: load(store, Record::Endorsed)?,
+            endorsed: Endorsements::load(store)?,
             last_commit: None,
             ended_before_boot: None,
             may_have_lost_commit: has_run,

@@ -5,10 +5,8 @@ use alloc::sync::Arc;
 use super::{Event, Node, Worked};
 use crate::account::Decided;
 use crate::book::Motion;
-use crate::chain::may_enter;
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
-use crate::storage::store::encode;
-use crate::{Decision, Record, Run, Slot, Time};
+use crate::{Decision, Run, Slot, Time};
 
 impl Node {
     pub(super) fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
@@ -57,7 +55,7 @@ impl Node {
             return;
         };
         if carrier.takes_own_entry()
-            && may_enter(run, self.endorsed)
+            && (self.endorsed).try_open(run, &self.fleet.link().start, &mut self.account.saver)
             && let Some((entry, bundle)) = self.account.enter(run)
         {
             carrier.enter(entry, bundle);
@@ -84,10 +82,8 @@ impl Node {
         };
         let (motion, is_decided) = (carrier.motion().cloned(), carrier.is_decided());
         let heard_copy = carrier.has_foreign_own_entry();
-        if motion.is_none() && carrier.may_have_endorsed() {
-            self.endorsed = Some(run);
-            (self.account.saver).save_record(encode(Record::Endorsed, &run));
-        }
+        let endorsed = (motion.is_none() && carrier.may_have_endorsed()).then_some(run);
+        self.endorsed.close(endorsed, &mut self.account.saver);
         carrier.end_run();
         let memos = settled.as_ref().map(|it| it.memos).unwrap_or_default();
         let (book, decision) = settled.map(|it| (Arc::new(it.book), it.decision)).unzip();

@@ -36,7 +36,7 @@ pub enum Record {
     Handovers,
     /// What a fixed station has measured.
     Gauges,
-    /// The last run in which the rover may have endorsed a motion that it never held.
+    /// The runs in which the rover may have endorsed a motion that it never held.
     Endorsed,
     /// An input, by its place in the log.
     Input(u64),

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod clones;
+mod endorsements;
 mod frames;
 mod guards;
 mod shuffles;
@@ -39,17 +40,20 @@ fn frame(setup: &Setup, host: &Host, slot: Slot) -> Vec<u8> {
 
 /// Plays `run` with the stations speaking in turn, and all with another id hearing.
 fn play_run(setup: &Setup, stations: &mut [Host], run: Run) {
-    let timing = setup.fleet.timing();
-    for slot in 0..=timing.slots_per_run {
-        if slot.is_multiple_of(timing.block_slots) {
-            for station in stations.iter_mut() {
-                station.advance(Time::At { run, slot });
-            }
+    for slot in 0..=setup.fleet.timing().slots_per_run {
+        play_slot(setup, stations, run, slot);
+    }
+}
+
+fn play_slot(setup: &Setup, stations: &mut [Host], run: Run, slot: Slot) {
+    if slot.is_multiple_of(setup.fleet.timing().block_slots) {
+        for station in stations.iter_mut() {
+            station.advance(Time::At { run, slot });
         }
-        let speaker = &stations[slot as usize % stations.len()];
-        let (id, frame) = (speaker.id, frame(setup, speaker, slot));
-        for listener in stations.iter_mut().filter(|it| it.id != id) {
-            listener.node.hear(slot, &frame);
-        }
+    }
+    let speaker = &stations[slot as usize % stations.len()];
+    let (id, frame) = (speaker.id, frame(setup, speaker, slot));
+    for listener in stations.iter_mut().filter(|it| it.id != id) {
+        listener.node.hear(slot, &frame);
     }
 }

@@ -1,0 +1,98 @@
+//! Rovers that are killed between their endorsement of a motion and holding it.
+
+use std::sync::Arc;
+
+use quiet_mesh_core::{Census, Fleet, Input, Keys, MemoryStore, Record, Run, insecure_secret};
+use quiet_mesh_search::clique;
+use quiet_mesh_sim::{Host, Setup};
+
+use crate::{at, play_run, play_slot, restarted, start};
+
+/// Takes a station back to the deadline of `run`, if the daemon would.
+fn go_back(setup: &Setup, host: &mut Host, run: Run) -> bool {
+    let may_go = host.node.heard_run() <= Some(run);
+    if may_go {
+        let time = at(run, setup.fleet.timing().slots_per_run);
+        host.keys = Keys::new(&insecure_secret(0), 0);
+        let (secrets, recent) = ((host.keys.clone(), 9), host.node.recent());
+        (host
+            .node
+            .go_back(time, setup.fleet.clone(), secrets, recent))
+        .unwrap();
+        assert!(host.advance(time));
+    }
+    may_go
+}
+
+/// Plays `run`, and returns the season's sum that any station has committed.
+fn sum(setup: &Setup, stations: &mut [Host], run: Run) -> Option<u64> {
+    play_run(setup, stations, run);
+    let decision = (stations.iter()).find_map(|it| it.outcome(run).unwrap()?.decision)?;
+    Some(decision.result["season_sum"].as_u64().unwrap())
+}
+
+/// The sums that a new calendar commits, after a run of the old one in which all were killed as the first
+/// saved its motion. In the control, they have `forgotten` that run.
+fn sums_after_a_longer_period(forgotten: bool) -> Vec<u64> {
+    let mut setup = clique(5);
+    let mut stations = Vec::from_iter((0..5).map(|id| start(&setup, id, 1, 10)));
+    assert_eq!(sum(&setup, &mut stations, 0), Some(50));
+    // The fleet is late for a longer period, and reaches run 3 in the time of the new run 1.
+    let holder = (0..setup.fleet.timing().guard_slot).find_map(|slot| {
+        play_slot(&setup, &mut stations, 3, slot);
+        (stations.iter())
+            .position(|it| it.node.motion_digest().is_some())
+            .map(|holder| (holder, slot))
+    });
+    let (holder, slot) = holder.unwrap();
+    stations.swap(holder, 4);
+    stations[4].advance(at(
+        3,
+        (slot + 1).next_multiple_of(setup.fleet.timing().block_slots),
+    ));
+
+    let old = setup.fleet.clone();
+    let (mut class, mut link) = (old.class().clone(), old.link().clone());
+    class.period_s *= 2;
+    (link.number, link.start.period_ns) = (1, 2 * link.start.period_ns);
+    let new = Fleet::new(class, 1, old.roles().to_vec(), Arc::new(Census));
+    setup.fleet = new.unwrap().in_epoch(link);
+    for (place, station) in stations.iter_mut().enumerate() {
+        if forgotten {
+            station.store.0.remove(&Record::Endorsed);
+        }
+        *station = restarted(&setup, station, 2);
+        assert_eq!(go_back(&setup, station, 1), place < 4);
+        // A second start forgets no more than the first.
+        *station = restarted(&setup, station, 3);
+        station.advance(at(1, setup.fleet.timing().slots_per_run));
+    }
+    stations[0].submit(1, &Input::add(7).key("second"));
+    let mut sums = Vec::from_iter(sum(&setup, &mut stations, 2));
+    // Only the book can now have that input.
+    stations[0].store = MemoryStore::default();
+    stations[0] = restarted(&setup, &stations[0], 4);
+    let deadline = at(3, setup.fleet.timing().slots_per_run);
+    assert!(stations.iter_mut().all(|it| it.advance(deadline)));
+    sums.extend((4..7).map(|run| sum(&setup, &mut stations, run).unwrap()));
+    sums
+}
+
+#[test]
+fn a_motion_of_the_old_calendar_undoes_no_run_though_its_endorsers_were_killed() {
+    assert_eq!(sums_after_a_longer_period(true), [57, 50, 50, 50]);
+    assert_eq!(sums_after_a_longer_period(false), [50; 3]);
+}
+
+#[test]
+fn a_rover_that_was_killed_on_a_wrong_clock_is_back_in_the_next_run() {
+    let setup = clique(3);
+    let mut stations = Vec::from_iter((0..3).map(|id| start(&setup, id, 1, 10)));
+    assert_eq!(sum(&setup, &mut stations, 0), Some(30));
+    assert!(stations[0].advance(at(1_000, 0)));
+    stations[0] = restarted(&setup, &stations[0], 2);
+    assert!(go_back(&setup, &mut stations[0], 0));
+    stations[0] = restarted(&setup, &stations[0], 3);
+    assert!(stations[0].advance(at(0, setup.fleet.timing().slots_per_run)));
+    assert_eq!(sum(&setup, &mut stations, 1), Some(30));
+}
