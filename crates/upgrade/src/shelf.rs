@@ -239,3 +239,82 @@ fn unproven_in_one_record(mut value: Value) -> Result<Write> {
     write.push(encoded(Record::Unproven, &links));
     Ok(write)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use quiet_mesh_core::{Boot, Census, Class, Keys, MemoryStore, Node, Role, insecure_secret};
+
+    use super::*;
+
+    /// From the store of a station of 0.3.0, after run 1.
+    const OUTBOX_OF_0_3_0: &str = "0502a460c0af38328232000132010304617761790100c4aac5a21cc00455020000055a5a6e657700\
+                                   01480c994a9dbf46176b2ddcb0b4ce2d6303000048c9e831ab946615";
+
+    /// The converted records, and a rover that has read them.
+    fn converted(records: &Records) -> (MemoryStore, Node) {
+        let (class, roles) = (Class::new(4, 1, 3, 3), vec![Role::Rover; 4]);
+        let fleet = Fleet::new(class, 0, roles, Arc::new(Census)).unwrap();
+        let write = convert(records, None, &fleet).unwrap();
+        let store = MemoryStore(write.into_iter().collect());
+        let (keys, boot) = (Keys::new(&insecure_secret(0), 0), Boot::Restart { salt: 1 });
+        let node = Node::boot(fleet, 0, keys, boot, &store).unwrap();
+        (store, node)
+    }
+
+    #[test]
+    fn the_outbox_of_format_5_opens_whole() {
+        let record = const_hex::decode(OUTBOX_OF_0_3_0).unwrap();
+        let (store, node) = converted(&Records([(OUTBOX, record)].into()));
+        let ids = ["a", "b", "c"].map(OrderId::of_key);
+        let (run, unconfirmed) = (0, 0);
+        let fates = [
+            OrderFate::Delivered { run, unconfirmed },
+            OrderFate::Carried(0),
+            OrderFate::Waiting,
+        ];
+        assert_eq!(ids.map(|id| node.order_fate(id)), fates.map(Some));
+        assert_eq!(ids.map(|id| node.order_given(id)), [None, Some(0), Some(2)]);
+        let open: Vec<(Letter, Run, Option<Run>)> =
+            Record::Outbox.decode(&store.0[&Record::Outbox]).unwrap();
+        let ((_, _, last_run, to, text), taken, _) = open[0].clone();
+        assert_eq!(
+            (&*text, to, last_run, taken),
+            ("away", Some(3), Some(50), 0)
+        );
+        assert_eq!(open[1].1, 2, "an order was taken when it was given");
+    }
+
+    #[test]
+    fn the_unproven_and_adopted_runs_of_format_6_are_read() {
+        let (page, json): (Page, _) = ((0, 300), br#"{"excluded":[],"result":7}"#.to_vec());
+        let mut records = Records::default();
+        records.put(6, UNPROVEN, &vec![(page, &json)]);
+        records.put(6, ADOPTED, &vec![page.1]);
+        let (store, _) = converted(&records);
+        for (record, bytes) in [
+            encoded(Record::Adopted, &vec![page]),
+            encoded(Record::Unproven, &vec![(page, None::<Page>, true)]),
+            encoded(Record::Held(0), &json),
+        ] {
+            assert_eq!(store.0[&record], bytes, "{record:?}");
+        }
+    }
+
+    #[test]
+    fn each_unproven_result_of_format_7_gets_a_record_and_keeps_its_link() {
+        let link = |run: Run| ((0u32, run), run.checked_sub(1).map(|it| (0u32, it)));
+        // That of run 0 is empty, as it is once the station has learned it.
+        let json = |run: Run| vec![7u8; 30 * run as usize];
+        let held = Vec::from_iter((0..100).map(|run| (link(run), json(run))));
+        let mut records = Records::default();
+        records.put(7, UNPROVEN, &held);
+        let (store, _) = converted(&records);
+        let links = Vec::from_iter((0..100).map(|run| (link(run), run > 0)));
+        let results = (0..100).map(|run| encoded(Record::Held(run), &json(run)));
+        for (record, bytes) in results.chain([encoded(Record::Unproven, &links)]) {
+            assert_eq!(store.0[&record], bytes, "{record:?}");
+        }
+    }
+}
