@@ -2,8 +2,10 @@
 
 use std::fs;
 
+use quiet_mesh_testing::wait_until;
 use serde_json::{Value, json};
 
+use crate::common::process::Process;
 use crate::fleet::{Fleet, ROVERS};
 use crate::history::AIR;
 
@@ -68,7 +70,7 @@ impl Fleet {
         crate::fleet::copy_folder(&scenario, &self.dir().join("mesh"));
         self.start_channel("virtual --patience 2");
         for &id in self.stations.keys() {
-            quiet_mesh_testing::wait_until(|| {
+            wait_until(|| {
                 let air = crate::common::run(self.dir(), "steer air status --json").stdout;
                 let air: Value = serde_json::from_slice(&air).unwrap_or_default();
                 air["absent"]
@@ -152,4 +154,82 @@ fn two_changes_between_two_runs_take_effect_together() {
     let run = fleet.see_through(2, &theft);
     fleet.play_through(run + 2);
     assert_eq!(fleet.result(5, run + 2)["sum"], 255 - 8);
+}
+
+#[test]
+fn a_season_that_never_reached_the_fleet_is_not_started_by_a_theft() {
+    let mut fleet = in_the_field();
+    fleet.make("season", "fleet", 1, &format!("{AIR} --new-season"));
+    fleet.refuses("rekey fleet/station-0 --from season", "too soon");
+    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "erase that folder");
+    fleet.erase("season");
+    let change = fleet.change("stolen fleet 3");
+    assert_eq!(change["changes"]["taken_back"], json!([1]));
+    let run = fleet.see_through(2, &change);
+    assert_eq!(fleet.result(0, run)["season_sum"], 255);
+}
+
+#[test]
+fn a_theft_while_an_epoch_by_hand_waits_is_refused_with_advice_that_works() {
+    let fleet = in_the_field();
+    fleet.make("hand", "fleet", 40, "");
+    fleet.give(0..fleet.stations.len(), "hand");
+    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "--first-run of 4");
+    fleet.make("theft", "hand", 4, &format!("{AIR} --retire 3"));
+    assert_eq!(fleet.roster("theft").epoch, 2, "the refusal made no epoch");
+    fleet.give([0], "theft");
+    fleet.play(2..=5);
+    assert_eq!(fleet.result(0, 5)["sum"], 255 - 8);
+}
+
+/// Rover 5 is given the theft of rover 3, and is cut off until the first run of that epoch.
+fn after_a_theft_that_reached_one_rover() -> Fleet {
+    let fleet = in_the_field();
+    let line = "fleet stolen fleet 3 --via fleet/station-5 --wait";
+    let mut command = Process::start(fleet.dir(), line, "theft.log");
+    wait_until(|| !fleet.status(5)["next_epoch"].is_null());
+    fleet.run("steer air cut 5");
+    fleet.play(2..=3);
+    fleet.run("steer air heal");
+    fleet.play(4..=10);
+    assert_eq!(command.0.wait().unwrap().code(), Some(2));
+    fleet
+}
+
+#[test]
+#[should_panic(expected = "it is still counted")]
+fn known_issue_a_theft_takes_force_once_the_only_rover_that_has_it_is_back() {
+    let fleet = after_a_theft_that_reached_one_rover();
+    assert!(fleet.result(0, 10)["sum"] == 255 - 8, "it is still counted");
+}
+
+#[test]
+fn a_theft_that_reached_one_rover_is_repeated_through_a_station_that_is_not_cut_off() {
+    let fleet = after_a_theft_that_reached_one_rover();
+    fleet.run(&format!("steer air cut {ROVERS}"));
+    fleet.play_through(11);
+    wait_until(|| fleet.status(ROVERS)["last_run"] == 11);
+    let line = format!("fleet stolen fleet 3 --via fleet/station-{ROVERS}");
+    fleet.refuses(&line, "cut off");
+    fleet.run("steer air heal");
+    fleet.play_through(12);
+    wait_until(|| fleet.status(ROVERS)["last_run"] == 12);
+    let mut command = Process::start(fleet.dir(), &format!("{line} --wait"), "theft.log");
+    wait_until(|| !fleet.status(ROVERS)["next_epoch"].is_null());
+    fleet.play_until(13..30, |run| fleet.result(0, run)["sum"] == 255 - 8);
+    assert!(command.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_change_that_leaves_no_quorum_on_the_air_says_so() {
+    let fleet = in_the_field();
+    let warns = |id| {
+        let output = crate::common::run(fleet.dir(), &format!("fleet replace fleet {id} {VIA}"));
+        assert!(output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("will abort until 1 of")
+    };
+    fleet.run("steer air cut 5 6 7");
+    fleet.play_through(2);
+    assert_eq!(fleet.result(0, 2)["count"], 5);
+    assert_eq!([7, 4].map(warns), [false, true]);
 }

@@ -12,15 +12,15 @@ use quiet_mesh_core::{Catalog, Role, Run, Site, StationId, runs_to_spread};
 use quiet_mesh_plan::CrewWork;
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::{
-    Folder, OperatorFolder, Roster, RosterChanges, Secret, announce, announcement_len,
-    check_time_to_spread, fleet_of, install_announcement, random_secret,
+    Folder, OperatorFolder, Roster, RosterChanges, Secret, TooSoon, announce, announcement_len,
+    check_time_to_spread, epochs_held, fleet_of, install_announcement, random_secret,
 };
 use quiet_mesh_testbed::roster_of;
 use serde_json::json;
 
 use super::changes::EpochDifference;
 use super::provision::{SCENARIO, keep, site_of};
-use super::rekey::next_run_of;
+use super::rekey::{has_most_relays, next_run_of};
 use super::warnings::warnings;
 use crate::commands::arguments::metres;
 use crate::commands::plan::fence_text::crew_lines;
@@ -28,6 +28,9 @@ use crate::commands::terminal::print;
 
 /// A run can begin while an epoch is being written, which makes that too soon. Another then follows it.
 const TRIES: u32 = 8;
+
+/// `--wait` gives up so many runs after the first.
+const RUNS_AWAITED: Run = 6;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Change {
@@ -78,7 +81,7 @@ pub struct Target {
     /// The fleet's scenario, if a release that kept no copy provisioned it
     #[arg(long, value_name = "DIR")]
     scenario: Option<PathBuf>,
-    /// Return only once a run has committed with the change
+    /// Return only once a run has committed with the change, or via a relay, once most of the fence has it in force
     #[arg(long)]
     wait: bool,
     /// Print JSON
@@ -108,11 +111,12 @@ impl Change {
     pub(super) fn run(self, catalog: &Catalog) -> Result<()> {
         let (target, via) = (self.target(), Folder::new(&self.target().via));
         let first = OperatorFolder::open(&target.fleet)?;
-        let (all, status) = (first.all()?, via.client().status()?);
+        let held = epochs_held(&via, catalog)?;
+        let (all, status) = (first.all(&held)?, via.client().status()?);
         let latest = all.last().unwrap_or(&first);
         let chain = Chain::new(all.iter().map(|it| it.roster.link()).collect());
         let mut edit = self.edit(latest, &status, catalog)?;
-        check_can_pass_on(&status, &edit)?;
+        check_can_pass_on(&via, &status, &edit)?;
         let earliest = |edit: &Edit, slack| edit.earliest_run(&chain, &via, slack, catalog);
         let mut first_run = earliest(&edit, 0)?;
 
@@ -144,11 +148,33 @@ impl Change {
                 "epoch {epoch} goes by hand, and that station has not begun it: finish that round first"
             );
         }
+        let is_held = |it: &&OperatorFolder| held.contains(&it.roster.epoch);
+        if let Some(by_hand) = (later.iter()).find(|it| it.announcement().is_none() && is_held(it))
+        {
+            bail!(
+                "epoch {} went by hand and still waits, and its stations take no earlier operator key. Once all have it, bring it forward without that station: `provision --after {} --over-the-air --retire`, with a --first-run of {first_run}",
+                by_hand.roster.epoch,
+                by_hand.path().display()
+            );
+        }
+        // An epoch that the station lacks may be on its way, so its changes stay. But a season cannot be undone.
+        let mut earlier = all
+            .iter()
+            .filter(|it| it.roster.epoch <= edit.last.roster.epoch);
+        let known = &earlier.rfind(is_held).unwrap_or(edit.last).roster;
+        ensure!(
+            known.season == edit.last.roster.season,
+            "this would start a new season, as {} does, which that station has not got. To go on without it, erase that folder. To start it, make an epoch --after it, and `rekey` that first",
+            edit.last.path().display()
+        );
+        let taken_back = latest.successors()?;
         let mut made = edit.write(edit.last, first_run, &first.path(), catalog)?;
         let (out, roster) = (made.path(), made.roster.clone());
         for tries in 1.. {
             match check_time_to_spread(&via, &announcement(&made)?, next_run_of(&via), catalog) {
-                Err(_) if tries < TRIES => first_run = earliest(&edit, 1 << tries >> 2)?,
+                Err(error) if error.is::<TooSoon>() && tries < TRIES => {
+                    first_run = earliest(&edit, 1 << tries >> 2)?
+                }
                 Err(error) => return Err(error),
                 Ok(()) => break,
             }
@@ -186,7 +212,9 @@ impl Change {
                 None => format!("This cancels epoch {}, which goes by hand: make it again.", was.epoch),
             });
         }
-        target.report(&edit, &roster, &out, &made.roster)
+        edit.warnings.extend(lost_quorum(&via, &status, &roster));
+        target.report(&edit, (known, &taken_back), &roster, &out, &made.roster)?;
+        target.await_commit(&made.roster)
     }
 
     fn edit<'a>(
@@ -333,8 +361,16 @@ impl Edit<'_> {
 }
 
 impl Target {
-    /// The change made `roster` in `out`, and takes effect with the epoch that was `given`.
-    fn report(&self, edit: &Edit, roster: &Roster, out: &Path, given: &Roster) -> Result<()> {
+    /// The change made `roster` in `out`, and takes effect with the epoch that was `given`. It is told against
+    /// the `last` epoch that the station held.
+    fn report(
+        &self,
+        edit: &Edit,
+        (last, taken_back): (&Roster, &[Roster]),
+        roster: &Roster,
+        out: &Path,
+        given: &Roster,
+    ) -> Result<()> {
         for warning in edit
             .warnings
             .iter()
@@ -342,19 +378,17 @@ impl Target {
         {
             eprintln!("warning: {warning}");
         }
-        let (
-            last,
-            &Roster {
-                epoch, first_run, ..
-            },
-        ) = (&edit.last.roster, given);
+        let (epoch, first_run) = (given.epoch, given.first_run);
         let out = PathBuf::from_iter(out.components().filter(|it| it.as_os_str() != "."));
         let new = Vec::from_iter(
             roster
                 .ids()
                 .filter(|id| roster.joined.get(id) == Some(&roster.epoch)),
         );
-        let difference = EpochDifference::between(last, roster, &new)?;
+        let is_later = |id: &StationId| roster.joined.get(id) > Some(&last.epoch);
+        let replaced = Vec::from_iter(roster.ids().filter(is_later));
+        let mut difference = EpochDifference::between(last, roster, &replaced)?;
+        difference.take_back(taken_back, roster);
         let folder = |id| Folder::of(&out, id).path().display().to_string();
         let errand = |&id: &StationId| match &edit.scenario.stations[usize::from(id)] {
             it if it.is_in_fence() => format!(
@@ -384,19 +418,52 @@ impl Target {
             }).to_string(),
             false => [difference.lines(last, roster), vec![when], crew].concat().join("\n"),
         })?;
-        while self.wait
-            && client
-                .status()?
-                .last_commit
-                .is_none_or(|it| it.epoch < epoch)
-        {
+        Ok(())
+    }
+
+    fn await_commit(&self, given: &Roster) -> Result<()> {
+        if !self.wait {
+            return Ok(());
+        }
+        let client = Folder::new(&self.via).client();
+        loop {
+            let status = client.status()?;
+            // A blind relay sees no commit, only that the fence has changed over.
+            let has_fence = |run| {
+                status.role == Role::Relay
+                    && run >= given.first_run
+                    && has_most_relays(&client, run)
+            };
+            if status.last_commit.is_some_and(|it| it.epoch >= given.epoch)
+                || status.last_run.is_some_and(has_fence)
+            {
+                return Ok(());
+            }
+            ensure!(
+                status.last_run < Some(given.first_run + RUNS_AWAITED),
+                "that station has seen no run commit in epoch {}. If it was cut off, the fleet may never have heard of the change: repeat it --via another station",
+                given.epoch
+            );
             sleep(Duration::from_millis(200));
         }
-        Ok(())
     }
 }
 
-fn check_can_pass_on(status: &Status, edit: &Edit) -> Result<()> {
+/// A warning, if `next` keeps no quorum of the members of the last run that the rover `via` committed.
+fn lost_quorum(via: &Folder, status: &Status, next: &Roster) -> Option<String> {
+    let last = status.last_commit?;
+    let (excluded, link) = (via.client().run(last.run).ok()?.excluded?, next.link());
+    let members = link.ids().filter(|id| !excluded.contains(id));
+    let lacking = -link.margin(last.joining.unwrap_or(last.voters), members);
+    (lacking > 0).then(|| {
+        format!(
+            "every run from {} on will abort until {lacking} of the rovers that were not in run {} are on the air: {excluded:?}",
+            next.first_run, last.run
+        )
+    })
+}
+
+fn check_can_pass_on(via: &Folder, status: &Status, edit: &Edit) -> Result<()> {
     let (
         latest,
         RosterChanges {
@@ -421,9 +488,12 @@ fn check_can_pass_on(status: &Status, edit: &Edit) -> Result<()> {
             .any(|it| it.contains(&status.station)),
         "that station is to be shut out: give --via another"
     );
+    let is_cut_off = |run| {
+        status.role == Role::Relay && latest.fence.is_some() && !has_most_relays(&via.client(), run)
+    };
     ensure!(
-        !status.silent,
-        "that station is silent: give --via one that took part in the last run"
+        !status.silent && !status.last_run.is_some_and(is_cut_off),
+        "that station is silent or cut off: give --via one that took part in the last run"
     );
     Ok(())
 }

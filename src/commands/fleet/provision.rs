@@ -274,7 +274,7 @@ impl Provision {
                 ));
             }
             if roster.is_out_of_step_with(last) {
-                steps.push(format!("The timing or the fence changes, so a station that has not heard by run {run} needs that command too, with --catch-up."));
+                steps.push(format!("The timing or the fence changes, so a station that has not heard by run {run} must listen between runs. If its radio cannot, give it that command too, with --catch-up."));
             }
         }
         let came_with_last = |id| {

@@ -140,11 +140,11 @@ fn last_run_with_fleet(folder: &Folder) -> Option<Run> {
     })
 }
 
-/// Whether the station has heard of most of a fence in `last_run`.
-fn has_most_relays(client: &Client, last_run: Run) -> bool {
+/// Whether the station has heard of most of a fence in `last_run`, or in one that has ended since.
+pub(super) fn has_most_relays(client: &Client, last_run: Run) -> bool {
     let report = client.fence().ok().flatten();
     report.is_some_and(|FenceReport { run, upkeep }| {
-        run == last_run && 2 * (upkeep.down.len() + upkeep.cut_off.len()) < upkeep.relays
+        run >= last_run && 2 * (upkeep.down.len() + upkeep.cut_off.len()) < upkeep.relays
     })
 }
 

@@ -85,6 +85,12 @@ pub fn fleet_of(folder: &Folder, catalog: &Catalog) -> Result<(Arc<Fleet>, Roste
     Ok((identity.fleet, identity.card.roster))
 }
 
+/// The number of each epoch that this folder holds, in force or waiting.
+pub fn epochs_held(folder: &Folder, catalog: &Catalog) -> Result<Vec<u32>> {
+    let epochs = Epochs::lock(folder, catalog)?;
+    Ok(epochs.rosters().map(|it| it.epoch).collect())
+}
+
 impl<'a> Epochs<'a> {
     pub fn lock(folder: &'a Folder, catalog: &Catalog) -> Result<Self> {
         folder.check()?;

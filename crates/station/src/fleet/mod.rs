@@ -18,7 +18,7 @@ mod succession;
 mod terrain;
 mod timeliness;
 
-pub use epochs::{epoch_of, fleet_of, station_of};
+pub use epochs::{epoch_of, epochs_held, fleet_of, station_of};
 pub(crate) use identity::{BY_HAND, Identity};
 pub use install::{
     Installed, install_announcement, install_epoch, is_replaced_in, replace_lost_epochs,
@@ -33,4 +33,4 @@ pub use provision::{
 };
 pub use roster::Roster;
 pub use succession::RosterChanges;
-pub use timeliness::{Spreading, catch_up, check_time_to_spread};
+pub use timeliness::{Spreading, TooSoon, catch_up, check_time_to_spread};

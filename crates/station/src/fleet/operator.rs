@@ -95,8 +95,8 @@ impl OperatorFolder {
         Ok(later.map(|it| it.roster.clone()).collect())
     }
 
-    /// All the fleet's folders, from the oldest. It fails unless the latest epoch has one.
-    pub fn all(&self) -> Result<Vec<Self>> {
+    /// All the fleet's folders, from the oldest. It fails unless they reach every epoch that a station has `held`.
+    pub fn all(&self, held: &[u32]) -> Result<Vec<Self>> {
         let history = History::around(self)?;
         let open = |path: &PathBuf| {
             Ok(OperatorFolder {
@@ -106,7 +106,10 @@ impl OperatorFolder {
         };
         let all: Vec<_> = history.folders().map(open).collect::<Result<_>>()?;
         let kept = all.last().map(|it| it.roster.epoch);
-        match history.rosters().rfind(|it| Some(it.epoch) > kept) {
+        match history
+            .rosters()
+            .rfind(|it| Some(it.epoch) > kept && held.contains(&it.epoch))
+        {
             Some(Roster { epoch, .. }) => anyhow::bail!(
                 "the folder of epoch {epoch} is gone: put it back, or take that epoch back with `provision --after`"
             ),

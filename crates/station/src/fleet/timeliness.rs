@@ -20,6 +20,18 @@ pub enum Spreading {
     Undecided,
 }
 
+/// A first run that leaves an announcement too little time to spread.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "run {first_run} is too soon: this station's next run is {next_run}, and the announcement needs {} to reach every other. Make an epoch --after it, with a --first-run of {earliest} or later. {UNLESS}",
+    .earliest - .next_run
+)]
+pub struct TooSoon {
+    first_run: Run,
+    next_run: Run,
+    earliest: Run,
+}
+
 const UNLESS: &str = "If the other stations have this epoch already, say --catch-up";
 
 /// Fails unless an announcement that enters the mesh at this station can reach every other in time.
@@ -56,8 +68,11 @@ pub fn check_time_to_spread(
     let (earliest, first_run) = (turn + runs, new.first_run);
     ensure!(
         start.run_at(&new.start()) >= earliest || turn > next_run && first_run >= earliest,
-        "run {first_run} is too soon: this station's next run is {next_run}, and the announcement needs {} to reach every other. Make an epoch --after it, with a --first-run of {earliest} or later. {UNLESS}",
-        earliest - next_run
+        TooSoon {
+            first_run,
+            next_run,
+            earliest
+        }
     );
     Ok(())
 }
