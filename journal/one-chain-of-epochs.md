@@ -133,4 +133,14 @@ A theft that cancels a planned epoch makes that again after it. The other comman
 **Three runs hold only for the first nine or so stations that are shut out,** of 800. The key tree's cover grows by about 100 bytes for each, and 1,500 cross a fence in two runs. Sending only the change would be shorter, but a station
 that missed one epoch could then open no later one.
 
+**The first commands trusted the operator's folders.** A model that tested them as a user found these faults:
+
+| Fault | Cure |
+|---|---|
+| A theft started a season that `rekey` had refused, and did not say so | It refuses, and lists changes against the last epoch that the station holds. Building on that epoch alone would take back a theft that is still on its way |
+| An erased epoch that no station had got blocked a theft | It is taken back |
+| While an epoch by hand waited, a wrong signature was taken for "too soon", and eight epochs were left | It refuses before it writes, and tries again only for `TooSoon` |
+| A relay that was cut off was taken for `--via`, and `--wait` never returned at any relay | Both ask whether it has heard most of the fence |
+| A station that is cut off just after it gets the epoch begins it alone, and the fleet never hears: a rover that is not invited sends no notice | None. `--wait` now fails and says to repeat the command, which works. A cure would have the station go on in the old epoch, whose keys it must erase |
+
 **Not built.** The stand-in's channel does not grow by itself: it is restarted on the new scenario, which it now takes before the epoch begins. `history` does not mark a machine as stolen, so a take-back lets it in again, and says so.

@@ -26,10 +26,14 @@ impl Fleet {
         crate::common::json(self.dir(), &format!("fleet {line} {VIA}"))
     }
 
-    /// Plays from `next_run` through the first run of a `change`, and sees that every run commits.
     fn see_through(&mut self, next_run: u64, change: &Value) -> u64 {
+        self.see_through_within(3, next_run, change)
+    }
+
+    /// Plays from `next_run` through the first run of a `change`, and sees that every run commits.
+    fn see_through_within(&mut self, runs: u64, next_run: u64, change: &Value) -> u64 {
         let first_run = change["first_run"].as_u64().unwrap();
-        assert!(first_run < next_run + 3, "{change}");
+        assert!(first_run < next_run + runs, "{change}");
         for run in next_run..=first_run {
             if run == first_run {
                 self.field_new_hardware(change);
@@ -113,7 +117,8 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
     fs::write(dir.join("ground.csv"), "x_m,y_m\n0,0\n700,0\n1400,0\n").unwrap();
     let change = fleet.change("move fleet --ground ground.csv");
     fleet.restart_channel_for(&change);
-    let run = fleet.see_through(run + 3, &change);
+    // Eleven more relays and their keys take the announcement past the 1,500 bytes that cross in two runs.
+    let run = fleet.see_through_within(5, run + 3, &change);
     fleet.play_through(run + 2);
     assert_eq!(fleet.result(0, run + 2)["sum"], 1255);
 
@@ -125,8 +130,24 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
         relay.y_m
     );
     fs::write(dir.join("built.csv"), survey).unwrap();
-    let run = fleet.see_through(run + 3, &fleet.change("move fleet --built built.csv"));
+    let run = fleet.see_through_within(5, run + 3, &fleet.change("move fleet --built built.csv"));
     assert_eq!(fleet.result(0, run)["sum"], 1255);
+}
+
+#[test]
+#[should_panic(expected = "it takes longer")]
+fn known_issue_a_theft_after_a_large_move_is_in_force_within_three_runs() {
+    let mut fleet = in_the_field();
+    fs::write(
+        fleet.dir().join("ground.csv"),
+        "x_m,y_m\n0,0\n700,0\n1400,0\n",
+    )
+    .unwrap();
+    let change = fleet.change("move fleet --ground ground.csv");
+    fleet.restart_channel_for(&change);
+    let run = fleet.see_through_within(5, 2, &change);
+    let first_run = fleet.change("stolen fleet 3")["first_run"].as_u64();
+    assert!(first_run.unwrap() <= run + 3, "it takes longer");
 }
 
 #[test]
