@@ -94,7 +94,9 @@ impl Hash for Node {
         (self.playing.is_some_and(|run| self.is_vote_overdue(run))).hash(state);
         self.may_have_lost_commit.hash(state);
         (self.ended_before_boot.filter(|_| self.now.is_none())).hash(state);
-        if let Some(carrier) = self.active() {
+        // Between runs only its carrier has a relay's book.
+        let matters = self.playing.is_some() || self.fleet.fence().is_some();
+        if let Some(carrier) = self.carrier.as_ref().filter(|_| matters) {
             carrier.fingerprint(state);
         }
     }
