@@ -105,7 +105,7 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     fn hold_gauges(&mut self, _gauges: Gauges) {}
 
     /// See [`Node::announce`](crate::Node::announce).
-    fn announce(&mut self, _announcements: &[&[u8]]) {}
+    fn announce(&mut self, _announcements: &[(crate::Serial, &[u8])]) {}
 
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {
         Vec::new()

@@ -222,7 +222,8 @@ impl Node {
     }
 
     /// On a fence, passes these announcements on to every station, in each run until the next call.
-    pub fn announce(&mut self, announcements: &[&[u8]]) {
+    /// Where others pass on another, the earliest that the fleet lacks goes first.
+    pub fn announce(&mut self, announcements: &[(crate::Serial, &[u8])]) {
         (self.carrier.iter_mut()).for_each(|it| it.announce(announcements));
     }
 

@@ -165,8 +165,9 @@ impl Courier {
     }
 
     /// The announcement whose turn it is, for [`Node::announce`](crate::Node::announce).
-    pub fn parcel(&self) -> Option<&[u8]> {
-        Some(&self.waiting.get(self.turn)?.fountain.bytes)
+    pub fn parcel(&self) -> Option<(Serial, &[u8])> {
+        let fountain = &self.waiting.get(self.turn)?.fountain;
+        Some((fountain.serial, &fountain.bytes))
     }
 
     /// Adds each announcement's [`holders`](crate::Node::holders) to its roll.

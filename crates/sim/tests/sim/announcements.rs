@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use quiet_mesh_core::{PhaseKind, StationId};
+use quiet_mesh_core::{PhaseKind, Serial, StationId};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_sim::{Block, Probe, Sim};
 use rand::prelude::*;
@@ -15,7 +15,7 @@ use crate::roots::impair;
 fn announce(sim: &mut Sim, first: StationId, bytes: &[u8], probe: &mut impl Probe) -> [usize; 2] {
     let all = 0..sim.fleet().class().stations as StationId;
     let mut lacking = BTreeSet::from_iter(all.clone().filter(|&id| id != first));
-    sim[first].node.announce(&[bytes]);
+    sim[first].node.announce(&[(Serial::MAX, bytes)]);
     let counts = [(); 2].map(|()| {
         sim.play_run(probe);
         lacking.retain(|&id| {
@@ -24,7 +24,9 @@ fn announce(sim: &mut Sim, first: StationId, bytes: &[u8], probe: &mut impl Prob
                 .take_announcements()
                 .iter()
                 .any(|it| it == bytes);
-            sim[id].node.announce(&[bytes][..has_it.into()]);
+            sim[id]
+                .node
+                .announce(&[(Serial::MAX, bytes)][..has_it.into()]);
             !has_it
         });
         lacking.len()
@@ -64,6 +66,35 @@ fn an_announcement_reaches_the_main_job_s_fleet() {
     );
 }
 
+/// All pass on two earlier ones by turns, as their drivers do. A second rover gets another a run later.
+#[test]
+fn an_announcement_takes_two_runs_although_others_are_under_way() {
+    for (camp, first) in [1, 12]
+        .into_iter()
+        .flat_map(|it| (0..8).map(move |id| (it, id)))
+    {
+        let scenario = canyon(12, 1_000.0, camp);
+        let (mut sim, all) = (fleet(&scenario), 0..scenario.stations.len() as StationId);
+        let texts = [0, 1, 2, 3].map(|it| noise(4 * first + it, 1_500));
+        let mut lacking = BTreeSet::from_iter(all.clone().filter(|&id| id != first));
+        for run in 0..4 {
+            for id in all.clone() {
+                let nth = match run {
+                    2.. if id == first => 2,
+                    3 if id == first + 1 => 3,
+                    _ => run % 2,
+                };
+                sim[id]
+                    .node
+                    .announce(&[((nth as Serial) << 44, &texts[nth])]);
+            }
+            sim.play_run(&mut ());
+            lacking.retain(|&id| !sim[id].node.take_announcements().contains(&texts[2]));
+        }
+        assert_eq!(lacking, BTreeSet::new(), "from {first}, in camps of {camp}");
+    }
+}
+
 #[test]
 fn a_run_tells_who_holds_the_announcement_and_takes_no_other_for_it() {
     let scenario = canyon(12, 3_000.0, 1);
@@ -72,7 +103,7 @@ fn a_run_tells_who_holds_the_announcement_and_takes_no_other_for_it() {
     for id in all.clone().filter(|it| !lacking.contains(it)) {
         sim[id]
             .node
-            .announce(&[if behind.contains(&id) { b"old" } else { b"new" }]);
+            .announce(&[(0, if behind.contains(&id) { b"old" } else { b"new" })]);
     }
     sim.play_run(&mut ());
     let holders = |id: StationId, bytes| BTreeSet::from_iter(sim[id].node.holders(bytes));

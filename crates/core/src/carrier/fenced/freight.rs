@@ -65,7 +65,8 @@ struct Parcel {
     sent: [Blob; 3],
     idle_runs: u8,
     is_own: bool,
-    /// Whether a delivery has had it from a relay that held it whole: in this run, and in the last.
+    was_own: bool,
+    /// Whether a delivery has had it from a relay that held it whole: in this run, and before.
     delivered: [bool; 2],
 }
 
@@ -85,7 +86,11 @@ impl Kind {
 
     /// The most that a station keeps, besides its own. Holders of results mostly offer the same ones.
     fn most(self) -> usize {
-        if self == Kind::Results { 1 } else { 4 }
+        match self {
+            Kind::Results => 1,
+            Kind::Announcement => 8,
+            _ => 4,
+        }
     }
 
     pub fn label(self, key: u64) -> Label {
@@ -107,8 +112,8 @@ impl Freight {
     pub fn start_run(&mut self) {
         self.parcels.retain(|label, it| {
             it.idle_runs += 1;
-            it.is_own = false;
-            it.delivered = [false, it.delivered[0]];
+            it.was_own = core::mem::take(&mut it.is_own);
+            it.delivered = [false, it.delivered.contains(&true)];
             (it.sent.iter_mut().filter(|it| it.is_whole())).for_each(|it| *it = Blob::default());
             label.kind != Kind::Orders && it.idle_runs <= IDLE_RUNS
         });
@@ -127,6 +132,11 @@ impl Freight {
         let own = self.parcels.iter().filter(|it| it.1.is_own);
         own.filter(|(label, it)| !it.is_known(label))
             .map(|it| *it.0)
+    }
+
+    /// Whether it offered this parcel in the last run too.
+    pub fn has_waited(&self, label: Label) -> bool {
+        self.parcels.get(&label).is_some_and(|it| it.was_own)
     }
 
     /// The key and the bytes of each whole parcel of a `kind`, from the greatest.
@@ -237,7 +247,9 @@ impl Freight {
         let parcels = self.live(Way::Around).rev().filter(|it| it.0.kind == kind);
         let first_late = parcels.enumerate().find(|(nth, (_, it))| {
             pieces += it.blob.pieces();
-            *nth == kind.most() || pieces - it.blob.pieces() >= self.room
+            // An announcement has two runs, and must not lose what the first has brought.
+            let is_late = kind != Kind::Announcement && pieces - it.blob.pieces() >= self.room;
+            *nth == kind.most() || is_late
         });
         if let Some((_, (&late, _))) = first_late {
             (self.parcels).retain(|label, it| {
@@ -249,7 +261,7 @@ impl Freight {
 
 impl Parcel {
     fn is_known(&self, label: &Label) -> bool {
-        label.kind == Kind::Announcement && self.is_own && self.delivered[1]
+        label.kind == Kind::Announcement && self.delivered[1]
     }
 
     fn has_news(&self, label: &Label, way: Way) -> bool {

@@ -18,7 +18,7 @@ use crate::{Decision, Fleet, Keys, Run, StationId};
 const RESULTS_SHIFT: u32 = 24;
 
 /// The grades of urgency that tell newer books from older.
-const BOOK_GRADES: u64 = 4;
+const BOOK_GRADES: u64 = 3;
 
 #[derive(Clone)]
 pub(super) struct Member {
@@ -155,16 +155,16 @@ impl Member {
     }
 
     /// How much it wants its cell's parcels, if its most urgent has this `label`.
-    pub fn urgency(&self, label: Label) -> u8 {
+    pub fn urgency(&self, label: Label, has_waited: bool) -> u8 {
         let most = (1 << self.timetable.load().entry_head()[1]) - 1;
         let age = self.run.saturating_sub((label.key as u32).into());
         let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
         (match label.kind {
             Kind::Book if self.has_many_cells() => 1 + u64::from(age == 0),
             Kind::Book => most - age.min(BOOK_GRADES - 1),
-            Kind::Announcement => most - BOOK_GRADES,
+            Kind::Announcement => most - BOOK_GRADES - u64::from(!has_waited),
             _ if self.lacks_state && !self.has_many_cells() => 0,
-            Kind::Orders => (3 + wait).min(most - BOOK_GRADES - 1),
+            Kind::Orders => (3 + wait).min(most - BOOK_GRADES - 2),
             // Nearly all who have anything else have the state too.
             Kind::Results => 2,
             Kind::State => 1,

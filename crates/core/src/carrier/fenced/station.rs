@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use super::clerk::{Office, Preface, rovers};
-use super::freight::{Freight, Kind};
+use super::freight::{Freight, Kind, Label};
 use super::member::Member;
 use super::voices::{Address, Voices};
 use super::{Relay, Rover, Text};
@@ -30,7 +30,7 @@ pub(crate) struct Fenced {
     /// Between runs. In one, the player has it.
     freight: Freight,
     /// Those that it passes on, and those that have arrived.
-    announced: Vec<Vec<u8>>,
+    announced: Vec<(Label, Vec<u8>)>,
     announcements: Vec<Vec<u8>>,
     round: Option<Box<Round>>,
     last_report: Option<RunReport>,
@@ -109,7 +109,7 @@ impl Fenced {
             }
         };
         let voices = Voices::new(&self.fleet, keys, self.office.as_ref().map(|it| it.index))?;
-        let tag = self.announced.first().map_or(0, |it| tag_of(it));
+        let tag = self.announced.first().map_or(0, |it| tag_of(&it.1));
         match &mut player {
             Player::Relay(it) => it.holdings.announcement = tag,
             Player::Rover(it) => it.announcement = tag,
@@ -143,9 +143,8 @@ impl Fenced {
     fn hand_in(&mut self) -> Option<()> {
         let round = self.round.as_mut()?;
         if !core::mem::replace(&mut round.has_offered, true) {
-            for bytes in &self.announced {
-                let label = Kind::Announcement.label(hash(bytes));
-                either!(&mut round.player, it => it.freight.offer(label, bytes));
+            for (label, bytes) in &self.announced {
+                either!(&mut round.player, it => it.freight.offer(*label, bytes));
             }
         }
         let member = self.member.as_mut().filter(|_| round.may_enter)?;
@@ -159,7 +158,11 @@ impl Fenced {
             Player::Rover(rover) => {
                 rover.enter(row);
                 member.offer(rover.deputies_book()?, &mut rover.freight);
-                let urgency = rover.freight.lacked().map(|it| member.urgency(it)).max();
+                let urgency = rover
+                    .freight
+                    .lacked()
+                    .map(|it| member.urgency(it, rover.freight.has_waited(it)))
+                    .max();
                 (rover.urgency, rover.ask) = (urgency.unwrap_or(0), ask);
                 rover.is_pressed = (rover.freight.lacked()).any(|it| it.kind == Kind::Announcement);
                 Some(())
@@ -269,7 +272,9 @@ impl Carrier for Fenced {
             member.end_run(&self.freight, &self.last_preface.asks);
         }
         let arrived = self.freight.whole(Kind::Announcement).map(|it| it.1);
-        self.announcements = arrived.filter(|it| !self.announced.contains(it)).collect();
+        self.announcements = arrived
+            .filter(|it| self.announced.iter().all(|own| own.1 != *it))
+            .collect();
         if is_decided || !round.has_heard {
             round.report.stall = (!is_decided).then_some(Stall::NoRollCall);
         }
@@ -457,8 +462,15 @@ impl Carrier for Fenced {
         }
     }
 
-    fn announce(&mut self, announcements: &[&[u8]]) {
-        self.announced = announcements.iter().map(|it| it.to_vec()).collect();
+    fn announce(&mut self, announcements: &[(crate::Serial, &[u8])]) {
+        // A serial begins with 20 bits of its epoch's number. The earlier is due sooner.
+        let label =
+            |serial: u64, bytes| Kind::Announcement.label(!serial >> 44 << 20 | hash(&bytes) >> 44);
+        self.announced = Vec::from_iter(
+            announcements
+                .iter()
+                .map(|it| (label(it.0, it.1), it.1.to_vec())),
+        );
     }
 
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {
