@@ -205,6 +205,7 @@ These apply to a fleet with no fence.
 | [The tests that changed in 0.6.0](tests-that-changed-in-0.6.0.md) | The same | Record |
 | [The tests that changed in 0.7.0](tests-that-changed-in-0.7.0.md) | The same | Record |
 | [The tests that changed in 0.8.0](tests-that-changed-in-0.8.0.md) | The same | Record |
+| [The tests that changed in 0.9.0](tests-that-changed-in-0.9.0.md) | The same | Record |
 | [One search for machines, seasons and clocks](one-search-for-machines-seasons-and-clocks.md) | One seed plays replacements beside every other fault | Stands |
 | [Owing a restarted rover its run](owing-a-restarted-rover-its-run.md) | The judges no longer excuse a restart | Stands |
 | [The log, read by a second reader](the-log-read-by-a-second-reader.md) | Its finds, and their fates | Record |
@@ -212,6 +213,7 @@ These apply to a fleet with no fence.
 | [The outside cases, played on the log](the-shared-cases-on-the-log.md) | Which still pass, and which lost their set-up | Record |
 | [Checking the checks of 0.6.0](checking-the-checks-of-0.6.0.md) | Which tests held their fixes, and why four old cases cannot be set up | Record |
 | [Checking 0.7.0 from outside](checking-0.7.0-from-outside.md) | The last check of the four promises | Record |
+| [The chain and the carrier, tested from outside](the-chain-and-the-carrier-tested-from-outside.md) | No wrong answer, but a change can fail to take force | Record |
 | [A leak that was a missing relay](a-leak-that-was-a-missing-relay.md) | The likeliest cause of a leak that was seen once | Record |
 | [A station that follows the fleet](a-station-that-follows-the-fleet.md) | Joining a superseded epoch by hearsay can split a fleet | Replaced by [one chain](one-chain-of-epochs.md) |
 | [Checking the checks](checking-the-checks.md) | Which tool finds each planted bug, and a rare failure that was not found | Record |
@@ -245,6 +247,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A gap that opened in a loop after the naming excluded every rover behind it](bug-a-gap-in-a-loop-after-the-naming.md)
 - [After an upgrade, a fleet waited for ever for rovers that it had retired](bug-a-guessed-quorum-outlived-its-rovers.md)
 - [`check` passed breaches, and failed a sound record](bug-a-judge-that-passed-breaches.md)
+- [A killed rover forgot its endorsement](bug-a-killed-rover-forgot-its-endorsement.md)
 - [With no fence, a rover that missed a run never caught up a large state](bug-a-large-state-was-never-fetched.md)
 - [A run that was learned over 64 runs later was never streamed, nor were its orders](bug-a-late-result-was-not-streamed.md)
 - [A station that held a later epoch could not join the one that the fleet was in](bug-a-later-epoch-barred-the-one-in-force.md)
