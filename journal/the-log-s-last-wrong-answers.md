@@ -17,7 +17,7 @@ None of these adds a field to a record, a receipt or a frame. Each test was seen
 | `unknown` to a waiting client, after two lost logs in one recovery | A start gave no mark until its first reading of the clock was saved, by which time the client was waiting for the deadline | A fresh start marks at once | None |
 
 The last was taken for a limit of the design, and the search excused it. But the search's waiting client asked only at outcomes, where a real one asks whenever it connects. With that mended and the excuse gone, 7 of 1,500 seeds
-failed, and 2 after the fix. The one of those that we traced was an input whose first sending had no answer, which the promise has always left out. The search now excuses that, and none of 4,000 fails.
+failed, and 2 after the fix. The one of those that we traced was an input whose first sending had no answer, which the promise has always left out. With that excused, none of 4,000 failed. A second reader then narrowed the excuse to two lost logs, and none of 1,200 did.
 
 ## Tried, and wrong
 

@@ -33,6 +33,8 @@ pub(super) struct Client {
     pub has_lost_disk: bool,
     /// Whether its station has died since it last asked. One that waits asks as soon as it can connect.
     pub is_cut_off: bool,
+    /// The logs that its station has lost meanwhile.
+    losses: u32,
     /// The latest answer on its fate.
     pub fate: Option<Fate>,
 }
@@ -48,6 +50,7 @@ impl Client {
             sent_before: None,
             has_lost_disk: false,
             is_cut_off: false,
+            losses: 0,
             fate: None,
         }
     }
@@ -122,6 +125,7 @@ impl Client {
     pub fn hang_up(&mut self, has_lost_disk: bool) {
         self.has_lost_disk |= has_lost_disk;
         self.is_cut_off = true;
+        self.losses += u32::from(has_lost_disk);
         match (self.sent_before.take(), &mut self.delivery) {
             (Some(run), Some((delivery, _))) => delivery.unanswered(run),
             (_, None) => self.is_due &= !has_lost_disk,
@@ -160,7 +164,7 @@ impl Client {
         let is_of_this_season = self.first_run >= Some(witness.season_from);
         // A run came between a sending with no answer and the acknowledgement, and could have counted it.
         let was_unanswered = (delivery.receipt()).is_some_and(|it| it.since().run < it.first_run);
-        let must_know = waits && is_of_this_season && !was_unanswered;
+        let must_know = waits && is_of_this_season && !(was_unanswered && self.losses > 1);
         if matches!(fate, Fate::Counted { .. }) && self.first_run.is_none() {
             let first_run = delivery.receipt().expect("it is not lost").first_run;
             self.acknowledge(first_run, witness);
