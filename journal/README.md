@@ -353,6 +353,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An announcement that was given to a spare did not reach the fleet in time](bug-an-announcement-at-a-spare-was-late.md)
 - [The first run that `rekey` named was too early on a thinned fence](bug-an-announcement-came-too-late.md)
 - [`rekey` had a rover pass on an announcement, though it could reach no other station](bug-an-announcement-entered-at-a-stranded-rover.md)
+- [An announcement stayed at its rover while others were under way](bug-an-announcement-stayed-at-its-rover.md)
 - [The audit gave passes that it had not earned](bug-an-audit-that-passed-unearned.md)
 - [An epoch that was put off began all the same](bug-an-epoch-that-was-put-off-began.md)
 - [On a short period an epoch's first run had no plans, and aborted](bug-an-epochs-first-run-had-no-plans.md)
