@@ -63,7 +63,10 @@ pub struct Relay {
     lock: Option<Lock>,
     spread: Spread,
     votes: Gather,
+    /// The least distance from which it has heard a frame of the count, with votes or without.
+    foremost: u16,
     is_decided: bool,
+    tells_decision: bool,
 }
 
 impl Relay {
@@ -98,7 +101,9 @@ impl Relay {
             lock: None,
             spread: Spread::default(),
             votes: Gather::of_votes(timetable.load().rovers),
+            foremost: u16::MAX,
             is_decided: false,
+            tells_decision: false,
             layout,
             timetable,
             station,
@@ -178,6 +183,7 @@ impl Relay {
                     .spread
                     .motion()
                     .is_some_and(|it| clerk.is_quorum(it, &self.votes));
+                self.tells_decision = self.is_decided && self.is_where_votes_end();
             }
             _ => {}
         }
@@ -289,7 +295,7 @@ impl Relay {
             Stage::Spread => {
                 (self.spread).write(self.distance(), offset, self.draw(offset), bits)?
             }
-            Stage::Decision if self.is_decided => {}
+            Stage::Decision if self.tells_decision => {}
             _ => return None,
         }
         Some(())
@@ -386,6 +392,9 @@ impl Relay {
             Stage::Reports | Stage::Gather | Stage::Pool | Stage::Count | Stage::Delivery => {
                 let (stage, distance) = (self.block.stage, bits.take(DISTANCE) as u16);
                 self.gathered += usize::from(stage == Stage::Gather);
+                if stage == Stage::Count {
+                    self.foremost = self.foremost.min(distance);
+                }
                 let way = Some(self.way(distance));
                 match (bits.take_flag(), stage) {
                     (true, _) => self.freight.read(way, stage == Stage::Delivery, bits)?,
@@ -415,7 +424,7 @@ impl Relay {
                 self.spread
                     .read(self.distance(), from?, offset, body.len(), bits)?
             }
-            Stage::Decision => self.is_decided = true,
+            Stage::Decision => (self.is_decided, self.tells_decision) = (true, true),
             _ => {}
         }
         Some(())
@@ -461,6 +470,13 @@ impl Relay {
     /// The book that every deputy holds, and the root's announcement.
     pub(super) fn deputies_holdings(&self) -> Option<Holdings> {
         Some(self.naming.as_ref()?.holdings)
+    }
+
+    /// Whether it stands near the root, or at a break on the way there. Word of a quorum starts only from
+    /// such places. Any relay's keys open it, so a start where the quorum formed would show the fleet's middle.
+    fn is_where_votes_end(&self) -> bool {
+        let reach = (self.layout.fence().design.reach_m / 10.0) as u16;
+        self.distance() <= reach || self.distance().saturating_sub(self.foremost) < reach / 4
     }
 
     /// A guard has none until a listener has reported it.
@@ -549,6 +565,7 @@ impl Hash for Relay {
         (&self.answered, self.duty.opening().is_some(), &self.seating).hash(state);
         (self.gathered, self.draft.as_ref().map(Text::digest)).hash(state);
         (self.is_decided, &self.freight).hash(state);
+        (self.tells_decision, self.is_where_votes_end()).hash(state);
     }
 }
 

@@ -302,6 +302,8 @@ pub struct Timetable {
     seats: usize,
     contests: usize,
     haul: Haul,
+    /// The frames that all votes fill.
+    vote_frames: usize,
     blocks: Vec<Block>,
 }
 
@@ -323,6 +325,7 @@ impl Timetable {
             seats: crowd,
             contests: 0,
             haul: Haul::default(),
+            vote_frames: 0,
             blocks: Vec::new(),
         };
         let frames = crowd.max(LEAST_CROWD);
@@ -377,6 +380,7 @@ impl Timetable {
         let (count, votes) = it.shortest(|len| {
             Some(shape.first_turns() + it.crossing(it.frames_of_rows(len, 0, 0)?))
         })?;
+        it.vote_frames = it.frames_of_rows(votes, 0, 0)?;
         it.push(Stage::Count, count, 8 * votes as u32);
         it.push(Stage::Decision, flood, SIGN);
         it.push(Stage::Delivery, haul.delivery, rows);
@@ -434,7 +438,7 @@ impl Timetable {
     pub(crate) fn rows_due(&self, stage: Stage, offset: usize, share: f64) -> usize {
         let frames = match stage {
             Stage::Gather => self.haul.frames,
-            Stage::Count => 1,
+            Stage::Count => self.vote_frames,
             Stage::Pool => return self.load.rovers,
             _ => return 0,
         };
