@@ -21,3 +21,4 @@ mod rosters;
 mod season;
 mod tap;
 mod terrain;
+mod theft;

@@ -5,7 +5,8 @@
 //! to the rows that it brings furthest. So whoever has a lost row sends it next, and no link is named.
 //!
 //! A row goes no further than its listener's neighbours until its number is due. Otherwise the time at
-//! which it passed a stolen relay would say how far it had come.
+//! which it passed a stolen relay would say how far it had come. For the same reason it goes outward only
+//! near the root.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -35,6 +36,8 @@ pub(super) struct Turn {
     pub front: u16,
     /// The rovers' numbers below this are due.
     pub due: usize,
+    /// Whether it also takes rows that the relay has heard only from nearer the root.
+    pub is_central: bool,
 }
 
 #[derive(Clone)]
@@ -46,6 +49,8 @@ struct Held {
     is_holder: bool,
     /// The least distance from which it has been sent, less a little for each time that this relay has.
     front: i32,
+    /// The greatest distance from which it has been heard.
+    rear: i32,
 }
 
 impl Gather {
@@ -122,8 +127,9 @@ impl Gather {
     fn ready(&self, turn: Turn) -> impl Iterator<Item = (&usize, &Held)> {
         self.rows.iter().filter(move |&(&number, it)| {
             let is_report = it.front == i32::MAX || it.is_own && turn.front == u16::MAX;
+            let is_on_its_way = turn.is_central || it.rear >= turn.front.into();
             let is_due = number < turn.due || number >= self.rovers && turn.due > 0;
-            is_report || is_due || number >= self.first_station()
+            is_report || is_due && is_on_its_way || number >= self.first_station()
         })
     }
 
@@ -140,8 +146,9 @@ impl Gather {
             is_own: false,
             is_holder: false,
             front,
+            rear: front,
         });
-        held.front = held.front.min(front);
+        (held.front, held.rear) = (held.front.min(front), held.rear.max(front));
         if !bytes.is_empty() && bytes > &*held.bytes {
             held.bytes = bytes.to_vec();
         }
@@ -218,6 +225,7 @@ impl Gather {
             Turn {
                 front: 0,
                 due: self.rovers,
+                is_central: true,
             },
             bits,
         );

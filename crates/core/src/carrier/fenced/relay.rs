@@ -475,7 +475,7 @@ impl Relay {
     /// Whether it stands near the root, or at a break on the way there. Word of a quorum starts only from
     /// such places. Any relay's keys open it, so a start where the quorum formed would show the fleet's middle.
     fn is_where_votes_end(&self) -> bool {
-        let reach = (self.layout.fence().design.reach_m / 10.0) as u16;
+        let reach = self.reach();
         self.distance() <= reach || self.distance().saturating_sub(self.foremost) < reach / 4
     }
 
@@ -540,6 +540,7 @@ impl Relay {
         Turn {
             front: self.front(offset),
             due: (self.timetable).rows_due(self.block.stage, offset, share),
+            is_central: self.distance() <= self.reach(),
         }
     }
 
@@ -549,6 +550,11 @@ impl Relay {
             true => u16::MAX,
             false => self.distance(),
         }
+    }
+
+    /// In tens of metres, like a distance.
+    fn reach(&self) -> u16 {
+        (self.layout.fence().design.reach_m / 10.0) as u16
     }
 
     fn distance(&self) -> u16 {
