@@ -87,7 +87,6 @@ fn rob(mut scenario: Scenario, span: Range<usize>, stolen: usize) -> Loot {
 #[track_caller]
 fn assert_chance(loot: &Loot) {
     let shares = loot.nearer_first;
-    println!("SHARES {shares:?}");
     assert!(shares.iter().all(|it| (it - 0.5).abs() < 0.1), "{shares:?}");
 }
 
