@@ -48,6 +48,8 @@ pub fn turns(fleet: &Fleet, id: StationId, block: &Block, plan: &Plan) -> Vec<u3
         (kind, Some(_)) if kind.opens_cells() => Vec::new(),
         (PhaseKind::RollCall, _) => plan.speak.clone(),
         (PhaseKind::Pool | PhaseKind::Launch | PhaseKind::Parcels, _) => plan.speak.clone(),
+        // Orders follow the rows.
+        (PhaseKind::Gather, _) if fleet.class().order_bytes > 0 => plan.speak.clone(),
         // Two are enough for news and its answer, and the third has the next piece.
         _ => plan.speak.iter().copied().take(3).collect(),
     }

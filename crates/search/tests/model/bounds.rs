@@ -82,13 +82,24 @@ impl Bounds {
                 let (first, copy) = (self.rovers, Group::from(has_copy) << everyone.ilog2());
                 // All but the last are a quorum, so deputies that hear only those have another draft.
                 let rovers = [0, 1 << X, last | 1 << X, last - 1, (1 << first) - 1];
-                let rovers = rovers.map(|it| it | copy);
+                // Two runs have time for fewer.
+                let rovers = rovers.map(|it| {
+                    copy | if self.runs > 1 && it != last - 1 {
+                        1 << X
+                    } else {
+                        it
+                    }
+                });
                 let groups = self
                     .parties(everyone ^ copy)
                     .flat_map(|it| rovers.map(|with| it | with));
                 let groups = groups.filter(|&it| it != 0 && it != everyone);
                 let airs = groups.flat_map(|it| [Air::Split(it), Air::Deaf(it)]);
-                airs.chain([Air::Whole]).map(Move::Air).collect()
+                let mut seen = std::collections::HashSet::new();
+                airs.filter(|&it| seen.insert(it))
+                    .chain([Air::Whole])
+                    .map(Move::Air)
+                    .collect()
             }
             Talks::Few => {
                 let groups = [everyone, everyone ^ last, everyone ^ 1 << X, last | 1 << X];
