@@ -270,12 +270,20 @@ impl Parcel {
     }
 }
 
-/// How much has arrived of each parcel that a motion may need.
+/// What has arrived of each parcel that a motion may need. In two histories one label has other bytes.
 impl Hash for Freight {
     fn hash<H: Hasher>(&self, state: &mut H) {
         let parcels = self
             .live(Way::Around)
             .filter(|it| !it.0.kind.is_delivered());
-        parcels.for_each(|(label, it)| (label, it.blob.rank()).hash(state));
+        for (label, it) in parcels {
+            match it.blob.unpack::<Vec<u8>>(label) {
+                Some(bytes) => (label, bytes).hash(state),
+                None => {
+                    let rows = (0..it.blob.pieces()).filter_map(|row| it.blob.row(row));
+                    rows.for_each(|row| (label, row.combination.bytes).hash(state));
+                }
+            }
+        }
     }
 }
