@@ -215,6 +215,7 @@ These apply to a fleet with no fence.
 | [Checking 0.7.0 from outside](checking-0.7.0-from-outside.md) | The last check of the four promises | Record |
 | [The chain and the carrier, tested from outside](the-chain-and-the-carrier-tested-from-outside.md) | No wrong answer, but a change can fail to take force | Record |
 | [The fence and blind relays, tested from outside](the-fence-and-blind-relays-tested-from-outside.md) | The fence held, and three leaks to a stolen relay are fixed | Record |
+| [The fence, timed beside 0.7.0](the-fence-timed-beside-0.7.0.md) | Half the air and a seventh of the simulator's CPU, but laying is ten times slower | Record |
 | [A leak that was a missing relay](a-leak-that-was-a-missing-relay.md) | The likeliest cause of a leak that was seen once | Record |
 | [A station that follows the fleet](a-station-that-follows-the-fleet.md) | Joining a superseded epoch by hearsay can split a fleet | Replaced by [one chain](one-chain-of-epochs.md) |
 | [Checking the checks](checking-the-checks.md) | Which tool finds each planted bug, and a rare failure that was not found | Record |
