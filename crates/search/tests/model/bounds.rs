@@ -82,14 +82,7 @@ impl Bounds {
                 let (first, copy) = (self.rovers, Group::from(has_copy) << everyone.ilog2());
                 // All but the last are a quorum, so deputies that hear only those have another draft.
                 let rovers = [0, 1 << X, last | 1 << X, last - 1, (1 << first) - 1];
-                // Two runs have time for fewer.
-                let rovers = rovers.map(|it| {
-                    copy | if self.runs > 1 && it != last - 1 {
-                        1 << X
-                    } else {
-                        it
-                    }
-                });
+                let rovers = rovers.map(|it| copy | it);
                 let groups = self
                     .parties(everyone ^ copy)
                     .flat_map(|it| rovers.map(|with| it | with));
