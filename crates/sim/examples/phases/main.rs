@@ -46,16 +46,16 @@ struct Options {
     /// The share of all stations that is down in each run.
     #[arg(long, default_value_t = 0.05)]
     down: f64,
-    /// They fail at any moment from the first slot to the deadline, not before the run.
+    /// They fail at any moment of the air time, not before the run. So does a rockfall or a flood.
     #[arg(long)]
     mid_run: bool,
-    /// The relay nearest the centre fails in every run, at any moment.
+    /// The root fails in every run, at any such moment.
     #[arg(long)]
     root: bool,
     /// A rockfall takes all stations within half as many metres of a listener, in each run.
     #[arg(long, default_value_t = 0.0)]
     rockfall: f64,
-    /// So does a flood, but it spares the guards.
+    /// So does a flood, elsewhere, but it spares the guards.
     #[arg(long, default_value_t = 0.0)]
     flood: f64,
     /// A further share of the relays is down.
@@ -166,16 +166,16 @@ fn main() -> Result<()> {
         share(|it| it.owed as f64),
         100.0 * total(|it| it.owed_commits as f64) / total(|it| it.owed as f64),
     );
-    let worst = |figure: fn(&Sample) -> usize| {
-        let committed = samples.iter().filter(|it| it.commits > 0);
-        let mut shares = Vec::from_iter(committed.map(|it| figure(it) as f64 / it.up as f64));
-        shares.sort_by(f64::total_cmp);
-        shares.get(shares.len() / 100).map_or(0.0, |it| 100.0 * it)
-    };
+    let mut worst = samples.clone();
+    worst.sort_by_key(|it| 10_000 * it.members / it.up);
+    let worst = worst.iter().take(6).map(|it| {
+        let percent = |count| 100 * count / it.up;
+        let [members, commits, owed] = [it.members, it.commits, it.owed].map(percent);
+        format!("{members}/{commits}/{owed} in {:?}", it.name)
+    });
     println!(
-        "  the worst 1% of those that commit have at most {:.1}% commits, or {:.1}% members",
-        worst(|it| it.commits),
-        worst(|it| it.members),
+        "  the worst runs' members/commits/owed, in %: {}",
+        Vec::from_iter(worst).join(", ")
     );
     let mut stalls = BTreeMap::new();
     for stall in samples.iter().flat_map(|it| &it.stalls) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use quiet_mesh_core::{
-    Algorithm, Change, Event, Input, Place, RadioUse, Role, Stall, StationId, Time,
+    Algorithm, Change, Event, Input, PhaseKind, RadioUse, Role, Stall, StationId, Time,
 };
 use quiet_mesh_scenario::{Link, Mesh, Scenario};
 use quiet_mesh_sim::air::{Medium, Reception, Service};
@@ -18,11 +18,14 @@ use crate::Options;
 /// What one run achieved. Counts are of the rovers that were up throughout and had their rows.
 #[derive(Default)]
 pub struct Sample {
+    /// Its fleet's seed, and its number.
+    pub name: (u64, u64),
     pub up: usize,
     pub commits: usize,
     /// Those that one piece of the fence served throughout with a quorum, and those of them that committed.
     pub owed: usize,
     pub owed_commits: usize,
+    /// Those that committed as members.
     pub members: usize,
     pub stalls: Vec<Stall>,
     /// A rover's mean.
@@ -79,8 +82,7 @@ pub fn play(
         }
         sample.owed = owed.len();
         for block in 0..fleet.timing().blocks_per_run() {
-            let end_ns = fleet.timing().ns_at(fleet.timing().block(block).end_slot());
-            for &(id, _) in failures.iter().filter(|it| it.1 < end_ns) {
+            for &(id, _) in failures.iter().filter(|it| it.1 == block) {
                 match fleet.roles()[usize::from(id)] {
                     Role::Relay => sim.crash(id),
                     _ => sim.pause(id),
@@ -98,7 +100,9 @@ pub fn play(
                 && outcome.run == run
                 && let Some(decision) = outcome.decision
             {
-                sample.commits += usize::from(up.binary_search(&id).is_ok());
+                let is_up = up.binary_search(&id).is_ok();
+                sample.commits += usize::from(is_up);
+                sample.members += usize::from(is_up && !decision.excluded.contains(&id));
                 sample.owed_commits += usize::from(owed.binary_search(&id).is_ok());
                 ensure!(
                     *agreed.get_or_insert_with(|| decision.clone()) == decision,
@@ -111,12 +115,11 @@ pub fn play(
             let counted = rovers.iter().zip(&tallies).filter(|it| is_member(it.0));
             let sum: u64 = counted.map(|it| u64::from(*it.1)).sum();
             ensure!(decision.result["sum"] == sum, "a wrong sum");
-            sample.members = up.iter().filter(|id| is_member(id)).count();
         }
         sample.stalls = (up.iter())
             .filter_map(|&id| sim.node(id)?.status().last_run?.stall)
             .collect();
-        sample.up = up.len();
+        (sample.name, sample.up) = ((seed, run), up.len());
         sample.transmit_s = sample.radios.transmit.as_secs_f64() / up.len() as f64;
         sample.listen_s = sample.radios.listen.as_secs_f64() / up.len() as f64;
         for &(id, _) in &failures {
@@ -165,43 +168,38 @@ fn mesh(scenario: &Scenario, options: &Options, rng: &mut StdRng) -> Mesh {
     mesh
 }
 
-/// Who fails in the next run, and when.
+/// Who fails in the next run, and before which block.
 fn failures(sim: &Sim, mesh: &Mesh, options: &Options, rng: &mut StdRng) -> Vec<(StationId, u64)> {
     let (fleet, timing) = (sim.fleet(), sim.fleet().timing());
     let layout = fleet.fence().expect("the scenario has a fence");
-    let (relays, deadline_ns) = (&layout.fence().stations, timing.ns_at(timing.slots_per_run));
+    let blocks = Vec::from_iter((0..timing.blocks_per_run()).map(|it| timing.block(it)));
+    let moment = |is_mid_run: bool, rng: &mut StdRng| {
+        let end_ns = |it: &quiet_mesh_core::Block| timing.ns_at(it.end_slot());
+        let block = blocks.choose_weighted(rng, |it| {
+            (end_ns(it) - timing.ns_at(it.first_slot)) * u64::from(it.kind != PhaseKind::Silence)
+        });
+        block.expect("a run has air").index * u64::from(is_mid_run)
+    };
     let stations = Vec::from_iter(0..timing.stations as StationId);
     let count = (options.down * stations.len() as f64).round() as usize;
     let struck = Vec::from_iter(stations.choose_multiple(rng, count));
-    let when = |id: &StationId| {
-        (
-            *id,
-            u64::from(options.mid_run) * rng.random_range(0..deadline_ns),
-        )
-    };
-    let mut failures = Vec::from_iter(struck.into_iter().map(when));
-    if options.root {
-        failures.push((
-            (0..)
-                .zip(relays)
-                .find(|it| layout.rank(it.0) == 0)
-                .expect("a centre")
-                .1
-                .id,
-            rng.random_range(0..deadline_ns),
-        ));
-    }
-    let listeners = Vec::from_iter(relays.iter().filter(|it| it.colour.is_some()));
-    let middle: Place = listeners.choose(rng).expect("a fence has some").place();
-    for (id, place) in (0..).zip(&mesh.stations) {
-        let (across_m, index) = (2.0 * place.distance(middle), fleet.index_of(id));
-        let is_guard = index.is_some_and(|it| layout.colour(it).is_none());
-        if across_m < options.rockfall
-            || across_m < options.flood && !is_guard
-            || index.is_some() && rng.random_bool(options.bad_batch)
-        {
-            failures.push((id, 0));
+    let mut failures =
+        Vec::from_iter((struck.iter()).map(|&&id| (id, moment(options.mid_run, rng))));
+    let relays = (0..).zip(&layout.fence().stations);
+    let mut listeners = Vec::from_iter(relays.filter(|it| it.1.colour.is_some()));
+    listeners.sort_by_key(|it| layout.rank(it.0));
+    failures.extend(options.root.then(|| (listeners[0].1.id, moment(true, rng))));
+    for (across_m, takes_guards) in [(options.rockfall, true), (options.flood, false)] {
+        let middle = listeners.choose(rng).expect("a fence has some").1.place();
+        let block = moment(options.mid_run, rng);
+        for (id, place) in (0..).zip(&mesh.stations) {
+            let is_guard = (fleet.index_of(id)).is_some_and(|it| layout.colour(it).is_none());
+            if 2.0 * place.distance(middle) < across_m && (takes_guards || !is_guard) {
+                failures.push((id, block));
+            }
         }
     }
+    let batch = (layout.fence().stations.iter()).filter(|_| rng.random_bool(options.bad_batch));
+    failures.extend(batch.map(|it| (it.id, 0)));
     failures
 }
