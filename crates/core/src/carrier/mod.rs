@@ -104,6 +104,9 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// Gives a fixed station, before its first run, what it has measured earlier.
     fn hold_gauges(&mut self, _gauges: Gauges) {}
 
+    /// See [`Node::set_battery`](crate::Node::set_battery).
+    fn set_battery(&mut self, _percent: Option<u8>) {}
+
     /// See [`Node::announce`](crate::Node::announce).
     fn announce(&mut self, _announcements: &[(crate::Serial, &[u8])]) {}
 

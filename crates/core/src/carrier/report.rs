@@ -45,6 +45,9 @@ pub struct RunReport {
     pub relays_down: Option<Vec<StationId>>,
     /// With [`Stall::TooFewDisks`], the first few of the rovers that the fleet waits for.
     pub awaited: Vec<StationId>,
+    /// The battery levels that arrived, in percent, rounded down to 5. Each fixed station's is due in one run of 8.
+    #[serde(skip)]
+    pub batteries: Vec<(StationId, u8)>,
 }
 
 impl WhyNot {

@@ -221,6 +221,11 @@ impl Node {
         self.in_step && self.active().is_some_and(|carrier| carrier.opens(slot))
     }
 
+    /// Gives a fixed station its battery's level, which later runs bring to every [report](crate::RunReport::batteries).
+    pub fn set_battery(&mut self, percent: Option<u8>) {
+        (self.carrier.iter_mut()).for_each(|it| it.set_battery(percent));
+    }
+
     /// On a fence, passes these announcements on to every station, in each run until the next call.
     /// Where others pass on another, the earliest that the fleet lacks goes first.
     pub fn announce(&mut self, announcements: &[(crate::Serial, &[u8])]) {

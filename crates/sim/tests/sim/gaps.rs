@@ -1,12 +1,13 @@
 //! Gaps in a fence, and what still crosses them.
 
+use std::collections::BTreeMap;
 use std::f64::consts::PI;
 
 use quiet_mesh_core::{Ground, GroundPoint, Place, Role, StationId};
 use quiet_mesh_scenario::{RadioProfile, Scenario, generate};
 use serde_json::json;
 
-use crate::fence::{counted, decision, fleet};
+use crate::fence::{canyon, counted, decision, fleet};
 use crate::roots::impair;
 
 fn at((x_m, y_m): (f64, f64)) -> Place {
@@ -120,4 +121,28 @@ fn rovers_are_counted_at_a_junction() {
     let rovers = [90.0, 120.0, 150.0, 180.0, 210.0].map(|y_m| (0.0, y_m));
     let lines = arms.each_ref().map(|it| &it[..]);
     counted_without(&fenced(&lines, 100.0, &rovers, "reference"), &[]);
+}
+
+#[test]
+fn eight_runs_bring_every_battery_level_to_every_rover_with_a_quorum_or_without() {
+    let scenario = canyon(12, 5_000.0, 1);
+    let (mut sim, relays) = (fleet(&scenario), scenario.ids_of(Role::Relay));
+    for (rovers, shift) in [(12, 0), (3, 4)] {
+        (rovers..12).for_each(|id| sim.crash(id));
+        // The first relay has no gauge.
+        let mut levels = BTreeMap::new();
+        for (nth, &id) in relays[1..].iter().enumerate() {
+            let (percent, told) = [(0, 0), (4, 0), (5, 5), (99, 95), (100, 100)][(nth + shift) % 5];
+            sim[id].node.set_battery(Some(percent));
+            levels.insert(id, told);
+        }
+        let mut heard = vec![BTreeMap::new(); rovers.into()];
+        for _ in 0..8 {
+            sim.play_run(&mut ());
+            for (id, heard) in (0..).zip(&mut heard) {
+                heard.extend(sim.node(id).unwrap().status().last_run.unwrap().batteries);
+            }
+        }
+        heard.iter().for_each(|it| assert_eq!(*it, levels));
+    }
 }

@@ -24,6 +24,8 @@ pub(super) struct Preface {
     /// The tag of the root's announcement, and a bit for each of its [holders](Gather::holders).
     pub announcement: u16,
     pub holders: Vec<u8>,
+    /// Of the [batteries](super::batteries) that are due.
+    pub levels: Vec<u8>,
 }
 
 #[derive(Clone)]
@@ -33,6 +35,7 @@ pub(super) struct Office {
     pub index: Index,
     pub gauges: Gauges,
     pub desk: Desk,
+    pub battery: u8,
     run: Run,
     /// The run after the last that it has played from its start.
     senior_in: Option<Run>,
@@ -69,6 +72,7 @@ impl Office {
             index,
             gauges: Gauges::new(fleet.fence()?.fence(), index),
             desk: Desk::new(fleet.clone()),
+            battery: 0,
             run: 0,
             senior_in: None,
             was_heard_badly: false,
@@ -83,7 +87,7 @@ impl Office {
         let (own, gauges) = ((self.index, salt), self.gauges.clone());
         let mut relay = Relay::new(layout, timetable, own, run, gauges, under_way_at_boot);
         (self.run, relay.holdings.book) = (run, key_of(self.desk.edition()));
-        relay.was_heard_badly = self.was_heard_badly;
+        (relay.was_heard_badly, relay.battery) = (self.was_heard_badly, self.battery);
         relay.is_senior = self.senior_in == Some(run);
         self.senior_in = (!under_way_at_boot).then_some(run + 1);
         Some(relay)
@@ -147,6 +151,7 @@ impl Clerk for Office {
         let preface = Preface {
             announcement: self.announcement,
             holders,
+            levels: entries.levels(),
             rovers_heard: rows.len(),
             asks: entries.asks().collect(),
             has_deliveries: self.has_deliveries,
@@ -165,6 +170,7 @@ impl Clerk for Office {
             rovers_needed: self.desk.rovers_needed(run, &rows),
             relays_down: Some(down),
             awaited,
+            batteries: Vec::new(),
         };
         Text::Report(postcard::to_extend(&report, preface).expect("plain data"))
     }

@@ -1,5 +1,5 @@
 //! How rows travel to the root: rovers' entries, or their votes, which are rows of no bytes. After
-//! the rovers' numbers come the places for asks, and a row of no bytes for each relay that is up.
+//! the rovers' numbers come the places for asks and batteries, and a row of no bytes for each relay that is up.
 //!
 //! A relay keeps every row that it hears, with how near the root anyone has sent it. Each turn goes
 //! to the rows that it brings furthest. So whoever has a lost row sends it next, and no link is named.
@@ -13,6 +13,7 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use super::archive::Ask;
+use super::batteries;
 use crate::book::hash;
 use crate::cells::widths::{ASKS, COUNT, EXCESS, LEN};
 use crate::fence::Index;
@@ -25,6 +26,7 @@ const REPEAT: i32 = 10;
 #[derive(Clone)]
 pub struct Gather {
     rovers: usize,
+    first_station: usize,
     numbers: usize,
     rows: BTreeMap<usize, Held>,
 }
@@ -55,8 +57,10 @@ struct Held {
 
 impl Gather {
     pub(super) fn of_entries(rovers: usize, stations: usize) -> Gather {
+        let first_station = rovers + ASKS + batteries::places(stations);
         Gather {
-            numbers: rovers + ASKS + stations,
+            first_station,
+            numbers: first_station + stations,
             ..Gather::of_votes(rovers)
         }
     }
@@ -64,6 +68,7 @@ impl Gather {
     pub(super) fn of_votes(rovers: usize) -> Gather {
         Gather {
             rovers,
+            first_station: rovers,
             numbers: rovers,
             rows: BTreeMap::new(),
         }
@@ -82,21 +87,35 @@ impl Gather {
     }
 
     pub(super) fn asks(&self) -> impl Iterator<Item = Ask> {
-        let rows = self.rows.range(self.rovers..self.first_station());
+        let rows = self.rows.range(self.rovers..self.rovers + ASKS);
         rows.filter_map(|it| Ask::from_bytes(&it.1.bytes))
     }
 
+    pub(super) fn add_level(&mut self, place: usize, level: u8) {
+        self.take(self.rovers + ASKS + place, &[level], i32::MAX);
+    }
+
+    /// One for each place, up to the last that has any.
+    pub(super) fn levels(&self) -> Vec<u8> {
+        let (first, mut levels) = (self.rovers + ASKS, Vec::new());
+        for (number, it) in self.rows.range(first..self.first_station) {
+            levels.resize(number - first, 0);
+            levels.extend(it.bytes.first());
+        }
+        levels
+    }
+
     pub(super) fn add_station(&mut self, station: Index) {
-        self.take(self.first_station() + usize::from(station), &[], i32::MAX);
+        self.take(self.first_station + usize::from(station), &[], i32::MAX);
     }
 
     pub(super) fn has_station(&self, station: usize) -> bool {
-        self.rows.contains_key(&(self.first_station() + station))
+        self.rows.contains_key(&(self.first_station + station))
     }
 
     /// Marks the row of a `rover`, or of a fixed `station`.
     pub(super) fn add_holder(&mut self, rover: Option<u16>, station: Option<Index>) {
-        let station = station.map(|it| self.first_station() + usize::from(it));
+        let station = station.map(|it| self.first_station + usize::from(it));
         for number in rover.map(usize::from).into_iter().chain(station) {
             self.mark(number, i32::MAX);
         }
@@ -105,7 +124,13 @@ impl Gather {
     /// The marked rovers, and after their numbers the marked fixed stations.
     pub(super) fn holders(&self) -> impl Iterator<Item = usize> {
         let numbers = self.rows.iter().filter(|it| it.1.is_holder);
-        numbers.map(|(&it, _)| if it < self.rovers { it } else { it - ASKS })
+        numbers.map(|(&it, _)| {
+            if it < self.rovers {
+                it
+            } else {
+                it - self.first_station + self.rovers
+            }
+        })
     }
 
     /// The row has not gone further than `front` with its mark.
@@ -113,10 +138,6 @@ impl Gather {
         if let Some(it) = self.rows.get_mut(&number).filter(|it| !it.is_holder) {
             (it.is_holder, it.front) = (true, front);
         }
-    }
-
-    fn first_station(&self) -> usize {
-        self.rovers + ASKS
     }
 
     /// Whether it has a row for this `turn` that nobody has sent from as near the root.
@@ -129,7 +150,7 @@ impl Gather {
             let is_report = it.front == i32::MAX || it.is_own && turn.front == u16::MAX;
             let is_on_its_way = turn.is_central || it.rear >= turn.front.into();
             let is_due = number < turn.due || number >= self.rovers && turn.due > 0;
-            is_report || is_due && is_on_its_way || number >= self.first_station()
+            is_report || is_due && is_on_its_way || number >= self.first_station
         })
     }
 
@@ -162,7 +183,7 @@ impl Gather {
         let (mut shortest, mut longest, mut marks) = (usize::MAX, 0, 0);
         let fitting = keen.into_iter().take_while(|&(&number, it)| {
             let len = it.bytes.len();
-            if number < self.first_station() {
+            if number < self.first_station {
                 (sized, shortest, longest) = (sized + 1, shortest.min(len), longest.max(len));
             }
             (count, bytes) = (count + 1, bytes + len);
@@ -183,7 +204,7 @@ impl Gather {
 
     pub(super) fn write(&self, turn: Turn, bits: &mut BitWriter) {
         let due = self.due(turn, bits.room() - (COUNT + LEN + EXCESS + 1) as usize);
-        let sized = due.iter().filter(|&&it| it < self.first_station());
+        let sized = due.iter().filter(|&&it| it < self.first_station);
         let lens = sized.map(|it| self.rows[it].bytes.len() as u64);
         let shortest = lens.clone().min().unwrap_or(0);
         let excess = width_of(lens.max().unwrap_or(0) - shortest);
@@ -197,7 +218,7 @@ impl Gather {
             bits.put_rice((number - next) as u64, self.low_bits(due.len()));
             bits.put(self.rows[&number].is_holder.into(), has_marks.into());
             next = number + 1;
-            if number < self.first_station() {
+            if number < self.first_station {
                 let row = &self.rows[&number].bytes;
                 bits.put(row.len() as u64 - shortest, excess);
                 row.iter().for_each(|&it| bits.put(it.into(), 8));
@@ -263,7 +284,7 @@ impl Gather {
             let number = next + bits.take_rice(self.low_bits(count)) as usize;
             let is_holder = has_marks && bits.take_flag();
             row.clear();
-            if number < self.first_station() {
+            if number < self.first_station {
                 let len = shortest + bits.take(excess);
                 row.extend((0..len).map(|_| bits.take(8) as u8));
             }

@@ -8,6 +8,7 @@
 //! seals each `frame` for its slot and its `binding`, and lets them `hear` only what opens under that.
 
 mod archive;
+mod batteries;
 mod clerk;
 mod freight;
 mod gather;

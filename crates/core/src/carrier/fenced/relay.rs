@@ -11,10 +11,12 @@ use super::gather::Turn;
 use super::naming::{Holdings, Naming};
 use super::seating::Seating;
 use super::spread::Spread;
-use super::{Clerk, Gather, Lock, Offer, Sign, Text};
+use super::{Clerk, Gather, Lock, Offer, Sign, Text, batteries};
 use crate::Run;
 use crate::fence::{Gauges, Index, Step};
-use crate::schedule::cells::widths::{self, DISTANCE, INDEX, MARK, ROWS_HEAD, STEP, VERDICT, WORD};
+use crate::schedule::cells::widths::{
+    self, DISTANCE, INDEX, LEVEL, MARK, ROWS_HEAD, STEP, VERDICT, WORD,
+};
 use crate::schedule::cells::{
     Act, Block, CellDraws, DEPUTIES, Duty, Layout, Order, Reply, Stage, Timetable,
 };
@@ -50,6 +52,7 @@ pub struct Relay {
     /// How steadily listeners have heard its answers, and whether that was bad in its last run.
     pub(super) steadiness: i32,
     pub(super) was_heard_badly: bool,
+    pub(super) battery: u8,
     /// The seniors among the `answered` that hold another book.
     other_books: Vec<Sign>,
     pub(super) freight: Freight,
@@ -90,6 +93,7 @@ impl Relay {
             is_senior: true,
             steadiness: 0,
             was_heard_badly: false,
+            battery: 0,
             other_books: Vec::new(),
             freight: Freight::new(&timetable),
             naming: None,
@@ -241,6 +245,7 @@ impl Relay {
                     bits.put(flag.into(), 1);
                 }
                 bits.put(mark(self.holdings.book) * u64::from(self.is_senior), MARK);
+                bits.put(self.battery.into(), LEVEL);
             }
             Stage::Verdicts => {
                 let verdict = self.duty.roll_call().verdict()?;
@@ -365,6 +370,10 @@ impl Relay {
                     (self.other_books).extend(
                         (![0, mark(self.holdings.book)].contains(&bits.take(MARK))).then_some(sign),
                     );
+                    let (place, level) = (batteries::place(from?, self.run), bits.take(LEVEL));
+                    if let Some(place) = place.filter(|_| level > 0) {
+                        self.entries.add_level(place, level as u8);
+                    }
                 }
             }
             Stage::Verdicts => {

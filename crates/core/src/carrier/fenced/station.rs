@@ -10,7 +10,7 @@ use super::clerk::{Office, Preface, rovers};
 use super::freight::{Freight, Kind, Label};
 use super::member::Member;
 use super::voices::{Address, Voices};
-use super::{Relay, Rover, Text};
+use super::{Relay, Rover, Text, batteries};
 use crate::book::decision::PackedDecision;
 use crate::book::{Book, Bundle, Entry, Motion, hash};
 use crate::carrier::{Carrier, Progress};
@@ -134,6 +134,7 @@ impl Fenced {
                 rovers_needed: self.fleet.quorum(),
                 relays_down: None,
                 awaited: Vec::new(),
+                batteries: Vec::new(),
             },
             progress: Progress::default(),
         })
@@ -197,6 +198,8 @@ impl Fenced {
             (round.report.rovers_heard, round.report.relays_down) =
                 (Some(preface.rovers_heard), down);
         }
+        let (fence, run) = (self.fleet.fence()?.fence(), round.report.run);
+        round.report.batteries = batteries::percents(fence, run, &preface.levels);
         if let Player::Rover(rover) = &mut round.player {
             rover.awaits_delivery = preface.has_deliveries;
         }
@@ -453,6 +456,10 @@ impl Carrier for Fenced {
         if let Some(office) = &mut self.office {
             office.gauges = gauges;
         }
+    }
+
+    fn set_battery(&mut self, percent: Option<u8>) {
+        (self.office.iter_mut()).for_each(|it| it.battery = batteries::level(percent));
     }
 
     fn seats(&self) -> Vec<(Index, u64, Option<usize>)> {

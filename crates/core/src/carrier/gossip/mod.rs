@@ -60,6 +60,7 @@ impl Carrier for Gossiper {
                 rovers_needed: round.rovers_needed(&self.book),
                 relays_down: None,
                 awaited,
+                batteries: Vec::new(),
             }
         });
     }

@@ -73,6 +73,8 @@ pub(crate) mod widths {
     pub const KIND: u32 = 3;
     pub const KEY: u32 = 40;
     pub const MARK: u32 = 7;
+    /// A battery's, or 0 for none.
+    pub const LEVEL: u32 = 5;
     /// Stands for an announcement.
     pub const TAG: u32 = 16;
 
@@ -341,7 +343,7 @@ impl Timetable {
         it.push(
             Stage::RollCall,
             PASSES * shape.answer_slots,
-            SIGN + 2 * STEP + 4 + MARK,
+            SIGN + 2 * STEP + 4 + MARK + widths::LEVEL,
         );
         it.push(
             Stage::Verdicts,
