@@ -6,6 +6,7 @@ pub mod check;
 pub mod client;
 pub mod fleet;
 pub mod generate;
+mod meter;
 pub mod plan;
 pub mod search;
 pub mod stand_in;

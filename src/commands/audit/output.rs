@@ -4,16 +4,15 @@ use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use comfy_table::{Table, presets};
-use indicatif::{ProgressBar, ProgressStyle};
 use quiet_mesh_audit::{Explanation, Listing, Progress, Recorder};
 use quiet_mesh_core::Catalog;
 use quiet_mesh_scenario::Post;
 use serde::Serialize;
 
+use crate::commands::meter::metered;
 use crate::commands::terminal::print;
 
 const JSON: &str = "audit.json";
@@ -97,17 +96,11 @@ pub fn show(listing: &Listing) -> Result<()> {
 
 /// Does some work with a recorder that shows its progress.
 pub fn recording<T>(catalog: &Catalog, work: impl FnOnce(Recorder) -> Result<T>) -> Result<T> {
-    let style = ProgressStyle::with_template(
-        "{bar:40} {human_pos} of {human_len} runs in {elapsed}, {eta} left",
-    )?;
-    let bar = ProgressBar::new(0).with_style(style);
-    // Scouting and training play no runs.
-    bar.enable_steady_tick(Duration::from_secs(1));
-    let progress = &|progress| match progress {
-        Progress::Planned(runs) => bar.inc_length(runs as u64),
-        Progress::Played => bar.inc(1),
-    };
-    let result = work(Recorder { catalog, progress });
-    bar.finish_and_clear();
-    result
+    metered("Auditing runs", |bar| {
+        let progress = &|progress| match progress {
+            Progress::Planned(runs) => bar.inc_length(runs as u64),
+            Progress::Played => bar.inc(1),
+        };
+        work(Recorder { catalog, progress })
+    })
 }

@@ -14,6 +14,7 @@ use quiet_mesh_scenario::{Post, Scenario};
 use super::output::{FEATURES, Output, recording};
 use super::{Playing, Runs, count};
 use crate::commands::arguments::{metres, schedule_parser};
+use crate::commands::meter::metered;
 use crate::commands::terminal::open_scenario;
 
 /// The runs of each mesh after which an audit that chooses its own number gives up.
@@ -71,7 +72,7 @@ impl Meshes {
         let Some(other) = &self.other else {
             let conditions = Conditions::parse(&playing.with)?;
             // Bad conditions are refused before a folder is made.
-            Subject::new(a.clone(), conditions.clone(), 0, 0)?;
+            prepare(&a, conditions.clone(), 0, 0)?;
             ensure!(
                 !conditions.plays_protocol(),
                 "the protocol is played only for two meshes"
@@ -95,7 +96,7 @@ impl Meshes {
         let subject = |at: usize, scenario: &Scenario| {
             let conditions =
                 Conditions::parse(&[&playing.with[..], [&self.with_a, &self.with_b][at]].concat())?;
-            Subject::new(scenario.clone(), conditions, playing.seed, at as u64)
+            prepare(scenario, conditions, playing.seed, at as u64)
                 .with_context(|| [&self.scenario, other][at].display().to_string())
         };
         if let Some(deployment) = self.posts {
@@ -183,15 +184,23 @@ impl Taps {
     pub(super) fn run(self, catalog: &Catalog) -> Result<bool> {
         let a = open_scenario(&self.scenario_a, catalog)?.0;
         let b = open_scenario(&self.scenario_b, catalog)?.0;
-        let subject =
-            |scenario: &Scenario| Subject::new(scenario.clone(), Conditions::default(), 0, 0);
+        let subject = |scenario: &Scenario| prepare(scenario, Conditions::default(), 0, 0);
         let subjects = [&subject(&a)?, &subject(&b)?];
         let output = Output::claim(&self.out)?;
-        let recordings = Recordings::read(subjects, [&self.taps_a, &self.taps_b], self.train)?;
+        let (report, recordings) = metered("Auditing the taps", |_| {
+            let recordings = Recordings::read(subjects, [&self.taps_a, &self.taps_b], self.train)?;
+            anyhow::Ok((recordings.compare()?, recordings))
+        })?;
         let meshes = [(&*self.scenario_a, &a), (&*self.scenario_b, &b)];
         let export = self.export.then_some(&recordings);
-        conclude(&recordings.compare()?, export, meshes, &output, self.json)
+        conclude(&report, export, meshes, &output, self.json)
     }
+}
+
+fn prepare(mesh: &Scenario, conditions: Conditions, seed: u64, number: u64) -> Result<Subject> {
+    metered("Measuring the mesh", |_| {
+        Subject::new(mesh.clone(), conditions, seed, number)
+    })
 }
 
 fn conclude(

@@ -8,6 +8,7 @@ use quiet_mesh_audit::Thefts;
 use quiet_mesh_core::{Catalog, StationId};
 
 use super::count;
+use crate::commands::meter::metered;
 use crate::commands::terminal::open_scenario;
 
 #[derive(Debug, clap::Args)]
@@ -31,7 +32,9 @@ pub struct Thief {
 impl Thief {
     pub(super) fn run(self, catalog: &Catalog) -> Result<bool> {
         let scenario = open_scenario(&self.scenario, catalog)?.0;
-        let thefts = Thefts::of(&scenario, self.relay, self.thefts, self.seed, catalog)?;
+        let thefts = metered("Playing thefts", |_| {
+            Thefts::of(&scenario, self.relay, self.thefts, self.seed, catalog)
+        })?;
         let text = match self.json {
             true => serde_json::to_string_pretty(&thefts)?,
             false => thefts.to_string(),

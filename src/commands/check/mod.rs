@@ -10,6 +10,7 @@ use quiet_mesh_check::{MIN_PROGRESS, Verdict, read_folder};
 use quiet_mesh_core::Catalog;
 
 use self::functions::CatalogFunctions;
+use crate::commands::meter::metered;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -39,7 +40,9 @@ impl Command {
             min_progress,
             json,
         } = self;
-        let report = read_folder(&dir)?.finish(Some(&CatalogFunctions(catalog)), min_progress);
+        let report = metered("Checking", |_| {
+            anyhow::Ok(read_folder(&dir)?.finish(Some(&CatalogFunctions(catalog)), min_progress))
+        })?;
         let text = match json {
             true => serde_json::to_string_pretty(&report)?,
             false => report.to_string(),

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -12,10 +12,8 @@ use serde::Serialize;
 
 use quiet_mesh_sim::player::{Experiment, Observer, RunSummary};
 
+use crate::commands::meter::HEARTBEAT;
 use crate::commands::terminal::print;
-
-/// How long a log goes without a word.
-const HEARTBEAT: Duration = Duration::from_secs(10);
 
 /// Results go to stdout and progress to stderr. With `--json`, stdout holds the JSON alone.
 pub(super) struct Console {
