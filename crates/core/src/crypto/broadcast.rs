@@ -9,8 +9,8 @@ use alloc::boxed::Box;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use aes_for_frames::Aes128;
-use aes_for_frames::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
+use aes::Aes128;
+use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 

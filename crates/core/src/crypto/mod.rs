@@ -1,9 +1,11 @@
 //! Keys, the seal around every frame, and the encryption of an epoch for all but the retired.
 
 pub(crate) mod broadcast;
+pub(crate) mod erased;
 #[cfg(test)]
 pub(crate) mod golden;
 pub(crate) mod keys;
+mod numerals;
 pub(crate) mod rows;
 pub(crate) mod seal;
 pub(crate) mod secrets;

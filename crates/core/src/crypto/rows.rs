@@ -2,29 +2,23 @@
 
 use alloc::vec::Vec;
 
-use aes::Aes128;
-use fpe::ff1::{BinaryNumeralString, FF1};
-use zeroize::Zeroize;
+use aes::Aes128Enc;
+use fpe::ff1::FF1;
 
+use super::erased::Erased;
 use super::keys::{Key, erasing_stack};
+use super::numerals::Numerals;
 use super::seal::Cipher;
 use crate::{Fleet, Keys, StationId, TAG_LEN};
 
 /// It lasts for an epoch, as an absent rover's row may.
 pub(crate) struct RowKey {
     /// FF1 of NIST SP 800-38G adds no bit to a row. A pad would not either, but a copy of a rover would use
-    /// it twice. It is in a vector for the same reasons as a [`Cipher`].
-    blocks: Vec<FF1<Aes128>>,
+    /// it twice.
+    blocks: Erased<FF1<Aes128Enc>>,
     messages: Cipher,
     lots: Key,
     id: [u8; 16],
-}
-
-impl Drop for RowKey {
-    fn drop(&mut self) {
-        self.blocks.clear();
-        self.blocks.spare_capacity_mut().zeroize();
-    }
 }
 
 impl RowKey {
@@ -32,7 +26,9 @@ impl RowKey {
         erasing_stack(|| {
             let key = keys.row_key()?.derive(fleet.binding());
             Some(RowKey {
-                blocks: vec![FF1::new(key.derive(b"blocks").short(), 2).expect("a valid radix")],
+                blocks: Erased::new(
+                    FF1::new(key.derive(b"blocks").short(), 2).expect("a valid radix"),
+                ),
                 messages: Cipher::new(&key.derive(b"messages")),
                 lots: key.derive(b"lots"),
                 id: *key.derive(b"id").short(),
@@ -52,13 +48,13 @@ impl RowKey {
 
     /// Takes a `block` of three bytes or more.
     pub fn encipher(&self, tweak: &[u8], block: &[u8]) -> Vec<u8> {
-        let sealed = self.blocks[0].encrypt(tweak, &BinaryNumeralString::from_bytes_le(block));
-        sealed.expect("long enough").to_bytes_le()
+        let sealed = self.blocks.encrypt(tweak, &Numerals::from_bytes(block));
+        sealed.expect("long enough").bytes().collect()
     }
 
     pub fn decipher(&self, tweak: &[u8], block: &[u8]) -> Vec<u8> {
-        let opened = self.blocks[0].decrypt(tweak, &BinaryNumeralString::from_bytes_le(block));
-        opened.expect("long enough").to_bytes_le()
+        let opened = self.blocks.decrypt(tweak, &Numerals::from_bytes(block));
+        opened.expect("long enough").bytes().collect()
     }
 
     /// Equal messages of one `kind` give equal bytes, so several rovers can each send a part of one.

@@ -1,9 +1,7 @@
-use alloc::vec::Vec;
-
 use aes_gcm_siv::aead::{AeadInPlace, KeyInit};
 use aes_gcm_siv::{AesGcmSiv, Nonce, Tag};
-use zeroize::Zeroize;
 
+use crate::crypto::erased::Erased;
 use crate::crypto::keys::{Key, without_traces};
 use crate::wire::FRAME_LAYOUT;
 use crate::{Fleet, Keys, Slot, Square, TAG_LEN};
@@ -61,21 +59,13 @@ impl Seal {
     }
 }
 
-/// AES-128-GCM-SIV in place, with the tag last. It is on the heap, so that a move leaves no key
-/// behind, and in a vector of one, so that the bytes which it does not use can be erased too.
+/// AES-128-GCM-SIV in place, with the tag last.
 #[derive(Clone)]
-pub(crate) struct Cipher(Vec<AesGcmSiv<aes_for_frames::Aes128>>);
-
-impl Drop for Cipher {
-    fn drop(&mut self) {
-        self.0.clear();
-        self.0.spare_capacity_mut().zeroize();
-    }
-}
+pub(crate) struct Cipher(Erased<AesGcmSiv<aes::Aes128Enc>>);
 
 impl Cipher {
     pub fn new(key: &Key) -> Self {
-        without_traces(|| Cipher(vec![AesGcmSiv::new(key.short().into())]))
+        without_traces(|| Cipher(Erased::new(AesGcmSiv::new(key.short().into()))))
     }
 
     pub fn seal(&self, nonce: u64, bytes: &mut [u8]) {
@@ -88,13 +78,15 @@ impl Cipher {
 
     fn seal_with(&self, nonce: u64, context: &[u8], bytes: &mut [u8]) {
         let (body, tag) = bytes.split_at_mut(bytes.len() - TAG_LEN);
-        let sealed = self.0[0].encrypt_in_place_detached(&widen(nonce), context, body);
+        let sealed = self
+            .0
+            .encrypt_in_place_detached(&widen(nonce), context, body);
         tag.copy_from_slice(&sealed.expect("far below the cipher's limit"));
     }
 
     fn open_with<'a>(&self, nonce: u64, context: &[u8], bytes: &'a mut [u8]) -> Option<&'a [u8]> {
         let (body, tag) = bytes.split_last_chunk_mut::<TAG_LEN>()?;
-        self.0[0]
+        self.0
             .decrypt_in_place_detached(&widen(nonce), context, body, &Tag::from(*tag))
             .ok()?;
         Some(body)

@@ -2,10 +2,12 @@
 
 use alloc::vec::Vec;
 
-use aes::Aes128;
-use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
+use aes::Aes128Enc;
+use aes::cipher::inout::InOutBuf;
+use aes::cipher::{BlockEncrypt, KeyInit};
 
 use crate::StationId;
+use crate::crypto::erased::Erased;
 
 /// How many values a 32-bit draw has.
 pub(super) const WORD_VALUES: f64 = (1u64 << 32) as f64;
@@ -43,19 +45,19 @@ impl Stream {
 
 /// The source of all draws under one key.
 #[derive(Clone)]
-pub struct Draws(Aes128);
+pub struct Draws(Erased<Aes128Enc>);
 
 impl Draws {
     /// The draws of the run with this schedule key.
     pub fn new(key: &[u8; 32]) -> Self {
         let derived = blake3::derive_key("quiet-mesh schedule draws", key);
-        Draws(Aes128::new(&Array::from_fn(|byte| derived[byte])))
+        Draws(Erased::new(Aes128Enc::new(derived[..16].into())))
     }
 
     /// Turns counters into their draws.
     pub(super) fn resolve(&self, counters: &mut [Bits]) {
-        self.0
-            .encrypt_blocks(Array::cast_slice_from_core_mut(counters));
+        let (blocks, _) = InOutBuf::from(counters.as_flattened_mut()).into_chunks();
+        self.0.encrypt_blocks_inout(blocks);
     }
 
     /// Replaces `out` with the first `count` draws of `stream`.
