@@ -130,24 +130,24 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
         relay.y_m
     );
     fs::write(dir.join("built.csv"), survey).unwrap();
-    let run = fleet.see_through_within(5, run + 3, &fleet.change("move fleet --built built.csv"));
+    let run = fleet.see_through(run + 3, &fleet.change("move fleet --built built.csv"));
     assert_eq!(fleet.result(0, run)["sum"], 1255);
 }
 
 #[test]
-#[should_panic(expected = "it takes longer")]
-fn known_issue_a_theft_after_a_large_move_is_in_force_within_three_runs() {
+fn a_move_is_repeated_in_announcements_until_every_station_has_followed() {
     let mut fleet = in_the_field();
-    fs::write(
-        fleet.dir().join("ground.csv"),
-        "x_m,y_m\n0,0\n700,0\n1400,0\n",
-    )
-    .unwrap();
+    let ground = fleet.dir().join("ground.csv");
+    fs::write(ground, "x_m,y_m\n0,0\n700,0\n1400,0\n").unwrap();
+    fleet.stations.remove(&7);
     let change = fleet.change("move fleet --ground ground.csv");
     fleet.restart_channel_for(&change);
     let run = fleet.see_through_within(5, 2, &change);
-    let first_run = fleet.change("stolen fleet 3")["first_run"].as_u64();
-    assert!(first_run.unwrap() <= run + 3, "it takes longer");
+    let run = fleet.see_through_within(5, run + 1, &fleet.change("stolen fleet 3"));
+    fleet.switch_on(7);
+    let is_back = |run| fleet.result(0, run)["count"] == ROVERS - 1;
+    let run = fleet.play_until(run + 1..run + 20, is_back);
+    fleet.see_through(run + 1, &fleet.change("stolen fleet 4"));
 }
 
 #[test]
@@ -227,6 +227,8 @@ fn known_issue_a_theft_takes_force_once_the_only_rover_that_has_it_is_back() {
 #[test]
 fn a_theft_that_reached_one_rover_is_repeated_through_a_station_that_is_not_cut_off() {
     let fleet = after_a_theft_that_reached_one_rover();
+    let is_alone = |id| fleet.status(id)["alarms"].to_string().contains("only one");
+    assert_eq!([5, 0].map(is_alone), [true, false]);
     fleet.run(&format!("steer air cut {ROVERS}"));
     fleet.play_through(11);
     wait_until(|| fleet.status(ROVERS)["last_run"] == 11);

@@ -37,9 +37,10 @@ impl EpochDifference {
             serde_json::to_value(&next.class)?,
         );
         for (key, value) in is.as_object().into_iter().flatten() {
-            if was[key] != *value {
-                (difference.settings).push(format!("`{key}` was {} and is {value}", was[key]));
-            }
+            (difference.settings).extend((was[key] != *value).then(|| match key.as_str() {
+                "fence" => "the fence, and with it the timing of a run".into(),
+                _ => format!("`{key}` was {} and is {value}", was[key]),
+            }));
         }
         let added = (next.algorithms.iter()).filter(|name| !last.algorithms.contains(name));
         (difference.settings).extend(added.map(|name| format!("algorithm {name:?} is new")));

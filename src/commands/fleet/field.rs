@@ -32,6 +32,9 @@ const TRIES: u32 = 8;
 /// `--wait` gives up so many runs after the first.
 const RUNS_AWAITED: Run = 6;
 
+/// A station that is up is in one of so many runs.
+const RUNS_RECALLED: Run = 20;
+
 #[derive(Debug, clap::Subcommand)]
 pub enum Change {
     /// Add rovers
@@ -235,6 +238,7 @@ impl Change {
         let (mut crew, before) = (Vec::new(), survey.scenario.stations.clone());
         let mut changes = RosterChanges {
             committed: status.last_commit,
+            have_all_followed: have_all_followed(&last.roster, &self.target().via),
             ..Default::default()
         };
         match self {
@@ -447,6 +451,25 @@ impl Target {
             sleep(Duration::from_millis(200));
         }
     }
+}
+
+/// Whether each station of `roster` has been in one of the last runs that the rover `via` committed in that epoch.
+pub(super) fn have_all_followed(roster: &Roster, via: &Path) -> bool {
+    let client = Folder::new(via).client();
+    let last = client.status().ok().and_then(|it| it.last_commit);
+    let Some(last) = last.filter(|it| it.epoch == roster.epoch) else {
+        return false;
+    };
+    let from = last.run.saturating_sub(RUNS_RECALLED).max(roster.first_run);
+    let mut unseen = Vec::from_iter(roster.ids().filter(|&id| roster.role(id) != Role::Retired));
+    for run in client.runs(from).unwrap_or_default() {
+        if let Some((excluded, result)) = run.excluded.zip(run.result) {
+            let down = result["relays_down"].as_array();
+            let is_down = |id| down.is_some_and(|it| it.contains(&json!(id)));
+            unseen.retain(|&id| excluded.contains(&id) || is_down(id));
+        }
+    }
+    unseen.is_empty()
 }
 
 /// A warning, if `next` keeps no quorum of the members of the last run that the rover `via` committed.

@@ -24,6 +24,7 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         slow_disk(&state),
         dropped_inputs(&state),
         lone_relay(&state),
+        lone_epoch(&state),
         state.node.has_moved().then(|| {
             "the relay's paths to the listeners show that it has moved, so none counts on it: put it \
              back, or survey it again for a new epoch"
@@ -82,6 +83,17 @@ fn lone_relay(state: &State) -> Option<String> {
         "the relay hears no other relay. Either they are down, or it has missed an epoch and may \
          need `rekey --catch-up`"
             .to_owned()
+    })
+}
+
+fn lone_epoch(state: &State) -> Option<String> {
+    let played = (state.last_run? + 1).checked_sub(state.identity.first_run())?;
+    let epoch = state.identity.fleet.epoch();
+    (epoch > 0 && played > 1 && state.runs_lost > played).then(|| {
+        format!(
+            "the station has not heard its fleet since before epoch {epoch}. If it was the only one \
+             to be given that, the change is not in force: repeat it --via another"
+        )
     })
 }
 

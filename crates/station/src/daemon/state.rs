@@ -41,7 +41,7 @@ pub(crate) struct State {
     pub(super) former: Option<Former>,
     pub shut_out: Option<ShutOut>,
     /// The runs in a row in which it has not heard most of its fleet.
-    runs_lost: u64,
+    pub runs_lost: u64,
     /// The gate's.
     pub(super) silence: Option<Silence>,
     /// Whether the last run gave it too few frames for its fix to be right.

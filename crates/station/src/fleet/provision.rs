@@ -129,10 +129,8 @@ fn announced(
     let terrain = Terrain::of(roster, site);
     let last_terrain = Terrain::of(&last.roster, last.site()?.as_ref());
     let last = &last.roster;
-    draft.roster.moved = last
-        .moved
-        .clone()
-        .filter(|_| changes.reached < Some(last.epoch));
+    let may_lag = !changes.have_all_followed && changes.reached < Some(last.epoch);
+    draft.roster.moved = last.moved.clone().filter(|_| may_lag);
     if terrain != last_terrain {
         let moved = draft.roster.moved.get_or_insert_default();
         moved.extend(terrain.moved_since(&last_terrain));

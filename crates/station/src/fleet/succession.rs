@@ -25,6 +25,8 @@ pub struct RosterChanges {
     /// An epoch that the fleet is said to have begun. If it has not, it may have to wait, but no result
     /// depends on that.
     pub reached: Option<u32>,
+    /// Whether every station has been seen in the last epoch, so that none needs its moves repeated.
+    pub have_all_followed: bool,
     /// Whether the epoch may commit with no quorum of any earlier roster. It can then undo runs.
     pub without_old_quorum: bool,
     /// Whether tallies and state start again.
