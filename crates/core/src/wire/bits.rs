@@ -1,5 +1,7 @@
 //! Fields of any width, packed from the lowest bit of a frame up.
 
+use alloc::vec::Vec;
+
 /// The widest field that one call moves: a word less the bits that may precede it in a byte.
 const WIDEST: u32 = 56;
 
@@ -140,6 +142,17 @@ impl<'a> BitReader<'a> {
         let value = word >> (self.position % 8) & mask(bits);
         self.position += bits as usize;
         value
+    }
+
+    /// Appends `len` bytes to `out`, from the next bit on.
+    #[inline]
+    pub fn take_unaligned(&mut self, len: usize, out: &mut Vec<u8>) {
+        let end = out.len() + len;
+        while out.len() < end {
+            let step = (end - out.len()).min(WIDEST as usize / 8);
+            out.extend(self.take_narrow(8 * step as u32).to_le_bytes());
+            out.truncate(out.len() - (8 - step));
+        }
     }
 
     pub fn take_bytes(&mut self, len: usize) -> Option<&'a [u8]> {

@@ -8,12 +8,11 @@
 //! which it passed a stolen relay would say how far it had come. For the same reason it goes outward only
 //! near the root.
 
-use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use core::cmp::Reverse;
 
 use super::archive::Ask;
 use super::batteries;
+use super::held::{Held, HeldRows};
 use crate::book::hash;
 use crate::cells::widths::{ASKS, COUNT, EXCESS, LEN};
 use crate::fence::Index;
@@ -28,7 +27,7 @@ pub struct Gather {
     rovers: usize,
     first_station: usize,
     numbers: usize,
-    rows: BTreeMap<usize, Held>,
+    rows: HeldRows,
 }
 
 /// One frame of a relay.
@@ -42,26 +41,13 @@ pub(super) struct Turn {
     pub is_central: bool,
 }
 
-#[derive(Clone)]
-struct Held {
-    bytes: Vec<u8>,
-    /// Whether it is from the relay's own cell.
-    is_own: bool,
-    /// Whether its station has said that it holds the root's announcement.
-    is_holder: bool,
-    /// The least distance from which it has been sent, less a little for each time that this relay has.
-    front: i32,
-    /// The greatest distance from which it has been heard.
-    rear: i32,
-}
-
 impl Gather {
     pub(super) fn of_entries(rovers: usize, stations: usize) -> Gather {
         let first_station = rovers + ASKS + batteries::places(stations);
         Gather {
             first_station,
-            numbers: first_station + stations,
-            ..Gather::of_votes(rovers)
+            rovers,
+            ..Gather::of_votes(first_station + stations)
         }
     }
 
@@ -70,29 +56,30 @@ impl Gather {
             rovers,
             first_station: rovers,
             numbers: rovers,
-            rows: BTreeMap::new(),
+            rows: HeldRows::new(rovers),
         }
     }
 
     /// In ascending order of rover.
     pub fn rows(&self) -> impl ExactSizeIterator<Item = (u16, &[u8])> {
-        let rows = self.rows.range(..self.rovers);
-        Vec::from_iter(rows.map(|(&rover, it)| (rover as u16, &*it.bytes))).into_iter()
+        let rows = self.rows.range(0..self.rovers);
+        Vec::from_iter(rows.map(|(rover, it)| (rover as u16, self.rows.bytes(it)))).into_iter()
     }
 
     /// Equal asks share a place, so they cost a few rows however many ask. The oldest keeps it.
     pub(super) fn add_ask(&mut self, ask: Ask) {
         let place = self.rovers + hash(&ask) as usize % ASKS;
-        self.take(place, &ask.to_bytes(), i32::MAX);
+        self.rows.take(place, &ask.to_bytes(), i32::MAX);
     }
 
     pub(super) fn asks(&self) -> impl Iterator<Item = Ask> {
         let rows = self.rows.range(self.rovers..self.rovers + ASKS);
-        rows.filter_map(|it| Ask::from_bytes(&it.1.bytes))
+        rows.filter_map(|it| Ask::from_bytes(self.rows.bytes(it.1)))
     }
 
     pub(super) fn add_level(&mut self, place: usize, level: u8) {
-        self.take(self.rovers + ASKS + place, &[level], i32::MAX);
+        self.rows
+            .take(self.rovers + ASKS + place, &[level], i32::MAX);
     }
 
     /// One for each place, up to the last that has any.
@@ -100,17 +87,18 @@ impl Gather {
         let (first, mut levels) = (self.rovers + ASKS, Vec::new());
         for (number, it) in self.rows.range(first..self.first_station) {
             levels.resize(number - first, 0);
-            levels.extend(it.bytes.first());
+            levels.extend(self.rows.bytes(it).first());
         }
         levels
     }
 
     pub(super) fn add_station(&mut self, station: Index) {
-        self.take(self.first_station + usize::from(station), &[], i32::MAX);
+        self.rows
+            .take(self.first_station + usize::from(station), &[], i32::MAX);
     }
 
     pub(super) fn has_station(&self, station: usize) -> bool {
-        self.rows.contains_key(&(self.first_station + station))
+        self.rows.get(self.first_station + station).is_some()
     }
 
     /// Marks the row of a `rover`, or of a fixed `station`.
@@ -123,8 +111,8 @@ impl Gather {
 
     /// The marked rovers, and after their numbers the marked fixed stations.
     pub(super) fn holders(&self) -> impl Iterator<Item = usize> {
-        let numbers = self.rows.iter().filter(|it| it.1.is_holder);
-        numbers.map(|(&it, _)| {
+        let numbers = self.rows.range(0..self.numbers).filter(|it| it.1.is_holder);
+        numbers.map(|(it, _)| {
             if it < self.rovers {
                 it
             } else {
@@ -135,7 +123,7 @@ impl Gather {
 
     /// The row has not gone further than `front` with its mark.
     fn mark(&mut self, number: usize, front: i32) {
-        if let Some(it) = self.rows.get_mut(&number).filter(|it| !it.is_holder) {
+        if let Some(it) = self.rows.get_mut(number).filter(|it| !it.is_holder) {
             (it.is_holder, it.front) = (true, front);
         }
     }
@@ -145,44 +133,46 @@ impl Gather {
         self.ready(turn).any(|it| it.1.front > turn.front.into())
     }
 
-    fn ready(&self, turn: Turn) -> impl Iterator<Item = (&usize, &Held)> {
-        self.rows.iter().filter(move |&(&number, it)| {
-            let is_report = it.front == i32::MAX || it.is_own && turn.front == u16::MAX;
-            let is_on_its_way = turn.is_central || it.rear >= turn.front.into();
-            let is_due = number < turn.due || number >= self.rovers && turn.due > 0;
-            is_report || is_due && is_on_its_way || number >= self.first_station
-        })
+    fn ready(&self, turn: Turn) -> impl Iterator<Item = (usize, &Held)> {
+        self.rows
+            .range(0..self.numbers)
+            .filter(move |&(number, it)| {
+                let is_report = it.front == i32::MAX || it.is_own && turn.front == u16::MAX;
+                let is_on_its_way = turn.is_central || it.rear >= turn.front.into();
+                let is_due = number < turn.due || number >= self.rovers && turn.due > 0;
+                is_report || is_due && is_on_its_way || number >= self.first_station
+            })
     }
 
     /// Takes a row from the relay's own cell.
     pub(super) fn add(&mut self, rover: u16, bytes: &[u8]) {
-        self.take(rover.into(), bytes, i32::MAX);
-        (self.rows.entry(rover.into())).and_modify(|it| it.is_own = true);
+        self.rows.take(rover.into(), bytes, i32::MAX).is_own = true;
     }
 
-    /// Of two copies of one rover, every relay keeps the same one's row.
-    fn take(&mut self, number: usize, bytes: &[u8], front: i32) {
-        let held = self.rows.entry(number).or_insert_with(|| Held {
-            bytes: bytes.to_vec(),
-            is_own: false,
-            is_holder: false,
-            front,
-            rear: front,
-        });
-        (held.front, held.rear) = (held.front.min(front), held.rear.max(front));
-        if !bytes.is_empty() && bytes > &*held.bytes {
-            held.bytes = bytes.to_vec();
-        }
+    /// The rows that are ready, the farthest first. A frame takes few of them, so they are sorted as they are needed.
+    fn keen(&self, turn: Turn) -> impl Iterator<Item = (usize, &Held)> {
+        let key = |(number, it): (usize, &Held)| -i64::from(it.front) << 32 | number as i64;
+        let (mut keys, mut sorted) = (Vec::with_capacity(self.numbers), 0);
+        self.ready(turn).for_each(|it| keys.push(key(it)));
+        (0..keys.len()).filter_map(move |nth| {
+            if nth == sorted {
+                sorted = keys.len().min(64 + 4 * nth);
+                keys[nth..]
+                    .select_nth_unstable(sorted - nth - 1)
+                    .0
+                    .sort_unstable();
+            }
+            let number = keys[nth] as u32 as usize;
+            Some((number, self.rows.get(number)?))
+        })
     }
 
-    /// The rows that go in the next frame, which has `room` bits after its head. Ascending.
-    fn due(&self, turn: Turn, room: usize) -> Vec<usize> {
-        let mut keen = Vec::from_iter(self.ready(turn));
-        keen.sort_by_key(|it| Reverse(it.1.front));
+    /// The rows that go in the next frame, which has `room` bits after its head.
+    fn due(&self, turn: Turn, room: usize) -> Vec<(usize, Held)> {
         let (mut count, mut sized, mut bytes) = (0, 0, 0);
         let (mut shortest, mut longest, mut marks) = (usize::MAX, 0, 0);
-        let fitting = keen.into_iter().take_while(|&(&number, it)| {
-            let len = it.bytes.len();
+        let fitting = self.keen(turn).take_while(|&(number, it)| {
+            let len = usize::from(it.len);
             if number < self.first_station {
                 (sized, shortest, longest) = (sized + 1, shortest.min(len), longest.max(len));
             }
@@ -192,9 +182,7 @@ impl Gather {
             let numbers = count * (low as usize + 1 + marks) + ((self.numbers - count) >> low);
             numbers + 8 * bytes + sized * width_of(excess as u64) as usize <= room
         });
-        let mut due = Vec::from_iter(fitting.map(|it| *it.0));
-        due.sort_unstable();
-        due
+        fitting.map(|it| (it.0, *it.1)).collect()
     }
 
     /// Of the Rice code for the gaps between so many numbers. With none, that is a bit for each.
@@ -203,23 +191,24 @@ impl Gather {
     }
 
     pub(super) fn write(&self, turn: Turn, bits: &mut BitWriter) {
-        let due = self.due(turn, bits.room() - (COUNT + LEN + EXCESS + 1) as usize);
-        let sized = due.iter().filter(|&&it| it < self.first_station);
-        let lens = sized.map(|it| self.rows[it].bytes.len() as u64);
+        let mut due = self.due(turn, bits.room() - (COUNT + LEN + EXCESS + 1) as usize);
+        due.sort_by_key(|it| it.0);
+        let sized = due.iter().filter(|it| it.0 < self.first_station);
+        let lens = sized.map(|it| u64::from(it.1.len));
         let shortest = lens.clone().min().unwrap_or(0);
         let excess = width_of(lens.max().unwrap_or(0) - shortest);
         bits.put(due.len() as u64, COUNT);
         bits.put(shortest, LEN);
         bits.put(excess.into(), EXCESS);
-        let has_marks = due.iter().any(|it| self.rows[it].is_holder);
+        let has_marks = due.iter().any(|it| it.1.is_holder);
         bits.put(has_marks.into(), 1);
-        let mut next = 0;
-        for &number in &due {
-            bits.put_rice((number - next) as u64, self.low_bits(due.len()));
-            bits.put(self.rows[&number].is_holder.into(), has_marks.into());
+        let (mut next, low) = (0, self.low_bits(due.len()));
+        for (number, held) in due {
+            bits.put_rice((number - next) as u64, low);
+            bits.put(held.is_holder.into(), has_marks.into());
             next = number + 1;
             if number < self.first_station {
-                let row = &self.rows[&number].bytes;
+                let row = self.rows.bytes(&held);
                 bits.put(row.len() as u64 - shortest, excess);
                 row.iter().for_each(|&it| bits.put(it.into(), 8));
             }
@@ -228,8 +217,8 @@ impl Gather {
 
     /// Notes that the relay has sent that frame, which had `room` bits after its head.
     pub(super) fn note_sent(&mut self, turn: Turn, room: usize) {
-        for number in self.due(turn, room) {
-            let held = self.rows.get_mut(&number).expect("it is due");
+        for (number, _) in self.due(turn, room) {
+            let held = self.rows.get_mut(number).expect("it is due");
             held.front = held.front.min(turn.front.into()) - REPEAT;
         }
     }
@@ -237,11 +226,11 @@ impl Gather {
     /// Writes which rows it lacks.
     pub(super) fn write_lacked(&self, bits: &mut BitWriter) {
         let mut lacked = Gather {
-            rows: BTreeMap::new(),
+            rows: HeldRows::new(self.numbers),
             ..*self
         };
-        let numbers = (0..self.numbers).filter(|it| !self.rows.contains_key(it));
-        numbers.for_each(|it| lacked.take(it, &[], 0));
+        let numbers = (0..self.numbers).filter(|&it| self.rows.get(it).is_none());
+        numbers.for_each(|it| _ = lacked.rows.take(it, &[], 0));
         lacked.write(
             Turn {
                 front: 0,
@@ -255,15 +244,15 @@ impl Gather {
     /// The rows that the sender lacks go first in the next frame.
     pub(super) fn read_lacked(&mut self, bits: &mut BitReader) -> Option<()> {
         self.read_each(bits, |gather, number, _, _| {
-            (gather.rows.entry(number)).and_modify(|it| it.front = i32::MAX);
+            (gather.rows.get_mut(number).into_iter()).for_each(|it| it.front = i32::MAX);
         })
     }
 
     /// Takes the frame of a relay at this `distance` from the root.
     pub(super) fn read(&mut self, distance: u16, bits: &mut BitReader) -> Option<()> {
         self.read_each(bits, |it, number, row, is_holder| {
-            if is_holder || it.rows.get(&number).is_none_or(|it| !it.is_holder) {
-                it.take(number, row, distance.into());
+            if is_holder || it.rows.get(number).is_none_or(|it| !it.is_holder) {
+                it.rows.take(number, row, distance.into());
             }
             if is_holder {
                 it.mark(number, distance.into());
@@ -279,14 +268,14 @@ impl Gather {
         let (count, shortest) = (bits.take(COUNT) as usize, bits.take(LEN));
         let excess = LEN.min(bits.take(EXCESS) as u32);
         let has_marks = bits.take_flag();
-        let (mut next, mut row) = (0, Vec::new());
+        let (mut next, mut row, low) = (0, Vec::new(), self.low_bits(count));
         for _ in 0..count {
-            let number = next + bits.take_rice(self.low_bits(count)) as usize;
+            let number = next + bits.take_rice(low) as usize;
             let is_holder = has_marks && bits.take_flag();
             row.clear();
             if number < self.first_station {
                 let len = shortest + bits.take(excess);
-                row.extend((0..len).map(|_| bits.take(8) as u8));
+                bits.take_unaligned(len as usize, &mut row);
             }
             if bits.is_past_end() || number >= self.numbers {
                 return None;

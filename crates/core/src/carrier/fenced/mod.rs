@@ -12,6 +12,7 @@ mod batteries;
 mod clerk;
 mod freight;
 mod gather;
+mod held;
 mod lock;
 mod member;
 mod naming;
