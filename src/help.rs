@@ -8,7 +8,7 @@ use clap::Command;
 use clap_complete::Shell;
 
 /// The commands in the order in which a new user needs them. Any other follows.
-const MAIN_COMMANDS: [&str; 19] = [
+const MAIN_COMMANDS: [&str; 20] = [
     "demo",
     "generate",
     "plan",
@@ -28,6 +28,7 @@ const MAIN_COMMANDS: [&str; 19] = [
     "status",
     "order",
     "inbox",
+    "gateway",
 ];
 
 /// Lists the main commands first.

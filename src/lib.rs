@@ -35,10 +35,12 @@ mod secrecy;
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::{CommandFactory, FromArgMatches, Parser};
 pub use quiet_mesh_core::{
     Algorithm, Catalog, Field, FieldKind, MAX_FIELDS, Member, Run, Stateful, StationId,
 };
+use quiet_mesh_station::Folder;
 pub use serde_json;
 
 pub use crate::commands::station::run_station;
@@ -68,6 +70,8 @@ enum Cli {
     Station(commands::station::Station),
     #[command(flatten)]
     Client(commands::client::Command),
+    /// Link a rover to base camp: MQTT, Prometheus metrics and a page for the crew
+    Gateway(Box<quiet_mesh_gateway::Options>),
     /// Print a completion script for a shell
     #[command(after_help = "For example: source <(quiet-mesh completions bash)")]
     Completions {
@@ -105,6 +109,15 @@ fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
         }
         Cli::Station(command) => Ok(command.run(catalog)),
         Cli::Client(command) => command.run(catalog),
+        Cli::Gateway(options) => {
+            // A station has tried its own folder, but not the one that its --api names.
+            let (folder, state) = (Folder::new(&options.folder), options.state()?);
+            if folder.check().is_err() || !state.starts_with(folder.path()) {
+                (folder.check_paths_last(&[state])).context("the gateway needs another --state")?;
+            }
+            let _log = logging::Log::start();
+            quiet_mesh_gateway::run(*options).map(|()| ExitCode::SUCCESS)
+        }
         Cli::Completions { shell } => help::completions(shell, command_line()),
     }
 }

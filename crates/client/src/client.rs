@@ -5,8 +5,8 @@ use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Run, Stamp, Time, Tracked};
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Delivery, Error, FenceReport, MAX_WAIT_S, Pending, Problem, RosterEntry, RunHistory, RunPage,
-    RunReport, RunStatus, SOCKET, Status, Submission,
+    Battery, Delivery, Error, FenceReport, MAX_WAIT_S, Pending, Problem, RosterEntry, Rows,
+    RunHistory, RunPage, RunReport, RunStatus, SOCKET, Status, Submission,
 };
 
 /// How long a delivery waits before it tries again.
@@ -24,8 +24,8 @@ const TAKES_NONE: [&str; 4] = ["no-time-lock", "not-saved", "shut-out", "not-a-r
 /// Talks to the station that runs in one folder. It holds no connection, so it outlives restarts.
 #[derive(Clone, Debug)]
 pub struct Client {
-    socket: PathBuf,
-    timeout: Duration,
+    pub(crate) socket: PathBuf,
+    pub(crate) timeout: Duration,
     deadline: Option<Instant>,
 }
 
@@ -104,7 +104,7 @@ impl Client {
 
     /// The station's epoch, and the first run that has not started. One with no clock takes no input,
     /// but can still answer for one that `was_sent`.
-    fn now(&self, was_sent: bool) -> Result<Stamp, Error> {
+    pub fn now(&self, was_sent: bool) -> Result<Stamp, Error> {
         let status = self.status()?;
         let by_records = was_sent.then(|| status.last_run.map_or(0, |run| run + 1));
         let run = status.clock.map(|it| Time::from(it).next_run());
@@ -260,7 +260,21 @@ impl Client {
 
     /// How the fence stands. None without a fence, and until a run has brought word of it.
     pub fn fence(&self) -> Result<Option<FenceReport>, Error> {
-        match self.get("/v1/fence")?.finish() {
+        self.get_if_any("/v1/fence")
+    }
+
+    /// The relays' batteries that runs have told of since the station started, the emptiest first.
+    pub fn batteries(&self) -> Result<Vec<Battery>, Error> {
+        Ok(self.get_if_any("/v1/batteries")?.unwrap_or_default())
+    }
+
+    /// Every rover's counted input. None unless the station committed the run that wrote its book.
+    pub fn rows(&self) -> Result<Option<Rows>, Error> {
+        self.get_if_any("/v1/rows")
+    }
+
+    fn get_if_any<T: DeserializeOwned>(&self, target: &str) -> Result<Option<T>, Error> {
+        match self.get(target)?.finish() {
             Err(Error::Refused(problem))
                 if ["not-found", "no-run-yet"].contains(&&*problem.error) =>
             {

@@ -17,6 +17,7 @@ mod client;
 mod delivery;
 mod dropped;
 mod error;
+mod events;
 mod orders;
 mod report;
 mod status;
@@ -27,13 +28,16 @@ pub use client::Client;
 pub use delivery::Delivery;
 pub use dropped::{DroppedInput, DroppedPage, Settlement};
 pub use error::{Error, Problem};
+pub use events::RunEvents;
 pub use jiff::Timestamp;
 pub use orders::{CarriedOrder, NewOrder, OrderReport, OrderStatus};
 pub use quiet_mesh_core::{Ack, Decision, Fate, OrderId, Receipt, Run, StationId, Tracked};
-pub use report::{AbortReport, RecoveryReport, RunHistory, RunPage, RunReport, RunStatus, Values};
+pub use report::{
+    AbortReport, RecoveryReport, Row, Rows, RunHistory, RunPage, RunReport, RunStatus, Values,
+};
 pub use status::{
-    FenceReport, FieldValue, NextEpoch, NextRun, RadioState, RosterEntry, RunProgress,
-    StationClock, Status,
+    Battery, FenceReport, FieldValue, LOW_BATTERY, NextEpoch, NextRun, RadioState, RosterEntry,
+    RunProgress, StationClock, Status,
 };
 pub use submission::Submission;
 pub use transport::Pending;

@@ -63,6 +63,26 @@ pub struct RunReport {
 /// A station's input by field. A reading that has never been set has no value.
 pub type Values = BTreeMap<String, Option<u32>>;
 
+/// What each rover had contributed by one committed run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows {
+    /// The run.
+    pub run: Run,
+    /// The run that began its season, unless that is the fleet's first.
+    pub season_from: Option<Run>,
+    /// The rovers, with the retired ones, by id.
+    pub rows: Vec<Row>,
+}
+
+/// One rover's part of the book.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// The rover.
+    pub station: StationId,
+    /// Its input, as of the last run that had it as a member.
+    pub counted: Values,
+}
+
 /// Why a run aborted at one station.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AbortReport {

@@ -1,5 +1,5 @@
 use jiff::Timestamp;
-use quiet_mesh_core::{FieldKind, Role, Run, Slot, StationId, Time, Upkeep};
+use quiet_mesh_core::{FieldKind, Place, Role, Run, Slot, StationId, Time, Upkeep};
 use serde::{Deserialize, Serialize};
 
 /// A station's state. It names no neighbour and holds no secret.
@@ -57,6 +57,8 @@ pub struct Status {
     /// How many [dropped inputs](crate::Client::dropped) wait for someone to settle them.
     #[serde(default)]
     pub dropped: u64,
+    /// Its battery's level in percent, if its folder gives one.
+    pub battery: Option<u8>,
     /// The run under way.
     pub progress: RunProgress,
     /// What the operator should act on.
@@ -80,6 +82,29 @@ pub struct FenceReport {
     /// What follows from the relays that it did not hear of.
     #[serde(flatten)]
     pub upkeep: Upkeep,
+}
+
+/// A battery under this percentage needs a visit.
+pub const LOW_BATTERY: u8 = 20;
+
+/// The last word of one relay's battery.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Battery {
+    /// The relay.
+    pub station: StationId,
+    /// Where it stands.
+    pub place: Place,
+    /// The level, rounded down to a step of 5.
+    pub percent: u8,
+    /// The run that carried it.
+    pub run: Run,
+}
+
+impl Battery {
+    /// Whether it is under [`LOW_BATTERY`].
+    pub fn is_low(&self) -> bool {
+        self.percent < LOW_BATTERY
+    }
 }
 
 /// One station of the fleet.

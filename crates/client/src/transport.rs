@@ -33,10 +33,7 @@ impl<T> Pending<T> {
         body: &str,
         timeout: Duration,
     ) -> Result<Self, Error> {
-        let mut stream = connect(socket, timeout).map_err(|cause| Error::Unreachable {
-            socket: socket.into(),
-            cause,
-        })?;
+        let mut stream = connect(socket, timeout)?;
         let (call, request) = encode(method_and_target, body.as_bytes()).map_err(malformed)?;
         match stream.write_all(&request) {
             // A station that refuses a request early closes, and its reason can still be read.
@@ -78,13 +75,19 @@ impl<T> AsFd for Pending<T> {
 }
 
 /// A blocking connect would hang for ever on the full backlog of a stopped station.
-fn connect(socket: &Path, timeout: Duration) -> io::Result<UnixStream> {
-    let stream = with_short_path(socket, |path| mio::net::UnixStream::connect(path))?;
-    let stream = UnixStream::from(stream);
-    stream.set_nonblocking(false)?;
-    stream.set_read_timeout(Some(timeout))?;
-    stream.set_write_timeout(Some(timeout))?;
-    Ok(stream)
+pub(crate) fn connect(socket: &Path, timeout: Duration) -> Result<UnixStream, Error> {
+    let open = || {
+        let stream = with_short_path(socket, |path| mio::net::UnixStream::connect(path))?;
+        let stream = UnixStream::from(stream);
+        stream.set_nonblocking(false)?;
+        stream.set_read_timeout(Some(timeout))?;
+        stream.set_write_timeout(Some(timeout))?;
+        Ok(stream)
+    };
+    open().map_err(|cause| Error::Unreachable {
+        socket: socket.into(),
+        cause,
+    })
 }
 
 /// A request's bytes, and the call that reads its response.
@@ -131,7 +134,7 @@ fn decode(
     Ok(call.can_proceed().then_some((head.status(), body)))
 }
 
-fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
+pub(crate) fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
     serde_json::from_slice(json).map_err(malformed)
 }
 

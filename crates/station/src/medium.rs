@@ -33,7 +33,12 @@ impl Folder {
 
     /// A reboot would otherwise undo inputs, votes and the erasure of keys, and nothing would show it.
     pub(crate) fn check_lasts(&self) -> Result<()> {
-        for path in self.parts().iter().filter(|_| !self.is_scratch()) {
+        self.check_paths_last(&self.parts())
+    }
+
+    /// The same for any `paths` that hold what is saved for this station.
+    pub fn check_paths_last(&self, paths: &[PathBuf]) -> Result<()> {
+        for path in paths.iter().filter(|_| !self.is_scratch()) {
             if let Some(medium) = volatile_medium(path, MAX_LAYERS) {
                 bail!(
                     "{} is on {medium}, so a reboot would lose what the station has called saved: \

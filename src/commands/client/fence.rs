@@ -1,6 +1,6 @@
 //! The fence, in words.
 
-use quiet_mesh_client::FenceReport;
+use quiet_mesh_client::{Battery, FenceReport};
 use quiet_mesh_core::{DownRelay, Place, Stretch};
 
 use super::export::some_ids;
@@ -8,7 +8,10 @@ use super::export::some_ids;
 /// The most lines of each kind. `--json` has them all.
 const SHOWN: usize = 5;
 
-pub(super) fn lines(FenceReport { run, upkeep }: &FenceReport) -> Vec<(&'static str, String)> {
+pub(super) fn lines(
+    FenceReport { run, upkeep }: &FenceReport,
+    batteries: &[Battery],
+) -> Vec<(&'static str, String)> {
     let heard = upkeep.relays - upkeep.down.len() - upkeep.cut_off.len();
     let mut fence = format!("run {run} heard of {heard} of {} relays", upkeep.relays);
     if !upkeep.down.is_empty() {
@@ -44,6 +47,26 @@ pub(super) fn lines(FenceReport { run, upkeep }: &FenceReport) -> Vec<(&'static 
         format!("if relay {id} at {at} fails too, it cuts off {count}")
     });
     list("weak", weak.collect());
+    let level = |it: &Battery| {
+        let (id, at) = (it.station, place(it.place));
+        format!("relay {id} at {at}, with {}% in run {}", it.percent, it.run)
+    };
+    list(
+        "charge",
+        batteries
+            .iter()
+            .filter(|it| it.is_low())
+            .map(level)
+            .collect(),
+    );
+    if let Some(lowest) = batteries.first().filter(|it| !it.is_low()) {
+        let text = format!(
+            "none of {} batteries is low; the lowest is {}",
+            batteries.len(),
+            level(lowest)
+        );
+        list("charge", vec![text]);
+    }
     lines
 }
 

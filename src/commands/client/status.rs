@@ -2,7 +2,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use quiet_mesh_client::{FenceReport, NextEpoch, NextRun, RadioState, StationClock, Status};
+use quiet_mesh_client::{
+    Battery, FenceReport, NextEpoch, NextRun, RadioState, StationClock, Status,
+};
 use quiet_mesh_core::Role;
 
 use super::{connect, export, fence, print, print_json};
@@ -27,9 +29,10 @@ impl ShowStatus {
         } else if self.json {
             let mut fields = serde_json::to_value(&status)?;
             fields["fence"] = serde_json::to_value(client.fence()?)?;
+            fields["batteries"] = serde_json::to_value(client.batteries()?)?;
             print_json(&fields)?;
         } else {
-            for (label, text) in lines(&status, client.fence()?) {
+            for (label, text) in lines(&status, client.fence()?, &client.batteries()?) {
                 print(format!("{label:<9}{text}"))?;
             }
         }
@@ -37,7 +40,11 @@ impl ShowStatus {
     }
 }
 
-fn lines(status: &Status, fence: Option<FenceReport>) -> Vec<(&'static str, String)> {
+fn lines(
+    status: &Status,
+    fence: Option<FenceReport>,
+    batteries: &[Battery],
+) -> Vec<(&'static str, String)> {
     let name = status.name.as_ref().map(|name| format!(" {name:?}"));
     let standing = match (status.role, status.recovering) {
         (Role::Rover, false) => "a rover",
@@ -107,7 +114,8 @@ fn lines(status: &Status, fence: Option<FenceReport>) -> Vec<(&'static str, Stri
             format!("{} entries, {} votes", progress.entries, progress.votes),
         ));
     }
-    lines.extend(fence.iter().flat_map(fence::lines));
+    lines.extend(status.battery.map(|it| ("battery", format!("{it}%"))));
+    lines.extend(fence.iter().flat_map(|it| fence::lines(it, batteries)));
     lines.extend(status.alarms.iter().map(|alarm| ("alarm", alarm.clone())));
     lines
 }

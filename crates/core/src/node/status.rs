@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use serde::Serialize;
 
 use super::Node;
-use crate::{Ack, Outcome, Refusal, Run, RunReport, Time};
+use crate::{Ack, Outcome, Refusal, Role, Run, RunReport, StationId, Time};
 
 /// What a [`Node`](crate::Node) tells its driver.
 #[derive(Clone, Debug, PartialEq)]
@@ -76,5 +76,18 @@ impl Node {
     /// The last run that the station knows a quorum to have decided.
     pub fn last_decided(&self) -> Option<Run> {
         self.account.committed
+    }
+
+    /// The run that began the season of the station's book, unless that is the first.
+    pub fn season_from(&self) -> Option<Run> {
+        self.account.book.season_from()
+    }
+
+    /// Each rover's values by field, if `run` wrote the station's book.
+    pub fn rows_of(&self, run: Run) -> Option<Vec<(StationId, Vec<u32>)>> {
+        let (book, roles) = (&self.account.book, self.fleet.roles());
+        let rovers = (0..).zip(roles).filter(|it| *it.1 != Role::Relay);
+        let rows = rovers.map(|(id, _)| (id, book.row(id).values.to_vec()));
+        (book.run() == Some(run)).then(|| rows.collect())
     }
 }

@@ -14,7 +14,7 @@ use super::http::Request;
 pub(super) const MAX_KEY_BYTES: usize = 256;
 
 /// Every method and path.
-pub(super) const ROUTES: [(&str, &str); 16] = [
+pub(super) const ROUTES: [(&str, &str); 18] = [
     ("POST", "/v1/inputs"),
     ("GET", "/v1/fate"),
     ("GET", "/v1/dropped"),
@@ -28,6 +28,8 @@ pub(super) const ROUTES: [(&str, &str); 16] = [
     ("GET", "/v1/status"),
     ("GET", "/v1/roster"),
     ("GET", "/v1/fence"),
+    ("GET", "/v1/batteries"),
+    ("GET", "/v1/rows"),
     ("POST", "/v1/reload"),
     ("GET", "/metrics"),
     ("GET", "/openapi.json"),
@@ -48,6 +50,8 @@ pub(super) enum Call {
     Status,
     Roster,
     Fence,
+    Batteries,
+    Rows,
     Reload,
     Metrics,
     OpenApi,
@@ -132,6 +136,8 @@ impl Call {
             "/v1/status" => plain(Call::Status),
             "/v1/roster" => plain(Call::Roster),
             "/v1/fence" => plain(Call::Fence),
+            "/v1/batteries" => plain(Call::Batteries),
+            "/v1/rows" => plain(Call::Rows),
             "/v1/reload" => plain(Call::Reload),
             "/metrics" => plain(Call::Metrics),
             _ => plain(Call::OpenApi),

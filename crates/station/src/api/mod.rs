@@ -3,6 +3,7 @@
 //! [`server`] is the transport. It makes a [`call`] of each request, which [`handlers`] answers.
 
 mod alarms;
+mod batteries;
 mod call;
 mod cause;
 mod events;

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_client::{DroppedInput, DroppedPage, RunPage, RunReport, RunStatus, Submission};
+use quiet_mesh_client::{
+    DroppedInput, DroppedPage, Row, Rows, RunPage, RunReport, RunStatus, Submission,
+};
 use quiet_mesh_core::{
-    Decision, Dropped, Fate, Input, Inquiry, Outcome, Receipt, Run, Screened, Store, StoreError,
-    Tracked,
+    Decision, Dropped, Fate, FieldKind, Input, Inquiry, Outcome, Receipt, Run, Screened, Store,
+    StoreError, Tracked,
 };
 
 use crate::DiskStore;
@@ -61,6 +63,31 @@ impl<'a> Records<'a> {
             started_at,
             abort,
             ..RunReport::of(station, outcome, self.identity.fleet.fields())
+        })
+    }
+
+    pub fn rows(&self) -> Option<Rows> {
+        let state = self.shared.lock();
+        let run = state
+            .node
+            .last_decided()
+            .filter(|&run| is_settled(&state, run))?;
+        let (season_from, rows) = (state.node.season_from(), state.node.rows_of(run)?);
+        let identity = state.identity.clone();
+        drop(state);
+        let row = |(station, values): (_, Vec<u32>)| {
+            let fields = identity.fleet.fields().iter().zip(values);
+            let inputs = fields.filter(|(field, _)| field.kind != FieldKind::Memo);
+            let counted = inputs
+                .map(|(field, value)| (field.name.clone(), field.reading(value)))
+                .collect();
+            Row { station, counted }
+        };
+        let rows = rows.into_iter().map(row).collect();
+        Some(Rows {
+            run,
+            season_from,
+            rows,
         })
     }
 

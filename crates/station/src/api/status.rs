@@ -11,7 +11,7 @@ use crate::Folder;
 use crate::daemon::State;
 use crate::fleet::Identity;
 
-/// The station's status, less its alarms.
+/// The station's status, less its battery and alarms.
 pub(super) fn of(state: &State) -> Status {
     let (identity, node) = (&state.identity, state.node.status());
     let fleet = &identity.fleet;
@@ -52,6 +52,7 @@ pub(super) fn of(state: &State) -> Status {
         }))
         .collect(),
         dropped: node.dropped,
+        battery: None,
         progress: RunProgress {
             entries: node.entries,
             voted: node.voted,

@@ -14,6 +14,7 @@ use quiet_mesh_core::{Ack, Event, StoreError};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
+use super::batteries::Batteries;
 use super::call::Call;
 use super::cause::{Cause, Failure};
 use super::events::{Cursor, Events};
@@ -45,6 +46,7 @@ pub(super) struct Handlers {
     /// What is wrong with the sockets and the process.
     server_alarms: RefCell<Vec<String>>,
     journal: RefCell<Journal>,
+    batteries: RefCell<Batteries>,
     last_ticket: Cell<u64>,
     /// The clients that wait for the disk, by ticket.
     saving: RefCell<HashMap<u64, oneshot::Sender<Answer>>>,
@@ -62,6 +64,7 @@ impl Handlers {
             room,
             server_alarms: RefCell::default(),
             journal: RefCell::default(),
+            batteries: RefCell::default(),
             last_ticket: Cell::new(0),
             saving: RefCell::default(),
             waiting: Lobby::new(room.waiting),
@@ -97,12 +100,28 @@ impl Handlers {
                 Ok(Response::events(from.unwrap_or_else(now)))
             }
             Call::Page(query) => Ok(Response::json(&self.read(|it| it.page(query.from))?)),
-            Call::Status => Ok(Response::json(&self.status())),
+            Call::Status => {
+                self.batteries.borrow_mut().measure(self.folder.path());
+                Ok(Response::json(&self.status()))
+            }
             Call::Roster => {
                 let identity = self.shared.lock().identity.clone();
                 Ok(Response::json(&status::roster(&self.folder, &identity)))
             }
             Call::Fence => self.fence(),
+            Call::Batteries => {
+                let levels = self.batteries.borrow().of_fence(&self.shared.lock());
+                Ok(Response::json(&levels))
+            }
+            Call::Rows => {
+                let none = || {
+                    Cause::NoRunYet
+                        .because("the station holds no rows of a run that it has committed")
+                };
+                Ok(Response::json(
+                    &Records::of(&self.shared).rows().ok_or_else(none)?,
+                ))
+            }
             Call::Metrics => {
                 let (status, journal) = (self.status(), self.journal.borrow());
                 let text = metrics::render(&status, &journal, &self.shared.lock());
@@ -215,6 +234,7 @@ impl Handlers {
 
     /// Passes what the other threads report to the clients and the log, until the station stops.
     pub async fn follow_notices(&self) {
+        self.batteries.borrow_mut().measure(self.folder.path());
         self.publish();
         while let Some(notices) = self.shared.next_notices().await {
             let mut has_changed = false;
@@ -255,7 +275,11 @@ impl Handlers {
                 self.journal.borrow_mut().go_back(time);
                 true
             }
-            Notice::Event(_) | Notice::Deadline | Notice::Changed => true,
+            Notice::Deadline => {
+                self.batteries.borrow_mut().measure(self.folder.path());
+                true
+            }
+            Notice::Event(_) | Notice::Changed => true,
         }
     }
 
@@ -281,6 +305,12 @@ impl Handlers {
         let mut status = status::of(&self.shared.lock());
         status.disk_failing |= self.shared.store.condemned().is_some();
         status.alarms = alarms::of(&self.shared);
+        {
+            let (mut batteries, mut state) = (self.batteries.borrow_mut(), self.shared.lock());
+            batteries.exchange(&mut state);
+            status.battery = batteries.own;
+            status.alarms.extend(batteries.alarms(&state));
+        }
         status.alarms.extend(self.server_alarms.borrow().clone());
         status.alarms.extend(self.journal.borrow().alarms());
         if self.journal.borrow_mut().log_status(&status) {

@@ -1,0 +1,268 @@
+//! What goes to the broker, and what comes from it.
+//!
+//! The station's records are the queue of results, and two cursors point into them. That of
+//! `result` is in the store, and moves once the broker has acknowledged. That of `runs/N` is retained
+//! at the broker, behind those runs: a broker that forgets them forgets it too, and gets them again.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use quiet_mesh_client::{Client, Error, Run, RunEvents, RunReport, RunStatus};
+use rumqttc::{Publish, QoS};
+use serde_json::{Value, json};
+
+use crate::Gateway;
+use crate::link::{Broker, Link};
+use crate::request::Kind;
+use crate::view::Part;
+
+/// The most reports that one cursor moves by at a time.
+const BATCH: usize = 64;
+
+/// How long subscribers get to come back to a broker that has forgotten them.
+const GRACE: Duration = Duration::from_secs(3);
+
+const IDLE: Duration = Duration::from_millis(100);
+
+struct Session<'a> {
+    gateway: &'a Gateway,
+    link: Link,
+    /// What the topics of the fleet begin with, and those of this station.
+    fleet: &'a str,
+    own: String,
+    /// The name in the store of the cursor of `result`, and of the report that is retained there.
+    mark: String,
+    newest: Option<RunReport>,
+    /// What this connection has said of each topic of state, and of each open request.
+    said: HashMap<String, String>,
+    answered: HashMap<u64, Value>,
+    view_edition: Option<u64>,
+}
+
+/// Serves one connection, until it fails.
+pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
+    let Some((fleet, station)) = gateway.rover()? else {
+        return Ok(());
+    };
+    let own = format!("{}/station/{station}", broker.prefix);
+    // Every broker takes an id of 23 letters and digits.
+    let id = format!(
+        "quietmesh{:.14}",
+        blake3::hash(format!("{fleet} {own}").as_bytes()).to_hex()
+    );
+    let mark = format!("result/{}:{}/{}", broker.host, broker.port, broker.prefix);
+    let (cursor, newest) = gateway.store.get(&mark)?.unwrap_or(("0".to_owned(), None));
+    let mut session = Session {
+        gateway,
+        link: Link::open(broker, &id, &format!("{own}/online"))?,
+        fleet: &broker.prefix,
+        own,
+        mark,
+        newest,
+        said: HashMap::new(),
+        answered: HashMap::new(),
+        view_edition: None,
+    };
+    let (mut results, mut runs) = (Feed::from(cursor), Feed::from(session.greet(&fleet)?));
+    gateway.view().report(Part::Broker, None);
+    let mut must_retain = true;
+    loop {
+        session.take_messages()?;
+        session.publish_fates()?;
+        let is_behind = session.publish_results(&mut results, &mut must_retain)?
+            | session.publish_runs(&mut runs, &fleet)?;
+        session.publish_state()?;
+        let wait = if is_behind { Duration::ZERO } else { IDLE };
+        session.link.listen(wait, |it| !it.inbox.is_empty())?;
+    }
+}
+
+impl Session<'_> {
+    fn topic(&self, name: &str) -> String {
+        format!("{}/{name}", self.own)
+    }
+
+    /// Subscribes, and returns how far the broker has this fleet's runs.
+    fn greet(&mut self, fleet: &str) -> Result<String> {
+        let [cursor, online, input, order] =
+            ["cursor", "online", "input", "order"].map(|it| self.topic(it));
+        let link = &mut self.link;
+        // At QoS 0, these do not queue behind inputs that are not yet acknowledged.
+        link.subscribe(&cursor, QoS::AtMostOnce)?;
+        link.subscribe(&online, QoS::AtMostOnce)?;
+        link.subscribe(&input, QoS::AtLeastOnce)?;
+        link.subscribe(&order, QoS::AtLeastOnce)?;
+        // A broker also acknowledges what its access list drops, so only the echo shows that it
+        // takes ours. Any retained cursor comes before that.
+        link.publish(&online, true, "true")?;
+        let is_echo = |it: &Publish| it.topic == online && !it.retain && it.payload == "true";
+        link.wait_until(
+            "it drops the gateway's messages: see its access list",
+            |it| it.inbox.iter().any(is_echo),
+        )?;
+        if link.has_session == Some(false) && self.newest.is_some() {
+            link.listen(GRACE, |_| false)?;
+        }
+        let kept = link.inbox.iter().find(|it| it.topic == cursor);
+        let kept = kept.and_then(|it| serde_json::from_slice::<[String; 2]>(&it.payload).ok());
+        Ok(kept
+            .filter(|it| it[0] == fleet)
+            .map_or("0".into(), |[_, cursor]| cursor))
+    }
+
+    fn take_messages(&mut self) -> Result<()> {
+        self.link
+            .listen(Duration::ZERO, |it| it.inbox.len() >= BATCH)?;
+        for message in std::mem::take(&mut self.link.inbox) {
+            let kind = match message.topic.strip_prefix(&self.own) {
+                Some("/input") => Some(Kind::Input),
+                Some("/order") => Some(Kind::Order),
+                _ => None,
+            };
+            // An empty message is how a retained one is cleared.
+            if let Some(kind) = kind.filter(|_| !message.payload.is_empty())
+                && let Some(answer) = self.gateway.requests.take(kind, &message.payload)?
+            {
+                self.link
+                    .publish(&self.topic("fate"), false, answer.to_string())?;
+            }
+            self.link.acknowledge(&message)?;
+        }
+        Ok(())
+    }
+
+    fn publish_fates(&mut self) -> Result<()> {
+        let open = self.gateway.requests.lock();
+        let news = open
+            .values()
+            .filter(|it| self.answered.get(&it.place) != Some(&it.answer));
+        let (news, mut over) = (Vec::from_iter(news.cloned()), Vec::new());
+        drop(open);
+        for request in news {
+            self.link
+                .publish(&self.topic("fate"), false, request.answer.to_string())?;
+            over.extend(request.is_over().then_some(request.place));
+            match request.is_over() {
+                true => self.answered.remove(&request.place),
+                false => self.answered.insert(request.place, request.answer),
+            };
+        }
+        if !over.is_empty() {
+            self.link.flush()?;
+            self.gateway.requests.close(&over)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether there may be more. A new connection `must_retain` the newest again.
+    fn publish_results(&mut self, feed: &mut Feed, must_retain: &mut bool) -> Result<bool> {
+        let (topic, reports) = (
+            format!("{}/result", self.fleet),
+            feed.next(&self.gateway.station),
+        );
+        for report in reports.iter().filter(|it| it.decision().is_some()) {
+            // A result that is learned late must not take the place of a newer one.
+            let newest: Option<Run> = self.newest.as_ref().map(|it| it.run);
+            let retain = report.status == RunStatus::Committed && Some(report.run) >= newest;
+            self.link
+                .publish(&topic, retain, serde_json::to_vec(report)?)?;
+            if retain {
+                (self.newest, *must_retain) = (Some(report.clone()), false);
+            }
+        }
+        if std::mem::take(must_retain)
+            && let Some(newest) = &self.newest
+        {
+            self.link
+                .publish(&topic, true, serde_json::to_vec(newest)?)?;
+        }
+        if !reports.is_empty() {
+            self.link.flush()?;
+            self.gateway
+                .store
+                .set(&self.mark, &(&feed.cursor, &self.newest))?;
+        }
+        Ok(!reports.is_empty())
+    }
+
+    /// Returns whether there may be more.
+    fn publish_runs(&mut self, feed: &mut Feed, fleet: &str) -> Result<bool> {
+        let reports = feed.next(&self.gateway.station);
+        for report in &reports {
+            let topic = self.topic(&format!("runs/{}", report.run));
+            self.link
+                .publish(&topic, true, serde_json::to_vec(report)?)?;
+        }
+        if !reports.is_empty() {
+            self.link.flush()?;
+            let cursor = json!([fleet, feed.cursor]).to_string();
+            self.link.publish(&self.topic("cursor"), true, cursor)?;
+        }
+        Ok(!reports.is_empty())
+    }
+
+    fn publish_state(&mut self) -> Result<()> {
+        let view = self.gateway.view();
+        if self.view_edition.replace(view.edition) == Some(view.edition) {
+            return Ok(());
+        }
+        let fence = view.fence.as_ref().map(|fence| {
+            let mut fence = json!(fence);
+            (fence["batteries"], fence["visit"]) = (json!(view.batteries), json!(view.visits()));
+            fence
+        });
+        let state = [
+            (format!("{}/rows", self.fleet), json!(view.rows)),
+            (format!("{}/fence", self.fleet), json!(fence)),
+            (self.topic("alarms"), json!(view.alarms())),
+        ];
+        drop(view);
+        for (topic, value) in state.into_iter().filter(|it| !it.1.is_null()) {
+            let text = value.to_string();
+            if self.said.get(&topic) != Some(&text) {
+                self.link.publish(&topic, true, &*text)?;
+                self.said.insert(topic, text);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The station's reports from a cursor on, through its restarts.
+struct Feed {
+    cursor: String,
+    events: Option<RunEvents>,
+}
+
+impl Feed {
+    fn from(cursor: String) -> Self {
+        Feed {
+            cursor,
+            events: None,
+        }
+    }
+
+    /// The reports that are at hand. A station that is down has none, and the view says so.
+    fn next(&mut self, station: &Client) -> Vec<RunReport> {
+        let mut reports = Vec::new();
+        self.events = self
+            .events
+            .take()
+            .or_else(|| station.run_events(&self.cursor).ok());
+        while let Some(events) = self.events.as_mut().filter(|_| reports.len() < BATCH) {
+            match events.next(Duration::from_millis(1)) {
+                Ok(None) => break,
+                Ok(Some(report)) => {
+                    self.cursor = events.cursor().to_owned();
+                    reports.push(report);
+                }
+                Err(Error::Refused(it)) if it.error == "bad-request" => {
+                    *self = Feed::from("0".into())
+                }
+                Err(_) => self.events = None,
+            }
+        }
+        reports
+    }
+}

@@ -1,0 +1,126 @@
+//! Links one rover to base camp. It is a client of the station's API, and holds none of the mesh's keys.
+//!
+//! Each part has a thread, so a broker or a station that hangs stops only what needs it. `view`
+//! watches the station, `broker` talks MQTT, `requests` delivers inputs and orders, and `web`
+//! serves the page and the metrics.
+
+mod broker;
+mod link;
+mod metrics;
+mod options;
+mod page;
+mod request;
+mod requests;
+mod store;
+mod view;
+mod web;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use std::{panic, thread};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use quiet_mesh_client::{Client, StationId, Status};
+use quiet_mesh_core::Role;
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use options::Options;
+use requests::Requests;
+use store::{Fatal, Store};
+use view::{Part, View};
+
+/// How long a part that has failed waits before it begins again.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// The setting that ties the store to one station of one fleet.
+const ROVER: &str = "rover";
+
+struct Gateway {
+    station: Client,
+    store: Arc<Store>,
+    requests: Requests,
+    view: Mutex<View>,
+}
+
+impl Gateway {
+    fn view(&self) -> MutexGuard<'_, View> {
+        self.view.lock().expect("a panic ends the gateway")
+    }
+
+    /// The fleet and the station that it serves, once that has ever answered.
+    fn rover(&self) -> Result<Option<(String, StationId)>> {
+        self.store.get(ROVER)
+    }
+
+    /// The station's status. At another station, the store's open inputs would count a second time.
+    fn status(&self) -> Result<Status> {
+        let status = self.station.status()?;
+        ensure!(
+            status.role != Role::Relay,
+            Fatal("this station is a relay, which knows no results: name a rover's folder".into())
+        );
+        let rover = (status.fleet.clone(), status.station);
+        match self.rover()? {
+            None => self.store.set(ROVER, &rover)?,
+            Some(known) => ensure!(
+                known == rover,
+                Fatal(format!(
+                    "the gateway's state is of station {} of fleet {}: give another --state",
+                    known.1, known.0
+                ))
+            ),
+        }
+        Ok(status)
+    }
+
+    /// Does one part's `work` again whenever it fails, until waiting cannot help.
+    fn persist(&self, part: Part, work: impl Fn(&Self) -> Result<()>) -> anyhow::Error {
+        loop {
+            match panic::catch_unwind(panic::AssertUnwindSafe(|| work(self))) {
+                Err(_) => return anyhow!("the gateway panicked"),
+                Ok(Err(error)) if error.is::<Fatal>() => return error,
+                Ok(Err(error)) => self.view().report(part, Some(error.to_string())),
+                Ok(Ok(())) => {}
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+}
+
+/// Runs a gateway until SIGINT or SIGTERM. Any other death is just as safe.
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(options: Options) -> Result<()> {
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    let (broker, state) = (options.broker()?, options.state()?);
+    let site = web::Site::bind(&options).await?;
+    let store = Store::open(&state)
+        .with_context(|| format!("cannot keep the gateway's state in {}", state.display()))?;
+    let store = Arc::new(store);
+    let gateway = Arc::new(Gateway {
+        station: Client::new(&options.folder),
+        requests: Requests::open(store.clone())?,
+        store,
+        view: Mutex::default(),
+    });
+    let (failure, mut failures) = tokio::sync::mpsc::unbounded_channel();
+    let start = |part, work: Box<Work>| {
+        let (gateway, failure) = (gateway.clone(), failure.clone());
+        thread::spawn(move || failure.send(gateway.persist(part, work)));
+    };
+    start(Part::Station, Box::new(view::watch));
+    start(Part::Delivery, Box::new(requests::deliver));
+    if let Some(broker) = broker {
+        start(Part::Broker, Box::new(move |it| broker::serve(it, &broker)));
+    }
+    tokio::select! {
+        Some(error) = failures.recv() => Err(error),
+        end = site.serve(gateway.clone()) => end,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+type Work = dyn Fn(&Gateway) -> Result<()> + Send;

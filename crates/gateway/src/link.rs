@@ -1,0 +1,142 @@
+//! One connection to the broker. A new one shares nothing with the last, so all that it sends
+//! follows from the station's records and the gateway's store.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use rumqttc::{
+    Client, ConnectionError, Event, LastWill, MqttOptions, Packet, Publish, QoS,
+    SubscribeReasonCode, Transport,
+};
+
+/// The most messages that wait for the broker's acknowledgement.
+const WINDOW: usize = 16;
+
+/// MQTT's own limit. Under a lower one, a long message would end each connection that it came on.
+const MAX_PACKET_BYTES: usize = 1 << 28;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub(crate) struct Broker {
+    pub host: String,
+    pub port: u16,
+    pub prefix: String,
+    pub login: Option<(String, String)>,
+    pub transport: Transport,
+}
+
+pub(crate) struct Link {
+    client: Client,
+    events: Receiver<Result<Event, ConnectionError>>,
+    unacknowledged: usize,
+    /// Whether the broker had kept the gateway's subscriptions, once it has said.
+    pub has_session: Option<bool>,
+    pub inbox: VecDeque<Publish>,
+}
+
+impl Link {
+    /// Connects as `id`. When the connection ends, the broker publishes `false` as `online`.
+    pub fn open(broker: &Broker, id: &str, online: &str) -> Result<Self> {
+        let mut options = MqttOptions::new(id, &broker.host, broker.port);
+        options
+            .set_transport(broker.transport.clone())
+            .set_clean_session(false)
+            .set_manual_acks(true)
+            .set_keep_alive(PATIENCE / 2)
+            .set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES)
+            .set_last_will(LastWill::new(online, "false", QoS::AtLeastOnce, true));
+        if let Some((user, password)) = &broker.login {
+            options.set_credentials(user, password);
+        }
+        let (client, mut connection) = Client::new(options, WINDOW);
+        let network = &mut connection.eventloop.network_options;
+        network.set_tcp_nodelay(true);
+        network.set_connection_timeout(PATIENCE.as_secs() / 2);
+        let (sender, events) = mpsc::channel();
+        std::thread::spawn(move || {
+            for event in connection.iter() {
+                let is_last = event.is_err();
+                if sender.send(event).is_err() || is_last {
+                    break;
+                }
+            }
+        });
+        let mut link = Link {
+            client,
+            events,
+            unacknowledged: 0,
+            has_session: None,
+            inbox: VecDeque::new(),
+        };
+        link.wait_until("it does not answer", |it| it.has_session.is_some())?;
+        Ok(link)
+    }
+
+    pub fn subscribe(&self, topic: &str, qos: QoS) -> Result<()> {
+        Ok(self.client.subscribe(topic, qos)?)
+    }
+
+    pub fn publish(
+        &mut self,
+        topic: &str,
+        retain: bool,
+        payload: impl Into<Vec<u8>>,
+    ) -> Result<()> {
+        self.wait_until("it acknowledges nothing", |it| it.unacknowledged < WINDOW)?;
+        self.unacknowledged += 1;
+        Ok(self
+            .client
+            .publish(topic, QoS::AtLeastOnce, retain, payload)?)
+    }
+
+    /// Returns once the broker has all that was published.
+    pub fn flush(&mut self) -> Result<()> {
+        self.wait_until("it acknowledges nothing", |it| it.unacknowledged == 0)
+    }
+
+    /// Lets the broker forget a message of the inbox.
+    pub fn acknowledge(&self, message: &Publish) -> Result<()> {
+        Ok(self.client.ack(message)?)
+    }
+
+    pub fn wait_until(&mut self, otherwise: &str, is_done: impl Fn(&Self) -> bool) -> Result<()> {
+        ensure!(self.listen(PATIENCE, is_done)?, "{otherwise}");
+        Ok(())
+    }
+
+    /// Takes what the broker sends until it `is_done`, or for `wait`. Returns whether it is.
+    pub fn listen(&mut self, wait: Duration, is_done: impl Fn(&Self) -> bool) -> Result<bool> {
+        let began = Instant::now();
+        while !is_done(self) {
+            let event = match self
+                .events
+                .recv_timeout(wait.saturating_sub(began.elapsed()))
+            {
+                Err(mpsc::RecvTimeoutError::Timeout) => return Ok(false),
+                event => event??,
+            };
+            let Event::Incoming(packet) = event else {
+                continue;
+            };
+            match packet {
+                Packet::ConnAck(ack) => self.has_session = Some(ack.session_present),
+                Packet::PubAck(_) => self.unacknowledged -= 1,
+                Packet::Publish(message) => self.inbox.push_back(message),
+                Packet::SubAck(ack) if ack.return_codes.contains(&SubscribeReasonCode::Failure) => {
+                    bail!("it refuses a subscription: see its access list")
+                }
+                _ => {}
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        // It fails only if the connection is ending anyway.
+        let _ = self.client.try_disconnect();
+    }
+}

@@ -1,0 +1,193 @@
+//! The command line, and the files that it names.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use quiet_mesh_client::SOCKET;
+use rumqttc::Transport;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::link::Broker;
+use crate::web::is_loopback;
+
+/// What `quiet-mesh gateway` takes.
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "Each committed run is published as quiet-mesh/result. Station 3 takes inputs such as\n\
+    {\"add\": 5, \"key\": \"sample-17\"} at quiet-mesh/station/3/input, and answers at quiet-mesh/station/3/fate."
+)]
+pub struct Options {
+    /// A rover's folder, or the one that its --api names
+    pub folder: PathBuf,
+    /// Where the gateway keeps what it has taken and published [default: FOLDER/gateway]
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
+    /// The MQTT broker. mqtts://HOST:PORT uses TLS
+    #[arg(long, value_name = "HOST:PORT")]
+    mqtt: Option<String>,
+    /// What every topic begins with
+    #[arg(
+        long,
+        value_name = "TOPIC",
+        default_value = "quiet-mesh",
+        requires = "mqtt"
+    )]
+    mqtt_prefix: String,
+    /// The user's name at the broker
+    #[arg(long, value_name = "NAME", requires = "mqtt")]
+    mqtt_user: Option<String>,
+    /// A file that holds that user's password
+    #[arg(long, value_name = "FILE", requires = "mqtt_user")]
+    mqtt_password_file: Option<PathBuf>,
+    /// Use TLS, and trust these authorities in the place of the system's
+    #[arg(long, value_name = "PEM", requires = "mqtt")]
+    mqtt_ca: Option<PathBuf>,
+    /// Use TLS, and show the broker this certificate
+    #[arg(long, value_name = "PEM", requires_all = ["mqtt", "mqtt_key"])]
+    mqtt_cert: Option<PathBuf>,
+    /// The key of --mqtt-cert
+    #[arg(long, value_name = "PEM", requires = "mqtt_cert")]
+    mqtt_key: Option<PathBuf>,
+    /// Where to serve the page and /metrics [default: 127.0.0.1:9883, or a free port if that is taken]
+    #[arg(long, value_name = "IP:PORT")]
+    pub(crate) listen: Option<SocketAddr>,
+    /// A file with the secret that readers of the page and metrics must give. Only with it may --listen go beyond this machine
+    #[arg(long, value_name = "FILE")]
+    pub(crate) secret_file: Option<PathBuf>,
+    /// Serve HTTPS with this certificate
+    #[arg(long, value_name = "PEM", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The key of --tls-cert
+    #[arg(long, value_name = "PEM", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+}
+
+impl Options {
+    /// The folder of the gateway's store. It fails if [`Self::folder`] is no station's.
+    pub fn state(&self) -> Result<PathBuf> {
+        let (folder, name) = (&self.folder, self.folder.display());
+        let entries =
+            fs::read_dir(folder).with_context(|| format!("cannot open the folder {name}"))?;
+        let names = Vec::from_iter(entries.flatten().map(|it| it.file_name()));
+        // A station that is down leaves the folder of its --api empty.
+        ensure!(
+            names.iter().any(|it| it == "identity" || it == SOCKET)
+                || names.iter().all(|it| it == "gateway"),
+            "{name} is not a station's folder"
+        );
+        Ok(self.state.clone().unwrap_or(folder.join("gateway")))
+    }
+
+    pub(crate) fn broker(&self) -> Result<Option<Broker>> {
+        let Some(url) = &self.mqtt else {
+            return Ok(None);
+        };
+        ensure!(
+            !url.contains('@'),
+            "other users can read a command line: use --mqtt-user and --mqtt-password-file"
+        );
+        let (scheme, address) = url.split_once("://").unwrap_or(("mqtt", url));
+        let (host, port) = (address.rsplit_once(':'))
+            .and_then(|(host, port)| Some((host, port.parse().ok()?)))
+            .filter(|&(host, port)| {
+                !host.is_empty() && port > 0 && ["mqtt", "mqtts"].contains(&scheme)
+            })
+            .with_context(|| format!("--mqtt is {url:?}, not HOST:PORT or mqtts://HOST:PORT"))?;
+        let prefix = self.mqtt_prefix.trim_end_matches('/');
+        ensure!(
+            (1..=256).contains(&prefix.len())
+                && !prefix.contains(|it: char| it.is_control() || "+#$".contains(it)),
+            "--mqtt-prefix must be a topic of 1 to 256 bytes, with no +, # or $"
+        );
+        let has_tls = scheme == "mqtts" || self.mqtt_ca.is_some() || self.mqtt_cert.is_some();
+        if !has_tls && !is_loopback(host) {
+            log::warn!("whoever hears the link to {host} can read the results: use mqtts://");
+        }
+        let password = self.mqtt_password_file.as_deref().map(secret).transpose()?;
+        Ok(Some(Broker {
+            host: host.to_owned(),
+            port,
+            prefix: prefix.to_owned(),
+            login: self
+                .mqtt_user
+                .clone()
+                .zip(Some(password.unwrap_or_default())),
+            transport: match has_tls {
+                true => Transport::tls_with_config(self.client_tls()?.into()),
+                false => Transport::Tcp,
+            },
+        }))
+    }
+
+    fn client_tls(&self) -> Result<ClientConfig> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(match &self.mqtt_ca {
+            Some(file) => certificates(file)?,
+            None => rustls_native_certs::load_native_certs().certs,
+        });
+        ensure!(
+            !roots.is_empty(),
+            "there is no authority to trust: give one as --mqtt-ca"
+        );
+        let config = ClientConfig::builder_with_provider(ciphers());
+        let config = config
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots);
+        Ok(match (&self.mqtt_cert, &self.mqtt_key) {
+            (Some(chain), Some(key)) => config
+                .with_client_auth_cert(certificates(chain)?, private_key(key)?)
+                .context("--mqtt-key does not suit --mqtt-cert")?,
+            _ => config.with_no_client_auth(),
+        })
+    }
+
+    pub(crate) fn server_tls(&self) -> Result<Option<TlsAcceptor>> {
+        let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) else {
+            return Ok(None);
+        };
+        let config = ServerConfig::builder_with_provider(ciphers());
+        let config = config
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth();
+        let config = config.with_single_cert(certificates(chain)?, private_key(key)?);
+        Ok(Some(
+            Arc::new(config.context("--tls-key does not suit --tls-cert")?).into(),
+        ))
+    }
+}
+
+/// `ring` has no post-quantum key exchange, but every station loads this program, and AWS-LC is far larger.
+#[allow(deprecated)]
+fn ciphers() -> Arc<CryptoProvider> {
+    ring::default_provider().into()
+}
+
+/// A file's text, less the end of its line.
+pub(crate) fn secret(file: &Path) -> Result<String> {
+    let text =
+        fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+    Ok(text.trim_end_matches(['\r', '\n']).to_owned())
+}
+
+fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let all: Result<Vec<_>, _> = CertificateDer::pem_file_iter(file).and_then(Iterator::collect);
+    let all = all.with_context(|| format!("cannot read {}", file.display()))?;
+    ensure!(
+        !all.is_empty(),
+        "{} holds no PEM certificate",
+        file.display()
+    );
+    Ok(all)
+}
+
+fn private_key(file: &Path) -> Result<PrivateKeyDer<'static>> {
+    PrivateKeyDer::from_pem_file(file)
+        .with_context(|| format!("cannot read a PEM key from {}", file.display()))
+}

@@ -1,0 +1,90 @@
+//! What the gateway keeps on its disk: JSON by name. Each change is synced before it returns.
+
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use redb::{Database, DatabaseError, ReadableDatabase, TableDefinition};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+const TABLE: TableDefinition<&str, &str> = TableDefinition::new("gateway");
+
+/// An error that waiting does not mend. It ends the gateway.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Fatal(pub String);
+
+pub(crate) struct Store(Database);
+
+impl Store {
+    pub fn open(folder: &Path) -> Result<Self> {
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(folder)?;
+        let file = folder.join("gateway.redb");
+        let store = match Database::builder().set_cache_size(1 << 20).create(file) {
+            Err(DatabaseError::DatabaseAlreadyOpen) => {
+                bail!("another gateway uses it: stop that, or give --state")
+            }
+            database => Store(database?),
+        };
+        store.change([])?;
+        for folder in [folder, &folder.join("..")] {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(store)
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        or_fatal(|| {
+            let json = self.0.begin_read()?.open_table(TABLE)?.get_owned(name)?;
+            Ok(json
+                .map(|it| serde_json::from_str(it.value()))
+                .transpose()?)
+        })
+    }
+
+    /// The values of all the names that begin with `prefix`.
+    pub fn under<T: DeserializeOwned>(&self, prefix: &str) -> Result<Vec<T>> {
+        or_fatal(|| {
+            let (table, mut values) = (self.0.begin_read()?.open_table(TABLE)?, Vec::new());
+            for entry in redb::ReadableTable::range(&table, prefix..)? {
+                let (name, json) = entry?;
+                if !name.value().starts_with(prefix) {
+                    break;
+                }
+                values.push(serde_json::from_str(json.value())?);
+            }
+            Ok(values)
+        })
+    }
+
+    pub fn set(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        self.change([(name.to_owned(), json!(value))])
+    }
+
+    /// Makes all the `changes` or none. Null removes a name.
+    pub fn change(&self, changes: impl IntoIterator<Item = (String, Value)>) -> Result<()> {
+        or_fatal(|| {
+            let transaction = self.0.begin_write()?;
+            let mut table = transaction.open_table(TABLE)?;
+            for (name, value) in changes {
+                match value {
+                    Value::Null => table.remove(&*name)?,
+                    value => table.insert(&*name, &*value.to_string())?,
+                };
+            }
+            drop(table);
+            Ok(transaction.commit()?)
+        })
+    }
+}
+
+/// After a failed write, the database has to be opened again.
+fn or_fatal<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    work().map_err(|error| Fatal(format!("gateway.redb has failed: {error}")).into())
+}

@@ -1,0 +1,208 @@
+//! What the gateway knows of the fleet: the source of the page, the metrics and the topics of state.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use quiet_mesh_client::{
+    Battery, FenceReport, RosterEntry, Rows, Run, RunReport, StationId, Status, Timestamp,
+};
+use quiet_mesh_core::{Place, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::Gateway;
+
+/// What can fail by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Part {
+    Station,
+    Broker,
+    Delivery,
+}
+
+#[derive(Default)]
+pub(crate) struct View {
+    /// Grows with each change that the broker should hear of.
+    pub edition: u64,
+    pub status: Option<Status>,
+    pub roster: Vec<RosterEntry>,
+    pub fence: Option<FenceReport>,
+    pub batteries: Vec<Battery>,
+    pub rows: Option<Rows>,
+    /// The runs that had members.
+    censuses: BTreeMap<Run, Census>,
+    /// Each part that has been tried, with what is wrong with it.
+    parts: BTreeMap<Part, Option<String>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Census {
+    pub count: u64,
+    pub sum: u64,
+    pub season_sum: Option<u64>,
+    #[serde(default)]
+    pub run: Run,
+    pub started_at: Option<Timestamp>,
+    #[serde(skip)]
+    pub excluded: Vec<StationId>,
+}
+
+/// A relay that needs the crew.
+#[derive(Serialize)]
+pub(crate) struct Visit {
+    station: StationId,
+    name: Option<String>,
+    place: Place,
+    why: String,
+    battery: Option<u8>,
+}
+
+/// A rover that the last census left out.
+#[derive(Serialize)]
+pub(crate) struct Missing {
+    station: StationId,
+    name: Option<String>,
+    /// The first of the season's censuses in a row that did.
+    since: Run,
+}
+
+impl View {
+    /// Notes how a part stands, and logs a change.
+    pub fn report(&mut self, part: Part, trouble: Option<String>) {
+        let (good, bad) = match part {
+            Part::Station => ("the station answers", "the station is out of reach"),
+            Part::Broker => ("the broker is connected", "the broker is out of reach"),
+            Part::Delivery => (
+                "no input or order is held up",
+                "inputs or orders are held up",
+            ),
+        };
+        let trouble = trouble.map(|it| format!("{bad}: {it}"));
+        if self.parts.get(&part) != Some(&trouble) {
+            match &trouble {
+                Some(trouble) => log::warn!("{trouble}"),
+                None => log::info!("{good}"),
+            }
+            self.parts.insert(part, trouble);
+            self.edition += 1;
+        }
+    }
+
+    /// None for a part that is not in use.
+    pub fn is_up(&self, part: Part) -> Option<bool> {
+        self.parts.get(&part).map(Option::is_none)
+    }
+
+    /// The gateway's own, and those that the station last gave.
+    pub fn alarms(&self) -> Vec<&String> {
+        let of_station = self.status.iter().flat_map(|it| &it.alarms);
+        self.parts.values().flatten().chain(of_station).collect()
+    }
+
+    /// A run with no members has a sum of 0, which says nothing of the tallies. It is no census.
+    pub fn note(&mut self, report: &RunReport) {
+        if let Some((excluded, result)) = report.decision()
+            && let Ok(mut census) = Census::deserialize(result)
+            && census.count > 0
+        {
+            (census.run, census.started_at) = (report.run, report.started_at);
+            census.excluded = excluded.to_vec();
+            self.censuses.insert(report.run, census);
+        }
+    }
+
+    /// The censuses of the present season, oldest first.
+    pub fn season(&self) -> impl DoubleEndedIterator<Item = &Census> {
+        let from = self.rows.as_ref().and_then(|it| it.season_from);
+        self.censuses.range(from.unwrap_or(0)..).map(|it| it.1)
+    }
+
+    /// Those that have been missing longest come first.
+    pub fn missing(&self) -> Vec<Missing> {
+        let excluded = self
+            .season()
+            .next_back()
+            .into_iter()
+            .flat_map(|it| &it.excluded);
+        let mut missing = Vec::from_iter(excluded.filter_map(|&station| {
+            let without = self
+                .season()
+                .rev()
+                .take_while(|it| it.excluded.binary_search(&station).is_ok());
+            Some(Missing {
+                station,
+                name: self.name(station),
+                since: without.last()?.run,
+            })
+        }));
+        missing.sort_by_key(|it| it.since);
+        missing
+    }
+
+    /// The relays that are down, in the order to mend them, and then those that soon will be.
+    pub fn visits(&self) -> Vec<Visit> {
+        let visit = |station, place, why| {
+            let battery = self.batteries.iter().find(|it| it.station == station);
+            Visit {
+                station,
+                name: self.name(station),
+                place,
+                why,
+                battery: battery.map(|it| it.percent),
+            }
+        };
+        let down = self.fence.as_ref().map_or(&[][..], |it| &it.upkeep.down);
+        let to_mend = down.iter().map(|it| {
+            let why = match (it.rejoins, it.serves_floor) {
+                (0, false) => "down".to_owned(),
+                (0, true) => "down, and floor is unserved".to_owned(),
+                (count, _) => format!("down, with up to {count} relays behind it"),
+            };
+            visit(it.station, it.place, why)
+        });
+        let low = (self.batteries.iter())
+            .filter(|it| it.is_low() && down.iter().all(|down| down.station != it.station));
+        let to_charge = low.map(|it| visit(it.station, it.place, "low battery".into()));
+        to_mend.chain(to_charge).collect()
+    }
+
+    fn name(&self, station: StationId) -> Option<String> {
+        self.roster.get(usize::from(station))?.name.clone()
+    }
+
+    /// A station that has restarted knows no level yet, so those that it told before stay.
+    fn take_batteries(&mut self, fresh: Vec<Battery>) {
+        let is_relay =
+            |id| (self.roster.get(usize::from(id))).is_some_and(|it| it.role == Role::Relay);
+        let all = self.batteries.drain(..).chain(fresh);
+        let latest = BTreeMap::from_iter(all.map(|it| (it.station, it))).into_values();
+        self.batteries = latest.filter(|it| is_relay(it.station)).collect();
+        self.batteries.sort_by_key(|it| it.percent);
+    }
+}
+
+/// Keeps the view up to date, until the station fails.
+pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
+    let station = &gateway.station;
+    let (mut events, mut has_news) = (station.run_events("0")?, true);
+    loop {
+        let status = gateway.status()?;
+        let gist = |it: &Status| (it.last_run, it.epoch, it.alarms.clone());
+        if has_news || gateway.view().status.as_ref().map(gist) != Some(gist(&status)) {
+            let (roster, rows) = (station.roster()?, station.rows()?);
+            let (fence, batteries) = (station.fence()?, station.batteries()?);
+            let mut view = gateway.view();
+            (view.status, view.roster) = (Some(status), roster);
+            (view.rows, view.fence) = (rows.or(view.rows.take()), fence.or(view.fence.take()));
+            view.take_batteries(batteries);
+            view.report(Part::Station, None);
+            view.edition += 1;
+        }
+        has_news = false;
+        let mut wait = Duration::from_secs(1);
+        while let Some(report) = events.next(wait)? {
+            gateway.view().note(&report);
+            (has_news, wait) = (true, Duration::from_millis(5));
+        }
+    }
+}

@@ -1,0 +1,178 @@
+"""A client of the station on this machine. It needs only the standard library.
+
+    fate = Station("fleet/station-3").add(5, key="sample-17")
+
+Each call goes on through restarts of the station and lost disks, until there is a last word.
+"""
+
+import http.client
+import json
+import math
+import os
+import socket
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from contextlib import closing
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+from urllib.parse import urlencode
+
+Json = dict[str, Any]
+
+
+class Refused(Exception):
+    """The station or the gateway said no. `error` names the cause, such as `overflow`."""
+
+    def __init__(self, problem: Json) -> None:
+        super().__init__(problem["message"])
+        self.error: str = problem["error"]
+        self.retry: bool = problem.get("retry", False)
+
+
+class Unconfirmed(Exception):
+    """The last word was neither `counted` nor `delivered`, though it may have been."""
+
+    def __init__(self, answer: Json) -> None:
+        super().__init__(f"its fate is {answer['fate']}")
+        self.answer = answer
+
+
+class Sender(ABC):
+    """What a station and a gateway both take. A call that is repeated with its key counts once."""
+
+    def add(self, amount: int, *, key: str, field: str = "tally") -> Json:
+        """Adds to a tally, or corrects it. Returns once a `run` has counted that."""
+        return self._confirm("input", {"field": field, "add": amount, "key": key})
+
+    def set(self, field: str, value: int | None, *, key: str) -> Json:
+        """Replaces a reading, or clears it. Returns once a `run` has counted that."""
+        return self._confirm("input", {"field": field, "set": value, "key": key})
+
+    def order(
+        self, text: str, *, key: str, to: int | None = None, last_run: int | None = None
+    ) -> Json:
+        """Sends an order to one rover or to all. Returns once it has arrived."""
+        return self._confirm("order", {"text": text, "to": to, "last_run": last_run, "key": key})
+
+    def _confirm(self, kind: str, body: Json) -> Json:
+        if not isinstance(body["key"], str):
+            raise TypeError("without a key, which is a text, what is sent again could count twice")
+        answer = self._deliver(kind, body)
+        if answer["fate"] not in ("counted", "delivered"):
+            raise Refused(answer) if answer["fate"] == "refused" else Unconfirmed(answer)
+        return answer
+
+    @abstractmethod
+    def _deliver(self, kind: str, body: Json) -> Json: ...
+
+
+@dataclass
+class Station(Sender):
+    """The station in `folder`. A call that takes over `timeout` seconds raises TimeoutError.
+
+    `on_saved` gets each acknowledgement, whose receipt `quiet-mesh submit` can go on with.
+    """
+
+    folder: str | os.PathLike[str]
+    timeout: float = math.inf
+    on_saved: Callable[[Json], object] | None = None
+
+    def result(self, run: int | str = "latest") -> Json:
+        """A run's report."""
+        end = time.monotonic() + self.timeout
+        return _persist(partial(self.call, f"/v1/runs/{run}"), end)
+
+    def call(self, target: str, body: Json | None = None) -> Json:
+        """One request of the HTTP API, sent once. With a body it is a POST."""
+        with closing(http.client.HTTPConnection("station")) as connection:
+            connection.sock = socket.socket(socket.AF_UNIX)
+            connection.sock.settimeout(2 + min(self.timeout, 60))
+            # A socket's path holds 107 bytes, and this one is short however deep the folder is.
+            folder = os.open(self.folder, os.O_PATH)
+            try:
+                connection.sock.connect(f"/proc/self/fd/{folder}/api.sock")
+            finally:
+                os.close(folder)
+            connection.request(
+                "POST" if body else "GET", target, json.dumps(body) if body else None
+            )
+            response = connection.getresponse()
+            answer: Json = json.load(response)
+        if response.status != 200:
+            raise Refused(answer)
+        return answer
+
+    def __post_init__(self) -> None:
+        # A folder with a wrong name would be waited for for ever.
+        os.listdir(self.folder)
+
+    def _deliver(self, kind: str, body: Json) -> Json:
+        end = time.monotonic() + self.timeout
+        if kind == "order":
+            return _persist(partial(self._order, body), end)
+        while True:
+            receipt = _persist(partial(self._offer, body), end)["receipt"]
+            fate = _persist(partial(self._follow, {"key": body["key"], "receipt": receipt}), end)
+            if fate["fate"] != "lost":
+                return fate
+            del body["unanswered"], body["epoch"]
+            first_run, was_acknowledged, _ = fate["receipt"].partition("-")
+            if was_acknowledged:
+                body["replaces"] = int(first_run)
+                # The first loss keeps a reading in its place, and a correction in its season.
+                if body.get("add", -1) < 0:
+                    body.setdefault("receipt", fate["receipt"])
+
+    def _offer(self, body: Json) -> Json | None:
+        """Sends the input once, if the station has a clock."""
+        status = self.call("/v1/status")
+        if (clock := status["clock"]) is None:
+            return None
+        sent = dict(body)
+        # Unless this attempt gets an answer, the station may have taken it.
+        body.setdefault("unanswered", 0 if clock["run"] is None else clock["run"] + 1)
+        body.setdefault("epoch", status["epoch"])
+        try:
+            ack = self.call("/v1/inputs", sent)
+        except Refused as refusal:
+            if refusal.error == "unsettled":
+                # With no earlier attempt, the station has dropped an input with this key.
+                return {"receipt": str(sent.get("unanswered", 0))}
+            if refusal.error != "not-saved" and "unanswered" not in sent:
+                del body["unanswered"], body["epoch"]
+            raise
+        if self.on_saved:
+            self.on_saved(ack)
+        return ack
+
+    def _follow(self, query: Json) -> Json | None:
+        fate = self.call(f"/v1/fate?wait=1&{urlencode(query)}")
+        query["receipt"] = fate["receipt"]
+        query["known_exclusions"] = len(fate.get("excluded_from", []))
+        return None if fate["fate"] == "waiting" else fate
+
+    def _order(self, body: Json) -> Json | None:
+        report = self.call("/v1/orders", body)
+        if "given" in report:
+            body.setdefault("given", report["given"])
+        report = self.call(f"/v1/orders/{report['id']}?wait=1")
+        report["fate"] = report.pop("status")
+        return None if report["fate"] in ("waiting", "carried", "no-record") else report
+
+
+def _persist(attempt: Callable[[], Json | None], end: float) -> Json:
+    """Tries until there is an answer, or the clock is past `end`."""
+    while True:
+        cause = None
+        try:
+            if (answer := attempt()) is not None:
+                return answer
+        except (Refused, OSError, http.client.HTTPException) as error:
+            if isinstance(error, PermissionError) or not getattr(error, "retry", True):
+                raise
+            cause = error
+        if time.monotonic() > end:
+            raise TimeoutError("there is no last word yet: call again with the same key") from cause
+        time.sleep(0.1)

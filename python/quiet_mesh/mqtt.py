@@ -1,0 +1,59 @@
+"""A client of a gateway, through its broker. It needs paho-mqtt.
+
+broker = paho.mqtt.client.Client(CallbackAPIVersion.VERSION2)
+broker.connect_async("localhost")
+broker.loop_start()
+fate = Gateway(broker, station=3).add(5, key="sample-17")
+"""
+
+import json
+import math
+import time
+from contextlib import suppress
+from queue import Empty, SimpleQueue
+
+from paho.mqtt.client import Client, MQTTMessage
+
+from . import Json, Refused, Sender
+
+MAX_MESSAGE_BYTES = 8192
+RESEND_SECONDS = 5.0
+
+
+class Gateway(Sender):
+    """The gateway beside `station`. Make one for each broker client, and let threads share it."""
+
+    def __init__(
+        self, broker: Client, station: int, prefix: str = "quiet-mesh", timeout: float = math.inf
+    ) -> None:
+        self.timeout = timeout
+        self._broker, self._topic = broker, f"{prefix}/station/{station}"
+        self._waiting: dict[SimpleQueue[Json], tuple[str, str]] = {}
+        broker.message_callback_add(f"{self._topic}/fate", self._hear)
+
+    def _hear(self, _client: Client, _data: object, message: MQTTMessage) -> None:
+        # Anyone may publish here, and an exception would end paho's thread.
+        with suppress(ValueError, LookupError, TypeError):
+            answer = json.loads(message.payload)
+            for answers, name in list(self._waiting.items()):
+                if answer["final"] and name == (answer["kind"], answer["key"]):
+                    answers.put(answer)
+
+    def _deliver(self, kind: str, body: Json) -> Json:
+        message, end = json.dumps(body), time.monotonic() + self.timeout
+        if len(message) > MAX_MESSAGE_BYTES:
+            # The gateway would not read its key, so no answer would name it.
+            raise Refused({"error": "too-large", "message": f"over {MAX_MESSAGE_BYTES} bytes"})
+        answers: SimpleQueue[Json] = SimpleQueue()
+        self._waiting[answers] = (kind, body["key"])
+        try:
+            while (left := end - time.monotonic()) > 0:
+                # A broker that restarts can forget the subscription, the message or its answer.
+                if is_up := self._broker.is_connected():
+                    self._broker.subscribe(f"{self._topic}/fate", qos=1)
+                    self._broker.publish(f"{self._topic}/{kind}", message)
+                with suppress(Empty):
+                    return answers.get(timeout=min(left, RESEND_SECONDS if is_up else 0.1))
+            raise TimeoutError("there is no last word yet: call again with the same key")
+        finally:
+            del self._waiting[answers]

@@ -1,0 +1,248 @@
+"""The gateway as base camp meets it. Every stop is a SIGKILL."""
+
+import json
+import re
+import shutil
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from conftest import HOST, OWN, PORT, Camp, until
+from quiet_mesh import Refused, Sender, Station
+from quiet_mesh.mqtt import Gateway
+
+FATE = f"{OWN}/fate"
+
+
+def assert_broker_gets_every_run(camp: Camp) -> None:
+    heard = camp.subscribe()
+    topics = {f"{OWN}/runs/{run}": camp.report(run) for run in range(camp.last_run + 1)}
+    topics["result"] = camp.report(camp.last_run)
+    until(lambda: all(text in heard.texts(topic) for topic, text in topics.items()))
+    retained = {it.topic: it.payload.decode() for it in camp.subscribe().messages if it.retain}
+    assert {topic: retained[f"quiet-mesh/{topic}"] for topic in topics} == topics
+
+
+def passes_promtool(metrics: str) -> bool:
+    command = ["promtool", "check", "metrics"]
+    return subprocess.run(command, input=metrics, text=True, check=False).returncode == 0
+
+
+def wipe_rover_0() -> None:
+    shutil.rmtree("fleet/station-0/state")
+    for it in Path("fleet/station-0/identity").iterdir():
+        if it.is_file():
+            it.unlink()
+
+
+def test_no_result_is_lost_with_the_gateway_or_the_station(camp: Camp) -> None:
+    camp.broker()
+    heard = camp.subscribe()
+    camp.play(2)
+    camp.gateway()
+    camp.play()
+    heard.wait("rows", run=2)
+    heard.wait("result", run=2)
+    assert heard.texts("result") == [camp.report(run) for run in range(3)]
+    camp.kill("gateway")
+    until(lambda: heard.texts(f"{OWN}/online") == ["true", "false"])
+    camp.play(2)
+    camp.report(4)
+    camp.kill("0")
+    camp.gateway()
+    until(lambda: "station is out of reach" in str(heard.texts(f"{OWN}/alarms")))
+    missed = camp.play()
+    camp.stations(0)
+    camp.play(3)
+    assert heard.wait("result", run=5)["learned"]["result"] == missed
+    reports = {camp.report(run) for run in range(9)}
+    until(lambda: set(heard.texts("result")) == reports)
+    assert_broker_gets_every_run(camp)
+
+
+def test_a_broker_that_comes_back_empty_or_old_gets_every_result(camp: Camp) -> None:
+    persistent = "allow_anonymous true\npersistence true"
+    camp.gateway()
+    camp.logged("gateway", "broker is out of reach")
+    camp.play(2)
+    camp.broker(persistent)
+    assert_broker_gets_every_run(camp)
+    camp.processes["broker"].send_signal(signal.SIGUSR1)
+    until(Path("mosquitto.db").exists)
+    for settings in [persistent, "allow_anonymous true"]:
+        camp.play(2)
+        assert_broker_gets_every_run(camp)
+        camp.kill("broker")
+        camp.broker(settings)
+        assert_broker_gets_every_run(camp)
+    # What is sent to a broker that hangs and then dies was never acknowledged.
+    camp.processes["broker"].send_signal(signal.SIGSTOP)
+    camp.play(2)
+    camp.kill("gateway", "broker")
+    camp.broker()
+    heard = camp.subscribe()
+    camp.gateway()
+    heard.wait("result", run=6)
+    assert_broker_gets_every_run(camp)
+
+
+def test_a_message_counts_once_and_a_bad_one_is_answered(camp: Camp) -> None:
+    camp.broker()
+    crew = camp.subscribe()
+    crew.send("input", '{"add": 1, "key": "retained"}', retain=True)
+    camp.gateway()
+    camp.logged("gateway", "broker is connected")
+    bad = {
+        "5": "bad-request",
+        " " * 3_000_000: "too-large",
+        '{"add": 2, "key": "retained"}': "key-reused",
+        '{"field": "x", "add": 2, "key": "#/+"}': "unknown-field",
+    }
+    for message in [*bad, *['{"add": 10, "key": "twice"}'] * 2]:
+        crew.send("input", message)
+    for error in bad.values():
+        crew.wait(FATE, fate="refused", error=error)
+    crew.wait(FATE, key="twice", fate="waiting")
+    assert camp.play()["sum"] == 11
+    crew.wait(FATE, key="twice", fate="counted", run=0, final=True)
+
+    crew.send("input", '{"add": 100, "key": "wiped"}')
+    for _ in range(2):
+        crew.send("order", '{"text": "<b>home", "to": 2, "key": "wiped"}')
+    for kind in ["input", "order"]:
+        crew.wait(FATE, kind=kind, key="wiped", fate="waiting")
+    camp.kill("gateway", "0")
+    wipe_rover_0()
+    crew.send("input", '{"add": 1000, "key": "meanwhile"}')
+    crew.send("input", '{"add": 10, "key": "twice"}')
+    camp.gateway()
+    crew.wait(FATE, key="meanwhile", fate="queued")
+    camp.kill("gateway", "broker")
+    camp.broker()
+    crew = camp.subscribe()
+    camp.stations(0)
+    camp.gateway()
+    until(lambda: camp.play() and str(crew.texts(FATE)).count('"delivered"'))
+    until(lambda: camp.play()["sum"] >= 1111)
+    for key in ["wiped", "meanwhile"]:
+        crew.wait(FATE, key=key, fate="counted")
+    assert camp.play(2)["sum"] == 1111
+    assert crew.wait("rows", run=camp.last_run)["rows"][0]["counted"]["tally"] == 1111
+    inbox = json.loads(camp.run("inbox fleet/station-2 --json"))
+    assert [it["text"] for it in inbox] == ["<b>home"]
+
+
+@pytest.mark.parametrize("way", ["socket", "broker"])
+def test_the_python_client_needs_only_a_key(camp: Camp, way: str) -> None:
+    camp.broker()
+    sender: Sender = Station("fleet/station-0", timeout=150)
+    if way == "broker":
+        sender = Gateway(camp.subscribe().client, station=0, timeout=150)
+
+    def work() -> None:
+        assert sender.add(7, key="a")["run"] == sender.add(7, key="a")["run"]
+        sender.add(-2, key="b")
+        sender.set("priority", 9, key="c")
+        sender.order("home", to=2, key="d")
+        with pytest.raises(Refused, match="key"):
+            sender.add(8, key="a")
+
+    camp.kill("0", "broker")
+    with pytest.raises(TimeoutError):
+        Station("fleet/station-0", timeout=0).add(7, key="a")
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(work)
+        camp.broker()
+        camp.gateway()
+        camp.stations(0)
+        until(lambda: camp.play() and job.done())
+        job.result()
+    assert camp.play()["sum"] == 5
+    assert json.loads(camp.report(camp.last_run))["counted"] == {"tally": 5, "priority": 9}
+
+
+def test_the_page_and_the_metrics_show_the_last_census(camp: Camp) -> None:
+    url = camp.gateway("")
+    camp.run("submit fleet/station-1 --add 37")
+    camp.play()
+    camp.kill("3")
+    camp.play()
+    until(lambda: "\nquiet_mesh_census_run 1\n" in camp.get(f"{url}metrics"))
+    metrics = camp.get(f"{url}metrics") + "\n"
+    assert "_sum_samples 37\n" in metrics and "_count_rovers 3\n" in metrics
+    assert passes_promtool(metrics) and not passes_promtool(metrics.replace("_samples", ""))
+    assert "3 <bdi>&lt;i&gt;Di</bdi><td>run 1" in camp.get(url)
+    assert "ask for localhost" in camp.get(f"{url} --header Host:rival.example")
+    for line, words in {
+        "fleet": "not a station's folder",
+        "fleet/station-0": "another gateway",
+        "fleet/station-1 --listen 0.0.0.0:0": "--secret-file",
+        f"fleet/station-1 --mqtt {HOST}": "HOST:PORT",
+        f"fleet/station-1 --mqtt crew:word@{HOST}:{PORT}": "--mqtt-password-file",
+    }.items():
+        assert words in camp.run(f"gateway {line}", code=2)
+    camp.kill("gateway")
+    moved = "gateway fleet/station-1 --state fleet/station-0/gateway"
+    assert "state is of station 0" in camp.run(moved, code=2)
+
+
+def test_tls_passwords_and_the_secret(camp: Camp) -> None:
+    signed = f"-CA ca.pem -CAkey ca.key -addext subjectAltName=IP:{HOST}"
+    leaf = f"{signed} -addext basicConstraints=CA:FALSE"
+    for name, more in {"ca": "", "rival": "", "camp": leaf}.items():
+        key = f"-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout {name}.key"
+        camp.run(f"req -x509 {key} -subj /CN={name} -out {name}.pem {more}", "openssl")
+    Path("secret").write_text((secret := "0123456789:abcdef") + "\n")
+    camp.run(f"-c -b passwords crew {secret}", "mosquitto_passwd")
+    tls = "cafile ca.pem\ncertfile camp.pem\nkeyfile camp.key\nrequire_certificate true"
+    camp.broker(f"password_file passwords\nlistener {PORT + 1} {HOST}\n{tls}")
+    heard = camp.subscribe(("crew", secret))
+    camp.play()
+    login = f"--mqtt {HOST}:{PORT + 1} --mqtt-cert camp.pem --mqtt-key camp.key --mqtt-user crew"
+    for authority, words in {"rival": "UnknownIssuer", "ca": "NotAuthorized"}.items():
+        camp.gateway(f"{login} --mqtt-ca {authority}.pem")
+        camp.logged("gateway", words)
+        camp.kill("gateway")
+    assert not heard.texts("result")
+    https = "--secret-file secret --tls-cert camp.pem --tls-key camp.key"
+    url = camp.gateway(f"{login} --mqtt-ca ca.pem --mqtt-password-file secret {https}")
+    heard.wait("result", run=0)
+    get = f"--cacert ca.pem {url}metrics"
+    for wrong in ["", "--user crew:guess", "--oauth2-bearer guess"]:
+        assert camp.get(f"{get} {wrong}").startswith("give the secret")
+    for right in [f"--user crew:{secret}", f"--oauth2-bearer {secret}"]:
+        assert "quiet_mesh_gateway_broker_up 1" in camp.get(f"{get} {right}")
+
+
+def test_a_low_battery_and_a_dead_relay_are_to_be_visited(site: Camp) -> None:
+    site.run("generate canyon --stations 20 --faults 0 --out mesh")
+    site.fleet("")
+    low, dead = 21, 24
+    Path("capacity").write_text("12\n")
+    Path(f"fleet/station-{low}/battery").symlink_to(Path("capacity").resolve())
+    assert re.search("battery +12%", site.run(f"status fleet/station-{low}"))
+    assert "is a relay" in site.run(f"gateway fleet/station-{low}", code=2)
+    site.kill(str(dead))
+    site.broker()
+    heard, url = site.subscribe(), site.gateway()
+
+    def are_known() -> bool:
+        site.play()
+        status = site.run("status fleet/station-0")
+        return bool(re.search(rf"down: {dead}\n(.*\n)*charge +relay {low} .* 10%", status))
+
+    # The fleet's keys are random, and one run can miss a relay.
+    until(are_known)
+    wanted = [(dead, None), (low, 10)]
+    until(
+        lambda: any(
+            [(it["station"], it["battery"]) for it in json.loads(fence)["visit"]] == wanted
+            for fence in heard.texts("fence")
+        )
+    )
+    assert "low battery<td>10%" in site.get(url)
+    metrics = site.get(f"{url}metrics") + "\n"
+    assert f'quiet_mesh_battery_ratio{{station="{low}"}} 0.1\n' in metrics
+    assert passes_promtool(metrics)
