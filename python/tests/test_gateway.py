@@ -60,6 +60,12 @@ def test_no_result_is_lost_with_the_gateway_or_the_station(camp: Camp) -> None:
     reports = {camp.report(run) for run in range(9)}
     until(lambda: set(heard.texts("result")) == reports)
     assert_broker_gets_every_run(camp)
+    camp.kill("0", "gateway", "broker")
+    wipe_rover_0()
+    camp.broker()
+    heard = camp.subscribe()
+    assert "rovers counted in run 8" in camp.get(camp.gateway())
+    until(lambda: {it for run in range(9) for it in heard.texts(f"{OWN}/runs/{run}")} >= reports)
 
 
 def test_a_broker_that_comes_back_empty_or_old_gets_every_result(camp: Camp) -> None:

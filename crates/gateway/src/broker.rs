@@ -1,6 +1,6 @@
 //! What goes to the broker, and what comes from it.
 //!
-//! The station's records are the queue of results, and two cursors point into them. That of
+//! The archive is the queue of results, and two cursors point into it. That of
 //! `result` is in the store, and moves once the broker has acknowledged. That of `runs/N` is retained
 //! at the broker, behind those runs: a broker that forgets them forgets it too, and gets them again.
 
@@ -8,14 +8,15 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use quiet_mesh_client::{Client, Error, Run, RunEvents, RunReport, RunStatus};
+use quiet_mesh_client::{RunReport, RunStatus};
 use rumqttc::{Publish, QoS};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::Gateway;
 use crate::link::{Broker, Link};
 use crate::request::Kind;
 use crate::view::Part;
+use crate::{Gateway, archive};
 
 /// The most reports that one cursor moves by at a time.
 const BATCH: usize = 64;
@@ -31,13 +32,27 @@ struct Session<'a> {
     /// What the topics of the fleet begin with, and those of this station.
     fleet: &'a str,
     own: String,
-    /// The name in the store of the cursor of `result`, and of the report that is retained there.
+    /// The name in the store of `results`.
     mark: String,
-    newest: Option<RunReport>,
+    results: Results,
+    /// Whether this connection has published the newest result.
+    has_retained: bool,
     /// What this connection has said of each topic of state, and of each open request.
     said: HashMap<String, String>,
     answered: HashMap<u64, Value>,
     view_edition: Option<u64>,
+}
+
+/// How far the topic `result` has come.
+#[derive(Default, Serialize, Deserialize)]
+struct Results {
+    next: usize,
+    newest: Option<RunReport>,
+}
+
+/// Tells a cursor into this archive from one that another fleet or store has left at the broker.
+fn digest(report: &RunReport) -> String {
+    blake3::hash(json!(report).to_string().as_bytes()).to_string()
 }
 
 /// Serves one connection, until it fails.
@@ -52,26 +67,24 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         blake3::hash(format!("{fleet} {own}").as_bytes()).to_hex()
     );
     let mark = format!("result/{}:{}/{}", broker.host, broker.port, broker.prefix);
-    let (cursor, newest) = gateway.store.get(&mark)?.unwrap_or(("0".to_owned(), None));
     let mut session = Session {
         gateway,
         link: Link::open(broker, &id, &format!("{own}/online"))?,
         fleet: &broker.prefix,
         own,
+        results: gateway.store.get(&mark)?.unwrap_or_default(),
         mark,
-        newest,
+        has_retained: false,
         said: HashMap::new(),
         answered: HashMap::new(),
         view_edition: None,
     };
-    let (mut results, mut runs) = (Feed::from(cursor), Feed::from(session.greet(&fleet)?));
+    let mut next_run = session.greet()?;
     gateway.view().report(Part::Broker, None);
-    let mut must_retain = true;
     loop {
         session.take_messages()?;
         session.publish_fates()?;
-        let is_behind = session.publish_results(&mut results, &mut must_retain)?
-            | session.publish_runs(&mut runs, &fleet)?;
+        let is_behind = session.publish_results()? | session.publish_runs(&mut next_run)?;
         session.publish_state()?;
         let wait = if is_behind { Duration::ZERO } else { IDLE };
         session.link.listen(wait, |it| !it.inbox.is_empty())?;
@@ -83,8 +96,8 @@ impl Session<'_> {
         format!("{}/{name}", self.own)
     }
 
-    /// Subscribes, and returns how far the broker has this fleet's runs.
-    fn greet(&mut self, fleet: &str) -> Result<String> {
+    /// Subscribes, and returns how far the broker has the archive.
+    fn greet(&mut self) -> Result<usize> {
         let [cursor, online, input, order] =
             ["cursor", "online", "input", "order"].map(|it| self.topic(it));
         let link = &mut self.link;
@@ -101,14 +114,18 @@ impl Session<'_> {
             "it drops the gateway's messages: see its access list",
             |it| it.inbox.iter().any(is_echo),
         )?;
-        if link.has_session == Some(false) && self.newest.is_some() {
+        if link.has_session == Some(false) && self.results.next > 0 {
             link.listen(GRACE, |_| false)?;
         }
         let kept = link.inbox.iter().find(|it| it.topic == cursor);
-        let kept = kept.and_then(|it| serde_json::from_slice::<[String; 2]>(&it.payload).ok());
-        Ok(kept
-            .filter(|it| it[0] == fleet)
-            .map_or("0".into(), |[_, cursor]| cursor))
+        let kept = kept.and_then(|it| serde_json::from_slice(&it.payload).ok());
+        let (next, last): (usize, String) = kept.unwrap_or_default();
+        let ours = archive::read(&self.gateway.store, next.saturating_sub(1), 1)?;
+        Ok(if ours.first().map(digest) == Some(last) {
+            next
+        } else {
+            0
+        })
     }
 
     fn take_messages(&mut self) -> Result<()> {
@@ -155,48 +172,45 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Returns whether there may be more. A new connection `must_retain` the newest again.
-    fn publish_results(&mut self, feed: &mut Feed, must_retain: &mut bool) -> Result<bool> {
-        let (topic, reports) = (
-            format!("{}/result", self.fleet),
-            feed.next(&self.gateway.station),
-        );
+    /// Returns whether there may be more.
+    fn publish_results(&mut self) -> Result<bool> {
+        let topic = format!("{}/result", self.fleet);
+        let reports = archive::read(&self.gateway.store, self.results.next, BATCH)?;
         for report in reports.iter().filter(|it| it.decision().is_some()) {
             // A result that is learned late must not take the place of a newer one.
-            let newest: Option<Run> = self.newest.as_ref().map(|it| it.run);
+            let newest = self.results.newest.as_ref().map(|it| it.run);
             let retain = report.status == RunStatus::Committed && Some(report.run) >= newest;
             self.link
                 .publish(&topic, retain, serde_json::to_vec(report)?)?;
             if retain {
-                (self.newest, *must_retain) = (Some(report.clone()), false);
+                (self.results.newest, self.has_retained) = (Some(report.clone()), true);
             }
         }
-        if std::mem::take(must_retain)
-            && let Some(newest) = &self.newest
-        {
+        if let Some(newest) = self.results.newest.as_ref().filter(|_| !self.has_retained) {
             self.link
                 .publish(&topic, true, serde_json::to_vec(newest)?)?;
+            self.has_retained = true;
         }
         if !reports.is_empty() {
             self.link.flush()?;
-            self.gateway
-                .store
-                .set(&self.mark, &(&feed.cursor, &self.newest))?;
+            self.results.next += reports.len();
+            self.gateway.store.set(&self.mark, &self.results)?;
         }
         Ok(!reports.is_empty())
     }
 
     /// Returns whether there may be more.
-    fn publish_runs(&mut self, feed: &mut Feed, fleet: &str) -> Result<bool> {
-        let reports = feed.next(&self.gateway.station);
+    fn publish_runs(&mut self, next: &mut usize) -> Result<bool> {
+        let reports = archive::read(&self.gateway.store, *next, BATCH)?;
         for report in &reports {
             let topic = self.topic(&format!("runs/{}", report.run));
             self.link
                 .publish(&topic, true, serde_json::to_vec(report)?)?;
         }
-        if !reports.is_empty() {
+        if let Some(last) = reports.last() {
             self.link.flush()?;
-            let cursor = json!([fleet, feed.cursor]).to_string();
+            *next += reports.len();
+            let cursor = json!([next, digest(last)]).to_string();
             self.link.publish(&self.topic("cursor"), true, cursor)?;
         }
         Ok(!reports.is_empty())
@@ -226,43 +240,5 @@ impl Session<'_> {
             }
         }
         Ok(())
-    }
-}
-
-/// The station's reports from a cursor on, through its restarts.
-struct Feed {
-    cursor: String,
-    events: Option<RunEvents>,
-}
-
-impl Feed {
-    fn from(cursor: String) -> Self {
-        Feed {
-            cursor,
-            events: None,
-        }
-    }
-
-    /// The reports that are at hand. A station that is down has none, and the view says so.
-    fn next(&mut self, station: &Client) -> Vec<RunReport> {
-        let mut reports = Vec::new();
-        self.events = self
-            .events
-            .take()
-            .or_else(|| station.run_events(&self.cursor).ok());
-        while let Some(events) = self.events.as_mut().filter(|_| reports.len() < BATCH) {
-            match events.next(Duration::from_millis(1)) {
-                Ok(None) => break,
-                Ok(Some(report)) => {
-                    self.cursor = events.cursor().to_owned();
-                    reports.push(report);
-                }
-                Err(Error::Refused(it)) if it.error == "bad-request" => {
-                    *self = Feed::from("0".into())
-                }
-                Err(_) => self.events = None,
-            }
-        }
-        reports
     }
 }

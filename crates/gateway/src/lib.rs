@@ -1,9 +1,11 @@
 //! Links one rover to base camp. It is a client of the station's API, and holds none of the mesh's keys.
 //!
 //! Each part has a thread, so a broker or a station that hangs stops only what needs it. `view`
-//! watches the station, `broker` talks MQTT, `requests` delivers inputs and orders, and `web`
+//! watches the station and fills the `archive`,
+//! `broker` talks MQTT, `requests` delivers inputs and orders, and `web`
 //! serves the page and the metrics.
 
+mod archive;
 mod broker;
 mod link;
 mod metrics;
@@ -102,8 +104,8 @@ pub async fn run(options: Options) -> Result<()> {
     let gateway = Arc::new(Gateway {
         station: Client::new(&options.folder),
         requests: Requests::open(store.clone())?,
+        view: Mutex::new(View::load(&store)?),
         store,
-        view: Mutex::default(),
     });
     let (failure, mut failures) = tokio::sync::mpsc::unbounded_channel();
     let start = |part, work: Box<Work>| {

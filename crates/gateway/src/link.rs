@@ -1,5 +1,5 @@
 //! One connection to the broker. A new one shares nothing with the last, so all that it sends
-//! follows from the station's records and the gateway's store.
+//! follows from the gateway's store.
 
 use std::collections::VecDeque;
 use std::sync::mpsc::{self, Receiver};

@@ -11,7 +11,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 
 use crate::Gateway;
-use crate::request::{Kind, Request, refusal};
+use crate::request::{Body, Kind, Request, refusal};
 use crate::store::Store;
 use crate::view::Part;
 
@@ -105,15 +105,20 @@ pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
         for mut request in open {
             let mut step = Ok(());
             // None overtakes one of its kind that the station cannot take yet.
-            while request.is_unsent() && !request.is_over() && !held_up.contains(&request.kind) {
+            let is_free = !held_up.contains(&request.kind);
+            while is_free && step.is_ok() && request.is_unsent() && !request.is_over() {
                 step = requests.advance(&mut request, gateway);
-                held_up.extend(step.is_err().then_some(request.kind));
             }
             if !request.is_unsent() && !request.is_over() {
                 let began = Instant::now();
                 step = requests.advance(&mut request, gateway);
-                held_up.extend(request.is_unsent().then_some(request.kind));
                 asking += began.elapsed();
+            }
+            // A lost correction waits for the input that it corrects, which may come after it.
+            let is_correction =
+                matches!(&request.body, Body::Input(it) if it.add.is_some_and(i64::is_negative));
+            if request.is_unsent() && !request.is_over() && !is_correction {
+                held_up.extend(is_free.then_some(request.kind));
             }
             match step.map_err(anyhow::Error::downcast) {
                 Ok(()) => {}

@@ -9,8 +9,16 @@ use quiet_mesh_client::{
 };
 use quiet_mesh_core::{Place, Role};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
-use crate::Gateway;
+use crate::store::Store;
+use crate::{Gateway, archive};
+
+/// The name in the store of what the station last said of the fleet.
+const LAST_WORD: &str = "view";
+
+/// The most reports that one write adds to the archive.
+const BATCH: usize = 1024;
 
 /// What can fail by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +75,17 @@ pub(crate) struct Missing {
 }
 
 impl View {
+    pub fn load(store: &Store) -> Result<Self> {
+        let mut view = View::default();
+        (view.roster, view.rows, view.fence, view.batteries) =
+            store.get(LAST_WORD)?.unwrap_or_default();
+        for from in (0..archive::end(store)?.0).step_by(BATCH) {
+            let reports = archive::read(store, from, BATCH)?;
+            reports.iter().for_each(|it| view.note(it));
+        }
+        Ok(view)
+    }
+
     /// Notes how a part stands, and logs a change.
     pub fn report(&mut self, part: Part, trouble: Option<String>) {
         let (good, bad) = match part {
@@ -181,10 +200,10 @@ impl View {
     }
 }
 
-/// Keeps the view up to date, until the station fails.
+/// Keeps the view and the archive up to date, until the station fails.
 pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
-    let station = &gateway.station;
-    let (mut events, mut has_news) = (station.run_events("0")?, true);
+    let (station, store) = (&gateway.station, &gateway.store);
+    let (mut events, mut has_news) = (station.run_events(&archive::end(store)?.1)?, true);
     loop {
         let status = gateway.status()?;
         let gist = |it: &Status| (it.last_run, it.epoch, it.alarms.clone());
@@ -197,12 +216,21 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
             view.take_batteries(batteries);
             view.report(Part::Station, None);
             view.edition += 1;
+            let last_word = json!([view.roster, view.rows, view.fence, view.batteries]);
+            drop(view);
+            store.set(LAST_WORD, &last_word)?;
         }
-        has_news = false;
-        let mut wait = Duration::from_secs(1);
-        while let Some(report) = events.next(wait)? {
-            gateway.view().note(&report);
-            (has_news, wait) = (true, Duration::from_millis(5));
+        let (mut reports, mut wait) = (Vec::new(), Duration::from_secs(1));
+        while reports.len() < BATCH
+            && let Some(report) = events.next(wait)?
+        {
+            reports.push(report);
+            wait = Duration::from_millis(5);
+        }
+        has_news = !reports.is_empty();
+        if has_news {
+            archive::append(store, &reports, events.cursor())?;
+            reports.iter().for_each(|it| gateway.view().note(it));
         }
     }
 }
