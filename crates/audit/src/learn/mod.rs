@@ -17,10 +17,7 @@ pub(crate) type Samples = nalgebra::DMatrix<f64>;
 /// The table of `rows`, which must be equally long.
 pub(crate) fn from_rows(rows: &[impl AsRef<[f32]>]) -> Samples {
     let width = rows.first().map_or(0, |row| row.as_ref().len());
-    let values = rows
-        .iter()
-        .flat_map(|row| row.as_ref().iter().map(|&it| it.into()));
-    Samples::from_row_iterator(rows.len(), width, values)
+    Samples::from_fn(rows.len(), width, |row, at| rows[row].as_ref()[at].into())
 }
 
 /// The table of `columns`, of which there is at least one.

@@ -45,9 +45,14 @@ pub fn chance_interval(chance: f64, trials: usize) -> [f64; 2] {
     })
 }
 
-/// The mean.
+/// The mean. The library's divides once for every value.
 pub fn mean(values: impl IntoIterator<Item: Borrow<f64>>) -> f64 {
-    values.mean()
+    let add = |(sum, count), it: f64| (sum + it, count + 1.0);
+    let (sum, count) = values
+        .into_iter()
+        .map(|it| *it.borrow())
+        .fold((0.0, 0.0), add);
+    sum / count
 }
 
 /// The population variance.

@@ -95,7 +95,7 @@ fn bases(features: &[Feature], columns: &[usize], sets: [&Samples; 2]) -> [Sampl
             knots.push((at, f64::NEG_INFINITY));
         }
         values.retain(|&it| features[at].is_logarithm && it > 0.0);
-        values.sort_by(f64::total_cmp);
+        values.sort_unstable_by(f64::total_cmp);
         let quantile = |share: &f64| values.get((share * values.len() as f64) as usize);
         knots.extend(KNOTS.iter().filter_map(quantile).map(|&knot| (at, knot)));
     }
