@@ -28,7 +28,10 @@ impl<S: Store + Send> Sim<S> {
         self.carry_frames(run, block, probe);
         let end = self.fleet.timing().heard_by(block.end_slot());
         let (is_shared, frames) = (self.is_worth_threads(), &self.frames);
-        each(&mut self.hosts, is_shared, |it| it.catch_up(end, frames));
+        // Neighbours have heard the same frames, so in this order each finds them in the cache.
+        let mut hearers = Vec::from_iter(self.hosts.iter_mut().filter(|it| !it.inbox.is_empty()));
+        hearers.sort_by_cached_key(|it| it.inbox[0].1.start);
+        each(&mut hearers, is_shared, |it| it.catch_up(end, frames));
         self.drop_heard_frames();
     }
 
