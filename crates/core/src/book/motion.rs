@@ -103,7 +103,7 @@ impl Motion {
 
     /// How many rovers it counts or grants a claim.
     pub fn entrants(&self, fleet: &Fleet) -> usize {
-        let is_member = |&id: &StationId| self.book.row(id).name.run == self.book.run();
+        let is_member = |&id: &StationId| self.book.rows.run(id) == self.book.run();
         super::settle::rovers(fleet).filter(is_member).count() + self.claims.len()
     }
 

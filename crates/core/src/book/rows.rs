@@ -4,7 +4,8 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::claim::Salt;
 use super::count;
@@ -70,7 +71,18 @@ impl Row {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Rows {
     pub width: usize,
+    #[serde(serialize_with = "mostly_small")]
     pub numbers: Arc<[u32]>,
+}
+
+/// Gives the usual bytes. Postcard pushes a `u8`, but calls `memcpy` for even the least `u32`.
+fn mostly_small<S: Serializer>(numbers: &[u32], serializer: S) -> Result<S::Ok, S::Error> {
+    let mut all = serializer.serialize_seq(Some(numbers.len()))?;
+    numbers.iter().try_for_each(|&it| match it {
+        ..128 => all.serialize_element(&(it as u8)),
+        _ => all.serialize_element(&it),
+    })?;
+    all.end()
 }
 
 impl Rows {
@@ -87,7 +99,7 @@ impl Rows {
     pub fn strays(&self, fleet: &Fleet) -> Vec<StationId> {
         let is_stray = |&id: &StationId| {
             let role = fleet.roles().get(usize::from(id));
-            role.is_none_or(|&it| it == Role::Relay) && self.get(id).name.run.is_some()
+            role.is_none_or(|&it| it == Role::Relay) && self.run(id).is_some()
         };
         self.ids().filter(is_stray).collect()
     }
@@ -119,6 +131,12 @@ impl Rows {
                 self.set(id, row);
             }
         }
+    }
+
+    /// The run that wrote a row.
+    #[inline]
+    pub fn run(&self, id: StationId) -> Option<Run> {
+        Run::from(self.numbers[usize::from(id) * self.width + 1]).checked_sub(1)
     }
 
     #[inline]

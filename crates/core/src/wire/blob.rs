@@ -157,7 +157,7 @@ impl Blob {
                 holders.for_each(|row: &mut Combination| row.add(&solved[0]));
             }
         }
-        let bytes: Vec<u8> = rows.into_iter().flat_map(|row| row.bytes).collect();
+        let bytes = Vec::from_iter(rows.into_iter().map(|row| row.bytes)).concat();
         let (sum, rest) = bytes.split_first_chunk()?;
         (*sum == hash(label, rest)).then(|| postcard::from_bytes(rest).ok())?
     }

@@ -164,6 +164,8 @@ impl Rover {
     pub fn binding(&self) -> Option<u64> {
         match self.block.stage {
             Stage::Contest | Stage::Echoes | Stage::Parcels => Some(self.name?.0),
+            Stage::Spread if self.spread.motion().is_some() => None,
+            Stage::Decision if self.is_decided => None,
             Stage::Poll | Stage::Decision => self.spread.digest(),
             _ => Some(0),
         }
@@ -277,7 +279,7 @@ impl Rover {
                     }
                 }
             }
-            Stage::Spread => self.spread.read(u16::MAX, from, offset, body.len(), bits)?,
+            Stage::Spread => self.spread.overhear(offset, body.len(), bits)?,
             Stage::Decision => self.is_decided = true,
             Stage::Delivery => {
                 bits.take(DISTANCE + 1);

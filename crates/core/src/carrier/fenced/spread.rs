@@ -122,6 +122,12 @@ impl Spread {
         Some(())
     }
 
+    /// [`read`](Self::read) for a rover, which passes nothing on and so has no use for pieces of a whole.
+    pub fn overhear(&mut self, offset: usize, body_len: usize, bits: &mut BitReader) -> Option<()> {
+        self.read(u16::MAX, 0, offset, body_len, bits)?;
+        self.text.is_some().then(|| self.blob = Blob::default())
+    }
+
     /// A station keeps the first motion that it holds whole.
     pub fn read(
         &mut self,

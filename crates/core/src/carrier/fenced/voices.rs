@@ -10,6 +10,7 @@ use crate::cells::{CellDraws, Layout, Stage};
 use crate::crypto::keys::{Key, erasing_stack};
 use crate::crypto::seal::fill;
 use crate::fence::Index;
+use crate::fleet::cells::CYCLE;
 use crate::{Draws, Fleet, Keys, Seal, Slot, Square};
 
 #[derive(Clone)]
@@ -19,8 +20,10 @@ pub(super) struct Voices {
     keys: Keys,
     common: Seal,
     filler_key: Key,
-    /// Those that it may hear. The one whose frame opened last comes first.
-    squares: Vec<Arc<(Square, Seal, Draws)>>,
+    /// Those that it may hear.
+    squares: Vec<(Square, Arc<(Seal, Draws)>)>,
+    /// Turns come round, so a frame is first tried with the square that opened one a [`CYCLE`] before.
+    likely: [u8; CYCLE],
 }
 
 /// What a frame is sealed for.
@@ -55,6 +58,7 @@ impl Voices {
             common: Seal::new(fleet, keys)?,
             filler_key: keys.filler_key(),
             squares: Vec::new(),
+            likely: [0; CYCLE],
         };
         station.inspect(|&own| it.add(Square::around(it.layout.fence(), own)));
         Some(it)
@@ -76,28 +80,22 @@ impl Voices {
             if self.squares.iter().all(|it| it.0 != square) {
                 self.squares.extend(erasing_stack(|| {
                     let seal = Seal::of_square(&self.fleet, &self.keys, square)?;
-                    Some(Arc::new((
-                        square,
-                        seal,
-                        Draws::new(&self.keys.square_draws_key(square)?),
-                    )))
+                    let draws = Draws::new(&self.keys.square_draws_key(square)?);
+                    Some((square, Arc::new((seal, draws))))
                 }));
             }
         }
     }
 
-    fn near(&self, station: Index) -> Option<&(Square, Seal, Draws)> {
+    fn near(&self, station: Index) -> Option<&(Seal, Draws)> {
         let square = Square::of(self.layout.fence(), station);
-        self.squares
-            .iter()
-            .map(Arc::as_ref)
-            .find(|it| it.0 == square)
+        Some(&self.squares.iter().find(|it| it.0 == square)?.1)
     }
 
     /// `near` is the fixed station that speaks, or the listener that a rover speaks to. A relay that lacks
     /// its own square's key says nothing, and so invites nobody.
     pub fn seal(&self, to: Address, near: Index, frame: &mut [u8]) -> Option<()> {
-        let own = &self.near(near)?.1;
+        let own = &self.near(near)?.0;
         let seal = if to.is_common() { &self.common } else { own };
         seal.seal_bound(to.slot, to.binding, frame);
         Some(())
@@ -113,9 +111,13 @@ impl Voices {
         if to.is_common() {
             return open(&self.common);
         }
-        let mut squares = self.squares.iter().enumerate();
-        let (place, body) = squares.find_map(|(place, it)| Some((place, open(&it.1)?)))?;
-        self.squares[..=place].rotate_right(1);
+        let (likely, squares) = (
+            &mut self.likely[to.slot as usize % CYCLE],
+            self.squares.len(),
+        );
+        let mut places = (usize::from(*likely)..squares).chain(0..(*likely).into());
+        let (place, body) = places.find_map(|it| Some((it, open(&self.squares[it].1.0)?)))?;
+        *likely = place as u8;
         Some(body)
     }
 
@@ -126,6 +128,6 @@ impl Voices {
 
 impl CellDraws for Voices {
     fn of(&self, listener: Index) -> Option<&Draws> {
-        Some(&self.near(listener)?.2)
+        Some(&self.near(listener)?.1)
     }
 }
