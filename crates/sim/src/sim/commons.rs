@@ -9,8 +9,8 @@ use quiet_mesh_core::{Commons, Fleet, Shared};
 
 type Reading = (Vec<u8>, Arc<OnceLock<Shared>>);
 
-/// The frames that are remembered, for each station. A rover hears a whole block's at its end.
-const OPENINGS: usize = 16;
+/// The frames that are remembered, for each station.
+const OPENINGS: usize = 2;
 
 struct Latest {
     /// For each kind of value, the bytes that were read last and what they held.

@@ -1,12 +1,15 @@
 //! One block on the air.
 
-use quiet_mesh_core::{Block, PhaseKind, Run, Store};
+use quiet_mesh_core::{Block, PhaseKind, Run, Slot, Store};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use rayon::prelude::*;
 
 use super::Sim;
-use crate::Probe;
+use crate::{Host, Probe};
+
+/// No frame waits longer for a station that is silent, or it would have left the cache.
+const WAITING_SLOTS: Slot = 128;
 
 impl<S: Store + Send> Sim<S> {
     pub(super) fn play(&mut self, run: Run, block: Block, probe: &mut (impl Probe + ?Sized)) {
@@ -27,11 +30,8 @@ impl<S: Store + Send> Sim<S> {
         });
         self.carry_frames(run, block, probe);
         let end = self.fleet.timing().heard_by(block.end_slot());
-        let (is_shared, frames) = (self.is_worth_threads(), &self.frames);
-        // Neighbours have heard the same frames, so in this order each finds them in the cache.
-        let mut hearers = Vec::from_iter(self.hosts.iter_mut().filter(|it| !it.inbox.is_empty()));
-        hearers.sort_by_cached_key(|it| it.inbox[0].1.start);
-        each(&mut hearers, is_shared, |it| it.catch_up(end, frames));
+        let is_shared = self.is_worth_threads();
+        catch_up_all(&mut self.hosts, is_shared, end, &self.frames);
         self.drop_heard_frames();
     }
 
@@ -61,8 +61,13 @@ impl<S: Store + Send> Sim<S> {
         let (timing, is_shared) = (self.fleet.timing(), self.is_worth_threads());
         let deliveries = self.medium.resolve(run, block.first_slot, &plans).iter();
         let (mut deliveries, mut wanted) = (deliveries.peekable(), Vec::new());
+        let mut caught_up = block.first_slot;
         while let Some(slot) = deliveries.peek().map(|it| it.slot) {
             let known = timing.heard_by(slot);
+            if slot >= caught_up + WAITING_SLOTS {
+                catch_up_all(&mut self.hosts, is_shared, known, &self.frames);
+                caught_up = slot;
+            }
             let of_slot = std::iter::from_fn(|| deliveries.next_if(|it| it.slot == slot));
             wanted.extend(of_slot.filter(|&delivery| {
                 let mut listeners = delivery.listeners.iter().map(|&id| usize::from(id));
@@ -113,6 +118,13 @@ impl<S: Store + Send> Sim<S> {
             *at = at.start - heard..at.end - heard;
         }
     }
+}
+
+/// Neighbours have heard the same frames, so they go one after another, and find those in the cache.
+fn catch_up_all<S: Store + Send>(hosts: &mut [Host<S>], is_shared: bool, end: Slot, frames: &[u8]) {
+    let mut hearers = Vec::from_iter(hosts.iter_mut().filter(|it| !it.inbox.is_empty()));
+    hearers.sort_by_cached_key(|it| it.inbox[0].1.start);
+    each(&mut hearers, is_shared, |it| it.catch_up(end, frames));
 }
 
 /// Does `work` on each of `items`, on every core if `is_shared`.
