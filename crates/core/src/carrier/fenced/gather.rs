@@ -130,18 +130,16 @@ impl Gather {
 
     /// Whether it has a row for this `turn` that nobody has sent from as near the root.
     pub(super) fn has_news(&self, turn: Turn) -> bool {
-        self.ready(turn).any(|it| it.1.front > turn.front.into())
+        self.ready(turn, turn.front.into()).next().is_some()
     }
 
-    fn ready(&self, turn: Turn) -> impl Iterator<Item = (usize, &Held)> {
-        self.rows
-            .range(0..self.numbers)
-            .filter(move |&(number, it)| {
-                let is_report = it.front == i32::MAX || it.is_own && turn.front == u16::MAX;
-                let is_on_its_way = turn.is_central || it.rear >= turn.front.into();
-                let is_due = number < turn.due || number >= self.rovers && turn.due > 0;
-                is_report || is_due && is_on_its_way || number >= self.first_station
-            })
+    fn ready(&self, turn: Turn, beyond: i32) -> impl Iterator<Item = (usize, &Held)> {
+        self.rows.farthest_first(beyond, move |number, it| {
+            let is_report = it.front == i32::MAX || it.is_own && turn.front == u16::MAX;
+            let is_on_its_way = turn.is_central || it.rear >= turn.front.into();
+            let is_due = number < turn.due || number >= self.rovers && turn.due > 0;
+            is_report || is_due && is_on_its_way || number >= self.first_station
+        })
     }
 
     /// Takes a row from the relay's own cell.
@@ -149,29 +147,11 @@ impl Gather {
         self.rows.take(rover.into(), bytes, i32::MAX).is_own = true;
     }
 
-    /// The rows that are ready, the farthest first. A frame takes few of them, so they are sorted as they are needed.
-    fn keen(&self, turn: Turn) -> impl Iterator<Item = (usize, &Held)> {
-        let key = |(number, it): (usize, &Held)| -i64::from(it.front) << 32 | number as i64;
-        let (mut keys, mut sorted) = (Vec::with_capacity(self.numbers), 0);
-        self.ready(turn).for_each(|it| keys.push(key(it)));
-        (0..keys.len()).filter_map(move |nth| {
-            if nth == sorted {
-                sorted = keys.len().min(64 + 4 * nth);
-                keys[nth..]
-                    .select_nth_unstable(sorted - nth - 1)
-                    .0
-                    .sort_unstable();
-            }
-            let number = keys[nth] as u32 as usize;
-            Some((number, self.rows.get(number)?))
-        })
-    }
-
     /// The rows that go in the next frame, which has `room` bits after its head.
     fn due(&self, turn: Turn, room: usize) -> Vec<(usize, Held)> {
         let (mut count, mut sized, mut bytes) = (0, 0, 0);
         let (mut shortest, mut longest, mut marks) = (usize::MAX, 0, 0);
-        let fitting = self.keen(turn).take_while(|&(number, it)| {
+        let fitting = self.ready(turn, i32::MIN).take_while(|&(number, it)| {
             let len = usize::from(it.len);
             if number < self.first_station {
                 (sized, shortest, longest) = (sized + 1, shortest.min(len), longest.max(len));
@@ -221,6 +201,7 @@ impl Gather {
             let held = self.rows.get_mut(number).expect("it is due");
             held.front = held.front.min(turn.front.into()) - REPEAT;
         }
+        self.rows.tighten();
     }
 
     /// Writes which rows it lacks.

@@ -1,14 +1,19 @@
-//! The rows of one gather at one relay. It hears each a few dozen times, and looks at all in each turn, so
-//! they lie side by side.
+//! The rows of one gather at one relay. It hears each a few dozen times, so they lie side by side.
 
+use alloc::collections::BinaryHeap;
 use alloc::vec::Vec;
 use core::ops::Range;
+
+/// The rows that share a bound.
+const GROUP: usize = 32;
 
 #[derive(Clone)]
 pub(super) struct HeldRows {
     /// By number.
     rows: Vec<Option<Held>>,
     bytes: Vec<u8>,
+    /// For each group, a `front` that none of its rows passes.
+    bounds: Vec<i32>,
 }
 
 #[derive(Clone, Copy)]
@@ -28,7 +33,11 @@ pub(super) struct Held {
 impl HeldRows {
     pub fn new(numbers: usize) -> Self {
         let (rows, bytes) = (vec![None; numbers], Vec::new());
-        HeldRows { rows, bytes }
+        HeldRows {
+            rows,
+            bytes,
+            bounds: vec![i32::MIN; numbers.div_ceil(GROUP)],
+        }
     }
 
     pub fn get(&self, number: usize) -> Option<&Held> {
@@ -36,12 +45,50 @@ impl HeldRows {
     }
 
     pub fn get_mut(&mut self, number: usize) -> Option<&mut Held> {
+        *self.bounds.get_mut(number / GROUP)? = i32::MAX;
         self.rows.get_mut(number)?.as_mut()
     }
 
     pub fn range(&self, numbers: Range<usize>) -> impl Iterator<Item = (usize, &Held)> {
         let rows = numbers.clone().zip(&self.rows[numbers]);
         rows.filter_map(|(number, it)| Some((number, it.as_ref()?)))
+    }
+
+    /// The rows with a front `beyond` that which are `wanted`, from the greatest down and then by number. A
+    /// frame takes few, so a group is looked into only when its bound comes up.
+    pub fn farthest_first(
+        &self,
+        beyond: i32,
+        wanted: impl Fn(usize, &Held) -> bool,
+    ) -> impl Iterator<Item = (usize, &Held)> {
+        let key = |front: i32, number: usize, is_row: bool| {
+            i64::from(front) << 32 | i64::from(!((number as u32) << 1 | u32::from(is_row)))
+        };
+        let groups = self.bounds.iter().enumerate().filter(|it| *it.1 > beyond);
+        let mut heap = BinaryHeap::from_iter(groups.map(|it| key(*it.1, it.0 * GROUP, false)));
+        core::iter::from_fn(move || {
+            loop {
+                let next = !heap.pop()? as u32 as usize;
+                let number = next >> 1;
+                if next & 1 == 1 {
+                    return Some((number, self.get(number)?));
+                }
+                let rows = self.range(number..self.rows.len().min(number + GROUP));
+                heap.extend(
+                    rows.filter(|it| it.1.front > beyond && wanted(it.0, it.1))
+                        .map(|it| key(it.1.front, it.0, true)),
+                );
+            }
+        })
+    }
+
+    /// Makes the bounds exact again.
+    pub fn tighten(&mut self) {
+        let groups = self.bounds.iter_mut().zip(self.rows.chunks(GROUP));
+        for (bound, rows) in groups.filter(|it| *it.0 > i32::MIN) {
+            *bound =
+                (rows.iter().map(|it| it.map_or(i32::MIN, |it| it.front))).fold(i32::MIN, i32::max);
+        }
     }
 
     pub fn bytes(&self, row: &Held) -> &[u8] {
@@ -60,6 +107,7 @@ impl HeldRows {
             rear: front,
         });
         (held.front, held.rear) = (held.front.min(front), held.rear.max(front));
+        self.bounds[number / GROUP] = self.bounds[number / GROUP].max(held.front);
         // Rows are too short to pay for a call of `memcmp`.
         let own = &self.bytes[held.start as usize..][..held.len.into()];
         if bytes.iter().gt(own) {
