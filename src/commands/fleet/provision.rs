@@ -15,6 +15,7 @@ use serde_json::json;
 use super::changes::EpochDifference;
 use super::field::have_all_followed;
 use super::warnings::{field_warnings, warnings};
+use crate::commands::meter::metered;
 use crate::commands::terminal::{counted, print};
 
 const UNFENCED: &str = "this fleet has no fence. A post then hears nothing where no rover is in \
@@ -126,21 +127,23 @@ impl Provision {
             eprintln!("warning: {warning}");
         }
         let (out, site) = (&self.out, site.as_ref());
-        let new_hardware = match &last {
-            Some(last) if self.over_the_air => Some(announce(
-                out,
-                last,
-                &roster,
-                site,
-                Secret::Random,
-                &changes,
-            )?),
-            Some(last) => {
-                provision_after(out, last, &roster, site, Secret::Random).map(|()| None)?
-            }
-            None => provision(out, &roster, site, Secret::Random).map(|()| None)?,
-        };
-        keep(&scenario, out)?;
+        let new_hardware = metered("Writing the folders", |_| {
+            let new = match &last {
+                Some(last) if self.over_the_air => Some(announce(
+                    out,
+                    last,
+                    &roster,
+                    site,
+                    Secret::Random,
+                    &changes,
+                )?),
+                Some(last) => {
+                    provision_after(out, last, &roster, site, Secret::Random).map(|()| None)?
+                }
+                None => provision(out, &roster, site, Secret::Random).map(|()| None)?,
+            };
+            keep(&scenario, out).map(|()| new)
+        })?;
         let last = last.as_ref().map_or(&roster, |last| &last.roster);
         let mut lines = difference.lines(last, &roster);
         lines.extend(notes);
