@@ -2,7 +2,7 @@
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quiet_mesh_core::ScheduleKind;
-use quiet_mesh_scenario::{FenceRule, Scenario};
+use quiet_mesh_scenario::{Channel, FenceRule, Scenario};
 
 /// Parses a share from 0 to 1.
 pub fn share(text: &str) -> Result<f64, &'static str> {
@@ -41,6 +41,9 @@ pub enum FenceChoice {
 /// What a fence must withstand, and with how much reach and air.
 #[derive(Clone, Copy, Debug, Default, PartialEq, clap::Args)]
 pub struct DesignChoices {
+    /// With sinr, powers add and the stronger frame is decoded, as on real radios; the shape is then not hidden [default: the scenario's, or collisions]
+    #[arg(long, value_parser = one_of::<Channel>(&["collisions", "sinr"]))]
+    channel: Option<Channel>,
     /// Whether listeners attenuate what they hear; plain takes more relays, and hides less [default: the scenario's, or muffled]
     #[arg(long, value_parser = one_of::<FenceRule>(&["muffled", "plain"]))]
     rule: Option<FenceRule>,
@@ -65,6 +68,7 @@ fn decibels(text: &str) -> Result<f64, &'static str> {
 
 impl DesignChoices {
     pub fn apply(self, scenario: &mut Scenario) {
+        scenario.impairments.channel = self.channel.unwrap_or(scenario.impairments.channel);
         let relays = &mut scenario.relays;
         relays.rule = self.rule.or(relays.rule);
         relays.k = self.k.or(relays.k);

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::{StandardNormal, UnitDisc};
 use serde::{Deserialize, Serialize};
 
+use crate::Channel;
 use crate::shadows::{Shadows, smooth};
 
 /// Shadowing is cut off at this many deviations, so that far pairs need no draw.
@@ -16,6 +17,8 @@ const SHADOW_DEVIATIONS: f64 = 4.0;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Impairments {
+    /// What becomes of transmissions that overlap.
+    pub channel: Channel,
     /// Transmit power is rounded down to a step of this many dB.
     pub power_step_db: f64,
     /// A fix is at most this far out: anywhere in that disc, drawn anew for each run.

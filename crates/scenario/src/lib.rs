@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod channel;
 mod fence;
 mod fields;
 mod files;
@@ -26,6 +27,7 @@ mod shadows;
 mod suitability;
 mod walk;
 
+pub use channel::Channel;
 pub use fence::{FenceDuty, FenceRule, RelaySettings, Stop, USUAL_ANTENNA_M};
 pub use files::{Located, PolygonUse, Survey, create_private, degrees};
 pub use floor::Floor;

@@ -2,6 +2,7 @@ use quiet_mesh_core::{FULL_RANGE, Place, Run, StationId};
 use serde::{Deserialize, Serialize};
 
 use crate::Impairments;
+use crate::channel::FAINTEST_RANGES;
 
 /// A radio link between two stations.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,13 +17,15 @@ pub struct Link {
     pub one_way: bool,
 }
 
-/// The way between a transmitter and a receiver that its full power spans.
+/// The way between a transmitter and a receiver.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct RadioPath {
     /// The station at the other end.
     pub station: StationId,
     /// The least range that spans it, in the units of [`Plan::ranges`](quiet_mesh_core::Plan).
     pub needs: u16,
+    /// Its length with its shadow, as a share of the sender's full range.
+    pub share: f32,
     /// The share of clean frames lost.
     pub loss: f64,
 }
@@ -71,19 +74,20 @@ impl Mesh {
     /// power however long it is, and one listed twice has its first loss.
     pub fn paths(&self) -> Vec<Vec<RadioPath>> {
         let mut rows = match &self.links {
-            None => self.paths_from(&self.stations, 0.., |here, _| self.full_range_m(here)),
+            None => self.paths_by_distance(1.0),
             Some(links) => {
                 let mut rows = vec![Vec::new(); self.stations.len()];
                 for link in links {
                     let (a, b) = (usize::from(link.a), usize::from(link.b));
-                    let path = |sender, station| RadioPath {
-                        station,
-                        needs: in_plan_units(self.range_needed(
-                            self.stations[a],
-                            [a, b],
-                            self.full_range_m(sender),
-                        )),
-                        loss: link.loss,
+                    let path = |sender, station| {
+                        let share =
+                            self.path_m(self.stations[a], [a, b]) / self.full_range_m(sender);
+                        RadioPath {
+                            station,
+                            needs: in_plan_units(self.impairments.range_needed(share)),
+                            share: share.min(1.0) as f32,
+                            loss: link.loss,
+                        }
                     };
                     rows[a].push(path(a, link.b));
                     if !link.one_way {
@@ -99,6 +103,23 @@ impl Mesh {
             row.dedup_by_key(|path| path.station);
         }
         rows
+    }
+
+    /// As [`Self::paths`], in no order, with those that are too long for a frame but still carry power.
+    pub fn arrivals(&self) -> Vec<Vec<RadioPath>> {
+        let mut rows = self.paths_by_distance(FAINTEST_RANGES);
+        for (row, paths) in rows.iter_mut().zip(self.paths()) {
+            let is_listed = |id| paths.binary_search_by_key(&id, |it| it.station).is_ok();
+            row.retain(|it| it.share > 1.0 && !is_listed(it.station));
+            row.extend(paths);
+        }
+        rows
+    }
+
+    fn paths_by_distance(&self, ranges: f64) -> Vec<Vec<RadioPath>> {
+        self.paths_from(&self.stations, 0.., ranges, |here, _| {
+            self.full_range_m(here)
+        })
     }
 
     /// The same mesh without the links that lose most frames.
@@ -126,6 +147,15 @@ impl Mesh {
 
     /// For each post, the paths from the stations [that it hears](Self::earshots).
     pub fn post_paths(&self) -> Vec<Vec<RadioPath>> {
+        self.paths_to_posts(1.0)
+    }
+
+    /// The same, with those that are too long for a frame but still carry power.
+    pub fn post_arrivals(&self) -> Vec<Vec<RadioPath>> {
+        self.paths_to_posts(FAINTEST_RANGES)
+    }
+
+    fn paths_to_posts(&self, ranges: f64) -> Vec<Vec<RadioPath>> {
         // A post's shadowing goes with its place, to the centimetre, so a search can keep a find.
         let number = |place: &Place| {
             let [east, north] = [place.x_m, place.y_m].map(|it| (100.0 * it).round() as i64);
@@ -133,7 +163,7 @@ impl Mesh {
         };
         let hearing = self.impairments.hearing();
         let range_m = |_, there| hearing * self.full_range_m(there);
-        self.paths_from(&self.posts, self.posts.iter().map(number), range_m)
+        self.paths_from(&self.posts, self.posts.iter().map(number), ranges, range_m)
     }
 
     /// The paths from one station that a range of `range_m` spans, whatever links are listed.
@@ -156,10 +186,9 @@ impl Mesh {
     }
 
     /// The first of the `ends` is at `place`, and the second is a station.
-    fn range_needed(&self, place: Place, ends: [usize; 2], full_m: f64) -> f64 {
+    fn path_m(&self, place: Place, ends: [usize; 2]) -> f64 {
         let ends = [(ends[0], place), (ends[1], self.stations[ends[1]])];
-        let share = self.impairments.path_m(ends, self.seed) / full_m;
-        self.impairments.range_needed(share)
+        self.impairments.path_m(ends, self.seed)
     }
 
     /// The path between a radio and a station, if `range_m` of the sender's `full_m` spans it.
@@ -176,23 +205,26 @@ impl Mesh {
         if apart_m > range_m * self.impairments.horizon() {
             return None;
         }
-        let needed = self.range_needed(place, [number, station.into()], full_m);
+        let share = self.path_m(place, [number, station.into()]) / full_m;
+        let needed = self.impairments.range_needed(share);
         (needed <= range_m / full_m).then(|| RadioPath {
             station,
             needs: in_plan_units(needed),
+            share: share as f32,
             loss: 0.0,
         })
     }
 
     /// The shadowing knows the radios at `places` by their `numbers`. Of such a number
-    /// and a station, `range_m` gives the full range of the one that transmits.
+    /// and a station, `range_m` gives the full range of the one that transmits. Paths go to so many `ranges`.
     fn paths_from(
         &self,
         places: &[Place],
         numbers: impl Iterator<Item = usize>,
+        ranges: f64,
         range_m: impl Fn(usize, usize) -> f64,
     ) -> Vec<Vec<RadioPath>> {
-        let longest_m = self.ranges_m.iter().copied().fold(self.range_m, f64::max);
+        let longest_m = ranges * self.ranges_m.iter().copied().fold(self.range_m, f64::max);
         let horizon_m =
             longest_m * self.impairments.horizon() * self.impairments.hearing().max(1.0);
         let mut by_x: Vec<(Place, StationId)> = self.stations.iter().copied().zip(0..).collect();
@@ -202,7 +234,10 @@ impl Mesh {
             let mut paths: Vec<RadioPath> = by_x[west..]
                 .iter()
                 .take_while(|(at, _)| at.x_m - centre.x_m <= horizon_m)
-                .filter_map(|&(_, it)| self.path((end, centre), it, [range_m(end, it.into()); 2]))
+                .filter_map(|&(_, it)| {
+                    let full_m = range_m(end, it.into());
+                    self.path((end, centre), it, [ranges * full_m, full_m])
+                })
                 .collect();
             paths.sort_unstable_by_key(|path| path.station);
             paths

@@ -35,6 +35,9 @@ struct Options {
     /// How that varies: pairs, smooth or places.
     #[arg(long, default_value = "pairs")]
     shadows: String,
+    /// The channel's rule: collisions or sinr.
+    #[arg(long, default_value = "collisions")]
+    channel: String,
     #[arg(long, default_value = "reference")]
     radio: String,
     /// The rovers on each spot. They drive to new spots before every run.
@@ -111,6 +114,7 @@ fn scenario(options: &Options, seed: u64) -> Result<Scenario> {
     (scenario.relays.relay_range_m, scenario.relays.colours) = (options.reach, options.colours);
     (scenario.impairments.shadowing, scenario.ground_seed) = (options.shadowing, seed);
     scenario.impairments.shadows = serde_json::from_value(options.shadows.clone().into())?;
+    scenario.impairments.channel = serde_json::from_value(options.channel.clone().into())?;
     scenario.lay_fence()?;
     Ok(scenario)
 }

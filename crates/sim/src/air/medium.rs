@@ -4,11 +4,13 @@ use quiet_mesh_scenario::Mesh;
 use super::Receptions;
 use super::collisions::{Clean, Ranges, TILE_SLOTS};
 use super::reach::Reach;
+use super::sinr::Sum;
 
 /// The air between the stations of one mesh.
 ///
 /// A listening station or a post receives a frame when exactly one transmission reaches it,
 /// and that one is not a cover. A muffled receiver is reached only by a share of each range.
+/// On the channel `sinr` it receives a frame that stands out of the sum of all powers.
 #[derive(Clone, Debug)]
 pub struct Medium {
     mesh: Mesh,
@@ -81,12 +83,20 @@ impl Medium {
         longest: u16,
     ) -> (impl Iterator<Item = usize>, impl Iterator<Item = usize>) {
         let reach = (self.reach).get_or_insert_with(|| Reach::of(&self.mesh, &self.cuts));
-        let [stations, posts] = [&reach.hearers, &reach.posts].map(|hops| {
-            let hops = hops[usize::from(id)]
-                .iter()
-                .take_while(move |_| longest > 0);
-            hops.filter(move |hop| hop.needs <= longest)
-                .map(|hop| usize::from(hop.end))
+        let (from, count) = (usize::from(id), reach.hearers.len());
+        let ends = [
+            (&reach.hearers, 0..count),
+            (&reach.posts, count..reach.sources.len()),
+        ];
+        let [stations, posts] = ends.map(|(hops, all)| {
+            let hops = hops[from].iter().filter(|hop| hop.needs <= longest);
+            let reached: Vec<usize> = match reach.strengths.as_ref().filter(|_| longest > 0) {
+                Some(it) => (0..all.len())
+                    .filter(|nth| it.at(from, all.start + nth) > 0.0)
+                    .collect(),
+                None => hops.map(|hop| hop.end.into()).collect(),
+            };
+            reached.into_iter()
         });
         (stations, posts)
     }
@@ -104,10 +114,27 @@ impl Medium {
         let reach = &*self
             .reach
             .get_or_insert_with(|| Reach::of(&self.mesh, &self.cuts));
+        self.receptions.clear();
+        if let Some(mut sum) = Sum::new(reach, plans) {
+            let mut receivers = Vec::new();
+            for (offset, speaker) in speeches(plans) {
+                let (slot, from) = (first_slot + Slot::from(offset), usize::from(speaker));
+                let loses = |hearer: StationId| {
+                    let position = [run, slot, speaker.into(), hearer.into()];
+                    (reach.lossy[from].binary_search_by_key(&hearer, |it| it.0)).is_ok_and(|it| {
+                        link_draw(&self.loss_key, position) < reach.lossy[from][it].1
+                    })
+                };
+                let listeners = sum.receivers((offset as usize, from), loses, &mut receivers);
+                if !receivers.is_empty() || kept(speaker) {
+                    self.receptions.push(slot, speaker, &receivers, listeners);
+                }
+            }
+            return &self.receptions;
+        }
         let mut clean = Clean::new(reach, stations, &mut self.ranges);
         let mut receivers = vec![0; reach.sources.len()];
         let tile_of = |offset: u32| offset as usize / TILE_SLOTS;
-        self.receptions.clear();
         for speeches in speeches(plans).chunk_by(|a, b| tile_of(a.0) == tile_of(b.0)) {
             clean.find(plans, tile_of(speeches[0].0));
             for &(offset, speaker) in speeches {

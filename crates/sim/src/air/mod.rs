@@ -8,6 +8,7 @@ mod medium;
 mod reach;
 mod receptions;
 mod service;
+mod sinr;
 mod tap;
 
 pub use medium::Medium;

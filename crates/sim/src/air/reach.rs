@@ -1,5 +1,7 @@
 use quiet_mesh_core::StationId;
-use quiet_mesh_scenario::{Mesh, RadioPath};
+use quiet_mesh_scenario::{Channel, Mesh, RadioPath};
+
+use super::sinr::Strengths;
 
 /// One end of a path, and the least range that spans it.
 #[derive(Clone, Copy, Debug)]
@@ -20,21 +22,14 @@ pub(crate) struct Reach {
     pub posts: Vec<Vec<Hop>>,
     /// For each station and then each post, the stations that it hears.
     pub sources: Vec<Vec<Hop>>,
+    /// Where powers add.
+    pub strengths: Option<Strengths>,
 }
 
 impl Reach {
     pub fn of(mesh: &Mesh, cuts: &[Vec<StationId>]) -> Self {
         let stations = mesh.stations.len();
-        let mut rows = mesh.paths();
-        for cut in cuts {
-            let mut inside = vec![false; stations];
-            for &id in cut {
-                inside[usize::from(id)] = true;
-            }
-            for (station, row) in rows.iter_mut().enumerate() {
-                row.retain(|path| inside[usize::from(path.station)] == inside[station]);
-            }
-        }
+        let rows = cut(mesh.paths(), cuts);
         let lossy = |row: &Vec<RadioPath>| {
             let lossy = row.iter().filter(|path| path.loss > 0.0);
             lossy.map(|path| (path.station, path.loss)).collect()
@@ -48,8 +43,24 @@ impl Reach {
             lossy: rows.iter().map(lossy).collect(),
             posts,
             sources,
+            strengths: (mesh.impairments.channel == Channel::Sinr)
+                .then(|| Strengths::of(mesh, cuts)),
         }
     }
+}
+
+/// Removes the paths that cross a cut.
+pub(super) fn cut(mut rows: Vec<Vec<RadioPath>>, cuts: &[Vec<StationId>]) -> Vec<Vec<RadioPath>> {
+    for cut in cuts {
+        let mut inside = vec![false; rows.len()];
+        for &id in cut {
+            inside[usize::from(id)] = true;
+        }
+        for (station, row) in rows.iter_mut().enumerate() {
+            row.retain(|path| inside[usize::from(path.station)] == inside[station]);
+        }
+    }
+    rows
 }
 
 fn hops(rows: &[Vec<RadioPath>]) -> Vec<Vec<Hop>> {

@@ -1,7 +1,8 @@
 //! The medium against the channel rule read literally, one slot and one listener at a time.
 
+use quiet_mesh_core::fence::range_ratio;
 use quiet_mesh_core::{Place, Plan, Slot, StationId};
-use quiet_mesh_scenario::{Link, Mesh};
+use quiet_mesh_scenario::{Channel, Link, Mesh};
 use quiet_mesh_sim::air::Medium;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -18,18 +19,15 @@ fn naive(mesh: &Mesh, cuts: &[Vec<StationId>], plans: &[Option<Plan>], slots: u3
     let plan = |id: StationId| plans[usize::from(id)].as_ref();
     let place = |id: StationId| mesh.stations[usize::from(id)];
     let range_m = |id: StationId| mesh.full_range_m(id.into());
-    let reaches = |from: StationId, to: StationId| {
+    let is_uncut = |a, b| cuts.iter().all(|cut| cut.contains(&a) == cut.contains(&b));
+    let is_linked = |from: StationId, to: StationId| {
         let joins = |link: &Link| {
             (link.a, link.b) == (from, to) || !link.one_way && (link.b, link.a) == (from, to)
         };
-        let linked = match &mesh.links {
+        match &mesh.links {
             Some(links) => links.iter().any(joins),
             None => place(from).distance(place(to)) <= range_m(from),
-        };
-        linked
-            && cuts
-                .iter()
-                .all(|cut| cut.contains(&from) == cut.contains(&to))
+        }
     };
     let share = |parts: u16| f64::from(parts) / f64::from(u16::MAX);
     let spans = |from: StationId, to: Place, slot: u32, hearing: f64| {
@@ -48,23 +46,36 @@ fn naive(mesh: &Mesh, cuts: &[Vec<StationId>], plans: &[Option<Plan>], slots: u3
         let on = |&id: &StationId| plan(id).is_some_and(|plan| bit(&plan.transmit, slot));
         let on_air: Vec<StationId> = ids().filter(on).collect();
         for &speaker in &on_air {
-            let alone = |in_range: &dyn Fn(StationId) -> bool| {
-                on_air.iter().all(|&id| in_range(id) == (id == speaker))
+            // `linked` is None across a cut.
+            let hears = |to: Place, hearing: f64, linked: &dyn Fn(StationId) -> Option<bool>| {
+                let reaches = |id| linked(id) == Some(true) && spans(id, to, slot, hearing);
+                if mesh.impairments.channel == Channel::Collisions {
+                    return on_air.iter().all(|&id| reaches(id) == (id == speaker));
+                }
+                let power = |&id: &StationId| {
+                    let range = plan(id).unwrap().ranges.get(slot as usize);
+                    let path = match (linked(id), place(id).distance(to) / range_m(id)) {
+                        (Some(true), path) => path.clamp(share(1), 1.0),
+                        (Some(false), path) if 1.0 < path && path <= 8.0 => path,
+                        _ => return 0.0,
+                    };
+                    (hearing * range.map_or(1.0, |&it| share(it)) / path).powf(3.3)
+                };
+                let others: f64 = on_air.iter().filter(|&&id| id != speaker).map(power).sum();
+                reaches(speaker) && 1.0001 * power(&speaker) >= 1.0 + 1.259 * others
             };
             let listeners: Vec<u16> = ids()
                 .filter(|id| !on(id) && plan(*id).is_some_and(|plan| bit(&plan.listen, slot)))
                 .filter(|&id| {
-                    alone(&|from| {
-                        reaches(from, id) && spans(from, place(id), slot, hearing(id, slot))
-                    })
+                    let linked = |from| is_uncut(from, id).then(|| is_linked(from, id));
+                    hears(place(id), hearing(id, slot), &linked)
                 })
                 .collect();
             let posts: Vec<u16> = (0..)
                 .zip(&mesh.posts)
                 .filter(|(_, post)| {
-                    alone(&|from| {
-                        place(from).distance(**post) <= range_m(from)
-                            && spans(from, **post, slot, 1.0)
+                    hears(**post, 1.0, &|id| {
+                        Some(place(id).distance(**post) <= range_m(id))
                     })
                 })
                 .map(|(index, _)| index)
@@ -118,6 +129,11 @@ fn random_plan(rng: &mut StdRng, slots: u32, [ranged, muffled]: [bool; 2]) -> Pl
 
 #[test]
 fn blocks_resolve_as_the_rule_says() {
+    blocks_resolve(Channel::Collisions);
+    blocks_resolve(Channel::Sinr);
+}
+
+fn blocks_resolve(channel: Channel) {
     let mut deliveries = 0;
     for seed in 0..150 {
         let rng = &mut StdRng::seed_from_u64(seed);
@@ -145,6 +161,7 @@ fn blocks_resolve_as_the_rule_says() {
             posts: (0..4).map(|_| place(rng)).collect(),
             ..Mesh::default()
         };
+        mesh.impairments.channel = channel;
         let mut medium = Medium::new(mesh.clone(), seed);
         for cut_count in [0, 2, 1] {
             let cut = |_| (0..stations).filter(|_| rng.random()).collect();
@@ -168,6 +185,11 @@ fn blocks_resolve_as_the_rule_says() {
 
 #[test]
 fn a_lossy_link_loses_its_share_and_still_collides() {
+    lossy_link(Channel::Collisions);
+    lossy_link(Channel::Sinr);
+}
+
+fn lossy_link(channel: Channel) {
     const SLOTS: u32 = 64 * 200;
     let link = |a, loss| Link {
         a,
@@ -175,12 +197,13 @@ fn a_lossy_link_loses_its_share_and_still_collides() {
         loss,
         one_way: false,
     };
-    let mesh = Mesh {
+    let mut mesh = Mesh {
         range_m: 1.0,
         stations: vec![Place::default(); 3],
         links: Some(vec![link(1, 0.25), link(2, 1.0)]),
         ..Mesh::default()
     };
+    mesh.impairments.channel = channel;
     let plan = |speaks: bool| Plan {
         transmit: vec![if speaks { !0 } else { 0 }; SLOTS as usize / 64],
         listen: vec![!0; SLOTS as usize / 64],
@@ -197,4 +220,55 @@ fn a_lossy_link_loses_its_share_and_still_collides() {
     assert!(heard != play(2, 0, [false, true, false]));
     assert!(heard != play(1, 1, [false, true, false]));
     assert!(play(1, 0, [false, true, true]).is_empty());
+}
+
+/// ns-3 goes from no frames to all within 4 dB, and the rule's sharp threshold is at the top of that.
+#[test]
+fn powers_add_as_they_do_in_ns3() {
+    // Decoded by both, by neither, on the slope, kept from ns-3 by an earlier frame, and missed by collisions.
+    let mut counts = [0; 5];
+    for case in include_str!("../ns-3/cases.csv").lines() {
+        let fields = Vec::from_iter(case.split(','));
+        let number = |text: &str| text.parse::<f64>().unwrap();
+        let (decoded, senders) = (number(fields[0]), fields[2..].chunks(3));
+        let plan = |sender: &[&str]| Plan {
+            transmit: vec![1],
+            speak: Vec::from_iter((sender[0] == "frame").then_some(0)),
+            ..Plan::default()
+        };
+        let receiver = Plan {
+            listen: vec![1],
+            muffled: vec![1],
+            hearing: (65_535.0 * range_ratio(-number(fields[1]))) as u16,
+            ..Plan::default()
+        };
+        let plans = Vec::from_iter(senders.clone().map(plan).chain([receiver]).map(Some));
+        let decodes = |channel, louder_db| {
+            let places = senders.clone().map(|it| number(it[1])).chain([0.0]);
+            let mut mesh = Mesh {
+                stations: places.map(|x_m| Place { x_m, y_m: 0.0 }).collect(),
+                ranges_m: senders.clone().map(|it| number(it[2])).collect(),
+                ..Mesh::default()
+            };
+            mesh.ranges_m[0] *= range_ratio(louder_db);
+            mesh.impairments.channel = channel;
+            (resolve(&mut Medium::new(mesh, 0), 0, &plans).iter()).any(|it| it.1 == 0)
+        };
+        // ns-3 stays with the first frame that it detects, though a stronger one follows.
+        let is_second = senders.clone().any(|it| {
+            let (away_m, heard_m) = (number(it[1]), range_ratio(5.0) * number(it[2]));
+            it[0] == "frame" && away_m < number(fields[3]).min(heard_m)
+        });
+        let (kind, expected) = match [0.0, 4.0].map(|it| decodes(Channel::Sinr, it)) {
+            [true, _] if is_second => (3, 0.0..=0.0),
+            [true, _] => (0, 0.98..=1.0),
+            [_, false] => (1, 0.0..=0.05),
+            _ => (2, 0.0..=1.0),
+        };
+        assert!(expected.contains(&decoded), "{case}");
+        assert!(decoded < 0.99 || decodes(Channel::Sinr, 1.0), "{case}");
+        counts[kind] += 1;
+        counts[4] += usize::from(kind == 0 && !decodes(Channel::Collisions, 0.0));
+    }
+    assert_eq!(counts, [63, 47, 40, 2, 38]);
 }
