@@ -21,6 +21,16 @@ impl Slots {
         Slots([u64::from(is_so).wrapping_neg(); PARTS])
     }
 
+    /// Visits each slot, by its part and its place in that.
+    pub fn for_each(self, mut visit: impl FnMut(usize, usize)) {
+        for (part, mut left) in self.0.into_iter().enumerate() {
+            while left != 0 {
+                visit(part, left.trailing_zeros() as usize);
+                left &= left - 1;
+            }
+        }
+    }
+
     /// Every slot of the parts whose bits are set.
     pub fn of_parts(parts: u8) -> Self {
         Slots(std::array::from_fn(|part| {
@@ -104,11 +114,6 @@ impl Counts {
                 count(&mut self.all[triple], heard[a] & heard[b] & heard[c]);
             }
         }
-    }
-
-    /// Counts slots in which a post sensed energy.
-    pub fn sense(&mut self, post: usize, busy: Slots) {
-        count(&mut self.busy[post], busy);
     }
 
     /// The frames that a post heard.

@@ -8,15 +8,16 @@ use quiet_mesh_scenario::RadioPath;
 
 use super::receiver::Ears;
 use crate::features::{Groups, Heard, Slots};
-use crate::world::{Beats, CellRun, Receiver, Voice};
+use crate::world::{Beats, CellRun, Receiver, Subject, Voice};
 
 pub(super) fn listen(
     run: &CellRun,
     groups: &Groups,
     earshots: &[Vec<RadioPath>],
-    receiver: Receiver,
+    subject: &Subject,
 ) -> Heard {
-    let (mut ears, order) = (Ears::new(groups, receiver), groups.by_component());
+    let (mut ears, order) = (Ears::new(groups, subject), groups.by_component());
+    let is_judged = subject.conditions.receiver == Receiver::Packet && !subject.powers_add();
     let mut is_bared = false;
     for colour in 0..run.cells.colours() {
         ears.clear();
@@ -26,12 +27,13 @@ pub(super) fn listen(
             .filter(|&&it| !run.is_covered(&earshots[it], colour))
         {
             let reaching = || run.reaching(&earshots[post], colour);
-            for (voice, needs) in reaching() {
+            for (voice, path) in reaching() {
                 let row = *voice_rows.entry(voice.beats.as_ptr()).or_insert(rows.len());
                 rows.extend((row == rows.len()).then_some(&voice.beats));
-                ears.add(post, row, voice.is_frame, [voice.range, needs]);
+                ears.add(post, row, voice.is_frame, voice.range, path);
             }
-            let phases = reaching().map(|it| it.0).into_group_map_by(|it| it.phase);
+            let voices = reaching().take_while(|_| is_judged).map(|it| it.0);
+            let phases = voices.into_group_map_by(|it| it.phase);
             sounds.extend(phases.into_values().filter_map(|it| Sound::of(run, it)));
         }
         for word in 0..run.cells.words {
@@ -43,7 +45,7 @@ pub(super) fn listen(
         counts: ears.counts,
         details: Vec::new(),
         failures: run.failures(earshots),
-        is_bared: (receiver == Receiver::Packet).then_some(is_bared),
+        is_bared: is_judged.then_some(is_bared),
     }
 }
 

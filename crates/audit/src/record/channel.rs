@@ -1,7 +1,7 @@
 //! What reaches the posts among rovers alone, one packing at a time.
 
 use itertools::{iproduct, izip};
-use quiet_mesh_core::Run;
+use quiet_mesh_core::{FULL_RANGE, Run};
 use quiet_mesh_scenario::{Fault, FaultKind, Mesh, RadioPath};
 
 use super::key::{Coin, Duties, RunKey};
@@ -41,25 +41,19 @@ impl<'a> PackedRun<'a> {
             let id = usize::from(path.station);
             duties[id].get_or_insert_with(|| key.duties(subject, id, mesh.fix(path.station, run)));
         }
-        let source = |path: &RadioPath| {
+        let source = |&path: &RadioPath| {
             let id = usize::from(path.station);
-            let (duties, up, needs) = (duties[id].as_ref()?, up[id], path.needs);
+            let (duties, up) = (duties[id].as_ref()?, up[id]);
             (up != 0 && !duties.coins.is_empty()).then_some(Source {
                 id,
                 duties,
                 up,
-                needs,
+                path,
             })
         };
         let sources = |paths: &Vec<_>| paths.iter().filter_map(source).collect();
         let earshots: Vec<Vec<Source>> = paths.iter().map(sources).collect();
-        play(
-            key,
-            groups,
-            &earshots,
-            up.len(),
-            subject.conditions.receiver,
-        )
+        play(key, groups, &earshots, up.len(), subject)
     }
 }
 
@@ -81,8 +75,7 @@ struct Source<'a> {
     id: usize,
     duties: &'a Duties,
     up: u8,
-    /// The least range that reaches the post.
-    needs: u16,
+    path: RadioPath,
 }
 
 /// A station whose coin matters in the open packing. It has two rows: its frames and its covers.
@@ -95,18 +88,18 @@ struct Contender {
 }
 
 /// For each packing, the parts in which a steady cover reaches a post, and [`AUDIBLE`].
-fn marks(earshot: &[Source], receiver: Receiver) -> Vec<u8> {
+fn marks(earshot: &[Source], powers_add: bool) -> Vec<u8> {
     let mut marks = vec![0; earshot.first().map_or(0, |it| it.duties.coins.len())];
     for it in earshot {
-        let up = it.up * u8::from(receiver != Receiver::Capture);
+        let up = it.up * u8::from(!powers_add);
         let Duties {
             coins,
             frames,
             covers,
         } = it.duties;
         for (mark, &coin, &frame, &cover) in izip!(&mut marks, coins, frames, covers) {
-            let is_steady = (coin == Coin::TAILS) & (cover >= it.needs);
-            *mark |= (u8::from(frame >= it.needs) * AUDIBLE) | (u8::from(is_steady) * up);
+            let is_steady = (coin == Coin::TAILS) & (cover >= it.path.needs);
+            *mark |= (u8::from(frame >= it.path.needs) * AUDIBLE) | (u8::from(is_steady) * up);
         }
     }
     marks
@@ -117,10 +110,11 @@ fn play(
     groups: &Groups,
     earshots: &[Vec<Source>],
     stations: usize,
-    receiver: Receiver,
+    subject: &Subject,
 ) -> Counts {
-    let marks = Vec::from_iter(earshots.iter().map(|it| marks(it, receiver)));
-    let (mut ears, mut order) = (Ears::new(groups, receiver), groups.by_component());
+    let (receiver, powers_add) = (subject.conditions.receiver, subject.powers_add());
+    let marks = Vec::from_iter(earshots.iter().map(|it| marks(it, powers_add)));
+    let (mut ears, mut order) = (Ears::new(groups, subject), groups.by_component());
     order.retain(|&post| !earshots[post].is_empty());
     // For each station, the last packing in which it contended, and its first row there.
     let mut rows = vec![(usize::MAX, 0); stations];
@@ -138,17 +132,23 @@ fn play(
                 continue;
             }
             // The first rows are the steady covers, one for each set of parts.
-            ears.add(post, steady.into(), false, [1, 1]);
+            ears.add(
+                post,
+                steady.into(),
+                false,
+                FULL_RANGE,
+                &earshots[post][0].path,
+            );
             let earlier_levels = levels.len();
             for &Source {
                 id,
                 duties,
                 up,
-                needs,
+                path,
             } in &earshots[post]
             {
                 let coin = duties.coins[packing];
-                if coin == Coin::TAILS && receiver != Receiver::Capture {
+                if coin == Coin::TAILS && !powers_add {
                     continue;
                 }
                 if rows[id].0 != packing {
@@ -169,8 +169,8 @@ fn play(
                         up,
                     });
                 }
-                ears.add(post, rows[id].1, true, [duties.frames[packing], needs]);
-                ears.add(post, rows[id].1 + 1, false, [duties.covers[packing], needs]);
+                ears.add(post, rows[id].1, true, duties.frames[packing], &path);
+                ears.add(post, rows[id].1 + 1, false, duties.covers[packing], &path);
             }
         }
         for (&slots, word) in slots.iter().zip(&mut words) {

@@ -75,7 +75,11 @@ fn play(
 ) -> Vec<Heard> {
     let mut trial = subject.trial(run);
     let places = Vec::from_iter(deployments.iter().flat_map(|it| &it.places).copied());
-    let all = subject.earshots(&mut trial.mesh, &places);
+    trial.mesh.posts = places;
+    let all = match subject.powers_add() {
+        true => trial.mesh.post_arrivals(),
+        false => trial.mesh.post_paths(),
+    };
     let mut rest = &all[..];
     let earshots = deployments.iter().map(|it| {
         let own = rest.split_off(..it.places.len());
@@ -84,8 +88,7 @@ fn play(
     if subject.fenced.is_some() {
         let mut run = CellRun::new(subject, &trial.faults, run);
         run.play_to(&trial.mesh, &all);
-        let receiver = subject.conditions.receiver;
-        return Vec::from_iter(earshots.map(|it| cells::listen(&run, it.0, it.1, receiver)));
+        return Vec::from_iter(earshots.map(|it| cells::listen(&run, it.0, it.1, subject)));
     }
     let mut run = PackedRun::new(subject, &trial, run, RunKey::of(subject, run, key));
     let listen = |(groups, earshots)| Heard {

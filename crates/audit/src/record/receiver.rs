@@ -1,18 +1,19 @@
 //! The channel's rule at the posts, for each kind of receiver, on 256 slots at a time.
 
-use crate::features::{Counts, Groups, Slots};
-use crate::world::Receiver;
+use quiet_mesh_scenario::{Channel, RadioPath};
 
-/// A frame is captured if it is 6 dB the stronger. Power falls with the cube of the distance.
-const CAPTURE_RANGE_RATIO: f32 = 1.587;
+use crate::features::{Counts, Groups, PARTS, Slots};
+use crate::world::{Receiver, Subject};
 
 /// One station's frames or covers, as they reach a post.
 pub(super) struct Arrival {
     /// Its row among all that is on the air, which is the same at every post.
     row: usize,
     is_frame: bool,
-    /// Its range, over the least that would do.
+    /// Where powers add.
     strength: f32,
+    /// The slots in which the post has last got a frame of it.
+    heard: Slots,
 }
 
 /// Some posts, and what reaches each while a colour or a packing is open.
@@ -22,19 +23,19 @@ pub(super) struct Ears<'a> {
     pub hearing: Vec<usize>,
     pub heard: Vec<Slots>,
     groups: &'a Groups,
-    receiver: Receiver,
+    subject: &'a Subject,
     arrivals: Vec<Vec<Arrival>>,
 }
 
 impl<'a> Ears<'a> {
-    pub fn new(groups: &'a Groups, receiver: Receiver) -> Self {
+    pub fn new(groups: &'a Groups, subject: &'a Subject) -> Self {
         Ears {
             counts: Counts::new(groups),
             hearing: Vec::new(),
             heard: vec![Slots::NONE; groups.posts()],
             arrivals: (0..groups.posts()).map(|_| Vec::new()).collect(),
             groups,
-            receiver,
+            subject,
         }
     }
 
@@ -46,51 +47,77 @@ impl<'a> Ears<'a> {
         }
     }
 
-    /// Has a row reach a post, if its `range` is what that `needs`. Posts must come in the order of
+    /// Sends a row with this `range` along a path to a post. Posts must come in the order of
     /// [`Groups::by_component`].
-    pub fn add(&mut self, post: usize, row: usize, is_frame: bool, [range, needs]: [u16; 2]) {
-        if range >= needs {
+    pub fn add(&mut self, post: usize, row: usize, is_frame: bool, range: u16, path: &RadioPath) {
+        let strength = match self.subject.powers_add() {
+            true => self.subject.scenario.impairments.power(range) * path.strength(),
+            false => f32::from(range >= path.needs),
+        };
+        if strength > 0.0 {
             self.hearing
                 .extend(self.arrivals[post].is_empty().then_some(post));
-            let strength = f32::from(range) / f32::from(needs);
             self.arrivals[post].push(Arrival {
                 row,
                 is_frame,
                 strength,
+                heard: Slots::NONE,
             });
         }
     }
 
     /// Counts some slots, given those in which each row is on the air.
     pub fn listen(&mut self, on_air: &[Slots]) {
-        let any = |slots, it: &Arrival| slots | on_air[it.row];
+        let senses = self.subject.conditions.receiver == Receiver::Energy;
         for &post in &self.hearing {
-            let arrivals = &self.arrivals[post];
-            let (mut once, mut spoiled) = (Slots::NONE, Slots::NONE);
-            for it in arrivals {
-                spoiled = spoiled | on_air[it.row] & (once | Slots::all_if(!it.is_frame));
-                once = once | on_air[it.row];
+            let arrivals = &mut self.arrivals[post];
+            let busy = senses.then_some(&mut self.counts.busy[post]);
+            match self.subject.powers_add() {
+                true => add_powers(arrivals, on_air, busy),
+                false => collide(arrivals, on_air, busy),
             }
-            let captured = |heard, frame: &Arrival| {
-                let least = frame.strength / CAPTURE_RANGE_RATIO;
-                let loud =
-                    (arrivals.iter()).filter(|it| it.row != frame.row && it.strength >= least);
-                heard | on_air[frame.row] & !loud.fold(Slots::NONE, any)
-            };
-            self.heard[post] = match self.receiver {
-                Receiver::Capture => {
-                    (arrivals.iter().filter(|it| it.is_frame)).fold(Slots::NONE, captured)
-                }
-                _ => once & !spoiled,
-            };
-            if self.receiver == Receiver::Energy {
-                self.counts.sense(post, once);
-            }
+            self.heard[post] = (arrivals.iter()).fold(Slots::NONE, |all, it| all | it.heard);
         }
         (self.counts).add(self.groups, &self.hearing, &self.heard, |a, b| {
-            let reaches_b = |it: &&Arrival| self.arrivals[b].iter().any(|at| at.row == it.row);
-            let frames = self.arrivals[a].iter().filter(|it| it.is_frame);
-            frames.filter(reaches_b).fold(Slots::NONE, any)
+            let frames = self.arrivals[a].iter().filter(|it| it.heard != Slots::NONE);
+            frames.fold(Slots::NONE, |same, it| {
+                let at_b = self.arrivals[b].iter().find(|at| at.row == it.row);
+                at_b.map_or(same, |at| same | it.heard & at.heard)
+            })
         });
+    }
+}
+
+/// A receiver that detects energy counts the slots that are `busy`.
+fn collide(arrivals: &mut [Arrival], on_air: &[Slots], busy: Option<&mut [u32; PARTS]>) {
+    let (mut once, mut spoiled) = (Slots::NONE, Slots::NONE);
+    for it in &*arrivals {
+        spoiled = spoiled | on_air[it.row] & (once | Slots::all_if(!it.is_frame));
+        once = once | on_air[it.row];
+    }
+    (arrivals.iter_mut()).for_each(|it| it.heard = on_air[it.row] & !spoiled);
+    for (busy, slots) in busy.into_iter().flatten().zip(once.0) {
+        *busy += slots.count_ones();
+    }
+}
+
+/// Here it measures, as a software radio does: a slot counts once for each 3 dB over the threshold.
+fn add_powers(arrivals: &mut [Arrival], on_air: &[Slots], busy: Option<&mut [u32; PARTS]>) {
+    let mut totals = [[0.0_f32; 64]; PARTS];
+    for it in &*arrivals {
+        on_air[it.row].for_each(|part, slot| totals[part][slot] += it.strength);
+    }
+    for it in arrivals.iter_mut().filter(|it| it.is_frame) {
+        it.heard = Slots::NONE;
+        on_air[it.row].for_each(|part, slot| {
+            it.heard.0[part] |=
+                u64::from(Channel::decodes(it.strength, totals[part][slot])) << slot;
+        });
+    }
+    for (busy, totals) in busy.into_iter().flatten().zip(totals) {
+        *busy += totals
+            .iter()
+            .map(|it| (1.0 + it.log2()) as u32)
+            .sum::<u32>();
     }
 }

@@ -64,11 +64,11 @@ pub(crate) enum Secret {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Receiver {
-    /// Hears a frame when exactly one transmission reaches it.
+    /// Gets the frames that a rover would, by the scenario's channel.
     Packet,
-    /// Also knows in which slots any does.
+    /// Also knows in which slots anything reaches it, and where powers add, how strongly.
     Energy,
-    /// Also hears a frame that is 6 dB stronger than each that it collides with.
+    /// Adds powers, whatever the stations' channel.
     Capture,
 }
 

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::fence::decibels;
 use quiet_mesh_core::{ApertureTuning, Place, Run, ScheduleKind, Site};
-use quiet_mesh_scenario::{Fault, Mesh, RadioPath, RadioProfile, Scenario};
+use quiet_mesh_scenario::{Channel, Fault, Mesh, RadioPath, RadioProfile, Scenario};
 use rand::prelude::*;
 
 use super::cells::{Cells, Season, shifted};
@@ -128,6 +128,12 @@ impl Subject {
         &self.fenced.as_ref().expect("the mesh is on cells").0
     }
 
+    /// Whether they do at the posts.
+    pub(crate) fn powers_add(&self) -> bool {
+        self.scenario.impairments.channel == Channel::Sinr
+            || self.conditions.receiver == Receiver::Capture
+    }
+
     /// The same mesh with another kind of secret.
     pub(crate) fn with_secret(&self, secret: Secret) -> Self {
         let mut subject = self.clone();
@@ -160,6 +166,9 @@ impl Subject {
         if self.fenced.is_none() {
             let (step_db, error_m) = (radio.power_step_db, radio.position_error_m);
             words += &format!("power has steps of {step_db} dB, fixes are up to {error_m} m out, ");
+        }
+        if radio.channel == Channel::Sinr {
+            words += "powers add, ";
         }
         words += &format!("and shadowing is {}", radio.shadowing);
         let changes = self.conditions.changes();
@@ -215,7 +224,7 @@ impl Subject {
             (
                 scenario.fence(),
                 paths,
-                scenario.impairments.shadowing,
+                (scenario.impairments.shadowing, subject.powers_add()),
                 conditions,
             )
         };

@@ -15,7 +15,7 @@ use super::guests::Crowd;
 use super::season::Outset;
 use super::{Beats, Cells, Lives, Opening};
 use crate::features::Failure;
-use crate::world::{Control, Receiver, Subject};
+use crate::world::{Control, Subject};
 
 /// One station's frames, or its noise, in the slots of one colour and phase.
 pub(crate) struct Voice {
@@ -63,7 +63,8 @@ impl<'a> CellRun<'a> {
         let mut heard = BTreeSet::new();
         for (earshot, colour) in earshots.iter().cartesian_product(0..self.cells.colours()) {
             if !self.is_covered(earshot, colour) {
-                let paths = earshot.iter().filter(|it| self.may_reach(it, colour));
+                let paths = (earshot.iter())
+                    .filter(|it| self.subject.powers_add() || self.may_reach(it, colour));
                 heard.extend(paths.map(|it| (it.station, colour)));
             }
         }
@@ -79,19 +80,24 @@ impl<'a> CellRun<'a> {
                 && self.cell_of(it.station, colour).is_none()
                 && self.lives.never_fails(it.station)
         };
-        self.subject.conditions.receiver != Receiver::Capture && earshot.iter().any(is_sure)
+        !self.subject.powers_add() && earshot.iter().any(is_sure)
     }
 
-    /// The voices of a colour that reach a post, each with the range that it needs.
+    /// The voices of a colour that reach a post, each with its path.
     pub fn reaching<'b>(
         &'b self,
         earshot: &'b [RadioPath],
         colour: usize,
-    ) -> impl Iterator<Item = (&'b Voice, u16)> {
+    ) -> impl Iterator<Item = (&'b Voice, &'b RadioPath)> {
         earshot.iter().flat_map(move |path| {
             let voices = self.voices[usize::from(path.station)].iter();
-            let reaching = voices.filter(move |it| it.colour == colour && it.range >= path.needs);
-            reaching.map(|it| (it, path.needs))
+            let needs = if self.subject.powers_add() {
+                1
+            } else {
+                path.needs
+            };
+            let reaching = voices.filter(move |it| it.colour == colour && it.range >= needs);
+            reaching.map(move |it| (it, path))
         })
     }
 
@@ -122,7 +128,8 @@ impl<'a> CellRun<'a> {
         for (post, earshot) in earshots.iter().enumerate() {
             let colours = 0..self.cells.colours();
             let bare = Vec::from_iter(colours.filter(|&it| !self.is_covered(earshot, it)));
-            let fixed = (earshot.iter()).filter(|it| self.cells.index(it.station).is_some());
+            let fixed = (earshot.iter())
+                .filter(|it| it.share <= 1.0 && self.cells.index(it.station).is_some());
             for path in fixed.filter(|path| bare.iter().any(|&it| self.may_reach(path, it))) {
                 let silence = self.lives.silence(self.cells, path.station);
                 failures.extend(silence.map(|(parts, is_sudden)| Failure {
