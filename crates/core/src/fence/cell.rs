@@ -167,7 +167,7 @@ impl Fence {
         let ordinary = (design.deaf_k < design.k).then_some((1.0, design.k));
         let threats = [(deaf, design.deaf_k)].into_iter().chain(ordinary);
         Cell {
-            threats: threats.map(threat).collect(),
+            threats: threats.filter(|_| !design.powers_add).map(threat).collect(),
             design,
             ladder,
             roll,

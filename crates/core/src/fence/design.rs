@@ -47,6 +47,9 @@ pub struct Design {
     pub deaf_db: f64,
     /// The stations that may fail after the roll call, against such posts.
     pub deaf_k: u8,
+    /// It is for a channel in which powers add. Covers would jam its listeners and hide nobody, so it
+    /// has none, and every cell opens. See `journal/hiding-where-powers-add.md`.
+    pub powers_add: bool,
 }
 
 /// Listeners muffle, so that covers go 19% past them and an ordinary post finds no hole. Hiding is
@@ -81,6 +84,7 @@ impl Design {
             backoff: 0,
             deaf_db: 0.0,
             deaf_k: k,
+            powers_add: false,
         }
     }
 
@@ -227,7 +231,7 @@ impl Fence {
             ("k", it.k.into(), 0.0, most_callers),
             ("callers", it.callers.into(), 0.0, most_callers),
             ("muffle", it.muffle.into(), 0.0, 10.0 / it.step_db),
-            ("backoff", it.backoff.into(), 0.0, 10.0 / it.step_db),
+            ("backoff", it.backoff.into(), 0.0, 64.0 / it.step_db),
             ("deaf_db", it.deaf_db, 0.0, 10.0),
             ("deaf_k", it.deaf_k.into(), 0.0, it.k.into()),
             ("colours", self.colours().into(), 0.0, 64.0),

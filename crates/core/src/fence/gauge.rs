@@ -137,6 +137,9 @@ impl Gauges {
     /// Takes the word of `listener` on a probe or an answer at `step`. If no word comes, nothing
     /// is learned: the listener may be down.
     pub fn learn(&mut self, listener: Index, step: Step, heard: bool) {
+        if self.design.powers_add {
+            return;
+        }
         let Ok(found) = self.gauges.binary_search_by_key(&listener, |it| it.0) else {
             return;
         };

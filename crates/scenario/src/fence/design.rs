@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::outline::place;
 use crate::placer::{Aim, Kit, Region, TOLERANCE};
-use crate::{RadioProfile, Scenario};
+use crate::{Channel, RadioProfile, Scenario};
 
 /// How high antennas are taken to be, unless a scenario says.
 pub const USUAL_ANTENNA_M: f64 = 0.5;
@@ -82,7 +82,7 @@ impl Scenario {
         let (range_m, scale) = (self.range_m, self.range_m / usual.range_m);
         let poll_s = POLL.0 * self.class.radio.slot_ns(POLL.1) as f64 / 1e9;
         let travel_m = (ROVER_SPEED_M_S * poll_s).ceil().min(range_m / 10.0);
-        let design = Design {
+        let mut design = Design {
             range_m,
             reach_m: asked.relay_range_m.unwrap_or(scale * usual.reach_m),
             survey_m: asked.survey_error_m.unwrap_or(scale * usual.survey_m),
@@ -92,6 +92,11 @@ impl Scenario {
             deaf_k: muffled.deaf_k.min(k),
             ..usual
         };
+        if self.impairments.channel == Channel::Sinr {
+            (design.k, design.deaf_k, design.deaf_db) = (0, 0, 0.0);
+            (design.callers, design.muffle, design.powers_add) = (0, 0, true);
+            design.backoff = 64;
+        }
         design.with_steps_of(self.impairments.power_step_db.max(usual.step_db))
     }
 

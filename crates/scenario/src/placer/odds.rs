@@ -39,6 +39,7 @@ pub(super) struct Odds {
     /// The deafest posts that the design withstands, and then ordinary ones if they ask for more.
     threats: [Option<Threat>; 2],
     callers: usize,
+    needs_covers: bool,
     range_m: f32,
     /// How far one station's place may be out, as seen from another.
     error_m: f32,
@@ -104,6 +105,7 @@ impl Odds {
                 Some(deaf),
                 (design.deaf_k < design.k).then(|| threat(design.k, 0.0)),
             ],
+            needs_covers: !design.powers_add,
             callers: design.callers.into(),
             range_m,
             error_m: 2.0 * design.survey_m as f32,
@@ -143,6 +145,9 @@ impl Odds {
 
     /// The first `standby` covers may be asked to call, nearest first.
     pub(super) fn cell(&self, covers: &[Cover], standby: usize) -> Misses {
+        if !self.needs_covers {
+            return Misses([0.0; HOLES.len()]);
+        }
         let each = self
             .threats
             .iter()

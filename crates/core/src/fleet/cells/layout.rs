@@ -114,11 +114,6 @@ impl Layout {
             paths
         };
         let paths = Vec::from_iter((0..places.len() as Index).map(paths_from));
-        let packing = pack_answers(fence, &paths, &pairs);
-        for (&slot, &(station, listener)) in packing.iter().zip(&pairs) {
-            rolls[usize::from(listener)].push((station, slot));
-            answers[usize::from(station)].push((listener, slot));
-        }
         let all = Vec::from_iter(by_depth.into_iter().map(|it| it as Index));
         let is_listener = |&it: &Index| fence.stations[usize::from(it)].colour.is_some();
         let listeners = Vec::from_iter(all.iter().copied().filter(is_listener));
@@ -144,6 +139,15 @@ impl Layout {
             _ => !fence.soundings.is_empty() && (jams(a, b) || jams(b, a)),
         };
         let [verdict_slots, muster_slots] = [&listeners, &all].map(|it| pack(it, clashes));
+        let packing = match fence.design.powers_add {
+            // One frame at full power answers every listener.
+            true => Vec::from_iter(pairs.iter().map(|it| muster_slots[&it.0] as u16)),
+            false => pack_answers(fence, &paths, &pairs),
+        };
+        for (&slot, &(station, listener)) in packing.iter().zip(&pairs) {
+            rolls[usize::from(listener)].push((station, slot));
+            answers[usize::from(station)].push((listener, slot));
+        }
         let answer_slots = packing.iter().map(|&it| usize::from(it) + 1);
         let shape = Shape {
             stations: places.len(),

@@ -80,11 +80,15 @@ impl RollCall {
         let offset =
             |pass: usize, slot: u16| pass * layout.shape().answer_slots + usize::from(slot);
         let (doubted, has_moved) = (gauges.doubts(), gauges.has_moved());
+        let design = layout.fence().design;
+        let full_power = design.powers_add.then(|| design.ladder().top());
         for (listener, slot) in layout.answers(station) {
             let open = layout.open(layout.colour(listener).expect("a listener"));
             let answers = gauges.answers(listener, open);
             let louder = answers.map(|[_, it]| it.sent_at);
             let steps = [gauges.answer_step(listener), louder, gauges.probe(listener)];
+            // With no cover there is nothing to measure, and the roll call only shows who is up.
+            let steps = steps.map(|it| full_power.or(it));
             for (pass, sent_at) in (0..).zip(steps).filter_map(|it| Some((it.0, it.1?))) {
                 let reply = Reply {
                     sent_at,
