@@ -1,6 +1,7 @@
 //! Why a mesh leaks, and what to do about it.
 
 use itertools::Itertools;
+use quiet_mesh_scenario::Channel;
 use serde::Serialize;
 
 use crate::world::{Receiver, Subject};
@@ -11,6 +12,8 @@ use crate::world::{Receiver, Subject};
 pub enum Cause {
     /// A control planted the leak.
     Planted,
+    /// On the scenario's channel powers add, so no cover hides a rover.
+    PowersAdd,
     /// The posts' receiver is not the rovers'.
     BetterReceiver,
     /// Paths are longer or shorter than they look.
@@ -45,6 +48,7 @@ impl Cause {
         let (conditions, scenario) = (&subject.conditions, &subject.scenario);
         Some(match () {
             _ if conditions.control.is_some() => Cause::Planted,
+            _ if scenario.impairments.channel == Channel::Sinr => Cause::PowersAdd,
             _ if conditions.receiver != Receiver::Packet => Cause::BetterReceiver,
             _ if scenario.impairments.deaf_db != 0.0 => Cause::BetterReceiver,
             _ if scenario.has_fence() && subject.fenced.is_none() => Cause::OtherSchedule,
@@ -56,6 +60,7 @@ impl Cause {
     pub(crate) fn advice(self) -> &'static str {
         match self {
             Cause::Planted => "A control planted this leak.",
+            Cause::PowersAdd => Channel::SINR_EXPOSURE,
             Cause::BetterReceiver => {
                 "These posts' receiver is not the rovers'. Only against deafer ones can a fence be laid, with `plan --deaf-posts`."
             }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::chain::Heading;
 use quiet_mesh_core::{Catalog, Fleet, Run, ScheduleKind, Site, StationId};
 use quiet_mesh_plan::RadioReach;
-use quiet_mesh_scenario::{Scenario, Survey};
+use quiet_mesh_scenario::{Channel, Scenario, Survey};
 use quiet_mesh_station::{
     Folder, OperatorFolder, Roster, RosterChanges, Secret, announce, provision, provision_after,
     random_secret, sync_tree,
@@ -58,7 +58,7 @@ pub struct Provision {
     /// Start a new season: tallies and state start again, and the stations keep the old results
     #[arg(long, requires = "after")]
     new_season: bool,
-    /// Take a fleet that has no fence, and so cannot hide from every placement of posts
+    /// Take a fleet that has no fence, or is planned for the channel sinr, and so cannot hide from every placement of posts
     #[arg(long)]
     unfenced: bool,
     /// Let a fleet with no fence change to a schedule that can hide it less well
@@ -181,6 +181,12 @@ impl Provision {
                 self.scenario.display()
             );
             eprintln!("warning: {UNFENCED}");
+        }
+        let is_bare = |it: &Roster| it.fence.as_ref().is_some_and(|it| it.design.powers_add);
+        if is_bare(roster) && !last.is_some_and(is_bare) {
+            let exposure = format!("this fence has no covers. {}", Channel::SINR_EXPOSURE);
+            ensure!(self.unfenced, "{exposure}\nTo take that, say --unfenced");
+            eprintln!("warning: {exposure}");
         }
         Ok(())
     }

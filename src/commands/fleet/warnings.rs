@@ -69,7 +69,7 @@ pub(super) fn warnings(scenario: &Scenario, roster: &Roster) -> Result<Vec<Strin
         }));
     }
     let shadowing = scenario.impairments.shadowing;
-    if roster.fence.is_some() && shadowing > 0.0 {
+    if (roster.fence.iter()).any(|it| !it.design.powers_add) && shadowing > 0.0 {
         warnings.push(format!(
             "the scenario states shadowing of {shadowing}, under which a few places lie outside every cover, so that posts there can hear some rovers. `quiet-mesh plan` and `quiet-mesh audit` measure that"
         ));

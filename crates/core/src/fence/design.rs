@@ -116,7 +116,7 @@ impl Design {
             .0
             .saturating_add(self.muffle)
             .checked_sub(self.backoff)?;
-        Some(top.min(Step(cover)))
+        (!self.powers_add).then_some(top.min(Step(cover)))
     }
 
     /// How far out one station's place may be, as seen from another.
@@ -231,7 +231,7 @@ impl Fence {
             ("k", it.k.into(), 0.0, most_callers),
             ("callers", it.callers.into(), 0.0, most_callers),
             ("muffle", it.muffle.into(), 0.0, 10.0 / it.step_db),
-            ("backoff", it.backoff.into(), 0.0, 64.0 / it.step_db),
+            ("backoff", it.backoff.into(), 0.0, 10.0 / it.step_db),
             ("deaf_db", it.deaf_db, 0.0, 10.0),
             ("deaf_k", it.deaf_k.into(), 0.0, it.k.into()),
             ("colours", self.colours().into(), 0.0, 64.0),

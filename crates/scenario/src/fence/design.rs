@@ -20,6 +20,9 @@ const SLOW_SLOT_NS: u64 = 5_000_000;
 const SLOW_COLOURS: u8 = 9;
 /// The colours that are added for the share of the ground round a place that is floor, beyond a quarter.
 const OPEN_COLOURS: f64 = 12.0;
+/// Where powers add, a cell is a whole range wide, and shadows take its rim. So cells must overlap
+/// enough to serve this share of flat ground (`journal/a-channel-in-which-powers-add.md`).
+const SINR_SERVED: f64 = 0.998;
 const WIDTH_SAMPLES: usize = 1_000;
 
 /// What a listener hears while its cell is open.
@@ -94,8 +97,8 @@ impl Scenario {
         };
         if self.impairments.channel == Channel::Sinr {
             (design.k, design.deaf_k, design.deaf_db) = (0, 0, 0.0);
-            (design.callers, design.muffle, design.powers_add) = (0, 0, true);
-            design.backoff = 64;
+            (design.callers, design.muffle, design.backoff) = (0, 0, 0);
+            design.powers_add = true;
         }
         design.with_steps_of(self.impairments.power_step_db.max(usual.step_db))
     }
@@ -116,7 +119,10 @@ impl Scenario {
 
     /// What its fence is laid to achieve.
     pub fn aim(&self) -> Aim {
-        let usual = Aim::default();
+        let mut usual = Aim::default();
+        if self.impairments.channel == Channel::Sinr {
+            usual.served_share = SINR_SERVED;
+        }
         let (least, most) = usual.colours.clone().into_inner();
         let least = (self.relays.colours).unwrap_or_else(|| self.usual_colours(least));
         Aim {

@@ -143,7 +143,8 @@ impl Rover {
         let cell = self.cells.get(&listener).filter(|it| it.salt == salt)?;
         if self.block.stage == Stage::Poll {
             let (seat, seats) = (cell.seat?, cell.seats);
-            return self.has_voted.then_some(Turns::Seated { seat, seats });
+            // With no vote it sends filler, or a post that hears it would know of an abort.
+            return Some(Turns::Seated { seat, seats });
         }
         if self.block.stage == Stage::Parcels {
             return (cell.granted? == cell.seat?).then_some(Turns::Granted);
