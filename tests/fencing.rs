@@ -779,3 +779,35 @@ fn under_shadowing_no_fence_is_said_to_hide_from_all_posts() {
         [true, false]
     );
 }
+
+#[test]
+fn a_fleet_for_adding_powers_counts_on_processes_and_is_provisioned_only_on_request() {
+    let folder = &Scratch::new();
+    printed(folder, "generate canyon --stations 40 --out usual");
+    let learned = ["packet", "software"];
+    let plan = "plan usual --channel sinr --shadowing 0.42 --runs 0 --out real";
+    folder.says(plan, &learned);
+    let settings = folder.read("real/scenario.toml");
+    assert!(settings.contains("channel = \"sinr\"") && settings.contains("shadowing = 0.42"));
+    let [simulated, played] = ["simulate", "cluster"].map(|it| {
+        printed(
+            folder,
+            &format!("{it} real --runs 2 --seed 1 --tap csv --out {it}"),
+        );
+        printed(folder, &format!("check {it}"));
+        assert!(
+            folder
+                .read(&format!("{it}/history.jsonl"))
+                .contains("\"count\":40")
+        );
+        folder.read(&format!("{it}/tap/run-1.csv")).lines().count()
+    });
+    assert!(simulated > 1_000 && played > 1_000);
+    folder.refuses("provision real --out fleet", "--unfenced");
+    printed(folder, "provision real --unfenced --out fleet");
+    printed(folder, "provision usual --out hidden");
+    folder.refuses(
+        "provision real --after hidden --first-run 9 --out next",
+        "--unfenced",
+    );
+}

@@ -5,7 +5,7 @@ use quiet_mesh_audit::Finding::{Leak, Pass};
 use quiet_mesh_audit::Population::{self, Camps, Canyons, Depots, Strays, Stretches};
 use quiet_mesh_audit::{Arena, Conditions, Pooling, Recorder, RunCounts, Tournament};
 use quiet_mesh_scenario::generate::CanyonRecipe;
-use quiet_mesh_scenario::{FenceRule, Scenario, Shadows};
+use quiet_mesh_scenario::{Channel, FenceRule, Scenario, Shadows};
 
 /// Enough runs to show a leak, and to show a pass.
 const FEW: usize = 100;
@@ -47,6 +47,15 @@ fn play(
 
 fn most_bared(played: &Tournament) -> f64 {
     (played.scores.iter().map(|it| it.bared.unwrap())).fold(0.0, f64::max)
+}
+
+#[test]
+fn where_powers_add_any_radio_finds_the_rovers() {
+    let fence = fenced(|it| it.impairments.channel = Channel::Sinr);
+    for receiver in ["receiver=packet", "receiver=energy"] {
+        let played = play(&fence, (Canyons, &[Random]), receiver, FEW);
+        assert!(played.verdict == Leak && played.scores[0].median > 0.95);
+    }
 }
 
 #[test]

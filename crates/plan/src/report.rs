@@ -6,7 +6,7 @@ use quiet_mesh_core::{
     Algorithm, Class, Origin, RadioRate, ScheduleKind, Timing, advised_cover_backoff,
 };
 use quiet_mesh_scenario::placer::Region;
-use quiet_mesh_scenario::{Measures, Scenario};
+use quiet_mesh_scenario::{Channel, Measures, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -72,6 +72,7 @@ pub struct PlanReport {
     pub splits: Option<Splits>,
     pub exposure: ExposedPosts,
     pub range_m: f64,
+    pub channel: Channel,
     pub shadowing: f64,
     pub antenna_m: f64,
     pub region: Option<Region>,
@@ -158,6 +159,7 @@ impl PlanReport {
             fence,
             exposure: ExposedPosts::of(scenario),
             range_m: scenario.range_m,
+            channel: scenario.impairments.channel,
             shadowing,
             antenna_m: crate::radio::antenna_m(scenario),
             region: scenario.relays.region,

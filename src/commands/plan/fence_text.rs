@@ -2,7 +2,7 @@
 
 use quiet_mesh_core::ScheduleKind;
 use quiet_mesh_plan::{CrewWork, Errand, FenceOption, PlanReport, StationCost};
-use quiet_mesh_scenario::FenceDuty;
+use quiet_mesh_scenario::{Channel, FenceDuty};
 
 use super::figures::{self, MAX_LISTED, duration, figure, list, name, percent};
 use crate::commands::terminal::counted;
@@ -21,11 +21,20 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
         0 => String::new(),
         count => format!(" and {}", counted(count, "parked rover")),
     };
+    let (rule, survey) = match fence.design.powers_add {
+        true => ("with no covers".to_owned(), String::new()),
+        false => (
+            format!("by the {} rule", name(fence.rule)),
+            format!(
+                " Rovers are hidden only once --built has that survey, and if no place in it is over {} m out (--survey-error).",
+                fence.survey_error_m
+            ),
+        ),
+    };
     let mut lines = vec![format!(
-        "{}{parked}, of which {} listen, by the {} rule. Each must be heard at {:.0} m.",
+        "{}{parked}, of which {} listen, {rule}. Each must be heard at {:.0} m.",
         counted(fence.relays, "relay"),
         fence.listeners,
-        name(fence.rule),
         fence.relay_range_m
     )];
     lines.push(match fence.served_share {
@@ -53,10 +62,9 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
         lines.push(format!("A new fence would have {}.", list(prices)));
     }
     lines.push(format!(
-        "The crew walks {} km, puts each relay within {:.0} m of its place, and surveys it there. Rovers are hidden only once --built has that survey, and if no place in it is over {} m out (--survey-error).",
+        "The crew walks {} km, puts each relay within {:.0} m of its place, and surveys it there.{survey}",
         figure(fence.walk_m / 1e3),
         fence.tolerance_m,
-        fence.survey_error_m
     ));
     lines
 }
@@ -110,6 +118,7 @@ pub(super) fn table(report: &PlanReport) -> String {
     let row = |option: &FenceOption| {
         let cost = &option.cost;
         let hides = match cost.schedule {
+            _ if report.channel == Channel::Sinr => "no post",
             ScheduleKind::Cells if report.shadowing > 0.0 => "most posts, under shadowing",
             ScheduleKind::Cells => "posts anywhere",
             ScheduleKind::Apertures => "posts on worked floor, in part",

@@ -142,16 +142,16 @@ impl Fencing {
         before: &[Station],
         wishes: Wishes,
     ) -> Result<CrewWork> {
-        let laid_for = (
-            scenario.relays.rule.unwrap_or_default(),
-            scenario.relays.colours,
-        );
+        let choices = |it: &Scenario| {
+            (
+                it.relays.rule.unwrap_or_default(),
+                it.relays.colours,
+                it.impairments.channel,
+            )
+        };
+        let laid_for = choices(scenario);
         self.design.apply(scenario);
-        let is_alike = laid_for
-            == (
-                scenario.relays.rule.unwrap_or_default(),
-                scenario.relays.colours,
-            );
+        let is_alike = laid_for == choices(scenario);
         let relays = &mut scenario.relays;
         relays.region = self.region.or(relays.region);
         relays.mast_m = self.mast.or(relays.mast_m);

@@ -3,7 +3,7 @@
 use quiet_mesh_core::fence::Design;
 use quiet_mesh_core::{Class, Place, ScheduleKind};
 use quiet_mesh_plan::PlanReport;
-use quiet_mesh_scenario::Located;
+use quiet_mesh_scenario::{Channel, Located};
 
 use super::figures::{duration, figure, list, name, percent};
 use super::{fence_text, radio_text};
@@ -257,13 +257,21 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
             )
         })
         .collect();
-    if lines.is_empty() && exposure.posts > 0 && report.class.schedule == ScheduleKind::OneSpeaker {
+    let powers_add = report.channel == Channel::Sinr;
+    if lines.is_empty()
+        && !powers_add
+        && exposure.posts > 0
+        && report.class.schedule == ScheduleKind::OneSpeaker
+    {
         lines.push(format!(
             "Nothing to these {} posts: each hears a live station, and no two share one.",
             exposure.posts
         ));
     }
-    lines.push(defence_line(report));
+    lines.push(match powers_add {
+        true => format!("{} `quiet-mesh audit` measures the first, and with `--with receiver=energy` the second. `provision` takes such a fleet only with --unfenced.", Channel::SINR_EXPOSURE),
+        false => defence_line(report),
+    });
     if !exposure.stray_stations.is_empty() {
         lines.push(format!(
             "{} stations are too far from the floor, so they stay silent and are excluded: {}. Widen the ground, or give their camp with --area.",
@@ -271,7 +279,7 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
             list(exposure.stray_stations.iter())
         ));
     }
-    lines.push("A receiver that detects energy counts the transmitters in its range. The class is public. Inputs, results and commits are hidden from all.".to_owned());
+    lines.extend((!powers_add).then(|| "A receiver that detects energy counts the transmitters in its range. The class is public. Inputs, results and commits are hidden from all.".to_owned()));
     lines
 }
 

@@ -85,6 +85,20 @@ fn so_is_a_poor_radio() {
 }
 
 #[test]
+fn so_is_a_channel_in_which_powers_add() {
+    for schedule in [ScheduleKind::OneSpeaker, ScheduleKind::Aloha] {
+        let mut scenario = canyon(schedule);
+        let control = largest_difference(&scenario, &["receiver=capture"]);
+        scenario.impairments.channel = quiet_mesh_scenario::Channel::Sinr;
+        let difference = largest_difference(&scenario, &[]);
+        assert!(
+            difference < LUCK && control > 2.0 * LUCK,
+            "{difference}, {control}"
+        );
+    }
+}
+
+#[test]
 fn a_reach_that_is_wrong_by_two_percent_would_show() {
     let difference = largest_difference(&canyon(ScheduleKind::Apertures), &["reach=1.02"]);
     assert!(difference > 2.0 * LUCK, "{difference}");

@@ -23,6 +23,8 @@ const OPEN_COLOURS: f64 = 12.0;
 /// Where powers add, a cell is a whole range wide, and shadows take its rim. So cells must overlap
 /// enough to serve this share of flat ground (`journal/a-channel-in-which-powers-add.md`).
 const SINR_SERVED: f64 = 0.998;
+/// No covers need the room between two cells of one colour.
+const SINR_COLOURS: u8 = 6;
 const WIDTH_SAMPLES: usize = 1_000;
 
 /// What a listener hears while its cell is open.
@@ -122,6 +124,7 @@ impl Scenario {
         let mut usual = Aim::default();
         if self.impairments.channel == Channel::Sinr {
             usual.served_share = SINR_SERVED;
+            usual.colours = SINR_COLOURS..=*usual.colours.end();
         }
         let (least, most) = usual.colours.clone().into_inner();
         let least = (self.relays.colours).unwrap_or_else(|| self.usual_colours(least));
@@ -147,7 +150,11 @@ impl Scenario {
         let near_m2 = floor.area_m2() * pairs / places.len().max(1).pow(2) as f64;
         let more = (OPEN_COLOURS * (near_m2 / (PI * radius_m * radius_m) - 0.25)).round() as u8;
         let is_slow = self.class.radio.slot_ns(POLL.1) > SLOW_SLOT_NS;
-        more + if is_slow { SLOW_COLOURS } else { narrow }
+        more + if is_slow {
+            SLOW_COLOURS.min(narrow)
+        } else {
+            narrow
+        }
     }
 
     /// How far a station of the fence is heard.

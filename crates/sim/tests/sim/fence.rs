@@ -300,5 +300,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "de24242ac8065f27");
+    assert_eq!(&frames.finalize().to_hex()[..16], "398c631f0675f0b9");
 }

@@ -19,6 +19,7 @@ mod repeats;
 mod roots;
 mod rosters;
 mod season;
+mod sinr;
 mod tap;
 mod terrain;
 mod theft;

@@ -25,7 +25,7 @@ fn members(scenario: &Scenario, failing: &[(StationId, u64)]) -> Vec<StationId> 
 }
 
 /// Of the rovers that are up, if one station in twenty fails in one of the first `blocks`.
-fn share_counted(scenario: &Scenario, blocks: u64, seed: u64) -> f64 {
+pub fn share_counted(scenario: &Scenario, blocks: u64, seed: u64) -> f64 {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let fails = |id| {
         rng.random_bool(0.05)

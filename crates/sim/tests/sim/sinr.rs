@@ -1,0 +1,69 @@
+//! A fence on the channel in which powers add.
+
+use quiet_mesh_core::{Change, Input, PhaseKind};
+use quiet_mesh_scenario::{Channel, Scenario};
+use quiet_mesh_sim::air::Medium;
+use quiet_mesh_sim::{Sim, on_frames};
+
+use crate::fence::{canyon, decision, fleet, relays};
+use crate::terrain::share_counted;
+
+/// With 6 dB of shadowing.
+fn planned() -> Scenario {
+    let mut scenario = canyon(120, 3_750.0, 1);
+    (scenario.impairments.channel, scenario.impairments.shadowing) = (Channel::Sinr, 0.42);
+    scenario.lay_fence().unwrap();
+    scenario
+}
+
+#[test]
+fn a_fence_that_is_laid_for_it_counts_98_percent_and_the_usual_one_none() {
+    let mut scenario = planned();
+    let shares = (0..12).map(|seed| {
+        scenario.ground_seed = seed;
+        scenario.fit_fence().unwrap();
+        share_counted(&scenario, 1, seed)
+    });
+    let share = shares.sum::<f64>() / 12.0;
+    assert!(share >= 0.98, "{share}");
+
+    let covered = canyon(120, 3_750.0, 1);
+    let (mut sim, mut mesh) = (fleet(&covered), covered.mesh());
+    mesh.impairments.channel = Channel::Sinr;
+    *sim.medium() = Medium::new(mesh, 0);
+    let run = sim.play_run(&mut ());
+    assert!((0..120).all(|id| decision(&sim, id, run).is_none()));
+}
+
+#[test]
+fn posts_hear_where_rovers_are_but_no_input_coordinator_or_vote() {
+    let scenario = planned();
+    // The slots in which each post hears a frame in three runs, and the last one's result.
+    let play = |before: &dyn Fn(&mut Sim), loses_motion: bool| {
+        let (mut sim, mut mesh, mut tap) = (fleet(&scenario), scenario.mesh(), Vec::new());
+        mesh.posts = mesh.stations[..120].to_vec();
+        *sim.medium() = Medium::new(mesh, 0);
+        before(&mut sim);
+        let timing = sim.fleet().timing().clone();
+        for run in 0..3 {
+            sim.play_run(&mut on_frames(|it, frame| {
+                tap.extend(it.posts.iter().map(|&post| (run, it.slot, post)));
+                let is_spread = timing.block_at(it.slot).unwrap().kind == PhaseKind::Spread;
+                frame[0] ^= u8::from(loses_motion && is_spread && run == 2);
+            }));
+        }
+        (tap, decision(&sim, 0, 2).map(|it| it.result))
+    };
+    let finds = |sim: &mut Sim| {
+        sim.submit(7, 1, &Input::new("tally", Change::Add(5)));
+        sim.submit(7, 2, &Input::new("priority", Change::Set(100)));
+    };
+    let [(usual, result), (tap, other)] = [play(&|_| {}, false), play(&finds, false)];
+    let (result, other) = (result.unwrap(), other.unwrap());
+    assert!(result["sum"] != other["sum"] && result["coordinator"] != other["coordinator"]);
+    assert!(tap == usual);
+    // The run after an abort does differ, since rovers then hand over the book.
+    let (tap, aborted) = play(&|_| {}, true);
+    assert!(aborted.is_none() && tap == usual);
+    assert!(play(&|sim| sim.crash(7), false).0 != usual, "the control");
+}
