@@ -39,7 +39,8 @@ impl Station {
             api: self.api,
             is_debuggable: self.debuggable,
         };
-        run(self.folder, self.channel, catalog, setup)
+        let driver = (self.channel, Folder::new(&self.folder).spot());
+        run(self.folder, driver, catalog, setup)
     }
 }
 

@@ -64,25 +64,6 @@ impl Fleet {
             self.await_epoch(id, change["epoch"].as_u64().unwrap() as u32);
         }
     }
-
-    fn restart_channel_for(&mut self, change: &Value) {
-        self.erase("mesh");
-        let scenario = self
-            .dir()
-            .join(change["out"].as_str().unwrap())
-            .join("scenario");
-        crate::fleet::copy_folder(&scenario, &self.dir().join("mesh"));
-        self.start_channel("virtual --patience 2");
-        for &id in self.stations.keys() {
-            wait_until(|| {
-                let air = crate::common::run(self.dir(), "steer air status --json").stdout;
-                let air: Value = serde_json::from_slice(&air).unwrap_or_default();
-                air["absent"]
-                    .as_array()
-                    .is_some_and(|it| !it.contains(&json!(id)))
-            });
-        }
-    }
 }
 
 #[test]
@@ -108,7 +89,6 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
     fs::write(dir.join("new.csv"), "name,x_m,y_m\nAda,300,5\nBo,1300,0\n").unwrap();
     let change = fleet.change("add fleet new.csv");
     fleet.refuses(&format!("fleet add fleet new.csv {VIA}"), "already");
-    fleet.restart_channel_for(&change);
     let run = fleet.see_through(2, &change);
     fleet.run(&format!("submit fleet/station-{} --add 1000", new + 1));
     fleet.play_through(run + 2);
@@ -116,7 +96,6 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
 
     fs::write(dir.join("ground.csv"), "x_m,y_m\n0,0\n700,0\n1400,0\n").unwrap();
     let change = fleet.change("move fleet --ground ground.csv");
-    fleet.restart_channel_for(&change);
     // Eleven more relays and their keys take the announcement past the 1,500 bytes that cross in two runs.
     let run = fleet.see_through_within(5, run + 3, &change);
     fleet.play_through(run + 2);
@@ -141,7 +120,6 @@ fn a_move_is_repeated_in_announcements_until_every_station_has_followed() {
     fs::write(ground, "x_m,y_m\n0,0\n700,0\n1400,0\n").unwrap();
     fleet.stations.remove(&7);
     let change = fleet.change("move fleet --ground ground.csv");
-    fleet.restart_channel_for(&change);
     let run = fleet.see_through_within(5, 2, &change);
     let run = fleet.see_through_within(5, run + 1, &fleet.change("stolen fleet 3"));
     fleet.switch_on(7);

@@ -9,7 +9,7 @@ use quiet_mesh_core::{Plan, RadioUse, Slot, StationId, Time};
 use crate::control::Clock;
 use crate::wire::{self, FromStation, Hello, Overheard, ToStation, WireError};
 use crate::{
-    Address, Connection, Driver, Fix, Host, LinkState, Planning, PublicFleet, Radio, Received,
+    Address, Connection, Driver, Fix, Host, LinkState, Planning, PublicFleet, Radio, Received, Spot,
 };
 
 const FIRST_RETRY: Duration = Duration::from_millis(20);
@@ -52,8 +52,20 @@ impl Driver for Address {
         registry: &Registry,
         token: Token,
     ) -> io::Result<Box<dyn Radio>> {
+        (self.clone(), None).open(station, fleet, registry, token)
+    }
+}
+
+impl Driver for (Address, Option<Spot>) {
+    fn open(
+        &mut self,
+        station: StationId,
+        fleet: PublicFleet,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Box<dyn Radio>> {
         Ok(Box::new(ChannelRadio {
-            address: self.clone(),
+            address: self.0.clone(),
             registry: registry.try_clone()?,
             token,
             connection: None,
@@ -69,6 +81,7 @@ impl Driver for Address {
                     latest: Time::BeforeFirstRun,
                     decided: None,
                     began: None,
+                    spot: self.1,
                 },
                 greeted_at: Instant::now(),
                 state: LinkState::Connecting,

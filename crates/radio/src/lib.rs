@@ -17,4 +17,4 @@ pub use address::{Address, with_short_path};
 pub use connection::{Connection, Outlet, Received};
 pub use interface::{Driver, Fix, Host, LinkState, Planning, Radio};
 pub use mio;
-pub use wire::PublicFleet;
+pub use wire::{PublicFleet, Spot};

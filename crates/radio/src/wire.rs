@@ -38,8 +38,24 @@ impl PublicFleet {
     }
 }
 
+/// Where the stand-in has a station that its scenario lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spot {
+    /// Its position.
+    pub place: Place,
+    /// How far it is heard at full power.
+    pub range_m: f64,
+}
+
+impl Spot {
+    /// Whether a channel can play it.
+    pub fn is_sound(&self) -> bool {
+        (self.place.x_m + self.place.y_m + self.range_m).is_finite() && self.range_m > 0.0
+    }
+}
+
 /// A station's request to attach.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
     /// The station's id.
     pub station: StationId,
@@ -57,6 +73,8 @@ pub struct Hello {
     pub decided: Option<Run>,
     /// A run that it saw, and how long ago that began. A real clock that is lost goes by most stations' word.
     pub began: Option<(Run, std::time::Duration)>,
+    /// Where it stands, if the channel does not know.
+    pub spot: Option<Spot>,
 }
 
 /// A message from the channel to a station.

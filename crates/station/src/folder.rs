@@ -7,6 +7,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Client;
 use quiet_mesh_core::{StationId, StoreError};
+use quiet_mesh_radio::Spot;
 use rayon::prelude::*;
 
 use crate::first_run;
@@ -17,6 +18,8 @@ pub(crate) const ROSTER_FILE: &str = "roster.json";
 
 /// The stations' names by id, beside that record and in each rover's folder. No key depends on it.
 pub(crate) const NAMES_FILE: &str = "names.json";
+
+const SPOT_FILE: &str = "stand-in.json";
 
 const KEEPS_NO_MODE: &str = "this file system keeps no permissions, so other users could read the \
     keys: use one that does, such as ext4, or mount it with umask=077";
@@ -110,6 +113,16 @@ impl Folder {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             names => replace_file(&self.0.join(NAMES_FILE), &names?),
         }
+    }
+
+    /// Notes where the stand-in has this new hardware, for a channel whose scenario is older.
+    pub fn keep_spot(&self, spot: Spot) -> io::Result<()> {
+        replace_file(&self.0.join(SPOT_FILE), &serde_json::to_vec(&spot)?)
+    }
+
+    /// What [`Self::keep_spot`] has noted.
+    pub fn spot(&self) -> Option<Spot> {
+        serde_json::from_slice(&fs::read(self.0.join(SPOT_FILE)).ok()?).ok()
     }
 
     /// The stations' names by id, if the fleet has any.

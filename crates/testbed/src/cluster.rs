@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::{Result, ensure};
 use quiet_mesh_core::Run;
-use quiet_mesh_radio::control::Clock;
+use quiet_mesh_radio::control::{Clock, LateFrames};
 use quiet_mesh_sim::air::TapOptions;
 
 use crate::fault_socket::FaultSocket;
@@ -20,6 +20,8 @@ use quiet_mesh_sim::player::{Chaos, Experiment, History, Observer, PlayReport, P
 pub struct ClusterSettings {
     /// What paces the runs.
     pub clock: Clock,
+    /// What the real clock does with them, if not the channel's default.
+    pub late_frames: Option<LateFrames>,
     /// The seconds to which each run of the virtual clock is stretched.
     pub pace: Option<f64>,
     /// How many cores the processes are kept on.

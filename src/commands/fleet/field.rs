@@ -402,13 +402,7 @@ impl Target {
             ),
             _ => format!("Move {} to new hardware, and start that.", folder(id)),
         };
-        let mut crew = Vec::from_iter(new.iter().map(errand).chain(edit.crew.clone()));
-        if roster.class.stations > last.class.stations {
-            crew.push(format!(
-                "In the stand-in, restart the channel on {} before run {first_run}.",
-                out.join(SCENARIO).display()
-            ));
-        }
+        let crew = Vec::from_iter(new.iter().map(errand).chain(edit.crew.clone()));
         let client = Folder::new(&self.via).client();
         let runs = first_run.saturating_sub(client.status()?.last_run.unwrap_or(0));
         let when = format!(

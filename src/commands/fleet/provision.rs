@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::chain::Heading;
 use quiet_mesh_core::{Catalog, Fleet, Run, ScheduleKind, Site, StationId};
 use quiet_mesh_plan::RadioReach;
+use quiet_mesh_radio::Spot;
 use quiet_mesh_scenario::{Channel, Scenario, Survey};
 use quiet_mesh_station::{
     Folder, OperatorFolder, Roster, RosterChanges, Secret, announce, provision, provision_after,
@@ -327,6 +328,14 @@ pub(super) fn keep(scenario: &Scenario, out: &Path) -> Result<()> {
     let mut scenario = scenario.clone();
     (scenario.inputs, scenario.faults, scenario.moves) = Default::default();
     scenario.save(out.join(SCENARIO))?;
+    let (roster, mesh) = (OperatorFolder::open(out)?.roster, scenario.mesh());
+    for (&id, _) in roster.joined.iter().filter(|it| *it.1 == roster.epoch) {
+        let (place, range_m) = (mesh.stations[usize::from(id)], mesh.full_range_m(id.into()));
+        let folder = Folder::of(out, id);
+        if folder.path().exists() {
+            folder.keep_spot(Spot { place, range_m })?;
+        }
+    }
     sync_tree(out).context("cannot sync the new folders")
 }
 

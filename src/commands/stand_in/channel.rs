@@ -12,7 +12,7 @@ use quiet_mesh_scenario::Survey;
 use quiet_mesh_sim::air::Medium;
 use quiet_mesh_testbed::channel::{Channel, Config};
 
-use super::options::{TapArgs, clock_parser};
+use super::options::{Lateness, TapArgs, clock_parser};
 use crate::commands::terminal::warned;
 
 /// The options of `quiet-mesh channel`.
@@ -43,6 +43,8 @@ pub struct ChannelOptions {
     /// What paces the channel.
     #[arg(long, value_parser = clock_parser(), default_value = "real")]
     clock: Clock,
+    #[command(flatten)]
+    lateness: Lateness,
     /// Decides which frames the lossy links lose.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -76,6 +78,7 @@ impl ChannelOptions {
             shards: self.shards,
             shard: self.shard.unwrap_or(0),
             clock: self.clock,
+            late_frames: self.lateness.late_frames,
             loss_key: self.loss_key.unwrap_or(Medium::loss_key(self.seed)),
             hold: self.hold,
             patience: Duration::from_secs(self.patience.into()),

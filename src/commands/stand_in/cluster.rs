@@ -10,7 +10,7 @@ use quiet_mesh_testbed::ClusterSettings;
 use quiet_mesh_testbed::layout::{CHANNEL, FLEET, LOGS};
 
 use super::console::Console;
-use super::options::{PlayOptions, clock_parser};
+use super::options::{Lateness, PlayOptions, clock_parser};
 use super::out;
 use crate::commands::arguments::share;
 
@@ -35,6 +35,8 @@ pub(super) struct ProcessOptions {
     /// What paces the runs
     #[arg(long, value_parser = clock_parser(), default_value = "virtual")]
     pub clock: Clock,
+    #[command(flatten)]
+    lateness: Lateness,
     /// Stretch each run of the virtual clock to this long [default: 10 with --keep-running]
     #[arg(long, value_name = "SECONDS", value_parser = positive)]
     pub pace: Option<f64>,
@@ -99,6 +101,7 @@ impl From<ProcessOptions> for ClusterSettings {
     fn from(options: ProcessOptions) -> Self {
         ClusterSettings {
             clock: options.clock,
+            late_frames: options.lateness.late_frames,
             pace: options.pace,
             cores: options.cores,
             live: options.live,

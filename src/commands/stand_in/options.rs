@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use quiet_mesh_core::{Catalog, Run, ScheduleKind};
-use quiet_mesh_radio::control::Clock;
+use quiet_mesh_radio::control::{Clock, LateFrames};
 use quiet_mesh_sim::air::{TapFormat, TapOptions};
 
 use quiet_mesh_sim::player::Experiment;
@@ -76,6 +76,16 @@ fn tap_parser() -> impl TypedValueParser<Value = TapFormat> {
         PossibleValue::new("pcapng").help("A capture with one interface for each post"),
     ])
     .try_map(|name| serde_json::from_value(name.into()))
+}
+
+/// The `--late-frames` option.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub(super) struct Lateness {
+    /// What the real clock does with a frame that misses the radio's turnaround [default: drop, but
+    /// wait across a network, or if that is under 0.5 ms]
+    #[arg(long, value_parser = PossibleValuesParser::new(["drop", "wait"])
+        .try_map(|name| serde_json::from_value::<LateFrames>(name.into())))]
+    pub late_frames: Option<LateFrames>,
 }
 
 pub(super) fn clock_parser() -> impl TypedValueParser<Value = Clock> {

@@ -8,7 +8,7 @@ use quiet_mesh_core::{Place, StationId, Time};
 use serde::{Deserialize, Serialize};
 
 pub use client::{Control, ControlError};
-pub use status::{ChannelStatus, Clock, Counts, PostsHeard, RefusedAttach, Steered};
+pub use status::{ChannelStatus, Clock, Counts, LateFrames, PostsHeard, RefusedAttach, Steered};
 
 /// The name of the control socket in a channel's folder.
 pub const SOCKET: &str = "control.sock";

@@ -15,6 +15,16 @@ pub enum Clock {
     Real,
 }
 
+/// What the real clock does with a frame that misses the radio's turnaround.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LateFrames {
+    /// Sends filler, as a radio would.
+    Drop,
+    /// Holds its listeners up for a while.
+    Wait,
+}
+
 /// A channel's state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ChannelStatus {
@@ -62,11 +72,12 @@ pub struct RefusedAttach {
 pub struct Counts {
     /// Frames that a station or a post received, filler included.
     pub frames: u64,
-    /// Frames of a running station that came more than the radio's turnaround after their slot's
-    /// start on the real clock, or that never came.
+    /// Frames of a running station that missed the radio's turnaround on the real clock, or never came.
     pub late_frames: u64,
-    /// Those of them that never came, so that filler went out.
+    /// Those of them in whose place filler went out.
     pub lost_frames: u64,
+    /// Frames that were built in time, but are heard late since the channel was behind in asking.
+    pub delayed_frames: u64,
     /// Frames of a station that died or was stopped after handing over its plan.
     pub orphaned_frames: u64,
     /// Blocks in which a running station was silent because its plan came too late.
@@ -86,8 +97,8 @@ impl Counts {
     pub fn lateness(&self, run: Run) -> String {
         format!(
             "run {run}: the processes have fallen behind the radio. So far {} of {} frames have \
-             missed its turnaround, and the slowest took {} µs. On a radio they would be lost",
-            self.late_frames, self.frames, self.slowest_frame_us
+             missed its turnaround. A radio would lose them all, and {} were lost here: see --late-frames",
+            self.late_frames, self.frames, self.lost_frames
         )
     }
 }

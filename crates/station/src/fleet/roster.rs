@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::cells::Layout;
@@ -167,7 +167,7 @@ impl Roster {
     pub fn fenced(mut self, mut fence: Fence) -> Result<Self> {
         fence.stations.sort_by_key(|it| it.id);
         self.class
-            .set_fence(&self.lay_out(&fence, None)?, &self.roles());
+            .set_fence(&*self.lay_out(&fence, None)?, &self.roles());
         self.fence = Some(fence);
         Ok(self)
     }
@@ -235,7 +235,7 @@ impl Roster {
                 self.epoch,
                 self.roles(),
                 algorithm,
-                self.lay_out(fence, station)?.into(),
+                self.lay_out(fence, station)?,
             ),
             None => Fleet::new(class, self.epoch, self.roles(), algorithm),
         };
@@ -294,14 +294,21 @@ impl Roster {
         (Serial::from(self.epoch) << ISSUED_BITS) | (self.issued_ms % (1 << ISSUED_BITS))
     }
 
-    fn lay_out(&self, fence: &Fence, station: Option<StationId>) -> Result<Layout> {
+    fn lay_out(&self, fence: &Fence, station: Option<StationId>) -> Result<Arc<Layout>> {
+        // Giving out the slots is most of a relay's start, which reads its epoch several times.
+        static LAST: Mutex<(u64, Weak<Layout>)> = Mutex::new((0, Weak::new()));
         fence.validate()?;
         let roams = station.is_some_and(|id| fence.stations.iter().all(|it| it.id != id));
         let (fence, turnaround) = (fence.clone(), self.class.radio.turnaround_slots);
-        Ok(match self.class.fence.filter(|_| roams) {
-            Some(it) => Layout::of_shape(fence, turnaround, Some(it.shape)),
-            None => Layout::new(fence, turnaround),
-        })
+        if let Some(it) = self.class.fence.filter(|_| roams) {
+            return Ok(Layout::of_shape(fence, turnaround, Some(it.shape)).into());
+        }
+        let last = || LAST.lock().expect("nothing panics under this lock");
+        let (was_for, known) = last().clone();
+        let known = (known.upgrade()).filter(|it| was_for == turnaround && *it.fence() == fence);
+        let layout = known.unwrap_or_else(|| Layout::new(fence, turnaround).into());
+        *last() = (turnaround, Arc::downgrade(&layout));
+        Ok(layout)
     }
 
     pub(super) fn roles(&self) -> Vec<Role> {

@@ -55,7 +55,7 @@ pub(crate) fn check_fit(hello: &Hello, seats: &Seats) -> Result<(), String> {
     }
     if seats.own.binary_search(&id).is_err() {
         return Err(format!(
-            "station {id} belongs to another shard of this channel"
+            "station {id} belongs to another shard of this channel, or neither the scenario nor its folder has its place"
         ));
     }
     if !is_sane(&hello.fleet.timing) || !is_playable(hello.latest) || hello.decided > Some(MAX_RUN)

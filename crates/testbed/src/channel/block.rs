@@ -122,8 +122,8 @@ impl Block {
     /// A station's step number `done`, or `None` past its last.
     pub fn step(&self, station: StationId, done: usize) -> Option<Step> {
         let station = usize::from(station);
-        let steps = &self.steps[self.starts[station]..self.starts[station + 1]];
-        steps.get(done).copied()
+        let own = self.starts.get(station..station + 2)?;
+        self.steps[own[0]..own[1]].get(done).copied()
     }
 
     pub fn frame(&self, delivery: usize) -> Option<&[u8]> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quiet_mesh_core::StationId;
 use quiet_mesh_radio::Address;
-use quiet_mesh_radio::control::Clock;
+use quiet_mesh_radio::control::{Clock, LateFrames};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::air::{Medium, TapOptions};
 
@@ -29,6 +29,8 @@ pub struct Config {
     pub shard: usize,
     /// What paces the channel.
     pub clock: Clock,
+    /// By default they are dropped wherever a process could have been in time.
+    pub late_frames: Option<LateFrames>,
     /// Decides which frames the lossy links lose.
     pub loss_key: [u8; 32],
     /// Whether the clock stands until a controller lets it go.
@@ -57,6 +59,7 @@ impl Config {
             shards: Vec::new(),
             shard: 0,
             clock: Clock::Virtual,
+            late_frames: None,
             loss_key: Medium::loss_key(0),
             hold: false,
             patience: Duration::from_secs(Self::PATIENCE_S.into()),

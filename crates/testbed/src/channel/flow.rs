@@ -60,6 +60,15 @@ impl Flow {
         }
     }
 
+    /// Has a station take part from the next block on.
+    pub fn add(&mut self, id: StationId) {
+        let (id, serial) = (usize::from(id), self.first + self.len() as u64);
+        let stations = self.cursors.len().max(id + 1);
+        self.cursors.resize(stations, Cursor::default());
+        self.awaited.resize(stations, 0);
+        self.cursors[id] = Cursor { serial, done: None };
+    }
+
     pub fn len(&self) -> usize {
         self.blocks.len()
     }
@@ -199,7 +208,7 @@ impl Flow {
         self.woken.push_back(id);
     }
 
-    fn fill(&mut self, frame: FrameRef, speaker: Presence) {
+    pub fn fill(&mut self, frame: FrameRef, speaker: Presence) {
         match speaker {
             Presence::Late | Presence::Away => {
                 self.counts.late_frames += 1;

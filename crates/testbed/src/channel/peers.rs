@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use mio::{Registry, Token};
 use quiet_mesh_core::{MAX_STATIONS, StationId, Time};
 use quiet_mesh_radio::wire::{self, FromStation, PackedPlan};
-use quiet_mesh_radio::{Address, Connection, PublicFleet, Received};
+use quiet_mesh_radio::{Address, Connection, PublicFleet, Received, Spot};
 use serde::{Deserialize, Serialize};
 
 use crate::channel::admission::is_sane;
@@ -57,6 +57,8 @@ pub(crate) struct Beat {
     pub reckoned: Option<(u16, Duration)>,
     /// While it is, whether more of its stations may yet ask to attach.
     pub awaits_stations: bool,
+    /// Its stations that the scenario lacks.
+    pub newcomers: Vec<(StationId, Spot)>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -11,15 +11,16 @@ pub(crate) enum Activity {
     Stopped,
 }
 
-/// The most telling state among the threads of a process.
-pub(crate) fn activity(pid: Option<i32>) -> Activity {
+/// The most telling state among the threads of a process. A `glance` sees only the first, which a
+/// stop stops too.
+pub(crate) fn activity(pid: Option<i32>, glance: bool) -> Activity {
     let activity = |state| match state {
         'T' => Activity::Stopped,
         'R' | 'D' => Activity::Busy,
         _ => Activity::Unknown,
     };
     let activities = pid.into_iter().flat_map(thread_states).map(activity);
-    activities.fold(Activity::Unknown, Activity::max)
+    (activities.take(if glance { 1 } else { usize::MAX })).fold(Activity::Unknown, Activity::max)
 }
 
 pub(crate) fn thread_states(pid: i32) -> impl Iterator<Item = char> {

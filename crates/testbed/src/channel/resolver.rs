@@ -130,7 +130,10 @@ impl Stage {
         };
         parts.iter().zip(&mut self.plans).for_each(unpack);
         let plans = parts.iter().zip(&self.plans);
-        let plans = Vec::from_iter(plans.map(|it| (!matches!(it.0, Part::Off)).then_some(it.1)));
+        let mut plans =
+            Vec::from_iter(plans.map(|it| (!matches!(it.0, Part::Off)).then_some(it.1)));
+        // The roster may have grown since.
+        plans.resize(self.medium.mesh().stations.len(), None);
         let is_exported = |id: StationId| reaches[usize::from(id)] != 0;
         let heard = (self.medium).resolve_keeping(run, layout.first_slot, &plans, is_exported);
         let mut block = Block::new(

@@ -1,9 +1,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
-use std::ops::{Index, IndexMut, Range};
+use std::ops::{Index, IndexMut, Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Instant;
 
+use mio::Registry;
 use quiet_mesh_core::{StationId, Time};
 use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
 use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
@@ -15,6 +16,9 @@ use crate::channel::territory::Territory;
 
 /// Output that nothing waits on is kept for the next question, up to this much.
 const LAZY_BYTES: usize = 16 * 1024;
+
+/// How many stations are timed at once: about as many as have a core each, as they would in the field.
+const SPEAKERS: RangeInclusive<usize> = 2..=12;
 
 /// The plans that a relay's radio is bound to. They outlive its station.
 pub(crate) type Pledge = BTreeMap<Serial, PackedPlan>;
@@ -63,6 +67,8 @@ pub(crate) struct Seat {
     pub is_rover: bool,
     /// Whether its station is of another epoch, and only overhears the notice.
     pub is_astray: bool,
+    /// Whether its late frames are dropped.
+    pub is_strict: bool,
     /// The process that attached last.
     pub boot: Option<u64>,
     /// Whether that process had been attached before, here or to an earlier channel.
@@ -151,6 +157,9 @@ pub(crate) struct Seats {
     /// Those of this shard. The others stay empty.
     pub own: Arc<[StationId]>,
     to_flush: Vec<StationId>,
+    /// The strict ones that have been asked for a frame, and may owe it still.
+    pub speakers: Vec<StationId>,
+    most_speakers: usize,
     /// When the event loop last woke.
     pub now: Instant,
 }
@@ -163,14 +172,25 @@ impl Seats {
             ..Seat::default()
         };
         let stations = territory.of_station.len();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Seats {
             own: (0..stations as StationId)
                 .filter(|&id| territory.has(id))
                 .collect(),
             seats: (0..stations as StationId).map(seat).collect(),
             to_flush: Vec::new(),
+            speakers: Vec::new(),
+            most_speakers: cores.clamp(*SPEAKERS.start(), *SPEAKERS.end()),
             now: Instant::now(),
         }
+    }
+
+    /// Adds seats at which no station is expected.
+    pub fn grow(&mut self, stations: usize) {
+        self.seats.resize_with(stations, || Seat {
+            is_retired: true,
+            ..Seat::default()
+        });
     }
 
     /// The stations of all shards.
@@ -237,15 +257,34 @@ impl Seats {
         }
     }
 
-    pub fn take_flushes(&mut self) -> Vec<Arc<Outlet>> {
-        let stage = |id: StationId| {
+    /// Sends the questions that are timed, as far as there is room for them. Returns the others' outlets.
+    pub fn take_flushes(&mut self, registry: &Registry) -> Vec<Arc<Outlet>> {
+        let mut outlets = Vec::new();
+        self.to_flush.retain(|&id| {
             let seat = &mut self.seats[usize::from(id)];
-            seat.queued = false;
+            let speaks = seat.is_strict
+                && (seat.owed.iter()).any(|it| matches!(it, (Owed::Frame(Some(_)), None)));
+            if speaks && !self.speakers.contains(&id) {
+                if self.speakers.len() == self.most_speakers {
+                    return true;
+                }
+                self.speakers.push(id);
+            }
+            let (outlet, mut sent) = (seat.connection.as_mut().map(Connection::stage), self.now);
+            match outlet.filter(|_| speaks) {
+                Some(outlet) => {
+                    // A broken socket raises an event of its own.
+                    let _ = outlet.drain(registry);
+                    sent = Instant::now();
+                }
+                None => outlets.extend(outlet.cloned()),
+            }
             let unsent = seat.owed.iter_mut().rev().take_while(|it| it.1.is_none());
-            unsent.for_each(|debt| debt.1 = Some(self.now));
-            Some(seat.connection.as_mut()?.stage().clone())
-        };
-        self.to_flush.drain(..).filter_map(stage).collect()
+            unsent.for_each(|debt| debt.1 = Some(sent));
+            seat.queued = false;
+            false
+        });
+        outlets
     }
 
     pub fn has_flushes(&self) -> bool {

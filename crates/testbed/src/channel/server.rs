@@ -242,9 +242,8 @@ impl Channel {
                 ),
             )),
             (Ok(Some((FromStation::Hello(_, hello), length))), _) => {
-                astray = conductor
-                    .is_astray(&hello)
-                    .then_some((hello.station, length));
+                conductor.make_room_for(&hello);
+                astray = (conductor.is_astray(&hello)).then_some((hello.station, length));
                 let may_wait = newcomer.since.elapsed() < CHANGEOVER;
                 conductor
                     .admit(&hello, may_wait)?
@@ -321,7 +320,7 @@ impl Channel {
 
     fn flush_stations(&mut self) {
         self.conductor.peers.flush(self.poll.registry());
-        let outlets = self.conductor.seats.take_flushes();
+        let outlets = self.conductor.seats.take_flushes(self.poll.registry());
         self.senders.send(&outlets);
     }
 

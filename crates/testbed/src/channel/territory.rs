@@ -11,6 +11,8 @@ use crate::channel::Config;
 #[derive(Clone, Debug)]
 pub(crate) struct Territory {
     pub own: usize,
+    /// Any later id belongs to the shard that its station asks.
+    pub in_scenario: usize,
     pub of_station: Vec<usize>,
     pub of_post: Vec<usize>,
 }
@@ -27,6 +29,7 @@ impl Territory {
         };
         Territory {
             own: config.shard,
+            in_scenario: stations.len(),
             of_post: config.mesh.posts.iter().map(nearest).collect(),
             of_station,
         }

@@ -7,13 +7,14 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow, bail};
 use quiet_mesh_core::{FleetUse, Place, StationId};
-use quiet_mesh_radio::control::{Clock, Control, ControlError, Counts};
+use quiet_mesh_radio::control::{Control, ControlError, Counts};
 use quiet_mesh_sim::air::TapOptions;
 use serde_json::{Value, json};
 
 use super::child::{Child, wait_for};
 use super::program::Program;
 use super::{PATIENCE, TICK};
+use crate::ClusterSettings;
 use crate::layout::{CHANNEL, LOGS, TAP};
 use quiet_mesh_sim::player::ProcessUsage;
 
@@ -58,7 +59,7 @@ impl Air {
         program: &Program,
         scenario: &Path,
         out: &Path,
-        clock: Clock,
+        settings: &ClusterSettings,
         tap: TapOptions,
         loss_key: [u8; 32],
     ) -> Result<Self> {
@@ -68,7 +69,7 @@ impl Air {
             "channel".into(),
             "--hold".into(),
             option("dir", out.join(CHANNEL).into()),
-            option("clock", name(&clock)),
+            option("clock", name(&settings.clock)),
             option("loss-key", const_hex::encode(loss_key).into()),
             option("tap", name(&tap.tap)),
             option("tap-dir", out.join(TAP).into()),
@@ -77,6 +78,7 @@ impl Air {
             tap.snaplen
                 .map(|it| option("snaplen", it.to_string().into())),
         );
+        arguments.extend((settings.late_frames).map(|it| option("late-frames", name(&it))));
         arguments.extend(["--".into(), scenario.into()]);
         let launch = Launch {
             program: program.clone(),
@@ -166,6 +168,7 @@ impl Tally {
             "frames": self.sum(|it| it.frames),
             "late_frames": self.sum(|it| it.late_frames),
             "lost_frames": self.sum(|it| it.lost_frames),
+            "delayed_frames": self.sum(|it| it.delayed_frames),
             "orphaned_frames": self.sum(|it| it.orphaned_frames),
             "missed_plans": self.sum(|it| it.missed_plans),
             "clock_slips": self.sum(|it| it.clock_slips),

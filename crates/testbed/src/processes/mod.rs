@@ -106,7 +106,7 @@ impl<'a> Processes<'a> {
                 &program,
                 scenario,
                 out,
-                settings.clock,
+                settings,
                 tap,
                 Medium::loss_key(setup.seed),
             )?,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use quiet_mesh_core::cells::Shape;
 use quiet_mesh_core::{Class, FenceShape, PhaseKind, RadioRate, ScheduleKind, Slot, Time, Timing};
-use quiet_mesh_radio::control::Clock;
+use quiet_mesh_radio::control::{Clock, LateFrames};
 use quiet_mesh_radio::{Planning, PublicFleet};
 
 use crate::fixture::*;
@@ -189,7 +189,7 @@ fn the_real_clock_counts_what_it_cannot_keep_and_ends_the_run_all_the_same() {
 }
 
 /// A fleet whose slots last a millisecond, on a real clock that is held.
-fn start_slow_fleet(dir: &Path) -> (Timing, Running, Vec<Station>) {
+fn start_slow_fleet(dir: &Path, late: LateFrames) -> (Timing, Running, Vec<Station>) {
     let radio = RadioRate {
         bits_per_s: 10_000_000_000,
         overhead_us: 1_000,
@@ -197,7 +197,7 @@ fn start_slow_fleet(dir: &Path) -> (Timing, Running, Vec<Station>) {
         ..RadioRate::REFERENCE
     };
     let (fleet, mut config) = (fleet_saving_in(2_000, radio), config(dir));
-    config.clock = Clock::Real;
+    (config.clock, config.late_frames) = (Clock::Real, Some(late));
     let (channel, stations) = Running::with_fleet(&config, &fleet);
     (fleet.timing, channel, stations)
 }
@@ -210,7 +210,7 @@ fn stations_that_freeze_together_cost_the_others_no_block() {
 
 fn freeze_with_blocks_to_come(blocks: u64) {
     let dir = tempfile::tempdir().unwrap();
-    let (timing, mut channel, stations) = start_slow_fleet(dir.path());
+    let (timing, mut channel, stations) = start_slow_fleet(dir.path(), LateFrames::Wait);
     let last = timing.block(timing.blocks_per_run() - 2);
     let (frozen, others) = stations.split_at(9);
     let from = timing.block(last.index - blocks).first_slot;
@@ -258,7 +258,7 @@ fn assert_hear_as_much(stations: &[Station], first: usize, timing: &Timing, dir:
 #[test]
 fn air_that_is_behind_still_carries_the_last_frames_of_a_run() {
     let dir = tempfile::tempdir().unwrap();
-    let (timing, mut channel, stations) = start_slow_fleet(dir.path());
+    let (timing, mut channel, stations) = start_slow_fleet(dir.path(), LateFrames::Wait);
     // As across a network, a reply takes longer than a slot.
     let from = timing.block(timing.blocks_per_run() - 3).first_slot;
     (stations.iter()).for_each(|it| it.delay_frames(from, Duration::from_millis(15)));
@@ -269,9 +269,30 @@ fn air_that_is_behind_still_carries_the_last_frames_of_a_run() {
 }
 
 #[test]
+fn a_late_frame_is_dropped_and_the_posts_hear_filler_in_its_slot() {
+    let heard = [LateFrames::Drop, LateFrames::Wait].map(|late| {
+        let dir = tempfile::tempdir().unwrap();
+        let (timing, mut channel, stations) = start_slow_fleet(dir.path(), late);
+        // Longer than the lead by which a frame may be asked for, and a turnaround.
+        stations[0].delay_frames(0, Duration::from_millis(12));
+        let [roll_call, _] = first_pledge(&timing);
+        channel.play_to(in_run_0(roll_call.end));
+        let lost = channel.control.status().unwrap().counts.lost_frames;
+        channel.stop();
+        let rows = tap_rows(&config(dir.path()).tap_dir, 0);
+        let own = || rows.iter().filter(|row| row.post == 0);
+        let built = own().filter(|row| row.frame.starts_with(MAGIC_HEX)).count();
+        assert_eq!(built == 0, late == LateFrames::Drop);
+        assert!(lost as usize >= own().count() - built);
+        Vec::from_iter(rows.iter().map(|row| (row.slot, row.post, row.frame.len())))
+    });
+    assert_eq!(heard[0], heard[1]);
+}
+
+#[test]
 fn a_frame_that_is_built_early_is_not_heard_early() {
     let dir = tempfile::tempdir().unwrap();
-    let (timing, mut channel, stations) = start_slow_fleet(dir.path());
+    let (timing, mut channel, stations) = start_slow_fleet(dir.path(), LateFrames::Wait);
     let [_, cells] = first_pledge(&timing);
     let started = Instant::now();
     channel.play_to(in_run_0(cells.end));

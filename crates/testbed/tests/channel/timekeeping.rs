@@ -555,7 +555,7 @@ fn a_shards_message_that_is_out_of_range_closes_only_its_connection() {
         let mut bytes = Vec::new();
         wire::encode(&FromStation::Shard(wire::VERSION, 2, 3), &mut bytes);
         // A beat: its fleet, its reading, its air time, whether it has stations and is lost, its rovers,
-        // and that it reckons and awaits nothing.
+        // and that it reckons, awaits and has added nothing.
         wire::encode(
             &(
                 0u8,
@@ -567,6 +567,7 @@ fn a_shards_message_that_is_out_of_range_closes_only_its_connection() {
                 0u16,
                 None::<()>,
                 false,
+                0u8,
             ),
             &mut bytes,
         );

@@ -61,6 +61,7 @@ impl Conductor {
             // A station that keeps restarting must not keep the fleet waiting.
             self.last_newcomer = self.seats.now;
         }
+        self.seats[id].is_strict = self.is_strict(&hello.fleet.timing, pid.is_some());
         let seat = &mut self.seats[id];
         (seat.connection, seat.boot, seat.pid) = (Some(connection), Some(hello.boot), pid);
         (seat.wish, seat.planning) = (None, hello.planning);
@@ -211,19 +212,7 @@ impl Conductor {
                 self.keep_plan(id, serial, plan, calendar)?;
             }
             (FromStation::Frame(bytes), Some(Owed::Frame(Some(frame)))) => {
-                let (time, &block) = self.flow.locate(frame);
-                if bytes.is_some_and(|bytes| bytes.len() != block.frame_len) {
-                    return Err(WireError::Invalid("a frame of the wrong length"));
-                }
-                if let Some(air) = self.pace.air_at(self.seats.now) {
-                    // By then the first of its listeners may have had to act on it.
-                    let allowed = Duration::from_nanos(calendar.0.turnaround_slots * block.slot_ns);
-                    let lag = air.saturating_sub(calendar.air_time(time));
-                    let counts = &mut self.flow.counts;
-                    counts.slowest_frame_us = counts.slowest_frame_us.max(lag.as_micros() as u64);
-                    counts.late_frames += u64::from(lag > allowed);
-                }
-                self.flow.carry(frame, bytes);
+                self.take_frame(id, frame, bytes, calendar)?;
             }
             (FromStation::Plan(_), Some(Owed::Plan(None)))
             | (FromStation::Frame(_), Some(Owed::Frame(None))) => {}

@@ -30,6 +30,7 @@ impl Conductor {
     /// Plays on for the folder's fleet, so that the clock needs no station to move.
     pub fn resume(&mut self) -> Result<()> {
         let saved = self.resolver.stage().folder.fleet();
+        self.take_in(saved.as_ref().map_or(0, |it| it.timing.stations), &[], 0);
         if let Some(fleet) = saved.filter(|it| self.can_play(it)) {
             self.adopt(fleet)?;
             self.restarted = Some(self.seats.now);

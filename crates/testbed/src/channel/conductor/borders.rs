@@ -204,6 +204,7 @@ impl Conductor {
             for (id, packed) in plans {
                 let id = usize::from(id);
                 if self.territory.of_station.get(id) == Some(&shard)
+                    && id < offered.parts.len()
                     && shard != self.territory.own
                     && packed.check(layout.slots).is_ok()
                 {
@@ -268,6 +269,7 @@ impl Conductor {
             rovers_on_air,
             reckoned,
             awaits_stations,
+            newcomers: self.newcomers.clone(),
         });
         let limit = match self.clock {
             Clock::Virtual => self.patience,
@@ -294,6 +296,7 @@ impl Conductor {
         for message in messages {
             match message {
                 Message::Beat(beat) => {
+                    self.follow_roster_of(shard, &beat);
                     if self.peers.all[shard].beat.replace(*beat).is_none()
                         && let Some(offered) = &self.offered
                     {

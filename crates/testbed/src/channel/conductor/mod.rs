@@ -4,8 +4,10 @@ mod attendance;
 mod bearings;
 mod borders;
 mod clock;
+mod newcomers;
 mod patience;
 mod plans;
+mod turnaround;
 
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
@@ -14,8 +16,8 @@ use crate::channel::resolver::{Resolver, Stage};
 use anyhow::Result;
 use mio::Waker;
 use quiet_mesh_core::{Place, Run, StationId, Time};
-use quiet_mesh_radio::PublicFleet;
-use quiet_mesh_radio::control::{Clock, Steered};
+use quiet_mesh_radio::control::{Clock, LateFrames, Steered};
+use quiet_mesh_radio::{PublicFleet, Spot};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::air::Medium;
 
@@ -59,7 +61,10 @@ pub(crate) struct Conductor {
     pub refusals: Refusals,
     pub steered: Steered,
     pub peers: Peers,
+    late_frames: Option<LateFrames>,
     territory: Territory,
+    /// This shard's stations that the scenario lacks.
+    newcomers: Vec<(StationId, Spot)>,
     offered: Option<Offered>,
     pledges: Pledges,
     /// Other shards' frames for a block that is not in play yet.
@@ -68,6 +73,7 @@ pub(crate) struct Conductor {
     is_starting: bool,
     /// A copy of the medium's, for the stations' fixes.
     mesh: Mesh,
+    loss_key: [u8; 32],
     phase: Phase,
     pace: Pace,
     /// Until the clock first moves, it waits for the roster to fill.
@@ -127,12 +133,15 @@ impl Conductor {
             refusals: Refusals::default(),
             steered: Steered::default(),
             peers: Peers::new(config.shard, &config.shards),
+            late_frames: config.late_frames,
             territory,
+            newcomers: Vec::new(),
             offered: None,
             pledges: Pledges::default(),
             early_frames: Vec::new(),
             is_starting: false,
             mesh: config.mesh.clone(),
+            loss_key: config.loss_key,
             phase: Phase::Reached,
             pace: Pace::Standing(None),
             mustering: true,
@@ -168,6 +177,7 @@ impl Conductor {
         if self.has_lone_reckoning() {
             self.follow_stations_clocks(&calendar)?;
         }
+        self.drop_late_frames(&calendar);
         self.audit_debts(&calendar);
         self.keep_in_touch();
         self.carry_frames(&calendar)?;
@@ -179,10 +189,12 @@ impl Conductor {
         self.cue(&calendar);
         self.export();
         self.log_lateness();
-        Ok(match moved || self.flow.is_empty() && had_blocks {
-            true => Duration::ZERO,
-            false => self.time_to_next_event(&calendar, next_frame),
-        })
+        Ok(
+            match moved || self.flow.is_empty() && had_blocks || !self.seats.speakers.is_empty() {
+                true => Duration::ZERO,
+                false => self.time_to_next_event(&calendar, next_frame),
+            },
+        )
     }
 
     fn log_lateness(&mut self) {

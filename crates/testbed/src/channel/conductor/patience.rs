@@ -107,7 +107,7 @@ impl Conductor {
         self.seats[id].looked_at = Some(self.seats.now);
         let is_on_paced_fence =
             self.pace.air().is_some() && self.seats[id].planning != Planning::Ahead;
-        let presence = match process::activity(self.seats[id].pid) {
+        let presence = match process::activity(self.seats[id].pid, waited < self.patience) {
             Activity::Stopped => Presence::Frozen,
             Activity::Unknown if waited.min(stalled) > self.patience => Presence::Away,
             // The others are taken off when their plans run out, which takes as long.

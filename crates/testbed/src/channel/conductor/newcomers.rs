@@ -1,0 +1,89 @@
+//! Stations that a later epoch has added. The scenario lacks them, so each says where it stands.
+
+use quiet_mesh_core::{MAX_STATIONS, Place, StationId};
+use quiet_mesh_radio::Spot;
+use quiet_mesh_radio::wire::Hello;
+use quiet_mesh_scenario::Link;
+use quiet_mesh_sim::air::Medium;
+
+use super::Conductor;
+use crate::channel::peers::Beat;
+
+/// Where a station is until it has said so: out of everyone's reach.
+const NOWHERE: Place = Place {
+    x_m: 1e12,
+    y_m: 1e12,
+};
+
+impl Conductor {
+    /// Only the fleet that is playing may grow, so a fleet on the wrong scenario is still refused.
+    pub fn make_room_for(&mut self, hello: &Hello) {
+        if self
+            .fleet
+            .as_ref()
+            .is_some_and(|it| it.id == hello.fleet.id)
+        {
+            let newcomer = hello.spot.map(|it| (hello.station, it));
+            self.take_in(
+                hello.fleet.timing.stations,
+                newcomer.as_slice(),
+                self.territory.own,
+            );
+        }
+    }
+
+    pub(super) fn follow_roster_of(&mut self, shard: usize, beat: &Beat) {
+        self.take_in(beat.fleet.timing.stations, &beat.newcomers, shard);
+    }
+
+    /// Grows to a `roster`, and gives `shard` those of the `newcomers` that have no place yet.
+    pub(super) fn take_in(&mut self, roster: usize, newcomers: &[(StationId, Spot)], shard: usize) {
+        let (mesh, territory) = (&mut self.mesh, &mut self.territory);
+        let mut has_changed = (mesh.stations.len() + 1..=MAX_STATIONS).contains(&roster);
+        if has_changed {
+            self.seats.grow(roster);
+            territory.of_station.resize(roster, territory.own);
+            let apart = |it| Place {
+                x_m: NOWHERE.x_m + 1e6 * it as f64,
+                ..NOWHERE
+            };
+            (mesh.stations).extend((mesh.stations.len()..roster).map(apart));
+        }
+        for &(id, spot) in newcomers {
+            let index = usize::from(id);
+            if id >= self.seats.roster() || !self.seats[id].is_retired || !spot.is_sound() {
+                continue;
+            }
+            mesh.ranges_m.resize(mesh.stations.len(), mesh.range_m);
+            (mesh.stations[index], mesh.ranges_m[index]) = (spot.place, spot.range_m);
+            let heard = |a| mesh.paths_within(a, mesh.full_range_m(a.into()));
+            let ends = (0..self.seats.roster()).take_while(|_| mesh.links.is_some());
+            let paths = ends.flat_map(|a| heard(a).into_iter().map(move |it| (a, it.station)));
+            let link = |(a, b)| Link {
+                a,
+                b,
+                loss: 0.0,
+                one_way: true,
+            };
+            let links = Vec::from_iter(paths.filter(|it| it.0 == id || it.1 == id).map(link));
+            mesh.links.iter_mut().for_each(|it| it.extend(&links));
+            if index >= territory.in_scenario && shard == territory.own {
+                let mut own = [&self.seats.own[..], &[id]].concat();
+                own.sort_unstable();
+                self.seats.own = own.into();
+                self.flow.add(id);
+            }
+            if index >= territory.in_scenario {
+                territory.of_station[index] = shard;
+            }
+            (self.newcomers).extend((shard == territory.own).then_some((id, spot)));
+            (self.seats[id].is_retired, has_changed) = (false, true);
+        }
+        if has_changed {
+            let mut stage = self.resolver.stage();
+            stage.medium = Medium::with_loss_key(mesh.clone(), self.loss_key);
+            stage.medium.set_cuts(&self.steered.cuts);
+            stage.territory = territory.clone();
+        }
+    }
+}

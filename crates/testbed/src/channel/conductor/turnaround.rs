@@ -1,0 +1,89 @@
+//! Holds frames to the radio's turnaround on the real clock.
+//!
+//! A station has that long from its slot's start, or from the question if the channel was behind.
+//! Filler then goes out in the same slot, so the posts hear the same.
+
+use std::mem::take;
+use std::time::{Duration, Instant};
+
+use quiet_mesh_core::{StationId, Timing};
+use quiet_mesh_radio::control::{Clock, LateFrames};
+use quiet_mesh_radio::wire::WireError;
+
+use super::Conductor;
+use crate::channel::calendar::Calendar;
+use crate::channel::seats::{FrameRef, Owed, Presence};
+
+/// A process that sleeps cannot be woken and answer much sooner.
+const LEAST_TURNAROUND: Duration = Duration::from_micros(500);
+
+impl Conductor {
+    /// Whether a station's late frames are dropped. By default they are if it could be in time.
+    pub(super) fn is_strict(&self, timing: &Timing, is_on_this_machine: bool) -> bool {
+        let slots = timing.phases().filter(|it| it.frame_len > 0);
+        let least_ns = slots.map(|it| it.slot_ns * timing.turnaround_slots).min();
+        let can_keep_up =
+            is_on_this_machine && least_ns.map(Duration::from_nanos) >= Some(LEAST_TURNAROUND);
+        self.clock == Clock::Real
+            && (self.late_frames).map_or(can_keep_up, |it| it == LateFrames::Drop)
+    }
+
+    /// Sends filler for the frames whose time is up.
+    pub(super) fn drop_late_frames(&mut self, calendar: &Calendar) {
+        let mut speakers = take(&mut self.seats.speakers);
+        speakers.retain(|&id| {
+            for place in 0..self.seats[id].owed.len() {
+                if let (Owed::Frame(Some(frame)), Some(asked)) = self.seats[id].owed[place] {
+                    if !self.is_late(frame, Some(asked), calendar) {
+                        return true;
+                    }
+                    self.seats[id].owed[place].0 = Owed::Frame(None);
+                    self.flow.fill(frame, Presence::Late);
+                }
+            }
+            false
+        });
+        self.seats.speakers = speakers;
+    }
+
+    /// Takes the answer to a station's oldest question, which was for `frame`.
+    pub(super) fn take_frame(
+        &mut self,
+        id: StationId,
+        frame: FrameRef,
+        bytes: Option<&[u8]>,
+        calendar: &Calendar,
+    ) -> Result<(), WireError> {
+        if bytes.is_some_and(|it| it.len() != self.flow.locate(frame).1.frame_len) {
+            return Err(WireError::Invalid("a frame of the wrong length"));
+        }
+        let (is_strict, asked) = (self.seats[id].is_strict, self.seats[id].owes_since());
+        if is_strict && self.is_late(frame, asked, calendar) {
+            self.flow.fill(frame, Presence::Late);
+            return Ok(());
+        }
+        let (lag, is_behind) = (
+            self.lag(frame, calendar),
+            self.is_late(frame, None, calendar),
+        );
+        let counts = &mut self.flow.counts;
+        counts.slowest_frame_us = counts.slowest_frame_us.max(lag.as_micros() as u64);
+        counts.delayed_frames += u64::from(is_behind && is_strict);
+        counts.late_frames += u64::from(is_behind && !is_strict);
+        self.flow.carry(frame, bytes);
+        Ok(())
+    }
+
+    /// Whether a turnaround has passed since its slot began, and since it was `asked` for.
+    fn is_late(&self, frame: FrameRef, asked: Option<Instant>, calendar: &Calendar) -> bool {
+        let turnaround_ns = calendar.0.turnaround_slots * self.flow.locate(frame).1.slot_ns;
+        let waited = asked.map_or(Duration::MAX, |it| self.seats.now - it);
+        self.lag(frame, calendar).min(waited) > Duration::from_nanos(turnaround_ns)
+    }
+
+    /// How long ago its slot began, if the real clock runs.
+    fn lag(&self, frame: FrameRef, calendar: &Calendar) -> Duration {
+        let air = self.pace.air_at(self.seats.now).unwrap_or_default();
+        air.saturating_sub(calendar.air_time(self.flow.locate(frame).0))
+    }
+}
