@@ -25,6 +25,8 @@ pub enum Request {
     Posts,
     Steered,
     HoldAt(Time),
+    PauseAt(Time),
+    Tell(Vec<StationId>),
     Release,
     WaitUntil {
         time: Time,

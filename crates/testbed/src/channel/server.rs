@@ -162,11 +162,13 @@ impl Channel {
                 .retain(|_, newcomer| newcomer.since.elapsed() < HELLO_WITHIN);
             sleep = self.conductor.step()?.min(HEARTBEAT);
             self.flush_stations();
-            let hold = self.conductor.hold;
+            let hold = (self.conductor.hold, self.conductor.is_held());
             if self.serve_controllers()? {
                 return Ok(());
             }
-            if self.conductor.seats.has_flushes() || self.conductor.hold != hold {
+            if self.conductor.seats.has_flushes()
+                || (self.conductor.hold, self.conductor.is_held()) != hold
+            {
                 sleep = Duration::ZERO;
             }
         }

@@ -224,6 +224,7 @@ impl Backend for Processes<'_> {
 
     fn submit(&mut self, inputs: &[(StationId, &Input)]) -> Result<Vec<InputReply>> {
         self.settle()?;
+        (self.air).ask(|it| it.tell(&Vec::from_iter(inputs.iter().map(|it| it.0))))?;
         let answers = ask_all(inputs, |&(id, input)| {
             self.client(id).begin_submit(&input.into())
         });
@@ -232,6 +233,7 @@ impl Backend for Processes<'_> {
 
     fn ask(&mut self, run: Run, stations: &[StationId]) -> Result<Vec<RunAnswer>> {
         self.settle()?;
+        self.air.ask(|it| it.tell(stations))?;
         let answers = ask_all(stations, |&id| {
             self.client(id).begin_run(run, Duration::ZERO)
         });
@@ -246,6 +248,7 @@ impl Backend for Processes<'_> {
     }
 
     fn kill(&mut self, station: StationId) -> Result<()> {
+        self.air.ask(|it| it.tell(&[station]))?;
         self.note_exits(&[station]);
         self.starting.remove(&station);
         self.stations.kill(station);
@@ -253,6 +256,7 @@ impl Backend for Processes<'_> {
     }
 
     fn cut_power(&mut self, station: StationId) -> Result<()> {
+        self.air.ask(|it| it.tell(&[station]))?;
         self.air.ask(|it| it.cut_power(&[station]))
     }
 
@@ -262,6 +266,7 @@ impl Backend for Processes<'_> {
     }
 
     fn set_paused(&mut self, station: StationId, paused: bool) -> Result<()> {
+        self.air.ask(|it| it.tell(&[station]))?;
         self.stations.set_paused(station, paused)?;
         match paused {
             true => self.starting.remove(&station),
@@ -275,6 +280,7 @@ impl Backend for Processes<'_> {
     }
 
     fn back_up(&mut self, station: StationId) -> Result<Backup> {
+        self.air.ask(|it| it.tell(&[station]))?;
         self.stations.back_up(station)
     }
 
