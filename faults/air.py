@@ -23,6 +23,7 @@ class Channel:
         self.log = log
         self.arguments = ["channel", args.scenario, "--dir", args.dir, "--hold"]
         self.arguments += ["--listen", args.listen, "--clock", args.clock, "--patience", "3"]
+        self.arguments += [f"--{it}" for it in args.option]
         self.stderr = (args.record / "air.log").open("ab")
         self.last_sample: Line = {}
         is_upgraded = any(it["type"] == "upgrade" for it in log.earlier)
@@ -70,8 +71,10 @@ def play(args: Namespace) -> None:
     log, scenario = Log(args.record / "air.jsonl"), Scenario(args.scenario)
     channel = Channel(args, log)
     try:
-        while channel.sample()["away"] and not log.earlier:
-            pass
+        if not log.earlier:
+            log.add("stations", stations=channel.ask("status")["status"]["absent"])
+            while channel.sample()["away"] or channel.ask("status")["status"]["absent_shards"]:
+                pass
         while (run := run_to_play(channel.sample())) < scenario.runs:
             if channel.program != args.program and run >= args.upgrade_at:
                 time.sleep(LINGER_S)
@@ -83,8 +86,9 @@ def play(args: Namespace) -> None:
             is_killed = args.kill_channel and run % args.kill_channel == args.kill_channel - 1
             kill_at = run + random.Random(run).random() if is_killed and not log.earlier else None
             play_run(channel, scenario, run, kill_at)
-            while time.time() < began + args.pace:
-                channel.sample()
+            # A shard that has skipped to the others' time must not hold them up.
+            while time.time() < began + args.pace and channel.sample()["run"] == run:
+                pass
             while args.wait_for and Backlog(args.record, args.wait_for).read() <= run + 1:
                 channel.sample()
         time.sleep(LINGER_S)

@@ -15,7 +15,7 @@ from pathlib import Path
 from .backlog import Backlog
 from .client import Client
 from .clock import Clock
-from .log import Log
+from .log import Log, read
 from .orders import send_orders
 from .scenario import DISK_LOSSES, SETTLING_RUNS, Fault, Scenario, is_fragile
 from .station import NoAnswerError, Station, stations_in
@@ -43,6 +43,9 @@ async def play(args: Namespace) -> None:
     stations = stations_in(
         args.fleet, args.previous if is_old else args.program, args.channel, stderr
     )
+    if ":" not in args.channel:
+        own = stations_of_shard(args.record)
+        stations = [it for it in stations if it.id in own]
     clients = [Client(it, log, clock, args.seed, it.id in scenario.rovers) for it in stations]
     close_faults_of_last_life(log, clients)
     schedule = stations[0].schedule()
@@ -93,6 +96,14 @@ async def play(args: Namespace) -> None:
     finally:
         for station in stations:
             station.signal(signal.SIGKILL)
+
+
+def stations_of_shard(record: Path) -> set[int]:
+    while True:
+        with suppress(ValueError, StopIteration):
+            lines = read(record / "air.jsonl")
+            return next(set(it["stations"]) for it in lines if it["type"] == "stations")
+        time.sleep(WATCH_S)
 
 
 def close_faults_of_last_life(log: Log, clients: list[Client]) -> None:

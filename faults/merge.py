@@ -30,12 +30,14 @@ NOTICES = ("epoch", "latest", "repeat", "status", "unsettled", "unanswered-fate"
 
 
 class Timeline:
-    """The channel's clock at a time of day, to within the machines' skew.
+    """One shard's clock at a time of day, to within the machines' skew.
 
     An upgrade changes a run's length, so slots are scaled to the last run's.
     """
 
     def __init__(self, air: list[Line], skew: float) -> None:
+        self.air = air
+        self.stations = [s for it in air if it["type"] == "stations" for s in it["stations"]]
         self.samples = [it for it in air if it["type"] == "clock"]
         self.times = [it["t"] for it in self.samples]
         self.starts = [it["t"] for it in air if it["type"] == "start"][1:]
@@ -73,15 +75,19 @@ class Timeline:
 
 
 def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
-    air = log.read(next(records.rglob("air.jsonl")))
+    shards = [log.read(path) for path in sorted(records.rglob("air.jsonl"))]
     hosts = [log.read(path) for path in sorted(records.rglob("host-*.jsonl"))]
-    if any(lines[-1]["type"] != "end" for lines in [air, *hosts]):
+    if any(lines[-1]["type"] != "end" for lines in [*shards, *hosts]):
         raise SystemExit("a log has no end: wait for every machine to finish")
     lines = [line for lines in hosts for line in lines]
     stations_of = {it["name"]: it["stations"] for it in lines if it["type"] == "host"}
     for note in (it for path in records.rglob("notes.jsonl") for it in log.read(path)):
         lines += [note | {"station": it} for host in note["hosts"] for it in stations_of[host]]
-    timeline, roster = Timeline(air, skew), len(scenario.first_places)
+    timelines, roster = [Timeline(it, skew) for it in shards], len(scenario.first_places)
+    timeline = max(timelines, key=lambda it: len(it.of_run))
+    timeline_of = dict.fromkeys(scenario.first_places, timeline)
+    timeline_of |= {station: it for it in timelines for station in it.stations}
+    air = timeline.air
     epochs = [it for it in lines if it["type"] == "epoch"]
     # A retired rover is silent for good.
     for epoch in epochs:
@@ -97,7 +103,7 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
     for line in lines:
         if line["type"] == "fate" and line["offer"] not in acknowledged:
             line["type"] = "unanswered-fate"
-        for it in translate(line, timeline):
+        for it in translate(line, timeline_of.get(line.get("station", -1), timeline)):
             # The judges know one roster, in which a retired rover is excluded.
             if "excluded" in it:
                 it["excluded"] = sorted(it["excluded"] + epoch_of(it["run"], epochs)["retired"])
@@ -119,7 +125,10 @@ def merge(records: Path, scenario: Scenario, out: Path, skew: float) -> Line:
         # That is no excuse for a relay that has been part of the fence for long enough to hear.
         chances = Counter(relay for t, relay in in_fence if t > epoch.get("t", 0))
         unaware = {it for it in unaware if chances[it] < HEARING_RUNS}
-        on_air = steady_in(run, timeline, air, faults, set(scenario.first_places))
+        on_air: set[int] = set()
+        for shard in (it for it in timelines if run in it.of_run):
+            own = {station for station, it in timeline_of.items() if it is shard}
+            on_air |= steady_in(run, shard, faults, own)
         steady = on_air - unaware
         cut = {s for it in air if it["type"] == "cut" and it["run"] == run for s in it["stations"]}
         about = end | {"run": run}
@@ -215,11 +224,9 @@ def knows(status: Line, epoch: Line) -> bool:
     return bool((status["next_epoch"] or status)["epoch"] >= epoch["epoch"])
 
 
-def steady_in(
-    run: int, timeline: Timeline, air: list[Line], faults: list[Line], stations: set[int]
-) -> set[int]:
+def steady_in(run: int, timeline: Timeline, faults: list[Line], stations: set[int]) -> set[int]:
     """Those of `stations` that were on the air throughout."""
-    span = timeline.span(run)
+    span, air = timeline.span(run), timeline.air
     last_run_end = timeline.span(run - 1)[1] if run and run - 1 in timeline.of_run else span[0]
     if any(it["type"] == "start" and min(last_run_end, span[0]) < it["t"] < span[1] for it in air):
         return set()

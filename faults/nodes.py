@@ -14,7 +14,7 @@ from .log import Log
 from .scenario import Scenario
 
 NODES = 8
-AIR = "air"
+AIR, HERE = "air", "127.0.0.1"
 EVERY_NODE = [str(it) for it in range(NODES)]
 # Each fault's kind, its nodes, and its start and end in sixtieths of the scenario's runs. A power cut
 # ends at once, but for the time that the stations take to start.
@@ -30,39 +30,44 @@ FAULTS = [
 
 
 class Node:
-    """A process and all that it starts, which fail together."""
+    """Processes and all that they start, which fail together."""
 
-    def __init__(self, *arguments: object) -> None:
-        self.command = [sys.executable, "-m", "faults", *map(str, arguments)]
+    def __init__(self) -> None:
+        self.commands: list[list[str]] = []
         self.is_linked = asyncio.Event()
         self.is_linked.set()
 
     def start(self) -> None:
-        self.process = subprocess.Popen(self.command, start_new_session=True)
+        self.processes = [subprocess.Popen(it, start_new_session=True) for it in self.commands]
 
     def signal(self, number: signal.Signals) -> None:
-        with suppress(ProcessLookupError):
-            os.killpg(self.process.pid, number)
+        for process in self.processes:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, number)
 
-    async def link(self, port: int, channel: int) -> asyncio.Server:
-        """Passes its stations' bytes to the channel and back, and holds them during a partition."""
+    def has_failed(self) -> bool:
+        return any([it.wait() for it in self.processes])
 
-        async def pump(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
-            with suppress(OSError):
-                while data := await source.read(1 << 16):
-                    await self.is_linked.wait()
-                    sink.write(data)
-                    await sink.drain()
-            sink.close()
 
-        async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            with suppress(OSError):
-                await self.is_linked.wait()
-                back, onward = await asyncio.open_connection("127.0.0.1", channel)
-                await asyncio.gather(pump(reader, onward), pump(back, writer))
-            writer.close()
+async def link(ends: list[Node], port: int) -> asyncio.Server:
+    """Passes bytes to a port and back, and holds them while either end is partitioned."""
 
-        return await asyncio.start_server(serve, "127.0.0.1", port)
+    async def pump(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+        with suppress(OSError):
+            while data := await source.read(1 << 16):
+                await asyncio.gather(*(it.is_linked.wait() for it in ends))
+                sink.write(data)
+                await sink.drain()
+        sink.close()
+
+    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with suppress(OSError):
+            await asyncio.gather(*(it.is_linked.wait() for it in ends))
+            back, onward = await asyncio.open_connection(HERE, port)
+            await asyncio.gather(pump(reader, onward), pump(back, writer))
+        writer.close()
+
+    return await asyncio.start_server(serve, HERE)
 
 
 async def reach(record: Path, moment: float) -> None:
@@ -84,7 +89,7 @@ async def strike(nodes: dict[str, Node], record: Path, runs: int) -> None:
         if kind == "power":
             for node in struck:
                 node.signal(signal.SIGKILL)
-                node.process.wait()
+                node.has_failed()
             await asyncio.sleep(1)
             for node in struck:
                 node.start()
@@ -100,24 +105,43 @@ async def strike(nodes: dict[str, Node], record: Path, runs: int) -> None:
 
 async def play(args: Namespace) -> bool:
     """Deals the fleet's folders out to the nodes, and plays. Returns whether every node ended well."""
-    live = ["--program", args.program, "--record", args.record, args.scenario]
-    air = ["--dir", args.fleet / AIR, "--listen", f"127.0.0.1:{args.port}", "--clock", args.clock]
-    nodes = {AIR: Node("air", *live, *air, "--pace", args.pace)}
-    stations, epochs, links = sorted(args.fleet.glob("station-*")), iter(args.epoch), []
+    nodes, links = {name: Node() for name in [AIR, *EVERY_NODE]}, []
+    stations, epochs = sorted(args.fleet.glob("station-*")), iter(args.epoch)
+
+    def record(name: str) -> Path:
+        return Path(args.record / name if args.shards else args.record)
+
+    def add(name: str, command: str, *arguments: object) -> None:
+        live = [command, "--program", args.program, "--record", record(name), args.scenario]
+        nodes[name].commands.append([sys.executable, "-m", "faults", *map(str, live + [*arguments])])
+
+    def add_air(name: str, port: int, *options: str) -> None:
+        place = ["--dir", args.fleet / f"air-{name}", "--listen", f"{HERE}:{port}"]
+        add(name, "air", *place, "--clock", args.clock, "--pace", args.pace, *options)
+
+    async def address(port: int, *ends: str) -> str:
+        links.append(await link([nodes[it] for it in ends], port))
+        return f"{HERE}:{links[-1].sockets[0].getsockname()[1]}"
+
+    if not args.shards:
+        add_air(AIR, args.port)
     for index, name in enumerate(EVERY_NODE):
-        folder, port = args.fleet / name, args.port + 1 + index
-        folder.mkdir()
-        for station in stations[index::NODES]:
-            station.rename(folder / station.name)
-        host = [folder, "--name", name, "--channel", f"127.0.0.1:{port}"]
+        if args.shards:
+            shards = ",".join([await address(args.port + int(it), name, it) for it in EVERY_NODE])
+            add_air(name, args.port + index, f"--option=shards={shards}", f"--option=shard={name}")
+            folder, channel = args.fleet, args.fleet / f"air-{name}"
+        else:
+            folder, channel = args.fleet / name, await address(args.port, name)
+            folder.mkdir()
+            for station in stations[index::NODES]:
+                station.rename(folder / station.name)
         epoch = ["--epoch", it] if (it := next(epochs, None)) else []
-        nodes[name] = Node("host", *live, *host, *epoch)
-        links.append(await nodes[name].link(port, args.port))
+        add(name, "host", folder, "--name", name, "--channel", channel, "--load", args.load, *epoch)
     try:
         for node in nodes.values():
             node.start()
-        await strike(nodes, args.record, Scenario(args.scenario).runs)
-        return not any([await asyncio.to_thread(it.process.wait) for it in nodes.values()])
+        await strike(nodes, record("0"), Scenario(args.scenario).runs)
+        return not any([await asyncio.to_thread(it.has_failed) for it in nodes.values()])
     finally:
         for node in nodes.values():
             node.signal(signal.SIGKILL)

@@ -101,7 +101,9 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
     fleet.play_through(run + 2);
     assert_eq!(fleet.result(0, run + 2)["sum"], 1255);
 
-    let relay = fleet.scenario().stations[new + 2].place;
+    let grown = dir.join(change["out"].as_str().unwrap()).join("scenario");
+    let grown = quiet_mesh_scenario::Survey::of_folder(&grown, None).unwrap();
+    let relay = grown.scenario.stations[new + 2].place;
     let survey = format!(
         "id,x_m,y_m\n{},{},{}\n",
         new + 2,

@@ -254,6 +254,7 @@ impl Session {
                 ToStation::AskFrame(slot) => {
                     self.pass_on(slot, host);
                     let frame = host.frame(slot);
+                    wire::encode(&FromStation::Built(wire::uptime()), output);
                     wire::encode(&FromStation::Frame(frame.as_deref()), output);
                 }
                 ToStation::AskDone => {

@@ -4,7 +4,10 @@
 //! [`FromStation::Hello`], and then answers each of the channel's questions once, in order. Its
 //! one question is [`FromStation::AskTime`].
 
+use std::time::Duration;
+
 use quiet_mesh_core::{FULL_RANGE, Place, Plan, Run, Slot, StationId, Time, Timing};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::Planning;
@@ -72,7 +75,7 @@ pub struct Hello {
     /// The last run that it knows to be decided. A channel skips past that on one station's word.
     pub decided: Option<Run>,
     /// A run that it saw, and how long ago that began. A real clock that is lost goes by most stations' word.
-    pub began: Option<(Run, std::time::Duration)>,
+    pub began: Option<(Run, Duration)>,
     /// Where it stands, if the channel does not know.
     pub spot: Option<Spot>,
 }
@@ -138,6 +141,13 @@ pub enum FromStation<'a> {
     Shard(u32, usize, usize),
     /// Comes before a [`FromStation::Done`].
     Overheard(Overheard),
+    /// Comes before a frame with the [`uptime`] at which that was built.
+    Built(Duration),
+}
+
+/// The clock that all processes of one machine share.
+pub fn uptime() -> Duration {
+    (clock_gettime(ClockId::Monotonic).try_into()).unwrap_or_default()
 }
 
 /// The sum of the plans that a radio has kept to itself, since it last reported them.

@@ -209,6 +209,12 @@ impl Roster {
     }
 }
 
+/// Whether there is nothing to load but what is `running`. A load is most of a start's work.
+pub(super) fn holds_only(folder: &Folder, running: &Identity) -> bool {
+    numbers(folder).is_ok_and(|it| it == [running.fleet.epoch()])
+        && refused_in(folder).next().is_none()
+}
+
 /// The announcements that the station could not join, whether or not they still count.
 pub(super) fn refused_in(folder: &Folder) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
     let files = entries(folder).unwrap_or_default().into_iter();

@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::ops::{Index, IndexMut, Range, RangeInclusive};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::Registry;
 use quiet_mesh_core::{StationId, Time};
@@ -69,6 +69,8 @@ pub(crate) struct Seat {
     pub is_astray: bool,
     /// Whether its late frames are dropped.
     pub is_strict: bool,
+    /// When it built its last frame, by the uptime of its machine.
+    pub built_at: Option<Duration>,
     /// The process that attached last.
     pub boot: Option<u64>,
     /// Whether that process had been attached before, here or to an earlier channel.

@@ -1,22 +1,23 @@
-//! Many requests to stations at once, from one thread.
+//! Many requests to stations at once.
 
 use std::time::Duration;
 
 use quiet_mesh_client::{Error, Pending};
+use rayon::prelude::*;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::de::DeserializeOwned;
 
 /// Few enough for the commonest limit on open files.
-const AT_ONCE: usize = 256;
+const AT_ONCE: usize = 512;
 
 /// Sends a request for each item, and returns the answers in order.
-pub(crate) fn ask_all<I, T: DeserializeOwned>(
+pub(crate) fn ask_all<I: Sync, T: DeserializeOwned + Send>(
     items: &[I],
-    send: impl Fn(&I) -> Result<Pending<T>, Error>,
+    send: impl Fn(&I) -> Result<Pending<T>, Error> + Sync,
 ) -> Vec<Result<T, Error>> {
-    let batch = |items: &[I]| Vec::from_iter(items.iter().map(&send));
-    let sent = items.chunks(AT_ONCE).flat_map(batch);
-    sent.map(|request| request?.finish()).collect()
+    let batches = items.par_chunks(AT_ONCE.div_ceil(rayon::current_num_threads()));
+    let sent = batches.map(|items| Vec::from_iter(items.iter().map(&send)));
+    (sent.flat_map_iter(|sent| sent.into_iter().map(|it| it?.finish()))).collect()
 }
 
 /// Requests under way, each with a label.

@@ -23,6 +23,7 @@ use quiet_mesh_core::{Catalog, Fate, Input, Place, Role, Run, StationId, Time, T
 use quiet_mesh_radio::control::{Clock, Control};
 use quiet_mesh_sim::air::{Medium, TapOptions};
 use quiet_mesh_station::{Secret, epoch_of, fleet_of, provision};
+use rayon::prelude::*;
 use serde_json::{Map, Value, json};
 
 use crate::cluster::ClusterSettings;
@@ -162,9 +163,9 @@ impl<'a> Processes<'a> {
     }
 
     /// A folder cannot always be read while its station changes over.
-    fn epoch(&mut self, id: StationId) -> Option<Arc<Epoch>> {
+    fn epoch(&mut self, (id, number): (StationId, u32)) -> Option<Arc<Epoch>> {
         let folder = self.stations.folder(id);
-        if let Some(known) = self.epochs.get(&epoch_of(&folder).ok()?) {
+        if let Some(known) = self.epochs.get(&number) {
             return Some(known.clone());
         }
         let (fleet, roster) = fleet_of(&folder, self.catalog).ok()?;
@@ -198,7 +199,10 @@ impl Backend for Processes<'_> {
     type Backup = Backup;
 
     fn epochs(&mut self, stations: &[StationId]) -> Vec<Option<Arc<Epoch>>> {
-        stations.iter().map(|&id| self.epoch(id)).collect()
+        let all = &self.stations;
+        let number = |&id| Some((id, epoch_of(&all.folder(id)).ok()?));
+        let numbers: Vec<_> = stations.par_iter().map(number).collect();
+        numbers.into_iter().map(|it| self.epoch(it?)).collect()
     }
 
     fn play(&mut self, until: Time, hold: Time) -> Result<Tick> {
@@ -241,10 +245,9 @@ impl Backend for Processes<'_> {
     }
 
     fn fates(&mut self, inputs: &[(StationId, Run, String)]) -> Result<Vec<Option<Fate>>> {
-        let fate = |(id, first_run, key): &(StationId, Run, String)| {
-            self.client(*id).fate(*first_run, Some(key)).ok()
-        };
-        Ok(inputs.iter().map(fate).collect())
+        let asks = Vec::from_iter(inputs.iter().map(|it| (self.client(it.0), it)));
+        let fates = (asks.par_iter()).map(|(client, it)| client.fate(it.1, Some(&it.2)).ok());
+        Ok(fates.collect())
     }
 
     fn kill(&mut self, station: StationId) -> Result<()> {

@@ -7,7 +7,7 @@ use anyhow::Result;
 use quiet_mesh_core::chain::is_wanted;
 use quiet_mesh_core::{Catalog, Fountain, Run, Serial, runs_to_spread};
 
-use super::epochs::{Epochs, refused_in};
+use super::epochs::{Epochs, holds_only, refused_in};
 use super::{Identity, Roster, Unwanted, install_announcement};
 use crate::Folder;
 
@@ -21,6 +21,7 @@ pub(crate) struct ShutOut {
 }
 
 /// What a station's folder holds beyond the epoch that it runs.
+#[derive(Default)]
 pub(crate) struct Outlook {
     /// The epochs that it will play, in order.
     pub waiting: Vec<Identity>,
@@ -65,6 +66,12 @@ impl ShutOut {
 
 impl Outlook {
     pub fn read(folder: &Folder, running: &Identity, catalog: &Catalog) -> Result<Self> {
+        if holds_only(folder, running) {
+            return Ok(Outlook {
+                serials: vec![running.serial()],
+                ..Outlook::default()
+            });
+        }
         // Each is tried again: a new program, or an epoch that was missed, may have made it possible.
         let retry = |(path, bytes): (PathBuf, Vec<u8>)| {
             let error = install_announcement(folder, &bytes, catalog).err()?;

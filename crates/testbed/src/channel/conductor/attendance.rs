@@ -172,6 +172,7 @@ impl Conductor {
         while let Some((answer, length)) = wire::decode(&input[used..], fleet.max_message())? {
             match answer {
                 FromStation::AskTime => questions += 1,
+                FromStation::Built(at) => self.seats[id].built_at = Some(at),
                 FromStation::Overheard(sum) => {
                     let counts = &mut self.flow.counts;
                     counts.planned_slots += u64::from(sum.slots);

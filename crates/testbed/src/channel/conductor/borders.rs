@@ -146,10 +146,15 @@ impl Conductor {
         let has_come = |(offer, beat): &(&Offer, &Beat)| {
             !is_running || beat.fleet == own && self.pace.has_come(begins(calendar, offer.start))
         };
-        let later = firsts.filter(has_come).map(|it| it.0.start).max();
+        let starts = firsts.filter(has_come).map(|it| it.0.start);
+        let ahead = Vec::from_iter(starts.filter(|&it| it > start));
+        // A few that were cut off have had less to play, and wait so that the rest lose no run.
+        let are_few = !is_running && 2 * ahead.len() <= peers().count();
+        let may_wait = |later: &Time| are_few && later.run() <= Some(start.next_run());
+        let later = ahead.into_iter().max().filter(|it| !may_wait(it));
         let is_any_due =
             peers().any(|it| it.offers.is_empty() && it.beat.as_ref().is_some_and(is_in_step));
-        if let Some(later) = later.filter(|&it| it > start) {
+        if let Some(later) = later {
             self.finish_blocks()?;
             self.set_pace(self.running_air());
             self.skip_to(calendar.after_pledge(calendar.round_up(later)))?;

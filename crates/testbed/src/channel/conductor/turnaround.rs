@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use quiet_mesh_core::{StationId, Timing};
 use quiet_mesh_radio::control::{Clock, LateFrames};
-use quiet_mesh_radio::wire::WireError;
+use quiet_mesh_radio::wire::{self, WireError};
 
 use super::Conductor;
 use crate::channel::calendar::Calendar;
@@ -34,7 +34,7 @@ impl Conductor {
         speakers.retain(|&id| {
             for place in 0..self.seats[id].owed.len() {
                 if let (Owed::Frame(Some(frame)), Some(asked)) = self.seats[id].owed[place] {
-                    if !self.is_late(frame, Some(asked), calendar) {
+                    if !self.is_late(frame, Some(asked), self.seats.now, calendar) {
                         return true;
                     }
                     self.seats[id].owed[place].0 = Owed::Frame(None);
@@ -57,14 +57,17 @@ impl Conductor {
         if bytes.is_some_and(|it| it.len() != self.flow.locate(frame).1.frame_len) {
             return Err(WireError::Invalid("a frame of the wrong length"));
         }
-        let (is_strict, asked) = (self.seats[id].is_strict, self.seats[id].owes_since());
-        if is_strict && self.is_late(frame, asked, calendar) {
+        let (seat, is_strict) = (&self.seats[id], self.seats[id].is_strict);
+        // The channel may have been too busy to read it.
+        let ago = |at| Instant::now().checked_sub(wire::uptime().checked_sub(at)?);
+        let built = (seat.pid.and(seat.built_at).and_then(ago)).unwrap_or(self.seats.now);
+        if is_strict && self.is_late(frame, seat.owes_since(), built, calendar) {
             self.flow.fill(frame, Presence::Late);
             return Ok(());
         }
         let (lag, is_behind) = (
-            self.lag(frame, calendar),
-            self.is_late(frame, None, calendar),
+            self.lag(frame, built, calendar),
+            self.is_late(frame, None, built, calendar),
         );
         let counts = &mut self.flow.counts;
         counts.slowest_frame_us = counts.slowest_frame_us.max(lag.as_micros() as u64);
@@ -74,16 +77,23 @@ impl Conductor {
         Ok(())
     }
 
-    /// Whether a turnaround has passed since its slot began, and since it was `asked` for.
-    fn is_late(&self, frame: FrameRef, asked: Option<Instant>, calendar: &Calendar) -> bool {
+    /// Whether a turnaround has passed by `now` since its slot began, and since it was `asked` for.
+    fn is_late(
+        &self,
+        frame: FrameRef,
+        asked: Option<Instant>,
+        now: Instant,
+        calendar: &Calendar,
+    ) -> bool {
         let turnaround_ns = calendar.0.turnaround_slots * self.flow.locate(frame).1.slot_ns;
-        let waited = asked.map_or(Duration::MAX, |it| self.seats.now - it);
-        self.lag(frame, calendar).min(waited) > Duration::from_nanos(turnaround_ns)
+        let waited = asked.map_or(Duration::MAX, |it| now - it);
+        self.lag(frame, now, calendar).min(waited) > Duration::from_nanos(turnaround_ns)
     }
 
-    /// How long ago its slot began, if the real clock runs.
-    fn lag(&self, frame: FrameRef, calendar: &Calendar) -> Duration {
+    /// How long before `now` its slot began, if the real clock runs.
+    fn lag(&self, frame: FrameRef, now: Instant, calendar: &Calendar) -> Duration {
         let air = self.pace.air_at(self.seats.now).unwrap_or_default();
-        air.saturating_sub(calendar.air_time(self.flow.locate(frame).0))
+        (air + (now - self.seats.now))
+            .saturating_sub(calendar.air_time(self.flow.locate(frame).0) + (self.seats.now - now))
     }
 }
