@@ -86,7 +86,7 @@ pub fn messages(
             FromStation::Frame(frame) => answers.push(frame.is_some()),
             FromStation::Done => answers.push(true),
             FromStation::AskTime => answers.extend(counts_questions.then_some(true)),
-            FromStation::Hello(..) | FromStation::Shard(..) | FromStation::Overheard(_) => {}
+            _ => {}
         }
         input.drain(..used);
     }
