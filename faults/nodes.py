@@ -113,7 +113,9 @@ async def play(args: Namespace) -> bool:
 
     def add(name: str, command: str, *arguments: object) -> None:
         live = [command, "--program", args.program, "--record", record(name), args.scenario]
-        nodes[name].commands.append([sys.executable, "-m", "faults", *map(str, live + [*arguments])])
+        nodes[name].commands.append(
+            [sys.executable, "-m", "faults", *map(str, live + [*arguments])]
+        )
 
     def add_air(name: str, port: int, *options: str) -> None:
         place = ["--dir", args.fleet / f"air-{name}", "--listen", f"{HERE}:{port}"]

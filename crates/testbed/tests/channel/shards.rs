@@ -4,7 +4,7 @@ use std::path::Path;
 
 use quiet_mesh_core::{Place, RadioRate, Slot, Time};
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_radio::{Address, PublicFleet};
+use quiet_mesh_radio::{Address, PublicFleet, Spot};
 use quiet_mesh_testbed::channel::Config;
 
 use crate::fixture::*;
@@ -122,6 +122,56 @@ fn the_others_go_on_without_a_shard_and_it_catches_up() {
         );
         shards.into_iter().for_each(Running::stop);
     }
+}
+
+#[test]
+fn one_shard_that_has_gone_on_alone_costs_the_others_no_block() {
+    let dir = tempfile::tempdir().unwrap();
+    let (configs, mut shards, stations) = start(dir.path(), toy_fleet(), |_| {});
+    play_to(&mut shards, at(0, 5));
+    shards.drain(..2).for_each(Running::stop);
+    play_to(&mut shards, at(0, 30));
+    shards.extend(configs[..2].iter().map(Running::start));
+    shards[1].await_stations(&[0]);
+    await_peers(&mut shards);
+    play_to(&mut shards, deadline(0));
+    assert!(stations[0].toy().times.contains(&at(0, 20)));
+    shards.into_iter().for_each(Running::stop);
+}
+
+#[test]
+fn a_station_that_the_scenario_lacks_is_heard_from_its_spot_at_any_shard() {
+    let (dir, mut smaller) = (tempfile::tempdir().unwrap(), toy_fleet());
+    smaller.timing.stations -= 1;
+    let configs = configs(dir.path(), |it| it.mesh.stations.truncate(11));
+    let mut shards = Vec::from_iter(configs.iter().map(Running::start));
+    let mut field = |fleet: PublicFleet, last| {
+        let shard = |id| usize::from(id + 1) / 4 % SHARDS;
+        let start = |id: u16| {
+            let (place, range_m) = (config(dir.path()).mesh.stations[11], 25.0);
+            let address = Address::of_channel(&configs[shard(id)].dir);
+            let driver = (address, Some(Spot { place, range_m }));
+            let station = Station::start(driver, id, fleet.clone(), Time::BeforeFirstRun);
+            shards[shard(id)].await_stations(&[id]);
+            station
+        };
+        Vec::from_iter((0..=last).map(start))
+    };
+    drop(field(smaller, 10));
+    let stations = field(toy_fleet(), 11);
+    // A restarted shard is in touch only once it has had the news.
+    for shard in [1, 2] {
+        shards.remove(1).stop();
+        shards.push(Running::start(&configs[shard]));
+        shards[2].await_stations(&everyone()[4 * shard - 1..][..4]);
+    }
+    await_peers(&mut shards);
+    play_to(&mut shards, deadline(0));
+    let toys = reference(&config(dir.path()), 1, &dir.path().join("whole"), |_, _| {});
+    for (station, toy) in stations.iter().zip(toys) {
+        assert_eq!(station.toy().heard, toy.heard);
+    }
+    shards.into_iter().for_each(Running::stop);
 }
 
 #[test]

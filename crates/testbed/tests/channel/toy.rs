@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
 use quiet_mesh_core::{PhaseKind, Place, Plan, Run, Slot, StationId, Time, Timing};
-use quiet_mesh_radio::{Address, Driver, Fix, Host, LinkState, Planning, PublicFleet};
+use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, PublicFleet};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -161,12 +161,17 @@ struct Shared {
 }
 
 impl Station {
-    pub fn start(address: Address, id: StationId, fleet: PublicFleet, latest: Time) -> Self {
+    pub fn start(
+        address: impl Driver + 'static,
+        id: StationId,
+        fleet: PublicFleet,
+        latest: Time,
+    ) -> Self {
         Station::knowing(address, id, fleet, latest, None)
     }
 
     pub fn knowing(
-        address: Address,
+        address: impl Driver + 'static,
         id: StationId,
         fleet: PublicFleet,
         latest: Time,
@@ -176,7 +181,7 @@ impl Station {
     }
 
     pub fn remembering(
-        mut address: Address,
+        mut address: impl Driver + 'static,
         id: StationId,
         fleet: PublicFleet,
         (latest, decided): (Time, Option<Run>),
