@@ -46,7 +46,7 @@ class Node:
                 os.killpg(process.pid, number)
 
     def has_failed(self) -> bool:
-        return any([it.wait() for it in self.processes])
+        return sum(it.wait() != 0 for it in self.processes) > 0
 
 
 async def link(ends: list[Node], port: int) -> asyncio.Server:
