@@ -5,7 +5,7 @@ use quiet_mesh_scenario::{Channel, Scenario};
 use quiet_mesh_sim::air::Medium;
 use quiet_mesh_sim::{Sim, on_frames};
 
-use crate::fence::{canyon, decision, fleet, relays};
+use crate::fence::{canyon, decision, fleet};
 use crate::terrain::share_counted;
 
 /// With 6 dB of shadowing.
