@@ -41,7 +41,7 @@ impl Clients {
         let has_ore = status.is_ok_and(|it| it.input.iter().any(|it| it.field == ORE));
         let (amount, is_ore) = (rng.random_range(1..100_000), rng.random_bool(0.5));
         let name = if has_ore && is_ore { ORE } else { "tally" };
-        println!("run {}: add {amount} to {name} of {rover}", field.run);
+        field.note(format_args!("add {amount} to {name} of {rover}"));
         self.inputs.push(Input {
             rover,
             field: name,
@@ -56,7 +56,7 @@ impl Clients {
         let to = Some(to).filter(|&it| usize::from(it) < STAYING && usize::from(it) != from);
         let order = NewOrder::new(format!("given after run {}", field.run), to);
         let report = field.client(from).order(&order);
-        println!("run {}: order from {from} to {to:?}: {report:?}", field.run);
+        field.note(format_args!("order from {from} to {to:?}: {report:?}"));
         self.orders.extend(tolerated(report).map(|it| Order {
             from,
             id: it.id,
@@ -75,7 +75,7 @@ impl Clients {
             return;
         };
         let report = field.client(order.from).withdraw(order.id);
-        println!("run {}: withdraw {}: {report:?}", field.run, order.id);
+        field.note(format_args!("withdraw {}: {report:?}", order.id));
         order.status = tolerated(report).map_or(order.status, |it| it.status);
         order.withdrawn = (order.status == OrderStatus::Withdrawn).then_some(field.run);
     }

@@ -1,7 +1,9 @@
 //! The stations of a season, and what befalls them.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ffi::OsString;
+use std::fmt::Display;
 use std::fs::File;
 use std::ops::Range;
 use std::process::{Command, Output};
@@ -25,6 +27,8 @@ pub struct Field {
     stations: usize,
     /// The last run played.
     pub run: u64,
+    /// It is printed after a failure, so that a log which is cut short keeps the reason.
+    steps: RefCell<Vec<String>>,
 }
 
 impl Field {
@@ -43,11 +47,16 @@ impl Field {
             fleet,
             program: released.unwrap_or(THIS_RELEASE.into()),
             run: 0,
+            steps: RefCell::default(),
         };
         field.must("provision mesh --out fleet --unfenced");
         field.start_all();
         field.must("steer air hold 0 --wait");
         field
+    }
+
+    pub fn note(&self, step: impl Display) {
+        (self.steps.borrow_mut()).push(format!("run {}: {step}", self.run));
     }
 
     pub fn upgrade(&mut self) {
@@ -85,7 +94,7 @@ impl Field {
         let output = self.command(line).output().unwrap();
         if !line.starts_with("steer air hold") {
             let complaint = String::from_utf8_lossy(&output.stderr);
-            println!("run {}: {line} {}", self.run, complaint.trim());
+            self.note(format_args!("{line} {}", complaint.trim()));
         }
         assert!(matches!(output.status.code(), Some(0 | 2)), "{output:?}");
         output
@@ -104,7 +113,7 @@ impl Field {
     }
 
     pub fn start_all(&mut self) {
-        println!("run {}: start all", self.run);
+        self.note("start all");
         if self.channel.is_none() {
             let line = "channel mesh --dir air --hold --clock virtual";
             self.channel = Some(self.start(line, "air.log"));
@@ -147,7 +156,7 @@ impl Field {
     /// The channel keeps time only for a station, and plays the timing that most have.
     pub fn kill(&mut self, id: usize) {
         if self.fleet.stations.len() > self.stations - 3 {
-            println!("run {}: kill {id}", self.run);
+            self.note(format_args!("kill {id}"));
             self.fleet.stations.remove(&id);
         }
     }
@@ -175,17 +184,17 @@ impl Field {
 
     /// Lets station `id` write to no file past its first `bytes`.
     pub fn fill_disk(&self, id: usize, bytes: u64) {
-        println!("run {}: limit the disk of {id} to {bytes}", self.run);
+        self.note(format_args!("limit the disk of {id} to {bytes}"));
         (self.fleet.stations.get(&id)).inspect(|it| limit_files(it, Some(bytes)));
     }
 
     pub fn mend_disks(&self) {
-        println!("run {}: mend disks", self.run);
+        self.note("mend disks");
         (self.fleet.stations.values()).for_each(|it| limit_files(it, None));
     }
 
     pub fn back_up(&mut self, id: usize) {
-        println!("run {}: back up {id}", self.run);
+        self.note(format_args!("back up {id}"));
         self.fleet.stations.remove(&id);
         let backup = self.fleet.dir().join(format!("backup-{id}"));
         self.folder(id).back_up(&backup).unwrap();
@@ -196,7 +205,7 @@ impl Field {
     pub fn restore(&mut self, id: usize) -> bool {
         let backup = self.fleet.dir().join(format!("backup-{id}"));
         if backup.exists() {
-            println!("run {}: restore {id}", self.run);
+            self.note(format_args!("restore {id}"));
             self.fleet.stations.remove(&id);
             std::fs::copy(&backup, self.folder(id).store()).unwrap();
             self.start_all();
@@ -211,6 +220,7 @@ impl Drop for Field {
         if !std::thread::panicking() {
             return;
         }
+        println!("{}", self.steps.borrow().join("\n"));
         for (id, station) in &mut self.fleet.stations {
             if let Ok(Some(status)) = station.0.try_wait() {
                 println!("station {id} had ended, with {status}");

@@ -190,7 +190,7 @@ impl Operator {
 
     pub fn field_spares(&mut self, field: &mut Field) {
         for (id, spare) in std::mem::take(&mut self.line.last_mut().unwrap().spares) {
-            println!("run {}: field {spare}", field.run);
+            field.note(format_args!("field {spare}"));
             let (own, old) = (format!("fleet/station-{id}"), format!("old-{spare}"));
             field.fleet.stations.remove(&id);
             field.fleet.rename(&own, &old);

@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quiet_mesh_core::{MAX_RUN_JUMP, Phase, StationId, Time, Timing};
 use quiet_mesh_radio::PublicFleet;
@@ -77,8 +77,11 @@ pub(crate) fn check(
     if is_other {
         seats[id].wish = Some((hello.fleet.clone(), now));
     }
+    let is_changing = is_other && may_wait && (seats[id].boot.is_some() || playing.expects_return);
     if is_other && !outnumbers(&hello.fleet, playing, seats) {
-        if may_wait && (seats[id].boot.is_some() || playing.expects_return) {
+        if is_changing {
+            // Its epoch may skip run numbers, which takes the word of most stations.
+            seats[id].latest = Some(hello.latest);
             return Ok(Admission::Later);
         }
         return Err(
@@ -96,6 +99,9 @@ pub(crate) fn check(
         && !is_same_moment
         && known_to_most(seats, playing.is_deserted).run() < Some(run)
     {
+        if is_changing {
+            return Ok(Admission::Later);
+        }
         return Err(format!(
             "this station has seen run {run}, but neither the channel nor most of the roster has: \
              it is silent until they get there"
@@ -180,6 +186,35 @@ pub(crate) fn is_sane(timing: &Timing) -> bool {
         && timing.phases().map(|phase| phase.slots()).sum::<u64>() == timing.slots_per_run
         && (1..=timing.period_ns.into()).contains(&timing.phases().map(ns).sum::<u128>())
         && timing.period_ns <= 1 << 60
+}
+
+/// A station that has no seat tries each of its epochs in turn, on timers of wall time. The virtual clock
+/// would play any number of runs meanwhile, so it waits until the station has nothing new to try.
+#[derive(Default)]
+pub(crate) struct Tries {
+    /// The fleets that it has been refused for, since the channel last changed.
+    refused: Vec<PublicFleet>,
+    has_tried_all: bool,
+    last: Option<Instant>,
+}
+
+impl Tries {
+    pub fn note(&mut self, fleet: &PublicFleet, is_refused: bool, now: Instant) {
+        self.has_tried_all = self.refused.contains(fleet) || self.refused.len() == KEPT;
+        self.last = Some(now);
+        if is_refused && !self.has_tried_all {
+            self.refused.push(fleet.clone());
+        }
+    }
+
+    /// The channel has another fleet or time, so any refusal may be out of date.
+    pub fn reopen(&mut self) {
+        (self.refused, self.has_tried_all) = Default::default();
+    }
+
+    pub fn are_awaited(&self, now: Instant) -> bool {
+        !self.has_tried_all && self.last.is_some_and(|it| now - it < WISH_LASTS)
+    }
 }
 
 /// The latest refusals. Each is logged once, however often the station retries.

@@ -10,6 +10,7 @@ use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
 use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
 
 use crate::channel::Config;
+use crate::channel::admission::Tries;
 use crate::channel::calendar::Serial;
 use crate::channel::pace::Pace;
 use crate::channel::territory::Territory;
@@ -81,6 +82,8 @@ pub(crate) struct Seat {
     pub looked_at: Option<Instant>,
     /// The other fleet for which this station last asked in vain, and when.
     pub wish: Option<(PublicFleet, Instant)>,
+    /// Those since it last had a seat.
+    pub tries: Tries,
     /// The latest time that it knew when it last asked to attach.
     pub latest: Option<Time>,
     /// The real clock as it then reckoned it.

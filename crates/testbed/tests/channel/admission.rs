@@ -265,6 +265,25 @@ fn stations_from_the_future_are_refused_until_they_are_most_of_the_roster() {
 }
 
 #[test]
+fn the_virtual_clock_does_not_outrun_stations_whose_refusal_is_out_of_date() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut channel = Running::start(&config(dir.path()));
+    let address = Address::of_channel(dir.path());
+    let start = |id| Station::start(address.clone(), id, toy_fleet(), deadline(7));
+    let half = Vec::from_iter((0..STATIONS / 2).map(start));
+    // By then each pauses for half a second or more.
+    eventually(|| {
+        let refusals = channel.control.status().unwrap().refusals;
+        (refusals.iter().filter(|it| it.times > 6).count() == half.len()).then_some(())
+    });
+    let _decisive = start(STATIONS / 2);
+    eventually(|| (channel.control.status().unwrap().attached > 0).then_some(()));
+    channel.play_to(deadline(8));
+    assert!(half.iter().all(|it| it.toy().times.contains(&at(8, 0))));
+    channel.stop();
+}
+
+#[test]
 fn a_station_that_keeps_restarting_does_not_hold_off_the_first_run() {
     let dir = tempfile::tempdir().unwrap();
     let mut config = config(dir.path());

@@ -8,7 +8,7 @@ use quiet_mesh_radio::wire::{self, FromStation, Hello, ToStation, WireError};
 use quiet_mesh_radio::{Connection, PublicFleet};
 
 use super::{Conductor, Phase};
-use crate::channel::admission::{self, Admission, CHANGEOVER, Playing};
+use crate::channel::admission::{self, Admission, CHANGEOVER, Playing, Tries};
 use crate::channel::calendar::Calendar;
 use crate::channel::seats::{Owed, Presence, Seat};
 
@@ -38,6 +38,7 @@ impl Conductor {
             self.last_newcomer = now;
         }
         if !matches!(verdict, Ok(Admission::Now)) {
+            (self.seats[hello.station].tries).note(&hello.fleet, verdict.is_err(), now);
             return Ok(verdict);
         }
         if self.fleet.as_ref() != Some(&hello.fleet) {
@@ -65,7 +66,7 @@ impl Conductor {
         let seat = &mut self.seats[id];
         (seat.connection, seat.boot, seat.pid) = (Some(connection), Some(hello.boot), pid);
         (seat.wish, seat.planning) = (None, hello.planning);
-        seat.is_returning = hello.returning;
+        (seat.is_returning, seat.tries) = (hello.returning, Tries::default());
         self.seats.send(id, &ToStation::Welcome(self.clock));
         self.join(id);
     }

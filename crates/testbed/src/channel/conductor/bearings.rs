@@ -377,6 +377,7 @@ impl Conductor {
         self.silent_until = Duration::ZERO;
         for id in self.seats.ids() {
             self.seats[id].pledge.clear();
+            self.seats[id].tries.reopen();
             self.ask_again(id);
         }
         Ok(())

@@ -115,6 +115,7 @@ impl Conductor {
                 self.stand(calendar, standing)?;
                 return Ok(false);
             }
+            _ if idle && self.awaits_tries() => return Ok(false),
             _ if !self.is_time_for_block(calendar) => return Ok(false),
             _ if idle => self.set_time(calendar.next(self.time))?,
             _ if !self.is_ready_for_block(calendar) => return Ok(false),
@@ -154,6 +155,11 @@ impl Conductor {
                 && self.hold.is_none()
                 && !self.is_manned()
                 && !self.peers.are_manned()
+    }
+
+    fn awaits_tries(&self) -> bool {
+        let is_awaited = |seat: &Seat| seat.is_missing() && seat.tries.are_awaited(self.seats.now);
+        self.clock == Clock::Virtual && self.seats.iter().any(is_awaited)
     }
 
     /// A real clock keeps its beat through a hold that ends before the next block is due.
