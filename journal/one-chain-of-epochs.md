@@ -144,3 +144,20 @@ that missed one epoch could then open no later one.
 | A station that is cut off just after it gets the epoch begins it alone, and the fleet never hears: a rover that is not invited sends no notice | None. `--wait` now fails and says to repeat the command, which works. A cure would have the station go on in the old epoch, whose keys it must erase |
 
 **Not built.** The stand-in's channel does not grow by itself: it is restarted on the new scenario, which it now takes before the epoch begins. `history` does not mark a machine as stolen, so a take-back lets it in again, and says so.
+
+## Announcements that stayed long
+
+An announcement repeats every move since the last epoch by hand, so that a station which missed any of them can catch up. After one move that added eleven relays, each later theft took five runs, for the rest of the season.
+`fleet` and `provision --via` now read the last 20 committed runs at a rover. If every station of the roster is in one of them, in the latest epoch, nobody can lack a move, and the list starts again. That theft then takes three runs.
+One station that is dead and not retired keeps the list, which is right: it may only be away.
+
+The key tree's share cannot be dropped like that, since a thief keeps his keys. These were weighed on paper:
+
+| Option | Bytes for each station shut out | Why not |
+|---|---|---|
+| Complete subtrees, as now | About 100 | |
+| Subset differences | About 25 | A station derives its keys from labels, and a hashed label derives other keys. So keys could not be hashed forward at each epoch, and a thief would open earlier announcements |
+| A tree with four children, and a key for each set of them | About 50 | Every released identity holds a binary path, so all would need a visit |
+| A short announcement first, under the last epoch's keys too, and the whole one after it | 0 for earlier ones | Two signed forms of each epoch, in the courier, the folder and the notice, to save two runs from the tenth theft on |
+
+A station that began an epoch alone now raises an alarm. We also looked again for a cure. If it stayed in the old epoch and passed the announcement on late, each relay would change over as it got it, and cut the fence behind it.
