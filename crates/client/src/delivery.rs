@@ -60,6 +60,15 @@ impl Delivery {
         }
     }
 
+    /// Goes on asking, from a delivery's [`Self::submission`] and [`Self::receipt`]. The caller must
+    /// know that nothing was sent since. After a lost disk, this settles more than [`Self::resume`].
+    pub fn follow(submission: Submission, receipt: Receipt) -> Self {
+        Delivery {
+            receipt: Some(receipt),
+            ..Delivery::new(submission)
+        }
+    }
+
     /// What to send, whenever there is no [`Self::receipt`] to ask with.
     pub fn submission(&self) -> &Submission {
         &self.submission

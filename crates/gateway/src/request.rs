@@ -41,6 +41,9 @@ pub(crate) struct Request {
     pub answer: Value,
     /// What to resume an input with. It is on the disk before the input is first sent.
     pub receipt: Option<Receipt>,
+    /// The input as it was last sent, while `receipt` answers that. It is gone from the disk before
+    /// the input is sent again.
+    sent: Option<Submission>,
     /// An order's id while the station holds it, and its `given` from then on.
     order: (Option<OrderId>, Option<u64>),
     #[serde(skip)]
@@ -101,6 +104,7 @@ impl Request {
             body,
             answer: json!({"kind": kind, "key": key, "fate": "queued", "final": false}),
             receipt: None,
+            sent: None,
             order: (None, None),
             delivery: None,
         })
@@ -112,7 +116,7 @@ impl Request {
 
     /// Whether its next step is to be sent, and not to be asked after.
     pub fn is_unsent(&self) -> bool {
-        self.order.0.is_none() && (self.delivery.as_ref()).is_none_or(|it| it.receipt().is_none())
+        self.order.0.is_none() && self.sent.is_none()
     }
 
     /// Takes one step. The caller saves the request before it takes another.
@@ -143,10 +147,15 @@ impl Request {
             self.delivery = Some(Delivery::new(submission));
             return Ok(None);
         };
-        let delivery =
-            (self.delivery).get_or_insert_with(|| Delivery::resume(submission, receipt.clone()));
+        let delivery = (self.delivery).get_or_insert_with(|| match self.sent.clone() {
+            Some(sent) => Delivery::follow(sent, receipt.clone()),
+            None => Delivery::resume(submission, receipt.clone()),
+        });
         station.advance(delivery, Duration::ZERO)?;
-        self.receipt = delivery.resume_with().or(Some(receipt));
+        self.sent = delivery.receipt().map(|_| delivery.submission().clone());
+        self.receipt = (delivery.receipt().cloned())
+            .or(delivery.resume_with())
+            .or(Some(receipt));
         Ok(match delivery.fate() {
             // A sender that is told `lost` might send it again under another key.
             Some(Fate::Lost { .. }) => Some((json!({"fate": "queued"}), false)),

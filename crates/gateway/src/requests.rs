@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use quiet_mesh_client::{Client, Error};
 use serde_json::{Value, json};
 
 use crate::Gateway;
@@ -17,7 +18,9 @@ use crate::view::Part;
 
 const MAX_OPEN: usize = 10_000;
 
-/// The least pause between two passes over the open requests.
+/// A fate can change while the status stays, as when a slow disk saves an outcome.
+const ASK_AGAIN: Duration = Duration::from_secs(2);
+
 const PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Requests {
@@ -82,53 +85,70 @@ impl Requests {
         }))
     }
 
-    fn advance(&self, request: &mut Request, gateway: &Gateway) -> Result<()> {
-        let before = json!(request);
-        let step = request.advance(&gateway.station);
-        if json!(request) != before {
-            self.store.set(&name("open", request), request)?;
-        }
-        self.lock().insert(request.place, request.clone());
-        Ok(step?)
-    }
-}
-
-/// Sends the open requests to the station in their order, and follows them.
-pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
-    let requests = &gateway.requests;
-    loop {
-        let open = Vec::from_iter(requests.lock().values().filter(|it| !it.is_over()).cloned());
-        if !open.is_empty() {
-            gateway.status()?;
-        }
-        let (mut held_up, mut trouble, mut asking) = (Vec::new(), None, Duration::ZERO);
-        for mut request in open {
-            let mut step = Ok(());
-            // None overtakes one of its kind that the station cannot take yet.
-            let is_free = !held_up.contains(&request.kind);
-            while is_free && step.is_ok() && request.is_unsent() && !request.is_over() {
-                step = requests.advance(&mut request, gateway);
+    /// Takes one step with each request, or only with the unsent ones, and saves them all together.
+    /// Returns whether any has moved, and why one could not.
+    fn advance(&self, station: &Client, asks: bool) -> Result<(bool, Option<Error>)> {
+        let is_due = |it: &&Request| !it.is_over() && (asks || it.is_unsent());
+        let mut due = Vec::from_iter(self.lock().values().filter(is_due).cloned());
+        let (mut changes, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
+        let mut has_moved = false;
+        for request in &mut due {
+            // None overtakes one of its kind that the station has yet to take.
+            if request.is_unsent() && held_up.contains(&request.kind) {
+                continue;
             }
-            if !request.is_unsent() && !request.is_over() {
-                let began = Instant::now();
-                step = requests.advance(&mut request, gateway);
-                asking += began.elapsed();
+            let (before, was_unsent) = (json!(request), request.is_unsent());
+            match request.advance(station) {
+                Ok(()) => has_moved |= was_unsent || request.is_unsent(),
+                Err(error @ Error::Refused(_)) => trouble = Some(error),
+                Err(error) => {
+                    trouble = Some(error);
+                    break;
+                }
+            }
+            if json!(request) != before {
+                changes.push((name("open", request), json!(request)));
             }
             // A lost correction waits for the input that it corrects, which may come after it.
             let is_correction =
                 matches!(&request.body, Body::Input(it) if it.add.is_some_and(i64::is_negative));
-            if request.is_unsent() && !request.is_over() && !is_correction {
-                held_up.extend(is_free.then_some(request.kind));
-            }
-            match step.map_err(anyhow::Error::downcast) {
-                Ok(()) => {}
-                Err(Ok(quiet_mesh_client::Error::Refused(it))) => trouble = Some(it.message),
-                Err(error) => return Err(error?.into()),
+            let is_just_stamped = before["receipt"].is_null() && request.receipt.is_some();
+            if request.is_unsent() && !request.is_over() && !is_correction && !is_just_stamped {
+                held_up.push(request.kind);
             }
         }
-        gateway.view().report(Part::Delivery, trouble);
-        // Asking after many takes a small share of the station's time.
-        std::thread::sleep((10 * asking).clamp(PAUSE, 100 * PAUSE));
+        if !changes.is_empty() {
+            self.store.change(changes)?;
+        }
+        self.lock().extend(due.into_iter().map(|it| (it.place, it)));
+        Ok((has_moved, trouble))
+    }
+}
+
+/// Sends the open requests to the station in their order, and follows them.
+///
+/// It asks after each one as soon as the station's state changes. A receipt then has all that the
+/// station would forget with its disk, and a loss is told as such, and not as `unknown`.
+pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
+    let (mut asked_in, mut asked_at) = (None, Instant::now());
+    loop {
+        let (mut has_moved, mut trouble) = (false, None);
+        if gateway.requests.lock().values().any(|it| !it.is_over()) {
+            let it = gateway.status()?;
+            let state = Some((it.clock.map(|it| it.run), it.last_run, it.recovering));
+            let asks = asked_in != state || asked_at.elapsed() > ASK_AGAIN;
+            (has_moved, trouble) = gateway.requests.advance(&gateway.station, asks)?;
+            asked_in = state.filter(|_| !has_moved);
+            if asks {
+                asked_at = Instant::now();
+            }
+        }
+        gateway
+            .view()
+            .report(Part::Delivery, trouble.map(|it| it.to_string()));
+        if !has_moved {
+            std::thread::sleep(PAUSE);
+        }
     }
 }
 
