@@ -194,6 +194,19 @@ def test_the_page_and_the_metrics_show_the_last_census(camp: Camp) -> None:
     assert "state is of station 0" in camp.run(moved, code=2)
 
 
+def test_a_new_season_shows_no_old_tally_and_no_sum_of_0(camp: Camp) -> None:
+    camp.broker()
+    heard, url = camp.subscribe(), camp.gateway()
+    camp.run("submit fleet/station-1 --add 37")
+    camp.play()
+    camp.run("provision mesh --out next --after fleet --first-run 3 --new-season --unfenced")
+    for rover in range(4):
+        camp.run(f"rekey fleet/station-{rover} --from next")
+    assert camp.play(3)["count"] == 0
+    assert heard.wait("rows", run=3)["rows"] == []
+    assert "census" not in camp.get(f"{url}metrics") and "No census yet" in camp.get(url)
+
+
 def test_tls_passwords_and_the_secret(camp: Camp) -> None:
     signed = f"-CA ca.pem -CAkey ca.key -addext subjectAltName=IP:{HOST}"
     leaf = f"{signed} -addext basicConstraints=CA:FALSE"
@@ -248,6 +261,8 @@ def test_a_low_battery_and_a_dead_relay_are_to_be_visited(site: Camp) -> None:
             for fence in heard.texts("fence")
         )
     )
+    heard.send("order", '{"text": "this fleet carries none", "key": "k"}')
+    heard.wait(FATE, error="no-room")
     assert "low battery<td>10%" in site.get(url)
     metrics = site.get(f"{url}metrics") + "\n"
     assert f'quiet_mesh_battery_ratio{{station="{low}"}} 0.1\n' in metrics

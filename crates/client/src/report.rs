@@ -70,7 +70,7 @@ pub struct Rows {
     pub run: Run,
     /// The run that began its season, unless that is the fleet's first.
     pub season_from: Option<Run>,
-    /// The rovers, with the retired ones, by id.
+    /// The rovers, with the retired ones, by id. A new season lists each once it has counted it.
     pub rows: Vec<Row>,
 }
 

@@ -13,8 +13,8 @@ use serde_json::{Value, json};
 const MAX_BYTES: usize = 8192;
 const MAX_KEY_BYTES: usize = 256;
 
-/// Refusals that are about the station's state, and no verdict on a request.
-const PASSING: [&str; 2] = ["no-room", "store-damaged"];
+/// This refusal is no verdict on a request, which waits until the station is mended.
+const DAMAGED: &str = "store-damaged";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -133,7 +133,7 @@ impl Request {
                 answer["final"] = is_over.into();
                 self.answer = answer;
             }
-            Err(Error::Refused(it)) if is_unsent && !it.retry && !PASSING.contains(&&*it.error) => {
+            Err(Error::Refused(it)) if is_unsent && !it.retry && it.error != DAMAGED => {
                 self.answer = refusal(self.kind, Some(&self.key), &it.error, &it.message);
             }
             Err(error) => return Err(error),

@@ -83,11 +83,14 @@ impl Node {
         self.account.book.season_from()
     }
 
-    /// Each rover's values by field, if `run` wrote the station's book.
+    /// Each rover's values by field, if `run` wrote the station's book. A row that was last
+    /// written in an earlier season is left out, as it is of `season_sum`.
     pub fn rows_of(&self, run: Run) -> Option<Vec<(StationId, Vec<u32>)>> {
         let (book, roles) = (&self.account.book, self.fleet.roles());
         let rovers = (0..).zip(roles).filter(|it| *it.1 != Role::Relay);
-        let rows = rovers.map(|(id, _)| (id, book.row(id).values.to_vec()));
+        let rows = (rovers.map(|(id, _)| (id, book.row(id))))
+            .filter(|(_, row)| row.name.run >= book.season_from())
+            .map(|(id, row)| (id, row.values.to_vec()));
         (book.run() == Some(run)).then(|| rows.collect())
     }
 }
