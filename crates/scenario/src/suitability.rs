@@ -30,9 +30,6 @@ impl Scenario {
         if let Err(error) = site.validate() {
             return Some(error.to_string());
         }
-        if self.impairments.channel == crate::Channel::Sinr {
-            return Some("where powers add, their covers jam them".to_owned());
-        }
         if self.impairments.shadowing > MOST_SHADOWING {
             return Some(format!("shadowing is over {MOST_SHADOWING}"));
         }
