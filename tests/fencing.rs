@@ -803,6 +803,10 @@ fn a_fleet_for_adding_powers_counts_on_processes_and_is_provisioned_only_on_requ
         folder.read(&format!("{it}/tap/run-1.csv")).lines().count()
     });
     assert!(simulated > 1_000 && played > 1_000);
+    let audit = common::run(folder, "audit real --json --out verdict");
+    let report: Value = serde_json::from_slice(&audit.stdout).unwrap();
+    assert!(audit.status.code() == Some(1) && report["cause"] == "powers-add");
+    assert_eq!(report["software_radio"]["verdict"], "leak");
     folder.refuses("provision real --out fleet", "--unfenced");
     printed(folder, "provision real --unfenced --out fleet");
     printed(folder, "provision usual --out hidden");

@@ -5,17 +5,19 @@ use std::slice::from_ref;
 use anyhow::Result;
 use clap::ValueEnum;
 use quiet_mesh_core::{Place, ScheduleKind};
-use quiet_mesh_scenario::{Located, Scenario};
+use quiet_mesh_scenario::{Channel, Located, Scenario};
 use serde::Serialize;
 
 use crate::advice::{Cause, Diagnosis};
 use crate::pooled::{PooledScore, Pooling};
 use crate::record::Recorder;
 use crate::two_meshes::{DeploymentScore, Finding, LIMIT, RunCounts, Tournament};
-use crate::world::{Arena, Conditions, Deployment, Subject};
+use crate::world::{Arena, Conditions, Deployment, Receiver, Subject};
 
 /// The runs from which the rival names a chokepoint.
 const POOLED_RUNS: usize = 300;
+/// The runs of each mesh that are first trained and scored on, where powers add.
+const BRIEF_RUNS: usize = 30;
 /// A ground of fewer ranges than this has too few places for naming one to mean anything.
 const LEAST_POOLED_RANGES: f64 = 16.0;
 /// The places that are marked on the map.
@@ -60,6 +62,8 @@ pub struct Exposure {
     pub diagnosis: Diagnosis,
     /// The same mesh with a fence, if it leaks for want of one.
     pub remedy: Option<Remedy>,
+    /// Where powers add, the same audit for posts that also measure power.
+    pub software_radio: Option<Box<Exposure>>,
 }
 
 /// A place at which posts learn much.
@@ -110,6 +114,34 @@ pub fn glance(scenario: &Scenario, seed: u64) -> Result<Glance> {
 impl Exposure {
     /// Audits a scenario, with its own ground, fence and moves, against meshes of its class.
     pub fn of(
+        scenario: &Scenario,
+        conditions: &Conditions,
+        effort: Effort,
+        seed: u64,
+        recorder: Recorder,
+    ) -> Result<Self> {
+        // Where powers add every post hears cells, which is slow to play, and a few runs show the leak.
+        if scenario.impairments.channel == Channel::Sinr {
+            let brief = Effort {
+                rivals: 1,
+                runs: RunCounts::new(BRIEF_RUNS, BRIEF_RUNS),
+                pooled_meshes: 0,
+            };
+            let with = |receiver| {
+                let mut conditions = conditions.clone();
+                conditions.receiver = receiver;
+                Self::with(scenario, &conditions, brief, seed, recorder)
+            };
+            let mut found = with(Receiver::Packet)?;
+            if found.verdict == Finding::Leak {
+                found.software_radio = Some(with(Receiver::Energy)?.into());
+                return Ok(found);
+            }
+        }
+        Self::with(scenario, conditions, effort, seed, recorder)
+    }
+
+    fn with(
         scenario: &Scenario,
         conditions: &Conditions,
         effort: Effort,
@@ -170,6 +202,7 @@ impl Exposure {
             hotspots,
             diagnosis,
             remedy: remedy.flatten(),
+            software_radio: None,
             deployments,
             pooled,
         })

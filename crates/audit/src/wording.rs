@@ -248,6 +248,11 @@ impl Exposure {
                 " From {runs} runs, posts name a chokepoint on this ground {score} of the time, where chance is {chance}."
             );
         }
+        if let Some(it) = &self.software_radio {
+            let score = percent(it.deployments[0].together.accuracy);
+            conclusion +=
+                &format!(" Those are plain packet radios; software radios score {score}.");
+        }
         let no_remedy = match &self.remedy {
             None if self.diagnosis.cause == Some(Cause::NoFence) => {
                 " No fence could be laid: draw the floor that the rovers work, and `quiet-mesh plan` lays one."

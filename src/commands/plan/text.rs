@@ -269,7 +269,7 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
         ));
     }
     lines.push(match powers_add {
-        true => format!("{} `quiet-mesh audit` measures the first, and with `--with receiver=energy` the second. `provision` takes such a fleet only with --unfenced.", Channel::SINR_EXPOSURE),
+        true => format!("{} `quiet-mesh audit` measures both. `provision` takes such a fleet only with --unfenced.", Channel::SINR_EXPOSURE),
         false => defence_line(report),
     });
     if !exposure.stray_stations.is_empty() {

@@ -5,6 +5,7 @@ use std::path::Path;
 use quiet_mesh_core::{Place, RadioRate, Slot, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::{Address, PublicFleet, Spot};
+use quiet_mesh_scenario::Channel::{Collisions, Sinr};
 use quiet_mesh_testbed::channel::Config;
 
 use crate::fixture::*;
@@ -54,9 +55,16 @@ fn play_to(shards: &mut [Running], time: Time) {
 
 #[test]
 fn shards_give_the_simulators_states_and_tap_though_a_station_drives_across_them() {
-    for fleet in [toy_fleet(), crate::fence::fleet(RadioRate::REFERENCE)] {
+    let fenced = crate::fence::fleet(RadioRate::REFERENCE);
+    for (fleet, channel) in [
+        (toy_fleet(), Collisions),
+        (toy_fleet(), Sinr),
+        (fenced, Collisions),
+    ] {
         let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let (configs, mut shards, stations) = start(dir.path(), fleet.clone(), |_| {});
+        let (configs, mut shards, stations) = start(dir.path(), fleet.clone(), |it| {
+            it.mesh.impairments.channel = channel
+        });
         let (slot, place) = (fleet.timing.slots_per_run, Place { x_m: 5.0, y_m: 1.0 });
         play_to(&mut shards, Time::At { run: 0, slot });
         for shard in &mut shards {

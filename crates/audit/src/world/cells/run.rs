@@ -60,16 +60,19 @@ impl<'a> CellRun<'a> {
 
     /// Plays what the posts with these `earshots` could hear.
     pub fn play_to(&mut self, mesh: &Mesh, earshots: &[Vec<RadioPath>]) {
-        let mut heard = BTreeSet::new();
+        // For each station, a bit for each colour.
+        let mut heard = vec![0_u64; self.voices.len()];
         for (earshot, colour) in earshots.iter().cartesian_product(0..self.cells.colours()) {
             if !self.is_covered(earshot, colour) {
                 let paths = (earshot.iter())
                     .filter(|it| self.subject.powers_add() || self.may_reach(it, colour));
-                heard.extend(paths.map(|it| (it.station, colour)));
+                paths.for_each(|it| heard[usize::from(it.station)] |= 1 << colour);
             }
         }
-        if !heard.is_empty() {
-            self.play(mesh, &|id, colour| heard.contains(&(id, colour)));
+        if heard.iter().any(|&it| it != 0) {
+            self.play(mesh, &|id, colour| {
+                heard[usize::from(id)] >> colour & 1 == 1
+            });
         }
     }
 
