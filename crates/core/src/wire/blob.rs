@@ -293,6 +293,7 @@ impl Blob {
 
     /// Takes a combination from a neighbour's blob, and returns whether it is new.
     pub fn add(&mut self, share: Share) -> bool {
+        let mut bare = share.bare().combination;
         let (count, mut row) = (share.count, share.combination);
         let first = share.generation * GENERATION;
         if self.count != count && self.count != 0 && (share.is_whole || !self.is_wary) {
@@ -303,7 +304,9 @@ impl Blob {
             return false;
         }
         self.count = count;
-        let Some(index) = row.eliminate(|index| self.rows.get(&(first + index))) else {
+        // Most sums are no news, which shows without their bytes.
+        let known = |index| self.rows.get(&(first + index));
+        let Some(index) = bare.eliminate(known).and_then(|_| row.eliminate(known)) else {
             return false;
         };
         self.newest = Some(first + index);

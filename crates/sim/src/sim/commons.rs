@@ -10,7 +10,7 @@ use quiet_mesh_core::{Commons, Fleet, Shared};
 type Reading = (Vec<u8>, Arc<OnceLock<Shared>>);
 
 /// The frames that are remembered, for each station.
-const OPENINGS: usize = 2;
+const OPENINGS: usize = 8;
 
 struct Latest {
     /// For each kind of value, the bytes that were read last and what they held.
