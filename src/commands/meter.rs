@@ -5,7 +5,7 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::thread;
 use std::time::Duration;
 
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
 
 /// How long a log goes without a word.
 pub const HEARTBEAT: Duration = Duration::from_secs(10);
@@ -20,8 +20,12 @@ pub fn metered<T>(doing: &str, work: impl FnOnce(&ProgressBar) -> T) -> T {
         }),
         false => (Duration::from_millis(500), &|it| bar.set_message(it)),
     };
-    let beat = || match bar.length().filter(|&it| it > 0) {
-        Some(all) => show(format!("{doing}: {} of {all}", bar.position())),
+    let beat = || match bar.length().filter(|_| bar.position() > 0) {
+        Some(all) => show(format!(
+            "{doing}: {} of {all}, about {} left",
+            bar.position(),
+            HumanDuration(bar.eta())
+        )),
         None => show(doing.to_owned()),
     };
     let result = beating(period, beat, || work(&bar));

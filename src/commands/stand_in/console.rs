@@ -82,7 +82,7 @@ impl Observer for Console {
         if self.bar.is_hidden() && self.last_word.get().elapsed() > HEARTBEAT {
             self.note(&match 100 * slot / self.slots_per_run {
                 100 => format!("run {run} is over"),
-                percent => format!("run {run} is at {percent}%"),
+                percent => format!("run {run} is at {percent}%, slot {slot}"),
             });
         }
     }
