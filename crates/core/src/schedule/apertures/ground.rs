@@ -140,7 +140,12 @@ impl Stretches {
         middle: &impl Fn(f64) -> f64,
         reach_m: f64,
     ) -> Option<(Vector, f64)> {
-        let mut best = (place, reach_m);
+        // Without a first bound, every stretch on the way to the place would be the best so far.
+        let far_sides_m = self
+            .0
+            .iter()
+            .map(|it| (it.0.centre - place).length() + it.0.radius_m + 1.0);
+        let mut best = (place, far_sides_m.fold(reach_m, f64::min));
         for (disc, points) in &self.0 {
             if disc.is_within(best.1, place) {
                 approach(points, place, middle, &mut best);
