@@ -1,12 +1,10 @@
-use alloc::sync::Arc;
-
 use aes_gcm_siv::aead::{AeadInPlace, KeyInit};
 use aes_gcm_siv::{AesGcmSiv, Nonce, Tag};
 
 use crate::crypto::erased::Erased;
 use crate::crypto::keys::{Key, without_traces};
 use crate::wire::FRAME_LAYOUT;
-use crate::{Commons, Fleet, Keys, Slot, Square, TAG_LEN};
+use crate::{Fleet, Keys, Slot, Square, TAG_LEN};
 
 /// Seals and opens the frames of one run. The slot is the nonce, so a frame is ciphertext and tag
 /// alone, and opens in no other slot, run or fleet.
@@ -14,8 +12,6 @@ use crate::{Commons, Fleet, Keys, Slot, Square, TAG_LEN};
 pub struct Seal {
     cipher: Cipher,
     pub(crate) digest_key: Key,
-    /// With a name for the key, which gives nothing of it away.
-    commons: Option<(Arc<dyn Commons>, u128)>,
 }
 
 impl Seal {
@@ -35,9 +31,6 @@ impl Seal {
         Seal {
             cipher: Cipher::new(&key.derive(FRAME_LAYOUT)),
             digest_key: key.derive(b"digests"),
-            commons: fleet
-                .commons()
-                .map(|it| (it, u128::from_le_bytes(*key.derive(b"name").short()))),
         }
     }
 
@@ -48,7 +41,7 @@ impl Seal {
 
     /// Decrypts `frame` in place and returns its body, unless it was not sealed for this slot.
     pub fn open<'a>(&self, slot: Slot, frame: &'a mut [u8]) -> Option<&'a [u8]> {
-        self.open_with(slot, None, frame)
+        self.cipher.open(slot, frame)
     }
 
     /// Seals a frame that opens only for a station with the same `binding`.
@@ -62,29 +55,7 @@ impl Seal {
         binding: u64,
         frame: &'a mut [u8],
     ) -> Option<&'a [u8]> {
-        self.open_with(slot, Some(binding), frame)
-    }
-
-    fn open_with<'a>(
-        &self,
-        slot: Slot,
-        binding: Option<u64>,
-        frame: &'a mut [u8],
-    ) -> Option<&'a [u8]> {
-        let context = binding.map(u64::to_le_bytes);
-        let context = context.as_slice().as_flattened();
-        let open = |frame: &mut [u8]| self.cipher.open_with(slot, context, frame).is_some();
-        let has_opened = match &self.commons {
-            Some((commons, key)) => {
-                let (high, low) = (
-                    (key >> 64) as u64,
-                    (key << 1) as u64 | u64::from(binding.is_some()),
-                );
-                commons.open([high, low, slot, binding.unwrap_or(0)], frame, &open)
-            }
-            None => open(frame),
-        };
-        has_opened.then(|| &frame[..frame.len() - TAG_LEN])
+        self.cipher.open_with(slot, &binding.to_le_bytes(), frame)
     }
 }
 

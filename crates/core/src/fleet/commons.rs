@@ -9,15 +9,11 @@ use crate::{Field, FieldKind};
 /// A value that several stations may hold.
 pub type Shared = Arc<dyn Any + Send + Sync>;
 
-/// Lets a driver that plays many stations open each frame once, read each motion once, and hold its
-/// rows once.
+/// Lets a driver that plays many stations read each motion once, and hold its rows once.
 pub trait Commons: Send + Sync {
     /// What `read` makes of `bytes`, now or in an earlier call with the same `kind` and bytes. `read`
     /// may call this in turn.
     fn share(&self, kind: TypeId, bytes: &[u8], read: &dyn Fn() -> Shared) -> Shared;
-
-    /// Leaves `frame` as `open` does, and returns the same. Both follow from the frame and the `name` alone.
-    fn open(&self, name: [u64; 4], frame: &mut [u8], open: &dyn Fn(&mut [u8]) -> bool) -> bool;
 }
 
 impl Fleet {
@@ -26,10 +22,6 @@ impl Fleet {
         let mut fleet = self.clone();
         fleet.commons = Some(commons);
         Arc::new(fleet)
-    }
-
-    pub(crate) fn commons(&self) -> Option<Arc<dyn Commons>> {
-        self.commons.clone()
     }
 
     /// The fleet as a relay's book has it. Its fields are the words of a sealed block, and it has no state.
