@@ -48,6 +48,7 @@ pub use crypto::seal::Seal;
 pub use crypto::secrets::{Readers, Secrets};
 pub use crypto::square::Square;
 pub use fleet::calendar::Calendar;
+pub use fleet::charter::Charter;
 pub use fleet::class::{Class, FenceShape, RadioRate, ScheduleKind};
 pub use fleet::commons::{Commons, Shared};
 pub use fleet::lengths::gossip::HOPS_PER_RANGE;
@@ -55,14 +56,19 @@ pub use fleet::levels::ContentionLevel;
 pub use fleet::limits::ClassError;
 pub use fleet::past::dropped_field;
 pub use fleet::phase::{Block, Phase, PhaseKind, Phases};
+pub use fleet::terrain::{Terrain, TerrainPatch};
 pub use fleet::timing::Timing;
 pub use fleet::{Fleet, FleetError, ROVER_SPEED_M_S};
 pub use node::air::Measured;
 pub use node::epochs::{Recent, taken_back_from};
+pub use node::host::{Fix, Host, Planning};
 pub use node::status::{Event, NodeStatus};
 pub use node::understudy::Understudy;
 pub use node::work::{Work, Worked};
 pub use node::{Boot, Node};
+pub use rekey::announcement::{
+    ANNOUNCEMENT_LAYOUT, Enclosure, MAX_EPOCH, Outfit, Recipient, serial_of,
+};
 pub use rekey::{
     Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, least_runs_to_spread, runs_to_spread,
 };

@@ -15,6 +15,7 @@ pub mod wire;
 
 pub use address::{Address, with_short_path};
 pub use connection::{Connection, Outlet, Received};
-pub use interface::{Driver, Fix, Host, LinkState, Planning, Radio};
+pub use interface::{Driver, LinkState, Radio};
 pub use mio;
+pub use quiet_mesh_core::{Fix, Host, Planning};
 pub use wire::{PublicFleet, Spot};

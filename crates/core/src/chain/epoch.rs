@@ -54,6 +54,12 @@ pub struct Tenure {
 }
 
 impl Start {
+    /// That of `run`, where the period of run 0 starts at `zero_ns`.
+    pub fn new(run: Run, zero_ns: i64, period_ns: u64) -> Self {
+        let ns = i128::from(zero_ns) + i128::from(run) * i128::from(period_ns);
+        Start { run, ns, period_ns }
+    }
+
     /// The first run that starts at `ns` or later.
     pub fn next_run(&self, ns: i128) -> Run {
         self.run + ((ns - self.ns).max(0) as u128).div_ceil(self.period_ns.into()) as Run

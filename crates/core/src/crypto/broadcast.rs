@@ -34,7 +34,7 @@ type TreeNode = u16;
 pub struct KeyTree(Key);
 
 /// One station's keys, from its leaf to the root.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct PathKeys {
     leaf: Leaf,
     /// The earliest epoch whose message they open.

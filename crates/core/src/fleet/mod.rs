@@ -2,6 +2,7 @@
 
 pub(crate) mod calendar;
 pub(crate) mod cells;
+pub(crate) mod charter;
 pub(crate) mod class;
 pub(crate) mod commons;
 pub(crate) mod lengths;
@@ -10,6 +11,7 @@ pub(crate) mod limits;
 pub(crate) mod past;
 pub(crate) mod phase;
 mod powers;
+pub(crate) mod terrain;
 pub(crate) mod timing;
 
 use alloc::collections::BTreeSet;
@@ -21,7 +23,7 @@ use self::powers::Powers;
 use super::cells::{Layout, Timetable};
 use crate::algorithms::Needs;
 use crate::chain::{Epoch, quorum_of};
-use crate::fence::Index;
+use crate::fence::{FenceError, Index};
 use crate::{
     Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, ScheduleKind, StationId, Timing,
 };
@@ -57,6 +59,9 @@ pub enum FleetError {
     /// A key of the class is out of range.
     #[error(transparent)]
     Class(#[from] ClassError),
+    /// The fence cannot be played.
+    #[error(transparent)]
+    Fence(#[from] FenceError),
     /// The roster and the class differ in size.
     #[error("the class has {class} stations, but the roster has {roster}")]
     RosterSize {

@@ -1,6 +1,7 @@
 pub(crate) mod air;
 mod clients;
 pub(crate) mod epochs;
+pub(crate) mod host;
 mod run;
 pub(crate) mod status;
 pub(crate) mod understudy;

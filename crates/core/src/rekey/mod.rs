@@ -6,6 +6,7 @@
 //! stations that were away. A retired rover holds that key, so nothing that a station hears or decides
 //! bears on the frames that it seals.
 
+pub(crate) mod announcement;
 mod fountain;
 mod header;
 mod inbox;

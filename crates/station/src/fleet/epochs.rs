@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::chain::is_wanted;
-use quiet_mesh_core::{Catalog, Fleet, StationId};
+use quiet_mesh_core::{Catalog, Fleet, Outfit, StationId};
+use quiet_mesh_radio::PublicFleet;
 
 use super::identity::{BY_HAND, Card, ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
@@ -83,6 +84,19 @@ pub fn station_of(folder: &Folder, catalog: &Catalog) -> Result<StationId> {
 pub fn fleet_of(folder: &Folder, catalog: &Catalog) -> Result<(Arc<Fleet>, Roster)> {
     let identity = current(folder, catalog)?;
     Ok((identity.fleet, identity.card.roster))
+}
+
+/// What the firmware of the station in this folder is flashed with, and what its radio shows a channel.
+pub fn outfit_of(folder: &Folder, catalog: &Catalog) -> Result<(Outfit, PublicFleet)> {
+    let identity = current(folder, catalog)?;
+    let outfit = Outfit {
+        id: identity.id(),
+        charter: identity.card.roster.charter(),
+        terrain: identity.card.roster.terrain(identity.site.as_ref()),
+        keys: identity.open_keys()?.1,
+        recipient: identity.recipient()?,
+    };
+    Ok((outfit, identity.radio_fleet()))
 }
 
 /// The number of each epoch that this folder holds, in force or waiting.

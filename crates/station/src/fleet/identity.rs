@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
-    Catalog, Fleet, Keys, Role, Run, ScheduleKind, Serial, Site, StationId, Time, erasing_stack,
+    Catalog, Fleet, Keys, Recipient, Role, Run, ScheduleKind, Serial, Site, StationId, Time,
+    erasing_stack,
 };
 use quiet_mesh_upgrade::{LostCover, convert_roster};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use zeroize::Zeroizing;
 
-use super::announcement::Recipient;
 use super::{KeyFile, Roster};
 use crate::folder::{create_private_file, create_private_folder, sync};
 

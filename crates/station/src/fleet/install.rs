@@ -4,14 +4,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{
-    Catalog, Role, Run, Serial, Site, StationId, StoreError, erasing_stack, taken_back_from,
+    Catalog, Recipient, Role, Run, Serial, Site, StationId, StoreError, erasing_stack,
+    taken_back_from,
 };
 
-use super::announcement::{Announcement, Recipient};
+use super::announcement::Announcement;
 use super::epochs::{self, Epochs};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
-use super::terrain::Terrain;
 use super::{Identity, Roster, ShutOut};
 use crate::folder::create_private_file;
 use crate::{DiskStore, FileVolume, Folder};
@@ -97,7 +97,7 @@ pub(super) fn install_marked(
     let mut roster = announced.roster(&last.card.roster);
     let mut recipient = epochs.recipient_for(&roster, last)?;
     let installed = Installed::of(&roster);
-    if epochs.holds(&announced.key_id) {
+    if epochs.holds(&announced.enclosure.key_id) {
         return Ok(installed);
     }
     epochs.check_is_wanted(&roster)?;
@@ -109,7 +109,7 @@ pub(super) fn install_marked(
     };
     // Keys that have moved past its number say nothing of the station.
     check_order(
-        recipient.reaches(&announced) || !epochs.stays_in(&roster),
+        recipient.reaches(roster.epoch) || !epochs.stays_in(&roster),
         &roster,
         &last.card.roster,
     )?;
@@ -117,11 +117,13 @@ pub(super) fn install_marked(
         .all()
         .filter(|it| it.card.roster.lineage == roster.lineage);
     let earlier = Vec::from_iter(kin.filter_map(|it| Some(it.open_keys().ok()?.1)));
-    let secrets = erasing_stack(|| recipient.open(&announced, &earlier));
+    let secrets = erasing_stack(|| recipient.open(roster.epoch, &announced.enclosure, &earlier));
     let (keys, ground_secret) =
         secrets.ok_or_else(|| shut_out(&roster, "it is retired or replaced".into()))?;
-    let known = |it: &Identity| Terrain::of(&it.card.roster, it.site.as_ref());
-    let terrain = epochs.all().find_map(|it| announced.terrain(&known(it)));
+    let known = |it: &Identity| it.card.roster.terrain(it.site.as_ref());
+    let terrain = epochs
+        .all()
+        .find_map(|it| announced.enclosure.terrain(&known(it)));
     let missed = "it has missed the epoch that changed the ground or the fence: `rekey` it with that one first";
     let terrain = terrain.ok_or_else(|| shut_out(&roster, missed.into()))?;
     (roster.origin, roster.fence) = (terrain.origin, terrain.fence);
@@ -137,7 +139,7 @@ pub(super) fn install_marked(
     let card = Card {
         format: FORMAT,
         roster,
-        key_id: announced.key_id,
+        key_id: announced.enclosure.key_id,
         ..last.card.clone()
     };
     let write = |path: &Path| {
@@ -193,7 +195,7 @@ impl Epochs<'_> {
     /// counts only for an epoch that was made before the last one, and that the station lacks.
     pub(super) fn verify(&self, bytes: &[u8]) -> Result<(&Identity, Announcement)> {
         let last = self.last();
-        let error = match last.recipient()?.verify(bytes) {
+        let error = match Announcement::read(bytes, &last.recipient()?) {
             Ok(announced) => return Ok((last, announced)),
             Err(error) => error,
         };
@@ -231,14 +233,14 @@ impl Epochs<'_> {
 }
 
 impl Identity {
-    fn recipient(&self) -> Result<Recipient> {
+    pub(super) fn recipient(&self) -> Result<Recipient> {
         let by_hand = "an earlier release provisioned this station: carry one epoch to it by hand";
         self.open_recipient()?.context(by_hand)
     }
 
     /// The announcement, if this epoch's operator has signed it.
     pub(super) fn verify(&self, bytes: &[u8]) -> Option<Announcement> {
-        self.open_recipient().ok()??.verify(bytes).ok()
+        Announcement::read(bytes, &self.open_recipient().ok()??).ok()
     }
 
     /// Whether `later` has this station's hardware on it.

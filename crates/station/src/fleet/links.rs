@@ -5,10 +5,9 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::chain::{Chain, Change, Electorate, Epoch, Holder, Start, is_wanted};
-use quiet_mesh_core::{LEAVES, Role, Timing, quorum_of};
+use quiet_mesh_core::{LEAVES, MAX_EPOCH, Role, Timing, quorum_of};
 
 use super::history::History;
-use super::roster::MAX_EPOCH;
 use super::{Roster, RosterChanges};
 
 /// The epochs in a row that a folder with no history may hide.

@@ -15,10 +15,9 @@ mod provision;
 mod roster;
 mod shares;
 mod succession;
-mod terrain;
 mod timeliness;
 
-pub use epochs::{epoch_of, epochs_held, fleet_of, station_of};
+pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of};
 pub(crate) use identity::{BY_HAND, Identity};
 pub use install::{
     Installed, install_announcement, install_epoch, is_replaced_in, replace_lost_epochs,

@@ -16,7 +16,6 @@ use super::history::{Gap, History};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::operator::OPERATOR_KEY;
-use super::terrain::Terrain;
 use super::{OperatorFolder, Roster, RosterChanges};
 use crate::folder::{NAMES_FILE, ROSTER_FILE, create_private_file, create_private_folder};
 use crate::{Folder, first_run};
@@ -126,8 +125,8 @@ fn announced(
     draft.operator = last.key()?;
     draft.keys = draft.keys.under(&draft.operator.0);
     let site = site.filter(|_| roster.class.schedule == ScheduleKind::Apertures);
-    let terrain = Terrain::of(roster, site);
-    let last_terrain = Terrain::of(&last.roster, last.site()?.as_ref());
+    let terrain = roster.terrain(site);
+    let last_terrain = last.roster.terrain(last.site()?.as_ref());
     let last = &last.roster;
     let may_lag = !changes.have_all_followed && changes.reached < Some(last.epoch);
     draft.roster.moved = last.moved.clone().filter(|_| may_lag);

@@ -8,18 +8,14 @@ use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::chain::{Electorate, Epoch, Start, Tenure};
 use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::{
-    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Role, Run, Serial, StationId,
-    Timing, find_station,
+    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Role, Run, Serial, Site,
+    StationId, Terrain, Timing, find_station, serial_of,
 };
 use quiet_mesh_upgrade::LostCover;
 use serde::{Deserialize, Serialize};
 
 use super::OperatorFolder;
 use super::identity::FORMAT;
-
-/// The bits of a [`Serial`] that hold the time at which its epoch was made. The rest hold its number.
-const ISSUED_BITS: u32 = 44;
-pub(super) const MAX_EPOCH: u32 = (Serial::MAX >> ISSUED_BITS) as u32;
 
 /// Who is in a fleet during one epoch, and what it computes. It holds no key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -227,34 +223,21 @@ impl Roster {
         station: Option<StationId>,
         catalog: &Catalog,
     ) -> Result<Arc<Fleet>> {
-        let algorithm = self.algorithm(catalog)?;
-        let class = self.class.clone();
-        let fleet = match &self.fence {
-            Some(fence) => Fleet::fenced(
-                class,
-                self.epoch,
-                self.roles(),
-                algorithm,
-                self.lay_out(fence, station)?,
-            ),
-            None => Fleet::new(class, self.epoch, self.roles(), algorithm),
-        };
-        let fleet = fleet?.in_epoch(self.link());
-        Ok(match self.has_unknown_past {
-            true => fleet.with_unknown_past(),
-            false => fleet,
-        })
+        let fence = self.fence.as_ref().map(|it| self.lay_out(it, station));
+        Ok((self.charter()).fleet(self.algorithm(catalog)?, fence.transpose()?)?)
     }
 
     /// All of it that bears on consensus.
     pub fn link(&self) -> Epoch {
-        let tenure = |id| (self.role(id) == Role::Rover).then(|| self.tenure(id));
-        Epoch {
-            number: self.epoch,
-            start: self.start(),
-            season: self.season,
-            floor: self.floor,
-            rovers: self.ids().map(tenure).collect(),
+        self.charter().link()
+    }
+
+    pub(super) fn terrain(&self, site: Option<&Site>) -> Terrain {
+        let secret = [0; 32];
+        Terrain {
+            origin: self.origin,
+            site: site.cloned().map(|site| Site { secret, ..site }),
+            fence: self.fence.clone(),
         }
     }
 
@@ -266,10 +249,11 @@ impl Roster {
     }
 
     pub(super) fn start(&self) -> Start {
-        let (run, period_ns) = (self.first_run, Timing::of(&self.class).period_ns);
-        let ns =
-            i128::from(self.shift_ns - self.offset_ns) + i128::from(run) * i128::from(period_ns);
-        Start { run, ns, period_ns }
+        Start::new(
+            self.first_run,
+            self.shift_ns - self.offset_ns,
+            Timing::of(&self.class).period_ns,
+        )
     }
 
     /// What an earlier release hid this fleet with, if this one no longer has it.
@@ -291,7 +275,7 @@ impl Roster {
     }
 
     pub(super) fn serial(&self) -> Serial {
-        (Serial::from(self.epoch) << ISSUED_BITS) | (self.issued_ms % (1 << ISSUED_BITS))
+        serial_of(self.epoch, self.issued_ms)
     }
 
     fn lay_out(&self, fence: &Fence, station: Option<StationId>) -> Result<Arc<Layout>> {

@@ -46,7 +46,7 @@ pub fn check_time_to_spread(
     let epochs = Epochs::lock(folder, catalog)?;
     let (in_force, announced) = (&epochs.in_force, epochs.verify(bytes)?.1);
     let new = announced.roster(&in_force.card.roster);
-    if epochs.holds(&announced.key_id) || epochs.check_is_wanted(&new).is_err() {
+    if epochs.holds(&announced.enclosure.key_id) || epochs.check_is_wanted(&new).is_err() {
         return Ok(());
     }
     let has_started = in_force.is_entered();
@@ -88,7 +88,7 @@ pub fn catch_up(
     let epochs = Epochs::lock(folder, catalog)?;
     let (in_force, (signer, announced)) = (&epochs.in_force, epochs.verify(bytes)?);
     let new = announced.roster(&signer.card.roster);
-    let is_new = !epochs.holds(&announced.key_id) && epochs.check_is_wanted(&new).is_ok();
+    let is_new = !epochs.holds(&announced.enclosure.key_id) && epochs.check_is_wanted(&new).is_ok();
     let first_run = in_force.fleet.link().start.run_at(&new.start());
     let is_disproved = run_with_fleet >= Some(first_run);
     ensure!(

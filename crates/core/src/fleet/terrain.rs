@@ -1,24 +1,28 @@
 //! Where a fleet works, and how a change of that fits into an announcement.
 
-use std::collections::{BTreeMap, BTreeSet};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 
-use quiet_mesh_core::fence::{Fence, Station, Step};
-use quiet_mesh_core::{Origin, Site, StationId};
 use serde::{Deserialize, Serialize};
 
-use super::Roster;
+use super::hash;
+use crate::fence::{Fence, Station, Step};
+use crate::{Origin, Site, StationId};
 
 /// All that a station is told about places. It holds no secret.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Terrain {
+pub struct Terrain {
+    /// For fixes in degrees.
     pub origin: Option<Origin>,
+    /// On apertures.
     pub site: Option<Site>,
+    /// On cells.
     pub fence: Option<Fence>,
 }
 
 /// A terrain less the relays that stand where they stood.
 #[derive(Serialize, Deserialize)]
-pub(super) struct TerrainPatch {
+pub struct TerrainPatch {
     terrain: Terrain,
     removed: Vec<StationId>,
 }
@@ -27,18 +31,9 @@ pub(super) struct TerrainPatch {
 type Post = (Option<Station>, Option<Vec<(StationId, Step)>>);
 
 impl Terrain {
-    pub fn of(roster: &Roster, site: Option<&Site>) -> Self {
-        let secret = [0; 32];
-        Terrain {
-            origin: roster.origin,
-            site: site.cloned().map(|site| Site { secret, ..site }),
-            fence: roster.fence.clone(),
-        }
-    }
-
+    /// Tells it from any other.
     pub fn id(&self) -> [u8; 8] {
-        let bytes = postcard::to_stdvec(self).expect("plain data");
-        blake3::hash(&bytes).as_bytes().as_chunks().0[0]
+        hash(self).as_chunks().0[0]
     }
 
     /// The ids that have come into the fence since `earlier`, moved in it, or left it.
@@ -63,6 +58,7 @@ impl Terrain {
         }
     }
 
+    /// The terrain that `patch` leads to.
     pub fn patched(&self, patch: &TerrainPatch) -> Terrain {
         let mut relays = self.relays();
         relays.retain(|id, _| patch.removed.binary_search(id).is_err());

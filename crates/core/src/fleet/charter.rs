@@ -1,0 +1,69 @@
+//! A roster as it travels, and the fleet that follows from it.
+
+use alloc::string::String;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::cells::Layout;
+use crate::chain::{Electorate, Epoch, Start, Tenure};
+use crate::{Algorithm, Class, Field, Fleet, FleetError, Role, Run, Timing};
+
+/// All that a station needs of one epoch's roster. The daemon's `Roster` explains the fields.
+#[derive(Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Charter {
+    pub epoch: u32,
+    pub issued_ms: u64,
+    pub first_run: Run,
+    pub shift_ns: i64,
+    pub offset_ns: i64,
+    pub season: u32,
+    pub floor: Electorate,
+    pub class: Class,
+    pub algorithms: Vec<String>,
+    pub plain_fields: Vec<String>,
+    pub kept_fields: Vec<Field>,
+    pub has_unknown_past: bool,
+    /// Each with the number of ids in a row that have it.
+    pub stations: Vec<((Role, Tenure), usize)>,
+}
+
+impl Charter {
+    /// The role and tenure of each id.
+    pub fn ids(&self) -> impl Iterator<Item = &(Role, Tenure)> {
+        (self.stations.iter()).flat_map(|(it, count)| core::iter::repeat_n(it, *count))
+    }
+
+    /// All of it that bears on consensus.
+    pub fn link(&self) -> Epoch {
+        let period_ns = Timing::of(&self.class).period_ns;
+        let tenure = |(role, it): &(Role, Tenure)| (*role == Role::Rover).then(|| it.clone());
+        Epoch {
+            number: self.epoch,
+            start: Start::new(self.first_run, self.shift_ns - self.offset_ns, period_ns),
+            season: self.season,
+            floor: self.floor,
+            rovers: self.ids().map(tenure).collect(),
+        }
+    }
+
+    /// The fleet inside any `fence`.
+    pub fn fleet(
+        &self,
+        algorithm: Arc<dyn Algorithm>,
+        fence: Option<Arc<Layout>>,
+    ) -> Result<Arc<Fleet>, FleetError> {
+        let (class, roles) = (self.class.clone(), self.ids().map(|it| it.0).collect());
+        let fleet = match fence {
+            Some(fence) => Fleet::fenced(class, self.epoch, roles, algorithm, fence),
+            None => Fleet::new(class, self.epoch, roles, algorithm),
+        };
+        let fleet = fleet?.in_epoch(self.link());
+        Ok(match self.has_unknown_past {
+            true => fleet.with_unknown_past(),
+            false => fleet,
+        })
+    }
+}

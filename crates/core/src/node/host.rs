@@ -1,0 +1,110 @@
+//! A station as its radio sees it. The daemon and the firmware both implement this.
+
+use alloc::vec::Vec;
+use core::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Place, Plan, Run, Slot, Time};
+
+/// What a radio needs from the station that it serves.
+///
+/// A station does not rely on its radio for order: it is silent under a clock that steps back or
+/// leaps ahead, and builds no slot's frame twice.
+pub trait Host {
+    /// The clock reads `now`. Read it on attaching, at each block's start and at each deadline.
+    /// A reading may be repeated.
+    ///
+    /// A virtual clock takes the return to mean that the station has done all that `now` calls for.
+    fn advance(&mut self, now: Time);
+
+    /// The latest time that the station has believed, in this start or an earlier one, and would not
+    /// take back.
+    fn latest(&self) -> Time;
+
+    /// The last run that the station knows a quorum to have decided. Unlike [`Self::latest`], it
+    /// cannot come of one wrong clock.
+    fn decided(&self) -> Option<Run> {
+        None
+    }
+
+    /// The last run that the station saw in this epoch, and how long ago it began by the computer's clock.
+    fn began(&self) -> Option<(Run, Duration)> {
+        None
+    }
+
+    /// Says that the clock is a virtual one, which `waits` for every call to return. Until then no
+    /// call waits for the disk, and none for long for the protocol.
+    fn clock(&mut self, _waits: bool) {}
+
+    /// Says that a clock at the far end of a line took this long to answer, so that its readings may be
+    /// as late.
+    fn delay(&mut self, _round_trip: Duration) {}
+
+    /// The clock may stand at its last reading, and has asked whether all before that is done.
+    fn settle(&mut self) {}
+
+    /// The radio has lost the clock. The next [`Self::advance`] may repeat the last reading.
+    fn lose_time(&mut self) {}
+
+    /// The clock was read afresh, as the station asked. It advances nothing.
+    fn told_time(&mut self, _now: Time) {}
+
+    /// When the radio must ask for this station's plans, and what they bind it to.
+    fn planning(&self) -> Planning {
+        Planning::Ahead
+    }
+
+    /// The plan for one block, or `None` to stay silent. Only apertures need the station's own `fix`.
+    ///
+    /// Ask when [`Self::planning`] says. A block may be asked for again after a move or a pause.
+    fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan>;
+
+    /// The frame for a slot of the current block, or `None` to have the radio send random filler.
+    /// Ask in the order of the slots. One that nobody hears need not be asked for.
+    fn frame(&mut self, slot: Slot) -> Option<Vec<u8>>;
+
+    /// A frame was received in a slot of the current block, or within the radio's turnaround
+    /// before it.
+    fn hear(&mut self, slot: Slot, frame: &[u8]);
+
+    /// Whether the receiver should stay on until the next run. Ask after each deadline. The station has
+    /// lost its fleet, which may have gone on to an epoch whose runs are at another time.
+    fn searches(&mut self) -> bool {
+        false
+    }
+
+    /// A frame was received between runs.
+    fn overhear(&mut self, _frame: &[u8]) {}
+}
+
+/// When a radio asks for its station's plans, and what they bind it to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Planning {
+    /// In a fleet with no fence. Ask 2 s ahead of the clock, so for a run's first plans before
+    /// that run starts.
+    #[default]
+    Ahead,
+    /// In the fence. Ask at the start of each block that is not [pledged](crate::Block::pledged_at),
+    /// after [`Host::advance`], and then for each block of its [pledge](crate::Timing::pledge).
+    /// Play it only with all those plans. They replace the last pledge, and are played whatever
+    /// becomes of the station.
+    Pledged,
+    /// A rover on a fence, whose plan follows what it has heard. Ask at each block's start, after
+    /// [`Host::advance`]. It transmits only where [cells open](crate::PhaseKind::opens_cells).
+    Cued,
+}
+
+/// Where a station is, as its radio knows it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fix {
+    /// In the frame of the fleet's ground.
+    Metres(Place),
+    /// On WGS 84. The fleet must have been provisioned with an origin.
+    Degrees {
+        /// North of the equator.
+        lat: f64,
+        /// East of Greenwich.
+        lon: f64,
+    },
+}

@@ -1,0 +1,93 @@
+//! Checks and opens an announcement: its layout, a [`Charter`], an [`Enclosure`] and the operator's signature.
+
+use alloc::string::String;
+
+use ed25519_dalek::{Signature, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{Charter, Keys, PathKeys, Secrets, Serial, StationId, Terrain, TerrainPatch};
+
+/// The version of an announcement's layout, which includes those of a class and a [`Terrain`].
+pub const ANNOUNCEMENT_LAYOUT: u8 = 5;
+
+/// The bits of a [`Serial`] that hold the time at which its epoch was made. The rest hold its number.
+const ISSUED_BITS: u32 = 44;
+
+/// The highest number that a [`Serial`] has room for.
+pub const MAX_EPOCH: u32 = (Serial::MAX >> ISSUED_BITS) as u32;
+
+/// That of an `epoch` which was made at this time.
+pub fn serial_of(epoch: u32, issued_ms: u64) -> Serial {
+    (Serial::from(epoch) << ISSUED_BITS) | (issued_ms % (1 << ISSUED_BITS))
+}
+
+/// An announced epoch's places and keys.
+#[derive(Serialize, Deserialize)]
+pub struct Enclosure {
+    /// Tells its keys from any others.
+    pub key_id: String,
+    /// That of its terrain.
+    pub terrain_id: [u8; 8],
+    /// None if every station has that terrain.
+    pub terrain_patch: Option<TerrainPatch>,
+    /// Its keys, for the stations that stay.
+    pub secrets: Secrets,
+}
+
+/// What one station needs to check, open and pass on announcements.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Recipient {
+    /// The operator's public key.
+    pub operator: [u8; 32],
+    /// The [`Courier`](crate::Courier)'s lasting key.
+    pub courier_key: [u8; 32],
+    /// The station's part of the key tree.
+    pub path: PathKeys,
+}
+
+/// All that a station is provisioned with, for one that has no files.
+#[allow(missing_docs)]
+pub struct Outfit {
+    pub id: StationId,
+    pub charter: Charter,
+    pub terrain: Terrain,
+    pub keys: Keys,
+    pub recipient: Recipient,
+}
+
+impl Enclosure {
+    /// The announced terrain, if it follows from the `known` one.
+    pub fn terrain(&self, known: &Terrain) -> Option<Terrain> {
+        let patch = self.terrain_patch.as_ref();
+        let terrain = patch.map_or_else(|| known.clone(), |patch| known.patched(patch));
+        (terrain.id() == self.terrain_id).then_some(terrain)
+    }
+}
+
+impl Recipient {
+    /// An announcement less its signature, if that is the operator's.
+    pub fn verify<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
+        let (signed, signature) = bytes.split_last_chunk()?;
+        let operator = VerifyingKey::from_bytes(&self.operator).ok()?;
+        let verdict = operator.verify_strict(signed, &Signature::from_bytes(signature));
+        verdict.is_ok().then_some(signed)
+    }
+
+    /// Whether its keys have not moved past `epoch`.
+    pub fn reaches(&self, epoch: u32) -> bool {
+        self.path.epoch() <= epoch
+    }
+
+    /// The keys and ground secret of `epoch`, unless this station is shut out. It can never open them again.
+    pub fn open(
+        &mut self,
+        epoch: u32,
+        enclosure: &Enclosure,
+        earlier: &[Keys],
+    ) -> Option<(Keys, Option<[u8; 32]>)> {
+        self.path.advance_to(epoch);
+        let secrets = enclosure.secrets.open(&self.path, earlier);
+        self.path.advance_to(epoch + 1);
+        secrets
+    }
+}
