@@ -5,6 +5,8 @@
 
 #![cfg_attr(not(test), no_std)]
 #![warn(missing_docs)]
+// See `Fixed`.
+#![cfg_attr(target_os = "none", allow(unreachable_code, unused_variables))]
 
 #[macro_use]
 extern crate alloc;
@@ -56,7 +58,6 @@ pub use fleet::levels::ContentionLevel;
 pub use fleet::limits::ClassError;
 pub use fleet::past::dropped_field;
 pub use fleet::phase::{Block, Phase, PhaseKind, Phases};
-pub use fleet::terrain::{Terrain, TerrainPatch};
 pub use fleet::timing::Timing;
 pub use fleet::{Fleet, FleetError, ROVER_SPEED_M_S};
 pub use node::air::Measured;
@@ -69,6 +70,7 @@ pub use node::{Boot, Node};
 pub use rekey::announcement::{
     ANNOUNCEMENT_LAYOUT, Enclosure, MAX_EPOCH, Outfit, Recipient, serial_of,
 };
+pub use rekey::terrain::{Terrain, TerrainPatch};
 pub use rekey::{
     Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, least_runs_to_spread, runs_to_spread,
 };

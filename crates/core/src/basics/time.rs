@@ -10,7 +10,7 @@ pub type Slot = u64;
 pub const LEARNABLE_RUNS: Run = 32;
 
 /// How long a decision is passed on along a fence. Long ones may take many runs each to arrive.
-pub const KEPT_RUNS: Run = 768;
+pub const KEPT_RUNS: Run = if super::IS_SMALL { LEARNABLE_RUNS } else { 768 };
 
 /// A reading of the radio's clock: every slot before this one is over. From a run's deadline to
 /// the next run's start, the slot stays at [`Timing::slots_per_run`](crate::Timing).

@@ -47,16 +47,18 @@ impl Book {
         let strays = self.rows.strays(fleet);
         bytes = postcard::to_extend(&strays, bytes).expect("plain data");
         let ids = Vec::from_iter(rovers(fleet).chain(strays));
-        let (Rows { width, numbers }, start) = (&self.rows, bytes.len());
-        let columns = (0..*width).map(|column| {
-            let number = |id| numbers[usize::from(id) * width + column];
+        let (width, start) = (self.rows.0.columns(), bytes.len());
+        let columns = (0..width).map(|column| {
+            let number = |id| self.rows.0.get(usize::from(id), column);
             Vec::from_iter(ids.iter().map(|&id| self.head.aged(column, number(id))))
         });
-        let columns = Vec::from_iter(columns.chain(extra.iter().cloned()));
-        let most: usize = columns.iter().map(|it| column::max_len(it.len())).sum();
+        // One at a time, since a rover may have room for little more than its book.
+        let columns = columns.chain(extra.iter().cloned());
+        let lens = core::iter::repeat_n(ids.len(), width).chain(extra.iter().map(Vec::len));
+        let most: usize = lens.map(column::max_len).sum();
         bytes.resize(start + most, 0);
         let mut bits = BitWriter::new(&mut bytes[start..]);
-        columns.iter().for_each(|it| column::write(&mut bits, it));
+        columns.for_each(|it| column::write(&mut bits, &it));
         let spare = bits.room() / 8;
         bytes.truncate(bytes.len() - spare);
         bytes
@@ -79,11 +81,11 @@ impl Book {
         let mut rows = strays.is_sorted().then(|| Rows::new(fleet, &strays))?;
         let ids = Vec::from_iter(rovers(fleet).chain(strays));
         let mut bits = BitReader::new(rest);
-        let all = Arc::make_mut(&mut rows.numbers);
-        for column in 0..rows.width {
+        let all = Arc::make_mut(&mut rows.0);
+        for column in 0..all.columns() {
             let numbers = column::read(&mut bits, ids.len())?;
             for (&id, number) in ids.iter().zip(numbers) {
-                all[usize::from(id) * rows.width + column] = head.aged(column, number);
+                all.set(id.into(), column, head.aged(column, number));
             }
         }
         let states = fleet.needs().states.iter().cloned().zip(states).collect();

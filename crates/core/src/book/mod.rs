@@ -9,6 +9,7 @@ pub(crate) mod claim;
 pub(crate) mod decision;
 mod desk;
 pub(crate) mod entry;
+mod grid;
 pub(crate) mod handovers;
 mod motion;
 pub(crate) mod order_id;

@@ -203,13 +203,13 @@ pub(super) fn confirm(
     dispatches: &mut Vec<Dispatch>,
     entries: &[(StationId, Standing)],
 ) {
-    let committed = |id| entries.iter().find(|it| it.0 == id)?.1.committed;
+    let committed = |id| entries.iter().find(|it| it.0 == id)?.1.committed();
     dispatches.retain_mut(|it| {
         let run = Some(it.run);
         it.unconfirmed = it.unconfirmed.or_else(|| match it.to {
             Some(to) => (committed(to) == run).then_some(0),
             None => {
-                let holders = entries.iter().filter(|it| it.1.committed == run).count();
+                let holders = entries.iter().filter(|it| it.1.committed() == run).count();
                 (holders >= fleet.quorum()).then(|| (fleet.rovers() - holders) as u16)
             }
         });

@@ -4,11 +4,11 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use serde::ser::SerializeSeq;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::claim::Salt;
 use super::count;
+use super::grid::Grid;
 use super::settle::rovers;
 use crate::algorithms::{Values, places, rearranged};
 use crate::{Field, Fleet, Role, Run, StationId};
@@ -67,31 +67,16 @@ impl Row {
     }
 }
 
-/// A row for each station, end to end. Copies of a book share them until one is changed.
+/// A row for each station. Copies of a book share them until one is changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Rows {
-    pub width: usize,
-    #[serde(serialize_with = "mostly_small")]
-    pub numbers: Arc<[u32]>,
-}
-
-/// Gives the usual bytes. Postcard pushes a `u8`, but calls `memcpy` for even the least `u32`.
-fn mostly_small<S: Serializer>(numbers: &[u32], serializer: S) -> Result<S::Ok, S::Error> {
-    let mut all = serializer.serialize_seq(Some(numbers.len()))?;
-    numbers.iter().try_for_each(|&it| match it {
-        ..128 => all.serialize_element(&(it as u8)),
-        _ => all.serialize_element(&it),
-    })?;
-    all.end()
-}
+pub(super) struct Rows(pub Arc<Grid>);
 
 impl Rows {
     /// With room for the rows of the `strays` too, which are in ascending order.
     pub fn new(fleet: &Fleet, strays: &[StationId]) -> Self {
         let width = FIRST_VALUE + fleet.fields().len();
         let needed = strays.last().map_or(0, |&id| usize::from(id) + 1);
-        let numbers = vec![0; width * needed.max(fleet.class().stations)].into();
-        Rows { width, numbers }
+        Rows(Grid::new(needed.max(fleet.class().stations), width).into())
     }
 
     /// The ids that were counted as rovers, and are none or a relay's in `fleet`: their epoch was
@@ -105,7 +90,7 @@ impl Rows {
     }
 
     fn ids(&self) -> Range<StationId> {
-        0..(self.numbers.len() / self.width.max(1)) as StationId
+        0..self.0.rows() as StationId
     }
 
     pub fn adopted(&self, fields: &[Field], fleet: &Fleet) -> Self {
@@ -136,32 +121,33 @@ impl Rows {
     /// The run that wrote a row.
     #[inline]
     pub fn run(&self, id: StationId) -> Option<Run> {
-        Run::from(self.numbers[usize::from(id) * self.width + 1]).checked_sub(1)
+        Run::from(self.0.get(id.into(), 1)).checked_sub(1)
     }
 
     #[inline]
     pub fn get(&self, id: StationId) -> Row {
-        let numbers = &self.numbers[usize::from(id) * self.width..][..self.width];
-        let [term, run, claimed] = [0, 1, 2].map(|column| Run::from(numbers[column]));
+        let number = |column| self.0.get(id.into(), column);
+        let [term, run, claimed] = [0, 1, 2].map(|column| Run::from(number(column)));
         Row {
             name: Name {
                 term,
                 run: run.checked_sub(1),
-                salt: RowSalt(numbers[3]),
-                epoch: numbers[4],
+                salt: RowSalt(number(3)),
+                epoch: number(4),
             },
-            values: core::array::from_fn(|at| *numbers.get(FIRST_VALUE + at).unwrap_or(&0)),
+            values: core::array::from_fn(|at| number(FIRST_VALUE + at)),
             claimed: claimed.checked_sub(1),
         }
     }
 
     pub fn set(&mut self, id: StationId, row: Row) {
-        let all = Arc::make_mut(&mut self.numbers);
-        let numbers = &mut all[usize::from(id) * self.width..][..self.width];
         let name = row.name;
         let [term, run, claimed] =
             [name.term, count(name.run), count(row.claimed)].map(|it| it as u32);
-        numbers[..FIRST_VALUE].copy_from_slice(&[term, run, claimed, name.salt.0, name.epoch]);
-        numbers[FIRST_VALUE..].copy_from_slice(&row.values[..self.width - FIRST_VALUE]);
+        let numbers = [term, run, claimed, name.salt.0, name.epoch];
+        let grid = Arc::make_mut(&mut self.0);
+        for (column, &number) in (0..grid.columns()).zip(numbers.iter().chain(&row.values)) {
+            grid.set(id.into(), column, number);
+        }
     }
 }

@@ -49,16 +49,21 @@ pub(super) struct Enclosures {
 /// What an entry says that bears on receipts, and on the coordinator's term.
 #[derive(Clone, Copy)]
 pub(super) struct Standing {
-    pub committed: Option<Run>,
+    /// The [`count`](super::count) of its last commit, as short as a row has it.
+    pub commits: u32,
     pub is_owner: bool,
 }
 
 impl Standing {
     pub fn of(entry: &Entry) -> Standing {
         Standing {
-            committed: entry.committed,
+            commits: super::count(entry.committed) as u32,
             is_owner: entry.claim.is_none(),
         }
+    }
+
+    pub fn committed(self) -> Option<Run> {
+        Run::from(self.commits).checked_sub(1)
     }
 
     pub fn pack(fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> Vec<u8> {
@@ -82,12 +87,14 @@ impl Standing {
             Some((
                 id,
                 Standing {
-                    committed,
+                    commits: super::count(committed) as u32,
                     is_owner,
                 },
             ))
         };
-        Some(voters(fleet).zip(numbers).filter_map(standing).collect())
+        let mut standings = Vec::with_capacity(numbers.len());
+        standings.extend(voters(fleet).zip(numbers).filter_map(standing));
+        Some(standings)
     }
 }
 

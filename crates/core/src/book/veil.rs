@@ -169,7 +169,7 @@ impl Veil {
                 super::entry::clear(&mut values, fleet.fields(), FieldKind::Memo);
             } else if let Some(term) = term.filter(|&it| values[it] != 0) {
                 let own = standings.iter().find(|it| it.0 == id);
-                values[term] = count(own.and_then(|it| it.1.committed)) as u32;
+                values[term] = own.map_or(0, |it| it.1.commits);
             }
             values
         };

@@ -91,6 +91,9 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
         None
     }
 
+    /// See [`Node::prepare`](crate::Node::prepare).
+    fn prepare(&mut self) {}
+
     /// See [`Node::seats`](crate::Node::seats).
     fn seats(&self) -> Vec<(Index, u64, Option<usize>)> {
         Vec::new()
@@ -131,7 +134,9 @@ dyn_clone::clone_trait_object!(Carrier);
 /// The carrier of station `id`. None for one that only sends filler.
 pub(crate) fn carrier_of(fleet: &Arc<Fleet>, id: StationId, salt: u64) -> Option<Box<dyn Carrier>> {
     match (fleet.roles().get(usize::from(id))?, fleet.fence()) {
-        (Role::Rover, None) => Some(Box::new(Gossiper::new(fleet.clone(), id))),
+        (Role::Rover, None) if !crate::basics::IS_SMALL => {
+            Some(Box::new(Gossiper::new(fleet.clone(), id)))
+        }
         (_, Some(_)) => Some(Box::new(fenced::Fenced::new(fleet, id, salt)?)),
         _ => None,
     }

@@ -5,6 +5,7 @@ use core::fmt;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
+use crate::basics::IS_SMALL;
 use crate::{Fleet, Run, Square, StationId};
 
 /// The most runs that keys move forward at once: 19 years of 10-minute periods. A clock that
@@ -276,7 +277,7 @@ fn below<T>(work: impl FnOnce() -> T) -> T {
 /// Overwrites the stack below the caller, where hashing and key expansion leave copies of keys.
 /// Each thread that has handled [`Keys`] calls it once they have moved on.
 pub fn erase_stack() {
-    zeroize::zeroize_stack::<{ 64 << 10 }>();
+    zeroize::zeroize_stack::<{ if IS_SMALL { 6 << 10 } else { 64 << 10 } }>();
 }
 
 /// The stand-in's fleet secret. Anyone who knows the seed knows the keys.

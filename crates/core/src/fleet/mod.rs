@@ -11,7 +11,6 @@ pub(crate) mod limits;
 pub(crate) mod past;
 pub(crate) mod phase;
 mod powers;
-pub(crate) mod terrain;
 pub(crate) mod timing;
 
 use alloc::collections::BTreeSet;
@@ -23,7 +22,7 @@ use self::powers::Powers;
 use super::cells::{Layout, Timetable};
 use crate::algorithms::Needs;
 use crate::chain::{Epoch, quorum_of};
-use crate::fence::{FenceError, Index};
+use crate::fence::Index;
 use crate::{
     Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, ScheduleKind, StationId, Timing,
 };
@@ -36,7 +35,7 @@ pub const ROVER_SPEED_M_S: f64 = 2.0;
 pub struct Fleet {
     class: Class,
     timing: Timing,
-    link: Epoch,
+    link: Arc<Epoch>,
     roles: Vec<Role>,
     rovers: usize,
     algorithm: Arc<dyn Algorithm>,
@@ -59,9 +58,6 @@ pub enum FleetError {
     /// A key of the class is out of range.
     #[error(transparent)]
     Class(#[from] ClassError),
-    /// The fence cannot be played.
-    #[error(transparent)]
-    Fence(#[from] FenceError),
     /// The roster and the class differ in size.
     #[error("the class has {class} stations, but the roster has {roster}")]
     RosterSize {
@@ -165,7 +161,7 @@ impl Fleet {
         }
         Ok(Arc::new(Fleet {
             binding: hash(&(fingerprint, &roles)),
-            link: Epoch::first(epoch, &roles, timing.period_ns),
+            link: Epoch::first(epoch, &roles, timing.period_ns).into(),
             class,
             timing,
             roles,

@@ -17,7 +17,7 @@ impl Fleet {
         };
         Arc::new(Fleet {
             binding,
-            link,
+            link: link.into(),
             ..Arc::unwrap_or_clone(self)
         })
     }

@@ -33,6 +33,11 @@ impl Node {
         )
     }
 
+    /// Does part of the work of a later plan. It changes none, so only a slow processor need call it.
+    pub fn prepare(&mut self) {
+        self.carrier.iter_mut().for_each(|it| it.prepare());
+    }
+
     /// A rover's seats in the run under way, for a checker: each listener, the salt of its start, and the
     /// seat's number, or None for the cell's parcels.
     pub fn seats(&self) -> Vec<(Index, u64, Option<usize>)> {

@@ -64,6 +64,9 @@ pub trait Host {
     /// Ask in the order of the slots. One that nobody hears need not be asked for.
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>>;
 
+    /// The radio has the current block's plan and frames, so there is time to work ahead.
+    fn prepare(&mut self) {}
+
     /// A frame was received in a slot of the current block, or within the radio's turnaround
     /// before it.
     fn hear(&mut self, slot: Slot, frame: &[u8]);

@@ -12,6 +12,7 @@ mod header;
 mod inbox;
 mod pace;
 mod roll;
+pub(crate) mod terrain;
 
 pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
 pub use pace::{least_runs_to_spread, runs_to_spread};

@@ -155,6 +155,8 @@ impl Announcement {
 
 #[cfg(test)]
 mod tests {
+    use quiet_mesh_core::{Class, Role};
+
     use super::*;
 
     #[test]

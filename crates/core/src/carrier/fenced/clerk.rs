@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::archive::Ask;
 use super::freight::Kind;
 use super::{Clerk, Gather, Relay, Text};
+use crate::basics::Fixed;
 use crate::basics::set::StationSet;
 use crate::book::{Desk, Edition};
 use crate::cells::Timetable;
@@ -30,6 +31,7 @@ pub(super) struct Preface {
 
 #[derive(Clone)]
 pub(super) struct Office {
+    _fixed: Fixed,
     fleet: Arc<Fleet>,
     timetable: Arc<Timetable>,
     pub index: Index,
@@ -79,6 +81,7 @@ impl Office {
             bundles: Vec::new(),
             has_deliveries: false,
             announcement: 0,
+            _fixed: Fixed::station(),
         })
     }
 

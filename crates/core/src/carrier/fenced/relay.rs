@@ -13,6 +13,7 @@ use super::seating::Seating;
 use super::spread::Spread;
 use super::{Clerk, Gather, Lock, Offer, Sign, Text, batteries};
 use crate::Run;
+use crate::basics::Fixed;
 use crate::fence::{Gauges, Index, Step};
 use crate::schedule::cells::widths::{
     self, DISTANCE, INDEX, LEVEL, MARK, ROWS_HEAD, STEP, VERDICT, WORD,
@@ -33,6 +34,7 @@ const GRANTING_ECHOES: usize = 2;
 /// A listener or a guard.
 #[derive(Clone)]
 pub struct Relay {
+    _fixed: Fixed,
     layout: Arc<Layout>,
     timetable: Arc<Timetable>,
     station: Index,
@@ -83,6 +85,7 @@ impl Relay {
         under_way_at_boot: bool,
     ) -> Relay {
         Relay {
+            _fixed: Fixed::station(),
             sign: Sign::new(station, layout.shape().stations, salt),
             is_barred: under_way_at_boot,
             block: timetable.blocks()[0],

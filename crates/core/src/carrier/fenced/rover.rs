@@ -138,6 +138,16 @@ impl Rover {
         vec![if listens { Act::Listen } else { Act::Sleep }; block.slots]
     }
 
+    /// In a block of open cells, makes the draws of the next.
+    pub(super) fn draw_ahead(&mut self, draws: &dyn CellDraws) {
+        let mut later = self.timetable.blocks()[self.block.index + 1..].iter();
+        if self.block.stage.opens_cells()
+            && let Some(next) = later.find(|it| it.stage.opens_cells())
+        {
+            self.guest.draw_ahead(&self.timetable, next, draws);
+        }
+    }
+
     /// A listener may fail before it passes an entry on, so a rover contends while it hears none of its own.
     fn turns(&self, listener: Index, salt: u64) -> Option<Turns> {
         let cell = self.cells.get(&listener).filter(|it| it.salt == salt)?;

@@ -448,6 +448,14 @@ impl Carrier for Fenced {
         }
     }
 
+    fn prepare(&mut self) {
+        if let Some(round) = &mut self.round
+            && let Player::Rover(rover) = &mut round.player
+        {
+            rover.draw_ahead(&round.voices);
+        }
+    }
+
     fn gauges(&self) -> Option<&Gauges> {
         Some(&self.office.as_ref()?.gauges)
     }

@@ -75,6 +75,7 @@ impl Layout {
     }
 
     fn slotting(&self) -> &Slotting {
+        crate::basics::Fixed::station();
         self.slotting.get_or_init(|| self.give_out_slots().into())
     }
 

@@ -46,7 +46,14 @@ pub struct Guest {
     colours: usize,
     /// By colour, so the rover never follows two laws in one slot.
     invitations: BTreeMap<usize, Invitation>,
+    ahead: Vec<(Lot, Vec<Throw>)>,
 }
+
+/// All that a rover's throws follow from: the block's index, the listener, its salt, and the rover's number.
+type Lot = (usize, Index, u64, u16);
+
+/// Whether a round is the rovers', and what this one sends if it takes part.
+type Throw = (bool, Voice);
 
 impl Guest {
     /// For the rover with this `number` in the contests, on a fence of so many `colours`.
@@ -56,6 +63,7 @@ impl Guest {
             salt,
             colours,
             invitations: BTreeMap::new(),
+            ahead: Vec::new(),
         }
     }
 
@@ -86,7 +94,7 @@ impl Guest {
         draws: &dyn CellDraws,
         turns: impl Fn(Index, u64) -> Option<Turns>,
     ) -> Vec<Act<()>> {
-        let (law, mut plan) = (timetable.law(block), vec![Act::Sleep; block.slots]);
+        let mut plan = vec![Act::Sleep; block.slots];
         for (&colour, it) in &self.invitations {
             let next = it.heard.nth + 1;
             let first = if it.heard.stage == Stage::Echoes {
@@ -96,31 +104,65 @@ impl Guest {
             };
             let is_fresh =
                 it.heard.roll_call == block.roll_call && block.nth < first + INVITED_CONTESTS;
-            let turns = turns(it.listener, it.salt).filter(|_| is_fresh);
-            let Some((turns, keyed)) = turns.zip(draws.of(it.listener)) else {
+            let Some(turns) = turns(it.listener, it.salt).filter(|_| is_fresh) else {
                 continue;
             };
-            let mut turn = 0;
-            for offset in (colour..block.slots).step_by(self.colours) {
-                let slot = block.first_slot + offset as Slot;
-                let round = draws.round(&law, slot, it.listener, it.salt);
-                let round = round.expect("it has the key");
-                let number = match turns {
-                    Turns::Contending => Some(self.number.into()),
-                    Turns::Granted => Some(0),
-                    Turns::Seated { seat, seats } => {
-                        (turn < LAPS * seats && turn % seats == seat).then_some(0)
-                    }
+            let lot = self.lot(block, it, turns == Turns::Contending);
+            let ahead = self
+                .ahead
+                .iter()
+                .find(|it| it.0 == lot)
+                .map(|it| it.1.clone());
+            let throws = ahead.or_else(|| self.throws(timetable, block, draws, colour, lot));
+            let (offsets, mut turn) = ((colour..).step_by(self.colours), 0);
+            for (offset, (is_of_rovers, voice)) in offsets.zip(throws.unwrap_or_default()) {
+                let takes_part = match turns {
+                    Turns::Seated { seat, seats } => turn < LAPS * seats && turn % seats == seat,
+                    _ => true,
                 };
-                let own = &mut KeyedDice::new(keyed, slot, Thrower::Rover(self.number), self.salt);
-                plan[offset] = match number.map(|it| law.voice(round, it, own)) {
-                    Some(Voice::Frame) => Act::Frame(()),
-                    Some(Voice::Noise) => Act::Noise(()),
-                    Some(Voice::Silent) | None => Act::Sleep,
+                plan[offset] = match voice {
+                    Voice::Frame if takes_part => Act::Frame(()),
+                    Voice::Noise if takes_part => Act::Noise(()),
+                    _ => Act::Sleep,
                 };
-                turn += usize::from(matches!(round, Round::Rovers { .. }));
+                turn += usize::from(is_of_rovers);
             }
         }
         plan
+    }
+
+    /// Makes the draws of a later `block` now, which changes no plan. They take a microcontroller far
+    /// longer than the turnaround after an echo.
+    pub fn draw_ahead(&mut self, timetable: &Timetable, block: &Block, draws: &dyn CellDraws) {
+        let ahead = self.invitations.iter().filter_map(|(&colour, it)| {
+            let lot = self.lot(block, it, block.stage == Stage::Contest);
+            Some((lot, self.throws(timetable, block, draws, colour, lot)?))
+        });
+        self.ahead = ahead.collect();
+    }
+
+    fn lot(&self, block: &Block, to: &Invitation, contends: bool) -> Lot {
+        let number = if contends { self.number } else { 0 };
+        (block.index, to.listener, to.salt, number)
+    }
+
+    /// None without the cell's key.
+    fn throws(
+        &self,
+        timetable: &Timetable,
+        block: &Block,
+        draws: &dyn CellDraws,
+        colour: usize,
+        (_, listener, salt, number): Lot,
+    ) -> Option<Vec<Throw>> {
+        let (law, keyed) = (timetable.law(block), draws.of(listener)?);
+        let throw = |offset| {
+            let slot = block.first_slot + offset as Slot;
+            let round = draws.round(&law, slot, listener, salt)?;
+            let own = &mut KeyedDice::new(keyed, slot, Thrower::Rover(self.number), self.salt);
+            let is_of_rovers = matches!(round, Round::Rovers { .. });
+            Some((is_of_rovers, law.voice(round, number.into(), own)))
+        };
+        ((colour..block.slots).step_by(self.colours).map(throw)).collect()
     }
 }

@@ -7,7 +7,7 @@ use core::hash::{Hash, Hasher};
 use super::Stamp;
 use super::follow::changed;
 use super::keeper::{Keeper, Standing};
-use super::records::{Given, KEYS_KEPT, Key, Logged, Session, State};
+use super::records::{Given, KEYS_KEPT, Key, Logged, MOST_INPUTS, Session, State};
 use crate::book::count;
 use crate::storage::store::Edit;
 use crate::{
@@ -172,6 +172,8 @@ impl Keeper {
         self.open_session(edit);
         self.log.session.sole_runs.end = next_run;
         let (len, mut answers) = (self.log.len, Vec::new());
+        let is_full =
+            |log: &super::Log| crate::basics::IS_SMALL && log.len - log.kept_from >= MOST_INPUTS;
         for (ticket, screened) in requests {
             let known = match (screened.dropped, &screened.input.key) {
                 (Some(place), _) => (self.log.get(place, edit)?)
@@ -187,6 +189,7 @@ impl Keeper {
                     repeat
                 }
                 None if screened.dropped.is_some() => Err(Refusal::Unsettled),
+                _ if is_full(&self.log) => Err(Refusal::Busy),
                 known => self.take(screened, known, next_run, edit),
             };
             if let Some((place, _)) = known.filter(|it| it.1.is_listed() && answer.is_ok()) {
@@ -202,7 +205,8 @@ impl Keeper {
             let runs_per_day = DAY_NS.div_ceil(self.fleet.timing().period_ns);
             let before = next_run.saturating_sub(runs_per_day + 1);
             // Faster than keys arrive, and never so many that a write is slow.
-            (self.log).expire((before, KEYS_KEPT), 2 * (self.log.len - len), edit)?;
+            let most = 2 * (self.log.len - len + u64::from(is_full(&self.log)));
+            (self.log).expire((before, KEYS_KEPT), most, edit)?;
         }
         if let Standing::Owner(term) = self.standing {
             self.log.owned = Some((term, self.log.len));

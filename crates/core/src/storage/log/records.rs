@@ -9,12 +9,16 @@ use core::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Log, Stamp};
+use crate::basics::IS_SMALL;
 use crate::storage::store::{Edit, encode, load, require};
 use crate::wire::mix::mix;
 use crate::{Change, InputNumber, Record, Run, Store, StoreError};
 
 /// A station remembers at least so many keys, however old they are.
-pub const KEYS_KEPT: u64 = 1 << 20;
+pub const KEYS_KEPT: u64 = if IS_SMALL { 64 } else { 1 << 20 };
+
+/// A small station that keeps so many inputs takes no more until some expire, so that its store has room for runs.
+pub(super) const MOST_INPUTS: u64 = 400;
 
 /// The value of a [`Record::Input`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

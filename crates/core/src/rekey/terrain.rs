@@ -5,8 +5,8 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::hash;
 use crate::fence::{Fence, Station, Step};
+use crate::fleet::hash;
 use crate::{Origin, Site, StationId};
 
 /// All that a station is told about places. It holds no secret.

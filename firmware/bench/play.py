@@ -1,0 +1,291 @@
+"""Plays the firmware as one rover of a fleet of processes, cuts its power, and checks the sums."""
+
+import argparse
+import csv
+import json
+import math
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any
+
+HERE = Path(__file__).resolve().parent
+QUIET_MESH, BENCH = os.environ["QUIET_MESH"], os.environ["FIRMWARE_BENCH"]
+CLASS = {
+    "radio": "{ bits_per_s = 1000000, overhead_us = 170,"
+    " turnaround_slots = 12, max_frame_len = 255 }",
+    "save_ms": "4000",
+    "period_s": "120",
+}
+
+# A rover is left out of about one run in a hundred, and takes about ten to learn a missed epoch.
+MOST_RUNS = 30
+
+
+class Breach(Exception):
+    """The firmware has done wrong."""
+
+
+class WrongSum(Breach):
+    """A run has not counted each acknowledged input once."""
+
+
+def require(condition: object, fault: str) -> None:
+    if not condition:
+        raise Breach(fault)
+
+
+def command(*words: object, check: bool = True) -> str:
+    done = subprocess.run(
+        [QUIET_MESH, *map(str, words)], capture_output=True, text=True, check=False
+    )
+    if check and done.returncode:
+        sys.exit(f"quiet-mesh {words[0]} failed: {done.stderr}")
+    return done.stdout
+
+
+class Board:
+    """The emulated board. `Board.cs` lists its commands."""
+
+    def __init__(self, bench: "subprocess.Popen[str]") -> None:
+        self.bench = bench
+        self.cuts = 0
+
+    def tell(self, line: str) -> Any:
+        """Returns any JSON that came in answer."""
+        assert self.bench.stdin and self.bench.stdout
+        with suppress(BrokenPipeError):
+            os.write(self.bench.stdin.fileno(), f"{line}\n".encode())
+        answer = None
+        while (said := self.bench.stdout.readline()) != "done\n":
+            if not said:
+                raise Breach(Path("bench.log").read_text()[-500:])
+            if said == "torn\n":
+                self.cuts += 1
+            else:
+                answer = json.loads(said)
+        return answer
+
+    def ask(self, line: str) -> Any:
+        """Asks again after each loss of power, as a client would."""
+        asked_at = None
+        for _ in range(100):
+            if asked_at != self.cuts:
+                if asked_at is not None:
+                    self.tell("wait 2000000")
+                asked_at = self.cuts
+                self.tell(f"type {line}")
+            if answer := self.tell("wait 200000"):
+                require("error" not in answer, f"`{line}` got {answer}")
+                return answer
+        raise Breach(f"`{line}` got no answer")
+
+    def restart(self, image: str) -> None:
+        self.tell(f"load {Path(image).resolve()}")
+        self.tell("wait 2000000")
+
+    def dump(self, image: str) -> str:
+        self.tell(f"dump {Path(image).resolve()}")
+        return image
+
+
+class Survey:
+    """What clients were told, held against every run."""
+
+    def __init__(self, board: Board, own: int, peer: int) -> None:
+        self.board, self.own, self.peer = board, own, peer
+        self.acks: list[tuple[int, int, int]] = []
+        self.committed: dict[int, Any] = {}
+        self.runs = 0
+
+    def add(self) -> str:
+        amount = 1000 + 37 * len(self.acks)
+        line = f"add {amount} sample-{amount}"
+        self.acks.append((self.own, amount, self.board.ask(line)["first_run"]))
+        return line
+
+    def play(self) -> bool:
+        """Plays a run. Returns whether the firmware committed it as a member."""
+        run, folder = self.runs, f"fleet/station-{self.peer}"
+        self.runs += 1
+        ack = json.loads(command("submit", folder, "--add", 7, "--json", "--timeout", 600))
+        self.acks.append((self.peer, 7, ack["first_run"]))
+        command("steer", "air", "hold", run, "--wait")
+        told = json.loads(
+            command(
+                "result", folder, "--run", run, "--wait", "--json", "--timeout", 600, check=False
+            )
+        )
+        self.board.tell("wait 2000000")
+        own = self.board.ask(f"result {run}")["committed"]
+        if told["status"] == "committed":
+            fleets = {key: told[key] for key in ("excluded", "result")}
+            require(
+                own in (None, fleets), f"run {run} gave the firmware {own}, and others {fleets}"
+            )
+        elif not (fleets := own):
+            print(f"run {run}: aborted")
+            return False
+        excluded, total = fleets["excluded"], fleets["result"]["sum"]
+        due = sum(it for at, it, first in self.acks if first <= run and at not in excluded)
+        if total != due:
+            raise WrongSum(f"run {run} has a sum of {total}, where {due} was acknowledged")
+        print(
+            f"run {run}: {fleets['result']['count']} rovers, sum {total}; the firmware",
+            "was left out," if self.own in excluded else "was counted,",
+            "and committed" if own else "and aborted",
+        )
+        if own:
+            self.committed[run] = own
+        return bool(own) and self.own not in excluded
+
+    def play_until_counted(self, also: Callable[[], bool] = lambda: True) -> None:
+        is_counted = any(also() & self.play() for _ in range(MOST_RUNS))
+        require(is_counted, f"the firmware was not counted in {MOST_RUNS} runs")
+
+
+def story(survey: Survey, stolen: int, is_away: bool) -> None:
+    board = survey.board
+    survey.add()
+    survey.play_until_counted()
+
+    print("Cutting the power while inputs are saved")
+    for cut in ["tear-erasure 1", "tear 2", "tear 30", "tear 70", "tear 100"]:
+        board.tell(cut)
+        survey.add()
+    line = survey.add()
+    board.restart(board.dump("now"))
+    require(board.ask(line)["repeat"], "a key was forgotten")
+    survey.play_until_counted()
+
+    print("Cutting it while a run is saved")
+    for cut in ["tear 40", "tear 1000"]:
+        survey.add()
+        board.tell(cut)
+        survey.play()
+    survey.play_until_counted()
+    require(board.cuts >= 6, "the power did not fail")
+
+    print(f"Shutting rover {stolen} out, over the air")
+    command("fleet", "stolen", "fleet", stolen, "--via", f"fleet/station-{survey.peer}")
+    survey.add()
+    if is_away:
+        command("steer", "air", "cut", survey.own)
+        for _ in range(4):
+            survey.play()
+        command("steer", "air", "heal")
+    survey.play_until_counted(lambda: bool(board.ask("status")["node"]["epoch"] == 1))
+    report(board.ask("usage"), board.tell("wear")["erasures"], survey.runs)
+
+    board.restart(board.dump("now"))
+    for run, result in survey.committed.items():
+        require(board.ask(f"result {run}")["committed"] == result, f"run {run} was forgotten")
+    survey.play_until_counted()
+
+    print("The control: a flash that loses an acknowledged input")
+    image = board.dump("before")
+    survey.add()
+    board.restart(image)
+    try:
+        survey.play_until_counted()
+    except WrongSum as breach:
+        print(f"Noticed: {breach}")
+    else:
+        raise Breach("the control went unnoticed")
+    print(f"PASS: every sum was right, through {board.cuts} losses of power in mid-write")
+
+
+def report(usage: Any, erasures: list[int], runs: int) -> None:
+    for name, (used, size) in usage["memory"].items():
+        print(f"{name}: {used / 1024:.0f} of {size / 1024:.0f} KiB")
+        require(used < size, f"the {name} is too small")
+    print(f"erasures: {sum(erasures) / runs:.1f} pages a run, of {len(erasures)}")
+    print("late since the last start: {} plans and {} frames".format(*usage["time"]["late"]))
+    print(f"{'call':6}{'phase':18}{'count':>6}{'mean µs':>10}{'worst µs':>10}")
+    for (name, phase), (count, total, worst) in usage["time"]["calls"]:
+        print(f"{name:6}{phase or 'deadline':18}{count:6}{total // count:10}{worst:10}")
+
+
+def lay_out(rovers: int) -> list[int]:
+    """Provisions a fleet. Returns its rovers, from the nearest to a listener."""
+    command("generate", "canyon", "--stations", rovers, "--faults", 0, "--out", "canyon")
+    settings = Path("canyon/scenario.toml")
+    for key, value in CLASS.items():
+        settings.write_text(re.sub(f"(?m)^{key} = .*", f"{key} = {value}", settings.read_text()))
+    command("provision", "canyon", "--out", "fleet")
+    places: dict[str, dict[int, tuple[float, float]]] = {"rover": {}, "relay": {}}
+    for row in csv.DictReader(Path("canyon/stations.csv").read_text().splitlines()):
+        places[row["role"]][int(row["id"])] = float(row["x_m"]), float(row["y_m"])
+    at, relays = places["rover"], places["relay"].values()
+    return sorted(at, key=lambda it: min(math.dist(at[it], relay) for relay in relays))
+
+
+def main(stack: ExitStack) -> None:
+    parser = argparse.ArgumentParser("firmware/run", description=__doc__)
+    parser.add_argument("elf", help=argparse.SUPPRESS)
+    parser.add_argument("--rovers", type=int, default=800, help="with the firmware (800)")
+    parser.add_argument("--mips", type=int, default=64, help="its instructions a µs (64)")
+    parser.add_argument("--away", action="store_true", help="have it miss the announcement")
+    options = parser.parse_args()
+    os.chdir(stack.enter_context(tempfile.TemporaryDirectory(prefix="firmware-")))
+    os.environ.update(QUIET_MESH_SCRATCH=".", RUST_BACKTRACE="0")
+
+    def start(*words: str, **pipes: Any) -> "subprocess.Popen[str]":
+        child = stack.enter_context(
+            subprocess.Popen(words, text=True, start_new_session=True, **pipes)
+        )
+        stack.callback(os.killpg, child.pid, signal.SIGKILL)
+        return child
+
+    own, peer, *_, stolen = lay_out(options.rovers)
+    subprocess.run([BENCH, "image", f"fleet/station-{own}", "flash"], check=True)
+    others = [it for it in Path("fleet").glob("station-*") if it.name != f"station-{own}"]
+    print(f"Rover {own} is the firmware, among {len(others)} processes")
+    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    channel = "channel canyon --dir air --clock virtual --hold --patience 600"
+    start(QUIET_MESH, *channel.split(), **quiet)
+    for folder in others:
+        start(QUIET_MESH, "station", str(folder), "--channel", "air", **quiet)
+    script = [
+        "logLevel 2",
+        f'include "{HERE}/Board.cs"',
+        "mach create",
+        f'machine LoadPlatformDescription "{HERE}/board.repl"',
+        f'sysbus LoadELF "{options.elf}"',
+        f"sysbus.cpu PerformanceInMips {options.mips}",
+        'emulation SetGlobalQuantum "1"',
+        "emulation SetGlobalAdvanceImmediately true",
+        "sysbus.board Serve",
+    ]
+    # Renode opens a port unless it has a console, which would then read the board's commands.
+    line = 'exec renode --config "$PWD/renode.ini" --disable-gui --console --plain'
+    os.mkfifo("idle")
+    renode = ["sh", "-c", f'{line} -e "$0" 3<&0 <>idle', ";".join(script)]
+    with Path("bench.log").open("w") as log:
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": log}
+        board = Board(start(BENCH, "air", "air", f"fleet/station-{own}", *renode, **pipes))
+    board.restart("flash")
+    while (
+        json.loads(command("steer", "air", "status", "--json", check=False) or "{}").get("absent")
+        != []
+    ):
+        time.sleep(0.2)
+    story(Survey(board, own, peer), stolen, options.away)
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    signal.signal(signal.SIGALRM, lambda *_: sys.exit("FAIL: the play hangs"))
+    signal.alarm(3600)
+    try:
+        with ExitStack() as everything:
+            main(everything)
+    except Breach as error:
+        sys.exit(f"FAIL: {error}")

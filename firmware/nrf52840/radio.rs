@@ -1,0 +1,155 @@
+//! The nRF52840's radio. Interrupts play a queue of timed acts, and the timer itself starts each packet, so
+//! the air does not show what the processor is doing.
+
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+use core::cell::RefCell;
+
+use cortex_m::interrupt::{Mutex, free};
+use nrf_pac::radio::vals::{Crcstatus, Len, Mode, Ru, State};
+use nrf_pac::{PPI, RADIO, TIMER0};
+use quiet_mesh_firmware::nrf52840::{ADDRESS, PACKET_AFTER_US, US_A_BYTE};
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
+
+use crate::clock;
+
+/// A frame that finds so many waiting is lost.
+const MOST_HEARD: usize = 24;
+
+/// The PPI channel that starts a packet.
+const STARTER: usize = 1;
+
+/// What the radio does from a slot's edge until the next act.
+#[derive(PartialEq)]
+pub enum Act {
+    Sleep,
+    Listen,
+    /// So many random bytes, to an address that nobody listens for.
+    Cover(u8),
+    /// The same to the fleet's address, unless its frame comes in time.
+    Filler(u8),
+    Frame(Vec<u8>),
+}
+
+pub struct Radio {
+    /// These two are in the order of their times.
+    pub acts: VecDeque<(i64, Act)>,
+    pub heard: VecDeque<(i64, Vec<u8>)>,
+    is_listening: bool,
+    /// A length and then the bytes. The chip reads and writes it by DMA.
+    packet: [u8; 256],
+    /// Drawn ahead, since there is no time at a slot's edge.
+    noise: [u8; 255],
+    dice: ChaCha8Rng,
+}
+
+static STATE: Mutex<RefCell<Option<Radio>>> = Mutex::new(RefCell::new(None));
+
+/// Interrupts wait for `work`, so it must take only a few µs.
+pub fn with<T>(work: impl FnOnce(&mut Radio) -> T) -> T {
+    free(|lock| work(STATE.borrow(lock).borrow_mut().as_mut().expect("started")))
+}
+
+pub fn start(seed: [u8; 32]) {
+    RADIO.mode().write(|it| it.set_mode(Mode::Ble1mbit));
+    RADIO.modecnf0().modify(|it| it.set_ru(Ru::Fast));
+    RADIO.frequency().write(|it| it.set_frequency(78));
+    RADIO.pcnf0().write(|it| it.set_lflen(8));
+    RADIO.pcnf1().write(|it| {
+        it.set_maxlen(u8::MAX);
+        it.set_balen(4);
+    });
+    let [base @ .., prefix] = ADDRESS;
+    RADIO.base0().write_value(u32::from_le_bytes(base));
+    RADIO
+        .prefix0()
+        .write(|it| it.0 = 0x0101 * u32::from(prefix));
+    RADIO.rxaddresses().write(|it| it.0 = 1);
+    RADIO.crccnf().write(|it| it.set_len(Len::Two));
+    RADIO.crcpoly().write(|it| it.set_crcpoly(0x1_1021));
+    RADIO.crcinit().write(|it| it.set_crcinit(0xFFFF));
+    RADIO.shorts().write(|it| it.set_rxready_start(true));
+    RADIO.intenset().write(|it| it.set_end(true));
+    let mut radio = Radio {
+        acts: VecDeque::new(),
+        heard: VecDeque::with_capacity(MOST_HEARD),
+        is_listening: false,
+        packet: [0; _],
+        noise: [0; _],
+        dice: ChaCha8Rng::from_seed(seed),
+    };
+    radio.dice.fill_bytes(&mut radio.noise);
+    free(|lock| STATE.borrow(lock).replace(Some(radio)));
+}
+
+impl Radio {
+    /// Begins the acts that are due, and sets the timer for the next.
+    pub fn serve(&mut self) {
+        while let Some(&(edge, _)) = self.acts.front() {
+            clock::set(clock::EDGE, edge);
+            let Some(now) = clock::now() else {
+                return self.stop();
+            };
+            let Some((_, act)) = self.acts.pop_front_if(|_| edge <= now) else {
+                return;
+            };
+            self.begin(edge, act);
+        }
+    }
+
+    pub fn stop(&mut self) {
+        self.acts.clear();
+        self.begin(0, Act::Sleep);
+    }
+
+    fn begin(&mut self, edge: i64, act: Act) {
+        if self.is_listening && act == Act::Listen {
+            return;
+        }
+        self.end_packet();
+        PPI.chenclr().write(|it| it.set_ch(STARTER, true));
+        RADIO.tasks_disable().write_value(1);
+        while RADIO.state().read().state() != State::Disabled {}
+        (RADIO.packetptr()).write_value(self.packet.as_mut_ptr() as u32);
+        self.is_listening = act == Act::Listen;
+        let bytes = match &act {
+            Act::Sleep => return,
+            Act::Listen => return RADIO.tasks_rxen().write_value(1),
+            &Act::Cover(len) | &Act::Filler(len) => &self.noise[..len.into()],
+            Act::Frame(bytes) => bytes,
+        };
+        RADIO.tasks_txen().write_value(1);
+        let (len, is_cover) = (bytes.len(), matches!(act, Act::Cover(_)));
+        self.packet[0] = len as u8;
+        self.packet[1..=len].copy_from_slice(bytes);
+        cortex_m::asm::dmb();
+        // An address's first bit sets the preamble.
+        let other = self.dice.next_u32() & !1 | u32::from(ADDRESS[0] & 1);
+        RADIO.base1().write_value(other);
+        (RADIO.txaddress()).write(|it| it.set_txaddress(is_cover.into()));
+        clock::set(clock::PACKET, edge + PACKET_AFTER_US);
+        let due = TIMER0.events_compare(clock::PACKET);
+        clock::connect(STARTER, due.as_ptr(), RADIO.tasks_start().as_ptr());
+        self.dice.fill_bytes(&mut self.noise[..len]);
+    }
+
+    /// Keeps any frame that has arrived, with the time of its middle, and listens on.
+    pub fn end_packet(&mut self) {
+        if RADIO.events_end().read() == 0 {
+            return;
+        }
+        RADIO.events_end().write_value(0);
+        if !self.is_listening {
+            return;
+        }
+        cortex_m::asm::dmb();
+        let is_whole = RADIO.crcstatus().read().crcstatus() == Crcstatus::CrcOk;
+        if let Some(now) = clock::now().filter(|_| is_whole && self.heard.len() < MOST_HEARD) {
+            let len = core::mem::take(&mut self.packet[0]);
+            let frame = self.packet[1..][..len.into()].to_vec();
+            (self.heard).push_back((now - i64::from(len) * US_A_BYTE / 2, frame));
+        }
+        RADIO.tasks_start().write_value(1);
+    }
+}
