@@ -1,0 +1,71 @@
+# What a simulated run on the fence costs
+
+One recorded run of 800 rovers took 1.5 to 2 s of CPU. It had to take 1.3 s, with a goal of 0.3. [Performance](../docs/performance.md) has today's figures. The goal was missed by far.
+
+## The floor
+
+These are counts of one calm run, on 214 relays and on 1,029, before any change.
+
+| | Frames that are heard | Hearings by stations | The same for 10,000 rovers | |
+|---|---|---|---|---|
+| Gather | 3,304 | 53,631 | 96,507 | 1.7 million |
+| Spread | 1,714 | 153,456 | 45,107 | 9.7 million |
+| Count | 986 | 13,924 | 23,872 | 0.4 million |
+| All phases | 35,600 | 387,000 | | |
+
+The cipher takes 0.23 µs for a short frame and 0.39 µs for a long one. So sealing each frame and opening it once at each hearer is 0.14 s. The tap is 17 MB, or 0.02 s.
+The cells' dice take 0.1 s. **That is 0.26 s before any station has acted on a frame,** so the goal needs fewer hearings, and no tuning reaches it.
+
+## Each change
+
+Every change left the history and the tap of four runs the same, byte for byte. The machine had a load of 70 to 120, and one build's time varied by a third. So the figures are the median and the
+least of five shuffled plays, in seconds a run, and a share is of one profile.
+
+| Change | 800 rovers | 10,000 | Share |
+|---|---|---|---|
+| None | 1.56, 1.51 | 107 | |
+| FF1 on strings of fixed width, and the earlier AES for the dice too | 1.61, 1.48 | | Dice's words: 5.1% to 2.6% |
+| Each frame opened once for all its hearers. **Removed** | 1.62, 1.54 | | |
+| A gather's rows side by side, in place of a tree, and no full sort | 1.22, 1.04 | | Gather: 23% to 10% |
+| A rover opens no pieces once it has the motion, and drops them. Small numbers are saved with no `memcpy`. Neighbours hear in turn | 1.24, 1.15 | 67 | Saving the book: 3.9% to 1.8% |
+| A relay first tries the square that had the turn in the last cycle | 1.08, 0.99 | | |
+| Silent stations hear every 128 slots. A turn looks only into groups of rows whose bound comes up | 1.15, 1.05 | 53 | Looking for news, at 10,000: 10% to 1.5% |
+| A sum's pieces show whether it is news, before its bytes are added | 1.18, 0.97 | 44 | |
+
+**FF1 was never the simulator's cost,** since its stations share each motion that they open. It was a real station's. A row of five bytes took 3.5 µs and takes 0.73.
+The library still runs the rounds, and a test compares every length with its own strings. A firmware also needs no big integers now, and one AES.
+
+### Opening each frame once
+
+Opening was a fifth of the time, and a frame has eleven hearers, so this looked the largest gain. a7350568 remembered each answer by key, slot, binding and bytes.
+A look-up misses the cache twice, which costs what the cipher does. With every other change in place, nine plays each gave medians of 1.29 s with it and 1.22 without. At 10,000 rovers one play gave 42 s and 45.
+A smaller table missed less and opened more. So it went, and each simulated station opens its own frames.
+
+### Other wrong guesses
+
+- Marking a group's bound unknown at any change of a row gained nothing. Between two turns a relay hears 17 frames, which touch most groups. A row's front only falls as it is heard, so the bound now stays.
+- New rovers were thought to hold a copy of the empty book each. Sharing it left the peak as it was. Memory goes to each rover's store, and to its motion.
+- Handing speakers to threads in fours, not sixteens, gave 44 s of wall time against 43, on four threads.
+- The cipher's next release takes 0.31 µs for a short frame. Building for AES and CLMUL would give 0.19, and shut out processors that lack them.
+
+## What is left
+
+No function has over 6%. Opening frames is a fifth, and some of that is filler, which a relay tries under each of its squares. Plans are a sixth, most of it the dice that each caller throws for itself.
+The gather is an eighth, and the allocator a tenth. Much of each is waiting for memory: a block visits 1,014 stations, which hold 70 MB.
+
+## Growth
+
+The gather's scan and sort of all its rows in every turn grew with the square of the table at each relay. What remains of that is one pass that tightens the bounds, at 3% for 10,000 rovers.
+Every station hears and keeps the whole table, so a process that plays them all grows with the square of the fleet.
+
+**100,000 rovers cannot be played.** A roster holds 20,000, an id has 16 bits, and a distance ends at 655 km. With only the first limit raised, 30,000 rovers on 450 km had 3,067 relays and 7.85 s of air.
+One calm run took 534 s of CPU, with the laying of its fence, and 30 GiB. It counted all, **but 187 rovers did not commit,** which was not traced. At that rate 100,000 would need over 300 GiB.
+
+## Commands that were silent
+
+`audit` drew a bar, which is hidden where stderr is no terminal. A thread now reports every 10 s, so it speaks while the work scouts or trains too. `check` and `provision` use the same.
+
+An audit with no fence stays slow: 0.55 s for each of its 56,000 runs at 10,000 rovers. A fifth of that was a search for the nearest floor with no first bound, which now has one. A sixth is cache misses on the kept coins.
+With a fence, a sixth of a small audit was a library's mean, which divides for every value.
+
+The example `laps`, which tuned gossip, was last in 60b693ac.
