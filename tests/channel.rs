@@ -3,30 +3,43 @@
 mod common;
 
 use std::collections::HashSet;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
+use common::Scratch;
 use common::process::Process;
 use quiet_mesh_testing::wait_until;
 use serde_json::Value;
 
 const STATIONS: usize = 16;
 
-struct Shell<'a>(&'a Path);
+struct Shell(Scratch);
 
-impl Shell<'_> {
+impl Shell {
+    /// In a new folder with a `mesh` of that shape.
+    fn new(shape: &str) -> Self {
+        let shell = Shell(Scratch::new());
+        shell.run(&format!("generate {shape} --out mesh"));
+        shell
+    }
+
+    fn copy(&self, from: &str, to: &str) {
+        let mut cp = std::process::Command::new("cp");
+        let status = cp.args(["-a", from, to]).current_dir(&*self.0).status();
+        assert!(status.unwrap().success());
+    }
+
     fn spawn(&self, line: &str) -> Process {
-        Process::start(self.0, line, "log")
+        Process::start(&self.0, line, "log")
     }
 
     #[track_caller]
     fn run(&self, line: &str) -> Value {
-        serde_json::from_str(&common::printed(self.0, line)).unwrap_or_default()
+        serde_json::from_str(&common::printed(&self.0, line)).unwrap_or_default()
     }
 
     /// What the command prints, whether or not it succeeds.
     fn answer(&self, line: &str) -> Value {
-        serde_json::from_slice(&common::run(self.0, line).stdout).unwrap_or_default()
+        serde_json::from_slice(&common::run(&self.0, line).stdout).unwrap_or_default()
     }
 
     /// The channel's status, once it passes `test`.
@@ -53,9 +66,7 @@ impl Shell<'_> {
 
 #[test]
 fn signals_cost_time_and_nothing_else() {
-    let dir = tempfile::tempdir().unwrap();
-    let shell = Shell(dir.path());
-    shell.run(&format!("generate basin --stations {STATIONS} --out mesh"));
+    let shell = Shell::new(&format!("basin --stations {STATIONS}"));
     shell.run("provision mesh --out fleet --unfenced");
     // With this patience, only seeing the signal can get the clock past a stopped station.
     let start_channel =
@@ -99,7 +110,7 @@ fn signals_cost_time_and_nothing_else() {
     assert!(channel.0.wait().unwrap().success());
 
     let mut frames = HashSet::new();
-    for file in dir.path().join("air/tap").read_dir().unwrap() {
+    for file in shell.0.join("air/tap").read_dir().unwrap() {
         let tap = std::fs::read_to_string(file.unwrap().path()).unwrap();
         let rows = tap
             .lines()
@@ -115,15 +126,9 @@ fn signals_cost_time_and_nothing_else() {
 
 #[test]
 fn a_restored_majority_does_not_play_again_what_one_sound_station_has_committed() {
-    let dir = tempfile::tempdir().unwrap();
-    let shell = Shell(dir.path());
-    shell.run(&format!("generate basin --stations {STATIONS} --out mesh"));
+    let shell = Shell::new(&format!("basin --stations {STATIONS}"));
     shell.run("provision mesh --out fleet --unfenced");
-    let copy = std::process::Command::new("cp")
-        .args(["-a", "fleet", "image"])
-        .current_dir(&dir)
-        .status();
-    assert!(copy.unwrap().success());
+    shell.copy("fleet", "image");
     let start = |folders: &dyn Fn(usize) -> &'static str| {
         let station = |id| format!("station {}/station-{id} --channel air", folders(id));
         let lines = (0..STATIONS)
@@ -136,7 +141,7 @@ fn a_restored_majority_does_not_play_again_what_one_sound_station_has_committed(
     shell.run("steer air hold 3 --wait");
     shell.run("result fleet/station-0 --run 3");
     drop(first);
-    std::fs::remove_dir_all(dir.path().join("air")).unwrap();
+    std::fs::remove_dir_all(shell.0.join("air")).unwrap();
     let (_processes, status) = start(&|id| if id == 0 { "fleet" } else { "image" });
     assert_eq!(status["time"]["At"]["run"], 3);
 }
@@ -145,27 +150,18 @@ fn a_restored_majority_does_not_play_again_what_one_sound_station_has_committed(
 /// channel's or with none. Fails if run 2 is then played again.
 fn restore_a_whole_fleet(clock: &str, has_channel_image: bool) {
     const ROVERS: usize = 5;
-    let dir = tempfile::tempdir().unwrap();
-    let shell = Shell(dir.path());
-    shell.run(&format!(
-        "generate canyon --stations {ROVERS} --length 200 --out mesh"
-    ));
-    let settings = dir.path().join("mesh/scenario.toml");
+    let shell = Shell::new(&format!("canyon --stations {ROVERS} --length 200"));
+    let settings = shell.0.join("mesh/scenario.toml");
     let text = std::fs::read_to_string(&settings).unwrap();
     std::fs::write(settings, text.replace("period_s = 600", "period_s = 3")).unwrap();
     shell.run("provision mesh --out fleet");
     let hold = if clock == "virtual" { " --hold" } else { "" };
     let start = |fleet: &str| {
         let folders = (0..).map(|id| format!("{fleet}/station-{id}"));
-        let folders = folders.take_while(|it| dir.path().join(it).exists());
+        let folders = folders.take_while(|it| shell.0.join(it).exists());
         let lines = folders.map(|it| format!("station {it} --channel air"));
         let channel = format!("channel mesh --dir air --clock {clock}{hold}");
         Vec::from_iter(lines.chain([channel]).map(|line| shell.spawn(&line)))
-    };
-    let copy = |from, to| {
-        let mut cp = std::process::Command::new("cp");
-        let status = cp.args(["-a", from, to]).current_dir(&dir).status();
-        assert!(status.unwrap().success());
     };
     let run_of = |status: &Value| status["time"]["At"]["run"].as_u64();
     let play = |runs| {
@@ -184,12 +180,12 @@ fn restore_a_whole_fleet(clock: &str, has_channel_image: bool) {
         last
     };
     play(0);
-    copy("fleet", "image");
-    copy("air", "air-image");
+    shell.copy("fleet", "image");
+    shell.copy("air", "air-image");
     let last = play(1);
-    std::fs::remove_dir_all(dir.path().join("air")).unwrap();
+    std::fs::remove_dir_all(shell.0.join("air")).unwrap();
     if has_channel_image {
-        copy("air-image", "air");
+        shell.copy("air-image", "air");
     }
     let _processes = start("image");
     let status = shell.status_when(|it| it["absent"] == serde_json::json!([]));
@@ -217,7 +213,7 @@ fn known_issue_on_the_virtual_clock_a_whole_fleet_that_is_restored_plays_runs_ag
 
 /// A fence in the two shards `air` and `far`, after a run that counted an input of each rover.
 struct Sharded<'a> {
-    shell: Shell<'a>,
+    shell: Shell,
     options: &'a str,
     /// A rover of each shard.
     rovers: [usize; 2],
@@ -227,20 +223,18 @@ struct Sharded<'a> {
 const SHARDS: [&str; 2] = ["air", "far"];
 
 impl<'a> Sharded<'a> {
-    fn start(dir: &'a Path, options: &'a str) -> (Self, [Process; 2]) {
+    fn start(options: &'a str) -> (Self, [Process; 2]) {
         let mut it = Sharded {
-            shell: Shell(dir),
+            shell: Shell::new("canyon --stations 20 --faults 0"),
             options,
             rovers: [0; 2],
             _stations: Vec::new(),
         };
-        it.shell
-            .run("generate canyon --stations 20 --faults 0 --out mesh");
         it.shell.run("provision mesh --out fleet");
         let [far, near] = [1, 0].map(|shard| it.start_shard(shard));
         let own = it.shell.status_when(Value::is_object)["absent"].clone();
         let own: Vec<usize> = serde_json::from_value(own).unwrap();
-        for id in (0..).take_while(|id| dir.join(format!("fleet/station-{id}")).exists()) {
+        for id in (0..).take_while(|id| it.shell.0.join(format!("fleet/station-{id}")).exists()) {
             let shard = usize::from(!own.contains(&id));
             let line = format!("station fleet/station-{id} --channel {}", SHARDS[shard]);
             it._stations.push(it.shell.spawn(&line));
@@ -295,8 +289,7 @@ impl<'a> Sharded<'a> {
 
 #[test]
 fn a_dead_shard_costs_runs_and_no_input() {
-    let dir = tempfile::tempdir().unwrap();
-    let (fleet, [_near, far]) = Sharded::start(dir.path(), "--clock virtual");
+    let (fleet, [_near, far]) = Sharded::start("--clock virtual");
     drop(far);
     assert_ne!(fleet.play(2, &[0])["result"]["count"], 20);
     let _far = fleet.start_shard(1);
@@ -307,8 +300,7 @@ fn a_dead_shard_costs_runs_and_no_input() {
 
 #[test]
 fn shards_that_each_go_on_alone_never_disagree() {
-    let dir = tempfile::tempdir().unwrap();
-    let (fleet, shards) = Sharded::start(dir.path(), "--clock virtual --patience 2");
+    let (fleet, shards) = Sharded::start("--clock virtual --patience 2");
     // A stopped shard closes no connection, so to the other it is as good as cut off.
     for (shard, last_run) in [(0, 2), (1, 4)] {
         shards[1 - shard].pause();

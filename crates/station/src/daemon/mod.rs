@@ -174,43 +174,24 @@ impl Daemon {
         erase_stack();
         let (shared, folder) = (&*self.shared, &self.disk.folder.clone());
         thread::scope(|scope| {
-            let named = |name: &str| thread::Builder::new().name(name.into());
             let stop_on_leaving = shared.stop_on_drop();
             // A thread to itself, or a slow sync would hold the schedule in an epoch that has ended.
             let (epoch_bell, rings) = mpsc::sync_channel(1);
-            let epoch = named("epoch").spawn_scoped(scope, || {
-                let _stop = shared.stop_on_drop();
-                for () in rings {
-                    // The change of epoch will meet the same fault, and report it.
-                    let _ = changeover::move_gate_if_due(folder, shared);
-                }
-                Ok(())
-            })?;
+            // The change of epoch will meet the same fault, and report it.
+            let move_gate = |()| drop(changeover::move_gate_if_due(folder, shared));
+            let epoch = shared.spawn(scope, "epoch", move || rings.iter().for_each(move_gate))?;
             let (errands, run_errands) = Errands::new(shared);
-            let protocol = named("protocol").spawn_scoped(scope, || {
-                let _stop = shared.stop_on_drop();
-                run_errands();
-                Ok(())
-            })?;
-            let air = named("radio").spawn_scoped(scope, || {
-                let _stop = shared.stop_on_drop();
+            let protocol = shared.spawn(scope, "protocol", run_errands)?;
+            let air = shared.spawn(scope, "radio", || {
                 Air::new(shared, errands, epoch_bell).serve(&mut *self.driver, &mut self.air_poll)
             })?;
-            let disk = named("disk").spawn_scoped(scope, || {
-                let _stop = shared.stop_on_drop();
-                self.disk.serve(shared)
-            })?;
-            let saves = named("saves").spawn_scoped(scope, || {
-                let _stop = shared.stop_on_drop();
-                saves::serve(shared);
-                Ok(())
-            })?;
+            let disk = shared.spawn(scope, "disk", || self.disk.serve(shared))?;
+            let saves = shared.spawn(scope, "saves", || saves::serve(shared))?;
             self.server.serve();
             drop(stop_on_leaving);
-            let panicked = |_| Err(anyhow!("a thread of the station panicked"));
-            let ended = [air, protocol, disk, saves, epoch]
-                .map(|thread| thread.join().unwrap_or_else(panicked));
-            ended.into_iter().collect()
+            let quiet = [protocol, saves, epoch].map(|it| it.join().map(Ok));
+            let mut ended = [air.join(), disk.join()].into_iter().chain(quiet);
+            ended.try_for_each(|it| it.map_err(|_| anyhow!("a thread of the station panicked"))?)
         })
     }
 }

@@ -1,6 +1,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::{Builder, Scope, ScopedJoinHandle};
 use std::time::Duration;
 
 use mio::Waker;
@@ -195,6 +196,16 @@ impl Shared {
         self.disk_has_worked.notify_all();
         self.wake_air();
         self.api.notify_one();
+    }
+
+    pub(super) fn spawn<'a, T: Send + 'a>(
+        &'a self,
+        scope: &'a Scope<'a, '_>,
+        name: &str,
+        body: impl FnOnce() -> T + Send + 'a,
+    ) -> std::io::Result<ScopedJoinHandle<'a, T>> {
+        let thread = Builder::new().name(name.into());
+        thread.spawn_scoped(scope, || (self.stop_on_drop(), body()).1)
     }
 
     /// A station with one thread dead must not look alive.

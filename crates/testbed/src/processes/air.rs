@@ -136,44 +136,30 @@ impl Air {
         earlier.fold(self.child.usage(), ProcessUsage::and)
     }
 
-    /// Ends the process. Returns the counts of every process that played the air.
-    pub fn stop(&mut self) -> Result<Tally> {
+    /// Ends the process. Returns what every process that played the air has counted.
+    pub fn stop(&mut self) -> Result<(FleetUse, Value)> {
         let mut all = Vec::from_iter(self.earlier.iter().map(|&(counts, _)| counts));
         all.push(self.ask(Control::status)?.counts);
         self.ask(Control::stop)?;
         wait_for(|| self.child.has_ended());
-        Ok(Tally(all))
-    }
-}
-
-pub(super) struct Tally(Vec<Counts>);
-
-impl Tally {
-    pub fn radios(&self) -> FleetUse {
-        let mut total = FleetUse::default();
-        for counts in &self.0 {
-            total.rovers += counts.radios.rovers;
-            total.relays += counts.radios.relays;
+        let mut radios = FleetUse::default();
+        for counts in &all {
+            radios.rovers += counts.radios.rovers;
+            radios.relays += counts.radios.relays;
         }
-        total
-    }
-
-    fn sum(&self, count: fn(&Counts) -> u64) -> u64 {
-        self.0.iter().map(count).sum()
-    }
-
-    pub fn figures(&self) -> Value {
-        json!({
-            "restarts": self.0.len() - 1,
-            "frames": self.sum(|it| it.frames),
-            "late_frames": self.sum(|it| it.late_frames),
-            "lost_frames": self.sum(|it| it.lost_frames),
-            "delayed_frames": self.sum(|it| it.delayed_frames),
-            "orphaned_frames": self.sum(|it| it.orphaned_frames),
-            "missed_plans": self.sum(|it| it.missed_plans),
-            "clock_slips": self.sum(|it| it.clock_slips),
-            "slowest_frame_us": self.0.iter().map(|it| it.slowest_frame_us).max(),
-        })
+        let sum = |count: fn(&Counts) -> u64| all.iter().map(count).sum::<u64>();
+        let figures = json!({
+            "restarts": self.earlier.len(),
+            "frames": sum(|it| it.frames),
+            "late_frames": sum(|it| it.late_frames),
+            "lost_frames": sum(|it| it.lost_frames),
+            "delayed_frames": sum(|it| it.delayed_frames),
+            "orphaned_frames": sum(|it| it.orphaned_frames),
+            "missed_plans": sum(|it| it.missed_plans),
+            "clock_slips": sum(|it| it.clock_slips),
+            "slowest_frame_us": all.iter().map(|it| it.slowest_frame_us).max(),
+        });
+        Ok((radios, figures))
     }
 }
 

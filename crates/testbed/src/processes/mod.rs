@@ -348,11 +348,11 @@ impl Backend for Processes<'_> {
         self.note_exits(&self.stations.up());
         let (stations, channel) = (self.stations.usage(), self.air.usage());
         self.stations.stop()?;
-        let tally = self.air.stop()?;
+        let (radios, counts) = self.air.stop()?;
         let exit = |(id, exit): &(StationId, Exit)| json!({"station": id, "how": exit.how});
         let mut figures = vec![
             ("clock", json!(self.clock)),
-            ("channel", tally.figures()),
+            ("channel", counts),
             ("peak_station_kib", json!(stations.peak_kib)),
             ("peak_channel_kib", json!(channel.peak_kib)),
             ("unplanned_exits", self.exits.iter().map(exit).collect()),
@@ -362,7 +362,7 @@ impl Backend for Processes<'_> {
         }
         let failed = self.exits.iter().filter(|(_, exit)| exit.failed);
         Ok(PlayTotals {
-            radios: tally.radios(),
+            radios,
             failed: failed.map(|&(id, _)| id).collect(),
             extra: Map::from_iter(figures.into_iter().map(|(key, it)| (key.to_owned(), it))),
         })

@@ -57,8 +57,7 @@ fn send(socket: &Path, bytes: &[u8], then_close: bool) -> String {
 
 #[test]
 fn clones_and_strangers_are_refused_and_listed() {
-    let dir = tempfile::tempdir().unwrap();
-    let config = config(dir.path());
+    let config = config();
     let mut channel = Running::start(&config);
     let original = station(&config, 3);
     channel.await_stations(&[3]);
@@ -75,7 +74,7 @@ fn clones_and_strangers_are_refused_and_listed() {
         let stranger = station_of(&fleet, &config, id);
         assert!(eventually(|| stranger.refusal()).contains(words));
         assert!(stranger.toy().times.is_empty());
-        let status = channel.control.status().unwrap();
+        let status = channel.status();
         assert_eq!(status.attached, 1);
         assert_eq!(status.refusals.last().unwrap().station, Some(id));
     }
@@ -83,14 +82,13 @@ fn clones_and_strangers_are_refused_and_listed() {
     assert_eq!(original.toy().times.last(), Some(&deadline(0)));
     let error = Channel::bind(&config).err().unwrap().to_string();
     assert!(error.contains("another channel is running"), "{error}");
-    channel.stop();
 }
 
 #[test]
 fn a_process_cannot_return_after_a_clone_had_its_seat() {
-    let dir = tempfile::tempdir().unwrap();
-    let channel = Running::start(&config(dir.path()));
-    let socket = dir.path().join(Address::SOCKET);
+    let config = config();
+    let _channel = Running::start(&config);
+    let socket = config.dir.join(Address::SOCKET);
     for (boot, returning, refused) in [
         (1, false, false),
         (1, true, false),
@@ -100,13 +98,11 @@ fn a_process_cannot_return_after_a_clone_had_its_seat() {
         let answer = send(&socket, &hello(3, boot, returning), true);
         assert_eq!(answer.contains("clone"), refused, "{answer}");
     }
-    channel.stop();
 }
 
 #[test]
 fn a_new_epoch_takes_over_from_fewer_stations_at_the_next_run() {
-    let dir = tempfile::tempdir().unwrap();
-    let config = config(dir.path());
+    let config = config();
     let (mut channel, mut retired) = Running::with_stations(&config);
     channel.play_to(at(0, 3));
     retired.drain(..10);
@@ -116,13 +112,11 @@ fn a_new_epoch_takes_over_from_fewer_stations_at_the_next_run() {
     assert_eq!(stations[0].toy().times, [deadline(0), at(1, 0), at(1, 1)]);
     assert!(eventually(|| retired[0].refusal()).contains("epoch"));
     assert_eq!(retired[0].toy().times.last(), Some(&at(0, 3)));
-    channel.stop();
 }
 
 #[test]
 fn retired_relays_do_not_keep_the_rovers_off_the_channel() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut config = config(dir.path());
+    let mut config = config();
     config.relays = (3..STATIONS).collect();
     let (mut channel, mut retired) = Running::with_stations(&config);
     retired.drain(..3);
@@ -133,41 +127,35 @@ fn retired_relays_do_not_keep_the_rovers_off_the_channel() {
     }
     channel.play_to(at(0, 1));
     assert_eq!(rovers[0].toy().times.last(), Some(&at(0, 1)));
-    channel.stop();
 }
 
 #[test]
 fn the_first_to_change_epoch_wait_for_the_rest_and_one_left_alone_is_refused() {
-    let dir = tempfile::tempdir().unwrap();
-    let (mut channel, mut stations) = Running::with_stations(&config(dir.path()));
+    let config = config();
+    let (mut channel, mut stations) = Running::with_stations(&config);
     let mut change = |id: u16, number| {
         drop(stations.remove(id.into()));
-        stations.insert(
-            id.into(),
-            station_of(&epoch(number), &config(dir.path()), id),
-        );
+        stations.insert(id.into(), station_of(&epoch(number), &config, id));
     };
     let started = Instant::now();
     change(0, 2);
-    let refusal = eventually(|| channel.control.status().unwrap().refusals.pop());
+    let refusal = eventually(|| channel.status().refusals.pop());
     assert_eq!(refusal.station, Some(0));
     assert!(started.elapsed() >= Duration::from_secs(2));
     everyone().into_iter().for_each(|id| change(id, 3));
     channel.await_stations(&everyone());
-    channel.stop();
 }
 
 #[test]
 fn bad_bytes_cost_only_their_own_connection() {
-    let dir = tempfile::tempdir().unwrap();
-    let config = config(dir.path());
+    let config = config();
     let mut channel = Running::start(&config);
     let stations: Vec<Station> = (1..STATIONS).map(|id| station(&config, id)).collect();
     channel.await_stations(&everyone()[1..]);
     channel.control.release().unwrap();
     let (air, steering) = (
-        dir.path().join(Address::SOCKET),
-        dir.path().join(control::SOCKET),
+        config.dir.join(Address::SOCKET),
+        config.dir.join(control::SOCKET),
     );
 
     // These connections stay open, so the refusal cannot have waited for the bytes.
@@ -191,19 +179,17 @@ fn bad_bytes_cost_only_their_own_connection() {
         let line = format!("{{\"hold-at\":{}}}\n", rng.random::<u64>());
         assert!(send(&steering, line.as_bytes(), true).contains("not a request"));
     }
-    let Time::At { run, .. } = channel.control.status().unwrap().time else {
+    let Time::At { run, .. } = channel.status().time else {
         panic!("the clock was released");
     };
     channel.play_to(deadline(run + 1));
-    let now = channel.control.status().unwrap().time;
-    assert!(stations.iter().all(|s| s.toy().times.last() == Some(&now)));
-    channel.stop();
+    let now = channel.status().time;
+    assert!(are_at(&stations, now));
 }
 
 /// Replaces every station but the last with one of a new epoch, while the clock is free to go.
 fn change_epoch(clock: Clock, then: impl FnOnce(&mut Running, Instant)) {
-    let dir = tempfile::tempdir().unwrap();
-    let mut config = config(dir.path());
+    let mut config = config();
     config.clock = clock;
     let (mut channel, old) = Running::with_stations(&config);
     let started = Instant::now();
@@ -211,7 +197,7 @@ fn change_epoch(clock: Clock, then: impl FnOnce(&mut Running, Instant)) {
     channel.control.hold_at(hold).unwrap();
     assert!(channel.control.wait_until(at(0, 1), LONG).unwrap());
     drop(old);
-    eventually(|| (channel.control.status().unwrap().attached == 0).then_some(()));
+    eventually(|| (channel.status().attached == 0).then_some(()));
     if clock == Clock::Virtual {
         channel.control.release().unwrap();
     }
@@ -219,7 +205,6 @@ fn change_epoch(clock: Clock, then: impl FnOnce(&mut Running, Instant)) {
     let _new: Vec<Station> = (0..STATIONS - 1).map(start).collect();
     channel.await_stations(&everyone()[..usize::from(STATIONS) - 1]);
     then(&mut channel, started);
-    channel.stop();
 }
 
 #[test]
@@ -242,10 +227,10 @@ fn the_virtual_clock_waits_for_a_new_epochs_roster() {
 
 #[test]
 fn stations_from_the_future_are_refused_until_they_are_most_of_the_roster() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut channel = Running::start(&config(dir.path()));
+    let config = config();
+    let mut channel = Running::start(&config);
     let start =
-        |id, latest| Station::start(Address::of_channel(dir.path()), id, toy_fleet(), latest);
+        |id, latest| Station::start(Address::of_channel(&config.dir), id, toy_fleet(), latest);
     // They are the first to come, and half of the roster.
     let half =
         Vec::from_iter((0..STATIONS / 2).map(|id| start(id, at(830_000 + u64::from(id), 0))));
@@ -259,9 +244,8 @@ fn stations_from_the_future_are_refused_until_they_are_most_of_the_roster() {
 
     let _decisive = start(STATIONS / 2, at(7, 3));
     channel.await_stations(&[STATIONS / 2]);
-    assert_eq!(channel.control.status().unwrap().time, deadline(7));
+    assert_eq!(channel.status().time, deadline(7));
     assert!(half.iter().all(|station| station.toy().times.is_empty()));
-    channel.stop();
 }
 
 #[test]
@@ -285,8 +269,7 @@ fn the_virtual_clock_does_not_outrun_stations_whose_refusal_is_out_of_date() {
 
 #[test]
 fn a_station_that_keeps_restarting_does_not_hold_off_the_first_run() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut config = config(dir.path());
+    let mut config = config();
     (config.hold, config.patience) = (false, Duration::from_secs(1));
     let mut channel = Running::start(&config);
     // With one station dead the roster never fills, so the channel waits until it stops filling.
@@ -294,7 +277,6 @@ fn a_station_that_keeps_restarting_does_not_hold_off_the_first_run() {
     eventually(|| {
         let _restarted = station(&config, 0);
         channel.await_stations(&[0]);
-        channel.control.status().unwrap().time.run()
+        channel.status().time.run()
     });
-    channel.stop();
 }

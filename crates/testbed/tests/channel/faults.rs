@@ -30,26 +30,20 @@ fn whole_or_silent(rows: &[Row], faultless: &[Row]) -> (usize, usize) {
 }
 
 fn stalled_station_is_covered_for(clock: Clock, patience: Duration, run_blocks_silent: bool) {
-    let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let mut config = config(dir.path());
+    let mut config = config();
     (config.clock, config.patience) = (clock, patience);
     let (mut channel, stations) = Running::with_stations(&config);
     let stall = stations[0].stall_at_frame();
     channel.play_to(deadline(0));
-    let status = channel.control.status().unwrap();
+    let status = channel.status();
     assert!(status.unresponsive.contains(&0) && status.counts.late_frames > 0);
     drop(stall);
     channel.await_stations(&everyone());
     assert_eq!(stations[0].toy().times.last(), Some(&deadline(0)));
     channel.play_to(deadline(1));
 
-    reference(&config, 2, expected.path(), |_, _| {});
-    let judge = |run| {
-        whole_or_silent(
-            &tap_rows(&config.tap_dir, run),
-            &tap_rows(expected.path(), run),
-        )
-    };
+    let (_, expected) = reference(&config, 2);
+    let judge = |run| whole_or_silent(&tap_rows(&config, run), &tap_rows(&expected, run));
     let (silent, filler) = judge(0);
     assert!(filler > 0 && (silent > 0 || !run_blocks_silent));
     judge(1);
@@ -58,7 +52,6 @@ fn stalled_station_is_covered_for(clock: Clock, patience: Duration, run_blocks_s
         spoken.last().unwrap().0 >= at(1, 0),
         "it is back on the air"
     );
-    channel.stop();
 }
 
 #[test]
@@ -73,8 +66,7 @@ fn a_stalled_station_cannot_hang_the_real_clock() {
 
 #[test]
 fn the_virtual_clock_waits_for_a_slow_station() {
-    let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let config = config(dir.path());
+    let config = config();
     let (mut channel, stations) = Running::with_stations(&config);
     let stall = stations[4].stall_at_frame();
     channel.control.hold_at(deadline(0)).unwrap();
@@ -84,22 +76,20 @@ fn the_virtual_clock_waits_for_a_slow_station() {
     assert!(!ended.unwrap());
     drop(stall);
     channel.play_to(deadline(0));
-    let toys = reference(&config, 1, expected.path(), |_, _| {});
+    let (toys, _) = reference(&config, 1);
     assert!(stations.iter().zip(&toys).all(|(s, toy)| *s.toy() == *toy));
-    channel.stop();
 }
 
 #[test]
 fn stopped_and_dead_stations_are_silent_until_they_return() {
-    let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let config = config(dir.path());
+    let config = config();
     let (mut channel, mut stations) = Running::with_stations(&config);
     channel.play_to(at(0, 5));
     channel.control.set_stopped(&[0], true).unwrap();
     stations.pop();
     let stall = stations[0].toy();
     channel.play_to(at(0, 15));
-    let status = channel.control.status().unwrap();
+    let status = channel.status();
     assert_eq!((status.absent, status.unresponsive), (vec![11], vec![0]));
     drop(stall);
     channel.control.set_stopped(&[0], false).unwrap();
@@ -109,57 +99,51 @@ fn stopped_and_dead_stations_are_silent_until_they_return() {
 
     assert_eq!(reborn.toy().times[0], at(0, 15));
     assert!(!stations[0].toy().times.contains(&at(0, 10)));
-    reference(&config, 1, expected.path(), |_, _| {});
-    let (rows, faultless) = (tap_rows(&config.tap_dir, 0), tap_rows(expected.path(), 0));
+    let (_, expected) = reference(&config, 1);
+    let (rows, faultless) = (tap_rows(&config, 0), tap_rows(&expected, 0));
     assert_eq!(whole_or_silent(&rows, &faultless), (10, 0));
-    channel.stop();
 }
 
 #[test]
 fn a_station_that_dies_mid_block_has_its_plan_played_out() {
-    let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let config = config(dir.path());
+    let config = config();
     let (mut channel, mut stations) = Running::with_stations(&config);
     let victim = stations.remove(0);
     // Its neighbour's stall keeps the victim's frames waiting while it dies.
     let stall = stations[0].stall_at_frame();
     channel.control.hold_at(deadline(0)).unwrap();
     assert!(channel.control.wait_until(at(0, 0), LONG).unwrap());
-    eventually(|| (channel.control.status().unwrap().counts.frames > 0).then_some(()));
+    eventually(|| (channel.status().counts.frames > 0).then_some(()));
     drop(victim);
     drop(stall);
     channel.play_to(deadline(0));
-    reference(&config, 1, expected.path(), |_, _| {});
-    let (rows, faultless) = (tap_rows(&config.tap_dir, 0), tap_rows(expected.path(), 0));
+    let (_, expected) = reference(&config, 1);
+    let (rows, faultless) = (tap_rows(&config, 0), tap_rows(&expected, 0));
     let (silent, filler) = whole_or_silent(&rows, &faultless);
     assert!(silent > 0 && filler > 0);
-    channel.stop();
 }
 
 #[test]
 fn a_restart_at_a_hold_changes_nothing() {
-    let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let config = config(dir.path());
+    let config = config();
     let (mut channel, stations) = Running::with_stations(&config);
     for time in [at(0, 7), deadline(0), deadline(1)] {
         channel.play_to(time);
-        channel.stop();
+        drop(channel);
         eventually(|| (!stations[0].has_time()).then_some(()));
         channel = Running::start(&config);
         channel.await_stations(&everyone());
         assert!(stations[0].has_time());
-        assert_eq!(channel.control.status().unwrap().time, time);
+        assert_eq!(channel.status().time, time);
     }
-    let toys = reference(&config, 2, expected.path(), |_, _| {});
+    let (toys, expected) = reference(&config, 2);
     assert!(stations.iter().zip(&toys).all(|(s, toy)| *s.toy() == *toy));
-    assert!(tap_rows(&config.tap_dir, 0) == tap_rows(expected.path(), 0));
-    channel.stop();
+    assert!(tap_rows(&config, 0) == tap_rows(&expected, 0));
 }
 
 #[test]
 fn restarts_in_full_flight_never_replay_a_slot() {
-    let dir = tempfile::tempdir().unwrap();
-    let config = config(dir.path());
+    let config = config();
     let (mut channel, stations) = Running::with_stations(&config);
     for round in 0..6 {
         channel.control.release().unwrap();
@@ -169,10 +153,10 @@ fn restarts_in_full_flight_never_replay_a_slot() {
                 .wait_until(at(round / 2, 3 + 20 * (round % 2)), LONG)
                 .unwrap()
         );
-        channel.stop();
+        drop(channel);
         channel = Running::start(&config);
         // Before any station could make it catch up.
-        let resumed = channel.control.status().unwrap().time;
+        let resumed = channel.status().time;
         assert!(
             stations
                 .iter()
@@ -181,33 +165,30 @@ fn restarts_in_full_flight_never_replay_a_slot() {
         channel.await_stations(&everyone());
     }
     for run in 0..2 {
-        let rows = tap_rows(&config.tap_dir, run);
+        let rows = tap_rows(&config, run);
         let post_0 = rows.iter().filter(|row| row.post == 0);
         assert!(post_0.is_sorted_by(|a, b| a.slot < b.slot));
     }
-    channel.stop();
 }
 
 #[test]
 fn a_channel_that_lost_its_mark_catches_up_with_the_stations() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut config = config(dir.path());
+    let mut config = config();
     let (mut channel, stations) = Running::with_stations(&config);
     channel.play_to(at(2, 9));
-    channel.stop();
+    drop(channel);
 
-    std::fs::write(dir.path().join("clock.json"), "{\"vers").unwrap();
+    std::fs::write(config.dir.join("clock.json"), "{\"vers").unwrap();
     let error = Channel::bind(&config).err().unwrap().to_string();
     assert!(error.contains("clock.json is damaged"), "{error}");
-    std::fs::remove_file(dir.path().join("clock.json")).unwrap();
+    std::fs::remove_file(config.dir.join("clock.json")).unwrap();
     let error = Channel::bind(&config).err().unwrap().to_string();
     assert!(error.contains("tap of another channel"), "{error}");
 
-    config.tap_dir = dir.path().join("second-tap");
+    config.tap_dir = config.dir.join("second-tap");
     let mut channel = Running::start(&config);
     channel.await_stations(&everyone());
     channel.play_to(at(3, 2));
     let expected: [Time; 5] = [at(2, 9), deadline(2), at(3, 0), at(3, 1), at(3, 2)];
     assert!(stations.iter().all(|s| s.toy().times.ends_with(&expected)));
-    channel.stop();
 }

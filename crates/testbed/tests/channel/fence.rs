@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use quiet_mesh_core::cells::Shape;
@@ -67,21 +66,19 @@ fn plans_follow_cues_and_frames_keep_the_turnaround() {
             turnaround_slots,
             ..RadioRate::REFERENCE
         });
-        let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let config = config(dir.path());
+        let config = config();
         let (mut channel, stations) = Running::with_fleet(&config, &fleet);
         let slot = fleet.timing.slots_per_run;
         channel.play_to(Time::At { run: 3, slot });
 
-        let toys = reference_for(&fleet.timing, &config, 4, expected.path(), |_, _| {});
+        let (toys, expected) = reference_for(&fleet.timing, &config, 4, |_, _| {});
         for (station, toy) in stations.iter().zip(&toys) {
             assert!(toy.heard > 100 && *station.toy() == *toy);
         }
-        let rows = tap_rows(&config.tap_dir, 1);
-        assert!(rows == tap_rows(expected.path(), 1));
+        let rows = tap_rows(&config, 1);
+        assert!(rows == tap_rows(&expected, 1));
         let has_its_length = |row: &Row| row.frame.len() == 2 * fleet.timing.frame_len_at(row.slot);
         assert!(rows.iter().all(has_its_length));
-        channel.stop();
     }
 }
 
@@ -90,8 +87,7 @@ fn plans_follow_cues_and_frames_keep_the_turnaround() {
 /// spoken with no fault.
 fn relay_is_away(dies: Slot, returns: Slot, slots: &Range<Slot>) -> (Vec<Row>, Vec<Slot>) {
     let fleet = fleet(RadioRate::REFERENCE);
-    let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let config = config(dir.path());
+    let config = config();
     let (mut channel, mut stations) = Running::with_fleet(&config, &fleet);
     channel.play_to(in_run_0(dies));
     stations.remove(0);
@@ -99,14 +95,14 @@ fn relay_is_away(dies: Slot, returns: Slot, slots: &Range<Slot>) -> (Vec<Row>, V
     let _reborn = station_of(&fleet, &config, 0);
     channel.await_stations(&everyone());
     channel.play_to(in_run_0(fleet.timing.slots_per_run));
-    channel.stop();
-    let toys = reference_for(&fleet.timing, &config, 1, expected.path(), |_, _| {});
+    drop(channel);
+    let (toys, expected) = reference_for(&fleet.timing, &config, 1, |_, _| {});
     let heard = |dir| {
         let mut rows = tap_rows(dir, 0);
         rows.retain(|row| row.post == 0 && slots.contains(&row.slot));
         rows
     };
-    let faultless = heard(expected.path()).into_iter().map(|row| row.slot);
+    let faultless = heard(&expected).into_iter().map(|row| row.slot);
     let pledged =
         || (toys[0].pledged.iter()).filter(|it| it.0 < in_run_0(dies) && slots.contains(&it.1));
     let expected = match pledged().next_back() {
@@ -116,7 +112,7 @@ fn relay_is_away(dies: Slot, returns: Slot, slots: &Range<Slot>) -> (Vec<Row>, V
             .collect(),
         None => faultless.collect(),
     };
-    (heard(&config.tap_dir), expected)
+    (heard(&config), expected)
 }
 
 #[test]
@@ -147,14 +143,13 @@ fn a_dead_relays_radio_plays_the_cells_as_last_pledged_and_nothing_else() {
 
 #[test]
 fn a_restarted_channel_skips_the_pledges_that_it_lost() {
-    let (fleet, dir) = (fleet(RadioRate::REFERENCE), tempfile::tempdir().unwrap());
-    let (config, [_, cells]) = (config(dir.path()), first_pledge(&fleet.timing));
+    let fleet = fleet(RadioRate::REFERENCE);
+    let (config, [_, cells]) = (config(), first_pledge(&fleet.timing));
     let (mut channel, _stations) = Running::with_fleet(&config, &fleet);
     channel.play_to(in_run_0(cells.start));
-    channel.stop();
+    drop(channel);
     let mut channel = Running::start(&config);
-    assert_eq!(channel.control.status().unwrap().time, in_run_0(cells.end));
-    channel.stop();
+    assert_eq!(channel.status().time, in_run_0(cells.end));
 }
 
 #[test]
@@ -166,16 +161,15 @@ fn the_real_clock_counts_what_it_cannot_keep_and_ends_the_run_all_the_same() {
     };
     let counts = |clock, save_ms| {
         let fleet = fleet_saving_in(save_ms, radio);
-        let dir = tempfile::tempdir().unwrap();
-        let mut config = config(dir.path());
+        let mut config = config();
         config.clock = clock;
         let (mut channel, stations) = Running::with_fleet(&config, &fleet);
         let deadline = in_run_0(fleet.timing.slots_per_run);
         channel.play_to(deadline);
         let has_ended = |it: &Station| it.toy().times.last() == Some(&deadline);
         eventually(|| stations.iter().all(has_ended).then_some(()));
-        let counts = channel.control.status().unwrap().counts;
-        channel.stop();
+        let counts = channel.status().counts;
+        drop(channel);
         let replies = |it: &Station| it.toy().spoken.iter().filter(|it| it.2).count() as u64;
         (counts, stations.iter().map(replies).sum())
     };
@@ -189,17 +183,17 @@ fn the_real_clock_counts_what_it_cannot_keep_and_ends_the_run_all_the_same() {
 }
 
 /// A fleet whose slots last a millisecond, on a real clock that is held.
-fn start_slow_fleet(dir: &Path, late: LateFrames) -> (Timing, Running, Vec<Station>) {
+fn start_slow_fleet(late: LateFrames) -> (Timing, Site, Running, Vec<Station>) {
     let radio = RadioRate {
         bits_per_s: 10_000_000_000,
         overhead_us: 1_000,
         turnaround_slots: 1,
         ..RadioRate::REFERENCE
     };
-    let (fleet, mut config) = (fleet_saving_in(2_000, radio), config(dir));
+    let (fleet, mut config) = (fleet_saving_in(2_000, radio), config());
     (config.clock, config.late_frames) = (Clock::Real, Some(late));
     let (channel, stations) = Running::with_fleet(&config, &fleet);
-    (fleet.timing, channel, stations)
+    (fleet.timing, config, channel, stations)
 }
 
 #[test]
@@ -209,8 +203,7 @@ fn stations_that_freeze_together_cost_the_others_no_block() {
 }
 
 fn freeze_with_blocks_to_come(blocks: u64) {
-    let dir = tempfile::tempdir().unwrap();
-    let (timing, mut channel, stations) = start_slow_fleet(dir.path(), LateFrames::Wait);
+    let (timing, _site, mut channel, stations) = start_slow_fleet(LateFrames::Wait);
     let last = timing.block(timing.blocks_per_run() - 2);
     let (frozen, others) = stations.split_at(9);
     let from = timing.block(last.index - blocks).first_slot;
@@ -220,7 +213,7 @@ fn freeze_with_blocks_to_come(blocks: u64) {
     channel.control.hold_at(deadline).unwrap();
     let has_ended = |it: &Station| it.toy().times.last() == Some(&deadline);
     eventually(|| others.iter().all(has_ended).then_some(()));
-    assert!(channel.control.status().unwrap().counts.lost_frames > 0);
+    assert!(channel.status().counts.lost_frames > 0);
     drop(stalls);
     assert!(
         others[1]
@@ -230,15 +223,14 @@ fn freeze_with_blocks_to_come(blocks: u64) {
             .any(|it| it.1 >= last.first_slot)
     );
     if blocks == 0 {
-        assert_hear_as_much(others, 9, &timing, dir.path());
+        assert_hear_as_much(others, 9, &timing);
     }
-    channel.stop();
 }
 
 /// Checks that the stations from `first` on heard a frame in each slot in which they would on
 /// the virtual clock, up to the run's last.
-fn assert_hear_as_much(stations: &[Station], first: usize, timing: &Timing, dir: &Path) {
-    let toys = reference_for(timing, &config(dir), 1, &dir.join("expected"), |_, _| {});
+fn assert_hear_as_much(stations: &[Station], first: usize, timing: &Timing) {
+    let (toys, _) = reference_for(timing, &config(), 1, |_, _| {});
     let last = timing.block(timing.blocks_per_run() - 2);
     assert!(
         toys[first..]
@@ -257,29 +249,26 @@ fn assert_hear_as_much(stations: &[Station], first: usize, timing: &Timing, dir:
 
 #[test]
 fn air_that_is_behind_still_carries_the_last_frames_of_a_run() {
-    let dir = tempfile::tempdir().unwrap();
-    let (timing, mut channel, stations) = start_slow_fleet(dir.path(), LateFrames::Wait);
+    let (timing, _site, mut channel, stations) = start_slow_fleet(LateFrames::Wait);
     // As across a network, a reply takes longer than a slot.
     let from = timing.block(timing.blocks_per_run() - 3).first_slot;
     (stations.iter()).for_each(|it| it.delay_frames(from, Duration::from_millis(15)));
     channel.play_to(in_run_0(timing.slots_per_run));
-    assert!(channel.control.status().unwrap().counts.late_frames > 0);
-    assert_hear_as_much(&stations, 0, &timing, dir.path());
-    channel.stop();
+    assert!(channel.status().counts.late_frames > 0);
+    assert_hear_as_much(&stations, 0, &timing);
 }
 
 #[test]
 fn a_late_frame_is_dropped_and_the_posts_hear_filler_in_its_slot() {
     let heard = [LateFrames::Drop, LateFrames::Wait].map(|late| {
-        let dir = tempfile::tempdir().unwrap();
-        let (timing, mut channel, stations) = start_slow_fleet(dir.path(), late);
+        let (timing, config, mut channel, stations) = start_slow_fleet(late);
         // Longer than the lead by which a frame may be asked for, and a turnaround.
         stations[0].delay_frames(0, Duration::from_millis(12));
         let [roll_call, _] = first_pledge(&timing);
         channel.play_to(in_run_0(roll_call.end));
-        let lost = channel.control.status().unwrap().counts.lost_frames;
-        channel.stop();
-        let rows = tap_rows(&config(dir.path()).tap_dir, 0);
+        let lost = channel.status().counts.lost_frames;
+        drop(channel);
+        let rows = tap_rows(&config, 0);
         let own = || rows.iter().filter(|row| row.post == 0);
         let built = own().filter(|row| row.frame.starts_with(MAGIC_HEX)).count();
         assert_eq!(built == 0, late == LateFrames::Drop);
@@ -291,8 +280,7 @@ fn a_late_frame_is_dropped_and_the_posts_hear_filler_in_its_slot() {
 
 #[test]
 fn a_frame_that_is_built_early_is_not_heard_early() {
-    let dir = tempfile::tempdir().unwrap();
-    let (timing, mut channel, stations) = start_slow_fleet(dir.path(), LateFrames::Wait);
+    let (timing, _site, mut channel, stations) = start_slow_fleet(LateFrames::Wait);
     let [_, cells] = first_pledge(&timing);
     let started = Instant::now();
     channel.play_to(in_run_0(cells.end));
@@ -301,5 +289,4 @@ fn a_frame_that_is_built_early_is_not_heard_early() {
     for (slot, at) in heard {
         assert!(at - started >= Duration::from_nanos(timing.ns_at(slot + 1)));
     }
-    channel.stop();
 }

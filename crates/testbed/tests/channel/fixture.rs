@@ -1,14 +1,15 @@
 use std::collections::{BTreeMap, VecDeque};
-use std::path::Path;
+use std::ops::{Deref, DerefMut};
 use std::thread::{self, JoinHandle};
 
 use quiet_mesh_core::{Class, Place, Run, Slot, StationId, Time, Timing};
-use quiet_mesh_radio::control::Control;
+use quiet_mesh_radio::control::{ChannelStatus, Control};
 use quiet_mesh_radio::{Address, Planning, PublicFleet};
 use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::air::{Medium, Tap, TapFormat};
 use quiet_mesh_testbed::channel::{Channel, Config};
 pub use quiet_mesh_testing::{LONG, eventually};
+use tempfile::TempDir;
 
 use crate::toy::{Station, Toy};
 
@@ -49,7 +50,8 @@ pub fn everyone() -> Vec<StationId> {
 
 /// A held channel with a tap, over a line in which each station reaches two each way. Post 0
 /// hears station 0 alone.
-pub fn config(dir: &Path) -> Config {
+pub fn config() -> Site {
+    let dir = tempfile::tempdir().unwrap();
     let place = |x_m| Place { x_m, y_m: 0.0 };
     let mesh = Mesh {
         range_m: 25.0,
@@ -59,36 +61,54 @@ pub fn config(dir: &Path) -> Config {
         posts: [-20.0, 30.0, 90.0].map(place).into(),
         ..Mesh::default()
     };
-    let mut config = Config::new(mesh, dir);
+    let mut config = Config::new(mesh, dir.path());
     (config.hold, config.patience, config.tap.tap) = (true, LONG, TapFormat::Csv);
-    config
+    Site { config, _dir: dir }
 }
 
-/// A channel on a thread.
+/// A channel's settings, with a folder that goes when they do.
+pub struct Site {
+    config: Config,
+    _dir: TempDir,
+}
+
+impl Deref for Site {
+    type Target = Config;
+
+    fn deref(&self) -> &Config {
+        &self.config
+    }
+}
+
+impl DerefMut for Site {
+    fn deref_mut(&mut self) -> &mut Config {
+        &mut self.config
+    }
+}
+
+/// A channel on a thread, which is stopped when this is dropped.
 pub struct Running {
     pub control: Control,
-    thread: JoinHandle<anyhow::Result<()>>,
+    thread: Option<JoinHandle<anyhow::Result<()>>>,
 }
 
 impl Running {
-    pub fn start(config: &Config) -> Self {
+    pub fn start(config: &Site) -> Self {
         let channel = Channel::bind(config).unwrap();
         Running {
-            thread: thread::spawn(|| channel.run()),
+            thread: Some(thread::spawn(|| channel.run())),
             control: Control::connect(&config.dir, LONG).unwrap(),
         }
     }
 
     /// Starts a channel, and attaches every station to its Unix socket.
-    pub fn with_stations(config: &Config) -> (Self, Vec<Station>) {
+    pub fn with_stations(config: &Site) -> (Self, Vec<Station>) {
         Running::with_fleet(config, &toy_fleet())
     }
 
-    pub fn with_fleet(config: &Config, fleet: &PublicFleet) -> (Self, Vec<Station>) {
+    pub fn with_fleet(config: &Site, fleet: &PublicFleet) -> (Self, Vec<Station>) {
         let mut running = Running::start(config);
-        let stations = (0..STATIONS)
-            .map(|id| station_of(fleet, config, id))
-            .collect();
+        let stations = all_of(fleet, config);
         running.await_stations(&everyone());
         (running, stations)
     }
@@ -102,9 +122,17 @@ impl Running {
         assert!(self.control.wait_until(time, LONG).unwrap());
     }
 
-    pub fn stop(mut self) {
-        self.control.stop().unwrap();
-        self.thread.join().unwrap().unwrap();
+    pub fn status(&mut self) -> ChannelStatus {
+        self.control.status().unwrap()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Some(thread) = self.thread.take().filter(|_| !thread::panicking()) {
+            self.control.stop().unwrap();
+            thread.join().unwrap().unwrap();
+        }
     }
 }
 
@@ -112,29 +140,33 @@ pub fn station(config: &Config, id: StationId) -> Station {
     station_of(&toy_fleet(), config, id)
 }
 
+pub fn all_of(fleet: &PublicFleet, config: &Config) -> Vec<Station> {
+    Vec::from_iter((0..STATIONS).map(|id| station_of(fleet, config, id)))
+}
+
+/// Whether the last time that each was told is `time`.
+pub fn are_at(stations: &[Station], time: Time) -> bool {
+    (stations.iter()).all(|it| it.toy().times.last() == Some(&time))
+}
+
 pub fn station_of(fleet: &PublicFleet, config: &Config, id: StationId) -> Station {
     let address = Address::of_channel(&config.dir);
     Station::start(address, id, fleet.clone(), Time::BeforeFirstRun)
 }
 
-/// Plays `runs` in the simulator's order with no sockets, and writes the tap to `tap_dir`.
-/// `before_block` may change the air.
-pub fn reference(
-    config: &Config,
-    runs: Run,
-    tap_dir: &Path,
-    before_block: impl Fn(Time, &mut Medium),
-) -> Vec<Toy> {
-    reference_for(&toy_fleet().timing, config, runs, tap_dir, before_block)
+/// Plays `runs` in the simulator's order with no sockets. The site has the tap.
+pub fn reference(config: &Config, runs: Run) -> (Vec<Toy>, Site) {
+    reference_for(&toy_fleet().timing, config, runs, |_, _| {})
 }
 
+/// `before_block` may change the air.
 pub fn reference_for(
     timing: &Timing,
     config: &Config,
     runs: Run,
-    tap_dir: &Path,
     before_block: impl Fn(Time, &mut Medium),
-) -> Vec<Toy> {
+) -> (Vec<Toy>, Site) {
+    let site = self::config();
     let mut medium = Medium::with_loss_key(config.mesh.clone(), config.loss_key);
     let mut toys: Vec<Toy> = (0..STATIONS)
         .map(|id| Toy::new(id, timing.clone()))
@@ -142,7 +174,7 @@ pub fn reference_for(
     let tell = |toys: &mut [Toy], time| toys.iter_mut().for_each(|toy| toy.advance(time));
     tell(&mut toys, Time::BeforeFirstRun);
     for run in 0..runs {
-        let mut tap = Tap::open(tap_dir, config.tap, timing, &config.post_ids, run).unwrap();
+        let mut tap = Tap::open(&site.tap_dir, config.tap, timing, &config.post_ids, run).unwrap();
         let mut pledges = BTreeMap::new();
         let mut unheard: VecDeque<(Slot, StationId, Vec<u8>)> = VecDeque::new();
         let pass_on = |toys: &mut [Toy], unheard: &mut VecDeque<_>, slot| {
@@ -194,7 +226,7 @@ pub fn reference_for(
         tell(&mut toys, Time::At { run, slot });
         tap.flush().unwrap();
     }
-    toys
+    (toys, site)
 }
 
 /// The hex of [`crate::toy::MAGIC`].
@@ -208,8 +240,8 @@ pub struct Row {
     pub frame: String,
 }
 
-pub fn tap_rows(dir: &Path, run: Run) -> Vec<Row> {
-    let text = std::fs::read_to_string(dir.join(format!("run-{run}.csv"))).unwrap();
+pub fn tap_rows(config: &Config, run: Run) -> Vec<Row> {
+    let text = std::fs::read_to_string(config.tap_dir.join(format!("run-{run}.csv"))).unwrap();
     let row = |line: &str| {
         let cells: Vec<&str> = line.split(',').collect();
         Row {

@@ -13,8 +13,8 @@ use crate::toy::Station;
 
 #[test]
 fn sockets_give_the_simulators_states_and_tap() {
-    let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let mut config = config(&dir.path().join("deep-".repeat(40)));
+    let mut config = config();
+    config.dir.push("deep-".repeat(40));
     let link = |a| Link {
         a,
         b: (a + 1) % STATIONS,
@@ -24,7 +24,7 @@ fn sockets_give_the_simulators_states_and_tap() {
     config.mesh.links = Some((0..STATIONS).map(link).collect());
     config.loss_key = Medium::loss_key(7);
     let mut channel = Running::start(&config);
-    let tcp = Address::Tcp(channel.control.status().unwrap().tcp);
+    let tcp = Address::Tcp(channel.status().tcp);
     let start = |id| match id % 2 {
         0 => station(&config, id),
         _ => Station::start(tcp.clone(), id, toy_fleet(), Time::BeforeFirstRun),
@@ -33,43 +33,37 @@ fn sockets_give_the_simulators_states_and_tap() {
     channel.await_stations(&everyone());
     channel.play_to(deadline(2));
 
-    let toys = reference(&config, 3, expected.path(), |_, _| {});
+    let (toys, expected) = reference(&config, 3);
     for (station, toy) in stations.iter().zip(&toys) {
         assert!(toy.heard > 100);
         assert!(*station.toy() == *toy);
     }
     for run in 0..3 {
-        let rows = tap_rows(&config.tap_dir, run);
+        let rows = tap_rows(&config, run);
         assert!(rows.len() > 100);
-        assert!(rows == tap_rows(expected.path(), run));
+        assert!(rows == tap_rows(&expected, run));
     }
     let heard = channel.control.posts().unwrap().frames;
     assert_eq!(
         heard.iter().sum::<u64>(),
-        tap_rows(expected.path(), 2).len() as u64
+        tap_rows(&expected, 2).len() as u64
     );
-    channel.stop();
 }
 
 #[test]
 fn cuts_and_moves_start_at_the_held_block() {
-    let (dir, expected) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let config = config(dir.path());
+    let config = config();
     let (cuts, place) = ([vec![0, 1, 2, 3]], Place { x_m: 5.0, y_m: 1.0 });
     let (mut channel, stations) = Running::with_stations(&config);
     let slot = 6 * toy_fleet().timing.block_slots + 1;
     channel.play_to(Time::At { run: 0, slot });
-    assert!(
-        stations
-            .iter()
-            .all(|s| s.toy().times.last() == Some(&at(0, 7)))
-    );
+    assert!(are_at(&stations, at(0, 7)));
     channel.control.set_cuts(&cuts).unwrap();
     channel.play_to(at(1, 0));
     channel.control.move_stations(&[(11, place)]).unwrap();
     channel.play_to(deadline(1));
 
-    let toys = reference(&config, 2, expected.path(), |time, medium| {
+    let (toys, _) = reference_for(&toy_fleet().timing, &config, 2, |time, medium| {
         if time == at(0, 7) {
             medium.set_cuts(&cuts);
         } else if time == at(1, 0) {
@@ -77,33 +71,29 @@ fn cuts_and_moves_start_at_the_held_block() {
         }
     });
     assert!(stations.iter().zip(&toys).all(|(s, toy)| *s.toy() == *toy));
-    let undisturbed = reference(&config, 2, &dir.path().join("other"), |_, _| {});
+    let (undisturbed, _) = reference(&config, 2);
     assert!(toys[0] != undisturbed[0]);
-    channel.stop();
 }
 
 #[test]
 fn the_clock_starts_by_itself_once_the_roster_is_full() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut config = config(dir.path());
+    let mut config = config();
     (config.hold, config.retired) = (false, vec![1]);
     let mut channel = Running::start(&config);
     let mut stations: Vec<Station> = (2..STATIONS).map(|id| station(&config, id)).collect();
     channel.await_stations(&everyone()[2..]);
-    assert_eq!(channel.control.status().unwrap().absent, [0]);
+    assert_eq!(channel.status().absent, [0]);
     let started = channel
         .control
         .wait_until(at(0, 0), Duration::from_millis(200));
     assert!(!started.unwrap());
     stations.push(station(&config, 0));
     assert!(channel.control.wait_until(deadline(1), LONG).unwrap());
-    channel.stop();
 }
 
 #[test]
 fn the_real_clock_is_never_ahead_of_the_radio_and_announces_the_last_block() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut config = config(dir.path());
+    let mut config = config();
     config.clock = Clock::Real;
     let (mut channel, stations) = Running::with_stations(&config);
     let started = Instant::now();
@@ -119,5 +109,4 @@ fn the_real_clock_is_never_ahead_of_the_radio_and_announces_the_last_block() {
         let toy = station.toy();
         assert!(toy.times.contains(&deadline(0)) && toy.heard > 0);
     }
-    channel.stop();
 }

@@ -36,24 +36,21 @@ fn real(config: &mut Config) {
     (config.clock, config.hold) = (Clock::Real, false);
 }
 
-fn real_config(dir: &Path) -> Config {
-    let mut config = config(dir);
+fn real_config() -> Site {
+    let mut config = config();
     real(&mut config);
     config
 }
 
 fn knowing(config: &Config, id: StationId, latest: Time, decided: Option<Run>) -> Station {
-    Station::knowing(
-        Address::of_channel(&config.dir),
-        id,
-        toy_fleet(),
-        latest,
-        decided,
-    )
+    let address = Address::of_channel(&config.dir);
+    Station::remembering(address, id, toy_fleet(), (latest, decided), None)
 }
 
-fn time_of(channel: &mut Running) -> Time {
-    channel.control.status().unwrap().time
+/// A station that saw run 0 end, which `began` then by its own computer.
+fn timed(config: &Config, id: StationId, fleet: PublicFleet, began: Option<Instant>) -> Station {
+    let address = Address::of_channel(&config.dir);
+    Station::remembering(address, id, fleet, (deadline(0), None), began)
 }
 
 #[test]
@@ -69,77 +66,60 @@ fn one_station_that_knows_a_decision_keeps_a_restored_majority_from_playing_it_a
         (toy_fleet(), 1, 5, 1),
         (other, 4, 5, 1),
     ] {
-        let dir = tempfile::tempdir().unwrap();
-        let config = config(dir.path());
+        let config = config();
         let mut channel = Running::start(&config);
         let _restored =
             Vec::from_iter((1..STATIONS).map(|id| knowing(&config, id, deadline(1), Some(1))));
         channel.await_stations(&everyone()[1..]);
-        let address = Address::of_channel(dir.path());
-        let sound = Station::knowing(address, 0, fleet, deadline(seen), Some(decided));
+        let address = Address::of_channel(&config.dir);
+        let sound = Station::remembering(address, 0, fleet, (deadline(seen), Some(decided)), None);
         match seen == expected {
             true => channel.await_stations(&[0]),
             false => drop(eventually(|| sound.refusal())),
         }
-        assert_eq!(time_of(&mut channel), deadline(expected));
-        channel.stop();
+        assert_eq!(channel.status().time, deadline(expected));
     }
 }
 
 #[test]
 fn an_empty_folder_takes_the_time_with_half_of_the_roster_retired_or_down() {
     for (retired, patience) in [(6, LONG), (0, Duration::from_secs(1))] {
-        let dir = tempfile::tempdir().unwrap();
-        let mut config = config(dir.path());
+        let mut config = config();
         (config.retired, config.patience) = ((STATIONS - retired..STATIONS).collect(), patience);
         let mut channel = Running::start(&config);
         let _up = Vec::from_iter((0..6).map(|id| knowing(&config, id, deadline(3), None)));
         channel.await_stations(&everyone()[..6]);
-        assert_eq!(time_of(&mut channel), deadline(3));
-        channel.stop();
+        assert_eq!(channel.status().time, deadline(3));
     }
 }
 
 #[test]
 fn one_wrong_clock_does_not_move_even_a_deserted_channel() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut config = config(dir.path());
+    let mut config = config();
     config.patience = Duration::from_millis(1);
     let mut channel = Running::start(&config);
     let _wrong = knowing(&config, 0, deadline(20), None);
-    eventually(|| {
-        channel
-            .control
-            .status()
-            .unwrap()
-            .refusals
-            .pop()
-            .filter(|it| it.times > 3)
-    });
-    assert_eq!(time_of(&mut channel), Time::BeforeFirstRun);
-    channel.stop();
+    eventually(|| channel.status().refusals.pop().filter(|it| it.times > 3));
+    assert_eq!(channel.status().time, Time::BeforeFirstRun);
 }
 
 #[test]
 fn a_restarted_channel_needs_no_station_to_move_its_clock() {
-    let dir = tempfile::tempdir().unwrap();
-    let config = config(dir.path());
+    let config = config();
     let (mut channel, stations) = Running::with_stations(&config);
     channel.play_to(at(0, 7));
     drop(stations);
-    channel.stop();
+    drop(channel);
     let mut channel = Running::start(&config);
     channel.play_to(at(1, 3));
-    channel.stop();
 }
 
 #[test]
 fn a_stranger_that_reaches_a_restarted_channel_first_does_not_end_the_run() {
-    let dir = tempfile::tempdir().unwrap();
-    let config = config(dir.path());
+    let config = config();
     let (mut channel, stations) = Running::with_stations(&config);
     channel.play_to(at(0, 7));
-    channel.stop();
+    drop(channel);
     let frozen = Vec::from_iter(stations.iter().map(Station::freeze));
     let stranger = PublicFleet {
         id: [2; 32],
@@ -150,68 +130,60 @@ fn a_stranger_that_reaches_a_restarted_channel_first_does_not_end_the_run() {
     let _stranger = station_of(&stranger, &config, 0);
     std::thread::sleep(Duration::from_millis(300));
     // After 2 s it is all the fleet that there is.
-    assert!(time_of(&mut channel) == at(0, 7) || started.elapsed() > Duration::from_secs(2));
+    assert!(channel.status().time == at(0, 7) || started.elapsed() > Duration::from_secs(2));
     drop(frozen);
-    channel.stop();
 }
 
 #[test]
 fn a_restart_starts_no_run_early_whether_or_not_the_folder_is_kept() {
     for is_kept in [true, false] {
-        let dir = tempfile::tempdir().unwrap();
-        let (started, mut config) = (Instant::now(), real_config(dir.path()));
+        let (started, mut config) = (Instant::now(), real_config());
         let (channel, stations) = Running::with_fleet(&config, &every(4));
         stations[0].first_told(deadline(0));
-        channel.stop();
+        drop(channel);
         if !is_kept {
-            std::fs::remove_file(dir.path().join("clock.json")).unwrap();
-            config.tap_dir = dir.path().join("second-tap");
+            std::fs::remove_file(config.dir.join("clock.json")).unwrap();
+            config.tap_dir = config.dir.join("second-tap");
         }
-        let channel = Running::start(&config);
+        let _channel = Running::start(&config);
         assert!(stations[0].first_told(at(1, 0)).1 - started >= Duration::from_secs(4));
-        channel.stop();
     }
 }
 
 #[test]
 fn a_run_whose_deadline_passed_during_a_restart_ends_at_once() {
-    let dir = tempfile::tempdir().unwrap();
-    let config = real_config(dir.path());
+    let config = real_config();
     let (channel, stations) = Running::with_fleet(&config, &every(600));
     stations[0].first_told(at(0, 1));
-    channel.stop();
+    drop(channel);
     std::thread::sleep(Duration::from_millis(2500));
     let mut channel = Running::start(&config);
-    assert_eq!(time_of(&mut channel), deadline(0));
+    assert_eq!(channel.status().time, deadline(0));
     stations[0].first_told(deadline(0));
-    channel.stop();
 }
 
 #[test]
 fn a_lone_channel_that_was_dead_plays_none_of_the_runs_that_went_by() {
-    let dir = tempfile::tempdir().unwrap();
-    let config = real_config(dir.path());
+    let config = real_config();
     let (mut channel, stations) = Running::with_stations(&config);
     stations[0].first_told(at(0, 1));
-    let last = time_of(&mut channel).run().unwrap();
-    channel.stop();
+    let last = channel.status().time.run().unwrap();
+    drop(channel);
     std::thread::sleep(Duration::from_nanos(4 * toy_fleet().timing.period_ns));
     let mut channel = Running::start(&config);
-    assert!(time_of(&mut channel) >= deadline(last + 3));
-    channel.stop();
+    assert!(channel.status().time >= deadline(last + 3));
 }
 
 #[test]
 fn a_real_clock_with_an_empty_folder_goes_by_most_of_the_stations_computers() {
     // Runs are a second long and 20 s apart, and the stations were last on the air in run 0.
     for (ahead, down, expected) in [(0, 0, 2), (5, 0, 2), (12, 0, 5), (1, 9, 2)] {
-        let dir = tempfile::tempdir().unwrap();
-        let (started, mut config) = (Instant::now(), real_config(dir.path()));
+        let (started, mut config) = (Instant::now(), real_config());
         config.patience = Duration::from_secs(if down > 0 { 2 } else { 60 });
         let mut channel = Running::start(&config);
         let start = |id| {
             let ago = Duration::from_secs(if id < ahead { 103 } else { 43 });
-            let (address, known) = (Address::of_channel(dir.path()), (deadline(0), Some(0)));
+            let (address, known) = (Address::of_channel(&config.dir), (deadline(0), Some(0)));
             Station::remembering(address, id, every(20), known, Some(started - ago))
         };
         let stations = Vec::from_iter((0..STATIONS - down).map(start));
@@ -220,170 +192,142 @@ fn a_real_clock_with_an_empty_folder_goes_by_most_of_the_stations_computers() {
                 assert!(station.first_told(at(run, 0)).0 >= deadline(run));
             }
         }
-        let now = time_of(&mut channel);
+        let now = channel.status().time;
         assert!(now <= deadline(expected + (started.elapsed().as_secs() + 3) / 20));
-        channel.stop();
     }
 }
 
 #[test]
 fn a_lost_clock_that_too_few_have_played_still_goes_by_the_others_computers() {
-    let dir = tempfile::tempdir().unwrap();
-    let (started, mut config) = (Instant::now(), real_config(dir.path()));
+    let (started, mut config) = (Instant::now(), real_config());
     config.patience = Duration::from_millis(300);
     config.relays = (0..7).collect();
     let mut channel = Running::start(&config);
-    let start = |id, began| {
-        let address = Address::of_channel(dir.path());
-        Station::remembering(address, id, every(2), (deadline(0), None), began)
-    };
+    let start = |id, began| timed(&config, id, every(2), began);
     let early = Vec::from_iter((0..8).map(|id| start(id, None)));
     early[0].first_told(at(1, 1));
     let began = Some(started - Duration::from_secs(1000));
     let _late = Vec::from_iter((8..STATIONS).map(|id| start(id, began)));
     channel.await_stations(&everyone());
-    assert!(time_of(&mut channel) >= deadline(499));
-    channel.stop();
+    assert!(channel.status().time >= deadline(499));
 }
 
 #[test]
 fn a_restart_leaves_a_clock_lost_until_most_rovers_have_played() {
     for (playing, is_lost) in [(8, true), (10, false)] {
-        let dir = tempfile::tempdir().unwrap();
-        let (started, mut config) = (Instant::now(), real_config(dir.path()));
+        let (started, mut config) = (Instant::now(), real_config());
         config.patience = Duration::from_millis(300);
         config.relays = (0..7).collect();
         let mut channel = Running::start(&config);
-        let start = |id, began| {
-            let address = Address::of_channel(dir.path());
-            Station::remembering(address, id, every(2), (deadline(0), None), began)
-        };
+        let start = |id, began| timed(&config, id, every(2), began);
         let early = Vec::from_iter((0..playing).map(|id| start(id, None)));
         channel.await_stations(&Vec::from_iter(0..playing));
-        let run = time_of(&mut channel).next_run();
+        let run = channel.status().time.next_run();
         early[0].first_told(at(run, 2));
-        channel.stop();
+        drop(channel);
         let mut channel = Running::start(&config);
         channel.await_stations(&Vec::from_iter(0..playing));
         let began = Some(started - Duration::from_secs(1000));
         let _late = Vec::from_iter((playing..STATIONS).map(|id| start(id, began)));
         channel.await_stations(&everyone());
-        assert_eq!(time_of(&mut channel) >= deadline(499), is_lost);
-        channel.stop();
+        assert_eq!(channel.status().time >= deadline(499), is_lost);
     }
 }
 
 #[test]
 fn a_shard_whose_only_rover_has_played_does_not_vouch_for_a_lost_clock() {
-    let dir = tempfile::tempdir().unwrap();
     let adjust = |config: &mut Config| {
         real(config);
         (config.patience, config.relays) = (Duration::from_millis(300), (0..7).collect());
     };
-    let configs = shards::configs(dir.path(), adjust);
+    let configs = shards::configs(adjust);
     let mut shards = Vec::from_iter(configs.iter().map(Running::start));
-    let start = |id: StationId, began| {
-        let address = Address::of_channel(&configs[usize::from(id / 4)].dir);
-        Station::remembering(address, id, every(2), (deadline(0), None), began)
-    };
+    let start = |id: StationId, began| timed(&configs[usize::from(id / 4)], id, every(2), began);
     let early = Vec::from_iter((0..8).map(|id| start(id, None)));
     shards[1].await_stations(&[7]);
-    early[7].first_told(at(time_of(&mut shards[1]).next_run() + 1, 1));
+    early[7].first_told(at(shards[1].status().time.next_run() + 1, 1));
     let began = Some(Instant::now() - Duration::from_secs(1000));
     let _late = Vec::from_iter((8..STATIONS).map(|id| start(id, began)));
     shards[2].await_stations(&[8, 9, 10, 11]);
-    assert!(time_of(&mut shards[2]) >= deadline(499));
-    shards.into_iter().for_each(Running::stop);
+    assert!(shards[2].status().time >= deadline(499));
 }
 
 #[test]
 fn shards_with_one_rover_each_find_a_lost_time_together() {
     for (knowing, is_found) in [(3, true), (2, true), (1, false)] {
-        let dir = tempfile::tempdir().unwrap();
         let adjust = |config: &mut Config| {
             real(config);
             config.relays = (0..STATIONS).filter(|id| id % 4 > 0).collect();
         };
-        let configs = shards::configs(dir.path(), adjust);
+        let configs = shards::configs(adjust);
         let mut shards = Vec::from_iter(configs.iter().map(Running::start));
         let began = Instant::now() - Duration::from_secs(1000);
         let start = |id: StationId| {
-            let address = Address::of_channel(&configs[usize::from(id / 4)].dir);
             let began = (id.is_multiple_of(4) && id / 4 < knowing).then_some(began);
-            Station::remembering(address, id, every(2), (deadline(0), None), began)
+            timed(&configs[usize::from(id / 4)], id, every(2), began)
         };
         let stations = Vec::from_iter((0..STATIONS).map(start));
         for rover in stations.iter().step_by(4) {
             assert_eq!(rover.first_told(deadline(4)).0 >= deadline(499), is_found);
         }
-        assert_eq!(time_of(&mut shards[2]) >= deadline(499), is_found);
-        shards.into_iter().for_each(Running::stop);
+        assert_eq!(shards[2].status().time >= deadline(499), is_found);
     }
 }
 
 #[test]
 fn the_computers_of_a_shard_with_an_empty_folder_do_not_move_the_shards_that_keep_time() {
-    let dir = tempfile::tempdir().unwrap();
-    let (mut configs, mut shards, mut stations) = shards::start(dir.path(), every(600), real);
+    let (mut configs, mut shards, mut stations) = shards::start(every(600), real);
     stations[0].first_told(deadline(0));
-    shards.remove(2).stop();
+    shards.remove(2);
     stations.truncate(8);
     std::fs::remove_dir_all(&configs[2].dir).unwrap();
     configs[2].patience = Duration::from_secs(60);
     let began = Some(Instant::now() - Duration::from_secs(1500));
-    let start = |id| {
-        let address = Address::of_channel(&configs[2].dir);
-        Station::remembering(address, id, every(600), (deadline(0), None), began)
-    };
+    let start = |id| timed(&configs[2], id, every(600), began);
     let _wrong = Vec::from_iter((8..STATIONS).map(start));
     shards.push(Running::start(&configs[2]));
     shards[2].await_stations(&[8, 9, 10, 11]);
-    assert_eq!(time_of(&mut shards[2]), deadline(0));
-    shards.into_iter().for_each(Running::stop);
+    assert_eq!(shards[2].status().time, deadline(0));
 }
 
 #[test]
 fn stations_that_come_late_from_the_epoch_before_do_not_multiply_the_run() {
-    let dir = tempfile::tempdir().unwrap();
-    let (started, config, old) = (Instant::now(), real_config(dir.path()), every(600));
+    let (started, config, old) = (Instant::now(), real_config(), every(600));
     let (channel, stations) = Running::with_fleet(&config, &old);
     stations[0].first_told(at(0, 1));
-    channel.stop();
+    drop(channel);
     drop(stations);
-    age_anchor(dir.path(), 700);
+    age_anchor(&config.dir, 700);
     let mut channel = Running::start(&config);
     let new = with_period(old.clone(), 10, 1);
     for fleet in [new.clone(), old, new] {
-        let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(&fleet, &config, id)));
+        let stations = all_of(&fleet, &config);
         stations.iter().for_each(|it| _ = it.first_told(at(11, 0)));
     }
-    assert!(time_of(&mut channel) <= deadline(13 + started.elapsed().as_secs() / 10));
-    channel.stop();
+    assert!(channel.status().time <= deadline(13 + started.elapsed().as_secs() / 10));
 }
 
 #[test]
 fn a_channel_that_is_restarted_between_two_changes_of_period_does_not_multiply_the_run() {
-    let dir = tempfile::tempdir().unwrap();
-    let (started, config, old) = (Instant::now(), real_config(dir.path()), every(600));
+    let (started, config, old) = (Instant::now(), real_config(), every(600));
     let (channel, stations) = Running::with_fleet(&config, &old);
     stations[0].first_told(at(0, 1));
-    channel.stop();
+    drop(channel);
     drop(stations);
-    age_anchor(dir.path(), 700);
+    age_anchor(&config.dir, 700);
     let visit = |fleet| {
-        let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(&fleet, &config, id)));
+        let stations = all_of(&fleet, &config);
         stations.iter().for_each(|it| _ = it.first_told(at(11, 0)));
     };
     let (channel, new) = (Running::start(&config), with_period(old.clone(), 10, 1));
     visit(new.clone());
     visit(old);
-    channel.stop();
+    drop(channel);
     let mut channel = Running::start(&config);
     visit(new);
-    let time = time_of(&mut channel);
+    let time = channel.status().time;
     let latest = deadline(13 + started.elapsed().as_secs() / 10);
     assert!(time <= latest, "{time:?}");
-    channel.stop();
 }
 
 /// Makes it as if the channel of this folder had been dead for so much longer.
@@ -397,157 +341,141 @@ fn age_anchor(dir: &Path, seconds: u64) {
 
 #[test]
 fn an_epochs_first_run_starts_by_its_period_and_its_shift() {
-    let (old, dir) = (every(3), tempfile::tempdir().unwrap());
+    let old = every(3);
     let mut new = with_period(old.clone(), 2, 1);
     new.shift_ns += SECOND_NS as i64;
-    let (started, config) = (Instant::now(), real_config(dir.path()));
+    let (started, config) = (Instant::now(), real_config());
     let (mut channel, stations) = Running::with_fleet(&config, &old);
     channel.control.hold_at(deadline(0)).unwrap();
     stations[0].first_told(deadline(0));
     drop(stations);
-    let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(&new, &config, id)));
+    let stations = all_of(&new, &config);
     channel.await_stations(&everyone());
     channel.control.release().unwrap();
     assert!(stations[0].first_told(at(1, 0)).1 - started >= Duration::from_secs(4));
-    channel.stop();
 }
 
 #[test]
 fn a_channel_that_was_dead_while_a_longer_period_began_does_not_wait_for_it_to_catch_up() {
-    let dir = tempfile::tempdir().unwrap();
-    let config = real_config(dir.path());
+    let config = real_config();
     let (channel, stations) = Running::with_stations(&config);
     stations[0].first_told(at(0, 1));
-    channel.stop();
-    age_anchor(dir.path(), 900);
+    drop(channel);
+    age_anchor(&config.dir, 900);
     let mut channel = Running::start(&config);
     stations[0].first_told(deadline(500));
     drop(stations);
     let new = with_period(toy_fleet(), 2, 2);
-    let stations = Vec::from_iter((0..STATIONS).map(|id| station_of(&new, &config, id)));
+    let stations = all_of(&new, &config);
     channel.await_stations(&everyone());
-    stations[0].first_told(at(time_of(&mut channel).next_run(), 0));
-    channel.stop();
+    stations[0].first_told(at(channel.status().time.next_run(), 0));
 }
 
 #[test]
 fn a_clock_that_was_moved_up_for_one_period_starts_the_next_no_sooner_than_it_is_due() {
-    let dir = tempfile::tempdir().unwrap();
-    let config = real_config(dir.path());
+    let config = real_config();
     let (channel, stations) = Running::with_stations(&config);
     stations[0].first_told(at(0, 1));
-    channel.stop();
-    age_anchor(dir.path(), 900);
+    drop(channel);
+    age_anchor(&config.dir, 900);
     let mut channel = Running::start(&config);
     stations[0].first_told(deadline(500));
     drop(stations);
     let (started, long) = (Instant::now(), with_period(toy_fleet(), 6, 2));
-    let start = |fleet| Vec::from_iter((0..STATIONS).map(|id| station_of(&fleet, &config, id)));
+    let start = |fleet| all_of(&fleet, &config);
     let stations = start(long.clone());
     stations[0].first_told(deadline(500));
-    let run = time_of(&mut channel).next_run();
+    let run = channel.status().time.next_run();
     stations[0].first_told(deadline(run));
     drop(stations);
     // Runs take a second, so 5 s of rest come before that run, and 6 s later the next.
     let stations = start(with_period(long, 2, run + 1));
     let (_, when) = stations[0].first_told(at(run + 1, 0));
     assert!(when - started >= Duration::from_millis(10_900));
-    channel.stop();
 }
 
 #[test]
 fn a_shard_that_was_dead_while_a_longer_period_began_reads_what_the_others_do() {
-    let dir = tempfile::tempdir().unwrap();
-    let (configs, mut shards, stations) = shards::start(dir.path(), toy_fleet(), real);
+    let (configs, mut shards, stations) = shards::start(toy_fleet(), real);
     stations[8].first_told(at(0, 1));
-    shards.remove(2).stop();
+    shards.remove(2);
     drop(stations);
-    let new = with_period(toy_fleet(), 600, time_of(&mut shards[0]).next_run());
+    let new = with_period(toy_fleet(), 600, shards[0].status().time.next_run());
     let start = |id| station_of(&new, &configs[usize::from(id / 4)], id);
     let _changed = Vec::from_iter((0..8).map(start));
     shards[0].await_stations(&[0, 1, 2, 3]);
     shards[1].await_stations(&[4, 5, 6, 7]);
     std::thread::sleep(Duration::from_nanos(5 * toy_fleet().timing.period_ns));
     let mut shard = Running::start(&configs[2]);
-    eventually(|| (time_of(&mut shard) == time_of(&mut shards[0])).then_some(()));
-    shards.into_iter().chain([shard]).for_each(Running::stop);
+    eventually(|| (shard.status().time == shards[0].status().time).then_some(()));
 }
 
 #[test]
 fn a_restarted_shard_reads_what_the_others_do_between_runs() {
     for (stopped_at, is_kept) in [(at(0, 1), true), (at(0, 1), false), (deadline(0), true)] {
-        let dir = tempfile::tempdir().unwrap();
-        let (mut configs, mut shards, stations) = shards::start(dir.path(), every(600), real);
+        let (mut configs, mut shards, stations) = shards::start(every(600), real);
         stations[4].first_told(stopped_at);
-        shards.remove(1).stop();
+        shards.remove(1);
         stations[0].first_told(deadline(0));
         if !is_kept {
             std::fs::remove_dir_all(&configs[1].dir).unwrap();
-            configs[1].tap_dir = dir.path().join("second-tap");
+            configs[1].tap_dir = configs[1].dir.join("second-tap");
         }
         shards.insert(1, Running::start(&configs[1]));
         shards[1].await_stations(&[4, 5, 6, 7]);
         shards::await_peers(&mut shards);
         assert_eq!(stations[4].first_told(deadline(0)).0, deadline(0));
         std::thread::sleep(Duration::from_millis(300));
-        assert!(shards.iter_mut().all(|it| time_of(it) == deadline(0)));
-        shards.into_iter().for_each(Running::stop);
+        assert!(shards.iter_mut().all(|it| it.status().time == deadline(0)));
     }
 }
 
 #[test]
 fn a_shard_that_was_dead_for_runs_counts_them_out_and_plays_none_of_them() {
-    let dir = tempfile::tempdir().unwrap();
-    let (configs, mut shards, stations) = shards::start(dir.path(), toy_fleet(), real);
+    let (configs, mut shards, stations) = shards::start(toy_fleet(), real);
     stations[4].first_told(at(0, 1));
-    let last = time_of(&mut shards[1]).run().unwrap() + 4;
-    shards.remove(1).stop();
+    let last = shards[1].status().time.run().unwrap() + 4;
+    shards.remove(1);
     stations[0].first_told(deadline(last));
     let mut shard = Running::start(&configs[1]);
-    assert!(time_of(&mut shard).run() >= Some(last - 1));
+    assert!(shard.status().time.run() >= Some(last - 1));
     for run in last - 2..last {
         assert_eq!(stations[4].first_told(at(run, 0)).0, deadline(run));
     }
-    shards.into_iter().chain([shard]).for_each(Running::stop);
 }
 
 #[test]
 fn a_shard_with_an_empty_folder_and_one_station_learns_the_time_from_the_others() {
-    let dir = tempfile::tempdir().unwrap();
-    let (mut configs, mut shards, mut stations) =
-        shards::start(dir.path(), toy_fleet(), |it| it.hold = false);
+    let (mut configs, mut shards, mut stations) = shards::start(toy_fleet(), |it| it.hold = false);
     stations[4].first_told(deadline(2));
-    shards.remove(1).stop();
+    shards.remove(1);
     stations.drain(5..8);
     std::fs::remove_dir_all(&configs[1].dir).unwrap();
     configs[1].patience = Duration::from_secs(1);
     let mut shard = Running::start(&configs[1]);
     shard.await_stations(&[4]);
-    shards.into_iter().chain([shard]).for_each(Running::stop);
 }
 
 #[test]
 fn a_shard_that_keeps_an_old_period_does_not_run_the_clock_away() {
     for is_manned in [false, true] {
-        let (old, dir) = (every(4), tempfile::tempdir().unwrap());
+        let old = every(4);
         let (new, started) = (with_period(old.clone(), 2, 1), Instant::now());
-        let (configs, shards, mut stations) = shards::start(dir.path(), old, real);
+        let (configs, _shards, mut stations) = shards::start(old, real);
         stations[0].first_told(deadline(0));
         stations.drain(..if is_manned { 8 } else { 12 });
         let start = |id| station_of(&new, &configs[usize::from(id / 4)], id);
         let changed = Vec::from_iter((0..8).map(start));
         let (time, when) = changed[0].first_told(at(4, 0));
         assert!((when - started).as_secs() >= 2 + 2 * time.run().unwrap());
-        shards.into_iter().for_each(Running::stop);
     }
 }
 
 #[test]
 fn a_shards_message_that_is_out_of_range_closes_only_its_connection() {
-    let dir = tempfile::tempdir().unwrap();
-    let (configs, mut shards, stations) = shards::start(dir.path(), toy_fleet(), real);
+    let (configs, mut shards, stations) = shards::start(toy_fleet(), real);
     stations[0].first_told(at(0, 1));
-    shards.remove(2).stop();
+    shards.remove(2);
     let mut no_period = toy_fleet();
     no_period.timing.period_ns = 0;
     for (fleet, air) in [(toy_fleet(), Duration::MAX), (no_period, Duration::MAX / 4)] {
@@ -556,33 +484,19 @@ fn a_shards_message_that_is_out_of_range_closes_only_its_connection() {
         wire::encode(&FromStation::Shard(wire::VERSION, 2, 3), &mut bytes);
         // A beat: its fleet, its reading, its air time, whether it has stations and is lost, its rovers,
         // and that it reckons, awaits and has added nothing.
-        wire::encode(
-            &(
-                0u8,
-                fleet,
-                at(0, 1),
-                Some(air),
-                true,
-                false,
-                0u16,
-                None::<()>,
-                false,
-                0u8,
-            ),
-            &mut bytes,
-        );
+        let beat = (0u8, fleet, at(0, 1), Some(air), true, false);
+        wire::encode(&(beat, 0u16, None::<()>, false, 0u8), &mut bytes);
         peer.write_all(&bytes).unwrap();
         peer.set_read_timeout(Some(LONG)).unwrap();
         let _ = peer.read_to_end(&mut bytes);
     }
     assert!(stations[0].first_told(deadline(1)).0 < at(1000, 0));
-    shards.into_iter().for_each(Running::stop);
 }
 
 #[test]
 fn no_request_of_a_controller_ends_the_channel() {
-    let dir = tempfile::tempdir().unwrap();
-    let (mut channel, _stations) = Running::with_stations(&config(dir.path()));
+    let config = config();
+    let (mut channel, _stations) = Running::with_stations(&config);
     for (block, x_m) in (1..).zip([f64::MAX, f64::MIN, 1e18, f64::MIN_POSITIVE]) {
         let place = quiet_mesh_core::Place { x_m, y_m: -x_m };
         channel
@@ -606,5 +520,4 @@ fn no_request_of_a_controller_ends_the_channel() {
             .wait_until(never, Duration::from_millis(50))
             .unwrap()
     );
-    channel.stop();
 }

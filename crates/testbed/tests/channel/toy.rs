@@ -167,17 +167,7 @@ impl Station {
         fleet: PublicFleet,
         latest: Time,
     ) -> Self {
-        Station::knowing(address, id, fleet, latest, None)
-    }
-
-    pub fn knowing(
-        address: impl Driver + 'static,
-        id: StationId,
-        fleet: PublicFleet,
-        latest: Time,
-        decided: Option<Run>,
-    ) -> Self {
-        Station::remembering(address, id, fleet, (latest, decided), None)
+        Station::remembering(address, id, fleet, (latest, None), None)
     }
 
     pub fn remembering(
