@@ -82,16 +82,6 @@ impl Control {
         self.order(&Request::HoldAt(time))
     }
 
-    /// As [`Self::hold_at`], but in mid-run it wakes no station to tell it the time.
-    pub fn pause_at(&mut self, time: Time) -> Result<()> {
-        self.order(&Request::PauseAt(time))
-    }
-
-    /// If the clock is paused, waits until those of these stations that are on the air have acted on its time.
-    pub fn tell(&mut self, stations: &[StationId]) -> Result<()> {
-        (self.wait(&Request::Tell(stations.to_vec()), Duration::MAX)).map(drop)
-    }
-
     /// Lets the clock go on for good.
     pub fn release(&mut self) -> Result<()> {
         self.order(&Request::Release)

@@ -25,8 +25,6 @@ pub enum Request {
     Posts,
     Steered,
     HoldAt(Time),
-    PauseAt(Time),
-    Tell(Vec<StationId>),
     Release,
     WaitUntil {
         time: Time,

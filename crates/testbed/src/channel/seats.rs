@@ -93,8 +93,6 @@ pub(crate) struct Seat {
     /// How many of `owed` are [`Owed::Done`].
     pub unconfirmed: usize,
     pub told: Option<Time>,
-    /// The last time that it was asked to confirm.
-    pub announced: Option<Time>,
     /// When it last joined, and the first block that it could play from then on.
     pub joined: Option<(Instant, Serial)>,
     /// Its plans for the coming blocks, from the next on. In a fence, the next one's and its pledge.
@@ -248,7 +246,6 @@ impl Seats {
     /// Tells the time at once, and has the station confirm that it acted on it.
     pub fn announce(&mut self, id: StationId, time: Time) {
         self.tell(id, time);
-        self[id].announced = Some(time);
         self.ask_to_confirm(id, &ToStation::AskDone);
     }
 

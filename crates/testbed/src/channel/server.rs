@@ -162,13 +162,11 @@ impl Channel {
                 .retain(|_, newcomer| newcomer.since.elapsed() < HELLO_WITHIN);
             sleep = self.conductor.step()?.min(HEARTBEAT);
             self.flush_stations();
-            let hold = (self.conductor.hold, self.conductor.is_held());
+            let hold = self.conductor.hold;
             if self.serve_controllers()? {
                 return Ok(());
             }
-            if self.conductor.seats.has_flushes()
-                || (self.conductor.hold, self.conductor.is_held()) != hold
-            {
+            if self.conductor.seats.has_flushes() || self.conductor.hold != hold {
                 sleep = Duration::ZERO;
             }
         }

@@ -97,10 +97,8 @@ fn carry_out(
             let met = seats.all(|seat| seat.is_manned() && seat.unconfirmed == 0);
             return wait(met, *timeout_ms);
         }
-        Request::HoldAt(time) => conductor.set_hold(Some(*time), false),
-        Request::PauseAt(time) => conductor.set_hold(Some(*time), true),
-        Request::Tell(stations) => return conductor.tell(stations).then_some(Reply::Done),
-        Request::Release => conductor.set_hold(None, false),
+        Request::HoldAt(time) => conductor.set_hold(Some(*time)),
+        Request::Release => conductor.set_hold(None),
         Request::SetStopped { stations, stopped } => {
             for &id in stations {
                 conductor.set_stopped(id, *stopped);
@@ -127,7 +125,7 @@ fn check(request: &Request, roster: StationId) -> Result<(), String> {
         Request::WaitAttached { stations, .. } | Request::SetStopped { stations, .. } => {
             stations.iter().max()
         }
-        Request::CutPower(stations) | Request::Tell(stations) => stations.iter().max(),
+        Request::CutPower(stations) => stations.iter().max(),
         Request::SetCuts(cuts) => cuts.iter().flatten().max(),
         Request::Move(moves) => moves.iter().map(|(id, _)| id).max(),
         _ => None,

@@ -30,11 +30,7 @@ impl Processes<'_> {
         }
         let paced = self.paced(hold);
         let (block, offset) = self.split(until);
-        // A fault concerns a few stations, and there may be one in every block. People who watch ask any.
-        self.air.ask(|it| match (self.clock, self.pace) {
-            (Clock::Virtual, None) => it.pause_at(paced),
-            _ => it.hold_at(paced),
-        })?;
+        self.air.ask(|control| control.hold_at(paced))?;
         let mut reached = self.air.ask(|control| control.wait_until(block, TICK))?;
         let status = self.air.ask(Control::status)?;
         self.note_exits(&status.absent);

@@ -228,7 +228,6 @@ impl Backend for Processes<'_> {
 
     fn submit(&mut self, inputs: &[(StationId, &Input)]) -> Result<Vec<InputReply>> {
         self.settle()?;
-        (self.air).ask(|it| it.tell(&Vec::from_iter(inputs.iter().map(|it| it.0))))?;
         let answers = ask_all(inputs, |&(id, input)| {
             self.client(id).begin_submit(&input.into())
         });
@@ -237,7 +236,6 @@ impl Backend for Processes<'_> {
 
     fn ask(&mut self, run: Run, stations: &[StationId]) -> Result<Vec<RunAnswer>> {
         self.settle()?;
-        self.air.ask(|it| it.tell(stations))?;
         let answers = ask_all(stations, |&id| {
             self.client(id).begin_run(run, Duration::ZERO)
         });
@@ -251,7 +249,6 @@ impl Backend for Processes<'_> {
     }
 
     fn kill(&mut self, station: StationId) -> Result<()> {
-        self.air.ask(|it| it.tell(&[station]))?;
         self.note_exits(&[station]);
         self.starting.remove(&station);
         self.stations.kill(station);
@@ -259,7 +256,6 @@ impl Backend for Processes<'_> {
     }
 
     fn cut_power(&mut self, station: StationId) -> Result<()> {
-        self.air.ask(|it| it.tell(&[station]))?;
         self.air.ask(|it| it.cut_power(&[station]))
     }
 
@@ -269,7 +265,6 @@ impl Backend for Processes<'_> {
     }
 
     fn set_paused(&mut self, station: StationId, paused: bool) -> Result<()> {
-        self.air.ask(|it| it.tell(&[station]))?;
         self.stations.set_paused(station, paused)?;
         match paused {
             true => self.starting.remove(&station),
@@ -283,7 +278,6 @@ impl Backend for Processes<'_> {
     }
 
     fn back_up(&mut self, station: StationId) -> Result<Backup> {
-        self.air.ask(|it| it.tell(&[station]))?;
         self.stations.back_up(station)
     }
 

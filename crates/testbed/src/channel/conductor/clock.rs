@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use quiet_mesh_core::{PhaseKind, StationId, Time};
+use quiet_mesh_core::{PhaseKind, Time};
 use quiet_mesh_radio::control::Clock;
 
 use super::{Conductor, Phase};
@@ -20,33 +20,15 @@ const TICK: Duration = Duration::from_millis(1);
 
 impl Conductor {
     /// Sets where the clock is to stand. A controller's word also ends the wait for the roster.
-    pub fn set_hold(&mut self, hold: Option<Time>, pauses: bool) {
-        (self.hold, self.pauses) = (hold, pauses);
-        if self.phase == Phase::Paused && !pauses {
-            self.phase = Phase::Reached;
-        }
+    pub fn set_hold(&mut self, hold: Option<Time>) {
+        self.hold = hold;
         self.guess.take_if(|_| hold.is_some());
         self.mustering = false;
     }
 
     /// Whether the clock stands at its hold, with all that came before it done.
     pub fn is_held(&self) -> bool {
-        let is_still = matches!(self.phase, Phase::Paused | Phase::Settled);
-        self.is_at_hold() && (is_still || self.fleet.is_none())
-    }
-
-    /// Has these stations act on the time of a pause. Returns whether they have.
-    pub fn tell(&mut self, stations: &[StationId]) -> bool {
-        let mut is_done = true;
-        for &id in stations.iter().filter(|_| self.phase == Phase::Paused) {
-            if self.seats[id].is_on_air() {
-                if self.seats[id].announced != Some(self.time) {
-                    self.seats.announce(id, self.time);
-                }
-                is_done &= self.seats[id].unconfirmed == 0;
-            }
-        }
-        is_done
+        self.is_at_hold() && (self.phase == Phase::Settled || self.fleet.is_none())
     }
 
     /// Whether the clock has got to `time`, and has settled if it is to stand there.
@@ -93,10 +75,7 @@ impl Conductor {
                 } else if !self.flow.is_empty() {
                     return Ok(false);
                 }
-                match self.pauses && !(idle || starts_run || is_urgent) {
-                    true => self.phase = Phase::Paused,
-                    false => self.announce(),
-                }
+                self.announce();
             }
             Phase::Announced if standing || self.clock == Clock::Virtual => {
                 let is_unconfirmed = |seat: &Seat| seat.is_on_air() && seat.unconfirmed > 0;

@@ -40,8 +40,6 @@ use plans::Awaited;
 enum Phase {
     /// The stations learn of it as they finish the block before.
     Reached,
-    /// All before it is played, and only the stations that a controller names are told it.
-    Paused,
     /// Every station has been told it, and asked to confirm.
     Announced,
     /// Every station that is on the air has confirmed.
@@ -56,8 +54,6 @@ pub(crate) struct Conductor {
     pub time: Time,
     pub time_set: SystemTime,
     pub hold: Option<Time>,
-    /// Whether that hold is only a pause.
-    pauses: bool,
     pub seats: Seats,
     pub flow: Flow,
     pub resolver: Resolver,
@@ -130,7 +126,6 @@ impl Conductor {
             time,
             time_set: SystemTime::now(),
             hold: config.hold.then_some(Time::BeforeFirstRun),
-            pauses: false,
             seats: Seats::new(&territory, config),
             flow: Flow::new(stations),
             resolver: Resolver::new(stage, waker),
