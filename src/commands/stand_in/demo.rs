@@ -89,15 +89,16 @@ impl DemoOptions {
         let report = settings.play(&experiment, &saved, out, tap, &console, stop)?;
         report.ensure_no_failure()?;
         ensure!(report.summary.runs == self.runs, "interrupted");
-        // One at a time, the stations' folders take as long to remove as a run to play.
-        let folders = fs::read_dir(out.join(FLEET))?.flatten();
-        let folders = folders.filter(|_| self.out.is_none()).par_bridge();
-        let remove = || folders.for_each(|folder| drop(fs::remove_dir_all(folder.path())));
-        let verdict = rayon::join(|| check_folder(out, None), remove).0?;
+        let verdict = check_folder(out, None)?;
         console.conclude(
             format!("{report}\n\nThe clients' history, as `check` judges it:\n{verdict}"),
             &json!({"summary": report.summary, "check": verdict}),
         )?;
+        if self.out.is_none() {
+            // One at a time, the stations' folders take as long to remove as a run to play.
+            let folders = fs::read_dir(out.join(FLEET))?.flatten().par_bridge();
+            folders.for_each(|folder| drop(fs::remove_dir_all(folder.path())));
+        }
         Ok(ExitCode::from(u8::from(!verdict.passed)))
     }
 

@@ -167,6 +167,8 @@ impl Conductor {
 
     /// Does what can be done, and returns how long nothing more will come due by itself.
     pub fn step(&mut self) -> Result<Duration> {
+        // By the time of the last poll, since a later answer has not been read.
+        (self.calendar()).inspect(|it| self.drop_late_frames(it));
         self.seats.now = Instant::now();
         self.keep_pace()?;
         self.follow_peers_fleet()?;
@@ -177,7 +179,6 @@ impl Conductor {
         if self.has_lone_reckoning() {
             self.follow_stations_clocks(&calendar)?;
         }
-        self.drop_late_frames(&calendar);
         self.audit_debts(&calendar);
         self.keep_in_touch();
         self.carry_frames(&calendar)?;

@@ -1,0 +1,52 @@
+# Dropping late frames
+
+## The problem
+
+The real clock held a frame's listeners up for a fifth of a second, and only counted that it was late. So it never showed whether a fleet of processes would commit on a radio's terms.
+
+## What can be on time
+
+A run of 800 rovers on `lr2021` has about 39,000 frames, five to a slot, and its shortest turnaround is 0.52 ms. One round trip to a sleeping process fits in that.
+
+Plans do not. Where cells open, each rover's plan follows from the echo just before. In the field 800 computers make those at once. Here they share 32 cores, and one thread reads their answers, so such a block begins 5 to 17 ms
+late on average, and 8 to 20 ms on 8 cores. Even at 20 µs a plan, 800 would fill the turnaround on 32 cores before the channel had read one. That is the limit, and it is the stand-in's and not a station's.
+
+| Option | Verdict |
+|---|---|
+| Drop whatever misses its slot's start by a turnaround | Not built. That is 12 to 15% of frames, in bursts, and all of each invitation, which is shorter than the wait for its plans |
+| Silence a radio whose plan misses a turnaround | Not built. Nearly every rover would be silent. And a relay would fall silent by how busy the rovers keep the machine, which a post hears |
+| Stations that share the air's memory, and wake by their own timers | Not built. It has the same barrier, and machines across a network would need the old way too |
+| **A station has one turnaround from its slot's start, or from the question if that came later** | Built. No station gets longer for a frame than a radio gives it. The channel's own lag is counted apart, as `delayed_frames` |
+
+After a barrier hundreds of frames are due at once. At most 12 stations are timed together, and the channel's own thread sends those questions, so that a station's time is its own.
+
+## Results
+
+Three runs each, of 800 rovers with no faults, on 32 idle cores.
+
+| Radio, shortest turnaround | Setting | Lost | Delayed | Counted in each run |
+|---|---|---|---|---|
+| `lr2021`, 0.52 ms | Wait, as before | None, and 12% late | | 800, 800, 800 |
+| | Drop, judged as the channel reads the frame | 0.51% | 14% | 790, 800, 800 |
+| | The same on 16 cores, and on 8 | 0.45%, 0.55% | 15%, 16% | 798 to 800 |
+| | **Drop, judged by when the station built it** | 0.27% | 15% | 799, 799, 800 |
+| | The same on 8 cores | 0.30% | 16% | 800, 799, 799 |
+| `nrf54l15`, 0.23 ms | Drop | 1.7% | 41% | 759, 744, 790 |
+| `reference`, 0.09 ms | Drop | 20% | 45% | Aborted, 621, aborted |
+| | Wait | None, and 50% late | | 800, 800, 800 |
+
+Four fifths of the first losses were orders, acknowledgements and invitations. Relays hand over their pledges then, and the channel read those before the frames that lay behind them. We had expected the roll call, which has the most frames to a slot, and it lost one.
+
+## The default
+
+Every guide uses `reference`, and `channel` has the real clock by default. To drop there would abort every run of a program that works today. So frames are dropped where a process can be in time: a turnaround of 0.5 ms or more, and a station on the channel's machine. `--late-frames` overrides that.
+
+## What a post hears
+
+A dropped frame is filler of the same length, slot and power, and a test compares the two taps. To its listeners it is a frame that the air lost, which the fence's rule bears. A plan keeps the whole grace, so no load silences a relay that would not have before.
+Which frames are lost may follow from how busy the machine is, and so from the rovers. Those that decide whether a cell opens come after a silence, and before any rover is asked for anything. We have not audited taps of the real clock.
+
+## An outside harness
+
+A load script with random faults, written for 0.7.0, failed on the real clock in three plays of three: "counts a rover that was down" 38 times, and `relays_down` once. On that clock it dates a restart at the latest time that it can have been, the next run's deadline, and then takes
+the station for down until then. In 0.7.0 a restarted rover sat that run out. The one log that we read has the rover attached 2 s before the run's deadline. With the earliest time for those two rules, all three records pass.
