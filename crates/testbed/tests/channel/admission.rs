@@ -250,9 +250,9 @@ fn stations_from_the_future_are_refused_until_they_are_most_of_the_roster() {
 
 #[test]
 fn the_virtual_clock_does_not_outrun_stations_whose_refusal_is_out_of_date() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut channel = Running::start(&config(dir.path()));
-    let address = Address::of_channel(dir.path());
+    let config = config();
+    let mut channel = Running::start(&config);
+    let address = Address::of_channel(&config.dir);
     let start = |id| Station::start(address.clone(), id, toy_fleet(), deadline(7));
     let half = Vec::from_iter((0..STATIONS / 2).map(start));
     // By then each pauses for half a second or more.
@@ -264,7 +264,6 @@ fn the_virtual_clock_does_not_outrun_stations_whose_refusal_is_out_of_date() {
     eventually(|| (channel.control.status().unwrap().attached > 0).then_some(()));
     channel.play_to(deadline(8));
     assert!(half.iter().all(|it| it.toy().times.contains(&at(8, 0))));
-    channel.stop();
 }
 
 #[test]

@@ -471,6 +471,35 @@ fn a_shard_that_keeps_an_old_period_does_not_run_the_clock_away() {
     }
 }
 
+/// Connects as `shard`, whose clock reads block 9.
+fn pose_as(shard: usize, to: &Config, fleet: PublicFleet, air: Option<Duration>) -> UnixStream {
+    let mut peer = UnixStream::connect(to.dir.join(Address::SOCKET)).unwrap();
+    let mut bytes = Vec::new();
+    wire::encode(&FromStation::Shard(wire::VERSION, shard, 3), &mut bytes);
+    // A beat. It has stations and is not lost, and it has no rovers, and reckons, awaits and has added nothing.
+    let beat = (0u8, fleet, at(0, 9), air, true, false);
+    wire::encode(&(beat, 0u16, None::<()>, false, 0u8), &mut bytes);
+    peer.write_all(&bytes).unwrap();
+    peer
+}
+
+#[test]
+fn a_shard_does_not_wait_for_an_offer_that_was_lost_with_a_connection() {
+    let configs = shards::configs(|it| it.patience = 100 * LONG);
+    let (mut shard, _own) = (Running::start(&configs[0]), station(&configs[0], 0));
+    shard.await_stations(&[0]);
+    let [mut offers, _waits] = [1, 2].map(|it| pose_as(it, &configs[0], toy_fleet(), None));
+    let mut bytes = Vec::new();
+    // An offer with no plans, no pledges and nothing missed.
+    wire::encode(
+        &(1u8, at(0, 9), toy_fleet().fingerprint, [0u8; 3]),
+        &mut bytes,
+    );
+    offers.write_all(&bytes).unwrap();
+    shards::await_peers(std::slice::from_mut(&mut shard));
+    shard.play_to(at(0, 1));
+}
+
 #[test]
 fn a_shards_message_that_is_out_of_range_closes_only_its_connection() {
     let (configs, mut shards, stations) = shards::start(toy_fleet(), real);
@@ -479,16 +508,9 @@ fn a_shards_message_that_is_out_of_range_closes_only_its_connection() {
     let mut no_period = toy_fleet();
     no_period.timing.period_ns = 0;
     for (fleet, air) in [(toy_fleet(), Duration::MAX), (no_period, Duration::MAX / 4)] {
-        let mut peer = UnixStream::connect(configs[0].dir.join(Address::SOCKET)).unwrap();
-        let mut bytes = Vec::new();
-        wire::encode(&FromStation::Shard(wire::VERSION, 2, 3), &mut bytes);
-        // A beat: its fleet, its reading, its air time, whether it has stations and is lost, its rovers,
-        // and that it reckons, awaits and has added nothing.
-        let beat = (0u8, fleet, at(0, 1), Some(air), true, false);
-        wire::encode(&(beat, 0u16, None::<()>, false, 0u8), &mut bytes);
-        peer.write_all(&bytes).unwrap();
+        let mut peer = pose_as(2, &configs[0], fleet, Some(air));
         peer.set_read_timeout(Some(LONG)).unwrap();
-        let _ = peer.read_to_end(&mut bytes);
+        let _ = peer.read_to_end(&mut Vec::new());
     }
     assert!(stations[0].first_told(deadline(1)).0 < at(1000, 0));
 }

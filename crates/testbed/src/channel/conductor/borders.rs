@@ -19,7 +19,7 @@ use super::clock::begins;
 use super::patience::grace;
 use crate::channel::block::Shards;
 use crate::channel::calendar::{Calendar, Serial};
-use crate::channel::peers::{Beat, Message, Offer};
+use crate::channel::peers::{Beat, Message, Offer, Peer};
 use crate::channel::resolver::{Part, Resolved};
 use crate::channel::seats::Pledge;
 
@@ -146,15 +146,19 @@ impl Conductor {
         let has_come = |(offer, beat): &(&Offer, &Beat)| {
             !is_running || beat.fleet == own && self.pace.has_come(begins(calendar, offer.start))
         };
-        let starts = firsts.filter(has_come).map(|it| it.0.start);
-        let ahead = Vec::from_iter(starts.filter(|&it| it > start));
+        let later = firsts.filter(has_come).map(|it| it.0.start).max();
+        let is_past = |peer: &&Peer| {
+            let first = peer.offers.front().map(|it| it.start);
+            first.or(peer.beat.as_ref().map(|it| it.time)) > Some(start)
+        };
         // A few that were cut off have had less to play, and wait so that the rest lose no run.
-        let are_few = !is_running && 2 * ahead.len() <= peers().count();
-        let may_wait = |later: &Time| are_few && later.run() <= Some(start.next_run());
-        let later = ahead.into_iter().max().filter(|it| !may_wait(it));
-        let is_any_due =
-            peers().any(|it| it.offers.is_empty() && it.beat.as_ref().is_some_and(is_in_step));
-        if let Some(later) = later {
+        let few_wait = !is_running
+            && later.is_some_and(|it| it > start && it.run() <= Some(start.next_run()))
+            && 2 * peers().filter(is_past).count() <= peers().count();
+        // The next offer of one that is past may itself wait for this block.
+        let is_any_due = (peers().filter(|it| !(few_wait && is_past(it))))
+            .any(|it| it.offers.is_empty() && it.beat.as_ref().is_some_and(is_in_step));
+        if let Some(later) = later.filter(|&it| it > start && !few_wait) {
             self.finish_blocks()?;
             self.set_pace(self.running_air());
             self.skip_to(calendar.after_pledge(calendar.round_up(later)))?;
