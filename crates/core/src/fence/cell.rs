@@ -2,6 +2,8 @@
 
 use alloc::vec::Vec;
 
+use once_cell::race::OnceBox;
+
 use super::luck::luck;
 use super::weak::{ORIGIN, Witnesses, surely_covered};
 use super::{Design, Fence, Index, Ladder, MAX_CALLERS, Step, decibels, range_ratio};
@@ -9,6 +11,9 @@ use crate::basics::vector::Vector;
 
 /// A caller's power may be this much more than it was measured at, or than is stated until then.
 const DRIFT_DB: f64 = 1.0;
+
+/// What a listener that is short of covers may add to its muffle, so that they go as much further.
+pub const RAISES_DB: [f64; 8] = [0.0, 0.5, 1.0, 1.75, 2.75, 4.0, 5.5, 7.5];
 
 /// A station's answer to a roll call.
 ///
@@ -20,6 +25,8 @@ pub struct Answer {
     pub sent_at: Step,
     /// The step at which the station covers until the block ends, unless it is asked to call.
     pub cover: Step,
+    /// The steps by which that may be raised, and jam no other listener.
+    pub headroom: u8,
 }
 
 /// A station that calls beside the listener. It does not cover.
@@ -35,6 +42,8 @@ pub struct Caller {
 /// How a cell opens.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Opening {
+    /// The steps that the listener adds to the design's muffle, and each station to its cover.
+    pub raise: u8,
     /// A rover that hears a frame at this step may speak. No louder frame may invite.
     pub invitation: Step,
     /// How far that is on flat ground.
@@ -96,11 +105,19 @@ pub struct Cell {
     ladder: Ladder,
     roll: Vec<Index>,
     standby: Vec<Standby>,
-    threats: Vec<Threat>,
+    covers: Vec<Cover>,
+    /// For each of [`RAISES_DB`] that has been tried.
+    threats: [OnceBox<Vec<Threat>>; RAISES_DB.len()],
     /// No speaker may go further from the listener than this.
     extent_m: f64,
-    /// How far the open listener hears a rover.
-    heard_m: f64,
+}
+
+/// A station's cover, which goes `share` of its way to the listener.
+struct Cover {
+    bit: u32,
+    at: Vector,
+    share: f64,
+    headroom: u8,
 }
 
 impl Fence {
@@ -117,11 +134,22 @@ impl Fence {
         let mut losses_db = Vec::with_capacity(roll.len());
         let may_call = self.standby(listener, open);
         for (nth, &station) in roll.iter().enumerate() {
-            let Some(Answer { sent_at, cover }) = answer(station) else {
+            let Some(Answer {
+                sent_at,
+                cover,
+                headroom,
+            }) = answer(station)
+            else {
                 continue;
             };
             let (bit, at) = (1 << nth, self.offset(station, listener));
-            covers.push((bit, at, ladder.ratio(cover.over(sent_at))));
+            let share = ladder.ratio(cover.over(sent_at));
+            covers.push(Cover {
+                bit,
+                at,
+                share,
+                headroom,
+            });
             losses_db.push(decibels(ladder.range_m(sent_at) / at.length()));
             if may_call.contains(&station) {
                 // Its cover was set from a step that was clear, and may have drifted since.
@@ -138,7 +166,7 @@ impl Fence {
             }
         }
         let luck = luck(&design, &mut losses_db);
-        let deaf = range_ratio(-design.deaf_db);
+        covers.iter_mut().for_each(|it| it.share *= luck);
         let overshoot = ladder.ratio(3) * range_ratio(DRIFT_DB);
         // Far enough for the long call, and for any caller that goes as far.
         let furthest_m = standby.iter().map(|it| it.at.length()).fold(0.0, f64::max);
@@ -149,31 +177,14 @@ impl Fence {
         let others = open.iter().filter(|&&it| it != listener);
         let others_m = others.map(|&it| self.offset(it, listener).length() - design.error_m());
         let extent_m = others_m.fold(extent_m, f64::min);
-        let threat = |(hearing, k): (f64, u8)| {
-            let sure = |&(bit, at, share): &(u32, Vector, f64)| {
-                Some((
-                    bit,
-                    surely_covered(at, design.error_m(), luck * hearing * share)?,
-                ))
-            };
-            let discs = Vec::from_iter(covers.iter().filter_map(sure));
-            let speakers = standby.iter().map(|it| it.at);
-            Threat {
-                hearing,
-                k,
-                witnesses: Witnesses::new(&discs, design.range_m, extent_m, speakers),
-            }
-        };
-        let ordinary = (design.deaf_k < design.k).then_some((1.0, design.k));
-        let threats = [(deaf, design.deaf_k)].into_iter().chain(ordinary);
         Cell {
-            threats: threats.filter(|_| !design.powers_add).map(threat).collect(),
+            threats: Default::default(),
             design,
             ladder,
             roll,
             standby,
+            covers,
             extent_m,
-            heard_m: design.range_m / ladder.ratio(design.muffle.into()),
         }
     }
 }
@@ -184,13 +195,76 @@ impl Cell {
         &self.roll
     }
 
-    /// Decides, counting only on the answers whose places on the roll are bits of `up`.
+    /// Decides, counting only on the answers whose places on the roll are bits of `up`. It keeps its
+    /// geometry, so that a planner's next call is quick.
     pub fn open(&self, up: u32) -> Result<Opening, Shut> {
-        self.open_sparing(up, 0)
+        self.widest(|nth, raise| {
+            let threats = self.threats[nth].get_or_init(|| self.threats_at(raise).into());
+            self.decide(threats, raise, up, 0)
+        })
     }
 
-    /// The same, and those that are `deaf` are the last to be asked to call.
-    pub fn open_sparing(&self, mut up: u32, deaf: u32) -> Result<Opening, Shut> {
+    /// The raise that a listener asks for. Those that are `deaf` are the last to be asked to call.
+    pub fn best_raise(&self, deaf: u32) -> u8 {
+        let best = self.widest(|_, raise| self.open_at(raise, deaf));
+        best.map_or(0, |it| it.raise)
+    }
+
+    /// Decides, once each answer's headroom is what its station has promised of this `raise`.
+    pub fn open_at(&self, raise: u8, deaf: u32) -> Result<Opening, Shut> {
+        self.decide(&self.threats_at(raise), raise, u32::MAX, deaf)
+    }
+
+    /// The opening that invites furthest. A raise shortens the listener's hearing, so the least is tried first.
+    fn widest(&self, open: impl Fn(usize, u8) -> Result<Opening, Shut>) -> Result<Opening, Shut> {
+        let invites_m = |it: &Result<Opening, Shut>| it.map_or(0.0, |it| it.invitation_m);
+        let mut best = open(0, 0);
+        for (nth, raise_db) in RAISES_DB.into_iter().enumerate().skip(1) {
+            let raise = libm::round(raise_db / self.design.step_db) as u8;
+            if self.design.muffle == 0 || self.heard_m(raise) <= invites_m(&best) {
+                break;
+            }
+            let raised = open(nth, raise);
+            if invites_m(&raised) > invites_m(&best) {
+                best = raised;
+            }
+        }
+        best
+    }
+
+    /// How far the open listener hears a rover.
+    fn heard_m(&self, raise: u8) -> f64 {
+        self.design.range_m * self.design.hearing(raise)
+    }
+
+    fn threats_at(&self, raise: u8) -> Vec<Threat> {
+        let design = self.design;
+        let threat = |(hearing, k): (f64, u8)| {
+            let sure = |it: &Cover| {
+                let share = hearing * it.share * self.ladder.ratio(raise.min(it.headroom).into());
+                Some((it.bit, surely_covered(it.at, design.error_m(), share)?))
+            };
+            let discs = Vec::from_iter(self.covers.iter().filter_map(sure));
+            let speakers = self.standby.iter().map(|it| it.at);
+            Threat {
+                hearing,
+                k,
+                witnesses: Witnesses::new(&discs, design.range_m, self.extent_m, speakers),
+            }
+        };
+        let ordinary = (design.deaf_k < design.k).then_some((1.0, design.k));
+        let deaf = (range_ratio(-design.deaf_db), design.deaf_k);
+        let threats = [deaf].into_iter().chain(ordinary);
+        threats.filter(|_| !design.powers_add).map(threat).collect()
+    }
+
+    fn decide(
+        &self,
+        threats: &[Threat],
+        raise: u8,
+        mut up: u32,
+        deaf: u32,
+    ) -> Result<Opening, Shut> {
         let (design, ladder) = (&self.design, &self.ladder);
         let mut callers = [None; MAX_CALLERS];
         for caller in &mut callers[..design.callers.into()] {
@@ -204,11 +278,11 @@ impl Cell {
             return Err(Shut::TooFewCallers);
         }
 
-        let (mut hole_m, mut room_m, mut heard_m) = (0.0, self.extent_m, self.heard_m);
+        let (mut hole_m, mut room_m, mut heard_m) = (0.0, self.extent_m, self.heard_m(raise));
         let mut has_hole = false;
         // How far each caller must be heard, and how far it must not.
         let mut calls_m = [(0.0, f64::INFINITY); MAX_CALLERS];
-        for threat in &self.threats {
+        for threat in threats {
             let weak = threat.witnesses.weak(up, threat.k).ok_or(Shut::Unclosed)?;
             // Squares of distances, to the hole's furthest point and to the nearest beyond.
             let mut spans = [(0.0, f64::INFINITY); 1 + MAX_CALLERS];
@@ -257,6 +331,7 @@ impl Cell {
         debug_assert!(invitation_m + hole_m <= design.range_m);
         debug_assert!(invitation_m + design.range_m <= room_m);
         Ok(Opening {
+            raise,
             invitation,
             invitation_m,
             call: call.map_or(loudest, |it| it.min(loudest)),

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ladder, Soundings, Step};
+use super::{Answer, Ladder, Soundings, Step, range_ratio};
 use crate::basics::vector::Vector;
 use crate::{MAX_STATIONS, Place, StationId};
 
@@ -59,9 +59,9 @@ pub struct Design {
 impl Default for Design {
     fn default() -> Design {
         Design {
-            muffle: 11,
+            muffle: 14,
             backoff: 1,
-            deaf_db: 1.5,
+            deaf_db: 3.25,
             deaf_k: 0,
             ..Design::reference(2)
         }
@@ -117,6 +117,27 @@ impl Design {
             .saturating_add(self.muffle)
             .checked_sub(self.backoff)?;
         (!self.powers_add).then_some(top.min(Step(cover)))
+    }
+
+    /// The answer of a station with these highest steps that are clear of the listener, and of the `others`.
+    pub fn answer(
+        &self,
+        sent_at: Step,
+        clear: Option<Step>,
+        others: impl Iterator<Item = Option<Step>>,
+    ) -> Option<Answer> {
+        let most = self.cover(others)?;
+        let cover = most.min(self.cover([clear].into_iter())?);
+        Some(Answer {
+            sent_at,
+            cover,
+            headroom: most.0 - cover.0,
+        })
+    }
+
+    /// The share of each range at which an open listener hears, if it has asked for this `raise`.
+    pub fn hearing(&self, raise: u8) -> f64 {
+        range_ratio(-(f64::from(self.muffle) + f64::from(raise)) * self.step_db)
     }
 
     /// How far out one station's place may be, as seen from another.

@@ -153,10 +153,10 @@ impl Gauges {
         debug_assert!(gauge.clear < gauge.reaching);
     }
 
-    /// Its cover while the listeners `open` are open. It must keep to the one that it promised.
-    pub fn cover(&self, open: &[Index]) -> Option<Step> {
-        let clear = open.iter().map(|&it| self.step(self.gauge(it)?.clear));
-        self.design.cover(clear)
+    /// Its cover while the listeners `open` are open, each of which has asked for a `raise`.
+    pub fn cover(&self, open: &[Index], raise: impl Fn(Index) -> u8) -> Option<Step> {
+        let raised = |&it: &Index| Some(Step(self.clear(it)?.0.saturating_add(raise(it))));
+        self.design.cover(open.iter().map(raised))
     }
 
     /// Its answers to `listener`, if it has a cover and has not moved. The second
@@ -165,9 +165,14 @@ impl Gauges {
         let gauge = self.gauge(listener)?;
         // A caller must not go too far, and a step that keeps being heard is no bound on that.
         let is_known = gauge.fall <= 4;
-        let (first, cover) = (self.step(gauge.reaching)?, self.cover(open)?);
-        let steps = [first, self.step(gauge.reaching + 1).unwrap_or(first)];
-        let answers = steps.map(|sent_at| Answer { sent_at, cover });
+        let others = open
+            .iter()
+            .filter(|&&it| it != listener)
+            .map(|&it| self.clear(it));
+        let first =
+            (self.design).answer(self.step(gauge.reaching)?, self.clear(listener), others)?;
+        let sent_at = self.step(gauge.reaching + 1).unwrap_or(first.sent_at);
+        let answers = [first, Answer { sent_at, ..first }];
         ((is_known || self.design.callers == 0) && !self.has_moved()).then_some(answers)
     }
 
@@ -212,6 +217,10 @@ impl Gauges {
     /// Rounding accounts for one step.
     fn is_beyond_drift(&self, steps: i16) -> bool {
         f64::from(steps - 1) * self.design.step_db > STILL_DB
+    }
+
+    fn clear(&self, listener: Index) -> Option<Step> {
+        self.step(self.gauge(listener)?.clear)
     }
 
     fn gauge(&self, listener: Index) -> Option<&Gauge> {

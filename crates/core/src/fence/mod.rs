@@ -16,7 +16,7 @@ mod roll;
 mod soundings;
 mod weak;
 
-pub use cell::{Answer, Caller, Cell, Opening, Shut};
+pub use cell::{Answer, Caller, Cell, Opening, RAISES_DB, Shut};
 pub use design::{Design, Fence, FenceError, Index, MAX_CALLERS, Station};
 pub use gauge::Gauges;
 pub use ladder::{Ladder, PATH_LOSS_EXPONENT, Step, decibels, range_ratio};

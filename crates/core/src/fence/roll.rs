@@ -65,10 +65,12 @@ impl Fence {
     ) -> Option<Answer> {
         let ladder = self.design.ladder();
         let sent_at = ladder.reaching(self.apart_m(station, listener))?;
-        let apart_m = open.iter().map(|&it| self.apart_m(station, it));
-        let clear = ladder.short_of(apart_m.fold(f64::INFINITY, f64::min));
-        let cover = self.design.cover([clear].into_iter())?;
-        Some(Answer { sent_at, cover })
+        let others = open.iter().filter(|&&it| it != listener);
+        let others_m = others.fold(f64::INFINITY, |least, &it| {
+            least.min(self.apart_m(station, it))
+        });
+        let others = [ladder.short_of(others_m)].into_iter();
+        (self.design).answer(sent_at, ladder.shifted(sent_at, -1), others)
     }
 
     /// The cell of `listener` with such answers, by which a fence is judged before it is laid.

@@ -150,7 +150,7 @@ fn calls_roll(kind: PhaseKind) -> bool {
     matches!(kind, PhaseKind::RollCall | PhaseKind::Muster)
 }
 
-/// Of the `blocks` of one roll call. A station promises its covers as it answers, a caller its calls as
+/// Of the `blocks` of one roll call. A station promises its covers as it answers and raises them, a caller its calls as
 /// it acknowledges, and a listener its own as it invites.
 fn mark_pledges(blocks: &mut [Placed]) {
     let open = || {
@@ -166,7 +166,10 @@ fn mark_pledges(blocks: &mut [Placed]) {
     for it in blocks {
         let kind = it.block.kind;
         let promises = calls_roll(kind)
-            || matches!(kind, PhaseKind::Acknowledgements | PhaseKind::Invitations);
+            || matches!(
+                kind,
+                PhaseKind::Raises | PhaseKind::Acknowledgements | PhaseKind::Invitations
+            );
         if pledge.contains(&it.block.index) {
             it.block.pledged_at = Some(roll_call);
         } else if promises && it.block.index < first.index {

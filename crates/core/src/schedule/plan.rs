@@ -36,11 +36,11 @@ impl Plan {
                 _ => 0,
             }));
         }
-        plan.hearing = if plan.muffled.is_empty() {
-            0
-        } else {
-            powers.hearing
-        };
+        let hearing = acts.iter().find_map(|act| match act {
+            Act::ListenMuffled(raise) => Some(powers.hearing(*raise)),
+            _ => None,
+        });
+        plan.hearing = hearing.unwrap_or(0);
         plan.padded(acts.len() as u64)
     }
 
@@ -58,10 +58,10 @@ impl Plan {
             acts.chunks(64).map(word).collect()
         }
         let frames = (0..).zip(acts).filter(|it| matches!(it.1, Act::Frame(_)));
-        let is_muffled = |it: &Act<Power>| matches!(it, Act::ListenMuffled);
+        let is_muffled = |it: &Act<Power>| matches!(it, Act::ListenMuffled(_));
         Plan {
             transmit: mask(acts, |it| matches!(it, Act::Frame(_) | Act::Noise(_))),
-            listen: mask(acts, |it| matches!(it, Act::Listen | Act::ListenMuffled)),
+            listen: mask(acts, |it| matches!(it, Act::Listen | Act::ListenMuffled(_))),
             speak: frames.map(|it| it.0).collect(),
             muffled: if acts.iter().any(is_muffled) {
                 mask(acts, is_muffled)

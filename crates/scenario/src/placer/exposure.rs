@@ -1,7 +1,7 @@
 //! How often relays that lose power in mid-run would bare the best-placed posts, on flat ground.
 
 use geo::Coord;
-use quiet_mesh_core::fence::{Fence, Index};
+use quiet_mesh_core::fence::{Fence, Index, Step};
 use rayon::prelude::*;
 
 use super::terrain::{Terrain, apart_m};
@@ -55,7 +55,15 @@ fn fewest_failures(
     let (middle, callers) = (at(listener), opening.callers());
     let sound = |it, step| (at(it), hearing * ladder.range_m(step));
     let cover = |it: Index| {
-        let clear = open.iter().map(|&to| ladder.short_of(fence.path_m(it, to)));
+        let clear = open.iter().map(|&to| {
+            let raise = opening.raise * u8::from(to == listener);
+            Some(Step(
+                ladder
+                    .short_of(fence.path_m(it, to))?
+                    .0
+                    .saturating_add(raise),
+            ))
+        });
         let cover = sound(it, fence.design.cover(clear)?);
         let is_near = apart_m(cover.0, middle) < cover.1 + 2.0 * range_m;
         (is_near && callers.iter().all(|caller| caller.station != it)).then_some(cover)

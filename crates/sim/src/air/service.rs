@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use petgraph::unionfind::UnionFind;
-use quiet_mesh_core::fence::{Answer, Fence, Index, range_ratio};
+use quiet_mesh_core::fence::{Fence, Index, Opening};
 use quiet_mesh_core::{FULL_RANGE, StationId};
 use quiet_mesh_scenario::{Mesh, RadioPath};
 
@@ -58,14 +58,14 @@ impl<'a> Service<'a> {
                 .for_each(|b| _ = pieces.union(a, b));
         }
         let design = self.fence.design;
-        let heard_m = design.range_m * range_ratio(-f64::from(design.muffle) * design.step_db);
         let mut served: BTreeMap<StationId, BTreeSet<StationId>> = BTreeMap::new();
         for (index, &id) in (0..).zip(&ids).filter(|it| relays.contains(it.1)) {
-            let invitation_m = self.invitation_m(index, &linked(id, &relays));
+            let opening = self.opening(index, &linked(id, &relays));
             let is_invited = |&it: &StationId| {
-                Some(self.path_m(id, it)) <= invitation_m
-                    && self.path_m(it, id) <= heard_m
-                    && !relays.contains(&it)
+                opening.is_some_and(|open| {
+                    self.path_m(id, it) <= open.invitation_m
+                        && self.path_m(it, id) <= design.range_m * design.hearing(open.raise)
+                }) && !relays.contains(&it)
             };
             let guests = linked(id, &rovers).into_iter().filter(is_invited);
             (served.entry(pieces.find(id)).or_default())
@@ -78,8 +78,8 @@ impl<'a> Service<'a> {
         })
     }
 
-    /// How far a listener invites, if the stations that are `answering` have all measured rightly.
-    fn invitation_m(&self, listener: Index, answering: &[StationId]) -> Option<f64> {
+    /// How a listener opens, if the stations that are `answering` have all measured rightly.
+    fn opening(&self, listener: Index, answering: &[StationId]) -> Option<Opening> {
         let station = |it: Index| self.fence.stations[usize::from(it)];
         let (design, open) = (
             self.fence.design,
@@ -89,17 +89,11 @@ impl<'a> Service<'a> {
         let answer = |from: Index| {
             let from = Some(station(from).id).filter(|it| answering.contains(it))?;
             let path_m = |to: Index| self.path_m(from, station(to).id);
-            let nearest_m = open
-                .iter()
-                .map(|&it| path_m(it))
-                .fold(f64::INFINITY, f64::min);
-            Some(Answer {
-                sent_at: ladder.reaching(path_m(listener))?,
-                cover: design.cover([ladder.short_of(nearest_m)].into_iter())?,
-            })
+            let clear = |&to: &Index| ladder.short_of(path_m(to));
+            let others = open.iter().filter(|&&it| it != listener).map(clear);
+            design.answer(ladder.reaching(path_m(listener))?, clear(&listener), others)
         };
-        let opening = self.fence.cell(listener, &open, answer).open(u32::MAX);
-        opening.ok().map(|it| it.invitation_m)
+        self.fence.cell(listener, &open, answer).open(u32::MAX).ok()
     }
 
     /// The range that it takes, which is infinite if the sender has none so long.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use quiet_mesh_core::cells::{Act, Block, CellDraws, Stage};
-use quiet_mesh_core::fence::{Index, Step, range_ratio};
+use quiet_mesh_core::fence::{Index, RAISES_DB, Step, range_ratio};
 use quiet_mesh_core::{FULL_RANGE, Run, Slot, StationId};
 use quiet_mesh_scenario::{Fault, Mesh, RadioPath};
 use rand::prelude::*;
@@ -160,8 +160,11 @@ impl<'a> CellRun<'a> {
     }
 
     fn may_reach(&self, path: &RadioPath, colour: usize) -> bool {
+        // A raise is rounded to a step.
+        let step_db = self.cells.layout.fence().design.step_db;
+        let raised = range_ratio(RAISES_DB[RAISES_DB.len() - 1] + step_db);
         self.cells.index(path.station).is_none()
-            || self.cover(path.station, colour) >= path.needs
+            || raised * f64::from(self.cover(path.station, colour)) >= f64::from(path.needs)
             || self.cell_of(path.station, colour).is_some()
             || self.has(Control::StaleRelay) && !self.lives.never_fails(path.station)
     }
@@ -194,11 +197,15 @@ impl<'a> CellRun<'a> {
             };
             let lives = ghosts.as_ref().unwrap_or(&self.lives);
             match block.stage {
-                Stage::RollCall | Stage::Muster | Stage::Orders | Stage::Acknowledgements => {
+                Stage::RollCall
+                | Stage::Verdicts
+                | Stage::Raises
+                | Stage::Muster
+                | Stage::Orders
+                | Stage::Acknowledgements => {
                     fixed.begin(block);
                     fixed.confer(block, lives, phase, rng);
                 }
-                Stage::Verdicts => fixed.begin(block),
                 Stage::Invitations | Stage::Echoes => {
                     fixed.begin(block);
                     (crowds.iter_mut())

@@ -106,7 +106,7 @@ impl Outset {
         };
         let ranges = Vec::from_iter(gains.map(steps));
         let covers = gauges.iter().zip(&ranges).map(|(gauges, ranges)| {
-            let steps = (0..cells.colours()).map(|it| gauges.cover(layout.open(it)));
+            let steps = (0..cells.colours()).map(|it| gauges.cover(layout.open(it), |_| 0));
             Vec::from_iter(steps.map(|it| it.map_or(0, |it| ranges[usize::from(it.0)])))
         });
         let paths = layout.fence().stations.iter().map(|it| {

@@ -244,6 +244,7 @@ impl Relay {
                 let reply = self.duty.roll_call().sending(offset)?;
                 bits.put(reply.sent_at.0.into(), STEP);
                 bits.put(reply.cover.map_or(0, |it| u64::from(it.0) + 1), STEP + 1);
+                bits.put(reply.headroom.into(), STEP);
                 for flag in [reply.is_deaf, reply.doubts, reply.has_moved] {
                     bits.put(flag.into(), 1);
                 }
@@ -252,6 +253,7 @@ impl Relay {
             }
             Stage::Verdicts => {
                 let verdict = self.duty.roll_call().verdict()?;
+                bits.put(self.duty.raise().into(), STEP);
                 verdict
                     .into_iter()
                     .for_each(|it| bits.put(it.into(), VERDICT));
@@ -270,7 +272,11 @@ impl Relay {
                     bits.put(caller.call.0.into(), STEP);
                 }
             }
-            Stage::Acknowledgements | Stage::Muster => {}
+            Stage::Raises | Stage::Muster => {
+                bits.put(self.duty.raise().into(), STEP);
+                (self.duty.added().iter()).for_each(|&it| bits.put(it.into(), STEP));
+            }
+            Stage::Acknowledgements => {}
             Stage::Invitations => {
                 bits.put(self.salt, WORD);
                 match self.block.nth {
@@ -357,6 +363,7 @@ impl Relay {
                 let reply = Reply {
                     sent_at: Step(bits.take(STEP) as u8),
                     cover: bits.take(STEP + 1).checked_sub(1).map(|it| Step(it as u8)),
+                    headroom: bits.take(STEP) as u8,
                     is_deaf: bits.take_flag(),
                     doubts: bits.take_flag(),
                     has_moved: bits.take_flag(),
@@ -380,6 +387,7 @@ impl Relay {
                 }
             }
             Stage::Verdicts => {
+                self.duty.hear_raise(from?, bits.take(STEP) as u8);
                 let mut roll = self.layout.roll(from?).iter();
                 let heard = || {
                     let passes = bits.take(VERDICT) as u8;
@@ -397,8 +405,12 @@ impl Relay {
                 let down = (0..most).map_while(|_| bits.take(width).checked_sub(1));
                 down.for_each(|it| self.duty.roll_call_mut().hear_down(it as Index));
             }
-            Stage::Muster if self.answered.get(&from?) == Some(&sign) => {
-                self.duty.hear_muster(from?)
+            Stage::Raises | Stage::Muster => {
+                self.duty.hear_raise(from?, bits.take(STEP) as u8);
+                if self.answered.get(&from?) == Some(&sign) {
+                    let added = core::iter::repeat_with(|| bits.take(STEP) as u8);
+                    self.duty.hear_added(from?, added);
+                }
             }
             Stage::Pool if asks(offset) => self.entries.read_lacked(bits)?,
             Stage::Reports | Stage::Gather | Stage::Pool | Stage::Count | Stage::Delivery => {

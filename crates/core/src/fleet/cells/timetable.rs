@@ -213,6 +213,8 @@ pub enum Stage {
     Verdicts,
     /// The live listener nearest the centre becomes the root, and names the deputies.
     Naming,
+    /// Each station promises what it has added to its covers, for listeners that are short of them.
+    Raises,
     /// Each listener tells its callers to call.
     Orders,
     /// They acknowledge.
@@ -343,15 +345,17 @@ impl Timetable {
         it.push(
             Stage::RollCall,
             PASSES * shape.answer_slots,
-            SIGN + 2 * STEP + 4 + MARK + widths::LEVEL,
+            SIGN + 3 * STEP + 4 + MARK + widths::LEVEL,
         );
         it.push(
             Stage::Verdicts,
             shape.verdict_slots,
-            name + ROLL as u32 * VERDICT,
+            name + STEP + ROLL as u32 * VERDICT,
         );
         let (most, width) = widths::down(shape.stations);
         it.push(Stage::Naming, flood, name + most as u32 * width);
+        let raises = SIGN + (1 + shape.colours as u32) * STEP;
+        (0..2).for_each(|_| it.push(Stage::Raises, shape.muster_slots, raises));
         it.open_cells();
         let slots = |it: Haul| it.parcels + it.gather + it.pool + it.delivery;
         let (_, len) = it.shortest(|len| it.haul_with(len).map(slots))?;
@@ -376,7 +380,7 @@ impl Timetable {
         it.push(Stage::Locks, REPEATS * DEPUTIES, SIGN + LEN + WORD);
         it.spread()?;
         it.silence();
-        it.push(Stage::Muster, 2 * shape.muster_slots, SIGN);
+        it.push(Stage::Muster, 2 * shape.muster_slots, raises);
         it.open_cells();
         it.push(Stage::Poll, poll, SIGN);
         let (count, votes) = it.shortest(|len| {

@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use super::detour::detour;
 use super::{Act, Block, CellDraws, DEPUTIES, Layout, RollCall, Stage, Timetable};
 use crate::Slot;
-use crate::fence::{Caller, Gauges, Index, Opening, Step};
+use crate::fence::{Answer, Caller, Cell, Gauges, Index, Opening, Step};
 use crate::fleet::cells::CYCLE;
 
 /// An order and its acknowledgement go so many steps over the answer's, which only just arrives.
@@ -34,8 +34,11 @@ pub struct Duty {
     salt: u64,
     /// As the run began. Every step of the run follows from these, so a cover keeps to its promise.
     gauges: Gauges,
-    /// By colour.
+    /// By colour: as it answered, and the steps that it has since added.
     covers: Vec<Option<Step>>,
+    added: Vec<u8>,
+    /// The raises that listeners have asked for, its own too. Each stands for the whole run.
+    asked: BTreeMap<Index, u8>,
     roll_call: RollCall,
     pledges: Pledges,
     /// Its turns in a cycle of the waves, as bits.
@@ -49,7 +52,8 @@ pub struct Duty {
 #[derive(Clone, Default)]
 struct Pledges {
     roll_call: usize,
-    mustered: Vec<Index>,
+    /// What each station has added to its cover over this one's cell.
+    added: BTreeMap<Index, u8>,
     opening: Option<Opening>,
     acknowledged: Vec<Index>,
     /// By colour.
@@ -59,10 +63,13 @@ struct Pledges {
 impl Duty {
     /// For the start of `station` that has this `salt`.
     pub fn new(layout: Arc<Layout>, (station, salt): (Index, u64), gauges: Gauges) -> Duty {
-        let cover =
-            |it| (gauges.cover(layout.open(it))).filter(|_| layout.colour(station) != Some(it));
+        let cover = |it| {
+            (gauges.cover(layout.open(it), |_| 0)).filter(|_| layout.colour(station) != Some(it))
+        };
         Duty {
             covers: (0..layout.shape().colours).map(cover).collect(),
+            added: vec![0; layout.shape().colours],
+            asked: BTreeMap::new(),
             roll_call: RollCall::missed(layout.clone(), station),
             pledges: Pledges::default(),
             turns: layout.turns(station),
@@ -95,20 +102,58 @@ impl Duty {
             let detour = detour(layout, station, &self.roll_call.down());
             self.turns = detour.unwrap_or(self.turns);
         }
-        if let Some(colour) = layout.colour(station)
-            && block.index == block.roll_call + 1
-            && !self.gauges.has_moved()
-        {
-            let is_pledged =
-                |it| block.stage == Stage::Verdicts || self.pledges.mustered.contains(&it);
-            let answer = |it| self.roll_call.answer_of(it).filter(|_| is_pledged(it));
-            let cell = layout.fence().cell(station, layout.open(colour), answer);
-            let deaf = (0..)
-                .zip(cell.roll())
-                .filter(|it| self.roll_call.is_deaf(*it.1));
-            let deaf = deaf.map(|it| 1 << it.0).sum();
-            self.pledges.opening = cell.open_sparing(u32::MAX, deaf).ok();
+        if block.stage == Stage::Raises {
+            let asked = |it| self.asked.get(&it).copied().unwrap_or(0);
+            for (colour, (added, cover)) in self.added.iter_mut().zip(&self.covers).enumerate() {
+                let raised = self.gauges.cover(layout.open(colour), asked);
+                *added = raised
+                    .zip(*cover)
+                    .map_or(0, |(raised, cover)| raised.0 - cover.0);
+            }
         }
+        let deciding = match layout.shape().callers {
+            1 => Stage::Invitations,
+            _ => Stage::Orders,
+        };
+        if block.stage == Stage::Verdicts {
+            let cell = self.cell(|_, answer| Some(answer));
+            (self.asked).extend(cell.map(|(cell, deaf)| (station, cell.best_raise(deaf))));
+        } else if block.stage == deciding {
+            // After the muster, only those that were heard in it have promised anything.
+            let cell = self.cell(|station, answer| {
+                let added = self.pledges.added.get(&station).copied();
+                let headroom = added.or((block.nth == 0).then_some(0))?;
+                Some(Answer { headroom, ..answer })
+            });
+            self.pledges.opening = cell.and_then(|(it, deaf)| it.open_at(self.raise(), deaf).ok());
+        }
+    }
+
+    /// Its cell with the answers as they are `promised`, and a bit for each station that is deaf.
+    fn cell(&self, promised: impl Fn(Index, Answer) -> Option<Answer>) -> Option<(Cell, u32)> {
+        let colour = (self.layout.colour(self.station)).filter(|_| !self.gauges.has_moved())?;
+        let answer = |it| promised(it, self.roll_call.answer_of(it)?);
+        let cell = (self.layout.fence()).cell(self.station, self.layout.open(colour), answer);
+        let is_deaf = cell.roll().iter().map(|&it| self.roll_call.is_deaf(it));
+        let deaf = is_deaf.rfold(0, |bits, it| bits << 1 | u32::from(it));
+        Some((cell, deaf))
+    }
+
+    /// The raise that it asks for.
+    pub fn raise(&self) -> u8 {
+        self.asked.get(&self.station).copied().unwrap_or(0)
+    }
+
+    /// Its covers follow from the next block of raises, so none rises before its radio has the plan.
+    pub fn hear_raise(&mut self, listener: Index, raise: u8) {
+        if raise > 0 && listener != self.station {
+            self.asked.entry(listener).or_insert(raise);
+        }
+    }
+
+    /// The steps that it has added to each colour's cover.
+    pub fn added(&self) -> &[u8] {
+        &self.added
     }
 
     /// The run's roll call.
@@ -121,9 +166,13 @@ impl Duty {
         &mut self.roll_call
     }
 
-    /// The start of `station` that answered the roll call is still up.
-    pub fn hear_muster(&mut self, station: Index) {
-        self.pledges.mustered.push(station);
+    /// The start of `station` that answered the roll call is still up, and has `added` these.
+    pub fn hear_added(&mut self, station: Index, mut added: impl Iterator<Item = u8>) {
+        let own = self
+            .layout
+            .colour(self.station)
+            .and_then(|it| added.nth(it));
+        self.pledges.added.extend(own.map(|it| (station, it)));
     }
 
     /// How its cell opens, if its callers acknowledge.
@@ -197,7 +246,7 @@ impl Duty {
                 Stage::Verdicts | Stage::Notice => {
                     or_listen((layout.verdict_slot(self.station) == Some(offset)).then_some(top))
                 }
-                Stage::Muster => or_listen(
+                Stage::Raises | Stage::Muster => or_listen(
                     (layout.muster_slot(self.station) == offset % shape.muster_slots)
                         .then_some(top),
                 ),
@@ -225,14 +274,15 @@ impl Duty {
                     (Some(open), _) if own_colour == Some(colour) => {
                         match calls(offset, self.station, self.salt, 0) {
                             true => Act::Frame(open.call),
-                            false => Act::ListenMuffled,
+                            false => Act::ListenMuffled(open.raise),
                         }
                     }
                     (_, Some(it)) if calls(offset, it.listener, it.salt, it.nth) => {
                         Act::Frame(it.call)
                     }
                     (_, Some(_)) => Act::Sleep,
-                    (_, None) => self.covers[colour].map_or(Act::Sleep, Act::Noise),
+                    (_, None) => self.covers[colour]
+                        .map_or(Act::Sleep, |it| Act::Noise(Step(it.0 + self.added[colour]))),
                 },
                 Stage::Pool | Stage::Offers | Stage::Locks => match self.deputy {
                     Some(place) => or_listen((place == offset % DEPUTIES).then_some(top)),

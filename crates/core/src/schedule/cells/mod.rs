@@ -26,8 +26,8 @@ pub enum Act<Power> {
     Sleep,
     /// Receives.
     Listen,
-    /// Receives through the attenuator of the design's `muffle`.
-    ListenMuffled,
+    /// Receives through the attenuator of the design's `muffle`, and so many steps more.
+    ListenMuffled(u8),
     /// Sends a frame, which is filler if the station has nothing to say.
     Frame(Power),
     /// Sends what no receiver takes for a frame.

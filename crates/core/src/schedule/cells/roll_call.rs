@@ -53,6 +53,8 @@ pub struct Reply {
     pub sent_at: Step,
     /// A station that has moved, or has no cover, promises nothing.
     pub cover: Option<Step>,
+    /// The steps by which it would raise that.
+    pub headroom: u8,
     /// It heard no verdict in its last run, so it may hear no order.
     pub is_deaf: bool,
     /// Its path to this listener has changed unlike its others.
@@ -93,6 +95,7 @@ impl RollCall {
                 let reply = Reply {
                     sent_at,
                     cover: answers.map(|[it, _]| it.cover),
+                    headroom: answers.map_or(0, |[it, _]| it.headroom),
                     is_deaf: gauges.is_deaf,
                     doubts: doubted.contains(&listener),
                     has_moved,
@@ -136,8 +139,17 @@ impl RollCall {
     }
 
     pub(super) fn answer_of(&self, station: Index) -> Option<Answer> {
-        let Reply { sent_at, cover, .. } = *self.replies.get(&station)?;
-        cover.map(|cover| Answer { sent_at, cover })
+        let Reply {
+            sent_at,
+            cover,
+            headroom,
+            ..
+        } = *self.replies.get(&station)?;
+        cover.map(|cover| Answer {
+            sent_at,
+            cover,
+            headroom,
+        })
     }
 
     pub(super) fn is_deaf(&self, station: Index) -> bool {
