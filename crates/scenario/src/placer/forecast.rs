@@ -4,11 +4,12 @@ use std::rc::Rc;
 
 use geo::Coord;
 use quiet_mesh_core::fence::{Design, ROLL, SPARE_CALLERS};
+use wide::f32x8;
 
 use super::TOLERANCE;
 use super::odds::{Cover, Misses, Odds};
 use super::partings::Partings;
-use super::terrain::{Sample, apart_m, within};
+use super::terrain::{Tile, apart_m, within};
 
 /// How far a listener and a guard may move before the forecast must be made anew, in rovers' ranges.
 const LEASHES: [f64; 2] = [0.2, 0.8];
@@ -65,12 +66,14 @@ pub(super) struct Forecast {
     cells: Vec<Misses>,
     /// The distance of each listener's last standby caller.
     standby_m: Vec<f32>,
-    samples: Rc<[Sample]>,
-    /// The listeners that may serve each sample, and the reverse.
+    tiles: Rc<[Tile]>,
+    /// The listeners that may serve each tile, and the reverse.
     servers: Vec<Vec<usize>>,
     served: Vec<Vec<usize>>,
     costs: Vec<f32>,
     undo: Undo,
+    /// Room for one cell's covers.
+    covers: Vec<Cover>,
     /// With what it costs that the network is sure to part at one site.
     partings: Option<(Partings, f64)>,
     /// The distances from which a station is on a roll, however the crew lays the two.
@@ -84,14 +87,14 @@ struct Undo {
     limits_m: Vec<(usize, f32)>,
     cells: Vec<(usize, Misses, f32)>,
     costs: Vec<(usize, f32)>,
-    /// The number of the change, and the last one that touched each cell and each sample.
+    /// The number of the change, and the last one that touched each cell and each tile.
     change: u32,
     cell_seen: Vec<u32>,
-    sample_seen: Vec<u32>,
+    tile_seen: Vec<u32>,
 }
 
 impl Forecast {
-    pub(super) fn new(setting: Setting, spots: Vec<Spot>, samples: Rc<[Sample]>) -> Self {
+    pub(super) fn new(setting: Setting, spots: Vec<Spot>, tiles: Rc<[Tile]>) -> Self {
         let Setting {
             design,
             colours,
@@ -107,14 +110,18 @@ impl Forecast {
             None => within(anchors.iter().copied(), all(), sight_m),
             Some(_) => vec![Vec::new(); spots.len()],
         };
-        let servers = within(
-            samples.iter().map(|it| it.at),
+        let leeway_m = f64::from(odds.furthest_m()) + LEASHES[0] * design.range_m;
+        let mut servers = within(
+            tiles.iter().map(|it| it.middle),
             all().filter(|it| listens(&it.0)),
-            (1.0 + LEASHES[0]) * design.range_m,
+            leeway_m + tiles.iter().map(|it| it.radius_m).fold(0.0, f64::max),
         );
+        for (servers, tile) in servers.iter_mut().zip(&*tiles) {
+            servers.retain(|&it| apart_m(anchors[it], tile.middle) < leeway_m + tile.radius_m);
+        }
         let mut served = vec![Vec::new(); spots.len()];
-        for (sample, servers) in servers.iter().enumerate() {
-            servers.iter().for_each(|&it| served[it].push(sample));
+        for (tile, servers) in servers.iter().enumerate() {
+            servers.iter().for_each(|&it| served[it].push(tile));
         }
         let listeners = |near: &Vec<usize>| near.iter().copied().filter(listens).collect();
         let slack_m = 2.0 * TOLERANCE * design.range_m;
@@ -129,16 +136,17 @@ impl Forecast {
             limits_m: Vec::new(),
             cells: vec![odds.usual(hole_m.unwrap_or(1.0) as f32); spots.len()],
             standby_m: vec![0.0; spots.len()],
-            samples: samples.clone(),
+            tiles: tiles.clone(),
             servers,
             served,
             costs: Vec::new(),
             undo: Undo {
                 cell_seen: vec![0; spots.len()],
-                sample_seen: vec![0; samples.len()],
+                tile_seen: vec![0; tiles.len()],
                 ..Undo::default()
             },
             anchors,
+            covers: Vec::new(),
             partings: None,
             heard_m: (6.0 * design.survey_m + slack_m) as f32..(design.reach_m - slack_m) as f32,
             spots,
@@ -148,7 +156,7 @@ impl Forecast {
             .map(|nth| it.limit_m(nth / colours, nth % colours))
             .collect();
         (0..it.spots.len()).for_each(|listener| it.work_out(listener));
-        it.costs = (0..samples.len()).map(|nth| it.cost(nth)).collect();
+        it.costs = (0..tiles.len()).map(|nth| it.cost(nth)).collect();
         it
     }
 
@@ -165,15 +173,16 @@ impl Forecast {
         self.spots.iter().copied().filter(|it| it.stands).collect()
     }
 
-    /// What each sample adds to the cost that [`Self::change`] reports on.
+    /// What each tile adds to the cost that [`Self::change`] reports on.
     pub(super) fn costs(&self) -> &[f32] {
         &self.costs
     }
 
     /// The floor that is lost on average, in square metres.
     pub(super) fn lost_m2(&self) -> f64 {
-        let lost = |(nth, it): (usize, &Sample)| f64::from(it.area_m2 * self.chances(nth).0);
-        self.samples.iter().enumerate().map(lost).sum()
+        let lost =
+            |(nth, it): (usize, &Tile)| f64::from((it.area_m2 * self.chances(nth).0).reduce_add());
+        self.tiles.iter().enumerate().map(lost).sum()
     }
 
     /// How far a station may move from where this forecast found it.
@@ -185,8 +194,18 @@ impl Forecast {
         apart_m(self.anchors[station], to) < self.leash_m(station)
     }
 
+    /// What a change would cost if no cell's odds followed, which takes a fiftieth of the time to find.
+    pub(super) fn glance(&mut self, station: usize, new: Spot) -> f64 {
+        let old = std::mem::replace(&mut self.spots[station], new);
+        let tiles = self.served[station].iter();
+        let change_m2: f32 = tiles.map(|&it| self.cost(it) - self.costs[it]).sum();
+        self.spots[station] = old;
+        change_m2.into()
+    }
+
     /// Moves a station, puts it up or takes it away. Returns the cost in square metres of floor.
-    pub(super) fn change(&mut self, station: usize, new: Spot) -> f64 {
+    /// One over `most_m2` may be understated, and that change must be undone.
+    pub(super) fn change(&mut self, station: usize, new: Spot, most_m2: f64) -> f64 {
         debug_assert!(self.spots[station].colour == new.colour && self.may_move(station, new.at));
         let mut undo = std::mem::take(&mut self.undo);
         undo.change += 1;
@@ -206,20 +225,22 @@ impl Forecast {
             }
         }
         undo.cells.iter().for_each(|it| self.work_out(it.0));
-        let partings = self.partings.as_mut();
-        let mut change_m2 =
-            partings.map_or(0.0, |(it, stake_m2)| *stake_m2 * it.change(station, new));
+        let mut change_m2 = 0.0;
         for &(listener, ..) in &undo.cells {
-            for &sample in &self.served[listener] {
-                if std::mem::replace(&mut undo.sample_seen[sample], undo.change) != undo.change {
-                    let (old, new) = (self.costs[sample], self.cost(sample));
-                    undo.costs.push((sample, old));
-                    self.costs[sample] = new;
+            for &tile in &self.served[listener] {
+                if std::mem::replace(&mut undo.tile_seen[tile], undo.change) != undo.change {
+                    let (old, new) = (self.costs[tile], self.cost(tile));
+                    undo.costs.push((tile, old));
+                    self.costs[tile] = new;
                     change_m2 += f64::from(new - old);
                 }
             }
         }
         self.undo = undo;
+        if let Some((partings, stake_m2)) = &mut self.partings {
+            change_m2 +=
+                *stake_m2 * partings.change(station, new, (most_m2 - change_m2) / *stake_m2);
+        }
         change_m2
     }
 
@@ -235,8 +256,8 @@ impl Forecast {
         for (listener, misses, standby_m) in self.undo.cells.drain(..) {
             (self.cells[listener], self.standby_m[listener]) = (misses, standby_m);
         }
-        for (sample, cost) in self.undo.costs.drain(..) {
-            self.costs[sample] = cost;
+        for (tile, cost) in self.undo.costs.drain(..) {
+            self.costs[tile] = cost;
         }
     }
 
@@ -292,6 +313,7 @@ impl Forecast {
     }
 
     /// A station's cover while a listener is open, if the listener can hear it answer.
+    #[inline(always)]
     fn cover(&self, listener: usize, station: usize) -> Option<Cover> {
         let (middle, it) = (&self.spots[listener], &self.spots[station]);
         let colour = middle
@@ -327,18 +349,18 @@ impl Forecast {
         if !self.weighs_covers || self.spots[listener].open_in().is_none() {
             return;
         }
-        let near = self.near[listener].iter();
-        let mut covers = Vec::with_capacity(near.len());
-        covers.extend(near.filter_map(|&it| self.cover(listener, it)));
+        let mut covers = std::mem::take(&mut self.covers);
+        covers.clear();
+        covers.extend((self.near[listener].iter()).filter_map(|&it| self.cover(listener, it)));
         let wanted = match self.design.callers {
             0 => 0,
             it => usize::from(it) + SPARE_CALLERS,
         };
         let standby = wanted.min(covers.len());
         for nth in 0..standby {
-            let by_distance =
-                |a: &usize, b: &usize| covers[*a].away_m.total_cmp(&covers[*b].away_m);
-            let nearest = (nth..covers.len()).min_by(by_distance).unwrap_or(nth);
+            let keys = (covers.iter().zip(0_u64..).skip(nth))
+                .map(|(it, at)| u64::from(it.away_m.to_bits()) << 32 | at);
+            let nearest = keys.min().map_or(nth, |it| it as u32 as usize);
             covers.swap(nth, nearest);
         }
         self.standby_m[listener] = match standby < wanted {
@@ -358,29 +380,34 @@ impl Forecast {
             .map(|it| it.1)
             .fold(f64::INFINITY, f64::min);
         self.cells[listener] = (self.odds).beside(self.odds.cell(&covers, standby), rival_m as f32);
+        self.covers = covers;
     }
 
-    /// The chance that a sample is not served, and that its best cell misses it while it is up.
-    fn chances(&self, sample: usize) -> (f32, f32) {
-        let down = self.down_share;
-        let (mut all_fail, mut all_miss, mut least) = (1.0, 1.0, 1.0_f32);
-        for &listener in &self.servers[sample] {
+    /// The chance that each sample is not served, and that its best cell misses it while it is up.
+    fn chances(&self, nth: usize) -> (f32x8, f32x8) {
+        let (down, tile) = (self.down_share, &self.tiles[nth]);
+        let [mut all_fail, mut all_miss, mut least] = [f32x8::ONE; 3];
+        for &listener in &self.servers[nth] {
             let spot = &self.spots[listener];
             if spot.stands {
-                let away_m = apart_m(spot.at, self.samples[sample].at) as f32;
-                let miss = self.odds.miss(&self.cells[listener], away_m);
-                all_fail *= down + (1.0 - down) * miss;
+                let (at, [x, y]) = (spot.at - tile.middle, tile.offsets_m);
+                let (x, y) = (x - at.x as f32, y - at.y as f32);
+                let miss = self
+                    .odds
+                    .miss(&self.cells[listener], (x * x + y * y).sqrt());
+                all_fail *= miss * (1.0 - down) + down;
                 all_miss *= miss;
-                least = least.min(miss);
+                least = least.fast_min(miss);
             }
         }
         // Neighbouring cells share most of their guards, so they often fall short together.
-        (all_fail + 0.5 * (least - all_miss), least)
+        (all_fail + (least - all_miss) * 0.5, least)
     }
 
     fn cost(&self, nth: usize) -> f32 {
-        let ((lost, miss), sample) = (self.chances(nth), &self.samples[nth]);
-        sample.area_m2 * lost + sample.stake_m2 * (miss - 0.1).max(0.0).powi(2)
+        let ((lost, miss), tile) = (self.chances(nth), &self.tiles[nth]);
+        let gap = (miss - 0.1).fast_max(f32x8::ZERO);
+        (tile.area_m2 * lost + tile.stake_m2 * gap * gap).reduce_add()
     }
 }
 
@@ -397,7 +424,7 @@ mod tests {
     #[test]
     fn a_forecast_that_was_kept_up_is_the_one_made_anew() {
         let terrain = Terrain::new(Some(&CanyonRecipe::new(160).ground()), &[], &[]);
-        let samples: Rc<[Sample]> = terrain.samples(50.0, 0).into();
+        let tiles: Rc<[Tile]> = super::super::terrain::tiles(&mut terrain.samples(50.0, 0)).into();
         let listeners = (0..28).map(|it| ([220.0 * it as f64, 0.0], Some(it % 8)));
         let guards =
             (-3..36).map(|it| ([190.0 * it as f64, [700.0, -700.0][it as usize % 2]], None));
@@ -411,7 +438,7 @@ mod tests {
             colours: 8,
             hole_m: None,
         };
-        let mut kept = Forecast::new(setting, spots.collect(), samples.clone());
+        let mut kept = Forecast::new(setting, spots.collect(), tiles.clone());
         let total = |it: &Forecast| it.costs.iter().map(|&it| f64::from(it)).sum::<f64>();
         let mut expected = total(&kept);
         for _ in 0..500 {
@@ -424,12 +451,13 @@ mod tests {
                     stands: rng.random_bool(0.9),
                     ..kept.spots[station]
                 },
+                f64::INFINITY,
             );
             match rng.random() {
                 true => expected += cost,
                 false => kept.undo(),
             }
-            let anew = total(&Forecast::new(setting, kept.standing(), samples.clone()));
+            let anew = total(&Forecast::new(setting, kept.standing(), tiles.clone()));
             assert!(
                 (expected / anew - 1.0).abs() < 1e-3,
                 "{expected} against {anew}"

@@ -87,18 +87,21 @@ impl Terrain {
         self.check(design, aim)?;
         let search = Search::new(self, design, aim, &[]);
         let listeners = search.listeners();
+
         let mut colours = *aim.colours.start();
         let mut best = search.drafted(&listeners, colours);
+
         let mut least = best.judged_loss();
         while best.is_hopeless(least) && colours < *aim.colours.end() {
             colours = (colours + colours.div_ceil(4)).min(*aim.colours.end());
-            let wider = search.drafted(&listeners, colours);
+            let mut wider = search.drafted(&listeners, colours);
             // Where a keep-out area is at fault, more colours are no cure.
             let lost = wider.judged_loss();
             if lost < 0.75 * least {
                 (best, least) = (wider, lost);
             }
         }
+
         best.refine();
         best.finish()
     }

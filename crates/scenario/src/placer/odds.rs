@@ -51,6 +51,8 @@ pub(super) struct Odds {
     longest_m: f32,
     /// The invitation that no hole leaves, and then each of `HOLES`.
     invites_m: [f32; 1 + HOLES.len()],
+    /// One over the gap from each of those to the next.
+    slopes: [f32; HOLES.len()],
 }
 
 #[derive(Clone, Copy)]
@@ -114,6 +116,7 @@ impl Odds {
             longest_m: design.reach_m as f32 / step.sqrt(),
             doubt: (range_ratio(1.0) as f32).max(step * step),
             invites_m: std::array::from_fn(invite_m),
+            slopes: std::array::from_fn(|it| 1.0 / (invite_m(it) - invite_m(it + 1))),
         }
     }
 
@@ -129,18 +132,19 @@ impl Odds {
         (self.over * cover.limit_m).min(self.longest_m)
     }
 
-    pub(super) fn miss(&self, Misses(misses): &Misses, away_m: f32) -> f32 {
-        let mut last = (self.invites_m[0], 1.0);
-        if away_m >= last.0 {
-            return 1.0;
+    /// The chance at each of eight distances. It runs straight from one invitation to the next.
+    pub(super) fn miss(&self, Misses(misses): &Misses, away_m: f32x8) -> f32x8 {
+        let (mut sum, mut last) = (f32x8::splat(misses[HOLES.len() - 1]), 1.0);
+        for (nth, &miss) in misses.iter().enumerate() {
+            sum += share((away_m - self.invites_m[nth + 1]) * self.slopes[nth]) * (last - miss);
+            last = miss;
         }
-        for (&invite_m, &miss) in self.invites_m[1..].iter().zip(misses) {
-            if away_m >= invite_m {
-                return miss + (last.1 - miss) * (away_m - invite_m) / (last.0 - invite_m);
-            }
-            last = (invite_m, miss);
-        }
-        last.1
+        sum
+    }
+
+    /// No invitation goes further.
+    pub(super) fn furthest_m(&self) -> f32 {
+        self.invites_m[0]
     }
 
     /// The first `standby` covers may be asked to call, nearest first.

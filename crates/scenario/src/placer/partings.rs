@@ -77,12 +77,21 @@ impl Partings {
     }
 
     /// Returns the change in the sum of all sites' chances. A listener's moves are too short to count.
-    pub(super) fn change(&mut self, station: usize, spot: Spot) -> f64 {
+    /// If it cannot come under `most`, nothing is changed and it is infinite.
+    pub(super) fn change(&mut self, station: usize, spot: Spot, most: f64) -> f64 {
         self.undo = None;
         if self.sites.is_empty()
             || spot.colour.is_some() && spot.stands == self.nodes[station].spot.stands
         {
             return 0.0;
+        }
+        if most
+            < -self.sites_of[station]
+                .iter()
+                .map(|&it| self.chances[it])
+                .sum::<f64>()
+        {
+            return f64::INFINITY;
         }
         let foot = self.terrain.foot(spot.at);
         let old = std::mem::replace(&mut self.nodes[station], Node { spot, foot });
@@ -112,7 +121,7 @@ impl Partings {
         let near = self.near[site].iter().map(|&it| &self.nodes[it]);
         let spared =
             near.filter(|it| it.spot.stands && !disaster.strikes(middle, it.spot.at, it.foot));
-        let spared = Vec::from_iter(spared.map(|it| it.spot));
+        let spared = Vec::from_iter(spared.map(|it| &it.spot));
         if spared.len() > 64 {
             return 0.0;
         }
@@ -128,22 +137,21 @@ impl Partings {
                 links[b] |= is_link << a;
             }
         }
-        let is_parted_without = |gone: u64| {
+        // The stations that passed the search on, if it reached all of the shore. No other is a hinge.
+        let ways_without = |gone: u64| {
             let shore = shore & !gone;
-            let (mut reached, mut done) = (shore & shore.wrapping_neg(), gone);
+            let (mut reached, mut done, mut ways) = (shore & shore.wrapping_neg(), gone, 0_u64);
             while shore & !reached != 0 && reached & !done != 0 {
-                let next = (reached & !done).trailing_zeros();
+                let next = (reached & !done).ilog2();
+                ways |= u64::from(links[next as usize] & !reached != 0) << next;
                 reached |= links[next as usize];
                 done |= 1 << next;
             }
-            shore & !reached != 0
+            (shore & !reached == 0).then_some(ways)
         };
-        match is_parted_without(0) {
-            true => 1.0,
-            false => {
-                let hinges = (0..spared.len()).filter(|it| is_parted_without(1 << it));
-                hinges.count() as f64 * self.setting.down_share
-            }
-        }
+        ways_without(0).map_or(1.0, |ways| {
+            let is_hinge = |it: &usize| ways >> it & 1 != 0 && ways_without(1 << it).is_none();
+            (0..spared.len()).filter(is_hinge).count() as f64 * self.setting.down_share
+        })
     }
 }

@@ -16,7 +16,7 @@ use rstar::RTree;
 
 use super::forecast::{Forecast, Setting, Spot};
 use super::partings::Partings;
-use super::terrain::{Sample, Terrain, along, apart_m, offset};
+use super::terrain::{Sample, Terrain, Tile, along, apart_m, offset, tiles};
 use super::{Aim, Laid, TOLERANCE, Trial, Verdict, colours};
 use crate::outline::{coord, place};
 use crate::walk::walking_order;
@@ -32,10 +32,12 @@ const HOLES: [f64; 5] = [0.21, 0.17, 0.14, 0.12, 0.105];
 /// From the floor to a first row of guards, as shares of the reach.
 const OFFSETS: [f64; 4] = [0.18, 0.28, 0.4, 0.52];
 /// At first, a move is kept that loses up to this much of one station's share of the allowed loss.
-const HEAT: f64 = 0.2;
+const HEAT: f64 = 0.05;
 /// What it costs that a disaster at one site parts the network, in stations' shares of the loss.
 const PARTING: f64 = 25.0;
-/// A verdict is good to about 2% of the loss, so the rule must find this share of what is allowed.
+/// So many layings of 280 stations give a verdict that is good to about 3% of the loss.
+const LAYINGS: usize = 7;
+/// So the rule must find this share of what is allowed.
 const MARGIN: f64 = 0.96;
 /// In squares of a rover's range. On a smaller floor one cell may hold a quorum, and a few more
 /// stations cut the loss to a third.
@@ -51,11 +53,13 @@ pub(super) struct Search<'a> {
     /// The stations that stand already. They are the first of `spots`, and never change.
     standing: &'a [Station],
     spots: Vec<Spot>,
-    samples: Vec<Rc<[Sample]>>,
+    samples: Vec<(Vec<Sample>, Rc<[Tile]>)>,
     /// The share of the floor that the rule may find to be lost.
     allowed_share: f64,
     /// The floor that the forecast may expect to be lost.
     allowed_m2: f64,
+    /// The forecast's loss over the rule's, at the last verdict.
+    bias: f64,
     rng: StdRng,
 }
 
@@ -67,7 +71,7 @@ impl<'a> Search<'a> {
         standing: &'a [Station],
     ) -> Self {
         let servable = Rc::new(terrain.within_reach(design.range_m));
-        let samples = |turn| servable.samples(PITCH * design.range_m, turn).into();
+        let samples = |turn| tiled(servable.samples(PITCH * design.range_m, turn));
         let spot = |it: &Station| Spot::new(coord(it.place()), it.colour.map(usize::from));
         let spots = Vec::from_iter(standing.iter().map(spot));
         let colours = spots.iter().filter_map(|it| it.colour).max().unwrap_or(0) + 1;
@@ -88,6 +92,7 @@ impl<'a> Search<'a> {
             allowed_share,
             allowed_m2: allowed_share * servable.floor.area_m2(),
             servable,
+            bias: 1.0,
             rng: StdRng::seed_from_u64(0),
         }
     }
@@ -96,8 +101,12 @@ impl<'a> Search<'a> {
     /// places after each thinning, fewest first.
     pub(super) fn listeners(&self) -> Vec<Vec<Coord>> {
         let (mut alone, range_m) = (self.clone(), self.setting.design.range_m);
-        let mut places =
-            Vec::from_iter(self.samples[0].iter().map(|it| self.terrain.footing(it.at)));
+        let mut places = Vec::from_iter(
+            self.samples[0]
+                .0
+                .iter()
+                .map(|it| self.terrain.footing(it.at)),
+        );
         places.shuffle(&mut alone.rng);
         let mut taken = RTree::new();
         for at in places {
@@ -115,7 +124,7 @@ impl<'a> Search<'a> {
         let holes = &HOLES[if self.setting.design.muffle > 0 { 2 } else { 0 }..];
         let mut rows = Vec::from_iter(holes.iter().map(|hole| {
             alone.setting.hole_m = Some(hole * range_m);
-            alone.improve(200 / holes.len(), HEAT);
+            alone.improve(90 / holes.len(), HEAT);
             alone.spots.iter().map(|it| it.at).collect()
         }));
         rows.reverse();
@@ -147,7 +156,7 @@ impl<'a> Search<'a> {
             rows.iter()
                 .for_each(|rows| draft.try_guards(&listeners, rows, &mut least));
         }
-        draft.improve(10, HEAT);
+        draft.improve(5, HEAT);
         draft
     }
 
@@ -179,16 +188,16 @@ impl<'a> Search<'a> {
 
     /// The share of the floor that the forecast expects to be lost.
     fn lost_share(&self) -> f64 {
-        let of = |samples: &Rc<[Sample]>| {
-            Forecast::new(self.setting, self.spots.clone(), samples.clone())
+        let of = |it: &(Vec<Sample>, Rc<[Tile]>)| {
+            Forecast::new(self.setting, self.spots.clone(), it.1.clone())
         };
         let lost_m2: f64 = self.samples.iter().map(|it| of(it).lost_m2()).sum();
         lost_m2 / SAMPLE_SETS as f64 / self.servable.floor.area_m2()
     }
 
     /// The same by the rule. It alone knows that cells of one colour take each other's callers.
-    pub(super) fn judged_loss(&self) -> f64 {
-        1.0 - self.judge(&self.servable, &self.fence(), 2).served_share
+    pub(super) fn judged_loss(&mut self) -> f64 {
+        1.0 - self.verdict(&self.fence(), 3).served_share
     }
 
     /// Whether a draft that loses this share loses more than refining can win back.
@@ -197,11 +206,11 @@ impl<'a> Search<'a> {
     }
 
     pub(super) fn refine(&mut self) {
-        self.calibrate(self.judge(&self.servable, &self.fence(), 8), MARGIN - 0.02);
-        self.improve(30, HEAT);
+        self.allow(MARGIN);
+        self.improve(12, HEAT);
     }
 
-    /// Goes on until the rule finds the aim met, or no nearer. If it is met with some to spare,
+    /// Goes on until the rule finds the aim met, or no nearer. If it is met with much to spare,
     /// one more attempt tries to spend that.
     pub(super) fn finish(mut self) -> Result<Laid> {
         let mut kept: Option<(bool, Fence, Verdict)> = None;
@@ -209,7 +218,7 @@ impl<'a> Search<'a> {
         for attempt in 0..8 {
             let has_gaps = self.close_gaps();
             let fence = self.fence();
-            let verdict = self.judge(&self.servable, &fence, 20);
+            let verdict = self.verdict(&fence, LAYINGS);
             let spent = (1.0 - verdict.served_share) / self.allowed_share;
             let is_met = spent <= MARGIN && !has_gaps;
             if let Some((true, met, _)) = &kept {
@@ -220,24 +229,17 @@ impl<'a> Search<'a> {
             }
             kept = Some((is_met, fence, verdict));
             let is_hopeless = self.is_hopeless(self.lost_share());
-            if is_met && spent > MARGIN - 0.04 || attempt > 1 && is_hopeless {
+            if is_met && spent > MARGIN - 0.15 || attempt > 1 && is_hopeless {
                 break;
             }
             shortfalls += u8::from(spent > MARGIN);
-            self.calibrate(verdict, MARGIN - 0.01 * f64::from(shortfalls.pow(2).max(1)));
-            self.improve(
-                if is_hopeless {
-                    15
-                } else {
-                    3 + 2 * usize::from(is_met)
-                },
-                0.0,
-            );
+            self.allow(MARGIN - 0.04 * f64::from(shortfalls.max(1)));
+            self.improve(if is_hopeless { 9 } else { 3 }, 0.0);
         }
         let (_, fence, mut verdict) = kept.expect("there was an attempt");
         fence.validate()?;
         if self.servable.floor.area_m2() < self.terrain.floor.area_m2() - 1.0 {
-            verdict = self.judge(self.terrain, &fence, 20);
+            verdict = self.judge(self.terrain, &fence, LAYINGS);
         }
         ensure!(
             verdict.served_share > 0.0,
@@ -281,16 +283,22 @@ impl<'a> Search<'a> {
             down_share: self.aim.down_share,
             disaster: None,
             laid_within_m: TOLERANCE * fence.design.range_m,
-            layings: (layings * 280 / fence.stations.len().max(70)).max(4),
+            layings: (layings * 280 / fence.stations.len().max(70)).max(2),
             seed: 0,
         };
         terrain.try_fence(fence, &trial)
     }
 
+    /// Has the rule judge the draft's `fence`, and notes how far out the forecast was.
+    fn verdict(&mut self, fence: &Fence, layings: usize) -> Verdict {
+        let verdict = self.judge(&self.servable, fence, layings);
+        self.bias = (self.lost_share() / (1.0 - verdict.served_share).max(1e-9)).clamp(0.5, 2.0);
+        verdict
+    }
+
     /// Allows the forecast what the rule would find to be `margin` of the aim's loss.
-    fn calibrate(&mut self, verdict: Verdict, margin: f64) {
-        let bias = (self.lost_share() / (1.0 - verdict.served_share).max(1e-9)).clamp(0.5, 2.0);
-        self.allowed_m2 = margin * bias * self.allowed_share * self.servable.floor.area_m2();
+    fn allow(&mut self, margin: f64) {
+        self.allowed_m2 = margin * self.bias * self.allowed_share * self.servable.floor.area_m2();
     }
 
     /// Makes it worth a station that the rule's gaps are served, and nudges the stations about
@@ -312,7 +320,7 @@ impl<'a> Search<'a> {
                 stake_m2,
             });
             for samples in &mut self.samples {
-                *samples = samples.iter().copied().chain(more.clone()).collect();
+                *samples = tiled(samples.0.iter().copied().chain(more.clone()).collect());
             }
             let near_m = 1.3 * self.setting.design.range_m;
             let is_near = |it: &usize| {
@@ -339,14 +347,14 @@ impl<'a> Search<'a> {
 
     fn forecast(&mut self, spots: Vec<Spot>) -> Forecast {
         self.samples.rotate_left(1);
-        Forecast::new(self.setting, spots, self.samples[0].clone())
+        Forecast::new(self.setting, spots, self.samples[0].1.clone())
     }
 
     /// A forecast that also weighs the aim's disasters, at places all along the floor.
     fn wary_forecast(&mut self, spots: Vec<Spot>) -> Forecast {
         let mut forecast = self.forecast(spots);
         if self.setting.hole_m.is_none() {
-            let rim = self.samples[0].iter().filter(|it| it.area_m2 == 0.0);
+            let rim = self.samples[0].0.iter().filter(|it| it.area_m2 == 0.0);
             let sites = self
                 .aim
                 .disasters
@@ -373,7 +381,7 @@ impl<'a> Search<'a> {
             let heat_m2 = heat * self.share_m2() * round as f64 / rounds as f64;
             self.shake(
                 &mut forecast,
-                Vec::from_iter(self.free()).repeat(4),
+                Vec::from_iter(self.free()).repeat(3),
                 heat_m2,
             );
             let spare_m2 = self.allowed_m2 - forecast.lost_m2();
@@ -393,12 +401,15 @@ impl<'a> Search<'a> {
     fn shake(&mut self, forecast: &mut Forecast, stations: Vec<usize>, heat_m2: f64) {
         for station in stations {
             let spot = forecast.spots()[station];
-            let at = spot.at + offset(0.85 * forecast.leash_m(station), &mut self.rng);
+            let stride = spot.colour.map_or(0.85, |_| 0.5);
+            let at = spot.at + offset(stride * forecast.leash_m(station), &mut self.rng);
             if !forecast.may_move(station, at) || !self.terrain.may_stand(at) {
                 continue;
             }
-            let change_m2 = forecast.change(station, Spot { at, ..spot });
-            if change_m2 > heat_m2 * self.rng.random::<f64>() {
+            let (new, most_m2) = (Spot { at, ..spot }, heat_m2 * self.rng.random::<f64>());
+            if forecast.glance(station, new) <= most_m2 + 0.1 * self.share_m2()
+                && forecast.change(station, new, most_m2) > most_m2
+            {
                 forecast.undo();
             }
         }
@@ -432,7 +443,10 @@ impl<'a> Search<'a> {
         } = self.setting.design;
         let (count, mut spots) = (self.spots.len(), self.spots.clone());
         for nth in 0..count.max(40) {
-            let (poor, listens) = (self.samples[0][self.rng.sample(&by_cost)].at, nth % 4 == 0);
+            let (poor, listens) = (
+                self.samples[0].1[self.rng.sample(&by_cost)].middle,
+                nth % 4 == 0,
+            );
             let radius_m = if listens {
                 0.6 * range_m
             } else {
@@ -479,6 +493,7 @@ fn toggle(forecast: &mut Forecast, station: usize) -> f64 {
             stands: !spot.stands,
             ..spot
         },
+        f64::INFINITY,
     )
 }
 
@@ -491,4 +506,8 @@ fn prices(forecast: &mut Forecast, stations: impl Iterator<Item = usize>) -> Vec
     }));
     prices.sort_by(|a, b| a.0.total_cmp(&b.0));
     prices
+}
+
+fn tiled(mut samples: Vec<Sample>) -> (Vec<Sample>, Rc<[Tile]>) {
+    (samples.clone(), tiles(&mut samples).into())
 }

@@ -5,8 +5,7 @@ use geo::{
 };
 use quiet_mesh_core::{Ground, Place};
 use rand::Rng;
-use rstar::RTree;
-use rstar::primitives::GeomWithData;
+use wide::f32x8;
 
 use crate::outline::{Outline, coord, place, polygons};
 
@@ -21,6 +20,44 @@ pub(super) struct Sample {
     pub(super) area_m2: f32,
     /// What it is worth that it is served at all.
     pub(super) stake_m2: f32,
+}
+
+/// Up to eight samples that lie close together, one in each lane.
+pub(super) struct Tile {
+    pub(super) middle: Coord,
+    pub(super) radius_m: f64,
+    /// From the middle.
+    pub(super) offsets_m: [f32x8; 2],
+    pub(super) area_m2: f32x8,
+    pub(super) stake_m2: f32x8,
+}
+
+/// Halves the samples across their longer side, until each part fits a tile.
+pub(super) fn tiles(samples: &mut [Sample]) -> Vec<Tile> {
+    let Some(bounds) = LineString::from_iter(samples.iter().map(|it| it.at)).bounding_rect() else {
+        return Vec::new();
+    };
+    if samples.len() > 8 {
+        let is_wide = bounds.width() > bounds.height();
+        let key = |it: &Sample| if is_wide { it.at.x } else { it.at.y };
+        samples.sort_by(|a, b| key(a).total_cmp(&key(b)));
+        let halves = samples.chunks_mut(samples.len().div_ceil(16) * 8);
+        return halves.flat_map(tiles).collect();
+    }
+    let middle = bounds.center();
+    let lanes = |of: &dyn Fn(&Sample) -> f32| {
+        f32x8::from_array(std::array::from_fn(|it| samples.get(it).map_or(0.0, of)))
+    };
+    vec![Tile {
+        middle,
+        radius_m: apart_m(middle, bounds.min()),
+        offsets_m: [
+            lanes(&|it| (it.at.x - middle.x) as f32),
+            lanes(&|it| (it.at.y - middle.y) as f32),
+        ],
+        area_m2: lanes(&|it| it.area_m2),
+        stake_m2: lanes(&|it| it.stake_m2),
+    }]
 }
 
 /// All that a fence's places follow from, besides its design and colours.
@@ -156,11 +193,25 @@ pub(super) fn within(
     among: impl Iterator<Item = (usize, Coord)>,
     radius_m: f64,
 ) -> Vec<Vec<usize>> {
-    let among = among.map(|(nth, at)| GeomWithData::new([at.x, at.y], nth));
-    let tree = RTree::bulk_load(among.collect());
-    let near = |at: Coord| tree.locate_within_distance([at.x, at.y], radius_m * radius_m);
-    from.map(|at| near(at).map(|it| it.data).collect())
-        .collect()
+    // Rows that are a radius high, each from west to east.
+    let row = |at: Coord| (at.y / radius_m).floor() as i64;
+    let mut among = Vec::from_iter(among.map(|(nth, at)| (row(at), at, nth)));
+    among.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.x.total_cmp(&b.1.x)));
+    let near = |at: Coord| {
+        let mut near = Vec::with_capacity(8);
+        for row in row(at) - 1..=row(at) + 1 {
+            let [west, east] = [at.x - radius_m, at.x + radius_m]
+                .map(|x| among.partition_point(|it| (it.0, it.1.x) < (row, x)));
+            let found = among[west..east].iter();
+            near.extend(
+                found
+                    .filter(|it| apart_m(it.1, at) <= radius_m)
+                    .map(|it| it.2),
+            );
+        }
+        near
+    };
+    from.map(near).collect()
 }
 
 /// A step of at most `radius_m`, drawn evenly.

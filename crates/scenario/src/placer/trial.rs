@@ -85,12 +85,9 @@ fn cells(fence: &Fence) -> Vec<(usize, Cell)> {
     (0..fence.colours()).flat_map(of_colour).collect()
 }
 
-fn invitation_m(cell: &Cell, is_up: impl Fn(usize) -> bool) -> f64 {
-    let bits = cell.roll().iter().enumerate();
-    let up = bits
-        .map(|(nth, &it)| u32::from(is_up(it.into())) << nth)
-        .sum();
-    cell.open(up).map_or(0.0, |it| it.invitation_m)
+/// The stations on a cell's roll that are `down` are bits.
+fn invitation_m(cell: &Cell, down: u32) -> f64 {
+    cell.open(!down).map_or(0.0, |it| it.invitation_m)
 }
 
 impl Terrain {
@@ -99,7 +96,7 @@ impl Terrain {
         let disc = |(listener, cell): &(usize, Cell)| {
             let (middle, radius_m) = (
                 coord(fence.stations[*listener].place()),
-                invitation_m(cell, |_| true),
+                invitation_m(cell, 0),
             );
             let corner = |nth| {
                 let (y, x) = (std::f64::consts::TAU * f64::from(nth) / f64::from(SIDES)).sin_cos();
@@ -150,7 +147,12 @@ impl Terrain {
                     .map(|&it| (it, apart_m(places[cells[it].0], at))),
             ));
         }
-        let feet = Vec::from_iter(all().map(|at| self.foot(at)));
+        let feet = Vec::from_iter(
+            all()
+                .filter(|_| trial.disaster.is_some())
+                .map(|at| self.foot(at)),
+        );
+        let whole_m = Vec::from_iter(cells.iter().map(|it| invitation_m(&it.1, 0)));
 
         // Each station is down in the same number of draws, which lessens the noise.
         let downs = (trial.down_share * DRAWS as f64).round() as usize;
@@ -177,14 +179,24 @@ impl Terrain {
                 .filter(|it| up[it.0])
                 .for_each(|it| sizes[parts[it.0]] += 1);
             let largest = (0..sizes.len()).max_by_key(|&it| sizes[it]);
-            let invitations =
-                Vec::from_iter(cells.iter().map(|(listener, cell)| match up[*listener] {
+            let invitations = Vec::from_iter(cells.iter().zip(&whole_m).map(
+                |((listener, cell), &whole_m)| match up[*listener] {
                     true => (
-                        invitation_m(cell, |it| up[it]),
+                        {
+                            let bits = cell.roll().iter().enumerate();
+                            let down = bits
+                                .map(|(nth, &it)| u32::from(!up[usize::from(it)]) << nth)
+                                .sum();
+                            match down {
+                                0 => whole_m,
+                                _ => invitation_m(cell, down),
+                            }
+                        },
                         Some(parts[*listener]) == largest,
                     ),
                     false => (0.0, false),
-                }));
+                },
+            ));
             let share = |joined: bool| {
                 let invites = |&(it, away_m): &(usize, f64)| {
                     away_m < invitations[it].0 && invitations[it].1 >= joined
