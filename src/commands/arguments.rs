@@ -50,13 +50,16 @@ pub struct DesignChoices {
     /// The relays round a cell that may lose power in mid-run with its rovers still hidden [default: the scenario's, or 2]
     #[arg(long, alias = "spares", value_name = "N", value_parser = clap::value_parser!(u8).range(..=3))]
     k: Option<u8>,
-    /// Hide from posts that are up to this much deafer than a rover [default: the scenario's, or 1.5 if muffled]
+    /// Hide from posts that are up to this much deafer than a rover [default: the scenario's, or 3.25 if muffled]
     #[arg(long, value_name = "DB", value_parser = decibels)]
     deaf_posts: Option<f64>,
     /// How far a relay is heard, if its radio and region allow [default: the scenario's, or six times the range]
     #[arg(long, alias = "relay-range", value_name = "METRES", value_parser = metres)]
     reach: Option<f64>,
-    /// The sets of cells that open in turn; fewer take less air and more relays [default: the scenario's, or 10 in a canyon]
+    /// The share of relays that may be down with 98% of the floor still served; 0.05 saves a fifth of them [default: the scenario's, or 0.14]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    bears: Option<f64>,
+    /// The sets of cells that open in turn; fewer take less air and more relays [default: the scenario's, or 11 in a canyon]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(3..=32))]
     colours: Option<u8>,
 }
@@ -74,6 +77,7 @@ impl DesignChoices {
         relays.k = self.k.or(relays.k);
         relays.deaf_db = self.deaf_posts.or(relays.deaf_db);
         relays.relay_range_m = self.reach.or(relays.relay_range_m);
+        relays.bears = self.bears.or(relays.bears);
         relays.colours = self.colours.or(relays.colours);
     }
 }

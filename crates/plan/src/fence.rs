@@ -11,7 +11,7 @@ use crate::Price;
 use crate::splits::one_for_each_neighbourhood;
 
 /// The shares of relays down at which a fence is judged.
-const DOWN_SHARES: [f64; 2] = [0.01, 0.05];
+const DOWN_SHARES: [f64; 3] = [0.01, 0.05, 0.14];
 
 /// A fence as it stands.
 #[derive(Serialize)]
@@ -54,7 +54,7 @@ impl FenceSummary {
         let relays = scenario.ids_of(Role::Relay).len();
         let resilience = |down_share| Resilience {
             down_share,
-            verdict: terrain.try_fence(fence, &Trial::of_standing(down_share)),
+            verdict: terrain.try_fence(fence, &Trial::of_standing(fence, down_share)),
         };
         FenceSummary {
             rule: scenario.relays.rule.unwrap_or_default(),

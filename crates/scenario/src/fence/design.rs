@@ -50,6 +50,8 @@ pub struct RelaySettings {
     pub k: Option<u8>,
     /// Rovers are hidden from posts that are this much deafer than they are.
     pub deaf_db: Option<f64>,
+    /// The share of the relays that may be down, with nearly all of the floor still served.
+    pub bears: Option<f64>,
     /// The fewest colours that a new fence gets.
     pub colours: Option<u8>,
     /// How far a relay should be heard. Its radio and region may allow less.
@@ -121,9 +123,14 @@ impl Scenario {
 
     /// What its fence is laid to achieve.
     pub fn aim(&self) -> Aim {
-        let mut usual = Aim::default();
+        // These would need over ten relays a kilometre to bear a bad batch.
+        let is_dear = self.is_slow() || self.relays.rule == Some(FenceRule::Plain);
+        let bears = self.relays.bears.or(is_dear.then_some(0.05));
+        let mut usual = bears.map_or(Aim::default(), Aim::bearing);
         if self.impairments.channel == Channel::Sinr {
-            usual.served_share = SINR_SERVED;
+            if self.relays.bears.is_none() {
+                (usual.down_share, usual.served_share) = (0.05, SINR_SERVED);
+            }
             usual.colours = SINR_COLOURS..=*usual.colours.end();
         }
         let (least, most) = usual.colours.clone().into_inner();
@@ -149,12 +156,15 @@ impl Scenario {
         let pairs = places.iter().map(near).sum::<usize>() as f64;
         let near_m2 = floor.area_m2() * pairs / places.len().max(1).pow(2) as f64;
         let more = (OPEN_COLOURS * (near_m2 / (PI * radius_m * radius_m) - 0.25)).round() as u8;
-        let is_slow = self.class.radio.slot_ns(POLL.1) > SLOW_SLOT_NS;
-        more + if is_slow {
+        more + if self.is_slow() {
             SLOW_COLOURS.min(narrow)
         } else {
             narrow
         }
+    }
+
+    fn is_slow(&self) -> bool {
+        self.class.radio.slot_ns(POLL.1) > SLOW_SLOT_NS
     }
 
     /// How far a station of the fence is heard.

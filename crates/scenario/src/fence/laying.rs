@@ -29,19 +29,6 @@ type Order = (Option<Ground>, [Vec<Vec<Place>>; 2], Design, Aim);
 /// A search takes seconds, and a plan asks for the same fence for most of its radios.
 static LAID: Mutex<Vec<(Order, Fence)>> = Mutex::new(Vec::new());
 
-impl Trial {
-    /// A fence as it stands, with this share of it down.
-    pub fn of_standing(down_share: f64) -> Trial {
-        Trial {
-            down_share,
-            disaster: None,
-            laid_within_m: 0.0,
-            layings: 20,
-            seed: 0,
-        }
-    }
-}
-
 impl Scenario {
     /// Lays a whole fence and puts the scenario on `cells`. Its places follow from the floor, the
     /// range, the radio and the relays' settings alone.
@@ -218,7 +205,7 @@ impl Scenario {
             return 0.0;
         }
         let (terrain, aim) = (self.terrain(), self.aim());
-        let trial = Trial::of_standing(aim.down_share);
+        let trial = Trial::of_standing(fence, aim.down_share);
         let lost = 1.0 - terrain.try_fence(fence, &trial).joined_share;
         let has_gaps = terrain.unserved(fence).area_m2() > SLIVERS * self.range_m.powi(2);
         match has_gaps || lost > SLACK * (1.0 - aim.served_share) {

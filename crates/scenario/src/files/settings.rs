@@ -105,6 +105,7 @@ impl Keys {
             ("k", relays.k.map(f64::from), 0.0..=MAX_CALLERS as f64),
             ("deaf_db", relays.deaf_db, 0.0..=8.0),
             ("colours", relays.colours.map(f64::from), 3.0..=32.0),
+            ("bears", relays.bears, 0.01..=0.3),
             ("mast_m", relays.mast_m, 0.0..=100.0),
             ("lat", self.origin.map(|it| it.lat), -90.0..=90.0),
             ("lon", self.origin.map(|it| it.lon), -180.0..=180.0),

@@ -61,8 +61,8 @@ pub(super) struct Forecast {
     near: Vec<Vec<usize>>,
     near_listeners: Vec<Vec<usize>>,
     colours: usize,
-    /// By station and colour: the distance to the nearest open listener, or the reach.
-    limits_m: Vec<f32>,
+    /// By station and colour: the distances to the two nearest open listeners, or the reach.
+    limits_m: Vec<[f32; 2]>,
     cells: Vec<Misses>,
     /// The distance of each listener's last standby caller.
     standby_m: Vec<f32>,
@@ -84,7 +84,7 @@ pub(super) struct Forecast {
 #[derive(Default)]
 struct Undo {
     spot: Option<(usize, Spot)>,
-    limits_m: Vec<(usize, f32)>,
+    limits_m: Vec<(usize, [f32; 2])>,
     cells: Vec<(usize, Misses, f32)>,
     costs: Vec<(usize, f32)>,
     /// The number of the change, and the last one that touched each cell and each tile.
@@ -283,7 +283,7 @@ impl Forecast {
     }
 
     fn is_useful(&self, cover: &Cover) -> bool {
-        cover.away_m - self.odds.cover_m(cover) < USEFUL_GAP * self.design.range_m as f32
+        cover.away_m - self.odds.most_cover_m(cover) < USEFUL_GAP * self.design.range_m as f32
     }
 
     fn limit_anew(&mut self, station: usize, colour: usize, undo: &mut Undo) {
@@ -291,11 +291,8 @@ impl Forecast {
         let (old_m, new_m) = (self.limits_m[nth], self.limit_m(station, colour));
         if old_m != new_m {
             undo.limits_m.push((nth, old_m));
-            // The longer of the two covers is of use to every cell that the shorter is.
-            self.limits_m[nth] = old_m.max(new_m);
             for &listener in &self.near_listeners[station] {
-                if self.spots[listener].colour == Some(colour) && self.counts_on(listener, station)
-                {
+                if self.spots[listener].colour == Some(colour) {
                     self.mark(listener, undo);
                 }
             }
@@ -303,13 +300,17 @@ impl Forecast {
         }
     }
 
-    fn limit_m(&self, station: usize, colour: usize) -> f32 {
+    fn limit_m(&self, station: usize, colour: usize) -> [f32; 2] {
         let near = self.near_listeners[station]
             .iter()
             .map(|&it| &self.spots[it]);
         let open = near.filter(|it| it.open_in() == Some(colour));
         let gaps_m = open.map(|it| apart_m(it.at, self.spots[station].at));
-        gaps_m.fold(self.design.reach_m, f64::min) as f32
+        let nearest =
+            |[first, second]: [f64; 2], it: f64| [first.min(it), second.min(first.max(it))];
+        gaps_m
+            .fold([self.design.reach_m; 2], nearest)
+            .map(|it| it as f32)
     }
 
     /// A station's cover while a listener is open, if the listener can hear it answer.
@@ -324,13 +325,18 @@ impl Forecast {
             (it.at.y - middle.at.y) as f32,
         ];
         let away_m = (at[0] * at[0] + at[1] * at[1]).sqrt();
-        let limit_m = self.limits_m[station * self.colours + colour];
+        let [first_m, second_m] = self.limits_m[station * self.colours + colour];
+        let limit_m = if away_m < first_m + 0.01 {
+            second_m
+        } else {
+            first_m
+        };
         let cover = Cover {
             at,
             away_m,
             limit_m,
         };
-        (limit_m > 0.0 && self.heard_m.contains(&away_m)).then_some(cover)
+        (first_m > 0.0 && self.heard_m.contains(&away_m)).then_some(cover)
     }
 
     /// The other listeners of its colour that are near enough to bound its cell, with their distances.
@@ -370,7 +376,7 @@ impl Forecast {
         let mut nth = 0..;
         covers.retain(|it| nth.next() < Some(standby) || self.is_useful(it));
         if covers.len() > ROLL {
-            let gap_m = |it: &Cover| it.away_m - it.limit_m + 0.01 * it.limit_m;
+            let gap_m = |it: &Cover| it.away_m - 0.99 * it.limit_m.min(it.away_m);
             covers[standby..]
                 .select_nth_unstable_by(ROLL - standby, |a, b| gap_m(a).total_cmp(&gap_m(b)));
             covers.truncate(ROLL);

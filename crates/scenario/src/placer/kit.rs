@@ -1,6 +1,6 @@
 //! The hardware that gives a fixed station its reach, and what a fence takes to buy, lay and run.
 
-use quiet_mesh_core::fence::{Design, Fence, Index, Step, decibels, range_ratio};
+use quiet_mesh_core::fence::{Design, Fence, decibels, range_ratio};
 use serde::{Deserialize, Serialize};
 
 use crate::path_loss::{height_gain_db, height_m};
@@ -188,39 +188,4 @@ impl Kit {
     pub fn amplifier_mw(&self) -> f64 {
         f64::from(self.amplifier_db > 0.0) * 10_f64.powf(self.output_dbm / 10.0) / EFFICIENCY
     }
-
-    /// Each station's mean draw while cells are open, in milliwatts, on flat ground. It covers in
-    /// every colour but its own, and the radio is taken to draw its full current at every step.
-    pub fn draws_mw(&self, fence: &Fence) -> Option<Vec<f64>> {
-        let (power, ladder) = (self.radio.power?, fence.design.ladder());
-        let opens = Vec::from_iter((0..fence.colours()).map(|it| fence.listeners(it)));
-        let amplifier_mw = |step: Step| {
-            let under_db = f64::from(ladder.top().over(step)) * fence.design.step_db;
-            self.amplifier_mw() / 10_f64.powf(under_db / 10.0)
-        };
-        let draws = fence.stations.iter().map(|station| {
-            let clear = |&it: &Index| {
-                ladder.short_of(
-                    station
-                        .place()
-                        .distance(fence.stations[usize::from(it)].place()),
-                )
-            };
-            let covers = opens
-                .iter()
-                .map(|open| fence.design.cover(open.iter().map(clear)));
-            let draws_mw = covers
-                .map(|it| it.map_or(power.listen_mw, |it| power.transmit_mw + amplifier_mw(it)));
-            draws_mw.sum::<f64>() / opens.len() as f64
-        });
-        Some(draws.collect())
-    }
-}
-
-/// The length of the crew's walk, which takes a fence's stations in their order. It knows of no
-/// cliff or river.
-pub fn walk_m(fence: &Fence) -> f64 {
-    (fence.stations.windows(2))
-        .map(|it| it[0].place().distance(it[1].place()))
-        .sum()
 }

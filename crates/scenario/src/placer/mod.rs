@@ -33,7 +33,7 @@ use quiet_mesh_core::fence::{Design, Fence, Station};
 use quiet_mesh_core::{MAX_STATIONS, Place};
 
 pub use self::exposure::Exposure;
-pub use self::kit::{Kit, Part, Region, walk_m};
+pub use self::kit::{Kit, Part, Region};
 use self::search::Search;
 pub use self::terrain::Terrain;
 pub use self::trial::{Disaster, Trial, Unserved, Verdict};
@@ -55,14 +55,21 @@ pub struct Aim {
     pub disasters: Vec<Disaster>,
 }
 
+/// With 5% down and a bad batch of a tenth, 98% of the rovers are counted.
 impl Default for Aim {
     fn default() -> Self {
+        Aim::bearing(0.14)
+    }
+}
+
+impl Aim {
+    /// For this share of the stations being down. It serves 99.1% with 5% down, and 98.3% with 14%.
+    pub fn bearing(down_share: f64) -> Self {
         Aim {
             // The most that keep a run of 800 rovers under a second.
-            colours: 10..=32,
-            down_share: 0.05,
-            // So that 99% are counted although frames are lost.
-            served_share: 0.991,
+            colours: 11..=32,
+            down_share,
+            served_share: 0.991 - (down_share - 0.05) * 0.008 / 0.09,
             disasters: vec![Disaster::Flood(1_500.0), Disaster::Rockfall(1_000.0)],
         }
     }

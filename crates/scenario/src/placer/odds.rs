@@ -9,14 +9,22 @@ use wide::f32x8;
 
 /// The holes at which the odds are worked out, as shares of a rover's range.
 const HOLES: [f32; 5] = [0.055, 0.095, 0.15, 0.25, 0.5];
-/// What stands in for them where a muffled listener's hearing bounds the invitation. Its edge is
-/// blurred by how far off the crew may lay it.
-const MUFFLED: [f32; 1 + HOLES.len()] = [0.024, -0.024, -0.05, -0.09, -0.16, -0.3];
+/// What stands in for them at a muffled listener: a raise in dB, and the share of a rover's range that
+/// the invitation stays under its hearing. That blurs its edge by how far off the crew may lay it.
+const RAISES: [(f64, f32); HOLES.len()] = [
+    (0.5, 0.015),
+    (1.75, 0.01),
+    (4.0, 0.01),
+    (7.5, 0.01),
+    (7.5, 0.2),
+];
 /// The hole that a caller is taken to reach across, and the width of a cover's blurred edge.
 const USUAL_HOLE: f32 = 0.12;
 const BLUR: f32 = 0.04;
 /// Where a circle is weak so seldom, those that ask for less are not worked out.
 const SLIGHT: f32 = 3e-4;
+/// The same for a raise, since the next one misses about a tenth as often.
+const SELDOM: f32 = 0.015;
 const LANES: usize = 8;
 
 /// A station's cover, seen from a listener at the origin.
@@ -24,7 +32,7 @@ const LANES: usize = 8;
 pub(super) struct Cover {
     pub(super) at: [f32; 2],
     pub(super) away_m: f32,
-    /// The distance to the nearest open listener, or the reach.
+    /// The distance to the nearest other open listener, or the reach.
     pub(super) limit_m: f32,
 }
 
@@ -49,6 +57,8 @@ pub(super) struct Odds {
     /// The share of the way to its limit that a cover surely goes, and the most that it can.
     over: f32,
     longest_m: f32,
+    /// What each of `RAISES` does to a cover, if listeners muffle.
+    raises: Option<[f32; HOLES.len()]>,
     /// The invitation that no hole leaves, and then each of `HOLES`.
     invites_m: [f32; 1 + HOLES.len()],
     /// One over the gap from each of those to the next.
@@ -86,18 +96,16 @@ impl Odds {
             hearing: range_ratio(-deaf_db) as f32,
         };
         let deaf = threat(design.deaf_k, design.deaf_db);
-        let muffled_m = design.range_m * range_ratio(-f64::from(design.muffle) * design.step_db);
-        let ladder = design.ladder();
-        let most = ladder.short_of(muffled_m - design.travel_m);
-        let most_m = most.map_or(0.0, |it| ladder.range_m(it)) as f32;
+        let raises = (design.muffle > 0).then(|| RAISES.map(|it| range_ratio(it.0) as f32));
         let invite_m = |nth: usize| {
             let hole = nth.checked_sub(1).map_or(0.0, |it| HOLES[it]);
-            let by_hole_m =
-                (range_m * (deaf.hearing - hole) - design.travel_m as f32) / step.sqrt();
-            let by_muffle_m = most_m + range_m * MUFFLED[nth];
+            let heard = match (raises, design.hearing(0) as f32) {
+                (None, _) => deaf.hearing - hole,
+                (_, muffled) if nth == 0 => muffled + RAISES[0].1,
+                (Some(raises), muffled) => muffled / raises[nth - 1] - RAISES[nth - 1].1,
+            };
             // They must fall, however little is left.
-            by_hole_m
-                .min(by_muffle_m)
+            ((range_m * heard - design.travel_m as f32) / step.sqrt())
                 .max(range_m * 0.05 * (1.0 - hole))
         };
         let over = i32::from(design.muffle) - i32::from(design.backoff) - 1;
@@ -112,6 +120,7 @@ impl Odds {
             range_m,
             error_m: 2.0 * design.survey_m as f32,
             step,
+            raises,
             over: step.powi(over),
             longest_m: design.reach_m as f32 / step.sqrt(),
             doubt: (range_ratio(1.0) as f32).max(step * step),
@@ -128,8 +137,13 @@ impl Odds {
         }))
     }
 
-    pub(super) fn cover_m(&self, cover: &Cover) -> f32 {
-        (self.over * cover.limit_m).min(self.longest_m)
+    /// How far a cover goes at the greatest raise.
+    pub(super) fn most_cover_m(&self, cover: &Cover) -> f32 {
+        self.cover_m(cover, self.raises.map_or(1.0, |it| it[HOLES.len() - 1]))
+    }
+
+    fn cover_m(&self, cover: &Cover, raise: f32) -> f32 {
+        (self.over * cover.limit_m.min(raise * cover.away_m)).min(self.longest_m)
     }
 
     /// The chance at each of eight distances. It runs straight from one invitation to the next.
@@ -152,13 +166,60 @@ impl Odds {
         if !self.needs_covers {
             return Misses([0.0; HOLES.len()]);
         }
-        let each = self
-            .threats
-            .iter()
-            .flatten()
-            .map(|it| self.against(it, covers, standby));
-        let both = |Misses(a), Misses(b)| Misses(std::array::from_fn(|it| either(a[it], b[it])));
-        each.reduce(both).expect("the deafest posts are a threat")
+        // The chance that so many of the nearer standbys are up, while more are wanted.
+        let mut found = [1.0, 0.0, 0.0];
+        let (found, mut calls) = (&mut found[..self.callers], [0.0; ROLL]);
+        for call in &mut calls[..standby] {
+            *call = self.up * found.iter().sum::<f32>();
+            for it in (0..found.len()).rev() {
+                let one_fewer = if it > 0 { found[it - 1] } else { 0.0 };
+                found[it] += (one_fewer - found[it]) * self.up;
+            }
+        }
+        let (mut discs, mut misses) = (Discs::default(), [0.0; HOLES.len()]);
+        for threat in self.threats.iter().flatten() {
+            let fill = |discs: &mut Discs, raise| {
+                discs.count = 0;
+                for (cover, call) in covers.iter().zip(&calls) {
+                    self.add(discs, cover, raise, threat.hearing, self.up - call);
+                }
+            };
+            let mut last = 1.0;
+            let own = match self.raises {
+                // A cell that misses at one raise tries the next.
+                Some(raises) => std::array::from_fn(|it| {
+                    if last < SELDOM {
+                        return 0.0;
+                    }
+                    fill(&mut discs, raises[it]);
+                    last = self
+                        .raised(threat, &discs, raises[it], self.invites_m[it + 1])
+                        .min(last);
+                    last
+                }),
+                None => {
+                    fill(&mut discs, 1.0);
+                    let callers = covers.iter().zip(calls).take(standby);
+                    self.plain(threat, &discs, callers, found.iter().sum())
+                }
+            };
+            misses = std::array::from_fn(|it| either(misses[it], own[it]));
+        }
+        Misses(misses)
+    }
+
+    /// The chance that a muffled listener cannot invite so far at this raise.
+    fn raised(&self, threat: &Threat, discs: &Discs, raise: f32, invite_m: f32) -> f32 {
+        let weak = |radius_m| discs.weak(threat.k, [0.0; 2], radius_m, 0.0);
+        let outside = weak((self.range_m + invite_m) * self.step);
+        // Covers that go past the listener leave no hole.
+        match self.over * raise * threat.hearing < 1.0 {
+            true => either(
+                outside,
+                weak((threat.hearing * self.range_m - invite_m).max(1.0)),
+            ),
+            false => outside,
+        }
     }
 
     /// A cell must also stop short of the next listener of its colour, which is `rival_m` away.
@@ -169,44 +230,28 @@ impl Odds {
         Misses(std::array::from_fn(|it| misses[it].max(over(it).min(1.0))))
     }
 
-    fn against(&self, threat: &Threat, covers: &[Cover], standby: usize) -> Misses {
-        // The chance that so many of the nearer standbys are up, while more are wanted.
-        let mut found = [1.0, 0.0, 0.0];
-        let found = &mut found[..self.callers];
-        let (mut discs, mut calls) = (Discs::default(), [0.0; ROLL]);
-        for (nth, cover) in covers.iter().enumerate() {
-            if nth < standby {
-                calls[nth] = self.up * found.iter().sum::<f32>();
-                for it in (0..found.len()).rev() {
-                    let one_fewer = if it > 0 { found[it - 1] } else { 0.0 };
-                    found[it] += (one_fewer - found[it]) * self.up;
-                }
-            }
-            self.add(&mut discs, cover, threat.hearing, self.up - calls[nth]);
-        }
-        let broken = match threat.k {
-            0 => Discs::broken::<1>,
-            1 => Discs::broken::<2>,
-            2 => Discs::broken::<3>,
-            _ => Discs::broken::<4>,
-        };
-        let about_listener = |radius_m| broken(&discs, [0.0; 2], radius_m, 0.0);
-
-        // A caller must reach across the hole, and no other weak ground.
-        let mut shut = found.iter().sum::<f32>();
+    /// The misses of a listener that does not muffle. Each of `callers` comes with the chance that it
+    /// calls, and the cell is `shut` by that chance for want of them.
+    fn plain<'a>(
+        &self,
+        threat: &Threat,
+        discs: &Discs,
+        callers: impl Iterator<Item = (&'a Cover, f32)>,
+        mut shut: f32,
+    ) -> [f32; HOLES.len()] {
+        let about_listener = |radius_m| discs.weak(threat.k, [0.0; 2], radius_m, 0.0);
         // With too few callers there may be no hole at all.
         let bears_a_hole = usize::from(threat.k) <= self.callers;
         if !bears_a_hole {
             shut = about_listener(0.4 * self.range_m).max(about_listener(self.range_m));
         }
-        // Covers that go past the listener leave none, and then any call will do.
-        let reaching = standby * usize::from(self.over * threat.hearing < 1.0);
-        for (cover, chance) in covers.iter().zip(calls).take(reaching) {
+        // A caller must reach across the hole, and no other weak ground.
+        for (cover, chance) in callers {
             let (away_m, error_m) = (cover.away_m, self.error_m);
             let least_m =
                 (away_m + USUAL_HOLE * self.range_m + error_m) * self.step.sqrt() / threat.hearing;
             let most_m = least_m * self.doubt * (away_m + error_m) / (away_m - error_m) + error_m;
-            let weak = broken(&discs, cover.at, most_m, self.range_m);
+            let weak = discs.weak(threat.k, cover.at, most_m, self.range_m);
             shut = match chance > 0.5 {
                 true => shut.max(chance * weak),
                 false => (shut + chance * weak).min(1.0),
@@ -233,20 +278,23 @@ impl Odds {
         (1..HOLES.len())
             .rev()
             .for_each(|it| misses[it - 1] = misses[it - 1].max(misses[it]));
-        Misses(misses)
+        misses
     }
 
     /// Adds about the disc that the rule would credit a cover with. The survey's error costs it
     /// little at the listener, and most at its back.
-    fn add(&self, discs: &mut Discs, cover: &Cover, hearing: f32, live: f32) {
+    fn add(&self, discs: &mut Discs, cover: &Cover, raise: f32, hearing: f32, live: f32) {
         let drawn_m = (4.0 * self.error_m).min(cover.away_m / 2.0);
-        let radius_m = hearing * self.cover_m(cover) - drawn_m - self.error_m / 8.0;
+        let radius_m = hearing * self.cover_m(cover, raise) - drawn_m - self.error_m / 8.0;
         if live < 1e-3 || radius_m < 1.0 {
             return;
         }
         // A cover that ends at another listener may be a step longer or shorter.
         let steps_m = cover.limit_m * (self.step - 1.0);
-        let band_m = BLUR * self.range_m + (cover.away_m - cover.limit_m).clamp(0.0, 1.5 * steps_m);
+        let band_m = BLUR * self.range_m
+            + (raise * cover.away_m - cover.limit_m)
+                .max(0.0)
+                .min(1.5 * steps_m);
         let nth = discs.count;
         [discs.x[nth], discs.y[nth]] = cover.at.map(|it| it * (1.0 - drawn_m / cover.away_m));
         discs.radius_m[nth] = radius_m;
@@ -271,6 +319,16 @@ fn share(it: f32x8) -> f32x8 {
 }
 
 impl Discs {
+    fn weak(&self, k: u8, middle: [f32; 2], radius_m: f32, beyond_m: f32) -> f32 {
+        let broken = [
+            Self::broken::<1>,
+            Self::broken::<2>,
+            Self::broken::<3>,
+            Self::broken::<4>,
+        ];
+        broken[usize::from(k).min(3)](self, middle, radius_m, beyond_m)
+    }
+
     /// The chance that some point of a circle, at least `beyond_m` from the origin, lies under
     /// fewer than `DEEP` live covers.
     ///

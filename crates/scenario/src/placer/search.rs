@@ -1,6 +1,7 @@
 //! Moves, adds and takes away stations, one at a time, by the forecast.
 
 use std::collections::BTreeSet;
+use std::iter::zip;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -16,7 +17,7 @@ use rstar::RTree;
 
 use super::forecast::{Forecast, Setting, Spot};
 use super::partings::Partings;
-use super::terrain::{Sample, Terrain, Tile, along, apart_m, offset, tiles};
+use super::terrain::{Sample, Terrain, Tile, along, apart_m, offset, tiles, within};
 use super::{Aim, Laid, TOLERANCE, Trial, Verdict, colours};
 use crate::outline::{coord, place};
 use crate::walk::walking_order;
@@ -25,19 +26,20 @@ use crate::walk::walking_order;
 const PITCH: f64 = 0.15;
 /// The search takes sets of samples in turn, so that no station settles into the gaps of one.
 const SAMPLE_SETS: usize = 8;
-/// The share of the allowed loss that goes to listeners being down, or too far away.
-const LISTENERS_PART: f64 = 0.6;
-/// The holes that listeners are laid for, as shares of a rover's range.
-const HOLES: [f64; 5] = [0.21, 0.17, 0.14, 0.12, 0.105];
+/// The sets of listeners that are tried, ever thinner. Each is laid for a hole, as a share of a rover's
+/// range, and for the part of the allowed loss that goes to listeners being down or too far away.
+const PLAIN_SETS: [(f64, f64); 4] = [(0.2, 0.6), (0.16, 0.6), (0.13, 0.6), (0.105, 0.6)];
+const MUFFLED_SETS: [(f64, f64); 4] = [(0.1, 0.45), (0.1, 0.6), (0.1, 0.75), (0.1, 0.9)];
 /// From the floor to a first row of guards, as shares of the reach.
-const OFFSETS: [f64; 4] = [0.18, 0.28, 0.4, 0.52];
+const OFFSETS: [f64; 5] = [0.2, 0.32, 0.45, 0.58, 0.72];
 /// At first, a move is kept that loses up to this much of one station's share of the allowed loss.
 const HEAT: f64 = 0.05;
+/// In such shares: what a listener's move must gain, and how far out a glance at a move may be.
+const LEAST_GAIN: f64 = 0.1;
+const GLANCE: f64 = 0.03;
 /// What it costs that a disaster at one site parts the network, in stations' shares of the loss.
 const PARTING: f64 = 25.0;
-/// So many layings of 280 stations give a verdict that is good to about 3% of the loss.
-const LAYINGS: usize = 7;
-/// So the rule must find this share of what is allowed.
+/// A verdict is good to about 4% of the loss, so the rule must find this share of what is allowed.
 const MARGIN: f64 = 0.96;
 /// In squares of a rover's range. On a smaller floor one cell may hold a quorum, and a few more
 /// stations cut the loss to a third.
@@ -98,7 +100,7 @@ impl<'a> Search<'a> {
     }
 
     /// Spreads too many listeners, and thins them before there are guards. Returns their
-    /// places after each thinning, fewest first.
+    /// places after each thinning, evened out and as they were.
     pub(super) fn listeners(&self) -> Vec<Vec<Coord>> {
         let (mut alone, range_m) = (self.clone(), self.setting.design.range_m);
         let mut places = Vec::from_iter(
@@ -119,16 +121,44 @@ impl<'a> Search<'a> {
                 alone.spots.push(Spot::new(at, Some(0)));
             }
         }
-        alone.allowed_m2 *= LISTENERS_PART;
-        // A muffled listener has no large hole.
-        let holes = &HOLES[if self.setting.design.muffle > 0 { 2 } else { 0 }..];
-        let mut rows = Vec::from_iter(holes.iter().map(|hole| {
-            alone.setting.hole_m = Some(hole * range_m);
-            alone.improve(90 / holes.len(), HEAT);
-            alone.spots.iter().map(|it| it.at).collect()
-        }));
-        rows.reverse();
-        rows
+        let sets = if self.setting.design.muffle > 0 {
+            MUFFLED_SETS
+        } else {
+            PLAIN_SETS
+        };
+        let thinned = sets.map(|(hole, part)| {
+            (alone.setting.hole_m, alone.allowed_m2) =
+                (Some(hole * range_m), part * self.allowed_m2);
+            alone.improve(20, HEAT);
+            Vec::from_iter(alone.spots.iter().map(|it| it.at))
+        });
+        let evened = thinned.clone().map(|mut places| {
+            (0..2 * SAMPLE_SETS).for_each(|turn| self.even_out(&mut places, turn));
+            places
+        });
+        [evened, thinned].concat()
+    }
+
+    /// Moves each listener to the middle of the floor that is nearest to it. An uneven row serves as
+    /// much floor, but its cells cover each other less.
+    fn even_out(&self, places: &mut [Coord], turn: usize) {
+        let floor = self.samples[turn % SAMPLE_SETS].0.iter().map(|it| it.at);
+        let near = within(
+            floor.clone(),
+            places.iter().copied().enumerate(),
+            self.setting.design.range_m,
+        );
+        // Its own place weighs as six samples, which damps their noise.
+        let mut sums = Vec::from_iter(places.iter().map(|&it| (it * 6.0, 6.0)));
+        for (at, near) in zip(floor, near) {
+            if let Some(it) = near
+                .into_iter()
+                .min_by_key(|&it| apart_m(places[it], at).to_bits())
+            {
+                sums[it] = (sums[it].0 + at, sums[it].1 + 1.0);
+            }
+        }
+        zip(places, sums).for_each(|(it, (sum, count))| *it = self.terrain.footing(sum / count));
     }
 
     /// The cheapest of those sets of listeners, with colours and guards, and roughly improved.
@@ -145,29 +175,32 @@ impl<'a> Search<'a> {
             let around = |nth| self.servable.around(f64::from(nth) * share * reach_m);
             MultiPolygon::from_iter(rows.flat_map(around))
         });
-        for places in listeners {
+        let coloured = |places: &Vec<Coord>| {
             let given = colours::share_out(places, colours.into(), range_m);
-            let listeners = Vec::from_iter(
-                places
-                    .iter()
-                    .zip(given)
-                    .map(|(&at, it)| Spot::new(at, Some(it))),
-            );
-            rows.iter()
-                .for_each(|rows| draft.try_guards(&listeners, rows, &mut least));
+            Vec::from_iter(zip(places, given).map(|(&at, it)| Spot::new(at, Some(it))))
+        };
+        // One set chooses the rows for all.
+        let mut sets = Vec::from_iter(listeners.iter().map(coloured));
+        let (middle, mut best) = (sets.remove(1), &rows[0]);
+        for rows in &rows {
+            if draft.try_guards(&middle, rows, &mut least) {
+                best = rows;
+            }
         }
+        sets.iter()
+            .for_each(|it| _ = draft.try_guards(it, best, &mut least));
         draft.improve(5, HEAT);
         draft
     }
 
     /// Tries guards ever closer along `rows`, and keeps any draft that promises to end with fewer
-    /// stations than `least`.
-    fn try_guards(&mut self, listeners: &[Spot], rows: &MultiPolygon, least: &mut f64) {
-        let Design {
-            reach_m: mut spacing_m,
-            range_m,
-            ..
-        } = self.setting.design;
+    /// stations than `least`. Returns whether it kept one.
+    fn try_guards(&mut self, listeners: &[Spot], rows: &MultiPolygon, least: &mut f64) -> bool {
+        let before = *least;
+        let (mut spacing_m, range_m) = (
+            2.0 * self.setting.design.reach_m,
+            self.setting.design.range_m,
+        );
         while spacing_m > 0.4 * range_m {
             let guards = along(rows, spacing_m, 0.5).into_iter();
             let guards = guards.map(|at| Spot::new(self.terrain.footing(at), None));
@@ -178,12 +211,13 @@ impl<'a> Search<'a> {
             let lost_m2 = self.forecast(spots.clone()).lost_m2();
             let served = (1.0 - lost_m2 / self.servable.floor.area_m2()).max(1e-3);
             let excess = (lost_m2 / self.allowed_m2).max(1.0);
-            let promise = spots.len() as f64 * excess.powf(0.2) / served;
+            let promise = spots.len() as f64 * excess.powf(0.6) / served;
             if promise < *least {
                 (*least, self.spots) = (promise, spots);
             }
-            spacing_m *= if excess > 5.0 { 0.8 } else { 0.93 };
+            spacing_m *= excess.powf(-0.6).clamp(0.75, 0.93);
         }
+        *least < before
     }
 
     /// The share of the floor that the forecast expects to be lost.
@@ -206,7 +240,7 @@ impl<'a> Search<'a> {
     }
 
     pub(super) fn refine(&mut self) {
-        self.allow(MARGIN);
+        self.allow(MARGIN - 0.03);
         self.improve(12, HEAT);
     }
 
@@ -218,7 +252,7 @@ impl<'a> Search<'a> {
         for attempt in 0..8 {
             let has_gaps = self.close_gaps();
             let fence = self.fence();
-            let verdict = self.verdict(&fence, LAYINGS);
+            let verdict = self.verdict(&fence, 1);
             let spent = (1.0 - verdict.served_share) / self.allowed_share;
             let is_met = spent <= MARGIN && !has_gaps;
             if let Some((true, met, _)) = &kept {
@@ -234,12 +268,12 @@ impl<'a> Search<'a> {
             }
             shortfalls += u8::from(spent > MARGIN);
             self.allow(MARGIN - 0.04 * f64::from(shortfalls.max(1)));
-            self.improve(if is_hopeless { 9 } else { 3 }, 0.0);
+            self.improve(if is_hopeless { 6 } else { 2 }, 0.0);
         }
         let (_, fence, mut verdict) = kept.expect("there was an attempt");
         fence.validate()?;
         if self.servable.floor.area_m2() < self.terrain.floor.area_m2() - 1.0 {
-            verdict = self.judge(self.terrain, &fence, LAYINGS);
+            verdict = self.judge(self.terrain, &fence, 1);
         }
         ensure!(
             verdict.served_share > 0.0,
@@ -277,21 +311,17 @@ impl<'a> Search<'a> {
         Fence::new(design, self.standing.iter().copied().chain(new).collect())
     }
 
-    /// A short floor is laid more often, so that all verdicts are about as good.
-    fn judge(&self, terrain: &Terrain, fence: &Fence, layings: usize) -> Verdict {
-        let trial = Trial {
-            down_share: self.aim.down_share,
-            disaster: None,
-            laid_within_m: TOLERANCE * fence.design.range_m,
-            layings: (layings * 280 / fence.stations.len().max(70)).max(2),
-            seed: 0,
-        };
+    /// It draws a trial's failures, divided by `haste`.
+    fn judge(&self, terrain: &Terrain, fence: &Fence, haste: usize) -> Verdict {
+        let mut trial = Trial::of_standing(fence, self.aim.down_share);
+        trial.laid_within_m = TOLERANCE * fence.design.range_m;
+        trial.layings = trial.layings.div_ceil(haste);
         terrain.try_fence(fence, &trial)
     }
 
     /// Has the rule judge the draft's `fence`, and notes how far out the forecast was.
-    fn verdict(&mut self, fence: &Fence, layings: usize) -> Verdict {
-        let verdict = self.judge(&self.servable, fence, layings);
+    fn verdict(&mut self, fence: &Fence, haste: usize) -> Verdict {
+        let verdict = self.judge(&self.servable, fence, haste);
         self.bias = (self.lost_share() / (1.0 - verdict.served_share).max(1e-9)).clamp(0.5, 2.0);
         verdict
     }
@@ -373,28 +403,23 @@ impl<'a> Search<'a> {
         forecast
     }
 
-    /// Anneals the draft, and ends with the last one that lost no more than is allowed.
+    /// Anneals the draft, and adds or takes away stations until it loses about what is allowed.
     fn improve(&mut self, rounds: usize, heat: f64) {
-        let mut best = None;
         for round in (0..rounds).rev() {
+            // The stations have not settled on these samples yet, so their loss is a fair one.
             let mut forecast = self.wary_forecast(self.spots.clone());
-            let heat_m2 = heat * self.share_m2() * round as f64 / rounds as f64;
-            self.shake(
-                &mut forecast,
-                Vec::from_iter(self.free()).repeat(3),
-                heat_m2,
-            );
             let spare_m2 = self.allowed_m2 - forecast.lost_m2();
             if spare_m2 >= 0.0 {
-                best = Some(forecast.standing());
                 self.thin(&mut forecast, spare_m2);
+            } else if self.setting.hole_m.is_none() {
+                forecast = self.thickened(forecast);
             }
+            let heat_m2 = 1.0 * heat * self.share_m2() * round as f64 / rounds as f64;
+            let mut free = Vec::from_iter(self.standing.len()..forecast.spots().len());
+            free.retain(|&it| forecast.spots()[it].stands);
+            self.shake(&mut forecast, free.repeat(3), heat_m2);
             self.spots = forecast.standing();
-            if round % 2 == 1 && round > 0 && self.setting.hole_m.is_none() {
-                self.thicken(&forecast);
-            }
         }
-        self.spots = best.unwrap_or_else(|| self.spots.clone());
     }
 
     /// Tries to move each of `stations`, and keeps a move that costs under about `heat_m2`.
@@ -406,8 +431,13 @@ impl<'a> Search<'a> {
             if !forecast.may_move(station, at) || !self.terrain.may_stand(at) {
                 continue;
             }
-            let (new, most_m2) = (Spot { at, ..spot }, heat_m2 * self.rng.random::<f64>());
-            if forecast.glance(station, new) <= most_m2 + 0.1 * self.share_m2()
+            let new = Spot { at, ..spot };
+            // A listener must gain more than the gaps between samples give, or its row goes uneven.
+            let most_m2 = match spot.colour.is_some() && self.setting.hole_m.is_none() {
+                true => -LEAST_GAIN * self.share_m2(),
+                false => heat_m2 * self.rng.random::<f64>(),
+            };
+            if forecast.glance(station, new) <= most_m2 + GLANCE * self.share_m2()
                 && forecast.change(station, new, most_m2) > most_m2
             {
                 forecast.undo();
@@ -420,11 +450,11 @@ impl<'a> Search<'a> {
         let count = forecast.spots().len();
         for (price_m2, station) in prices(forecast, self.free())
             .into_iter()
-            .take(count.div_ceil(25))
+            .take(count.div_ceil(10))
         {
             // It may have become dearer, because a neighbour has gone.
             let cost_m2 = toggle(forecast, station);
-            if spare_m2 < 0.0 || cost_m2 > 1.2 * price_m2.max(0.0) + 1.0 {
+            if cost_m2 > 1.0 * spare_m2 || cost_m2 > 1.2 * price_m2.max(0.0) + 1.0 {
                 forecast.undo();
             } else {
                 spare_m2 -= cost_m2.max(0.0);
@@ -433,16 +463,16 @@ impl<'a> Search<'a> {
     }
 
     /// Tries new stations near the worst floor, and keeps those that earn their place.
-    fn thicken(&mut self, last: &Forecast) {
+    fn thickened(&mut self, last: Forecast) -> Forecast {
         let weights = last.costs().iter().map(|&it| f64::from(it).powi(2));
         let Ok(by_cost) = WeightedIndex::new(weights) else {
-            return;
+            return last;
         };
         let Design {
             range_m, reach_m, ..
         } = self.setting.design;
         let (count, mut spots) = (self.spots.len(), self.spots.clone());
-        for nth in 0..count.max(40) {
+        for nth in 0..(count / 2).max(40) {
             let (poor, listens) = (
                 self.samples[0].1[self.rng.sample(&by_cost)].middle,
                 nth % 4 == 0,
@@ -450,7 +480,7 @@ impl<'a> Search<'a> {
             let radius_m = if listens {
                 0.6 * range_m
             } else {
-                0.7 * reach_m
+                0.85 * reach_m
             };
             let at = self.terrain.footing(poor + offset(radius_m, &mut self.rng));
             let others = self
@@ -480,7 +510,7 @@ impl<'a> Search<'a> {
                 over_m2 -= gain_m2;
             }
         }
-        self.spots = forecast.standing();
+        forecast
     }
 }
 

@@ -16,6 +16,8 @@ use crate::outline::{coord, place};
 
 /// The roll calls that are drawn for each fence as laid.
 const DRAWS: usize = 100;
+/// A trial that draws so many failures gives a verdict that is good to about 4% of the loss.
+const FAILURES: f64 = 9_000.0;
 /// An invitation's disc is taken as the polygon of this many sides that fits in it.
 const SIDES: u16 = 96;
 
@@ -60,6 +62,21 @@ pub struct Trial {
     pub layings: usize,
     /// The source of all draws.
     pub seed: u64,
+}
+
+impl Trial {
+    /// A fence as it stands, with this share of it down. A short one is laid more often, so that
+    /// all verdicts are about as good.
+    pub fn of_standing(fence: &Fence, down_share: f64) -> Trial {
+        let each = down_share.max(0.05) * (DRAWS * fence.stations.len().max(40)) as f64;
+        Trial {
+            down_share,
+            disaster: None,
+            laid_within_m: 0.0,
+            layings: (FAILURES / each).ceil() as usize,
+            seed: 0,
+        }
+    }
 }
 
 /// How a fence bore a [`Trial`].

@@ -1,10 +1,10 @@
 //! The hardware that a fence needs.
 
-use quiet_mesh_core::fence::{Design, Fence, Station};
+use quiet_mesh_core::fence::Design;
 use quiet_mesh_scenario::RadioProfile;
-use quiet_mesh_scenario::placer::{Kit, Region, walk_m};
+use quiet_mesh_scenario::placer::{Kit, Region};
 
-use crate::{WINDING, at};
+use crate::WINDING;
 
 fn kit(radio: &str, region: Region, tallest_m: f64) -> Option<Kit> {
     Kit::of(
@@ -98,25 +98,4 @@ fn only_what_is_needed_is_listed_and_only_a_listener_has_a_second_antenna() {
             (listeners, "antenna".into())
         ]
     );
-}
-
-#[test]
-fn a_guard_s_draw_follows_its_distance_from_the_listeners() {
-    let kit = kit("lr2021", Region::UnitedStates, 0.5).unwrap();
-    let places = [
-        ([0.0, 0.0], Some(0)),
-        ([0.0, 541.0], None),
-        ([0.0, 3_000.0], None),
-    ];
-    let stations = (0..)
-        .zip(places)
-        .map(|(id, (place, colour))| Station::new(id, at(place), colour));
-    let fence = Fence::new(kit.design, stations.collect());
-    // Half the reach is 10 dB under one watt. The radio takes 34 mW to listen, and 74 to send.
-    let draws_mw = kit.draws_mw(&fence).unwrap();
-    assert_eq!(
-        Vec::from_iter(draws_mw.iter().map(|it| it.round())),
-        [34.0, 408.0, 3_408.0]
-    );
-    assert_eq!(walk_m(&fence), 3_000.0);
 }

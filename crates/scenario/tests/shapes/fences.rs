@@ -54,7 +54,7 @@ fn assert_sturdy(built: &Scenario) {
     let trial = Trial {
         seed: 77,
         layings: 40,
-        ..Trial::of_standing(0.05)
+        ..Trial::of_standing(&built.fence().unwrap(), 0.05)
     };
     let found = built.terrain().try_fence(&built.fence().unwrap(), &trial);
     let is_sturdy = found.joined_share > 0.99 && found.break_chance < 0.01;
