@@ -11,6 +11,7 @@ use quiet_mesh_scenario::generate::{self, Canyon, CanyonRecipe, Joint, PostLayou
 use quiet_mesh_scenario::{Measures, Scenario};
 
 use crate::commands::arguments::{DesignChoices, FenceChoice, metres, share};
+use crate::commands::meter::metered;
 use crate::commands::terminal::{counted, print};
 
 /// The most rows that one generated file may need, which keeps it small enough to read back.
@@ -212,7 +213,7 @@ impl PostPattern {
 
 impl Generate {
     pub fn run(self) -> Result<ExitCode> {
-        let (scenario, chokepoints) = self.scenario()?;
+        let (scenario, chokepoints) = metered("Generating", |_| self.scenario())?;
         scenario.save(&self.out)?;
         for warning in scenario.class_warnings() {
             eprintln!("warning: {warning}");

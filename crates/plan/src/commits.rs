@@ -15,12 +15,14 @@ use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
 use crate::PlanQuestions;
-use crate::duty::Duty;
+use crate::duty::{Duty, Metered};
 
 /// The stations times runs that are played unless the user asks for more: twenty runs of 800.
 const USUAL_STATION_RUNS: u64 = 20 * 800;
 /// A run with more slots than this counts as several. One with fewer has busier slots.
 const USUAL_SLOTS: u64 = 1_500_000;
+/// A fence plays fewer. Its runs seldom abort, and its own verdict has drawn a thousand roll calls.
+const FENCED_STATION_RUNS: u64 = 3_300;
 const USUAL_RUNS: u64 = 100;
 const METERED_RUNS: u64 = 4;
 /// A run's memory grows with the square of its stations, and this much of that is about 10 GB.
@@ -46,8 +48,11 @@ impl Commits {
     /// How many runs take a few core-minutes at most. Rovers alone may be too many for even one.
     pub fn usual_runs(scenario: &Scenario) -> u64 {
         let timing = Timing::of(&scenario.class);
+        if scenario.has_fence() {
+            return (FENCED_STATION_RUNS / timing.stations as u64).clamp(1, USUAL_RUNS);
+        }
         let work = timing.stations as u64 * timing.slots_per_run.max(USUAL_SLOTS);
-        (USUAL_STATION_RUNS * USUAL_SLOTS / work).clamp(scenario.has_fence().into(), USUAL_RUNS)
+        (USUAL_STATION_RUNS * USUAL_SLOTS / work).min(USUAL_RUNS)
     }
 
     pub(crate) fn of(trials: &[Trial]) -> Option<Self> {
@@ -76,23 +81,16 @@ impl Trial {
         (SQUARES_AT_ONCE / scenario.stations.len().pow(2)).max(1)
     }
 
-    /// Whether a fleet is small enough for a run of each of its options.
-    pub fn is_quick(scenario: &Scenario) -> bool {
-        scenario.stations.len() <= QUICK_STATIONS
-    }
-
     /// Plays the `nth` of `runs` that are spread over the scenario's from its last back. Beside its
     /// own faults, rovers and relays fail for good until a share of each is struck: half before the
     /// run, the rest in it.
-    pub fn play(
-        scenario: &Scenario,
-        asked: &PlanQuestions,
-        (nth, runs): (u64, u64),
-        progress: &ProgressBar,
-    ) -> Result<Self> {
+    pub fn play(scenario: &Scenario, asked: &PlanQuestions, nth: u64) -> Result<Self> {
         let seed = asked.seed ^ nth.rotate_right(20);
         let rng = &mut StdRng::seed_from_u64(seed);
-        let mut one = one_run(scenario, scenario.runs - 1 - nth * scenario.runs / runs);
+        let mut one = one_run(
+            scenario,
+            scenario.runs - 1 - nth * scenario.runs / asked.runs,
+        );
         if scenario.inputs.is_empty() {
             one.inputs = late_tallies(scenario, asked.algorithm.as_ref(), rng);
         }
@@ -102,7 +100,7 @@ impl Trial {
         let mut meter = Meter {
             timing: setup.fleet.timing().clone(),
             duties: vec![Duty::default(); if nth == 0 { one.stations.len() } else { 0 }],
-            progress,
+            progress: &asked.progress,
         };
         let sim = rehearse_mid_season(one, setup, &mut meter)?;
         let mut trial = Trial {
@@ -120,31 +118,33 @@ impl Trial {
     }
 }
 
-/// What each station of a fence does in a run with all up. No rover changes that, so one is enough.
-pub(crate) fn fence_duties(scenario: &Scenario, asked: &PlanQuestions) -> Result<Vec<Duty>> {
-    let mut one = one_run(scenario, 0);
-    let rovers = one.stations.iter_mut().filter(|it| it.is_free_rover());
-    rovers.rev().skip(1).for_each(|it| it.role = Role::Retired);
-    (one.inputs, one.faults) = Default::default();
-    metered(one, asked)
-}
-
-/// What each station does in the scenario's first runs. A rover does more in those that follow a fault.
-pub(crate) fn first_duties(scenario: &Scenario, asked: &PlanQuestions) -> Result<Vec<Duty>> {
-    let mut first = scenario.clone();
+/// What each station behind a fence does in the scenario's first runs. A rover does more in those
+/// that follow a fault. No rover changes what a relay does, so a large fleet plays with only one.
+pub(crate) fn metered(scenario: &Scenario, asked: &PlanQuestions) -> Result<Option<Metered>> {
+    if !scenario.has_fence() {
+        return Ok(None);
+    }
+    let (mut first, is_large) = (scenario.clone(), scenario.stations.len() > QUICK_STATIONS);
     (first.runs, first.posts) = (scenario.runs.min(METERED_RUNS), Vec::new());
-    metered(first, asked)
-}
-
-fn metered(one: Scenario, asked: &PlanQuestions) -> Result<Vec<Duty>> {
-    let setup = setup(&one, asked.algorithm.clone(), asked.seed)?;
+    // So that every relay has a figure.
+    first.faults.retain(|it| it.at >= 1.0);
+    if is_large {
+        first = one_run(&first, 0);
+        first.inputs.clear();
+        let rovers = first.stations.iter_mut().filter(|it| it.is_free_rover());
+        rovers.rev().skip(1).for_each(|it| it.role = Role::Retired);
+    }
+    let setup = setup(&first, asked.algorithm.clone(), asked.seed)?;
     let mut meter = Meter {
         timing: setup.fleet.timing().clone(),
-        duties: vec![Duty::default(); one.stations.len()],
+        duties: vec![Duty::default(); first.stations.len()],
         progress: &ProgressBar::hidden(),
     };
-    rehearse_mid_season(one, setup, &mut meter)?;
-    Ok(meter.duties)
+    rehearse_mid_season(first, setup, &mut meter)?;
+    let all = meter.duties.iter_mut().zip(&scenario.stations);
+    (all.filter(|it| is_large && it.1.is_free_rover())).for_each(|it| *it.0 = Duty::default());
+    let Meter { timing, duties, .. } = meter;
+    Ok(Some(Metered { timing, duties }))
 }
 
 /// Counts the plans of the stations that are up.

@@ -1,14 +1,13 @@
 //! What a run costs in time and energy.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use quiet_mesh_core::{RadioRate, RadioUse, Role, ScheduleKind, StationId, Timing};
 use quiet_mesh_scenario::placer::{Kit, Part};
 use quiet_mesh_scenario::{FenceDuty, PowerDraw, RadioProfile, Scenario, Stop};
 use quiet_mesh_sim::player::setup;
 use serde::Serialize;
 
-use crate::commits::{Trial, fence_duties, first_duties};
-use crate::duty::Duty;
+use crate::duty::{Duty, Metered};
 use crate::{DutyLimit, PlanQuestions, RadioReach};
 
 /// The season that energy is given for.
@@ -64,34 +63,30 @@ pub struct StationCost {
 }
 
 impl RunCost {
-    /// A fenced fleet plays a few runs, unless it is large.
-    pub(crate) fn of(scenario: &Scenario, asked: &PlanQuestions) -> Result<Self> {
-        let is_played = scenario.has_fence() && Trial::is_quick(scenario);
-        let played = is_played.then(|| first_duties(scenario, asked));
-        Self::with(scenario, asked, &played.transpose()?.unwrap_or_default())
-    }
-
-    /// With the stations' duties as they were `played`, or with none.
-    pub(crate) fn with(
+    /// With a fence, it follows from what was `metered` on the fleet `own`, which may have another radio.
+    pub(crate) fn of(
         scenario: &Scenario,
         asked: &PlanQuestions,
-        played: &[Duty],
+        (own, metered): (&Scenario, Option<&Metered>),
     ) -> Result<Self> {
-        let setup = setup(scenario, asked.algorithm.clone(), asked.seed)?;
-        let duties = Duty::as_planned(&setup).map_or_else(|| fence_duties(scenario, asked), Ok)?;
-        let fence = setup.fleet.fence().map(|it| it.fence());
-        let kit = fence.and(scenario.kit());
-        let class = &scenario.class;
+        let (class, fence) = (&scenario.class, scenario.fence());
         let (profile, timing) = (RadioProfile::of(class.radio), Timing::of(class));
-        let rovers = fence.map_or(&duties[..], |_| played);
-        let rovers = (scenario.stations.iter().zip(rovers)).filter(|it| it.0.is_free_rover());
+        let duties = match metered {
+            Some(it) => it.on(&timing),
+            None => Duty::as_planned(&setup(scenario, asked.algorithm.clone(), asked.seed)?)
+                .context("a fence's duties must be metered")?,
+        };
+        let kit = fence.as_ref().and(scenario.kit());
+        let rovers = (own.stations.iter().zip(&duties)).filter(|(station, duty)| {
+            station.is_free_rover() && (fence.is_none() || !duty.radio.planned.is_zero())
+        });
         let rovers = Vec::from_iter(rovers.map(|it| it.1));
         let shortest = rovers.iter().filter_map(|it| it.shortest);
         let reach = RadioReach::of_fleet(scenario, shortest.fold(1.0, f64::min));
         let cost = |duties: &[&Duty], kit| {
             (!duties.is_empty()).then(|| StationCost::of(duties, &timing, profile, reach, kit))
         };
-        let walk = scenario.walking_order();
+        let walk = own.walking_order();
         let relays = Vec::from_iter(walk.iter().map(|it| &duties[usize::from(it.0)]));
         let energy = |(&(id, stop), &duty): (&(StationId, Stop), _)| {
             let (cost, round) = (cost(&[duty], kit)?, |it: f64| (it * 1e3).ceil() / 1e3);
@@ -116,7 +111,7 @@ impl RunCost {
             rover: cost(&rovers, None),
             relay: cost(&relays, kit),
             kit,
-            parts: kit.zip(fence).map_or(Vec::new(), |it| it.0.parts(it.1)),
+            parts: kit.zip(fence).map_or(Vec::new(), |it| it.0.parts(&it.1)),
             each_relay: walk.iter().zip(&relays).filter_map(energy).collect(),
         })
     }

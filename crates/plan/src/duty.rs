@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quiet_mesh_core::{Block, FULL_RANGE, Plan, RadioUse, Timing, insecure_secret};
+use quiet_mesh_core::{Block, FULL_RANGE, PhaseKind, Plan, RadioUse, Timing, insecure_secret};
 use quiet_mesh_sim::Setup;
 use rayon::prelude::*;
 
@@ -11,6 +11,8 @@ const SAMPLED_BLOCKS: u64 = 8;
 const SAMPLED_ROVERS: usize = 1_000;
 /// EN 300 328 takes a shorter pause for part of a burst.
 const LEAST_GAP_NS: u64 = 3_500_000;
+/// Its longest burst. It asks for no longer pause than this, so one as long ends any burst.
+pub(crate) const LEGAL_BURST_NS: u64 = 10_000_000;
 const SECOND_NS: u64 = 1_000_000_000;
 const TENTH_NS: u64 = SECOND_NS / 10;
 
@@ -18,6 +20,7 @@ const TENTH_NS: u64 = SECOND_NS / 10;
 #[derive(Clone, Default)]
 pub(crate) struct Duty {
     pub radio: RadioUse,
+    by_phase: Vec<(PhaseKind, RadioUse)>,
     /// The longest time without a gap that is as long as what went before it.
     pub longest_burst_ns: u64,
     /// The most in any second, with each slot weighted by its share of the full power.
@@ -28,6 +31,43 @@ pub(crate) struct Duty {
     /// The same weighted time in the last second, and in each tenth of it.
     second_ns: f64,
     tenths: [f64; 10],
+}
+
+/// Each station's duty in runs that were played behind a fence.
+pub(crate) struct Metered {
+    pub timing: Timing,
+    pub duties: Vec<Duty>,
+}
+
+impl Metered {
+    /// The duties on another radio, on which each station uses the same share of each phase.
+    pub fn on(&self, other: &Timing) -> Vec<Duty> {
+        let phases = [&self.timing, other].map(|it| Vec::from_iter(it.phases()));
+        let stretch = |kind| {
+            let [from_ns, to_ns] = phases.each_ref().map(|phases| {
+                let alike = phases.iter().filter(|it| it.kind == kind);
+                alike.map(|it| it.slots() * it.slot_ns).sum::<u64>() as f64
+            });
+            to_ns / from_ns
+        };
+        let slower = other.air_seconds() / self.timing.air_seconds();
+        let mut duties = self.duties.clone();
+        for duty in &mut duties {
+            duty.radio = RadioUse::default();
+            for &(kind, used) in &duty.by_phase {
+                let by = stretch(kind);
+                duty.radio += RadioUse {
+                    planned: used.planned.mul_f64(by),
+                    transmit: used.transmit.mul_f64(by),
+                    listen: used.listen.mul_f64(by),
+                    full_power: used.full_power.mul_f64(by),
+                };
+            }
+            duty.longest_burst_ns = (duty.longest_burst_ns as f64 * slower) as u64;
+            duty.busiest_second_ns = (duty.busiest_second_ns * slower.max(1.0)).min(1e9);
+        }
+        duties
+    }
 }
 
 impl Duty {
@@ -52,7 +92,12 @@ impl Duty {
 
     /// Adds the plan of the next block.
     pub fn count(&mut self, plan: &Plan, block: &Block, timing: &Timing) {
-        self.radio += RadioUse::of(plan, block);
+        let used = RadioUse::of(plan, block);
+        self.radio += used;
+        match self.by_phase.iter_mut().find(|it| it.0 == block.kind) {
+            Some(it) => it.1 += used,
+            None => self.by_phase.push((block.kind, used)),
+        }
         let start_ns = timing.ns_at(block.first_slot);
         if start_ns < self.burst.end {
             // Another run has begun.
@@ -79,7 +124,8 @@ impl Duty {
         self.tenths[(end / TENTH_NS) as usize % 10] += weighted_ns;
         self.second_ns += weighted_ns;
         self.busiest_second_ns = self.busiest_second_ns.max(self.second_ns);
-        let has_rested = start - last.end >= LEAST_GAP_NS.max(last.end - last.start);
+        let has_rested =
+            start - last.end >= (last.end - last.start).clamp(LEAST_GAP_NS, LEGAL_BURST_NS);
         let is_new = has_rested || last.is_empty();
         self.burst = if is_new { start } else { last.start }..end;
         self.longest_burst_ns = self.longest_burst_ns.max(end - self.burst.start);
@@ -100,5 +146,6 @@ fn a_burst_ends_only_at_a_gap_as_long_and_a_second_slides() {
     assert_eq!(after(&[(1, 2), (6, 7)], 1.0), (1, 2.0));
     assert_eq!(after(&[(1, 2), (5, 6)], 1.0), (5, 2.0));
     assert_eq!(after(&[(0, 8), (15, 16)], 1.0), (16, 9.0));
+    assert_eq!(after(&[(0, 80), (90, 95)], 1.0), (80, 85.0));
     assert_eq!(after(&[(0, 8), (900, 908), (1_200, 1_204)], 0.5), (8, 2.0));
 }

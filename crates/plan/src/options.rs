@@ -8,6 +8,8 @@ use quiet_mesh_scenario::{RadioProfile, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
+use crate::commits::metered;
+use crate::duty::Metered;
 use crate::{Instead, PlanQuestions, RunCost};
 
 /// What a fleet would cost on one radio.
@@ -38,33 +40,39 @@ const FENCES: [ScheduleKind; 4] = [
 /// How many options a report has at most.
 pub(crate) const COUNT: usize = RadioProfile::ALL.len() + FENCES.len();
 
-pub(crate) fn radios(
-    scenario: &Scenario,
-    own: &RunCost,
-    asked: &PlanQuestions,
-) -> Vec<RadioOption> {
-    let cost = |profile: &RadioProfile| {
+/// The fleet as it would be planned for each of [`RadioProfile::ALL`].
+pub(crate) fn on_each_radio(scenario: &Scenario, asked: &PlanQuestions) -> Vec<Result<Scenario>> {
+    let on = |profile: &RadioProfile| {
         let mut other = scenario.clone();
         other.class.radio = profile.radio;
         if other == *scenario {
-            return Ok(own.clone());
-        } else if scenario.has_fence() && profile.usable.is_none() {
-            // A radio that cannot be bought is worth no fence of its own, and no runs of its rovers.
-            other.fit_fence()?;
-            return RunCost::with(&other, asked, &[]);
+            return Ok(other);
         }
-        RunCost::of(&(asked.instead)(Instead::Radio(profile.radio))?, asked)
+        // A radio that cannot be bought is worth no fence of its own.
+        match scenario.has_fence() && profile.usable.is_none() {
+            true => other.fit_fence().map(|()| other),
+            false => (asked.instead)(Instead::Radio(profile.radio)),
+        }
     };
-    let option = |profile: &RadioProfile| {
-        let cost = cost(profile);
-        asked.progress.inc(1);
+    let fleets = RadioProfile::ALL.par_iter().map(on);
+    fleets.inspect(|_| asked.progress.inc(1)).collect()
+}
+
+/// What each of those `fleets` would cost.
+pub(crate) fn radios(
+    fleets: Vec<Result<Scenario>>,
+    own: (&Scenario, Option<&Metered>),
+    asked: &PlanQuestions,
+) -> Vec<RadioOption> {
+    let option = |(profile, fleet): (&RadioProfile, Result<Scenario>)| {
+        let cost = fleet.and_then(|it| RunCost::of(&it, asked, own));
         RadioOption {
             name: profile.name,
             obstacle: cost.as_ref().err().map(|it| it.root_cause().to_string()),
             cost: cost.ok(),
         }
     };
-    RadioProfile::ALL.par_iter().map(option).collect()
+    (RadioProfile::ALL.par_iter().zip(fleets).map(option)).collect()
 }
 
 /// The radio that takes the least energy. In Europe, any that keeps its limits comes first.
@@ -77,12 +85,8 @@ pub(crate) fn cheapest(radios: &[RadioOption], in_europe: bool) -> Option<&'stat
     best.map(|it| it.1)
 }
 
-/// The options that fit the floor, the roster and the radio.
-pub(crate) fn fences(
-    (own, cost): (&Scenario, &RunCost),
-    is_audited: bool,
-    asked: &PlanQuestions,
-) -> Vec<FenceOption> {
+/// The options that fit the floor, the roster and the radio, apart from a fence that it has.
+pub(crate) fn fences(own: &Scenario, is_audited: bool, asked: &PlanQuestions) -> Vec<FenceOption> {
     let option = |schedule| -> Result<FenceOption> {
         let choice = match schedule == own.class.schedule {
             true => own.clone(),
@@ -90,14 +94,11 @@ pub(crate) fn fences(
         };
         let hides = matches!(schedule, ScheduleKind::Apertures | ScheduleKind::OneSpeaker);
         Ok(FenceOption {
-            cost: match schedule == own.class.schedule {
-                true => cost.clone(),
-                false => RunCost::of(&choice, asked)?,
-            },
+            cost: RunCost::of(&choice, asked, (&choice, metered(&choice, asked)?.as_ref()))?,
             told_apart: ((is_audited && hides).then(|| glance(&choice, asked.seed))).transpose()?,
         })
     };
-    let options = FENCES.into_par_iter().map(option);
-    let options = options.inspect(|_| asked.progress.inc(1));
+    let others = FENCES.into_par_iter().skip(own.has_fence().into());
+    let options = others.map(option).inspect(|_| asked.progress.inc(1));
     options.filter_map(Result::ok).collect()
 }

@@ -5,7 +5,7 @@ use quiet_mesh_scenario::placer::Region;
 use quiet_mesh_scenario::{Band, RadioProfile, Scenario, USUAL_ANTENNA_M};
 use serde::Serialize;
 
-use crate::duty::Duty;
+use crate::duty::{Duty, LEGAL_BURST_NS};
 
 /// EN 300 328 V2.2.2 sets no duty limit under this power.
 const FREE_DBM: f64 = 10.0;
@@ -110,7 +110,12 @@ impl DutyLimit {
             ),
             Band::Mhz2400 if output_dbm < FREE_DBM => ("output", " dBm", output_dbm, FREE_DBM),
             _ if utilisation > burst_ms => ("medium utilisation", "%", utilisation, 10.0),
-            _ => ("longest burst", " ms", burst_ms, 10.0),
+            _ => (
+                "longest burst",
+                " ms",
+                burst_ms,
+                LEGAL_BURST_NS as f64 / 1e6,
+            ),
         };
         DutyLimit {
             measure,

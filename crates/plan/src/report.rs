@@ -10,7 +10,7 @@ use quiet_mesh_scenario::{Channel, Measures, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::commits::{RUN_STEPS, Trial};
+use crate::commits::{RUN_STEPS, Trial, metered};
 use crate::prices::prices;
 use crate::{
     Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks, RadioOption,
@@ -101,23 +101,26 @@ impl PlanReport {
             grounded.ground = scenario.proposed_ground();
         }
         let is_audited = !scenario.has_fence() && grounded.ground.is_some() && asked.runs > 0;
-        let is_quick = Trial::is_quick(scenario);
-        let costs = |run: RunCost| {
-            let fences = || options::fences((scenario, &run), is_audited, asked);
-            (
-                rayon::join(|| options::radios(scenario, &run, asked), fences),
-                run,
-            )
-        };
-        let summary =
-            |it| FenceSummary::of(scenario, &it, prices(scenario, is_quick && asked.runs > 0));
-        let own = || rayon::join(|| trials(scenario, asked), || scenario.fence().map(summary));
-        let quick_costs = || is_quick.then(|| RunCost::of(scenario, asked).map(costs));
-        let ((trials, fence), quick_costs) = rayon::join(own, quick_costs);
-        let trials = trials?;
-        let played = trials.first().map_or(&[][..], |it| &it.duties);
-        let ((radios, fences), run) =
-            quick_costs.unwrap_or_else(|| RunCost::with(scenario, asked, played).map(costs))?;
+        let summary = |it| FenceSummary::of(scenario, &it, prices(scenario));
+        let played = || rayon::join(|| trials(scenario, asked), || metered(scenario, asked));
+        let fences = || options::fences(scenario, is_audited, asked);
+        let others = || rayon::join(|| options::on_each_radio(scenario, asked), fences);
+        let laid = || rayon::join(|| scenario.fence().map(summary), others);
+        let ((trials, metered), (fence, (fleets, mut fences))) = rayon::join(played, laid);
+        let (trials, mut metered) = (trials?, metered?);
+        if let Some((metered, trial)) = metered.as_mut().zip(trials.first()) {
+            let both = metered.duties.iter_mut().zip(&trial.duties);
+            (both.filter(|it| it.0.radio.planned.is_zero())).for_each(|it| it.0.clone_from(it.1));
+        }
+        let own = (scenario, metered.as_ref());
+        let (run, radios) = (
+            RunCost::of(scenario, asked, own)?,
+            options::radios(fleets, own, asked),
+        );
+        if fence.is_some() {
+            let (cost, told_apart) = (run.clone(), None);
+            fences.insert(0, FenceOption { cost, told_apart });
+        }
         let (mesh, covering_class) = (Measures::of(scenario), covering_class(scenario));
         let down = (asked.down_share * mesh.rovers as f64).round() as usize;
         let shadowing = scenario.impairments.shadowing;
@@ -171,10 +174,9 @@ impl PlanReport {
 
 /// Plays the runs that were asked for, as many at a time as fit in memory.
 fn trials(scenario: &Scenario, asked: &PlanQuestions) -> Result<Vec<Trial>> {
-    let runs = asked.runs;
-    let play = |&nth: &u64| Trial::play(scenario, asked, (nth, runs), &asked.progress);
+    let play = |&nth: &u64| Trial::play(scenario, asked, nth);
     let mut trials = Vec::new();
-    for together in Vec::from_iter(0..runs).chunks(Trial::at_once(scenario)) {
+    for together in Vec::from_iter(0..asked.runs).chunks(Trial::at_once(scenario)) {
         trials.par_extend(together.par_iter().map(play));
     }
     trials.into_iter().collect()

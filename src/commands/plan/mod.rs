@@ -9,12 +9,10 @@ mod text;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use quiet_mesh_core::{Catalog, ScheduleKind};
 use quiet_mesh_plan::{
     Commits, Instead, PlanQuestions, PlanReport, cover_backoff, covering_class, power_span_db,
@@ -24,6 +22,7 @@ use serde_json::json;
 
 use self::fencing::{BrokenFence, Fencing, Wishes};
 use crate::commands::arguments::{metres, schedule_parser, share};
+use crate::commands::meter::metered;
 use crate::commands::terminal::{counted, print, warned};
 
 /// The options of `plan`.
@@ -137,29 +136,27 @@ impl PlanOptions {
             }
             anyhow::Ok((scenario, crew))
         };
-        let style = ProgressStyle::with_template("Planning {wide_bar} {percent}% {elapsed}")?;
-        let progress = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
-        progress.set_style(style);
-        progress.enable_steady_tick(Duration::from_millis(200));
-        let (scenario, crew) = match planned(Instead::Radio(radio)) {
+        let (scenario, crew) = match metered("Laying the fence", |_| planned(Instead::Radio(radio)))
+        {
             Ok(found) => found,
-            Err(why) => {
-                drop(progress);
-                return self.report_broken(why.downcast()?);
-            }
+            Err(why) => return self.report_broken(why.downcast()?),
         };
-        let own_span_db = own_span_db.filter(|_| radio == given.class.radio);
-        progress.suspend(|| warn_of(&scenario, &given, own_span_db));
-        let questions = PlanQuestions {
-            algorithm: algorithm.clone(),
-            down_share: self.down,
-            runs: self.runs.unwrap_or_else(|| Commits::usual_runs(&scenario)),
-            seed: self.seed,
-            instead: &|it| Ok(planned(it)?.0),
-            progress,
-        };
-        let mut report = PlanReport::of(&scenario, &questions)?;
-        drop(questions);
+        warn_of(
+            &scenario,
+            &given,
+            own_span_db.filter(|_| radio == given.class.radio),
+        );
+        let mut report = metered("Playing runs and pricing choices", |bar| {
+            let questions = PlanQuestions {
+                algorithm: algorithm.clone(),
+                down_share: self.down,
+                runs: self.runs.unwrap_or_else(|| Commits::usual_runs(&scenario)),
+                seed: self.seed,
+                instead: &|it| Ok(planned(it)?.0),
+                progress: bar.clone(),
+            };
+            PlanReport::of(&scenario, &questions)
+        })?;
         report.crew = crew;
         if let Some(ground) = &mut report.ground {
             ground.proposed = !had_ground;
