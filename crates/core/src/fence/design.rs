@@ -52,10 +52,10 @@ pub struct Design {
     pub powers_add: bool,
 }
 
-/// Listeners muffle, so that covers go 19% past them and an ordinary post finds no hole. Hiding is
-/// exact with any two stations gone, and with none gone for posts that hear 10% less far. A deafer
-/// one finds a hole, where it learns nothing alone until the listener and both its callers are gone.
-/// `journal/thin-fence-muffled-listeners.md` has what each field costs in stations.
+/// Listeners muffle, so that covers go a quarter past them and leave no hole. Hiding is exact with any
+/// two stations gone, and with none gone for posts that hear a fifth less far. A deafer one may
+/// find a hole, where it learns nothing alone until the listener and both its callers are gone.
+/// `journal/raising-the-covers.md` has what that costs in stations.
 impl Default for Design {
     fn default() -> Design {
         Design {

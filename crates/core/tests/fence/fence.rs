@@ -111,8 +111,8 @@ fn the_default_leaves_no_hole_and_a_cell_with_a_hole_needs_callers() {
     };
     let opening = open(Design::default()).unwrap();
     assert_eq!((opening.hole_m, opening.callers().len()), (0.0, 2));
-    assert!(opening.invitation_m > 200.0);
-    for (step_db, steps) in [(0.25, (11, 1)), (0.5, (6, 1)), (1.0, (4, 1))] {
+    assert!(opening.invitation_m > 180.0, "{opening:?}");
+    for (step_db, steps) in [(0.25, (14, 1)), (0.5, (8, 1)), (1.0, (5, 1))] {
         let design = Design::default().with_steps_of(step_db);
         assert_eq!((design.muffle, design.backoff), steps);
         assert_eq!(open(design).unwrap().hole_m, 0.0);
@@ -128,6 +128,20 @@ fn the_default_leaves_no_hole_and_a_cell_with_a_hole_needs_callers() {
     );
     let cell = fence.cell_on_flat_ground(14, &fence.listeners(2));
     assert_eq!(cell.open(u32::MAX), Err(Shut::TooFewCallers));
+}
+
+#[test]
+fn the_last_cell_of_a_row_with_no_guards_opens_by_raising_its_covers() {
+    let listener = |id| {
+        let (x_m, y_m) = (150.0 * f64::from(id), 0.0);
+        Station::new(id, Place { x_m, y_m }, Some(id as u8 % 13))
+    };
+    let fence = Fence::new(Design::default(), (0..20).map(listener).collect());
+    let cell = fence.cell_on_flat_ground(0, &fence.listeners(0));
+    assert_eq!(cell.open_at(0, 0), Err(Shut::Unclosed));
+    let opening = cell.open(u32::MAX).unwrap();
+    assert!(opening.invitation_m > 100.0, "{opening:?}");
+    assert_eq!(cell.open_at(cell.best_raise(0), 0), Ok(opening));
 }
 
 #[test]

@@ -65,7 +65,7 @@ impl Station {
 
     /// Whether the cover is the highest step that is clear of the listener.
     fn is_tight(&self) -> bool {
-        let cover = self.gauges.cover(&[LISTENER]).unwrap();
+        let cover = self.gauges.cover(&[LISTENER], |_| 0).unwrap();
         !self.reaches(LISTENER, cover) && self.reaches(LISTENER, Step(cover.0 + 1))
     }
 
@@ -118,7 +118,7 @@ fn covers_follow_a_day_of_drift_and_never_overshoot_by_more_than_half_a_decibel(
         for run in 0..144 {
             let drift_db = (f64::from(run) / 144.0 * std::f64::consts::TAU).sin();
             station.losses_db = usual_db.map(|it| it + drift_db);
-            let cover = station.gauges.cover(&[LISTENER]).unwrap();
+            let cover = station.gauges.cover(&[LISTENER], |_| 0).unwrap();
             for (steps, over) in (0..).zip(&mut over) {
                 *over += usize::from(station.reaches(LISTENER, Step(cover.0 - steps)));
             }

@@ -24,6 +24,7 @@ enum Fault {
     CallersAreLouder,
     AnotherCellTakesItsCallers,
     ABorrowerHasTheUsualCovers,
+    CoversAreNotRaised,
 }
 
 /// A transmission.
@@ -123,24 +124,34 @@ impl World {
         })
     }
 
-    fn cover(&self, station: Index, open: &[Index]) -> Option<Step> {
-        let clear = open.iter().map(|&it| self.steps(station, it).1.pop());
+    fn clear(&self, station: Index, listener: Index) -> Option<Step> {
+        self.steps(station, listener).1.pop()
+    }
+
+    /// One of the `open` listeners has asked for a raise.
+    fn cover(&self, station: Index, open: &[Index], (asker, raise): (Index, u8)) -> Option<Step> {
+        let clear = open.iter().map(|&it| {
+            let raise = if it == asker { raise } else { 0 };
+            Some(Step(self.clear(station, it)?.0.saturating_add(raise)))
+        });
         let cover = self.fence.design.cover(clear);
         cover.filter(|_| self.up[usize::from(station)])
     }
 
-    /// What `listener` decides from `covers`. An answer is up to `slack` steps louder than it need be.
+    /// What `listener` decides from the least and the most `covers`. An answer is up to `slack` steps louder than it need be.
     fn opening(
         &self,
         listener: Index,
         open: &[Index],
-        covers: &[Option<Step>],
+        covers: [&[Option<Step>]; 2],
         slack: usize,
     ) -> Option<Opening> {
         let cell = self.fence.cell(listener, open, |station| {
+            let [cover, most] = covers.map(|it| it[usize::from(station)]);
             Some(Answer {
                 sent_at: *self.steps(station, listener).0.get(slack)?,
-                cover: covers[usize::from(station)]?,
+                cover: cover?,
+                headroom: most?.0 - cover?.0,
             })
         });
         cell.open(u32::MAX)
@@ -170,16 +181,24 @@ fn leaks(seed: u64, fault: Option<Fault>) -> Option<bool> {
     world.errors_db[usize::from(listener)] = 0.0;
 
     let stations = 0..world.places.len() as Index;
-    let covers_for = |open| Vec::from_iter(stations.clone().map(|it| world.cover(it, open)));
-    let (promised, slack) = (covers_for(&open), random.random_range(0..2));
+    let covers_for = |open, raise| {
+        Vec::from_iter(
+            stations
+                .clone()
+                .map(|it| world.cover(it, open, (listener, raise))),
+        )
+    };
+    let [promised, most] = [0, u8::MAX].map(|raise| covers_for(&open, raise));
+    let slack = random.random_range(0..2);
     let known = match is(Fault::AnotherCellTakesItsCallers) {
         true => &[listener][..],
         false => &open,
     };
-    let opening = world.opening(listener, known, &promised, slack)?;
-    let mut covers = match is(Fault::ABorrowerHasTheUsualCovers) {
-        true => covers_for(&usual),
-        false => promised.clone(),
+    let opening = world.opening(listener, known, [&promised, &most], slack)?;
+    let mut covers = match fault {
+        Some(Fault::ABorrowerHasTheUsualCovers) => covers_for(&usual, opening.raise),
+        Some(Fault::CoversAreNotRaised) => promised,
+        _ => covers_for(&open, opening.raise),
     };
     // Every other cell takes each station that it might ask to call.
     let others = open.iter().filter(|&&it| it != listener);
@@ -214,7 +233,7 @@ fn leaks(seed: u64, fault: Option<Fault>) -> Option<bool> {
     speakers.extend(rovers.map(|it| Sound(it, design.range_m)));
     speakers.extend(callers.map(|it| louder(it, off_db)));
 
-    let muffled = ratio(-design.step_db * f64::from(design.muffle));
+    let muffled = ratio(-design.step_db * f64::from(design.muffle + opening.raise));
     assert!(
         fault.is_some() || furthest_m <= muffled * design.range_m,
         "a rover is not heard"
@@ -285,6 +304,7 @@ fn each_way_to_break_the_rule_leaks() {
         CallersAreLouder,
         AnotherCellTakesItsCallers,
         ABorrowerHasTheUsualCovers,
+        CoversAreNotRaised,
     ];
     for fault in faults {
         let found = (0..1000).find(|&seed| leaks(seed, Some(fault)) == Some(true));
@@ -310,6 +330,7 @@ fn a_sliver_that_sampling_misses_shuts_the_cell() {
         let answer = Answer {
             sent_at: Step(170),
             cover: Step(174),
+            headroom: 0,
         };
         let is_bare = |turns: f64| {
             let post = toward(places[0], turns, design.range_m);
