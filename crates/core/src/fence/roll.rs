@@ -11,6 +11,10 @@ pub const ROLL: usize = 28;
 /// little of the ground round the listener.
 const LUCK: f64 = 1.3;
 
+/// A station is remote if it is so many times as far as from another open listener: with listeners that
+/// muffle, and with plain ones, which need every cover.
+const REMOTE: [f64; 2] = [1.35, 2.0];
+
 /// The stations that stand by, beyond the callers that are needed.
 pub const SPARE_CALLERS: usize = 3;
 
@@ -28,6 +32,7 @@ impl Fence {
         }
         // Then come those whose covers end closest.
         let standby = self.standby(listener, open);
+        near.retain(|it| standby.contains(&it.1) || !self.is_remote(it.1, listener, open));
         for (key, station) in &mut near {
             let path_m = self.path_m(*station, listener);
             let nearest_m = open.iter().map(|&it| self.path_m(*station, it));
@@ -40,20 +45,24 @@ impl Fence {
         near.sort_by(|a, b| a.0.total_cmp(&b.0));
         // On ground that was not sounded, one that is just out of reach must measure too if it covers so far.
         let may_jam = |&it: &Index| {
-            let apart_m = self.apart_m(it, listener);
             self.soundings.is_empty()
-                && reach_m < apart_m
-                && apart_m < LUCK * reach_m
-                && open
-                    .iter()
-                    .all(|&other| apart_m < LUCK * self.apart_m(it, other))
+                && (reach_m.next_up()..LUCK * reach_m).contains(&self.apart_m(it, listener))
+                && !self.is_remote(it, listener, open)
         };
         let beyond = (0..self.stations.len() as Index).filter(may_jam);
-        near.iter()
-            .map(|it| it.1)
-            .chain(beyond)
-            .take(ROLL)
-            .collect()
+        let near = near.iter().map(|it| it.1);
+        near.chain(beyond).take(ROLL).collect()
+    }
+
+    /// Whether another of the `open` listeners is so much nearer `station` that its cover is of little use
+    /// to this one. Its answers would be among the loudest, and take the most slots.
+    fn is_remote(&self, station: Index, listener: Index, open: &[Index]) -> bool {
+        let ratio = REMOTE[usize::from(self.design.muffle == 0)];
+        [Fence::apart_m, Fence::path_m].iter().all(|way_m| {
+            let own_m = way_m(self, station, listener);
+            open.iter()
+                .any(|&it| ratio * way_m(self, station, it) < own_m)
+        })
     }
 
     /// What `station` answers `listener`, if the ground is flat and the survey exact.

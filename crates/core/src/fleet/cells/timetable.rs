@@ -23,9 +23,8 @@ const ROUNDS: usize = 16;
 /// The contests between two reports.
 const CONTESTS_A_REPORT: usize = 5;
 
-/// A cell has time for so many frames for each rover of a crowd, and a few more. Where camps are
-/// packed together, a listener that is down leaves its neighbour more than one.
-const FRAMES_A_ROVER: f64 = 1.3;
+/// A cell has time for a frame from each rover of a crowd, and a few more. Most camps share themselves
+/// between two cells or three, but a listener that is down may leave one to its neighbour.
 const SPARE_FRAMES: f64 = 4.0;
 
 /// The rovers of a crowd that speak at the ceiling. With fewer the callers take their rounds, and
@@ -333,7 +332,7 @@ impl Timetable {
             blocks: Vec::new(),
         };
         let frames = crowd.max(LEAST_CROWD);
-        let frames = FRAMES_A_ROVER * frames as f64 + margin(frames, load.rovers, [0.0, 2.5]);
+        let frames = frames as f64 + margin(frames, load.rovers, [-0.2, 4.4]);
         let slots_a_frame = it.contest_for(crowd as f64 / 2.0).slots_a_frame();
         it.contests = libm::ceil(frames * slots_a_frame / ROUNDS as f64) as usize;
         // A large fleet has votes to spare.
