@@ -14,7 +14,7 @@ use crate::fence::{Fence, Index};
 use crate::wire::mix::mix;
 
 /// Terrain may carry an answer this much further than to its listener.
-const ANSWER_MARGIN: f64 = 1.7;
+const ANSWER_MARGIN: f64 = 1.4;
 
 /// The same for an order and its acknowledgement.
 const ORDER_MARGIN: f64 = 1.2;
