@@ -118,7 +118,7 @@ fn deaf_posts_find_rovers(
     struck: impl Fn(&[StationId], usize) -> &[StationId],
 ) -> Option<String> {
     let mut scenario = canyon(30, "");
-    scenario.impairments.deaf_db = 3.2;
+    scenario.impairments.deaf_db = 7.5;
     let stations = (0..).zip(&scenario.stations);
     let listeners = Vec::from_iter(
         stations

@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
+use quiet_mesh_core::cells::Act;
+use quiet_mesh_core::fence::Gauges;
 use quiet_mesh_core::{Census, Input, PhaseKind, Plan, Record, Run, StationId};
 use quiet_mesh_scenario::generate;
 use quiet_mesh_sim::player::setup;
@@ -86,16 +88,28 @@ fn once_rovers_are_invited_only_a_loss_of_power_changes_a_cover_or_a_call() {
 #[test]
 fn a_relay_that_dies_with_its_answer_still_covers_and_one_that_starts_too_late_does_not() {
     let sound = play(1, |_, _| {});
-    for roll_call in blocks_of(PhaseKind::RollCall).chain(blocks_of(PhaseKind::Muster)) {
+    let fence = SETUP.fleet.fence().unwrap().fence();
+    let answered = |index, slot: u32| {
+        let open = fence.listeners((slot % u32::from(fence.colours())) as u8);
+        let cover = Gauges::new(fence, index).cover(&open, |_| 0).unwrap();
+        Plan::of_relay(&[Act::Noise(cover)], &SETUP.fleet).ranges[0]
+    };
+    let last = |kind| blocks_of(kind).last().unwrap();
+    let [first, raises, muster] =
+        [PhaseKind::RollCall, PhaseKind::Raises, PhaseKind::Muster].map(last);
+    for (roll_call, promise) in [(first, first), (first, raises), (muster, muster)] {
         let open = (0, SETUP.fleet.timing().pledge(roll_call).start);
         let mut covers = 0;
-        for (sound, dead) in sound.0[&open]
-            .iter()
-            .zip(&play_with(Sim::crash, roll_call + 1).0[&open])
-        {
+        let dead = play_with(Sim::crash, promise + 1);
+        for (index, (sound, dead)) in (0..).zip(sound.0[&open].iter().zip(&dead.0[&open])) {
             let slots = (0..).zip(&sound.ranges);
             for (slot, range) in slots.filter(|it| *it.1 > 0 && !sound.speak.contains(&it.0)) {
-                assert_eq!(dead.ranges[slot as usize], *range);
+                let promised = if promise == first {
+                    answered(index, slot)
+                } else {
+                    *range
+                };
+                assert_eq!(dead.ranges[slot as usize], promised);
                 covers += 1;
             }
         }

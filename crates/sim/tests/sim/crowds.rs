@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use quiet_mesh_core::fence::decibels;
 use quiet_mesh_core::{Census, PhaseKind, Place, Role, Slot, StationId};
 use quiet_mesh_scenario::{Post, Scenario};
 use quiet_mesh_sim::{Sim, on_frames, player};
@@ -52,10 +53,13 @@ fn pitch_camps(scenario: &mut Scenario, camp: usize) {
     }
 }
 
-/// Only posts that are much deafer than rovers find any.
+/// Only posts that are much deafer than rovers find any. These hear as far as the widest cell of rover 0.
 fn post_the_holes(scenario: &mut Scenario) {
-    scenario.posts = Post::numbered(invitations(scenario, &[]).into_iter().map(|it| it.1));
-    scenario.impairments.deaf_db = 2.75;
+    let (cells, camp) = (invitations(scenario, &[]), scenario.stations[0].place);
+    scenario.posts = Post::numbered(cells.iter().map(|it| it.1));
+    let own = cells.iter().filter(|it| it.1.distance(camp) < it.2);
+    scenario.impairments.deaf_db =
+        decibels(scenario.range_m / own.fold(0.0, |most, it| it.2.max(most)));
 }
 
 /// The frames that each post heard in each slot of a run's cells.

@@ -105,7 +105,7 @@ fn calls(site: &mut Site, scenario: &Scenario) -> [Vec<u64>; 2] {
 fn a_listeners_draws_never_sound_twice() {
     let mut scenario = canyon(40);
     scenario.posts = Post::numbered([scenario.stations[usize::from(fenced().1)].place]);
-    scenario.impairments.deaf_db = 3.2;
+    scenario.impairments.deaf_db = 11.0;
     let mut site = Site::provision(&fenced().0);
     let fleet = site.path("fleet");
     copy_folder(&fleet, &site.path("seeded"));

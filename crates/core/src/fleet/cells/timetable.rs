@@ -38,7 +38,7 @@ const SLOTS_A_FRAME: usize = 5;
 const SPARE_SLOTS: usize = 16;
 
 /// Rows fall due at a pace between those, so one that was lost catches up, and the rest is still to spare.
-const DUE_SLOTS_A_HOP: f64 = 2.0;
+const DUE_SLOTS_A_HOP: f64 = 2.5;
 const DUE_SLOTS_A_FRAME: usize = 3;
 
 /// From one of a station's turns in the waves to its next.
@@ -549,8 +549,8 @@ impl Timetable {
         // A book also takes the turns that the rows leave over.
         let inward = (outward.max(2 * bundle + state)).max(book.saturating_sub(frames / 4));
         // Each wave falls on another station, so a listener has few turns for what it alone holds.
-        let handing_on =
-            self.crossing(0) + shape.muster_slots.min(SLOTS_A_TURN) * (of_one_cell + 2);
+        let handing_on = self.crossing(0)
+            + (shape.muster_slots * 3 / 2).min(2 * SLOTS_A_TURN) * (of_one_cell + 2);
         Some(Haul {
             piece_len,
             inward,
