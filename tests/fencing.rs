@@ -714,7 +714,7 @@ fn each_choice_reaches_the_fence_and_gets_its_price() {
     assert_eq!(usual["prices"], json!([]));
     for (options, key, value) in [
         ("--rule plain", "muffle", json!(0)),
-        ("--deaf-posts 2.5", "deaf_db", json!(2.5)),
+        ("--deaf-posts 5.5", "deaf_db", json!(5.5)),
         ("--spares 3", "k", json!(3)),
         ("--relay-range 800", "reach_m", json!(800.0)),
     ] {

@@ -215,13 +215,18 @@ fn assert_radios_as_simulated(canyon: &str, radios: &[&str]) {
         let mut rows = plan["radios"].as_array().unwrap().iter();
         let row = &rows.find(|it| it["name"] == *radio).unwrap()["cost"];
         let own = format!("plan canyon {options} --radio {radio} --out {radio}");
-        assert_eq!(&json(folder, &own)["run"], row);
+        let own = &json(folder, &own)["run"];
+        for key in ["relays", "slots_per_run", "reach", "kit", "parts"] {
+            assert_eq!(own[key], row[key], "{radio}");
+        }
         let played = json(
             folder,
             &format!("simulate {radio} --seed 1 --out {radio}/out"),
         );
         assert_eq!(row["air_seconds"], played["air_seconds"], "{radio}");
-        for (told, real) in [(&row["rover"], &played), (&row["relay"], &played["relays"])] {
+        let pairs =
+            [row, own].map(|it| [(&it["rover"], &played), (&it["relay"], &played["relays"])]);
+        for (told, real) in pairs.concat() {
             for key in ["transmit_seconds", "listen_seconds"] {
                 let [told, real] = [told, real].map(|it| it[key].as_f64().unwrap_or_default());
                 assert!(

@@ -50,7 +50,10 @@ pub(crate) fn on_each_radio(scenario: &Scenario, asked: &PlanQuestions) -> Vec<R
         }
         // A radio that cannot be bought is worth no fence of its own.
         match scenario.has_fence() && profile.usable.is_none() {
-            true => other.fit_fence().map(|()| other),
+            true => other
+                .fit_fence()
+                .and_then(|()| other.layout())
+                .map(|_| other),
             false => (asked.instead)(Instead::Radio(profile.radio)),
         }
     };

@@ -208,7 +208,7 @@ impl Scenario {
         let trial = Trial::of_standing(fence, aim.down_share);
         let lost = 1.0 - terrain.try_fence(fence, &trial).joined_share;
         let has_gaps = terrain.unserved(fence).area_m2() > SLIVERS * self.range_m.powi(2);
-        match has_gaps || lost > SLACK * (1.0 - aim.served_share) {
+        match has_gaps || lost > SLACK * terrain.allowed_loss(&aim, self.range_m) {
             true => lost,
             false => 0.0,
         }

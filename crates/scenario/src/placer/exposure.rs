@@ -1,10 +1,10 @@
 //! How often relays that lose power in mid-run would bare the best-placed posts, on flat ground.
 
-use geo::Coord;
+use geo::{Coord, Vector2DOps};
 use quiet_mesh_core::fence::{Fence, Index, Step};
 use rayon::prelude::*;
 
-use super::terrain::{Terrain, apart_m};
+use super::terrain::{Terrain, apart_m, within};
 use crate::outline::coord;
 
 /// The brief's rival, and the share of the relays that fail in each run once all have answered.
@@ -28,26 +28,57 @@ pub struct Exposure {
 impl Terrain {
     /// For posts that hear the share `hearing` of a rover's range.
     pub fn exposure(&self, fence: &Fence, hearing: f64) -> Exposure {
-        let rovers = self.inside(PITCH * fence.design.range_m, 0);
-        let cells = (0..fence.stations.len() as Index).into_par_iter();
-        let cells = cells.filter_map(|it| fewest_failures(fence, it, &rovers, hearing));
-        let mut cells: Vec<_> = cells.collect();
+        let mut cells = self.thinnest(fence, hearing);
         let [bared, alone] = [0, 1].map(|nth| {
-            cells.sort_unstable_by_key(|it| it[nth]);
-            let chances = cells.iter().map(|it| FAILING.powi(it[nth] as i32));
+            cells.sort_by_key(|it| it.failures[nth]);
+            let chances = cells.iter().map(|it| FAILING.powi(it.failures[nth] as i32));
             RUNS * chances.take(POSTS).sum::<f64>()
         });
         Exposure { bared, alone }
     }
+
+    /// A guard behind each post that three failures would bare, which they do once in 8,000 runs.
+    pub(super) fn shields(&self, fence: &Fence) -> Vec<Coord> {
+        let (mut guards, range_m) = (Vec::new(), fence.design.range_m);
+        for it in self.thinnest(fence, 1.0) {
+            let outward = (it.post - it.listener) / apart_m(it.post, it.listener).max(1.0);
+            let at = self.footing(it.post + outward * 0.6 * range_m);
+            if it.failures[0] <= 3
+                && guards
+                    .iter()
+                    .all(|&other| apart_m(other, at) > 2.0 * range_m)
+            {
+                guards.push(at);
+            }
+        }
+        guards
+    }
+
+    fn thinnest(&self, fence: &Fence, hearing: f64) -> Vec<Thinnest> {
+        let rovers = self.inside(PITCH * fence.design.range_m, 0);
+        let places = fence.stations.iter().map(|it| coord(it.place()));
+        let near = within(
+            places,
+            rovers.iter().copied().enumerate(),
+            fence.design.range_m,
+        );
+        let cell = |(nth, near): (usize, Vec<usize>)| {
+            let rovers = Vec::from_iter(near.into_iter().map(|it| rovers[it]));
+            thinnest(fence, nth as Index, &rovers, hearing)
+        };
+        near.into_par_iter().enumerate().filter_map(cell).collect()
+    }
 }
 
-/// The fewest that bare some post in the cell of `listener`, and that leave one with no caller too.
-fn fewest_failures(
-    fence: &Fence,
-    listener: Index,
-    rovers: &[Coord],
-    hearing: f64,
-) -> Option<[usize; 2]> {
+/// The post that is most easily bared in a cell.
+struct Thinnest {
+    listener: Coord,
+    post: Coord,
+    /// The fewest that bare it, and that leave some post with no caller too.
+    failures: [usize; 2],
+}
+
+fn thinnest(fence: &Fence, listener: Index, rovers: &[Coord], hearing: f64) -> Option<Thinnest> {
     let (range_m, ladder) = (fence.design.range_m, fence.design.ladder());
     let at = |it: Index| coord(fence.stations[usize::from(it)].place());
     let open = fence.listeners(fence.stations[usize::from(listener)].colour?);
@@ -74,21 +105,30 @@ fn fewest_failures(
     let invited = (rovers.iter()).filter(|&&it| apart_m(it, middle) <= opening.invitation_m);
     let invited = Vec::from_iter(invited.map(|&it| (it, hearing * range_m)));
 
-    let over = |sounds: &[(Coord, f64)], post| {
-        (sounds.iter().filter(|it| apart_m(it.0, post) <= it.1)).count()
+    let over = |sounds: &[(Coord, f64)], post: Coord, most| {
+        let heard = sounds
+            .iter()
+            .filter(|it| (it.0 - post).magnitude_squared() <= it.1 * it.1);
+        heard.take(most).count()
     };
     let side = (2.0 / PITCH) as i32;
     let steps = || (-side..=side).map(|it| f64::from(it) * PITCH * range_m);
-    let mut fewest = [usize::from(u8::MAX); 2];
-    for post in steps().flat_map(|x| steps().map(move |y| middle + Coord { x, y })) {
-        let covers = over(&covers, post);
-        let fewer = [
-            covers.min(fewest[0]),
-            (covers + over(&calls, post)).min(fewest[1]),
-        ];
-        if fewer != fewest && over(&invited, post) > 0 {
-            fewest = fewer;
+    let offsets = steps().flat_map(|x| steps().map(move |y| Coord { x, y }));
+    let earshot_m = opening.invitation_m + hearing * range_m;
+    let (mut failures, mut best) = ([usize::from(u8::MAX); 2], middle);
+    for offset in offsets.filter(|it| it.magnitude_squared() <= earshot_m * earshot_m) {
+        let post = middle + offset;
+        let covers = over(&covers, post, failures[1]);
+        let calls = over(&calls, post, failures[1] - covers);
+        let fewer = [covers.min(failures[0]), covers + calls];
+        if fewer != failures && over(&invited, post, 1) > 0 {
+            best = if covers < failures[0] { post } else { best };
+            failures = fewer;
         }
     }
-    Some(fewest)
+    Some(Thinnest {
+        listener: middle,
+        post: best,
+        failures,
+    })
 }

@@ -41,6 +41,10 @@ pub use self::trial::{Disaster, Trial, Unserved, Verdict};
 /// A crew must put each station this near its place, as a share of a rover's range.
 pub const TOLERANCE: f64 = 0.02;
 
+/// In squares of a rover's range. On a smaller floor one cell may hold a quorum, and a few more
+/// stations cut the loss to a third.
+const SMALL_FLOOR: f64 = 16.0;
+
 /// What a fence is to achieve, with as few stations as can be found.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Aim {
@@ -118,6 +122,12 @@ impl Terrain {
         fence.validate()?;
         self.check(fence.design, aim)?;
         Search::new(self, fence.design, aim, &fence.stations).finish()
+    }
+
+    /// The share of this floor that a fence may lose while the aim's share of it is down.
+    pub(crate) fn allowed_loss(&self, aim: &Aim, range_m: f64) -> f64 {
+        let size = self.floor.area_m2() / range_m.powi(2) / SMALL_FLOOR;
+        (1.0 - aim.served_share) * size.clamp(1.0 / 3.0, 1.0)
     }
 
     fn check(&self, design: Design, aim: &Aim) -> Result<()> {

@@ -41,9 +41,6 @@ const GLANCE: f64 = 0.03;
 const PARTING: f64 = 25.0;
 /// A verdict is good to about 4% of the loss, so the rule must find this share of what is allowed.
 const MARGIN: f64 = 0.96;
-/// In squares of a rover's range. On a smaller floor one cell may hold a quorum, and a few more
-/// stations cut the loss to a third.
-const SMALL_FLOOR: f64 = 16.0;
 
 #[derive(Clone)]
 pub(super) struct Search<'a> {
@@ -77,8 +74,7 @@ impl<'a> Search<'a> {
         let spot = |it: &Station| Spot::new(coord(it.place()), it.colour.map(usize::from));
         let spots = Vec::from_iter(standing.iter().map(spot));
         let colours = spots.iter().filter_map(|it| it.colour).max().unwrap_or(0) + 1;
-        let size = servable.floor.area_m2() / design.range_m.powi(2) / SMALL_FLOOR;
-        let allowed_share = (1.0 - aim.served_share) * size.clamp(1.0 / 3.0, 1.0);
+        let allowed_share = servable.allowed_loss(aim, design.range_m);
         Search {
             terrain,
             aim,
@@ -250,7 +246,7 @@ impl<'a> Search<'a> {
         let mut kept: Option<(bool, Fence, Verdict)> = None;
         let mut shortfalls = 0;
         for attempt in 0..8 {
-            let has_gaps = self.close_gaps();
+            let has_gaps = self.close_gaps() || self.shield() && self.close_gaps();
             let fence = self.fence();
             let verdict = self.verdict(&fence, 1);
             let spent = (1.0 - verdict.served_share) / self.allowed_share;
@@ -334,7 +330,7 @@ impl<'a> Search<'a> {
     /// Makes it worth a station that the rule's gaps are served, and nudges the stations about
     /// them. Most are slivers of the rim, between two samples. Returns whether any is left.
     fn close_gaps(&mut self) -> bool {
-        for _ in 0..8 {
+        for attempt in 0..8 {
             let unserved = self.servable.unserved(&self.fence());
             let corners = |it: Vec<Place>| {
                 Vec::from_iter(it.iter().step_by(it.len().div_ceil(4)).copied().map(coord))
@@ -342,6 +338,13 @@ impl<'a> Search<'a> {
             let gaps = Vec::from_iter(unserved.outlines().flat_map(corners));
             if gaps.is_empty() {
                 return false;
+            }
+            // Where the forecast is wrong about a cell, no nudge helps.
+            if attempt == 4 {
+                for outline in unserved.outlines() {
+                    self.spots
+                        .push(self.listener(self.terrain.footing(coord(outline[0]))));
+                }
             }
             let stake_m2 = (5.0 * self.share_m2()) as f32;
             let more = gaps.iter().map(|&at| Sample {
@@ -363,6 +366,26 @@ impl<'a> Search<'a> {
             self.spots = forecast.standing();
         }
         self.servable.unserved(&self.fence()).area_m2() > 0.0
+    }
+
+    /// A muffled listener asks for no more covers than `k` needs, so lost power would add up over a
+    /// season in a few cells. Adds guards there, and returns whether it did.
+    fn shield(&mut self) -> bool {
+        let (Design { muffle, k, .. }, before) = (self.setting.design, self.spots.len());
+        for _ in (0..4).filter(|_| muffle > 0 && k == 2) {
+            let guards = self.servable.shields(&self.fence());
+            if guards.is_empty() {
+                break;
+            }
+            (self.spots).extend(guards.into_iter().map(|at| Spot::new(at, None)));
+        }
+        self.spots.len() > before
+    }
+
+    /// A listener at `at`, in the colour that is freest there.
+    fn listener(&self, at: Coord) -> Spot {
+        let others = (self.spots.iter()).filter_map(|it| Some((it.colour?, apart_m(it.at, at))));
+        Spot::new(at, Some(colours::freest(self.setting.colours, others)))
     }
 
     /// The stations that may change.
@@ -483,15 +506,14 @@ impl<'a> Search<'a> {
                 0.85 * reach_m
             };
             let at = self.terrain.footing(poor + offset(radius_m, &mut self.rng));
-            let others = self
-                .spots
-                .iter()
-                .filter_map(|it| Some((it.colour?, apart_m(it.at, at))));
-            let colour = listens.then(|| colours::freest(self.setting.colours, others));
+            let new = if listens {
+                self.listener(at)
+            } else {
+                Spot::new(at, None)
+            };
             spots.push(Spot {
-                at,
-                colour,
                 stands: false,
+                ..new
             });
         }
         let candidates = count..spots.len();

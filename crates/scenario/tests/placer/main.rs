@@ -68,11 +68,11 @@ fn winding() -> Terrain {
 static WINDING: LazyLock<Laid> =
     LazyLock::new(|| winding().lay(Design::default(), &thinnest()).unwrap());
 
-/// Twelve colours need the fewest guards.
+/// Twelve colours, and no bad batch, need the fewest guards.
 fn thinnest() -> Aim {
     Aim {
         colours: 12..=32,
-        ..Aim::default()
+        ..Aim::bearing(0.05)
     }
 }
 
@@ -114,7 +114,12 @@ fn a_single_deaf_post_hears_rovers_alone_only_once_callers_are_gone_too() {
         deaf.alone < 0.2 && deafer.alone < 15.0,
         "{deaf:?}, {deafer:?}"
     );
-    fence.design.callers = 0;
+    // Shorter covers leave such posts a hole.
+    (
+        fence.design.callers,
+        fence.design.muffle,
+        fence.design.deaf_db,
+    ) = (0, 11, 1.5);
     assert!(winding().exposure(&fence, 0.8).alone > 300.0, "the control");
 }
 
@@ -158,7 +163,7 @@ fn guards_carry_the_network_past_a_rockfall_or_a_flood() {
         winding().try_fence(fence, &trial).break_chance
     };
     let plain = winding()
-        .lay(Design::reference(2), &Aim::default())
+        .lay(Design::reference(2), &Aim::bearing(0.05))
         .unwrap()
         .fence;
     assert!(breaks(&plain, Disaster::Rockfall(1_000.0)) < 0.002);
@@ -268,7 +273,7 @@ fn a_shorter_reach_or_a_listener_that_does_not_muffle_costs_stations() {
         ..Design::reference(2)
     };
     let counts = [Design::default(), Design::reference(2), short].map(|design| {
-        let laid = terrain.lay(design, &Aim::default()).unwrap();
+        let laid = terrain.lay(design, &Aim::bearing(0.05)).unwrap();
         assert!(laid.meets_aim, "{design:?}");
         laid.fence.stations.len()
     });
@@ -277,7 +282,7 @@ fn a_shorter_reach_or_a_listener_that_does_not_muffle_costs_stations() {
 
 #[test]
 fn mending_adds_only_what_is_missing_and_moves_nothing() {
-    let mend = |fence: &Fence| winding().mend(fence, &Aim::default()).unwrap();
+    let mend = |fence: &Fence| winding().mend(fence, &thinnest()).unwrap();
     assert_eq!(mend(&WINDING.fence).fence, WINDING.fence);
 
     let damaged = keeping(&WINDING.fence, |it, _| {

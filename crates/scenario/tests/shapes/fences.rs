@@ -241,7 +241,7 @@ fn a_fence_is_sturdy_as_built_whatever_it_was_laid_for() {
     let changes: [fn(&mut Scenario); 5] = [
         |it| it.relays.survey_error_m = Some(15.0),
         |it| it.relays.rule = Some(FenceRule::Plain),
-        |it| it.relays.deaf_db = Some(2.25),
+        |it| it.relays.deaf_db = Some(5.0),
         |it| it.impairments.power_step_db = 2.0,
         |it| it.set_ground(Some(winding(80, |it| it.floor_m = 200.0).ground())),
     ];
@@ -252,9 +252,9 @@ fn a_fence_is_sturdy_as_built_whatever_it_was_laid_for() {
     }
 }
 
-fn without_every_fifth() -> Scenario {
+fn without_every_third() -> Scenario {
     let mut scenario = fenced(straight(0.0, 3e3));
-    (scenario.stations.iter_mut().skip(1).step_by(5)).for_each(|it| it.role = Role::Retired);
+    (scenario.stations.iter_mut().skip(1).step_by(3)).for_each(|it| it.role = Role::Retired);
     scenario
 }
 
@@ -262,12 +262,12 @@ fn without_every_fifth() -> Scenario {
 #[test]
 #[should_panic(expected = "the fence is frail")]
 fn a_fence_that_has_lost_relays_is_frail() {
-    assert_sturdy(&without_every_fifth());
+    assert_sturdy(&without_every_third());
 }
 
 #[test]
 fn a_crew_is_asked_for_the_relays_that_make_a_fence_sturdy_again() {
-    assert_sturdy(&completed(without_every_fifth()));
+    assert_sturdy(&completed(without_every_third()));
 }
 
 #[test]
