@@ -131,6 +131,7 @@ impl CrewWork {
 
     /// What mends a fence as `built`. Relays that are beyond the tolerance go back to their places in
     /// `planned`, the farthest first, and only until it serves about as it would with all of them back.
+    /// One that is over a range away always does, since its id may have been mistaken.
     pub fn to_mend(planned: &[Station], built: &Scenario) -> Result<Self> {
         let off_m = |&id: &usize| planned[id].place.distance(built.stations[id].place);
         let mut astray =
@@ -147,6 +148,7 @@ impl CrewWork {
         let least = shortfall(astray.len());
         let count =
             Vec::from_iter(0..astray.len()).partition_point(|&it| shortfall(it) > 1.1 * least);
+        let count = count.max(astray.partition_point(|it| off_m(it) > built.range_m));
         let (mended, mut work) = (sent_back(count), CrewWork::default());
         work.moves.extend(astray[..count].iter().map(|&id| Errand {
             id: Some(id as StationId),

@@ -208,8 +208,9 @@ impl Scenario {
         let trial = Trial::of_standing(fence, aim.down_share);
         let lost = 1.0 - terrain.try_fence(fence, &trial).joined_share;
         let has_gaps = terrain.unserved(fence).area_m2() > SLIVERS * self.range_m.powi(2);
-        match has_gaps || lost > SLACK * terrain.allowed_loss(&aim, self.range_m) {
-            true => lost,
+        let is_frail = lost > SLACK * terrain.allowed_loss(&aim, self.range_m);
+        match has_gaps || is_frail || terrain.is_exposed(fence) {
+            true => lost.max(1e-6),
             false => 0.0,
         }
     }

@@ -37,9 +37,17 @@ impl Terrain {
         Exposure { bared, alone }
     }
 
+    /// Whether lost power would let posts tell two meshes apart in over 55% of seasons.
+    pub(crate) fn is_exposed(&self, fence: &Fence) -> bool {
+        is_shielded(fence) && self.exposure(fence, 1.0).bared > 0.1
+    }
+
     /// A guard behind each post that three failures would bare, which they do once in 8,000 runs.
     pub(super) fn shields(&self, fence: &Fence) -> Vec<Coord> {
         let (mut guards, range_m) = (Vec::new(), fence.design.range_m);
+        if !is_shielded(fence) {
+            return guards;
+        }
         for it in self.thinnest(fence, 1.0) {
             let outward = (it.post - it.listener) / apart_m(it.post, it.listener).max(1.0);
             let at = self.footing(it.post + outward * 0.6 * range_m);
@@ -68,6 +76,11 @@ impl Terrain {
         };
         near.into_par_iter().enumerate().filter_map(cell).collect()
     }
+}
+
+/// Other designs have no more than three covers somewhere in every cell.
+fn is_shielded(fence: &Fence) -> bool {
+    fence.design.muffle > 0 && fence.design.k >= 2
 }
 
 /// The post that is most easily bared in a cell.

@@ -371,8 +371,8 @@ impl<'a> Search<'a> {
     /// A muffled listener asks for no more covers than `k` needs, so lost power would add up over a
     /// season in a few cells. Adds guards there, and returns whether it did.
     fn shield(&mut self) -> bool {
-        let (Design { muffle, k, .. }, before) = (self.setting.design, self.spots.len());
-        for _ in (0..4).filter(|_| muffle > 0 && k == 2) {
+        let before = self.spots.len();
+        for _ in 0..4 {
             let guards = self.servable.shields(&self.fence());
             if guards.is_empty() {
                 break;

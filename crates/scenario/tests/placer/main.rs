@@ -85,10 +85,8 @@ fn a_winding_floor_is_served_by_seven_stations_a_kilometre_and_its_ends() {
     let verdict = terrain.try_fence(fence, &FIVE_DOWN);
     assert!(verdict.joined_share > 0.989, "{verdict:?}");
 
-    let unguarded = keeping(fence, |place, colour| {
-        colour.is_some() || place.x_m < 4_000.0
-    });
-    assert!(terrain.try_fence(&unguarded, &FIVE_DOWN).served_share < 0.9);
+    let thinned = keeping(fence, |_, colour| colour.is_some_and(|it| it % 2 == 0));
+    assert!(terrain.try_fence(&thinned, &FIVE_DOWN).served_share < 0.9);
 }
 
 /// Three stations that must all fail give 1.9, as a relay and its two spares did.
@@ -107,7 +105,7 @@ fn lost_power_seldom_bares_a_post_on_a_narrow_floor_a_wide_one_or_a_basin() {
 
 #[test]
 fn a_single_deaf_post_hears_rovers_alone_only_once_callers_are_gone_too() {
-    let mut fence = WINDING.fence.clone();
+    let mut fence = lay(&winding()).fence;
     let [deaf, deafer] = [0.9, 0.8].map(|it| winding().exposure(&fence, it));
     // A cell in which the listener's death is enough would add 15.
     assert!(

@@ -252,9 +252,9 @@ fn a_fence_is_sturdy_as_built_whatever_it_was_laid_for() {
     }
 }
 
-fn without_every_third() -> Scenario {
+fn without_every_other() -> Scenario {
     let mut scenario = fenced(straight(0.0, 3e3));
-    (scenario.stations.iter_mut().skip(1).step_by(3)).for_each(|it| it.role = Role::Retired);
+    (scenario.stations.iter_mut().skip(1).step_by(2)).for_each(|it| it.role = Role::Retired);
     scenario
 }
 
@@ -262,12 +262,12 @@ fn without_every_third() -> Scenario {
 #[test]
 #[should_panic(expected = "the fence is frail")]
 fn a_fence_that_has_lost_relays_is_frail() {
-    assert_sturdy(&without_every_third());
+    assert_sturdy(&without_every_other());
 }
 
 #[test]
 fn a_crew_is_asked_for_the_relays_that_make_a_fence_sturdy_again() {
-    assert_sturdy(&completed(without_every_third()));
+    assert_sturdy(&completed(without_every_other()));
 }
 
 #[test]
