@@ -154,7 +154,7 @@ fn a_fence_that_will_not_serve_or_hide_is_not_provisioned_in_silence() {
     assert!(said.contains("no longer serves"), "{said}");
     assert!(said.contains("station 0 is where the fence serves no rover"));
     fleet.change_scenario(|it| it.impairments.shadowing = 0.05);
-    assert!(warnings("rough", "thin", "").contains("shadowing of 0.05"));
+    assert!(warnings("rough", "thin", "--share-air").contains("shadowing of 0.05"));
 }
 
 #[test]
