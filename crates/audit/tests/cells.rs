@@ -115,7 +115,7 @@ fn lost_power_does_not_add_up_over_300_runs() {
 
 #[test]
 fn callers_hide_rovers_from_single_deaf_posts_when_a_listener_dies() {
-    let (posts, settings) = ((Stretches, &[Holes][..]), "reach=0.8 failing=entries");
+    let (posts, settings) = ((Stretches, &[Holes][..]), "reach=0.7 failing=entries");
     assert_eq!(play(&muffled(), posts, settings, MANY).verdict, Pass);
     assert_eq!(play(&frail(), posts, settings, 6 * FEW).verdict, Leak);
 }
@@ -123,7 +123,7 @@ fn callers_hide_rovers_from_single_deaf_posts_when_a_listener_dies() {
 #[test]
 fn pairs_of_posts_win_only_if_they_are_deafer_than_the_fence_allows_for() {
     let posts = (Stretches, &[Corners, Slivers][..]);
-    for (reach, scored, verdict) in [(1.2, MANY, Pass), (0.95, MANY, Pass), (0.8, FEW, Leak)] {
+    for (reach, scored, verdict) in [(1.2, MANY, Pass), (0.8, MANY, Pass), (0.65, FEW, Leak)] {
         let played = play(&muffled(), posts, &format!("reach={reach}"), scored);
         assert_eq!(played.verdict, verdict, "{reach}");
     }

@@ -58,11 +58,12 @@ impl Fence {
     /// to this one. Its answers would be among the loudest, and take the most slots.
     fn is_remote(&self, station: Index, listener: Index, open: &[Index]) -> bool {
         let ratio = REMOTE[usize::from(self.design.muffle == 0)];
-        [Fence::apart_m, Fence::path_m].iter().all(|way_m| {
-            let own_m = way_m(self, station, listener);
-            open.iter()
-                .any(|&it| ratio * way_m(self, station, it) < own_m)
-        })
+        !self.design.powers_add
+            && [Fence::apart_m, Fence::path_m].iter().all(|way_m| {
+                let own_m = way_m(self, station, listener);
+                open.iter()
+                    .any(|&it| ratio * way_m(self, station, it) < own_m)
+            })
     }
 
     /// What `station` answers `listener`, if the ground is flat and the survey exact.
