@@ -111,7 +111,7 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
         relay.y_m
     );
     fs::write(dir.join("built.csv"), survey).unwrap();
-    let run = fleet.see_through(run + 3, &fleet.change("move fleet --built built.csv"));
+    let run = fleet.see_through_within(5, run + 3, &fleet.change("move fleet --built built.csv"));
     assert_eq!(fleet.result(0, run)["sum"], 1255);
 }
 

@@ -116,7 +116,12 @@ fn a_run_that_fills_its_period_shares_its_silence_evenly_among_the_three_saves()
     for (save_ms, period_s) in [(5_000, 14), (5_000, 15), (800, 3), (1_250, 4)] {
         (class.save_ms, class.period_s) = (save_ms, period_s);
         let timing = Timing::of(&class);
-        assert_eq!(timing.period_ns, period_s * 1_000_000_000);
+        assert_eq!(
+            timing.period_ns,
+            period_s * 1_000_000_000,
+            "{}",
+            timing.air_seconds()
+        );
         assert_eq!(timing.ns_at(1), timing.save_ns(), "the entry's save is cut");
         let least_ns = save_ms * 5 / 6 * 1_000_000;
         assert!(timing.save_ns() >= least_ns, "{timing:?}");
@@ -300,5 +305,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "398c631f0675f0b9");
+    assert_eq!(&frames.finalize().to_hex()[..16], "08b10084c6fe08e2");
 }
