@@ -29,7 +29,10 @@ fn plain() -> [Scenario; 1] {
 
 /// It has no callers, and no cover to spare.
 fn frail() -> [Scenario; 1] {
-    fenced(|it| (it.relays.rule, it.relays.k) = (Some(FenceRule::Plain), Some(0)))
+    fenced(|it| {
+        (it.relays.rule, it.relays.k) = (Some(FenceRule::Plain), Some(0));
+        it.relays.colours = Some(9);
+    })
 }
 
 fn play(
