@@ -13,4 +13,8 @@ whole book, that book is two runs old, and nothing shows the root that no other 
 A safe cure has each such entry say in which run its rover started, and counts it if the book is of that run or a later one. That changes the entries and the rule that
 `agreement` rests on, and has not been tried. Nothing is lost meanwhile: the alarm names the rover, and runs go on once it is back or retired.
 
-**Test.** `a_camp_that_has_lost_most_stores_goes_on_though_the_relays_restart`.
+**Fixed later, on a fence.** A rover that is behind says in how many runs in a row its start has entered, in this epoch. It voted in none of them, so it counts if the book is of the run before those, or later.
+That is the old rule as it stood in the first of those runs, and nothing has changed at the rover since. Runs are counted, and the start's run is not named, so that a wrong clock cannot lengthen them. The number takes the place of the values, which do not count.
+A rover that starts in the middle of the run that fails may have voted in it, and still waits. So do rovers with no fence, whose entries have no room.
+
+**Tests.** `a_fleet_that_has_lost_most_stores_goes_on_however_many_runs_then_fail`, `but_not_past_a_run_that_those_stores_may_have_held` and `a_camp_that_has_lost_most_stores_goes_on_though_the_relays_restart`.

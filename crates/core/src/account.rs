@@ -4,6 +4,7 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
+use core::ops::Range;
 
 use crate::algorithms::{Values, places, rearranged};
 use crate::book::orders::bid_field;
@@ -30,6 +31,8 @@ pub(crate) struct Account {
     pub book: Arc<Book>,
     /// What its entries say of its store, until it holds a motion.
     caveat: Option<Caveat>,
+    /// The runs that it has entered in a row, on one epoch's fence, while it was behind.
+    entered_behind: Range<Run>,
     /// Its folder's name, until it holds a motion there.
     new_home: Option<u64>,
     /// With every change made, and as the disk has it.
@@ -56,7 +59,7 @@ impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (&self.saver, &self.book, self.caveat).hash(state);
         (&self.outbox, self.committed, self.memos).hash(state);
-        (&self.saved_outbox, self.idle_run).hash(state);
+        (&self.saved_outbox, self.idle_run, &self.entered_behind).hash(state);
     }
 }
 
@@ -81,7 +84,8 @@ impl Account {
         let mut saver = Saver::new(keeper, head, lineage);
         saver.take_back_from(taken_back.min());
         let mut account = Account {
-            caveat: is_behind.then_some(Caveat::Behind),
+            caveat: is_behind.then_some(Caveat::Behind(0)),
+            entered_behind: 0..0,
             new_home: None,
             book: Arc::new(book),
             saved_outbox: outbox.clone(),
@@ -187,7 +191,7 @@ impl Account {
         self.book = Arc::new(Book::clone(&self.book).adopted(fields, &next));
         self.memos = rearranged(&self.memos, &places(fields, next.fields()));
         self.saver.step(Step::Adopt(next.clone(), salt));
-        self.fleet = next;
+        (self.fleet, self.entered_behind) = (next, 0..0);
         Ok(())
     }
 
@@ -217,6 +221,12 @@ impl Account {
             caveat: self.caveat,
             values: core::array::from_fn(|field| input[field] | self.memos[field]),
         };
+        // In gossip a start may enter the run that it began in, where an earlier one may have voted.
+        if let (Some(Caveat::Behind(idle)), Some(_)) = (&mut entry.caveat, fleet.fence()) {
+            let runs = &mut self.entered_behind;
+            *runs = if runs.end == run { runs.start } else { run }..run + 1;
+            *idle = (run - runs.start).try_into().unwrap_or(u16::MAX);
+        }
         let mut bundle = (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.book);
         let coin = mix(run, self.id.into()) & 1 == 1;
         (bundle.iter_mut()).for_each(|it| it.give_way(self.idle_run, run, coin));
@@ -230,6 +240,7 @@ impl Account {
 
     /// Saves the run's motion. The vote follows the sync.
     pub fn save_motion(&mut self, motion: &Motion) {
+        self.entered_behind = 0..0;
         self.keep(Kept::Motion(motion.clone()));
         self.saver.vote_after(motion.run());
     }

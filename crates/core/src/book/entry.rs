@@ -15,13 +15,14 @@ const OUTDATED: u32 = 1 << (COMMIT_LAG_BITS - 1);
 /// stand for the [`CAVEATS`].
 const LONG_AGO: u32 = OUTDATED - 1 - CAVEATS.len() as u32;
 
-const CAVEATS: [Caveat; 3] = [Caveat::Behind, Caveat::Copied, Caveat::Cramped];
+const CAVEATS: [Caveat; 3] = [Caveat::Behind(0), Caveat::Copied, Caveat::Cramped];
 
 /// Why an entry counts for less than another. It then names no commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Caveat {
-    /// The rover's store is gone or old, and it has held no motion since.
-    Behind,
+    /// The rover's store is gone or old, and it has held no motion since. This start has entered so many
+    /// runs just before this one, so the rover has voted in none of them. Only a fence carries that number.
+    Behind(u16),
     /// Its folder is a copy, and it has held no motion since. The original may be further, or voting.
     Copied,
     /// Its values did not fit beside the lags of a very old book, so it has none and is no member.
@@ -46,7 +47,9 @@ impl Entry {
     pub fn lags(&self, run: Run) -> [u32; 2] {
         let books = count(self.book.map(|it| it.run));
         let commit_lag = match self.caveat {
-            Some(caveat) => LONG_AGO + 1 + caveat as u32,
+            Some(caveat) => {
+                LONG_AGO + 1 + CAVEATS.iter().position(|&it| it == caveat).unwrap_or(0) as u32
+            }
             None => (books.saturating_sub(count(self.committed))).min(LONG_AGO.into()) as u32,
         };
         let is_outdated = self.book.is_some_and(|it| !it.is_current);

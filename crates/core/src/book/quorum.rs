@@ -60,7 +60,11 @@ impl Book {
         {
             let counts = |it: &&Entrant| match it.disk {
                 Disk::Sound => true,
-                Disk::Behind if newer.is_current && newer.run + 1 == run => true,
+                Disk::Behind(idle)
+                    if newer.is_current && newer.run + 1 + Run::from(idle) >= run =>
+                {
+                    true
+                }
                 _ => awaited.is_empty(),
             };
             return match heard.iter().filter(counts).count() >= quorum {
@@ -104,7 +108,7 @@ fn entrant((id, entry): (StationId, Entry)) -> Entrant {
         book: entry.book,
         has_committed: entry.book.is_some_and(|it| Some(it.run) == entry.committed),
         disk: match entry.caveat {
-            Some(Caveat::Behind) => Disk::Behind,
+            Some(Caveat::Behind(runs)) => Disk::Behind(runs),
             Some(Caveat::Copied) => Disk::Copied,
             Some(Caveat::Cramped) | None => Disk::Sound,
         },

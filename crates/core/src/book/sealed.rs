@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::entry::has_values;
-use super::{Entry, Motion, Page};
+use super::{Caveat, Entry, Motion, Page};
 use crate::algorithms::{BID_BITS, Values};
 use crate::fleet::lengths::sealed::OPEN_BITS;
 use crate::wire::bits::{BitReader, BitWriter};
@@ -106,7 +106,7 @@ impl SealedEntry {
             let basis = self.entry.claim.iter_mut().flat_map(|it| &mut it.basis);
             basis.for_each(|it| it.earlier = None);
         }
-        if is_long(&self.entry) {
+        if is_long(&self.entry) || matches!(self.entry.caveat, Some(Caveat::Behind(1..))) {
             (self.entry.claim.iter_mut()).for_each(|it| it.basis = None);
         }
         written(sealed.class().sealed_lengths().longest_row, |bits| {
@@ -115,6 +115,8 @@ impl SealedEntry {
                 let values = self.entry.values.into_iter().zip(sealed.fields());
                 values.for_each(|(value, field)| bits.put(value.into(), field.bits));
                 bits.put(self.bid.into(), BID_BITS * u32::from(self.bid != 0));
+            } else if let Some(Caveat::Behind(runs @ 1..)) = self.entry.caveat {
+                bits.put(runs.into(), u16::BITS);
             }
         })
     }
@@ -126,8 +128,14 @@ impl SealedEntry {
             let values = entry.values.iter_mut().zip(sealed.fields());
             values.for_each(|(value, field)| *value = bits.take(field.bits) as u32);
         }
-        // A row with no bid ends here, and a reader then gives zeros.
-        let bid = (!bits.is_past_end()).then(|| bits.take(BID_BITS) as u32)?;
+        // A row may end here, and a reader then gives zeros.
+        (!bits.is_past_end()).then_some(())?;
+        if let Some(Caveat::Behind(runs)) = &mut entry.caveat
+            && !has_values(entry.claim)
+        {
+            *runs = bits.take(u16::BITS) as u16;
+        }
+        let bid = bits.take(BID_BITS) as u32;
         Some(SealedEntry { entry, bid })
     }
 }

@@ -50,8 +50,8 @@ pub struct Entrant {
 pub enum Disk {
     /// It has every motion that the rover has voted for, as far as the rover can tell.
     Sound,
-    /// Its store is gone or old.
-    Behind,
+    /// Its store is gone or old, but it is sure to have voted in none of so many runs before this one.
+    Behind(u16),
     /// Its folder is a copy, and the original may be voting.
     Copied,
 }
@@ -90,13 +90,14 @@ impl Epoch {
         debug_assert!(entrants.iter().all(|it| it.book <= edition));
         let (voters, joining) = self.voters_after(base, entrants);
 
-        // A rover that is behind may have voted for a newer book, unless there can be none, or nobody is
-        // left to hold it. Another epoch may have had any run, so only this one's last shows the former.
-        let is_newest = base.is_some_and(|it| it.epoch == self.number && it.run + 1 == run);
+        // A rover that is behind may have voted for a newer book, unless it has been idle since this one, or
+        // nobody is left to hold it. Another epoch may have had any run, so only this one's show the former.
+        let own = base.filter(|it| it.epoch == self.number);
+        let is_newest = |idle: u16| own.is_some_and(|it| it.run + 1 + Run::from(idle) >= run);
         let are_all_here = entrants.len() == self.ids().count();
         let counts = |it: &&Entrant| match it.disk {
             Disk::Sound => true,
-            Disk::Behind => are_all_here || is_newest,
+            Disk::Behind(idle) => are_all_here || is_newest(idle),
             Disk::Copied => are_all_here,
         };
         let counted = entrants.iter().filter(counts).map(|it| it.id);

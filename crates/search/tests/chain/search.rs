@@ -248,7 +248,7 @@ impl Model for Story {
             } => {
                 let it = &mut fleet.machines[machine];
                 (it.book, it.disk, it.endorsed) =
-                    (it.backup.filter(|_| has_backup), Disk::Behind, None);
+                    (it.backup.filter(|_| has_backup), Disk::Behind(0), None);
                 point.lost_stores += 1;
             }
             Move::PutBackImage(machine) => {

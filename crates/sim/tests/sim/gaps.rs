@@ -84,9 +84,7 @@ fn a_break_that_is_heard_across_one_way_gives_one_motion() {
             let run = sim.play_run(&mut ());
             for id in scenario.rovers() {
                 let excluded = decision(&sim, id, run).map(|it| it.excluded);
-                // A root that cannot hear them may draw their entries to itself.
-                let may_abort = id >= 8 || (break_m, is_west_heard) == (2_500.0, false);
-                let is_right = (excluded.as_ref()).map_or(may_abort, |it| *it == [8, 9, 10, 11]);
+                let is_right = (excluded.as_ref()).map_or(id >= 8, |it| *it == [8, 9, 10, 11]);
                 assert!(
                     is_right,
                     "{break_m} {is_west_heard}: rover {id}, run {run}: {excluded:?}"

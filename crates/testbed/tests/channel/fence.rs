@@ -29,6 +29,7 @@ fn fleet_saving_in(save_ms: u64, radio: RadioRate) -> PublicFleet {
                 echo_slots: 3,
                 verdict_slots: 40,
                 muster_slots: 6,
+                pace: 40,
                 crossing: 8,
             },
             parked: 0,

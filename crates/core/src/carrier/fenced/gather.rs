@@ -14,7 +14,7 @@ use super::archive::Ask;
 use super::batteries;
 use super::held::{Held, HeldRows};
 use crate::book::hash;
-use crate::cells::widths::{ASKS, COUNT, EXCESS, LEN};
+use crate::cells::widths::{ASKS, COUNT, EXCESS, LEN, LIST_HEAD, LOW, NUMBER};
 use crate::fence::Index;
 use crate::wire::bits::{BitReader, BitWriter, width_of};
 
@@ -151,6 +151,7 @@ impl Gather {
     fn due(&self, turn: Turn, room: usize) -> Vec<(usize, Held)> {
         let (mut count, mut sized, mut bytes) = (0, 0, 0);
         let (mut shortest, mut longest, mut marks) = (usize::MAX, 0, 0);
+        let (mut least, mut greatest) = (usize::MAX, 0);
         let fitting = self.ready(turn, i32::MIN).take_while(|&(number, it)| {
             let len = usize::from(it.len);
             if number < self.first_station {
@@ -158,20 +159,17 @@ impl Gather {
             }
             (count, bytes) = (count + 1, bytes + len);
             marks |= usize::from(it.is_holder);
-            let (low, excess) = (self.low_bits(count), longest.saturating_sub(shortest));
-            let numbers = count * (low as usize + 1 + marks) + ((self.numbers - count) >> low);
+            (least, greatest) = (least.min(number), greatest.max(number));
+            let span = greatest + 1 - least;
+            let (low, excess) = (low_bits(span, count), longest.saturating_sub(shortest));
+            let numbers = count * (low as usize + 1 + marks) + ((span - count) >> low);
             numbers + 8 * bytes + sized * width_of(excess as u64) as usize <= room
         });
         fitting.map(|it| (it.0, *it.1)).collect()
     }
 
-    /// Of the Rice code for the gaps between so many numbers. With none, that is a bit for each.
-    fn low_bits(&self, count: usize) -> u32 {
-        (self.numbers / count.max(1)).max(1).ilog2()
-    }
-
     pub(super) fn write(&self, turn: Turn, bits: &mut BitWriter) {
-        let mut due = self.due(turn, bits.room() - (COUNT + LEN + EXCESS + 1) as usize);
+        let mut due = self.due(turn, bits.room() - LIST_HEAD as usize);
         due.sort_by_key(|it| it.0);
         let sized = due.iter().filter(|it| it.0 < self.first_station);
         let lens = sized.map(|it| u64::from(it.1.len));
@@ -182,7 +180,10 @@ impl Gather {
         bits.put(excess.into(), EXCESS);
         let has_marks = due.iter().any(|it| it.1.is_holder);
         bits.put(has_marks.into(), 1);
-        let (mut next, low) = (0, self.low_bits(due.len()));
+        let mut next = due.first().map_or(0, |it| it.0);
+        let low = low_bits(due.last().map_or(0, |it| it.0 + 1 - next), due.len());
+        bits.put(next as u64, NUMBER);
+        bits.put(low.into(), LOW);
         for (number, held) in due {
             bits.put_rice((number - next) as u64, low);
             bits.put(held.is_holder.into(), has_marks.into());
@@ -249,7 +250,8 @@ impl Gather {
         let (count, shortest) = (bits.take(COUNT) as usize, bits.take(LEN));
         let excess = LEN.min(bits.take(EXCESS) as u32);
         let has_marks = bits.take_flag();
-        let (mut next, mut row, low) = (0, Vec::new(), self.low_bits(count));
+        let (mut next, low) = (bits.take(NUMBER) as usize, bits.take(LOW) as u32);
+        let mut row = Vec::new();
         for _ in 0..count {
             let number = next + bits.take_rice(low) as usize;
             let is_holder = has_marks && bits.take_flag();
@@ -266,4 +268,9 @@ impl Gather {
         }
         Some(())
     }
+}
+
+/// Of the Rice code for the gaps between so many numbers, in a `span` of them. Those that fall due together are close.
+fn low_bits(span: usize, count: usize) -> u32 {
+    (span / count.max(1)).clamp(1, u16::MAX.into()).ilog2()
 }

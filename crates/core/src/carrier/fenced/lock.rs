@@ -5,7 +5,7 @@
 //! 2. A deputy locks one draft, and a motion is sent once most of the list has locked it.
 //! 3. A deputy is one start of a station. So one that has forgotten its lock is no deputy.
 
-use crate::schedule::cells::widths::{COUNT, LEN, WORD};
+use crate::schedule::cells::widths::{COUNT, WORD};
 use crate::wire::bits::{BitReader, BitWriter};
 
 /// A deputy's draft. The greatest is the best.
@@ -24,13 +24,13 @@ pub struct Lock {
     deputies: u8,
     best: Option<Offer>,
     /// The digest that it has locked, and a bit for each deputy that is known to have locked that.
-    locked: Option<(u64, u8)>,
+    locked: Option<(u64, u16)>,
 }
 
 impl Lock {
     /// For the deputy at this `place` in a list of so many.
     pub fn new(place: usize, deputies: usize) -> Lock {
-        assert!(place < deputies && deputies <= u8::BITS as usize);
+        assert!(place < deputies && deputies <= u16::BITS as usize);
         Lock {
             place: place as u8,
             deputies: deputies as u8,
@@ -55,12 +55,12 @@ impl Lock {
     }
 
     /// What it says in the locks.
-    pub fn locked(&self) -> Option<(u64, u8)> {
+    pub fn locked(&self) -> Option<(u64, u16)> {
         self.locked
     }
 
     /// Takes what another deputy says in the locks. One that has missed every offer joins in.
-    pub fn hear_locked(&mut self, (digest, lockers): (u64, u8)) {
+    pub fn hear_locked(&mut self, (digest, lockers): (u64, u16)) {
         let own = self.locked.get_or_insert((digest, 1 << self.place));
         if own.0 == digest {
             own.1 |= lockers;
@@ -88,11 +88,11 @@ impl Lock {
     pub(super) fn write_locked(&self, bits: &mut BitWriter) -> Option<()> {
         let (digest, lockers) = self.locked?;
         bits.put(digest, WORD);
-        bits.put(lockers.into(), LEN);
+        bits.put(lockers.into(), COUNT);
         Some(())
     }
 
     pub(super) fn read_locked(&mut self, bits: &mut BitReader) {
-        self.hear_locked((bits.take(WORD), bits.take(LEN) as u8));
+        self.hear_locked((bits.take(WORD), bits.take(COUNT) as u16));
     }
 }

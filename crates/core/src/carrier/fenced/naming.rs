@@ -6,12 +6,14 @@ use alloc::vec::Vec;
 use super::Sign;
 use crate::book::hash;
 use crate::fence::Index;
-use crate::schedule::cells::widths::{DISTANCE, INDEX, KEY, LEN, TAG};
+use crate::schedule::cells::widths::{DISTANCE, HEARD, INDEX, KEY, LEN, TAG};
 use crate::schedule::cells::{DEPUTIES, Layout};
 use crate::wire::bits::{BitReader, BitWriter};
 
 /// In reaches. Deputies stand so far apart if they can, so that one rockfall takes few of them.
 const DEPUTIES_APART: f64 = 0.2;
+
+const FEWEST_DEPUTIES: usize = 3;
 
 /// Stands for one list of deputies. It begins with its root's rank, and the least is the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,6 +39,42 @@ pub(super) struct Holdings {
     pub book: u64,
     /// The tag of an announcement.
     pub announcement: u16,
+}
+
+/// Tells the links that work both ways. A relay takes a name over no other, or its rovers would enter
+/// under a root that cannot hear them.
+#[derive(Clone, Default, Hash)]
+pub(super) struct Hearsay {
+    /// A bit for each station in its reach that it has heard.
+    pub heard: u64,
+    /// Itself, and the listeners that have heard it.
+    pub hearers: Vec<Index>,
+    /// The listeners that it has heard, and whom each had heard.
+    pub verdicts: Vec<(Index, u64)>,
+}
+
+impl Hearsay {
+    /// That of `speaker` in what `hearer` has heard. It is 0 if they are out of reach.
+    pub fn bit(layout: &Layout, hearer: Index, speaker: Index) -> u64 {
+        let place = layout.links(hearer).iter().position(|&it| it == speaker);
+        place.map_or(0, |it| 1 << (it % HEARD as usize))
+    }
+
+    /// Whether its frames have a way to `other`, which has `heard` those stations.
+    pub fn reaches(&self, layout: &Layout, other: Index, heard: u64) -> bool {
+        let is_heard = |&it: &Index| it == other || heard & Hearsay::bit(layout, other, it) != 0;
+        self.hearers.iter().any(is_heard)
+    }
+
+    /// Whether it hears a listener that it or its hearers have answered in vain. That one's deputies would jam its own.
+    pub fn is_exposed(&self, layout: &Layout) -> bool {
+        self.verdicts.iter().any(|&(other, heard)| {
+            let is_due = |it: &(Index, u16)| {
+                self.hearers.contains(&it.0) && layout.links(other).contains(&it.0)
+            };
+            layout.roll(other).iter().any(is_due) && !self.reaches(layout, other, heard)
+        })
+    }
 }
 
 impl Holdings {
@@ -78,7 +116,7 @@ impl Naming {
         // A listener that hears nobody would draw every entry to itself, and lose them.
         let deputies = Vec::from_iter(chosen.into_iter().map(|it| it.1));
         Naming::new(layout, deputies, 0, Holdings::default(), is_weak)
-            .filter(|it| 2 * it.deputies.len() > DEPUTIES)
+            .filter(|it| it.deputies.len() >= FEWEST_DEPUTIES)
     }
 
     fn new(

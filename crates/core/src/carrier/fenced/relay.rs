@@ -8,15 +8,16 @@ use core::hash::{Hash, Hasher};
 use super::archive::Ask;
 use super::freight::{Freight, Label, Way};
 use super::gather::Turn;
-use super::naming::{Holdings, Naming};
+use super::naming::{Hearsay, Holdings, Naming};
 use super::seating::Seating;
 use super::spread::Spread;
 use super::{Clerk, Gather, Lock, Offer, Sign, Text, batteries};
 use crate::Run;
 use crate::basics::Fixed;
 use crate::fence::{Gauges, Index, Step};
+use crate::fleet::cells::POOLERS;
 use crate::schedule::cells::widths::{
-    self, DISTANCE, INDEX, LEVEL, MARK, ROWS_HEAD, STEP, VERDICT, WORD,
+    self, DISTANCE, HEARD, INDEX, LEVEL, MARK, ROWS_HEAD, STEP, VERDICT, WORD,
 };
 use crate::schedule::cells::{
     Act, Block, CellDraws, DEPUTIES, Duty, Layout, Order, Reply, Stage, Timetable,
@@ -58,6 +59,7 @@ pub struct Relay {
     /// The seniors among the `answered` that hold another book.
     other_books: Vec<Sign>,
     pub(super) freight: Freight,
+    hearsay: Hearsay,
     naming: Option<Naming>,
     seating: Seating,
     entries: Gather,
@@ -99,6 +101,10 @@ impl Relay {
             battery: 0,
             other_books: Vec::new(),
             freight: Freight::new(&timetable),
+            hearsay: Hearsay {
+                hearers: vec![station],
+                ..Hearsay::default()
+            },
             naming: None,
             seating: Seating::new(timetable.seats()),
             entries: Gather::of_entries(timetable.load().rovers, layout.shape().stations),
@@ -127,9 +133,11 @@ impl Relay {
         self.block = *block;
         self.duty.begin(block);
         match block.stage {
-            Stage::Verdicts if !self.is_barred => {
+            Stage::Raises if block.nth == 0 => {
+                self.duty.roll_call().conclude(&mut self.gauges);
                 let heard = self.duty.roll_call().verdict().unwrap_or_default();
                 let is_weak = self.was_heard_badly
+                    || self.hearsay.is_exposed(&self.layout)
                     || 3 * self.answered.len() < heard.len()
                     || heard.into_iter().map(steadiness).sum::<i32>() <= 0;
                 self.naming = Naming::of_root(
@@ -138,7 +146,8 @@ impl Relay {
                     self.sign,
                     &self.answered,
                     is_weak,
-                );
+                )
+                .filter(|_| !self.is_barred);
                 if let Some(it) = &mut self.naming {
                     it.holdings = self.holdings;
                     if it.deputies.iter().any(|it| self.other_books.contains(it)) {
@@ -146,8 +155,15 @@ impl Relay {
                     }
                 }
             }
-            Stage::Naming => self.duty.roll_call().conclude(&mut self.gauges),
-            Stage::Invitations => self.mark_own_row(),
+            Stage::Naming => self.duty.take_turns(None),
+            Stage::Invitations => {
+                self.hearsay = Hearsay::default();
+                if let Some(it) = self.naming.as_ref().filter(|_| block.nth == 0) {
+                    self.duty
+                        .take_turns(it.deputies[0].number(self.layout.shape().stations));
+                }
+                self.mark_own_row();
+            }
             Stage::Echoes if block.nth + GRANTING_ECHOES >= self.timetable.contests() => {
                 self.seating.grant();
             }
@@ -159,7 +175,10 @@ impl Relay {
                 self.duty.appoint(place);
                 self.lock = place.map(|it| Lock::new(it, deputies.len()));
                 let heard = MERITS * self.gathered / self.timetable.blocks()[block.index - 1].slots;
+                // Only those that pool their rows are sure to have all.
+                let pools = place.is_some_and(|it| it < POOLERS);
                 let grade = heard + MERITS / 4 * usize::from(self.is_senior);
+                let grade = if pools { grade } else { grade / 2 };
                 self.merit = ((grade + 1) * DEPUTIES - 1 - place.unwrap_or(0)) as u16;
             }
             Stage::Offers => {
@@ -257,14 +276,9 @@ impl Relay {
                 verdict
                     .into_iter()
                     .for_each(|it| bits.put(it.into(), VERDICT));
-                self.naming.iter().for_each(|it| it.write(bits));
+                bits.put(self.hearsay.heard, HEARD);
             }
-            Stage::Naming => {
-                self.naming.as_ref()?.write(bits);
-                let (most, width) = widths::down(self.layout.shape().stations);
-                let down = self.duty.roll_call().down().into_iter().take(most);
-                down.for_each(|it| bits.put(u64::from(it) + 1, width));
-            }
+            Stage::Naming => self.write_naming(bits),
             Stage::Orders => {
                 bits.put(self.salt, WORD);
                 for caller in self.duty.opening()?.callers() {
@@ -275,6 +289,9 @@ impl Relay {
             Stage::Raises | Stage::Muster => {
                 bits.put(self.duty.raise().into(), STEP);
                 (self.duty.added().iter()).for_each(|&it| bits.put(it.into(), STEP));
+                if self.block.stage == Stage::Raises {
+                    self.write_naming(bits);
+                }
             }
             Stage::Acknowledgements => {}
             Stage::Invitations => {
@@ -345,6 +362,9 @@ impl Relay {
             self.layout.shape(),
         );
         let from = sign.number(shape.stations);
+        if self.block.stage <= Stage::Naming {
+            self.hearsay.heard |= Hearsay::bit(&self.layout, self.station, from?);
+        }
         match self.block.stage {
             Stage::Contest => {
                 let [len, urgency, is_holder] =
@@ -393,23 +413,22 @@ impl Relay {
                     let passes = bits.take(VERDICT) as u8;
                     if roll.next().is_some_and(|it| it.0 == self.station) {
                         self.steadiness += steadiness(passes.max(1));
+                        self.hearsay.hearers.extend(from.filter(|_| passes != 0));
                     }
                     passes
                 };
                 (self.duty.roll_call_mut()).hear_verdict(from?, heard, &mut self.gauges);
-                self.hear_naming(from?, bits)?;
+                self.hearsay.verdicts.push((from?, bits.take(HEARD)));
             }
-            Stage::Naming => {
-                self.hear_naming(from?, bits)?;
-                let (most, width) = widths::down(shape.stations);
-                let down = (0..most).map_while(|_| bits.take(width).checked_sub(1));
-                down.for_each(|it| self.duty.roll_call_mut().hear_down(it as Index));
-            }
+            Stage::Naming => self.hear_naming(from?, bits)?,
             Stage::Raises | Stage::Muster => {
                 self.duty.hear_raise(from?, bits.take(STEP) as u8);
+                let added = Vec::from_iter((0..shape.colours).map(|_| bits.take(STEP) as u8));
                 if self.answered.get(&from?) == Some(&sign) {
-                    let added = core::iter::repeat_with(|| bits.take(STEP) as u8);
-                    self.duty.hear_added(from?, added);
+                    self.duty.hear_added(from?, added.into_iter());
+                }
+                if self.block.stage == Stage::Raises {
+                    self.hear_naming(from?, bits)?;
                 }
             }
             Stage::Pool if asks(offset) => self.entries.read_lacked(bits)?,
@@ -454,7 +473,21 @@ impl Relay {
         Some(())
     }
 
+    fn write_naming(&self, bits: &mut BitWriter) {
+        bits.put(self.hearsay.heard, HEARD);
+        let ((most, width), down) = (
+            widths::down(self.layout.shape().stations),
+            self.duty.roll_call().down(),
+        );
+        (0..most).for_each(|it| bits.put(down.get(it).map_or(0, |&it| u64::from(it) + 1), width));
+        self.naming.iter().for_each(|it| it.write(bits));
+    }
+
     fn hear_naming(&mut self, from: Index, bits: &mut BitReader) -> Option<()> {
+        (self.hearsay.reaches(&self.layout, from, bits.take(HEARD))).then_some(())?;
+        let (most, width) = widths::down(self.layout.shape().stations);
+        let down = (0..most).filter_map(|_| bits.take(width).checked_sub(1));
+        down.for_each(|it| self.duty.roll_call_mut().hear_down(it as Index));
         let met = Naming::read(&self.layout, bits, self.layout.apart_m(self.station, from))?;
         if self.naming.as_ref().is_none_or(|it| met.is_better_than(it)) {
             self.naming = Some(met);
@@ -594,7 +627,7 @@ impl Hash for Relay {
         (self.entries.rows().chain(self.votes.rows())).for_each(|it| it.hash(state));
         (&self.answered, self.duty.opening().is_some(), &self.seating).hash(state);
         (self.gathered, self.draft.as_ref().map(Text::digest)).hash(state);
-        (self.is_decided, &self.freight).hash(state);
+        (self.is_decided, &self.freight, &self.hearsay).hash(state);
         (self.tells_decision, self.is_where_votes_end()).hash(state);
     }
 }
@@ -609,7 +642,7 @@ fn mark(book: u64) -> u64 {
     1 + book.min(1) + book % ((1 << MARK) - 2)
 }
 
-/// In the pool, the deputies ask in the first and the third round, and hand over in the others.
+/// In the pool, the deputies ask in the first and the third round of five, and hand over in the others.
 fn asks(offset: usize) -> bool {
-    [0, 2].contains(&(offset / DEPUTIES))
+    [0, 2].contains(&(offset / POOLERS % 5))
 }

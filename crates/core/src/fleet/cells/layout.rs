@@ -81,8 +81,12 @@ impl Layout {
 
     fn give_out_slots(&self) -> Slotting {
         let (fence, places, open) = (&self.fence, &self.places, &self.open);
+        let stations = || 0..places.len() as Index;
+        let reaches = |a, b| a != b && fence.path_m(a, b) <= fence.design.reach_m;
+        let reached = |a| Vec::from_iter(stations().filter(|&b| reaches(a, b)));
+        let links = Vec::from_iter(stations().map(reached));
         let waves = Waves::new(
-            places,
+            (places, &links),
             |it| fence.stations[it].colour.is_none(),
             fence.design.reach_m,
             self.turnaround,
@@ -119,12 +123,6 @@ impl Layout {
         let is_listener = |&it: &Index| fence.stations[usize::from(it)].colour.is_some();
         let listeners = Vec::from_iter(all.iter().copied().filter(is_listener));
         let (range_m, reach_m) = (fence.design.range_m, fence.design.reach_m);
-        let reached = |a| {
-            (all.iter().copied())
-                .filter(|&b| a != b && fence.path_m(a, b) <= reach_m)
-                .collect()
-        };
-        let links: Vec<Vec<Index>> = (0..places.len() as Index).map(reached).collect();
         let apart_m = |a: Index, b: Index| places[usize::from(a)].distance(places[usize::from(b)]);
         let echoes_m = ECHOES_APART[usize::from(!fence.soundings.is_empty())] * range_m;
         let echo_slots = pack(&listeners, |a, b| apart_m(a, b) < echoes_m);
@@ -160,6 +158,7 @@ impl Layout {
             verdict_slots: verdict_slots.values().max().map_or(1, |it| it + 1),
             muster_slots: muster_slots.values().max().map_or(1, |it| it + 1),
             crossing: waves.crossing,
+            pace: waves.pace,
         };
         Slotting {
             turns: waves.turns,
@@ -247,11 +246,6 @@ impl Layout {
     /// A listener's slot in each round of invitations or echoes.
     pub(crate) fn echo_slot(&self, listener: Index) -> Option<usize> {
         self.slotting().echo_slots.get(&listener).copied()
-    }
-
-    /// Whether it is within reach of the centre, along the fence.
-    pub(crate) fn is_central(&self, station: Index) -> bool {
-        self.slotting().depths_m[usize::from(station)] < self.fence.design.reach_m
     }
 
     pub(crate) fn links(&self, station: Index) -> &[Index] {

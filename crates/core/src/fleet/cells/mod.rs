@@ -7,6 +7,7 @@ mod waves;
 
 pub use law::*;
 pub use layout::*;
+pub(crate) use timetable::POOLERS;
 pub use timetable::*;
 pub(crate) use waves::CYCLE;
 

@@ -4,17 +4,19 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::Law;
-use super::PASSES;
+use super::{CYCLE, Law, PASSES};
 use crate::fence::ROLL;
 use crate::wire::bits::width_of;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD, Share};
 use crate::{Class, RadioRate, Run, Slot, TAG_LEN, quorum_of};
 
 /// The fixed stations that lock a run's motion.
-pub const DEPUTIES: usize = 5;
+pub const DEPUTIES: usize = 11;
 
-/// How often an order, its acknowledgement and an invitation are sent, and a deputy speaks in a block.
+/// The first of them pool their rows, so that they have one draft.
+pub(crate) const POOLERS: usize = 5;
+
+/// How often an order, its acknowledgement and an invitation are sent.
 const REPEATS: usize = 3;
 
 /// The rounds of a contest between two echoes.
@@ -32,17 +34,20 @@ const SPARE_FRAMES: f64 = 4.0;
 const SPEAKERS: f64 = 3.0;
 
 /// A crossing has so many slots for each hop of a wave, for each frame of its load, and beyond those.
-/// With nothing lost a hop would take one, and a frame under three.
-const SLOTS_A_HOP: usize = 3;
-const SLOTS_A_FRAME: usize = 5;
-const SPARE_SLOTS: usize = 16;
+/// With nothing lost a hop would take one, and a frame 2.4.
+const SLOTS_A_HOP: usize = 2;
+const SLOTS_A_FRAME: f64 = 4.5;
+const SPARE_SLOTS: usize = 24;
 
 /// Rows fall due at a pace between those, so one that was lost catches up, and the rest is still to spare.
-const DUE_SLOTS_A_HOP: f64 = 2.5;
+const DUE_SLOTS_A_HOP: f64 = 2.0;
 const DUE_SLOTS_A_FRAME: usize = 3;
 
+/// The root misses about one row in a hundred. The pool has five rounds for so many frames of them.
+const FRAMES_A_POOL: usize = 128;
+
 /// From one of a station's turns in the waves to its next.
-const SLOTS_A_TURN: usize = 24;
+const SLOTS_A_TURN: usize = 32;
 
 /// An announcement of so many bytes goes from a relay to every station in one run, and from a rover in two.
 const ANNOUNCEMENT_LEN: usize = 1_500;
@@ -72,13 +77,20 @@ pub(crate) mod widths {
     pub const KIND: u32 = 3;
     pub const KEY: u32 = 40;
     pub const MARK: u32 = 7;
+    /// Which of the stations in its reach a sender has heard.
+    pub const HEARD: u32 = 48;
     /// A battery's, or 0 for none.
     pub const LEVEL: u32 = 5;
     /// Stands for an announcement.
     pub const TAG: u32 = 16;
 
+    /// A frame's first row's number, and the width of the code for the others'.
+    pub const NUMBER: u32 = 17;
+    pub const LOW: u32 = 4;
+    pub const LIST_HEAD: u32 = COUNT + LEN + EXCESS + 1 + NUMBER + LOW;
+
     /// What comes before the rows or the parcel of a gather's frame, and before the piece of a spread's.
-    pub const ROWS_HEAD: u32 = SIGN + DISTANCE + 1 + COUNT + LEN + EXCESS + 1;
+    pub const ROWS_HEAD: u32 = SIGN + DISTANCE + 1 + LIST_HEAD;
     pub const PARCEL_HEAD: u32 = SIGN + DISTANCE + 1 + KIND + KEY + super::Share::HEAD;
     pub const PIECE_HEAD: u32 = SIGN + DISTANCE + 1 + WORD + PROGRESS + super::Share::HEAD;
 
@@ -120,6 +132,8 @@ pub struct Shape {
     pub muster_slots: usize,
     /// The slots in which a wave goes from the centre to the furthest station.
     pub crossing: usize,
+    /// The frames that 128 slots of waves carry, with nothing lost.
+    pub pace: usize,
 }
 
 impl Shape {
@@ -208,12 +222,13 @@ pub enum Stage {
     Silence,
     /// Each fixed station promises its cover to each listener that has it on its roll.
     RollCall,
-    /// Each listener says whom it has heard, and which deputies it would name.
+    /// Each listener says whom it has heard.
     Verdicts,
-    /// The live listener nearest the centre becomes the root, and names the deputies.
-    Naming,
-    /// Each station promises what it has added to its covers, for listeners that are short of them.
+    /// Each station promises what it has added to its covers, for listeners that are short of them. Each
+    /// listener says which deputies it would name.
     Raises,
+    /// The list of the live listener nearest the centre, the root, travels to everyone.
+    Naming,
     /// Each listener tells its callers to call.
     Orders,
     /// They acknowledge.
@@ -337,8 +352,10 @@ impl Timetable {
         it.contests = libm::ceil(frames * slots_a_frame / ROUNDS as f64) as usize;
         // A large fleet has votes to spare.
         let poll = it.poll_slots(crowd as f64 + margin(crowd, load.rovers, [-2.0, 1.5]));
-        let name = (DEPUTIES as u32 + 1) * SIGN + LEN + DISTANCE + KEY + widths::TAG;
-        let flood = it.crossing(1);
+        let name =
+            (DEPUTIES as u32 + 1) * SIGN + LEN + DISTANCE + KEY + widths::TAG + widths::HEARD;
+        // One word finds a way round any hop that fails.
+        let flood = 3 * shape.crossing / 2 + SLOTS_A_TURN;
 
         it.silence();
         it.push(
@@ -349,12 +366,14 @@ impl Timetable {
         it.push(
             Stage::Verdicts,
             shape.verdict_slots,
-            name + STEP + ROLL as u32 * VERDICT,
+            SIGN + widths::HEARD + STEP + ROLL as u32 * VERDICT,
         );
         let (most, width) = widths::down(shape.stations);
-        it.push(Stage::Naming, flood, name + most as u32 * width);
+        let name = name + most as u32 * width;
         let raises = SIGN + (1 + shape.colours as u32) * STEP;
-        (0..2).for_each(|_| it.push(Stage::Raises, shape.muster_slots, raises));
+        (0..2).for_each(|_| it.push(Stage::Raises, shape.muster_slots, raises + name - SIGN));
+        // The raises have given it a start.
+        it.push(Stage::Naming, flood - SLOTS_A_TURN / 2, name);
         it.open_cells();
         let slots = |it: Haul| it.parcels + it.gather + it.pool + it.delivery;
         let (_, len) = it.shortest(|len| it.haul_with(len).map(slots))?;
@@ -375,8 +394,8 @@ impl Timetable {
         it.push(Stage::Parcels, haul.parcels, rows);
         it.push(Stage::Gather, haul.gather, rows);
         it.push(Stage::Pool, haul.pool, rows);
-        it.push(Stage::Offers, REPEATS * DEPUTIES, SIGN + COUNT + WORD);
-        it.push(Stage::Locks, REPEATS * DEPUTIES, SIGN + LEN + WORD);
+        it.push(Stage::Offers, 2 * DEPUTIES, SIGN + COUNT + WORD);
+        it.push(Stage::Locks, 2 * DEPUTIES, SIGN + COUNT + WORD);
         it.spread()?;
         it.silence();
         it.push(Stage::Muster, 2 * shape.muster_slots, raises);
@@ -484,7 +503,10 @@ impl Timetable {
 
     /// The slots in which so many frames cross the fence.
     fn crossing(&self, frames: usize) -> usize {
-        SLOTS_A_HOP * self.shape.crossing + SLOTS_A_FRAME * frames + SPARE_SLOTS
+        // On rough ground waves jam each other, and miss more hops.
+        let slots = 2.1 * CYCLE as f64 / self.shape.pace as f64;
+        let slots = slots.clamp(SLOTS_A_FRAME, 2.0 * SLOTS_A_FRAME);
+        SLOTS_A_HOP * self.shape.crossing + (slots * frames as f64) as usize + SPARE_SLOTS
     }
 
     fn silence(&mut self) {
@@ -517,12 +539,10 @@ impl Timetable {
     }
 
     /// The frames of `len` bytes that hold every rover's row, since all may be on one side of the root.
-    /// A row's number takes more bits the fewer share a frame.
     fn frames_of_rows(&self, len: usize, usual_row: usize, longest_row: usize) -> Option<usize> {
-        let (rovers, row_bits) = (self.load.rovers, 8 * usual_row + 2);
+        let (rovers, row_bits) = (self.load.rovers, (8 * usual_row + 3).max(4));
         let room = (8 * len).checked_sub(widths::ROWS_HEAD as usize)?;
-        let bits = |rows: usize| rows * (row_bits + (rovers / rows).ilog2() as usize);
-        let rows = (1..=rovers.min(room / row_bits)).rfind(|&rows| bits(rows) <= room)?;
+        let rows = Some(room / row_bits).filter(|&it| it > 0)?;
         (room >= 8 * longest_row + widths::COUNT as usize + 2).then(|| rovers.div_ceil(rows))
     }
 
@@ -549,8 +569,8 @@ impl Timetable {
         // A book also takes the turns that the rows leave over.
         let inward = (outward.max(2 * bundle + state)).max(book.saturating_sub(frames / 4));
         // Each wave falls on another station, so a listener has few turns for what it alone holds.
-        let handing_on = self.crossing(0)
-            + (shape.muster_slots * 3 / 2).min(2 * SLOTS_A_TURN) * (of_one_cell + 2);
+        let handing_on =
+            self.crossing(0) + shape.muster_slots.min(SLOTS_A_TURN) * (of_one_cell + 2);
         Some(Haul {
             piece_len,
             inward,
@@ -559,7 +579,7 @@ impl Timetable {
             parcels: self.poll_slots(turns),
             rows: shape.first_turns() + self.crossing(frames),
             gather: shape.first_turns() + self.crossing(frames + inward).max(handing_on),
-            pool: 5 * DEPUTIES,
+            pool: 5 * POOLERS * frames.div_ceil(FRAMES_A_POOL),
             delivery: self.crossing(outward + 2),
         })
     }
@@ -570,11 +590,12 @@ impl Timetable {
             Some((motion_len + OVERHEAD).div_ceil(piece_len)).filter(|&it| it <= MAX_PIECES)
         };
         let launch = |len| pieces(self.load.longest_motion(), len);
-        // Each generation ends with a few sums that are no news to someone.
-        let crossing = |pieces: usize| self.crossing(pieces + 2 * pieces.div_ceil(GENERATION));
+        // Each generation ends with a few sums that are no news to someone, and claims lengthen a motion.
+        let crossing =
+            |pieces: usize| self.crossing(pieces + pieces / 8 + 2 * pieces.div_ceil(GENERATION));
         // Past deputies that have died only three stations may have heard the launch, and a short
         // spread has no slack for that.
-        let least = |pieces: usize| self.crossing(0) + SLOTS_A_TURN / 3 * (pieces + 2).min(12);
+        let least = |pieces: usize| self.crossing(0) + SLOTS_A_TURN / 4 * (pieces + 2).min(12);
         let spread = |len| pieces(self.load.motion_len, len).map(|it| crossing(it).max(least(it)));
         let (slots, len) = self.shortest(|len| Some(launch(len)? + spread(len)?))?;
         let launch = launch(len)?;

@@ -22,10 +22,15 @@ const SHORE: f64 = 1.6;
 
 /// In reaches: from a speaker of the detour to another in its slot, and to one of the waves. Nearer ones
 /// would often do outward, but the same turns played backward must carry rows inward.
-const APART: [f64; 2] = [1.7, 1.4];
+const APART: [f64; 2] = [1.5, 1.4];
 
 /// The turns of `station` in a cycle, if it is near a gap.
-pub(super) fn detour(layout: &Layout, station: Index, down: &[Index]) -> Option<u64> {
+pub(super) fn detour(
+    layout: &Layout,
+    station: Index,
+    root: Option<Index>,
+    down: &[Index],
+) -> Option<u64> {
     let shore_m = SHORE * layout.fence().design.reach_m;
     let gap = widest_gap(layout, station, down, shore_m)?;
     let is_up = |it: &Index| !down.contains(it);
@@ -50,18 +55,17 @@ pub(super) fn detour(layout: &Layout, station: Index, down: &[Index]) -> Option<
         Vec::from_iter(others.filter_map(|it| numbers.get(it).copied()))
     };
     let links = Vec::from_iter(all.iter().map(links));
-    let first = all.iter().map(|&it| layout.rank(it)).min()?;
+    let root = root.filter(|it| all.contains(it));
+    let is_source = |it: Index| match root {
+        Some(root) => it == root || !is_ashore(&it) && layout.links(root).contains(&it),
+        None => layout.rank(it) <= layout.rank(all[0]),
+    };
     let node = |(&it, links)| Node {
         links,
         station: it,
         turns: layout.turns(it),
         is_listener: layout.colour(it).is_some(),
-        pieces: match layout.rank(it) {
-            rank if rank == first || rank < layout.rank(all[0]) => u32::MAX,
-            // It hears the launch.
-            _ if !is_ashore(&it) && layout.is_central(it) => u32::MAX,
-            _ => 0,
-        },
+        pieces: u32::MAX * u32::from(is_source(it)),
     };
     let mut nodes = Vec::from_iter(all.iter().zip(links).map(node));
     for cycle in 0..2 {
@@ -72,19 +76,19 @@ pub(super) fn detour(layout: &Layout, station: Index, down: &[Index]) -> Option<
 }
 
 /// A listener hands its rows to those within half a reach. If none of them has turns, it takes the
-/// two that disturb least.
+/// four that disturb least.
 fn adopt(layout: &Layout, nodes: &mut [Node], nth: usize) {
     let (fence, station) = (layout.fence(), nodes[nth].station);
     let path_m = |it: &Node| fence.path_m(it.station, station);
     let takes_rows =
-        |it: &Node| it.turns.count_ones() > 1 && path_m(it) < 0.45 * fence.design.reach_m;
+        |it: &Node| it.turns.count_ones() > 3 && path_m(it) < 0.45 * fence.design.reach_m;
     if nodes[nth].is_listener && !nodes.iter().any(takes_rows) {
         let mut slots = Vec::from_iter(0..CYCLE);
         slots.sort_by_cached_key(|slot| {
             let speakers = nodes.iter().filter(|it| it.turns >> slot & 1 == 1);
             speakers.map(|it| -path_m(it) as i64).max()
         });
-        nodes[nth].turns |= 1 << slots[0] | 1 << slots[1];
+        nodes[nth].turns |= slots[..4].iter().map(|it| 1 << it).sum::<u64>();
     }
 }
 

@@ -8,7 +8,7 @@ use super::detour::detour;
 use super::{Act, Block, CellDraws, DEPUTIES, Layout, RollCall, Stage, Timetable};
 use crate::Slot;
 use crate::fence::{Answer, Caller, Cell, Gauges, Index, Opening, Step};
-use crate::fleet::cells::CYCLE;
+use crate::fleet::cells::{CYCLE, POOLERS};
 
 /// An order and its acknowledgement go so many steps over the answer's, which only just arrives.
 const LOUDER: u8 = 4;
@@ -94,13 +94,8 @@ impl Duty {
         if block.stage == Stage::RollCall {
             self.roll_call = RollCall::new(layout.clone(), station, &self.gauges);
         }
-        if block.stage == Stage::Naming {
-            self.turns = self.roll_call.turns();
-        }
-        // The naming has told it of more that are down.
-        if block.nth == 0 && block.index == block.roll_call + 3 {
-            let detour = detour(layout, station, &self.roll_call.down());
-            self.turns = detour.unwrap_or(self.turns);
+        if (block.stage, block.nth) == (Stage::Raises, 0) {
+            self.roll_call.miss_the_silent();
         }
         if block.stage == Stage::Raises {
             let asked = |it| self.asked.get(&it).copied().unwrap_or(0);
@@ -194,6 +189,12 @@ impl Duty {
         }
     }
 
+    /// Makes up for those that are down: before the naming, and again once that has told it the `root`.
+    pub fn take_turns(&mut self, root: Option<Index>) {
+        let detour = detour(&self.layout, self.station, root, &self.roll_call.down());
+        self.turns = detour.unwrap_or_else(|| self.roll_call.turns());
+    }
+
     /// Takes the outcome of the naming.
     pub fn appoint(&mut self, deputy: Option<usize>) {
         self.deputy = deputy;
@@ -284,10 +285,11 @@ impl Duty {
                     (_, None) => self.covers[colour]
                         .map_or(Act::Sleep, |it| Act::Noise(Step(it.0 + self.added[colour]))),
                 },
-                Stage::Pool | Stage::Offers | Stage::Locks => match self.deputy {
-                    Some(place) => or_listen((place == offset % DEPUTIES).then_some(top)),
-                    None => Act::Sleep,
-                },
+                Stage::Pool | Stage::Offers | Stage::Locks => {
+                    let speakers = [DEPUTIES, POOLERS][usize::from(block.stage == Stage::Pool)];
+                    let act = |place| or_listen((place == offset % speakers).then_some(top));
+                    self.deputy.map_or(Act::Sleep, act)
+                }
                 Stage::Launch => or_listen(self.is_author.then_some(top)),
                 Stage::Naming
                 | Stage::Reports

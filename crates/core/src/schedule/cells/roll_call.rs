@@ -23,6 +23,9 @@ const DOUBTERS: usize = 3;
 /// So many verdicts must miss a station before others are told. One may only have lost its answers.
 const SURELY_DOWN: u8 = 2;
 
+/// In reaches. Of a listener so near, a station hears the verdict or a neighbour's word.
+const EARSHOT: f64 = 0.8;
+
 /// One roll call at one station.
 #[derive(Clone)]
 pub struct RollCall {
@@ -37,6 +40,7 @@ pub struct RollCall {
     replies: BTreeMap<Index, Reply>,
     /// The verdicts that have a station down, or 0 if any has it up.
     absences: BTreeMap<Index, u8>,
+    verdicts: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +78,7 @@ impl RollCall {
             heard: BTreeMap::new(),
             replies: BTreeMap::new(),
             absences: BTreeMap::new(),
+            verdicts: 0,
         }
     }
 
@@ -178,6 +183,7 @@ impl RollCall {
         gauges: &mut Gauges,
     ) {
         self.absences.insert(listener, 0);
+        self.verdicts += 1;
         for &(station, _) in self.layout.roll(listener) {
             let heard = heard();
             match self.absences.get_mut(&station) {
@@ -194,6 +200,25 @@ impl RollCall {
             for it in own {
                 gauges.learn(listener, it.reply.sent_at, heard >> it.pass & 1 == 1);
             }
+        }
+    }
+
+    /// The middle of a flood is on no roll that is called. So a station that has heard most of the verdicts
+    /// takes the listeners of which it has had no word to be down.
+    pub(super) fn miss_the_silent(&mut self) {
+        let (layout, own) = (&self.layout, self.station);
+        let listeners = (layout.links(own).iter()).filter(|&&it| layout.colour(it).is_some());
+        let (up, silent): (Vec<Index>, _) =
+            listeners.partition(|it| self.absences.get(it) == Some(&0));
+        let is_near =
+            |&it: &Index| layout.fence().path_m(it, own) < EARSHOT * layout.fence().design.reach_m;
+        if 3 * self.verdicts > 2 * up.len() {
+            (self.absences).extend(
+                silent
+                    .into_iter()
+                    .filter(is_near)
+                    .map(|it| (it, SURELY_DOWN)),
+            );
         }
     }
 

@@ -1,0 +1,42 @@
+# The worst runs on the fence
+
+The thin fence lost runs that 0.7.0 committed, since its deputies replaced the rovers' endorsements and a second attempt. Bringing those back would cost about 215 ms, by the design's model. So each case was taken alone.
+Slots are from [the scratch player](faster-waves.md), and shares from the example `phases`.
+
+## Five deaths at the centre
+
+There are now eleven deputies, so any five may die. Each speaks twice in the offers and the locks, for three times, and the list is 18 bytes longer: about 3 ms in all.
+Only the first five pool their rows, since a pool for eleven would cost 11 ms more. The others count for half in the choice of the author.
+
+## Links that work one way
+
+Rovers beyond such a place took the name of a root that could not hear them, in every run.
+
+| Option | Verdict |
+|---|---|
+| Shun a root whose last report had this relay down | Whether a relay's row arrives depends on the rovers' rows, and the deputies' slots would follow from it. That is a leak |
+| **Each frame of the naming has 48 bits for whom its sender has heard** | A relay believes it only if that includes itself, or a listener that has heard it |
+
+That was not enough. The new root stood beside the break, where the other side's deputies jammed its own. So a listener that hears one which it has no way to comes after all others.
+
+## Floods before the run
+
+A flood of 1.5 km counted 96.4%. We took that for the carrier's, but every rover that a cell served committed: the cells on the shores were shut. [Raised covers](raising-the-covers.md) opened them. At 2 km the carrier did fail, in three ways.
+
+| Cause | Cure | Spreads that fail, at 2 km |
+|---|---|---|
+| | | 7 of 58 |
+| The middle of a flood is on no roll that is called, so dead listeners were given turns in the detour | A listener of which there is no word is down | 2 of 97 |
+| The one guard that spans the gap had one turn in the naming, or none | Names and lists ride in the raises, where every station speaks twice, and the naming has a detour too. It costs 3 ms | 0 of 100 |
+
+On the denser fence the second had split the name in 4 floods of 100 at 1.5 km. The third was at the centre: a detour led to the fence's middle, and not to the root on the shore.
+Its speakers also stand 1.5 reaches apart now, for 1.7. On 7.5 km, with a motion a quarter over its room, that took failed spreads from 16 of 100 to 1.
+
+## A break in mid-run
+
+This still loses the run if it falls between the deputies and a quorum. The rovers have bound themselves to one list, and nothing shows those beyond the break that this list has no motion. So only another word from the rovers can make a second one safe.
+
+We looked for a cheaper word. Each rover could leave its choice to one listener, and the listeners could endorse a draft after the gather, in two crossings of short frames.
+But a listener's death would then take its rovers' endorsements, and a fleet in one camp would lose a run to one death. That is far likelier than 1.5 km of fence going within half a second. It was not built.
+
+FIGURES
