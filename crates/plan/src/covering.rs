@@ -64,16 +64,12 @@ pub fn covering_class(scenario: &Scenario) -> Class {
     }
 }
 
-/// The rovers in range of the most central spot, if they spread evenly over a fenced floor.
+/// The rovers in the most central cell, if they spread evenly over a fenced floor.
 fn even_crowd(scenario: &Scenario) -> f64 {
     let count = if scenario.has_fence() { DRAWS } else { 0 };
     let places = scenario.draw_from_floor(count, &mut StdRng::seed_from_u64(0));
-    let near = |at: &Place| {
-        (places
-            .iter()
-            .filter(|it| it.distance(*at) <= scenario.range_m))
-        .count()
-    };
+    let cell_m = scenario.cell_m();
+    let near = |at: &Place| (places.iter().filter(|it| it.distance(*at) <= cell_m)).count();
     let most = places.iter().take(20).map(near).max().unwrap_or(0);
     (most * scenario.class.rovers()) as f64 / DRAWS as f64
 }

@@ -236,12 +236,13 @@ impl Scenario {
     }
 
     /// How the rovers in `run` break `max_degree`, for which the cells are sized, if they do.
+    /// Only those within a cell's radius count.
     fn crowding(&self, run: Run) -> Option<(&'static str, String)> {
-        let is_free = |id: &StationId| self.stations[usize::from(*id)].is_free_rover();
-        let rows = (0..)
-            .zip(self.mesh_at(run).hearers())
-            .filter(|it| is_free(&it.0));
-        let degrees = rows.map(|(id, row)| (row.iter().filter(|it| is_free(it)).count(), id));
+        let all = self.mesh_at(run).stations.into_iter().enumerate();
+        let (ids, places): (Vec<usize>, Vec<_>) =
+            all.filter(|it| self.stations[it.0].is_free_rover()).unzip();
+        let rows = Mesh::of(&places, self.cell_m()).hearers();
+        let degrees = rows.iter().map(Vec::len).zip(ids);
         let (bound, (degree, id)) = (self.class.max_degree, degrees.max()?);
         let how =
             format!("station {id} has degree {degree}, outside the class's max_degree of {bound}");

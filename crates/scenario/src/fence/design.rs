@@ -172,6 +172,11 @@ impl Scenario {
         self.design().reach_m
     }
 
+    /// How far an open listener hears a rover.
+    pub fn cell_m(&self) -> f64 {
+        self.range_m * self.design().hearing(0)
+    }
+
     /// How far from its place the crew may put a relay.
     pub fn tolerance_m(&self) -> f64 {
         TOLERANCE * self.range_m

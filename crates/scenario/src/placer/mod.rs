@@ -103,7 +103,8 @@ impl Terrain {
         let mut best = search.drafted(&listeners, colours);
 
         let mut least = best.judged_loss();
-        while best.is_hopeless(least) && colours < *aim.colours.end() {
+        // Colours cost air time, so they come only where a fifth more stations would not do.
+        while best.is_hopeless(least / 2.0) && colours < *aim.colours.end() {
             colours = (colours + colours.div_ceil(4)).min(*aim.colours.end());
             let mut wider = search.drafted(&listeners, colours);
             // Where a keep-out area is at fault, more colours are no cure.

@@ -41,6 +41,8 @@ const GLANCE: f64 = 0.03;
 const PARTING: f64 = 25.0;
 /// A verdict is good to about 4% of the loss, so the rule must find this share of what is allowed.
 const MARGIN: f64 = 0.96;
+/// A draft with more gaps than this needs more than a listener in each.
+const MOST_PLUGS: usize = 6;
 
 #[derive(Clone)]
 pub(super) struct Search<'a> {
@@ -330,7 +332,7 @@ impl<'a> Search<'a> {
     /// Makes it worth a station that the rule's gaps are served, and nudges the stations about
     /// them. Most are slivers of the rim, between two samples. Returns whether any is left.
     fn close_gaps(&mut self) -> bool {
-        for attempt in 0..8 {
+        for _ in 0..4 {
             let unserved = self.servable.unserved(&self.fence());
             let corners = |it: Vec<Place>| {
                 Vec::from_iter(it.iter().step_by(it.len().div_ceil(4)).copied().map(coord))
@@ -338,13 +340,6 @@ impl<'a> Search<'a> {
             let gaps = Vec::from_iter(unserved.outlines().flat_map(corners));
             if gaps.is_empty() {
                 return false;
-            }
-            // Where the forecast is wrong about a cell, no nudge helps.
-            if attempt == 4 {
-                for outline in unserved.outlines() {
-                    self.spots
-                        .push(self.listener(self.terrain.footing(coord(outline[0]))));
-                }
             }
             let stake_m2 = (5.0 * self.share_m2()) as f32;
             let more = gaps.iter().map(|&at| Sample {
@@ -365,7 +360,28 @@ impl<'a> Search<'a> {
             self.shake(&mut forecast, near.repeat(30), 0.0);
             self.spots = forecast.standing();
         }
-        self.servable.unserved(&self.fence()).area_m2() > 0.0
+        self.plug_gaps()
+    }
+
+    /// Where the forecast is wrong about a cell no nudge helps, so each gap gets a listener if the
+    /// rule finds that of use. Returns whether any gap is left.
+    fn plug_gaps(&mut self) -> bool {
+        let unserved = self.servable.unserved(&self.fence());
+        let mut left_m2 = unserved.area_m2();
+        for outline in unserved.outlines().take(MOST_PLUGS) {
+            for _ in 0..6 {
+                let at =
+                    coord(outline[0]) + offset(0.4 * self.setting.design.range_m, &mut self.rng);
+                self.spots.push(self.listener(self.terrain.footing(at)));
+                let now_m2 = self.servable.unserved(&self.fence()).area_m2();
+                if now_m2 < left_m2 {
+                    left_m2 = now_m2;
+                    break;
+                }
+                self.spots.pop();
+            }
+        }
+        left_m2 > 0.0
     }
 
     /// A muffled listener asks for no more covers than `k` needs, so lost power would add up over a
