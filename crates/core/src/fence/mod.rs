@@ -20,5 +20,5 @@ pub use cell::{Answer, Caller, Cell, Opening, RAISES_DB, Shut};
 pub use design::{Design, Fence, FenceError, Index, MAX_CALLERS, Station};
 pub use gauge::Gauges;
 pub use ladder::{Ladder, PATH_LOSS_EXPONENT, Step, decibels, range_ratio};
-pub use roll::{ROLL, SPARE_CALLERS};
+pub use roll::{REMOTE, ROLL, SPARE_CALLERS};
 pub use soundings::Soundings;

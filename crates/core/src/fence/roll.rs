@@ -13,7 +13,7 @@ const LUCK: f64 = 1.3;
 
 /// A station is remote if it is so many times as far as from another open listener: with listeners that
 /// muffle, and with plain ones, which need every cover.
-const REMOTE: [f64; 2] = [1.35, 2.0];
+pub const REMOTE: [f64; 2] = [1.35, 2.0];
 
 /// The stations that stand by, beyond the callers that are needed.
 pub const SPARE_CALLERS: usize = 3;

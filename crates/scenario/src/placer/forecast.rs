@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use geo::Coord;
-use quiet_mesh_core::fence::{Design, ROLL, SPARE_CALLERS};
+use quiet_mesh_core::fence::{Design, REMOTE, ROLL, SPARE_CALLERS};
 use wide::f32x8;
 
 use super::TOLERANCE;
@@ -13,8 +13,6 @@ use super::terrain::{Tile, apart_m, within};
 
 /// How far a listener and a guard may move before the forecast must be made anew, in rovers' ranges.
 const LEASHES: [f64; 2] = [0.2, 0.8];
-/// A cover that ends further than this from a listener is of no use to it, in rovers' ranges.
-const USEFUL_GAP: f32 = 2.0;
 
 /// A station of a draft.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,8 +62,6 @@ pub(super) struct Forecast {
     /// By station and colour: the distances to the two nearest open listeners, or the reach.
     limits_m: Vec<[f32; 2]>,
     cells: Vec<Misses>,
-    /// The distance of each listener's last standby caller.
-    standby_m: Vec<f32>,
     tiles: Rc<[Tile]>,
     /// The listeners that may serve each tile, and the reverse.
     servers: Vec<Vec<usize>>,
@@ -85,7 +81,7 @@ pub(super) struct Forecast {
 struct Undo {
     spot: Option<(usize, Spot)>,
     limits_m: Vec<(usize, [f32; 2])>,
-    cells: Vec<(usize, Misses, f32)>,
+    cells: Vec<(usize, Misses)>,
     costs: Vec<(usize, f32)>,
     /// The number of the change, and the last one that touched each cell and each tile.
     change: u32,
@@ -135,7 +131,6 @@ impl Forecast {
             colours,
             limits_m: Vec::new(),
             cells: vec![odds.usual(hole_m.unwrap_or(1.0) as f32); spots.len()],
-            standby_m: vec![0.0; spots.len()],
             tiles: tiles.clone(),
             servers,
             served,
@@ -253,8 +248,8 @@ impl Forecast {
         for (nth, limit_m) in self.undo.limits_m.drain(..).rev() {
             self.limits_m[nth] = limit_m;
         }
-        for (listener, misses, standby_m) in self.undo.cells.drain(..) {
-            (self.cells[listener], self.standby_m[listener]) = (misses, standby_m);
+        for (listener, misses) in self.undo.cells.drain(..) {
+            self.cells[listener] = misses;
         }
         for (tile, cost) in self.undo.costs.drain(..) {
             self.costs[tile] = cost;
@@ -263,7 +258,7 @@ impl Forecast {
 
     fn mark(&self, listener: usize, undo: &mut Undo) {
         if std::mem::replace(&mut undo.cell_seen[listener], undo.change) != undo.change {
-            (undo.cells).push((listener, self.cells[listener], self.standby_m[listener]));
+            (undo.cells).push((listener, self.cells[listener]));
         }
     }
 
@@ -271,19 +266,10 @@ impl Forecast {
     fn touch(&self, station: usize, undo: &mut Undo) {
         self.rivals(station).for_each(|it| self.mark(it.0, undo));
         for &listener in &self.near_listeners[station] {
-            if self.counts_on(listener, station) {
+            if self.cover(listener, station).is_some() {
                 self.mark(listener, undo);
             }
         }
-    }
-
-    fn counts_on(&self, listener: usize, station: usize) -> bool {
-        self.cover(listener, station)
-            .is_some_and(|it| it.away_m <= self.standby_m[listener] || self.is_useful(&it))
-    }
-
-    fn is_useful(&self, cover: &Cover) -> bool {
-        cover.away_m - self.odds.most_cover_m(cover) < USEFUL_GAP * self.design.range_m as f32
     }
 
     fn limit_anew(&mut self, station: usize, colour: usize, undo: &mut Undo) {
@@ -336,7 +322,8 @@ impl Forecast {
             away_m,
             limit_m,
         };
-        (first_m > 0.0 && self.heard_m.contains(&away_m)).then_some(cover)
+        let is_remote = away_m > REMOTE[usize::from(self.design.muffle == 0)] as f32 * first_m;
+        (!is_remote && self.heard_m.contains(&away_m)).then_some(cover)
     }
 
     /// The other listeners of its colour that are near enough to bound its cell, with their distances.
@@ -369,12 +356,6 @@ impl Forecast {
             let nearest = keys.min().map_or(nth, |it| it as u32 as usize);
             covers.swap(nth, nearest);
         }
-        self.standby_m[listener] = match standby < wanted {
-            true => f32::INFINITY,
-            false => covers[..standby].last().map_or(0.0, |it| it.away_m),
-        };
-        let mut nth = 0..;
-        covers.retain(|it| nth.next() < Some(standby) || self.is_useful(it));
         if covers.len() > ROLL {
             let gap_m = |it: &Cover| it.away_m - 0.99 * it.limit_m.min(it.away_m);
             covers[standby..]

@@ -49,6 +49,7 @@ pub(super) struct Odds {
     callers: usize,
     needs_covers: bool,
     range_m: f32,
+    travel_m: f32,
     /// How far one station's place may be out, as seen from another.
     error_m: f32,
     /// What one step does to a range, and what the doubt about a caller's step does.
@@ -118,6 +119,7 @@ impl Odds {
             needs_covers: !design.powers_add,
             callers: design.callers.into(),
             range_m,
+            travel_m: design.travel_m as f32,
             error_m: 2.0 * design.survey_m as f32,
             step,
             raises,
@@ -135,11 +137,6 @@ impl Odds {
         Misses(std::array::from_fn(|it| {
             1.0 / (1.0 + (left_m(it) / hole_m).powi(4))
         }))
-    }
-
-    /// How far a cover goes at the greatest raise.
-    pub(super) fn most_cover_m(&self, cover: &Cover) -> f32 {
-        self.cover_m(cover, self.raises.map_or(1.0, |it| it[HOLES.len() - 1]))
     }
 
     fn cover_m(&self, cover: &Cover, raise: f32) -> f32 {
@@ -211,7 +208,7 @@ impl Odds {
     /// The chance that a muffled listener cannot invite so far at this raise.
     fn raised(&self, threat: &Threat, discs: &Discs, raise: f32, invite_m: f32) -> f32 {
         let weak = |radius_m| discs.weak(threat.k, [0.0; 2], radius_m, 0.0);
-        let outside = weak((self.range_m + invite_m) * self.step);
+        let outside = weak((self.range_m + invite_m + self.travel_m) * self.step);
         // Covers that go past the listener leave no hole.
         match self.over * raise * threat.hearing < 1.0 {
             true => either(

@@ -41,8 +41,6 @@ const GLANCE: f64 = 0.03;
 const PARTING: f64 = 25.0;
 /// A verdict is good to about 4% of the loss, so the rule must find this share of what is allowed.
 const MARGIN: f64 = 0.96;
-/// A draft with more gaps than this needs more than a listener in each.
-const MOST_PLUGS: usize = 6;
 
 #[derive(Clone)]
 pub(super) struct Search<'a> {
@@ -366,22 +364,20 @@ impl<'a> Search<'a> {
     /// Where the forecast is wrong about a cell no nudge helps, so each gap gets a listener if the
     /// rule finds that of use. Returns whether any gap is left.
     fn plug_gaps(&mut self) -> bool {
-        let unserved = self.servable.unserved(&self.fence());
-        let mut left_m2 = unserved.area_m2();
-        for outline in unserved.outlines().take(MOST_PLUGS) {
-            for _ in 0..6 {
+        let mut left = self.servable.unserved(&self.fence());
+        for _ in 0..5 {
+            let count = self.spots.len();
+            for outline in left.outlines() {
                 let at =
                     coord(outline[0]) + offset(0.4 * self.setting.design.range_m, &mut self.rng);
                 self.spots.push(self.listener(self.terrain.footing(at)));
-                let now_m2 = self.servable.unserved(&self.fence()).area_m2();
-                if now_m2 < left_m2 {
-                    left_m2 = now_m2;
-                    break;
-                }
-                self.spots.pop();
+            }
+            match (self.spots.len() > count).then(|| self.servable.unserved(&self.fence())) {
+                Some(now) if now.area_m2() < left.area_m2() => left = now,
+                _ => self.spots.truncate(count),
             }
         }
-        left_m2 > 0.0
+        left.area_m2() > 0.0
     }
 
     /// A muffled listener asks for no more covers than `k` needs, so lost power would add up over a
