@@ -268,13 +268,13 @@ impl<'a> Search<'a> {
         }
         let (_, fence, mut verdict) = kept.expect("there was an attempt");
         fence.validate()?;
+        ensure!(
+            verdict.served_share > 0.5,
+            "no fence was found that serves half of the floor: allow more colours or reach, or finer steps"
+        );
         if self.servable.floor.area_m2() < self.terrain.floor.area_m2() - 1.0 {
             verdict = self.judge(self.terrain, &fence, 1);
         }
-        ensure!(
-            verdict.served_share > 0.0,
-            "no fence was found in which any cell opens: allow more colours or reach, or finer steps"
-        );
         let unserved = self.terrain.unserved(&fence);
         Ok(Laid {
             meets_aim: verdict.served_share >= self.aim.served_share && unserved.area_m2() == 0.0,

@@ -316,7 +316,7 @@ fn what_cannot_be_laid_is_refused_with_the_reason() {
                 },
                 aim(),
             ),
-            "any cell opens",
+            "half of the floor",
         ),
         (why(drowned, design, aim()), "keep-out"),
         (why(plain(9e6), design, aim()), "roster"),
