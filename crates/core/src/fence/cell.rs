@@ -126,10 +126,19 @@ impl Fence {
         &self,
         listener: Index,
         open: &[Index],
+        answer: impl FnMut(Index) -> Option<Answer>,
+    ) -> Cell {
+        self.cell_with_roll(self.roll(listener, open), listener, open, answer)
+    }
+
+    pub(crate) fn cell_with_roll(
+        &self,
+        roll: Vec<Index>,
+        listener: Index,
+        open: &[Index],
         mut answer: impl FnMut(Index) -> Option<Answer>,
     ) -> Cell {
         let (design, ladder) = (self.design, self.design.ladder());
-        let roll = self.roll(listener, open);
         let (mut standby, mut covers) = (Vec::new(), Vec::with_capacity(roll.len()));
         let mut losses_db = Vec::with_capacity(roll.len());
         let may_call = self.standby(listener, open);

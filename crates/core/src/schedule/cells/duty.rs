@@ -128,7 +128,18 @@ impl Duty {
     fn cell(&self, promised: impl Fn(Index, Answer) -> Option<Answer>) -> Option<(Cell, u32)> {
         let colour = (self.layout.colour(self.station)).filter(|_| !self.gauges.has_moved())?;
         let answer = |it| promised(it, self.roll_call.answer_of(it)?);
-        let cell = (self.layout.fence()).cell(self.station, self.layout.open(colour), answer);
+        let roll = self
+            .layout
+            .roll(self.station)
+            .iter()
+            .map(|it| it.0)
+            .collect();
+        let cell = (self.layout.fence()).cell_with_roll(
+            roll,
+            self.station,
+            self.layout.open(colour),
+            answer,
+        );
         let is_deaf = cell.roll().iter().map(|&it| self.roll_call.is_deaf(it));
         let deaf = is_deaf.rfold(0, |bits, it| bits << 1 | u32::from(it));
         Some((cell, deaf))
