@@ -97,10 +97,18 @@ impl Fence {
         }
         let mut near = Vec::from_iter(self.near(listener, open));
         near.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let nearest = near
-            .iter()
-            .take(usize::from(self.design.callers) + SPARE_CALLERS);
-        nearest.map(|it| it.1).collect()
+        let wanted = usize::from(self.design.callers) + SPARE_CALLERS;
+        let (nearest, others) = near.split_at(wanted.min(near.len()));
+        // At the end of a row one rockfall could take them all, so one stands by on the other side too.
+        let is_opposite = |other: &&(f64, Index)| {
+            let way = self.offset(other.1, listener);
+            other.0 < 2.5 * self.design.range_m
+                && nearest
+                    .iter()
+                    .all(|it| self.offset(it.1, listener).dot(way) < 0.0)
+        };
+        let all = nearest.iter().chain(others.iter().find(is_opposite));
+        all.map(|it| it.1).collect()
     }
 
     /// The stations that might answer `listener`, each with its distance. The survey cannot tell
