@@ -815,3 +815,30 @@ fn a_fleet_for_adding_powers_counts_on_processes_and_is_provisioned_only_on_requ
         "--unfenced",
     );
 }
+
+#[test]
+fn a_crew_s_soundings_reach_the_fence_and_the_stand_in() {
+    let folder = &Scratch::new();
+    plan_survey(folder, "--fence new");
+    let mut rough = load(folder, "planned");
+    rough.impairments.shadowing = 0.15;
+    let (truth, mut rows) = (rough.fence().unwrap(), "a,b,margin_db\n".to_owned());
+    for (a, b) in (0..truth.stations.len() as u16).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        if let db @ 0.0.. = quiet_mesh_core::fence::decibels(1_500.0 / truth.path_m(a, b)) {
+            rows += &format!("{},{},{db}\n", a + 30, b + 30);
+        }
+    }
+    folder.write("planned/soundings.csv", &rows);
+    let plan = json(
+        folder,
+        "plan planned --built planned/relays.csv --runs 2 --down 0 --out sounded",
+    );
+    assert_eq!(plan["commits"]["committed"], 2);
+    let sounded = load(folder, "sounded");
+    assert_eq!(sounded.fence().unwrap().soundings, truth.soundings);
+    rough.impairments.shadowing = 0.0;
+    assert_ne!(sounded.mesh().paths(), rough.mesh().paths());
+
+    folder.write("planned/soundings.csv", "a,b,margin_db\n3,31,9");
+    folder.refuses("plan planned", "two stations of the fence");
+}

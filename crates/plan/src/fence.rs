@@ -26,6 +26,8 @@ pub struct FenceSummary {
     pub relay_range_m: f64,
     pub survey_error_m: f64,
     pub tolerance_m: f64,
+    /// Whether a crew has measured the paths between its relays.
+    pub is_sounded: bool,
     /// The length of the crew's walk.
     pub walk_m: f64,
     /// With all relays up. It is absent if there is no floor.
@@ -66,6 +68,7 @@ impl FenceSummary {
             relay_range_m: fence.design.reach_m,
             survey_error_m: fence.design.survey_m,
             tolerance_m: scenario.tolerance_m(),
+            is_sounded: scenario.soundings != Default::default(),
             walk_m: walk
                 .windows(2)
                 .map(|it| it[0].1.place.distance(it[1].1.place))

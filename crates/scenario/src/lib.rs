@@ -24,6 +24,7 @@ mod proposal;
 mod radios;
 mod scenario;
 mod shadows;
+mod soundings;
 mod suitability;
 mod walk;
 
@@ -38,3 +39,4 @@ pub use mesh::{Link, Mesh, RadioPath};
 pub use radios::{Band, PowerDraw, RadioProfile, UsableRadio};
 pub use scenario::{Fault, FaultKind, Move, Post, Scenario, ScriptedInput, Station};
 pub use shadows::Shadows;
+pub use soundings::Soundings;

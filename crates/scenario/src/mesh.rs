@@ -44,6 +44,9 @@ pub struct Mesh {
     pub links: Option<Vec<Link>>,
     /// Each post's position, by id.
     pub posts: Vec<Place>,
+    /// Measured paths between relays, which replace the shadowing of those.
+    #[serde(default)]
+    pub soundings: crate::Soundings,
     /// The radio's faults.
     pub impairments: Impairments,
     /// The source of the shadowing and of the fixes' errors.
@@ -187,6 +190,9 @@ impl Mesh {
 
     /// The first of the `ends` is at `place`, and the second is a station.
     fn path_m(&self, place: Place, ends: [usize; 2]) -> f64 {
+        if let Some(share) = self.soundings.share(ends) {
+            return share * self.full_range_m(ends[0]);
+        }
         let ends = [(ends[0], place), (ends[1], self.stations[ends[1]])];
         self.impairments.path_m(ends, self.seed)
     }

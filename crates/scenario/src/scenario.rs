@@ -1,3 +1,4 @@
+use crate::Soundings;
 use crate::{Link, Mesh};
 use quiet_mesh_core::{
     Change, Class, Ground, HOPS_PER_RANGE, LINK_BOUNDS, MAX_STATIONS, Origin, Place, Role, Run,
@@ -26,6 +27,8 @@ pub struct Scenario {
     pub stations: Vec<Station>,
     /// Replaces the distance rule between stations.
     pub links: Option<Vec<Link>>,
+    /// The paths between relays, if a crew has measured them.
+    pub soundings: Soundings,
     /// The listening posts, in ascending order of id.
     pub posts: Vec<Post>,
     /// What clients enter, in order of run and then as listed.
@@ -170,6 +173,7 @@ impl Scenario {
             algorithms: vec!["census".to_owned()],
             stations: positions.into_iter().map(rover).collect(),
             links: None,
+            soundings: Soundings::default(),
             posts: Vec::new(),
             inputs: Vec::new(),
             faults: Vec::new(),
@@ -203,6 +207,7 @@ impl Scenario {
             range_m: self.range_m,
             impairments: self.impairments,
             seed: self.ground_seed,
+            soundings: self.soundings.clone(),
             stations,
             links: None,
             posts: self.posts.iter().map(|post| post.place).collect(),

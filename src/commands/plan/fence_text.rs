@@ -57,6 +57,9 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
             100.0 * it.verdict.break_chance
         )
     }));
+    if report.shadowing > 0.0 && !fence.is_sounded {
+        lines.push("The paths between these relays are the stand-in's guesses. Before you provision real ones, measure each path and put the margins in the folder's soundings.csv.".to_owned());
+    }
     if !fence.prices.is_empty() {
         let prices = (fence.prices.iter()).map(|it| format!("{} with {}", it.relays, it.choice));
         lines.push(format!("A new fence would have {}.", list(prices)));

@@ -47,7 +47,7 @@ pub(super) fn part_lines(report: &PlanReport) -> Vec<String> {
     let Some(kit) = run.kit else {
         let why = match run.reach {
             Some(_) => "On this radio a rover cannot span the range, or may not in this region",
-            None => "No hardware of this kind can play a fence",
+            None => "This radio is only a yardstick, and cannot be bought for a fence",
         };
         let advice = report.recommended_radio.filter(|&it| Some(it) != run.name);
         let advice = advice.map(|it| format!(" Plan with --radio {it} before you lay it."));
@@ -99,7 +99,7 @@ pub(super) fn energy_lines(report: &PlanReport) -> Vec<String> {
 fn radio_lines(cost: &RunCost, report: &PlanReport) -> impl Iterator<Item = String> {
     let rover = match cost.rover {
         Some(it) => station_line("rover", it),
-        None => "A rover's use of it is counted in a run, which so large a fleet plays only on its own --radio.".to_owned(),
+        None => "A rover's use of it is counted only if --runs is 1 or more.".to_owned(),
     };
     let relay = cost.relay.map(|it| station_line("relay", it));
     [reach(cost, report), Some(rover), relay]

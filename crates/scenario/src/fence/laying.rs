@@ -122,7 +122,7 @@ impl Scenario {
     /// Retires the relays, frees the parked rovers, and takes the schedule of rovers alone.
     pub fn remove_fence(&mut self) {
         self.stations.iter_mut().for_each(Station::leave_fence);
-        self.class.fence = None;
+        (self.class.fence, self.soundings) = Default::default();
         self.set_ground(self.ground.clone());
     }
 
@@ -257,9 +257,15 @@ impl Scenario {
                 (self.stations.len() - 1, stop.place)
             });
             let it = &mut self.stations[id];
+            if it.place != place {
+                self.soundings.forget(id);
+            }
             (it.place, it.duty, it.colour) = (place, Some(stop.duty()), stop.colour);
         }
-        left.for_each(|id| self.stations[id].leave_fence());
+        for id in left {
+            self.stations[id].leave_fence();
+            self.soundings.forget(id);
+        }
         let is_parked = |id: StationId| self.stations[usize::from(id)].is_in_fence();
         self.moves.retain(|step| !is_parked(step.station));
         self.relays.rule.get_or_insert_default();

@@ -94,12 +94,17 @@ impl Scenario {
 
     /// Measures the paths between fixed stations, as a crew would, where they are not the survey's.
     fn commissioned(&self, fence: Fence) -> Fence {
-        if self.impairments.shadowing == 0.0 {
+        if self.impairments.shadowing == 0.0 && self.soundings.paths().next().is_none() {
             return fence;
         }
+        let reach_m = fence.design.reach_m;
         fence.sounded(|a, b| {
             let ends = [a, b].map(|it| (it.id.into(), self.stations[usize::from(it.id)].place));
-            self.impairments.path_m(ends, self.ground_seed)
+            let measured = self.soundings.share(ends.map(|it| it.0));
+            measured.map_or_else(
+                || self.impairments.path_m(ends, self.ground_seed),
+                |it| it * reach_m,
+            )
         })
     }
 

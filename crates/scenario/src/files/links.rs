@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 
-use crate::Link;
+use crate::{Link, Soundings};
 use anyhow::Result;
 
 use super::roster::Roster;
@@ -36,6 +36,7 @@ const ONE_WAY: Column = Column::plain(&["one_way", "directed"]).with_signs(&[
     "twoway",
 ]);
 const SCHEMA: Schema = Schema::unlimited(&[A, B, LOSS, ONE_WAY]);
+const MARGIN: Column = Column::decimal(&["margin_db"]);
 
 const TRUTHS: &[(&str, bool)] = &[
     ("true", true),
@@ -93,4 +94,24 @@ pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster) -> Result<Vec<
         links.extend(is_new.then_some(link));
     }
     Ok(links)
+}
+
+/// Reads the margins that a crew has measured between relays, each of which `is_fixed`.
+pub(super) fn soundings(
+    reader: &Reader,
+    path: &Path,
+    roster: &Roster,
+    is_fixed: impl Fn(usize) -> bool,
+) -> Result<Soundings> {
+    let table = reader.table(path, Schema::unlimited(&[A, B, MARGIN]))?;
+    table.require(&[A, B, MARGIN])?;
+    let mut soundings = Soundings::default();
+    for row in table.rows() {
+        let [a, b] = [roster.station(row, A)?, roster.station(row, B)?].map(usize::from);
+        if a == b || !is_fixed(a) || !is_fixed(b) {
+            return Err(row.error(B, "a sounding is between two stations of the fence"));
+        }
+        soundings.add([a, b], row.number(MARGIN, 0.0, 150.0)?);
+    }
+    Ok(soundings)
 }

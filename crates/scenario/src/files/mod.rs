@@ -134,6 +134,13 @@ impl Survey {
         if let Some(path) = folder.find("links", LINK_FORMATS)? {
             scenario.links = Some(links::read(&reader, &path, &roster)?);
         }
+        if let Some(path) = folder.find("soundings", &["csv"])? {
+            let is_fixed = |id: usize| scenario.stations[id].is_in_fence();
+            scenario.soundings = links::soundings(&reader, &path, &roster, is_fixed)?;
+            scenario
+                .fit_fence()
+                .with_context(|| path.display().to_string())?;
+        }
         match folder.find("posts", PLACE_FORMATS)? {
             Some(path) => scenario.posts = roster::posts(&reader, &path, roster.frame)?,
             None => reader.warn(path, "there is no posts.csv, so no post listens"),

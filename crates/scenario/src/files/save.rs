@@ -98,6 +98,10 @@ impl Scenario {
             });
             write(folder, "links", "a,b,loss?,one_way?", links)?;
         }
+        if self.soundings.paths().next().is_some() {
+            let paths = self.soundings.paths().map(|([a, b], db)| row![a, b, db]);
+            write(folder, "soundings", "a,b,margin_db", paths)?;
+        }
         if !self.faults.is_empty() {
             let faults = self.faults.iter().map(|it| {
                 let stations: Vec<String> = it.stations.iter().map(|id| id.to_string()).collect();

@@ -1,0 +1,46 @@
+//! The paths between relays, as a crew has measured them.
+
+use std::collections::BTreeMap;
+
+use quiet_mesh_core::fence::range_ratio;
+use serde::{Deserialize, Serialize};
+
+/// For each relay that was sounded, those that hear it, with the dB to spare at full power.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Soundings(BTreeMap<usize, BTreeMap<usize, f64>>);
+
+impl Soundings {
+    /// Notes a path's margin. Of several, in either direction, the least counts.
+    pub fn add(&mut self, [a, b]: [usize; 2], margin_db: f64) {
+        for (from, to) in [(a, b), (b, a)] {
+            let least_db = self
+                .0
+                .entry(from)
+                .or_default()
+                .entry(to)
+                .or_insert(margin_db);
+            *least_db = least_db.min(margin_db);
+        }
+    }
+
+    /// Each path once, with its margin.
+    pub(crate) fn paths(&self) -> impl Iterator<Item = ([usize; 2], f64)> {
+        let rows = self.0.iter();
+        rows.flat_map(|(&a, row)| row.range(a..).map(move |(&b, &it)| ([a, b], it)))
+    }
+
+    /// The share of the reach that a path takes, if both ends were sounded. One not listed is too long.
+    pub(crate) fn share(&self, [a, b]: [usize; 2]) -> Option<f64> {
+        let row = self
+            .0
+            .get(&a)
+            .filter(|_| a != b && self.0.contains_key(&b))?;
+        Some(row.get(&b).map_or(f64::INFINITY, |it| range_ratio(-it)))
+    }
+
+    /// Forgets the paths of a relay that has left its place.
+    pub(crate) fn forget(&mut self, id: usize) {
+        self.0.values_mut().for_each(|row| _ = row.remove(&id));
+        self.0.retain(|&it, row| it != id && !row.is_empty());
+    }
+}
