@@ -152,7 +152,7 @@ impl CrewWork {
         let count =
             Vec::from_iter(0..astray.len()).partition_point(|&it| shortfall(it) > 1.1 * least);
         let count = count.max(astray.partition_point(|it| off_m(it) > built.range_m));
-        let (mended, mut work) = (sent_back(count), CrewWork::default());
+        let (mut mended, mut work) = (sent_back(count), CrewWork::default());
         work.moves.extend(astray[..count].iter().map(|&id| Errand {
             id: Some(id as StationId),
             duty: built.stations[id].duty,
@@ -164,12 +164,21 @@ impl CrewWork {
             duty: it.duty,
             to: built.locate(it.place),
         }));
-        let missing = mended.missing_relays()?.into_iter();
-        work.additions.extend(missing.map(|it| Errand {
-            id: None,
-            duty: Some(it.duty()),
-            to: built.locate(it.place),
-        }));
+        // The next survey names no colours, so the fence is judged again as that will have it.
+        for _ in 0..3 {
+            let missing = mended.missing_relays()?;
+            if missing.is_empty() {
+                break;
+            }
+            for it in missing {
+                let (duty, to) = (Some(it.duty()), built.locate(it.place));
+                mended.stations.push(Station {
+                    duty,
+                    ..Station::new(it.place, Role::Relay)
+                });
+                work.additions.push(Errand { id: None, duty, to });
+            }
+        }
         Ok(work)
     }
 }

@@ -15,6 +15,8 @@ use super::terrain::{Terrain, apart_m, within};
 const DETOUR: f64 = 0.8;
 /// The listeners this far beyond its edge must stay joined, in rovers' ranges.
 const SHORE: f64 = 2.0;
+/// Pairs that fail together are not weighed, so a lone hinge counts as down at least so often.
+const LEAST_DOWN: f64 = 0.1;
 
 #[derive(Clone, Copy)]
 struct Node {
@@ -151,7 +153,8 @@ impl Partings {
         };
         ways_without(0).map_or(1.0, |ways| {
             let is_hinge = |it: &usize| ways >> it & 1 != 0 && ways_without(1 << it).is_none();
-            (0..spared.len()).filter(is_hinge).count() as f64 * self.setting.down_share
+            (0..spared.len()).filter(is_hinge).count() as f64
+                * self.setting.down_share.max(LEAST_DOWN)
         })
     }
 }
