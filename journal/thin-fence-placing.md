@@ -5,7 +5,7 @@
 
 **Choice.** Anneal under a smooth **forecast** of the floor that would be lost, and let the core's rule judge the result. It is `crates/scenario/src/placer`.
 
-Figures are from `cargo run -p quiet-mesh-scenario --example fences -- TABLE`, with that crate fully optimised and its checks off, on one thread of a very busy AMD EPYC. Unless stated they are for `Design::default()`,
+Figures are from `cargo run -p quiet-mesh-scenario --example fences -- TABLE` at `86070de4`, with that crate fully optimised and its checks off, on one thread of a very busy AMD EPYC. Unless stated they are for `Design::default()`,
 30 km of winding floor 100 m wide, and 99% served with 5% down. Each fence is judged by 4,000 roll calls that its search had not seen, on 40 layings within 5 m.
 A share is good to about 0.02 points. Two searches differ by about 3 stations.
 
@@ -122,15 +122,3 @@ On the plain rule with ten colours, unless stated. Where counts have a decimal, 
 - A keep-out area that takes the guards' ground along one side leaves floor unserved. `Laid::unserved` names it.
 - A design that cannot work is found out by searching, which took 94 s in the worst of 29 such draws, and one more was stopped unfinished.
 - The same input gives the same fence on one machine. Other processors were not tried.
-
-## To move `plan` and `generate` onto it
-
-| Need | Call |
-|---|---|
-| A new fence | `Terrain::new(ground, areas, keep_out).lay(design, &Aim::default())`. Ids count from 0 in walking order, so renumber them |
-| `--built`, or a floor that has grown | `Terrain::mend`, which only adds. Retiring stations and `--park` are not built |
-| Served, breaks, and unserved floor for the map | `Terrain::try_fence` and `Terrain::unserved` |
-| Hardware, parts, energy and the walk | [`Kit`](thin-fence-hardware.md). Lay for `kit.design`, and once more for the full reach to say what that would save |
-| The crew's tolerance | `TOLERANCE`, 5 m |
-
-The placer shares only `outline.rs` and `walk.rs` with the old fence. It has no progress report, and its search takes one core.
