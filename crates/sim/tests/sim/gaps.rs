@@ -103,7 +103,10 @@ fn rovers_beside_a_gap_are_counted_under_the_covers_from_beyond_it() {
         &[(0.0, 0.0), (1_200.0, 0.0)][..],
         &[(2_200.0, 0.0), (3_400.0, 0.0)],
     ];
-    let scenario = fenced(&lines, 40.0, &rovers, "nrf54l15-pa");
+    let mut scenario = fenced(&lines, 40.0, &rovers, "nrf54l15-pa");
+    // A short floor's listeners stand so close that eleven colours come round just beyond the gap.
+    scenario.relays.colours = Some(15);
+    scenario.lay_fence().unwrap();
     let listeners = scenario.stations.iter().filter(|it| it.colour.is_some());
     let own_m =
         (listeners.map(|it| it.place.x_m).filter(|&it| it > 2_000.0)).fold(f64::MAX, f64::min);

@@ -45,8 +45,10 @@ fn rovers_are_counted_with_stations_down_or_dying_and_frames_lost() {
         scenario.lay_fence().unwrap();
         for (camp, blocks) in [(1, 1), (1, 80), (40, 1)] {
             generate::scatter(&mut scenario, camp, 1);
-            let shares = (0..12).map(|seed| share_counted(&scenario, blocks, seed));
-            let share = shares.sum::<f64>() / 12.0;
+            // In twelve runs one camp that no cell serves would be 3%.
+            let runs = if camp > 1 { 48 } else { 12 };
+            let shares = (0..runs).map(|seed| share_counted(&scenario, blocks, seed));
+            let share = shares.sum::<f64>() / runs as f64;
             assert!(share >= least, "{rule:?}, {camp}, {blocks}: {share}");
         }
         // Each camp is just out of the last one's range, so a cell may have two to itself.
