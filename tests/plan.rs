@@ -277,12 +277,13 @@ fn no_command_takes_a_class_whose_frames_its_radio_cannot_send() {
         let text = text.replace("\"reference\"", &radio);
         folder.write("c/scenario.toml", &text.replace("\"census\"", algorithms));
     };
-    // Rovers alone would need longer frames, and so does a wider entry.
-    set(72, "'census'");
+    // A larger fence would need longer frames, and so does a wider entry.
+    set(86, "'census'");
     folder.says("simulate c --runs 1 --out fits", &["count 20"]);
-    folder.refuses("plan c --fence none", "at most 72 bytes");
+    folder.write("far.csv", "x_m,y_m\n0,0\n9000,0\n9000,50");
+    folder.refuses("plan c --area far.csv --fence new", "at most 86 bytes");
     let wide = String::from_iter(('a'..='l').map(|it| format!("'mean:{it}_tally', "))) + "'census'";
-    for (most, algorithms) in [(40, "'census'"), (72, &wide)] {
+    for (most, algorithms) in [(40, "'census'"), (86, &wide)] {
         set(most, algorithms);
         for command in ["plan", "simulate", "cluster", "audit", "provision"] {
             let line = format!("{command} c --out refused");
