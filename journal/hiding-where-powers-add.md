@@ -53,11 +53,10 @@ Forty runs are also too few to call that a pass, and a post beside a rover would
 
 Frames are sealed, and their slots follow from no input. A test gives two fleets other sums and coordinators, with a post at every rover, and compares three runs slot by slot.
 
-That test also showed an abort: rovers with no vote were silent in the poll. They now send filler, on every fence. The run after an abort still differs, since rovers then hand over the book in the parcels.
+Rovers with no vote were silent in the poll, which showed an abort. They now send filler, on every fence, and the test fails without that. The run after an abort still differs, since rovers then hand over the book in the parcels.
 An order and a missed result travel there too. To grant the parcels in every cell would hide that they are used, but not which rover got them, so we did not.
 
-**A wrong guess.** We expected quiet covers to be worth keeping against posts off the floor. Those hear a rover about as well as its listener does.
-We also expected one run to name a chokepoint. It does so in 15% of trials, where chance is 10%, and gives the density with r = 0.5. More runs were not pooled.
+**A wrong guess.** We expected one run to name a chokepoint. It does so in 15% of trials, where chance is 10%, and gives the density with r = 0.5. More runs were not pooled.
 
 ## The audit
 
