@@ -41,13 +41,15 @@ fn outlives_deaths_in_the_gather(scenario: &Scenario, struck: &[StationId]) {
 }
 
 #[test]
-fn a_run_commits_although_five_relays_at_the_centre_die_in_it() {
+fn a_run_commits_although_nine_relays_at_the_centre_die_in_it() {
     let scenario = in_the_west();
     let layout = scenario.layout().unwrap().unwrap();
     let mut stations = Vec::from_iter((0..).zip(&layout.fence().stations));
     stations.sort_by_key(|it| layout.rank(it.0));
-    let struck = Vec::from_iter(stations[..5].iter().map(|it| it.1.id));
-    outlives_deaths_in_the_gather(&scenario, &struck);
+    for count in [5, 9] {
+        let struck = Vec::from_iter(stations[..count].iter().map(|it| it.1.id));
+        outlives_deaths_in_the_gather(&scenario, &struck);
+    }
 }
 
 #[test]

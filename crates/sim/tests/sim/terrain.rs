@@ -104,10 +104,8 @@ fn a_flood_costs_no_rover_that_a_cell_still_serves() {
     floods_before(0);
 }
 
-/// Detours are laid after the naming, which is block 3.
 #[test]
-#[should_panic(expected = "the flood has cost rovers")]
-fn known_issue_nor_does_a_flood_in_mid_run() {
+fn nor_does_a_flood_in_mid_run() {
     floods_before(8);
 }
 

@@ -1,6 +1,5 @@
 //! How a run gets its root and its deputies, and each relay its way to them.
 
-use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use super::Sign;
@@ -50,7 +49,7 @@ pub(super) struct Hearsay {
     /// Itself, and the listeners that have heard it.
     pub hearers: Vec<Index>,
     /// The listeners that it has heard, and whom each had heard.
-    pub verdicts: Vec<(Index, u64)>,
+    pub verdicts: Vec<(Index, Sign, u64)>,
 }
 
 impl Hearsay {
@@ -68,7 +67,7 @@ impl Hearsay {
 
     /// Whether it hears a listener that it or its hearers have answered in vain. That one's deputies would jam its own.
     pub fn is_exposed(&self, layout: &Layout) -> bool {
-        self.verdicts.iter().any(|&(other, heard)| {
+        self.verdicts.iter().any(|&(other, _, heard)| {
             let is_due = |it: &(Index, u16)| {
                 self.hearers.contains(&it.0) && layout.links(other).contains(&it.0)
             };
@@ -90,25 +89,28 @@ impl Holdings {
 }
 
 impl Naming {
-    /// What a listener proposes, from the stations that have `answered` its roll call.
+    /// What a listener proposes, from the stations that it has `heard`.
     pub fn of_root(
         layout: &Layout,
         root: Index,
         own: Sign,
-        answered: &BTreeMap<Index, Sign>,
+        heard: impl Iterator<Item = (Index, Sign)> + Clone,
         is_weak: bool,
     ) -> Option<Naming> {
         let apart_m = DEPUTIES_APART * layout.fence().design.reach_m;
         let mut chosen = vec![(root, own)];
         while chosen.len() < DEPUTIES {
-            let others = answered.iter().map(|(&index, &sign)| (index, sign));
             let cost = |&(index, _): &(Index, Sign)| {
                 let is_close = chosen
                     .iter()
                     .any(|it| layout.apart_m(it.0, index) < apart_m);
                 (is_close, layout.apart_m(root, index) as u64)
             };
-            match others.filter(|it| !chosen.contains(it)).min_by_key(cost) {
+            match heard
+                .clone()
+                .filter(|it| !chosen.contains(it))
+                .min_by_key(cost)
+            {
                 Some(next) => chosen.push(next),
                 None => break,
             }

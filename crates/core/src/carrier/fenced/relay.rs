@@ -140,14 +140,11 @@ impl Relay {
                     || self.hearsay.is_exposed(&self.layout)
                     || 3 * self.answered.len() < heard.len()
                     || heard.into_iter().map(steadiness).sum::<i32>() <= 0;
-                self.naming = Naming::of_root(
-                    &self.layout,
-                    self.station,
-                    self.sign,
-                    &self.answered,
-                    is_weak,
-                )
-                .filter(|_| !self.is_barred);
+                let further = self.hearsay.verdicts.iter().map(|it| (it.0, it.1));
+                let heard = self.answered.iter().map(|it| (*it.0, *it.1)).chain(further);
+                self.naming =
+                    Naming::of_root(&self.layout, self.station, self.sign, heard, is_weak)
+                        .filter(|_| !self.is_barred);
                 if let Some(it) = &mut self.naming {
                     it.holdings = self.holdings;
                     if it.deputies.iter().any(|it| self.other_books.contains(it)) {
@@ -158,11 +155,13 @@ impl Relay {
             Stage::Naming => self.duty.take_turns(None),
             Stage::Invitations => {
                 self.hearsay = Hearsay::default();
-                if let Some(it) = self.naming.as_ref().filter(|_| block.nth == 0) {
-                    self.duty
-                        .take_turns(it.deputies[0].number(self.layout.shape().stations));
-                }
+                self.hearsay.hearers.push(self.station);
                 self.mark_own_row();
+            }
+            Stage::Gather => {
+                let (naming, stations) = (self.naming.as_ref(), self.layout.shape().stations);
+                (self.duty).take_turns(naming.and_then(|it| it.deputies[0].number(stations)));
+                self.hearsay = Hearsay::default();
             }
             Stage::Echoes if block.nth + GRANTING_ECHOES >= self.timetable.contests() => {
                 self.seating.grant();
@@ -172,11 +171,14 @@ impl Relay {
                 let place = deputies
                     .iter()
                     .position(|&it| it == self.sign && !self.is_barred);
-                self.duty.appoint(place);
+                let (down, stations) = (self.duty.roll_call().down(), self.layout.shape().stations);
+                let is_up = |it: &&Sign| it.number(stations).is_some_and(|it| !down.contains(&it));
+                let places = place.map(|it| [it, deputies[..it].iter().filter(is_up).count()]);
+                self.duty.appoint(places);
                 self.lock = place.map(|it| Lock::new(it, deputies.len()));
                 let heard = MERITS * self.gathered / self.timetable.blocks()[block.index - 1].slots;
                 // Only those that pool their rows are sure to have all.
-                let pools = place.is_some_and(|it| it < POOLERS);
+                let pools = places.is_some_and(|it| it[1] < POOLERS);
                 let grade = heard + MERITS / 4 * usize::from(self.is_senior);
                 let grade = if pools { grade } else { grade / 2 };
                 self.merit = ((grade + 1) * DEPUTIES - 1 - place.unwrap_or(0)) as u16;
@@ -278,7 +280,8 @@ impl Relay {
                     .for_each(|it| bits.put(it.into(), VERDICT));
                 bits.put(self.hearsay.heard, HEARD);
             }
-            Stage::Naming => self.write_naming(bits),
+            Stage::Watch if self.block.nth == 0 => bits.put(self.hearsay.heard, HEARD),
+            Stage::Naming | Stage::Watch => self.write_naming(bits),
             Stage::Orders => {
                 bits.put(self.salt, WORD);
                 for caller in self.duty.opening()?.callers() {
@@ -362,7 +365,7 @@ impl Relay {
             self.layout.shape(),
         );
         let from = sign.number(shape.stations);
-        if self.block.stage <= Stage::Naming {
+        if self.block.stage <= Stage::Naming || self.block.stage == Stage::Watch {
             self.hearsay.heard |= Hearsay::bit(&self.layout, self.station, from?);
         }
         match self.block.stage {
@@ -418,9 +421,16 @@ impl Relay {
                     passes
                 };
                 (self.duty.roll_call_mut()).hear_verdict(from?, heard, &mut self.gauges);
-                self.hearsay.verdicts.push((from?, bits.take(HEARD)));
+                self.hearsay.verdicts.push((from?, sign, bits.take(HEARD)));
             }
-            Stage::Naming => self.hear_naming(from?, bits)?,
+            Stage::Watch if self.block.nth == 0 => {
+                let (from, heard) = (from?, bits.take(HEARD));
+                let is_heard = |&it: &Index| heard & Hearsay::bit(&self.layout, from, it) != 0;
+                (self.hearsay.hearers).extend(is_heard(&self.station).then_some(from));
+                let up = self.layout.links(from).iter().copied().filter(is_heard);
+                self.duty.roll_call_mut().hear_up(from, up);
+            }
+            Stage::Naming | Stage::Watch => self.hear_naming(from?, bits)?,
             Stage::Raises | Stage::Muster => {
                 self.duty.hear_raise(from?, bits.take(STEP) as u8);
                 let added = Vec::from_iter((0..shape.colours).map(|_| bits.take(STEP) as u8));
@@ -480,7 +490,11 @@ impl Relay {
             self.duty.roll_call().down(),
         );
         (0..most).for_each(|it| bits.put(down.get(it).map_or(0, |&it| u64::from(it) + 1), width));
-        self.naming.iter().for_each(|it| it.write(bits));
+        let naming = self
+            .naming
+            .iter()
+            .filter(|_| self.block.stage != Stage::Watch);
+        naming.for_each(|it| it.write(bits));
     }
 
     fn hear_naming(&mut self, from: Index, bits: &mut BitReader) -> Option<()> {

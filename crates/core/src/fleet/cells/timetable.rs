@@ -244,6 +244,8 @@ pub enum Stage {
     Reports,
     /// Seated rovers hand over what is too long for an entry.
     Parcels,
+    /// Fixed stations find out which of them have failed since the roll call, and tell each other.
+    Watch,
     /// The entries travel to the deputies.
     Gather,
     /// They tell each other which they lack, and hand those over.
@@ -392,6 +394,9 @@ impl Timetable {
             );
         }
         it.push(Stage::Parcels, haul.parcels, rows);
+        it.push(Stage::Watch, shape.muster_slots, SIGN + widths::HEARD);
+        let lists = SIGN + widths::HEARD + most as u32 * width;
+        it.push(Stage::Watch, 2 * shape.muster_slots, lists);
         it.push(Stage::Gather, haul.gather, rows);
         it.push(Stage::Pool, haul.pool, rows);
         it.push(Stage::Offers, 2 * DEPUTIES, SIGN + COUNT + WORD);

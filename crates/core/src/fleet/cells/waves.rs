@@ -43,7 +43,7 @@ pub(super) struct Waves {
     pub depths_m: Vec<f64>,
     /// The slots in which a wave goes from the centre to the furthest.
     pub crossing: usize,
-    /// The pieces that two cycles bring to nine listeners in ten, with nothing lost.
+    /// The pieces that two cycles bring to 99% of the listeners, with nothing lost.
     pub pace: usize,
 }
 
@@ -118,7 +118,7 @@ impl Waves {
             turns,
             depths_m,
             crossing,
-            pace: pieces.get(pieces.len() / 10).copied().unwrap_or(0),
+            pace: pieces.get(pieces.len() / 100).copied().unwrap_or(0),
         }
     }
 }

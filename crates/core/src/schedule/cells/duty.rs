@@ -43,8 +43,8 @@ pub struct Duty {
     pledges: Pledges,
     /// Its turns in a cycle of the waves, as bits.
     turns: u64,
-    /// Its place among the deputies.
-    deputy: Option<usize>,
+    /// Its place among the deputies, and among those that are up.
+    deputy: Option<[usize; 2]>,
     is_author: bool,
 }
 
@@ -94,7 +94,13 @@ impl Duty {
         if block.stage == Stage::RollCall {
             self.roll_call = RollCall::new(layout.clone(), station, &self.gauges);
         }
-        if (block.stage, block.nth) == (Stage::Raises, 0) {
+        if (block.stage, block.nth) == (Stage::Watch, 0) {
+            self.roll_call.call_again();
+        }
+        if matches!(
+            (block.stage, block.nth),
+            (Stage::Raises, 0) | (Stage::Watch, 1)
+        ) {
             self.roll_call.miss_the_silent();
         }
         if block.stage == Stage::Raises {
@@ -207,7 +213,7 @@ impl Duty {
     }
 
     /// Takes the outcome of the naming.
-    pub fn appoint(&mut self, deputy: Option<usize>) {
+    pub fn appoint(&mut self, deputy: Option<[usize; 2]>) {
         self.deputy = deputy;
     }
 
@@ -258,7 +264,7 @@ impl Duty {
                 Stage::Verdicts | Stage::Notice => {
                     or_listen((layout.verdict_slot(self.station) == Some(offset)).then_some(top))
                 }
-                Stage::Raises | Stage::Muster => or_listen(
+                Stage::Raises | Stage::Watch | Stage::Muster => or_listen(
                     (layout.muster_slot(self.station) == offset % shape.muster_slots)
                         .then_some(top),
                 ),
@@ -297,9 +303,11 @@ impl Duty {
                         .map_or(Act::Sleep, |it| Act::Noise(Step(it.0 + self.added[colour]))),
                 },
                 Stage::Pool | Stage::Offers | Stage::Locks => {
-                    let speakers = [DEPUTIES, POOLERS][usize::from(block.stage == Stage::Pool)];
-                    let act = |place| or_listen((place == offset % speakers).then_some(top));
-                    self.deputy.map_or(Act::Sleep, act)
+                    let has_turn = |[place, among_live]: [usize; 2]| match block.stage {
+                        Stage::Pool => among_live == offset % POOLERS,
+                        _ => place == offset % DEPUTIES,
+                    };
+                    (self.deputy).map_or(Act::Sleep, |it| or_listen(has_turn(it).then_some(top)))
                 }
                 Stage::Launch => or_listen(self.is_author.then_some(top)),
                 Stage::Naming

@@ -222,6 +222,20 @@ impl RollCall {
         }
     }
 
+    /// Those that were up must be heard of again.
+    pub fn call_again(&mut self) {
+        self.verdicts = 0;
+        (self.absences).retain(|&it, absences| *absences > 0 || self.layout.colour(it).is_none());
+    }
+
+    /// Takes a listener's word that it has heard these stations.
+    pub fn hear_up(&mut self, from: Index, heard: impl Iterator<Item = Index>) {
+        self.verdicts += usize::from(self.layout.colour(from).is_some());
+        heard
+            .chain([from])
+            .for_each(|it| _ = self.absences.entry(it).or_insert(0));
+    }
+
     /// The stations that it knows to be down, nearest first.
     pub fn down(&self) -> Vec<Index> {
         let mut down = Vec::from_iter(
