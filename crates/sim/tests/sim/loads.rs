@@ -411,3 +411,21 @@ fn a_rover_that_aborts_a_season_s_first_run_knows_how_many_were_heard() {
     assert_eq!(report.stall, Some(Stall::TooFewVotes));
     assert_eq!(report.rovers_heard, Some(12));
 }
+
+#[test]
+fn a_rover_with_neighbours_learns_a_missed_result_in_the_run_of_its_return() {
+    for camp in [1, 12] {
+        let mut sim = fleet(&mut canyon(12, 500.0, camp), bulk(0, 0));
+        sim.play_run(&mut ());
+        let late = (0..12).filter(|&id| {
+            sim.pause(id);
+            let missed = sim.play_run(&mut ());
+            sim.resume(id);
+            sim.play_run(&mut ());
+            let is_late = !has_learned(&sim, id, missed);
+            sim.play_run(&mut ());
+            is_late
+        });
+        assert_eq!(Vec::from_iter(late), [0; 0], "in camps of {camp}");
+    }
+}

@@ -1,7 +1,7 @@
 //! The decisions that a rover keeps for those who missed them, and those that it has missed.
 //!
-//! A rover asks with its entry, and the deputies repeat the asks to the fleet. In the next run each
-//! holder offers the oldest of them as one parcel. Relays keep none.
+//! A rover asks with its entry. Listeners echo that to its neighbours, who answer at once, and the deputies
+//! repeat the asks to the fleet. In the next run each holder offers the oldest of them as one parcel. Relays keep none.
 
 use alloc::collections::BTreeMap;
 use core::ops::Range;

@@ -110,6 +110,14 @@ impl Member {
         self.offer_results(freight)
     }
 
+    /// Answers a neighbour in the run of its `ask`, unless others have waited since the last.
+    pub fn answer(&mut self, ask: Ask, freight: &mut Freight) {
+        if self.answered.is_empty() {
+            self.asked = Vec::from([ask.runs(self.run)]);
+            self.offer_results(freight);
+        }
+    }
+
     /// Whether a few of any quorum's cells can be spared from bringing the book.
     fn has_many_cells(&self) -> bool {
         self.timetable.load().rovers >= 8 * self.timetable.seats()

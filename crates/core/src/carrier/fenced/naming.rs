@@ -46,6 +46,8 @@ pub(super) struct Holdings {
 pub(super) struct Hearsay {
     /// A bit for each station in its reach that it has heard.
     pub heard: u64,
+    /// A thief takes a name from any frame.
+    pub is_credulous: bool,
     /// Itself, and the listeners that have heard it.
     pub hearers: Vec<Index>,
     /// The listeners that it has heard, and whom each had heard.
@@ -62,7 +64,7 @@ impl Hearsay {
     /// Whether its frames have a way to `other`, which has `heard` those stations.
     pub fn reaches(&self, layout: &Layout, other: Index, heard: u64) -> bool {
         let is_heard = |&it: &Index| it == other || heard & Hearsay::bit(layout, other, it) != 0;
-        self.hearers.iter().any(is_heard)
+        self.is_credulous || self.hearers.iter().any(is_heard)
     }
 
     /// Whether it hears a listener that it or its hearers have answered in vain. That one's deputies would jam its own.

@@ -36,6 +36,7 @@ impl Overhearing {
         let mut office = Office::new(fleet, fleet.fence()?.fence().stations.first()?.id)?;
         let mut relay = office.start_run(keys.run(), 0, true)?;
         relay.freight = Freight::new(fleet.timetable()?);
+        relay.hearsay.is_credulous = true;
         let mut voices = Voices::new(fleet, keys, None)?;
         voices.tune_in(Stage::Delivery, [].into_iter());
         let (fleet, veil) = (fleet.clone(), Veil::new(fleet, keys));

@@ -59,7 +59,7 @@ pub struct Relay {
     /// The seniors among the `answered` that hold another book.
     other_books: Vec<Sign>,
     pub(super) freight: Freight,
-    hearsay: Hearsay,
+    pub(super) hearsay: Hearsay,
     naming: Option<Naming>,
     seating: Seating,
     entries: Gather,
@@ -309,6 +309,8 @@ impl Relay {
             }
             Stage::Echoes => {
                 let has_room = (self.timetable).has_room(self.block.nth, self.seating.given());
+                let oldest = self.entries.asks().map(Ask::to_bytes).max();
+                bits.put_bytes(&oldest.unwrap_or_default());
                 self.seating.write_echo(has_room, bits);
             }
             Stage::Pool if asks(offset) => self.entries.write_lacked(bits),

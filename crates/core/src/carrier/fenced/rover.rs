@@ -34,6 +34,8 @@ pub struct Rover {
     /// What it says with its entry: how much it wants the parcels, and which results it lacks.
     pub(super) urgency: u8,
     pub(super) ask: Option<Ask>,
+    /// The oldest ask that its listeners have echoed.
+    pub(super) asked: [u8; 3],
     /// The tag of its announcement, and whether the fence lacks that.
     pub(super) announcement: u16,
     pub(super) is_pressed: bool,
@@ -83,6 +85,7 @@ impl Rover {
             announcement: 0,
             is_pressed: false,
             ask: None,
+            asked: [0; 3],
             awaits_delivery: true,
             freight: Freight::new(&timetable),
             parcels: BTreeMap::new(),
@@ -278,6 +281,9 @@ impl Rover {
                 let cell = cell.filter(|it| Sign::new(from, stations, it.salt) == sign)?;
                 self.guest
                     .invite(&block, self.layout.colour(from)?, from, cell.salt);
+                self.asked = self
+                    .asked
+                    .max(*bits.take_bytes(self.asked.len())?.first_chunk()?);
                 let echo = Echo::read(self.timetable.seats(), bits);
                 (cell.echoed, cell.has_room, cell.granted) =
                     (block.nth, echo.has_room, echo.granted);

@@ -6,6 +6,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
+use super::archive::Ask;
 use super::clerk::{Office, Preface, rovers};
 use super::freight::{Freight, Kind, Label};
 use super::member::Member;
@@ -334,6 +335,11 @@ impl Carrier for Fenced {
             }
             (Player::Rover(rover), _) => {
                 rover.begin(&block);
+                if let (Stage::Parcels, Some(member), Some(ask)) =
+                    (block.stage, &mut self.member, Ask::from_bytes(&rover.asked))
+                {
+                    member.answer(ask, &mut rover.freight);
+                }
                 if block.stage != Stage::Delivery || rover.awaits_delivery {
                     (round.voices).tune_in(block.stage, rover.listeners());
                 }

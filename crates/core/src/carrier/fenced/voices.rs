@@ -42,8 +42,8 @@ impl Address {
             // Later ones say how many seats are taken.
             (Invitations, nth) => nth == 0,
             // Orders are not, so that no station agrees to call without the cell's draws.
-            (RollCall | Verdicts | Naming | Acknowledgements | Muster, _) => true,
-            (Offers | Locks | Launch | Spread | Decision, _) => true,
+            (RollCall | Verdicts | Raises | Naming | Acknowledgements | Muster, _) => true,
+            (Watch | Offers | Locks | Launch | Spread | Decision, _) => true,
             _ => false,
         }
     }

@@ -94,6 +94,7 @@ pub(crate) mod widths {
     pub const PARCEL_HEAD: u32 = SIGN + DISTANCE + 1 + KIND + KEY + super::Share::HEAD;
     pub const PIECE_HEAD: u32 = SIGN + DISTANCE + 1 + WORD + PROGRESS + super::Share::HEAD;
 
+    pub const ASK: u32 = 24;
     /// The different asks for missed results that one gather carries.
     pub const ASKS: usize = 16;
 
@@ -390,7 +391,7 @@ impl Timetable {
             it.push(
                 Stage::Echoes,
                 shape.echo_slots,
-                SIGN + 1 + seat + ECHOED * (SIGN + seat),
+                SIGN + widths::ASK + 1 + seat + ECHOED * (SIGN + seat),
             );
         }
         it.push(Stage::Parcels, haul.parcels, rows);
