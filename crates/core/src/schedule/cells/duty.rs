@@ -237,10 +237,14 @@ impl Duty {
         let design = layout.fence().design;
         let (own_colour, top) = (layout.colour(self.station), design.ladder().top());
         // To the next listener of a colour, which has the same first turns.
-        let half_way = design
-            .ladder()
-            .short_of(design.reach_m / 2.0)
-            .unwrap_or(top);
+        let rivals = own_colour.filter(|_| block.stage.is_inward());
+        let rivals = rivals
+            .iter()
+            .flat_map(|&it| layout.open(it))
+            .filter(|&&it| it != self.station);
+        let next_m =
+            (rivals.map(|&it| layout.apart_m(it, self.station))).fold(design.reach_m, f64::min);
+        let half_way = design.ladder().short_of(next_m / 2.0).unwrap_or(top);
         let louder = |step: Step| top.min(Step(step.0.saturating_add(LOUDER)));
         let open = self.opening().filter(|it| {
             let has_acknowledged = |it: &&Caller| self.pledges.acknowledged.contains(&it.station);
