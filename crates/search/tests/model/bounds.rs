@@ -48,6 +48,8 @@ pub struct Bounds {
     /// Whether cuts and restarts on the fence come only before the blocks that they matter most in, and
     /// all parties but the root's fare alike.
     pub is_coarse: bool,
+    /// Whether its cuts are all heard across one way, or none. A long case with one cut is two such, side by side.
+    pub are_cuts_one_way: Option<bool>,
     /// Each is 0 or 1. With an order the fleet keeps a state too.
     pub orders: u8,
     pub swaps: u8,
@@ -88,6 +90,8 @@ impl Bounds {
                     .flat_map(|it| rovers.map(|with| it | with));
                 let groups = groups.filter(|&it| it != 0 && it != everyone);
                 let airs = groups.flat_map(|it| [Air::Split(it), Air::Deaf(it)]);
+                let airs =
+                    airs.filter(|it| self.are_cuts_one_way != Some(matches!(it, Air::Split(_))));
                 let mut seen = std::collections::HashSet::new();
                 airs.filter(|&it| seen.insert(it))
                     .chain([Air::Whole])

@@ -25,6 +25,7 @@ const ONE_RUN: Bounds = Bounds {
     stalls: 0,
     lapses: 0,
     is_coarse: false,
+    are_cuts_one_way: None,
     orders: 0,
     swaps: 0,
     sights: &[Commit, Abort, CommitBesideAbort],
@@ -54,6 +55,15 @@ const FENCE: Bounds = Bounds {
     frail: 1,
     talks: 1,
     ..ONE_RUN
+};
+
+const TWO_FENCED_RUNS: Bounds = Bounds {
+    runs: 2,
+    orders: 1,
+    disk_losses: 1,
+    is_coarse: true,
+    sights: &[CommitBesideAbort, Delivery],
+    ..FENCE
 };
 
 /// A test for each row: the bounds that it starts from, and what it changes in them.
@@ -88,9 +98,8 @@ cases! {
     deep_fence_with_two_cuts_and_a_copy: FENCE {
         air: Fence { has_copy: true }, talks: 2, is_coarse: true, sights: &[Commit, Abort]
     }
-    deep_fence_over_two_runs_with_an_order_and_a_lost_disk: FENCE {
-        runs: 2, orders: 1, disk_losses: 1, is_coarse: true, sights: &[CommitBesideAbort, Delivery]
-    }
+    deep_fence_over_two_runs_with_an_order_and_a_lost_disk: TWO_FENCED_RUNS { are_cuts_one_way: Some(false) }
+    deep_fence_over_two_runs_with_a_one_way_cut: TWO_FENCED_RUNS { are_cuts_one_way: Some(true) }
     deep_an_order_and_a_state_through_a_lost_disk: RECOVERY {
         adds: 0, orders: 1, sights: &[CommitBesideAbort, Delivery]
     }
