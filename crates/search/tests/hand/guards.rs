@@ -239,3 +239,37 @@ fn garbage_that_opens_never_stops_a_relay_or_a_rover() {
     let stages = [PhaseKind::Parcels, PhaseKind::Gather, PhaseKind::Spread];
     assert!(stages.iter().all(|it| taken.contains(it)), "{taken:?}");
 }
+
+#[test]
+fn drawing_ahead_changes_no_plan() {
+    use quiet_mesh_core::cells::{Act, Guest, Turns};
+    let (fleet, draws) = (setup().fleet, &Draws::new(&[0; 32]));
+    let (timetable, colours) = (
+        fleet.timetable().unwrap(),
+        fleet.fence().unwrap().shape().colours,
+    );
+    let mut frames = 0;
+    for block in timetable
+        .blocks()
+        .iter()
+        .filter(|it| it.stage.opens_cells())
+    {
+        let turns = match block.stage {
+            PhaseKind::Contest => Turns::Contending,
+            _ => Turns::Seated { seat: 1, seats: 2 },
+        };
+        // With the second, the listener has restarted since the draws.
+        for salt in [1, 2] {
+            let [plain, early] = [false, true].map(|draws_ahead| {
+                let mut guest = Guest::new(3, 9, colours);
+                guest.invite(block, 0, 0, 1);
+                draws_ahead.then(|| guest.draw_ahead(timetable, block, draws));
+                guest.invite(block, 0, 0, salt);
+                guest.plan(timetable, block, draws, |_, _| Some(turns))
+            });
+            assert_eq!(plain, early);
+            frames += usize::from(plain.contains(&Act::Frame(())));
+        }
+    }
+    assert!(frames > 2);
+}
