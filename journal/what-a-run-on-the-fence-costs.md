@@ -1,6 +1,24 @@
 # What a simulated run on the fence costs
 
-One recorded run of 800 rovers took 1.5 to 2 s of CPU. It had to take 1.3 s, with a goal of 0.3. [Performance](../docs/performance.md) has today's figures. The goal was missed by far.
+One recorded run of 800 rovers took 1.5 to 2 s of CPU. It had to take 1.3 s, with a goal of 0.3. **Both are missed.** It took 1.0 s on the fence that was tuned for, and then the default fence grew denser.
+
+## Beside 0.7.0
+
+Release builds took turns with 1f723c0 on 32 idle cores. Each laid its own default fence on 30 km of winding floor, and simulated three runs with `--tap csv`, which passed `check`.
+Figures are seconds of CPU, for three new seeds each: 9101 to 9103, and on another machine 9201 to 9203.
+
+| Build | Relays | Air | One simulated run | `plan` | `generate` |
+|---|---|---|---|---|---|
+| 0.7.0 | 1,536 | 1.92 | 14.6, 11.9, 14.3 | | |
+| 30733d35 | 214 | 0.97 | 1.15, 1.02, 1.01 | | |
+| 0.7.0 | 1,536 | 1.92 | 12.2, 11.7, 13.4 | 264, 238, 196 | 1.1, 1.0, 1.0 |
+| e1ab8cd1 | 259 | 0.90 | **1.67, 2.02, 1.47** | 20.7, 22.1, 20.3 | 2.0, 2.3, 1.8 |
+| The same again | | | 1.68, 1.63, 1.43 | | |
+| With the core in one codegen unit, which is now the setting | | | 1.54, 1.63, 1.38 | | |
+| With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` instead | | | 1.58, 1.59, 1.38 | | |
+
+A profile on the denser fence has no new hot spot. More relays hear each frame, the cache of opened frames is gone, and the cipher has a quarter of the time. How the rise divides between those, and the machine, was not measured.
+The cache was judged on a busy machine, so it deserves another try on an idle one. For 10,000 rovers e1ab8cd1 has 1,276 relays and 3.11 s of air, and a run takes 91 s of CPU.
 
 ## The floor
 
