@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use quiet_mesh_core::Catalog;
+use quiet_mesh_radio::modem::{BAUD, Modem};
 use quiet_mesh_radio::{Address, Driver};
 use quiet_mesh_station::{Daemon, Folder};
 
@@ -16,14 +17,31 @@ pub struct Station {
     /// The station's folder, from `provision`
     folder: PathBuf,
     /// The channel: its folder, its socket, or HOST:PORT
-    #[arg(long, value_name = "ADDRESS")]
-    channel: Address,
+    #[arg(long, value_name = "ADDRESS", required_unless_present = "modem")]
+    #[arg(conflicts_with_all = ["modem", "baud", "gpsd"])]
+    channel: Option<Address>,
+    /// A modem's serial port, such as /dev/ttyUSB0, in place of the channel
+    #[arg(long, value_name = "PORT")]
+    modem: Option<String>,
+    /// That line's rate
+    #[arg(long, default_value_t = BAUD, value_parser = clap::value_parser!(u32).range(1..))]
+    baud: u32,
+    /// Take the date and the fix from gpsd, for a modem that has only the receiver's pulse
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
+    gpsd: Option<Address>,
     /// Also answer clients in this folder, which holds no key. The socket's group may connect
     #[arg(long, value_name = "DIR")]
     api: Option<PathBuf>,
     /// Allow core dumps and debuggers, which see the keys
     #[arg(long)]
     debuggable: bool,
+}
+
+fn host_and_port(text: &str) -> Result<Address, String> {
+    match text.parse()? {
+        Address::Unix(_) => Err("expected HOST:PORT, such as localhost:2947".into()),
+        address => Ok(address),
+    }
 }
 
 /// How a station's process is set up.
@@ -39,7 +57,11 @@ impl Station {
             api: self.api,
             is_debuggable: self.debuggable,
         };
-        let driver = (self.channel, Folder::new(&self.folder).spot());
+        let Some(channel) = self.channel else {
+            let modem = Modem::new(self.modem.expect("one is required"), self.baud, self.gpsd);
+            return run(self.folder, modem, catalog, setup);
+        };
+        let driver = (channel, Folder::new(&self.folder).spot());
         run(self.folder, driver, catalog, setup)
     }
 }

@@ -83,6 +83,7 @@ pub use schedule::cells::upkeep::{DownRelay, Service, Stretch, Upkeep, WeakRelay
 pub use schedule::draws::Draws;
 pub use schedule::plan::Plan;
 pub use schedule::radio_use::{FleetUse, RadioUse};
+pub use schedule::sync::SyncWords;
 pub use schedule::{FleetPlanner, Planner, aloha_share};
 pub use storage::lineage::LogVersion;
 pub use storage::log::Stamp;

@@ -37,6 +37,11 @@ pub trait Radio {
 
     /// Whether the radio is on the air, and why not.
     fn state(&self) -> &LinkState;
+
+    /// What else is wrong with it, for the station's alarms.
+    fn trouble(&self) -> Option<String> {
+        None
+    }
 }
 
 /// Whether a radio is on the air. A radio that is not keeps trying.

@@ -2,7 +2,7 @@
 //!
 //! A station implements [`Host`], and drives the [`Radio`] that a [`Driver`] makes. An [`Address`]
 //! is the driver for the channel process, with which it speaks the [`wire`] protocol. Whoever runs
-//! the channel steers it through [`control`].
+//! the channel steers it through [`control`]. [`modem`] has the driver for a serial line.
 
 #![warn(missing_docs)]
 
@@ -11,6 +11,7 @@ mod connection;
 pub mod control;
 mod driver;
 mod interface;
+pub mod modem;
 pub mod wire;
 
 pub use address::{Address, with_short_path};

@@ -161,9 +161,16 @@ impl RadioProfile {
         })
     }
 
-    /// The profile that has this timing.
+    /// The profile that has this timing, or has it behind a line that lengthens the turnaround.
     pub fn of(radio: RadioRate) -> Option<&'static RadioProfile> {
-        Self::ALL.iter().find(|it| it.radio == radio)
+        Self::ALL.iter().find(|it| {
+            let turnaround_slots = radio.turnaround_slots.min(it.radio.turnaround_slots);
+            it.radio
+                == RadioRate {
+                    turnaround_slots,
+                    ..radio
+                }
+        })
     }
 }
 

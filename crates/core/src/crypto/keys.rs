@@ -221,6 +221,10 @@ impl Keys {
         }
     }
 
+    pub(crate) fn sync_key(&self) -> Key {
+        self.schedule.derive(b"sync words")
+    }
+
     pub(crate) fn courier_key(&self) -> Key {
         self.schedule.derive(b"courier")
     }

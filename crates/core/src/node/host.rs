@@ -5,7 +5,7 @@ use core::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Place, Plan, Run, Slot, Time};
+use crate::{Place, Plan, Run, Slot, SyncWords, Time};
 
 /// What a radio needs from the station that it serves.
 ///
@@ -59,6 +59,11 @@ pub trait Host {
     ///
     /// Ask when [`Self::planning`] says. A block may be asked for again after a move or a pause.
     fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan>;
+
+    /// The sync words that go with the plans of `run`.
+    fn sync_words(&mut self, _run: Run) -> Option<SyncWords> {
+        None
+    }
 
     /// The frame for a slot of the current block, or `None` to have the radio send random filler.
     /// Ask in the order of the slots. One that nobody hears need not be asked for.

@@ -14,6 +14,7 @@ mod one_speaker;
 pub(crate) mod plan;
 pub(crate) mod radio_use;
 mod speakers;
+pub(crate) mod sync;
 
 use alloc::boxed::Box;
 use core::ops::Range;

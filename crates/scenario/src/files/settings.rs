@@ -314,7 +314,7 @@ pub(super) fn text_of(scenario: &Scenario) -> Result<String> {
 
 fn keys_of(scenario: &Scenario) -> Keys {
     let class = &scenario.class;
-    let radio = match RadioProfile::of(class.radio) {
+    let radio = match RadioProfile::of(class.radio).filter(|it| it.radio == class.radio) {
         Some(profile) => RadioKeys::Profile(profile.name.to_owned()),
         None => RadioKeys::Timing(class.radio),
     };

@@ -17,6 +17,7 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
     let condemned = shared.store.condemned().map(ToString::to_string);
     let alarms = [
         has_failed.then(|| format!("the radio is {}", state.link)),
+        state.radio_trouble.clone(),
         state.silence().map(|silence| silence.to_string()),
         state.doubts_fix.then(|| hearing::ALARM.to_owned()),
         (condemned.as_deref().or(state.faults.of(Duty::Save)))

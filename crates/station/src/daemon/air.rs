@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token};
-use quiet_mesh_core::{PhaseKind, Plan, Run, Slot, Time, Understudy, erase_stack};
+use quiet_mesh_core::{PhaseKind, Plan, Run, Slot, SyncWords, Time, Understudy, erase_stack};
 use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, Radio};
 
 use super::errands::Errands;
@@ -40,6 +40,7 @@ pub(super) struct Air<'a> {
     questions: Vec<Question>,
     /// What the status shows.
     link: LinkState,
+    trouble: Option<String>,
     silence: Option<Silence>,
     hearing: Hearing,
     /// The last that played a run in the node's place, with the salt of its epoch's draws.
@@ -59,6 +60,7 @@ impl<'a> Air<'a> {
             reading: None,
             questions: Vec::new(),
             link: LinkState::Connecting,
+            trouble: None,
             silence: shared.lock().silence,
             hearing: Hearing::default(),
             understudy: None,
@@ -95,7 +97,7 @@ impl<'a> Air<'a> {
                 self.tuned = epoch;
                 return Ok(());
             }
-            self.show_link(radio.state());
+            self.show_link(radio.state(), radio.trouble());
             let mut timeout = radio.timeout();
             if let (LinkState::Refused(_), Some(other)) = (radio.state(), self.other_epoch()) {
                 let due = *retune_at.get_or_insert_with(|| Instant::now() + RETUNE_PAUSE);
@@ -190,17 +192,17 @@ impl<'a> Air<'a> {
         }
     }
 
-    fn show_link(&mut self, link: &LinkState) {
+    fn show_link(&mut self, link: &LinkState, trouble: Option<String>) {
         // A refusal stands while the other epoch is tried, or each try would log it anew.
         let is_retry = matches!(
             (&self.link, link),
             (LinkState::Refused(_), LinkState::Connecting)
         );
-        if *link != self.link && !is_retry {
-            self.link = link.clone();
+        if (link, &trouble) != (&self.link, &self.trouble) && !is_retry {
+            (self.link, self.trouble) = (link.clone(), trouble.clone());
             let link = link.clone();
             self.errands.tell(|state| {
-                state.link = link;
+                (state.link, state.radio_trouble) = (link, trouble);
                 state.tell(Notice::Changed);
             });
         }
@@ -426,6 +428,10 @@ impl Host for Air<'_> {
             });
         }
         Some(plan)
+    }
+
+    fn sync_words(&mut self, run: Run) -> Option<SyncWords> {
+        self.shared.gate().sync_words(run)
     }
 
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::{Block, PhaseKind, Plan, Run, Slot, Time};
+use quiet_mesh_core::{Block, PhaseKind, Plan, Run, Slot, SyncWords, Time};
 use quiet_mesh_radio::{Fix, Planning};
 
 use super::draws::Draws;
@@ -157,6 +157,13 @@ impl Gate {
             true => listening(&layout),
             false => carrier.or_else(|| draws.plan(run, block, fix)),
         })?
+    }
+
+    pub fn sync_words(&self, run: Run) -> Option<SyncWords> {
+        let has_begun = |next: &&Draws| run >= self.identity().run_at_start_of(&next.identity);
+        let draws = self.next.as_ref().filter(has_begun).unwrap_or(&self.draws);
+        let mut keys = draws.keys.without_seal();
+        (keys.advance_to(run)).then(|| SyncWords::new(&keys, draws.identity.notice_word))
     }
 
     /// Whether the frame for `slot` may be sealed, or must be filler.

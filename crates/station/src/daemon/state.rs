@@ -46,6 +46,7 @@ pub(crate) struct State {
     pub(super) silence: Option<Silence>,
     /// Whether the last run gave it too few frames for its fix to be right.
     pub doubts_fix: bool,
+    pub radio_trouble: Option<String>,
     /// Whether no listener invited the rover in the latest contests.
     pub is_uninvited: bool,
     /// In how many runs in a row a listener has kept its cell shut.
@@ -156,6 +157,7 @@ impl State {
             runs_lost: 0,
             silence: None,
             doubts_fix: false,
+            radio_trouble: None,
             is_uninvited: false,
             runs_shut: 0,
             in_step: false,
@@ -445,6 +447,7 @@ impl State {
             // The radio's thread renews these.
             silence: _,
             doubts_fix: _,
+            radio_trouble: _,
             is_uninvited: _,
             runs_shut: _,
             in_step: _,

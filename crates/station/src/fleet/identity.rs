@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
-    Catalog, Fleet, Keys, Recipient, Role, Run, ScheduleKind, Serial, Site, StationId, Time,
-    erasing_stack,
+    Catalog, Fleet, Keys, Recipient, Role, Run, ScheduleKind, Serial, Site, StationId, SyncWords,
+    Time, erasing_stack,
 };
 use quiet_mesh_upgrade::{LostCover, convert_roster};
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,8 @@ pub(crate) struct Identity {
     pub fleet: Arc<Fleet>,
     /// The ground of a fleet on apertures.
     pub site: Option<Site>,
+    /// The sync word of its notice.
+    pub notice_word: Option<u32>,
     extras: Vec<&'static str>,
     binding: [u8; 32],
 }
@@ -118,14 +120,19 @@ impl Identity {
         card.roster.fence = fence.transpose().with_context(damaged(FENCE))?;
         let fleet = (card.roster.fleet_at(Some(card.station), catalog))
             .with_context(|| format!("this program cannot run the fleet of {}", path.display()))?;
-        Ok(Identity {
+        let mut identity = Identity {
+            notice_word: None,
             path: path.into(),
             fleet,
             site: site.transpose().with_context(damaged(SITE))?,
             extras: extras.into_keys().collect(),
             card,
             binding,
-        })
+        };
+        identity.notice_word = erasing_stack(|| {
+            anyhow::Ok((identity.open_recipient()?).map(|it| SyncWords::of_notice(&it.courier_key)))
+        })?;
+        Ok(identity)
     }
 
     /// None for an identity of format 1.
