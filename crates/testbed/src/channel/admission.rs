@@ -11,7 +11,7 @@ use crate::channel::pace::{BLOCK_LEAD, Pace};
 use crate::channel::seats::{Seat, Seats};
 
 /// A refused station tries again well within this.
-const WISH_LASTS: Duration = Duration::from_secs(3);
+pub(crate) const WISH_LASTS: Duration = Duration::from_secs(3);
 
 /// How many different refusals are remembered.
 const KEPT: usize = 100;

@@ -7,6 +7,7 @@ use quiet_mesh_core::{PhaseKind, Time};
 use quiet_mesh_radio::control::Clock;
 
 use super::{Conductor, Phase};
+use crate::channel::admission::WISH_LASTS;
 use crate::channel::calendar::Calendar;
 use crate::channel::folder::Guess;
 use crate::channel::pace::{BLOCK_LEAD, PLAN_LEAD, Pace};
@@ -136,9 +137,14 @@ impl Conductor {
                 && !self.peers.are_manned()
     }
 
-    fn awaits_tries(&self) -> bool {
-        let is_awaited = |seat: &Seat| seat.is_missing() && seat.tries.are_awaited(self.seats.now);
-        self.clock == Clock::Virtual && self.seats.iter().any(is_awaited)
+    /// The wait has a limit, since the parts of a split fleet may take the channel from each other for ever.
+    fn awaits_tries(&mut self) -> bool {
+        let (now, run) = (self.seats.now, self.time.next_run());
+        let is_awaited = |seat: &Seat| seat.is_missing() && seat.tries.are_awaited(now);
+        self.put_off.take_if(|it| it.0 != run);
+        self.clock == Clock::Virtual
+            && self.seats.iter().any(is_awaited)
+            && now - self.put_off.get_or_insert((run, now)).1 < WISH_LASTS
     }
 
     /// A real clock keeps its beat through a hold that ends before the next block is due.

@@ -59,6 +59,8 @@ pub(crate) struct Conductor {
     pub resolver: Resolver,
     pub recorder: Recorder,
     pub refusals: Refusals,
+    /// The run that waits for refused stations, and since when.
+    put_off: Option<(Run, Instant)>,
     pub steered: Steered,
     pub peers: Peers,
     late_frames: Option<LateFrames>,
@@ -131,6 +133,7 @@ impl Conductor {
             resolver: Resolver::new(stage, waker),
             recorder,
             refusals: Refusals::default(),
+            put_off: None,
             steered: Steered::default(),
             peers: Peers::new(config.shard, &config.shards),
             late_frames: config.late_frames,
