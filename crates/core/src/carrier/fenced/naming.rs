@@ -50,6 +50,8 @@ pub(super) struct Hearsay {
     pub is_credulous: bool,
     /// Itself, and the listeners that have heard it.
     pub hearers: Vec<Index>,
+    /// Those that it has heard in the watch, and those that they had.
+    pub heard_of: Vec<Index>,
     /// The listeners that it has heard, and whom each had heard.
     pub verdicts: Vec<(Index, Sign, u64)>,
 }

@@ -158,6 +158,10 @@ impl Relay {
                 self.hearsay.hearers.push(self.station);
                 self.mark_own_row();
             }
+            Stage::Watch if block.nth == 1 => {
+                let heard = self.hearsay.heard.count_ones() as usize;
+                (self.duty.roll_call_mut()).miss_the_flooded(&self.hearsay.heard_of, heard);
+            }
             Stage::Gather => {
                 let (naming, stations) = (self.naming.as_ref(), self.layout.shape().stations);
                 (self.duty).take_turns(naming.and_then(|it| it.deputies[0].number(stations)));
@@ -430,7 +434,10 @@ impl Relay {
                 let is_heard = |&it: &Index| heard & Hearsay::bit(&self.layout, from, it) != 0;
                 (self.hearsay.hearers).extend(is_heard(&self.station).then_some(from));
                 let up = self.layout.links(from).iter().copied().filter(is_heard);
-                self.duty.roll_call_mut().hear_up(from, up);
+                let heard_of = &mut self.hearsay.heard_of;
+                heard_of.extend(up.chain([from]));
+                heard_of.sort_unstable();
+                heard_of.dedup();
             }
             Stage::Naming | Stage::Watch => self.hear_naming(from?, bits)?,
             Stage::Raises | Stage::Muster => {

@@ -94,13 +94,7 @@ impl Duty {
         if block.stage == Stage::RollCall {
             self.roll_call = RollCall::new(layout.clone(), station, &self.gauges);
         }
-        if (block.stage, block.nth) == (Stage::Watch, 0) {
-            self.roll_call.call_again();
-        }
-        if matches!(
-            (block.stage, block.nth),
-            (Stage::Raises, 0) | (Stage::Watch, 1)
-        ) {
+        if (block.stage, block.nth) == (Stage::Raises, 0) {
             self.roll_call.miss_the_silent();
         }
         if block.stage == Stage::Raises {

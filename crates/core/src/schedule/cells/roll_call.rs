@@ -26,6 +26,9 @@ const SURELY_DOWN: u8 = 2;
 /// In reaches. Of a listener so near, a station hears the verdict or a neighbour's word.
 const EARSHOT: f64 = 0.8;
 
+/// Fewer that fall silent in mid-run leave no gap, and have more likely lost a frame.
+const FEWEST_FLOODED: usize = 4;
+
 /// One roll call at one station.
 #[derive(Clone)]
 pub struct RollCall {
@@ -208,32 +211,35 @@ impl RollCall {
     pub(super) fn miss_the_silent(&mut self) {
         let (layout, own) = (&self.layout, self.station);
         let listeners = (layout.links(own).iter()).filter(|&&it| layout.colour(it).is_some());
-        let (up, silent): (Vec<Index>, _) =
+        let (up, mut silent): (Vec<Index>, _) =
             listeners.partition(|it| self.absences.get(it) == Some(&0));
-        let is_near =
-            |&it: &Index| layout.fence().path_m(it, own) < EARSHOT * layout.fence().design.reach_m;
+        silent.retain(|&it| self.is_in_earshot(it));
         if 3 * self.verdicts > 2 * up.len() {
-            (self.absences).extend(
-                silent
-                    .into_iter()
-                    .filter(is_near)
-                    .map(|it| (it, SURELY_DOWN)),
-            );
+            (self.absences).extend(silent.into_iter().map(|it| (it, SURELY_DOWN)));
         }
     }
 
-    /// Those that were up must be heard of again.
-    pub fn call_again(&mut self) {
-        self.verdicts = 0;
-        (self.absences).retain(|&it, absences| *absences > 0 || self.layout.colour(it).is_none());
+    /// Takes those to be down that were up, and have not been `heard_of` in the watch, unless it has itself
+    /// `heard` too few to judge.
+    pub fn miss_the_flooded(&mut self, heard_of: &[Index], heard: usize) {
+        let is_listener = |it: &Index| self.layout.colour(*it).is_some();
+        let listeners = self
+            .layout
+            .links(self.station)
+            .iter()
+            .copied()
+            .filter(is_listener);
+        let were_up = listeners.filter(|it| self.absences.get(it) == Some(&0));
+        let (up, mut silent): (Vec<Index>, _) = were_up.partition(|it| heard_of.contains(it));
+        silent.retain(|&it| self.is_in_earshot(it));
+        if silent.len().min(heard) >= FEWEST_FLOODED && 3 * heard > 2 * up.len() {
+            (self.absences).extend(silent.into_iter().map(|it| (it, SURELY_DOWN)));
+        }
     }
 
-    /// Takes a listener's word that it has heard these stations.
-    pub fn hear_up(&mut self, from: Index, heard: impl Iterator<Item = Index>) {
-        self.verdicts += usize::from(self.layout.colour(from).is_some());
-        heard
-            .chain([from])
-            .for_each(|it| _ = self.absences.entry(it).or_insert(0));
+    fn is_in_earshot(&self, other: Index) -> bool {
+        let fence = self.layout.fence();
+        fence.path_m(other, self.station) < EARSHOT * fence.design.reach_m
     }
 
     /// The stations that it knows to be down, nearest first.
