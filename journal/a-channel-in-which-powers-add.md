@@ -50,3 +50,22 @@ Nearly all who are missed have no live listener in range. Interference costs und
 
 Where half of the shadowing belongs to places, a fleet's first run counted only 93.0%, since its motion did not reach everyone. Waves at 0.8, 0.6 and 0.45 of their length gave 97.6, 98.1 and 93.1%.
 We kept none, since [waves that follow the sounded links](faster-waves.md) gave 99.1%.
+
+## On new grounds
+
+At `4466d2ee`, with `--seed 8800 --fleets 8 --runs 8` for the first three rows and `--seed 8900 --fleets 4 --runs 6` for the rest. Air time is 0.55 to 0.61 s.
+
+| Case | Counted | Worst run |
+|---|---|---|
+| Winding | 99.4 | 97 |
+| `--shadows smooth` | 99.3 | 97 |
+| `--shadows places` | 98.8 | 89 |
+| Hairpins; a junction; a floor of 300 m | 99.4; 99.3; 98.9 | 97 |
+| Packed camps of 40 | 98.5 | 91 |
+| A tenth of frames lost | 99.3 | 98 |
+| Failures in mid-run | 99.7 | 99 |
+| **A flood of 1,500 m too** | **84.0**, and 92.4 from seed 9200 | 4 of 48 are lost |
+
+As real processes, two fleets of 800 on two other grounds committed 10 runs of 10. They counted 799 or 800 in calm runs, and 782 to 792 where the scenario's faults struck rovers. `check` passed.
+
+Floods are a miss. The fence has few guards, and lays them for flat ground. Laid for a flood of 2,100 m it counted 97.5% on the seeds that chose that width, but 90.4% from seed 9200, so we dropped the change.
