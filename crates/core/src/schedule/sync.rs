@@ -86,7 +86,8 @@ mod tests {
         };
         let mut seen = BTreeSet::from([notice]);
         for (secret, run) in [(1, 5), (1, 6), (2, 5)] {
-            let keys = Keys::new(&[secret; 32], run);
+            let mut keys = Keys::new(&[secret; 32], 0);
+            assert!(keys.advance_to(run));
             let words = SyncWords::new(&keys, Some(notice));
             assert_eq!(words, SyncWords::new(&keys.of_relay(&[]), Some(notice)));
             for slot in (0..timing.slots_per_run).rev().take(800) {
