@@ -58,7 +58,7 @@ The rivers are the USGS's National Hydrography Dataset as `DOI-USGS/nhdplusTools
 | A basin of 8 km², all up | 221 | **1.40** | **91.0%** |
 
 Hairpins took 1.45 s while cells were sized for the rovers within a rover's range. A muffled cell has 0.78 of that radius.
-On the Yahara all 800 are counted, but those on the last 2 km of its one long arm abort. In the basin the same 25 cells or so fail in every run, although the rule opens them. Their distance from their own colour is ordinary. A third of the rovers lose as many, and a fence for a reach of 1,000 m or for 24 colours loses none. Neither cause was found.
+On the Yahara all 800 are counted, but those on the last 2 km of its one long arm abort. In the basin the same 25 cells or so fail in every run, although the rule opens them. Their distance from their own colour is ordinary. A third of the rovers lose as many, and a fence for a reach of 1,000 m or for 24 colours loses none. Both were the carrier's, and are mended: the spread was sized for nine listeners in ten, and in a basin the reports of one colour's listeners jammed each other. In three runs of each, all 800 now commit and are counted.
 
 ## Soundings
 

@@ -28,7 +28,7 @@ That is still slower than on flat ground. So the layout now plays its own waves,
 | Other changes | Gain |
 |---|---|
 | 2 slots a hop for 3, and 4.5 a frame for 5 | 22 ms of 964 |
-| A frame's row numbers are coded over the span that they cover. Rows that fall due together are close | The count of 10,000 went from 145 to 88 ms, with the row above. For 800, 3 ms |
+| A frame's row numbers are coded over the span that they cover. Rows that fall due together are close | The count of 10,000 went from about 145 to 88 ms, with the row above. For 800, 3 ms |
 | The naming and the decision are sized as one word, which needs 20 to 34 slots | 2 ms |
 | The spread has an eighth more pieces, since a first motion's claims lengthen it | Costs 5 ms |
 
@@ -42,8 +42,21 @@ That is still slower than on flat ground. So the layout now plays its own waves,
 | Rows are repeated near the root until they have been heard four times | The root had 98.0% before the pool, for 98.9% |
 | A row stays news for a second turn | The book missed 24 gathers of 48, for 4 |
 
-The last two were meant for the one row in a hundred that the root misses. The pool already mends that, and now grows with the fleet.
+None of those was committed. The last two were meant for the one row in a hundred that the root misses. The pool already mends that, and now grows with the fleet.
 
 ## The floors
 
-FLOORS
+Each floor has no head, tag, overhead or loss, and 2.4 slots for each frame along the fence. The fence has 11 colours.
+
+| Phase | Before, ms | Now | Floor | What stands between |
+|---|---|---|---|---|
+| Gather and pool | 132 | 119 | 33 | Half of it is the book, which only an epoch's first run needs. Then 4.5 slots a frame, and a quarter for heads |
+| Launch and spread | 91 | 87 | 17 | The same slots and heads, and room for a motion that is half as long again |
+| Delivery | 37 | 33 | 6 | Its own crossing. Behind the spread it would save about 17 ms, but its turns must then follow from the motion alone, or a thief would see where a parcel had been |
+| Count and decision | 24 | 21 | 2 | Rows wait until they are due, which hides how far they came |
+| Parcels | 50 | 55 | 31 | A colour more. Every colour needs the time, and a turn takes 2.83 slots |
+| Poll | 76 | 84 | 56 | The same. This floor has the slots' overhead, which is all that a vote is |
+
+So these phases gained only 11 ms, and [the worst runs](the-worst-runs-on-the-fence.md) spent about 20. For 10,000 rovers the whole went from 3.48 to 2.84 s, of which the contests gave 0.09.
+
+The next step would be a motion that needs no book at the deputies: they would spread the entries, and rovers lay them. That would save 36 ms, or 0.4 s of the 2.84. But a rover that lacks the book could not open it, and it was not tried.
