@@ -46,6 +46,9 @@ async def play(args: Namespace) -> None:
     if ":" not in args.channel:
         own = stations_of_shard(args.record)
         stations = [it for it in stations if it.id in own]
+        for station in stations:
+            # A thousand that wake at once would keep their shard from a core for seconds.
+            station.prefix = ["nice", "-n", "19"]
     clients = [Client(it, log, clock, args.seed, it.id in scenario.rovers) for it in stations]
     close_faults_of_last_life(log, clients)
     schedule = stations[0].schedule()

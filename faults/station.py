@@ -24,6 +24,7 @@ class Station:
         self.program = program
         self.arguments = ["station", str(folder), "--channel", channel]
         self.stderr = stderr
+        self.prefix: list[str] = []
         self.process: subprocess.Popen[bytes] | None = None
         self.calls: set[object] = set()
 
@@ -33,7 +34,8 @@ class Station:
 
     def start(self) -> None:
         with self.stderr.open("ab") as stderr:
-            self.process = subprocess.Popen([self.program, *self.arguments], stderr=stderr)
+            command = [*self.prefix, self.program, *self.arguments]
+            self.process = subprocess.Popen(command, stderr=stderr)
 
     def signal(self, number: int) -> None:
         if self.process:
