@@ -350,7 +350,7 @@ impl Timetable {
             blocks: Vec::new(),
         };
         let frames = crowd.max(LEAST_CROWD);
-        let frames = frames as f64 + margin(frames, load.rovers, [0.0, 3.0]);
+        let frames = frames as f64 + margin(frames, load.rovers, [0.55, 3.0]);
         let slots_a_frame = it.contest_for(crowd as f64 / 2.0).slots_a_frame();
         it.contests = libm::ceil(frames * slots_a_frame / ROUNDS as f64) as usize;
         // A large fleet has votes to spare.
