@@ -80,13 +80,11 @@ impl Law {
     }
 
     /// The slot's round, from the cell's dice.
-    ///
-    /// This is a trial with no law: no caller speaks, and only the covers hide the crowd.
     pub fn round(&self, dice: &mut impl Dice) -> Round {
-        Round::Rovers {
-            leader: dice.below(self.rovers),
-            hushed: 0,
-            level: self.ceiling / 2.5,
+        loop {
+            if let Some(round) = self.attempt(dice) {
+                return round;
+            }
         }
     }
 
@@ -148,7 +146,9 @@ impl Law {
 
     /// The slots for each frame that a post hears.
     pub fn slots_a_frame(&self) -> f64 {
-        if self.rovers == 1 { 1.0 } else { 3.2 }
+        let callers = (1..=self.callers).map(|size| 1.0 / f64::from(size));
+        let rovers = (1..=self.rovers).map(|size| self.under_ceiling(size) / f64::from(size));
+        callers.chain(rovers).sum()
     }
 
     /// The chance that the least of so many even draws is under the ceiling. It is also the share of

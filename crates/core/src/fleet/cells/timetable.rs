@@ -20,7 +20,7 @@ pub(crate) const POOLERS: usize = 5;
 const REPEATS: usize = 3;
 
 /// The rounds of a contest between two echoes.
-const ROUNDS: usize = 10;
+const ROUNDS: usize = 16;
 
 /// The contests between two reports.
 const CONTESTS_A_REPORT: usize = 5;
