@@ -94,10 +94,13 @@ fn a_relay_that_dies_with_its_answer_still_covers_and_one_that_starts_too_late_d
         let cover = Gauges::new(fence, index).cover(&open, |_| 0).unwrap();
         Plan::of_relay(&[Act::Noise(cover)], &SETUP.fleet).ranges[0]
     };
-    let last = |kind| blocks_of(kind).last().unwrap();
-    let [first, raises, muster] =
-        [PhaseKind::RollCall, PhaseKind::Raises, PhaseKind::Muster].map(last);
-    for (roll_call, promise) in [(first, first), (first, raises), (muster, muster)] {
+    let [first, muster] =
+        [PhaseKind::RollCall, PhaseKind::Muster].map(|it| blocks_of(it).next().unwrap());
+    for promise in [first, muster]
+        .into_iter()
+        .chain(blocks_of(PhaseKind::Raises))
+    {
+        let roll_call = if promise < muster { first } else { muster };
         let open = (0, SETUP.fleet.timing().pledge(roll_call).start);
         let mut covers = 0;
         let dead = play_with(Sim::crash, promise + 1);

@@ -305,5 +305,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "1f954fa14786490a");
+    assert_eq!(&frames.finalize().to_hex()[..16], "6726c36c0fdd507f");
 }

@@ -162,8 +162,8 @@ fn a_relay_that_starts_in_a_roll_call_replaces_no_pledge() {
             stream.write_all(&encoded(&asked)).unwrap();
         }
         assert_eq!(
-            answers(&mut stream, 8).unwrap(),
-            [&[is_in_time; 5][..], &[true; 3]].concat()
+            answers(&mut stream, 10).unwrap(),
+            [[is_in_time; 5], [true; 5]].concat()
         );
     }
 }

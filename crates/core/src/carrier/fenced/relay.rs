@@ -296,7 +296,7 @@ impl Relay {
             Stage::Raises | Stage::Muster => {
                 bits.put(self.duty.raise().into(), STEP);
                 (self.duty.added().iter()).for_each(|&it| bits.put(it.into(), STEP));
-                if self.block.stage == Stage::Raises {
+                if self.block.index < self.timetable.last(Stage::Naming) {
                     self.write_naming(bits);
                 }
             }
@@ -446,7 +446,7 @@ impl Relay {
                 if self.answered.get(&from?) == Some(&sign) {
                     self.duty.hear_added(from?, added.into_iter());
                 }
-                if self.block.stage == Stage::Raises {
+                if self.block.index < self.timetable.last(Stage::Naming) {
                     self.hear_naming(from?, bits)?;
                 }
             }

@@ -405,6 +405,7 @@ impl Timetable {
         it.spread()?;
         it.silence();
         it.push(Stage::Muster, 2 * shape.muster_slots, raises);
+        (0..2).for_each(|_| it.push(Stage::Raises, shape.muster_slots, raises));
         it.open_cells();
         it.push(Stage::Poll, poll, SIGN);
         let (count, votes) = it.shortest(|len| {

@@ -37,7 +37,7 @@ pub struct Duty {
     /// By colour: as it answered, and the steps that it has since added.
     covers: Vec<Option<Step>>,
     added: Vec<u8>,
-    /// The raises that listeners have asked for, its own too. Each stands for the whole run.
+    /// The raises that listeners have asked for, its own too. None falls in a run.
     asked: BTreeMap<Index, u8>,
     roll_call: RollCall,
     pledges: Pledges,
@@ -110,9 +110,15 @@ impl Duty {
             1 => Stage::Invitations,
             _ => Stage::Orders,
         };
-        if block.stage == Stage::Verdicts {
-            let cell = self.cell(|_, answer| Some(answer));
-            (self.asked).extend(cell.map(|(cell, deaf)| (station, cell.best_raise(deaf))));
+        // It asks after the roll call, and for more after the muster if covers have failed.
+        if matches!(
+            (block.stage, block.nth),
+            (Stage::Verdicts, _) | (Stage::Raises, 2)
+        ) {
+            let is_up = |it| block.nth == 0 || self.pledges.added.contains_key(&it);
+            let cell = self.cell(|it, answer| is_up(it).then_some(answer));
+            let raise = cell.map(|(cell, deaf)| cell.best_raise(deaf).max(self.raise()));
+            self.asked.extend(raise.map(|it| (station, it)));
         } else if block.stage == deciding {
             // After the muster, only those that were heard in it have promised anything.
             let cell = self.cell(|station, answer| {
@@ -153,7 +159,8 @@ impl Duty {
     /// Its covers follow from the next block of raises, so none rises before its radio has the plan.
     pub fn hear_raise(&mut self, listener: Index, raise: u8) {
         if raise > 0 && listener != self.station {
-            self.asked.entry(listener).or_insert(raise);
+            let asked = self.asked.entry(listener).or_default();
+            *asked = raise.max(*asked);
         }
     }
 
