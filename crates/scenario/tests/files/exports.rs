@@ -1,10 +1,10 @@
 //! What map programs, receivers and spreadsheets write.
 
-use quiet_mesh_core::Ground;
+use quiet_mesh_core::GroundPoint;
 use quiet_mesh_scenario::Survey;
 use serde_json::{Value, json};
 
-use crate::{SETTINGS, assert_refused, folder, read, survey};
+use crate::{Reading, SETTINGS, folder, read, read_beside, stations, utf16};
 
 /// The farthest stands 44 m from the parallel 36.1.
 const ROVERS: &str = "name,lat,lon\nr0,36.1,-112.099\nr1,36.1004,-112.098\nr2,36.0999,-112.097";
@@ -17,19 +17,30 @@ fn layer(features: &[(Value, Value)]) -> Value {
 /// A line along that parallel, with a point every 90 m.
 fn river(steps: impl Iterator<Item = u8>) -> Value {
     let points = steps.map(|it| [-112.1 + 0.001 * f64::from(it), 36.1, 700.0]);
-    json!({"type": "LineString", "coordinates": Vec::from_iter(points)})
+    line(points.collect())
 }
 
-fn ground(name: &str, text: &str, width_m: Option<f64>) -> anyhow::Result<(Ground, String)> {
-    let folder = folder(&[("fleet.csv", ROVERS.as_bytes()), (name, text.as_bytes())]);
+fn line(coordinates: Value) -> Value {
+    json!({"type": "LineString", "coordinates": coordinates})
+}
+
+/// A ground as `plan --ground` reads it.
+fn loose(name: &'static str, text: &str, width_m: Option<f64>) -> Reading {
+    let folder = folder(&[("fleet.csv", ROVERS), (name, text)]);
     let [fleet, ground] = ["fleet.csv", name].map(|it| folder.path().join(it));
-    let found = Survey::of_positions(&fleet, None, Some((&ground, width_m)), 250.0)?;
-    found.check_floor()?;
-    Ok((found.scenario.ground.unwrap(), found.warnings.join("\n")))
+    let survey = Survey::of_positions(&fleet, None, Some((&ground, width_m)), 250.0);
+    let survey = survey.and_then(|it| it.check_floor().map(|()| it));
+    Reading { name, survey }
 }
 
-fn ground_of(features: &[(Value, Value)], width_m: Option<f64>) -> (Ground, String) {
-    ground("river.geojson", &layer(features).to_string(), width_m).unwrap()
+fn mapped(geojson: Value, width_m: Option<f64>) -> Reading {
+    loose("river.geojson", &geojson.to_string(), width_m)
+}
+
+/// A floor of 100 m along shapes with no properties.
+fn floor(shapes: &[Value]) -> Reading {
+    let features = shapes.iter().map(|it| (Value::Null, it.clone()));
+    mapped(layer(&Vec::from_iter(features)), Some(100.0))
 }
 
 #[test]
@@ -42,122 +53,80 @@ fn a_stream_s_width_is_not_the_floor_s() {
         (json!({"width": 8, "width_m": 60}), None, 60.0, false),
         (json!({"width": 8}), Some(300.0), 300.0, false),
     ] {
-        let (ground, warnings) = ground_of(&[(tags, river(0..20))], given);
-        assert_eq!(ground.widest_m(), width_m);
-        assert_eq!(warnings.contains("--floor-width"), is_warned);
+        let found = mapped(layer(&[(tags, river(0..20))]), given);
+        assert_eq!(found.ground().widest_m(), width_m);
+        assert_eq!(found.has_warning("--floor-width"), is_warned);
     }
 }
 
 #[test]
 fn pieces_that_meet_are_one_line_and_other_shapes_are_skipped() {
     let spring = json!({"type": "Point", "coordinates": [-112.1, 36.1]});
-    let pieces = [
-        river(5..=9),
-        Value::Null,
-        river((9..20).rev()),
-        spring,
-        river(0..=5),
-    ];
-    let (joined, warnings) = ground_of(&pieces.map(|it| (Value::Null, it)), Some(100.0));
-    assert_eq!(
-        joined,
-        ground_of(&[(Value::Null, river(0..20))], Some(100.0)).0
-    );
-    assert!(
-        warnings.contains("another geometry or none: 2"),
-        "{warnings}"
-    );
+    let [west, middle, east] = [river(0..=5), river(5..=9), river((9..20).rev())];
+    let joined = floor(&[middle, Value::Null, east, spring, west]);
+    assert_eq!(joined.ground(), floor(&[river(0..20)]).ground());
+    joined.warns("another geometry or none: 2");
 
-    let branch =
-        json!({"type": "LineString", "coordinates": [[-112.095, 36.1], [-112.095, 36.101]]});
-    let fork = [river(0..=5), river(5..20), branch].map(|it| (Value::Null, it));
-    assert_eq!(ground_of(&fork, Some(100.0)).0.lines.len(), 3);
+    let branch = line(json!([[-112.095, 36.1], [-112.095, 36.101]]));
+    let fork = floor(&[river(0..=5), river(5..20), branch]);
+    assert_eq!(fork.ground().lines.len(), 3);
 }
 
 #[test]
 fn a_receiver_s_jitter_is_no_bend() {
-    let fix = |at: u16| {
-        [
-            -112.1 + 1e-5 * f64::from(at),
-            36.1 + 3e-5 * f64::from(at % 2),
-        ]
-    };
-    let track = json!({"type": "LineString", "coordinates": Vec::from_iter((0..=1_000).map(fix))});
-    let (ground, _) = ground_of(&[(Value::Null, track)], None);
-    assert!((900.0..920.0).contains(&ground.length_m()));
+    let fix = |at: f64| [-112.1 + 1e-5 * at, 36.1 + 3e-5 * (at % 2.0)];
+    let track = line((0..=1_000).map(f64::from).map(fix).collect());
+    let found = mapped(layer(&[(Value::Null, track)]), None);
+    assert!((900.0..920.0).contains(&found.ground().length_m()));
 }
 
 #[test]
 fn a_position_that_is_cut_short_is_refused() {
-    let line = json!({"type": "LineString", "coordinates": [[0, 0], [400]]});
-    assert_refused("ground.geojson", line.to_string(), "lacks a coordinate");
+    read("ground.geojson", line(json!([[0, 0], [400]])).to_string()).fails("lacks a coordinate");
 }
 
 #[test]
 fn a_stray_point_is_named() {
-    let mut line = river(0..20);
-    line["coordinates"][10][1] = 36.3.into();
-    let refusal = ground("river.geojson", &line.to_string(), Some(100.0))
-        .unwrap_err()
-        .to_string();
-    assert!(
-        refusal.contains("22.2 km out to (lat 36.30000"),
-        "{refusal}"
-    );
-
-    for end in [0, 19] {
+    for at in [0, 10, 19] {
         let mut line = river(0..20);
-        line["coordinates"][end][1] = 36.3.into();
-        let refusal = ground("river.geojson", &line.to_string(), Some(100.0)).unwrap_err();
-        assert!(refusal.to_string().contains("22.2 km out to (lat 36.30000"));
+        line["coordinates"][at][1] = 36.3.into();
+        mapped(line, Some(100.0)).fails("22.2 km out to (lat 36.30000");
     }
 
     // A point on the way shows a long straight reach, and so does a line that goes on from it.
     let mut line = river(0..20);
     line["coordinates"][18][1] = 36.2.into();
     line["coordinates"][19][1] = 36.3.into();
-    let (_, warnings) = ground_of(&[(Value::Null, line)], Some(100.0));
-    assert!(warnings.contains("11.1 km in one step"));
-    let pieces = [river((0..20).chain([99])), river(99..110)].map(|it| (Value::Null, it));
-    assert_eq!(ground_of(&pieces, Some(100.0)).0.lines.len(), 1);
+    floor(&[line]).warns("11.1 km in one step");
+    let pieces = floor(&[river((0..20).chain([99])), river(99..110)]);
+    assert_eq!(pieces.ground().lines.len(), 1);
 }
 
 #[test]
 fn a_ground_with_a_slip_or_unnamed_lines_is_refused() {
-    for (text, expected) in [
-        (
-            "x_m,y_m,width_m\n0,0,100\n200,0,10000\n400,0,100",
-            "line 3, `width_m`: the floor is over 15 times",
-        ),
-        (
-            "line,x_m,y_m,width_m\n0,0,0,90\n0,400,0,90\n1,4e5,4e6,90\n1,4.1e5,4e6,90",
-            "line 4: this is 4020 km from",
-        ),
-        (
-            "line,x_m,y_m,width_m\nMain,0,0,90\nMain,90,0,90\nmain,300,0,90\nmain,400,0,90",
-            "under one spelling",
-        ),
-        (
-            "river,x_m,y_m,width_m\na,0,0,90\na,400,0,90\nb,200,0,90\nb,200,300,90",
-            "\"river\" seems to tell shapes apart",
-        ),
-    ] {
-        assert_refused("ground.csv", text, expected);
-    }
+    let ground = |text| read("ground.csv", text);
+    ground("x_m,y_m,width_m\n0,0,100\n200,0,10000\n400,0,100")
+        .fails("line 3, `width_m`: the floor is over 15 times");
+    ground("line,x_m,y_m,width_m\n0,0,0,90\n0,400,0,90\n1,4e5,4e6,90\n1,4.1e5,4e6,90")
+        .fails("line 4: this is 4020 km from");
+    ground("line,x_m,y_m,width_m\nMain,0,0,90\nMain,90,0,90\nmain,300,0,90\nmain,400,0,90")
+        .fails("under one spelling");
+    ground("river,x_m,y_m,width_m\na,0,0,90\na,400,0,90\nb,200,0,90\nb,200,300,90")
+        .fails("\"river\" seems to tell shapes apart");
     let spur = "x_m,y_m,width_m\n-2000,0,90\n-2000,90,90\n0,0,90\n-2000,180,90";
-    assert_eq!(read("ground.csv", spur).ground.unwrap().lines[0].len(), 4);
+    assert_eq!(ground(spur).ground().lines[0].len(), 4);
 }
 
 #[test]
 fn other_reference_systems_are_converted_or_refused() {
     let start_in = |code: u16, [x, y]: [f64; 2], step: f64| {
-        let line = json!({"type": "LineString", "coordinates": [[x, y], [x + step, y]]});
-        let mut file = layer(&[(Value::Null, line)]);
+        let mut file = layer(&[(Value::Null, line(json!([[x, y], [x + step, y]])))]);
         file["crs"] = json!({"properties": {"name": format!("urn:ogc:def:crs:EPSG::{code}")}});
-        ground("river.geojson", &file.to_string(), Some(100.0)).map(|it| it.0.lines[0][0].place)
+        mapped(file, Some(100.0))
     };
+    let place = |found: Reading| found.ground().lines[0][0].place;
     let start = [-112.1, 36.1];
-    let expected = start_in(4326, start, 0.01).unwrap();
+    let expected = place(start_in(4326, start, 0.01));
     // The projected figures are PROJ's.
     for (code, point, step) in [
         (4269, start, 0.01),
@@ -166,32 +135,22 @@ fn other_reference_systems_are_converted_or_refused() {
         (3857, [-12_478_914.92, 4_314_389.96], 900.0),
         (2223, [645_841.62, 1_855_719.60], 3000.0),
     ] {
-        assert!(
-            start_in(code, point, step).unwrap().distance(expected) < 0.1,
-            "{code}"
-        );
+        let off_m = place(start_in(code, point, step)).distance(expected);
+        assert!(off_m < 0.1, "{code}");
     }
     // NAD27's shift needs a grid.
-    let refusal = start_in(4267, start, 0.01).unwrap_err().to_string();
-    assert!(refusal.contains("export it in WGS 84"), "{refusal}");
+    start_in(4267, start, 0.01).fails("export it in WGS 84");
     // Axes that point south and west, grads, and the centre of the Earth.
     for code in [5513, 4807, 4978] {
-        let refusal = start_in(code, start, 0.01).unwrap_err().to_string();
-        assert!(refusal.contains("cannot be converted rightly"), "{refusal}");
+        start_in(code, start, 0.01).fails("cannot be converted rightly");
     }
 
-    let mut line = river(0..20);
-    line["crs"] = json!({"properties": {"name": "EPSG:4267"}});
-    let in_geometry = layer(&[(Value::Null, line)]).to_string();
-    let refusal = ground("river.geojson", &in_geometry, None).unwrap_err();
-    assert!(refusal.to_string().contains("EPSG:4267"), "{refusal}");
-    let stretched =
-        json!({"type": "LineString", "coordinates": [[0, 0], [400, 0]], "crs": "EPSG:3857"});
-    assert_refused(
-        "ground.geojson",
-        stretched.to_string(),
-        "stretches distances",
-    );
+    let mut river = river(0..20);
+    river["crs"] = json!({"properties": {"name": "EPSG:4267"}});
+    mapped(layer(&[(Value::Null, river)]), None).fails("EPSG:4267");
+    let mut stretched = line(json!([[0, 0], [400, 0]]));
+    stretched["crs"] = "EPSG:3857".into();
+    read("ground.geojson", stretched.to_string()).fails("stretches distances");
 }
 
 #[test]
@@ -203,58 +162,27 @@ fn any_valid_gpx_is_read_and_a_broken_one_is_named_by_line() {
     let declared = |encoding| format!("<?xml version=\"1.0\" encoding=\"{encoding}\"?>{plain}");
     let prefixed = plain.replace('<', "<g:").replace("<g:/", "</g:");
     let others = "</name><magvar>9</magvar><sym/><url>a.jpg</url><time>noon</time><link><name>x</name></link>";
-    let utf16 = |encoding| {
-        Vec::from_iter(
-            format!("\u{feff}{}", declared(encoding))
-                .encode_utf16()
-                .flat_map(u16::to_le_bytes),
-        )
-    };
-    let latin = declared("ISO-8859-1").replace("a receiver", "é");
+    let latin = |text: String| Vec::from_iter(text.chars().map(|it| it as u8));
+    let namespace = "xmlns:g=\"http://www.topografix.com/GPX/1/1\" version";
+    let escaped = plain.replace("r1", " <![CDATA[r]]>&#49;\n");
     for bytes in [
-        prefixed
-            .replace(
-                "version",
-                "xmlns:g=\"http://www.topografix.com/GPX/1/1\" version",
-            )
-            .into_bytes(),
+        prefixed.replace("version", namespace).into_bytes(),
         plain.replace("</name>", others).into_bytes(),
-        plain
-            .replace("r1", " <![CDATA[r]]>&#49;\n")
-            .replace("<wpt", "<!-- <wpt> --><wpt")
-            .into_bytes(),
+        escaped.replace("<wpt", "<!-- <wpt> --><wpt").into_bytes(),
         format!("\u{feff}{}", declared("windows-1252")).into_bytes(),
-        latin.chars().map(|it| it as u8).collect(),
-        utf16("UTF-16"),
-        utf16("UTF-8"),
+        latin(declared("ISO-8859-1").replace("a receiver", "é")),
+        utf16(&declared("UTF-16")),
+        utf16(&declared("UTF-8")),
     ] {
-        assert_eq!(read("stations.gpx", bytes), read("stations.csv", ROVERS));
+        assert_eq!(*read("stations.gpx", bytes), *stations(ROVERS));
     }
-    for (text, expected) in [
-        (
-            format!("{0}\n{0}", declared("UTF-8")),
-            "line 5: this is not one XML document",
-        ),
-        (
-            plain.replace("</gpx>", ""),
-            "line 4: this is not one XML document",
-        ),
-        (
-            plain.replace("36.1004", "36,1004"),
-            "line 3: `lat`: \"36,1004\"",
-        ),
-        (
-            plain
-                .replace("r0</name></wpt>", "r0</name>")
-                .replace("</gpx>", "</wpt></gpx>"),
-            "line 3: GPX has no `wpt`",
-        ),
-    ] {
-        assert_refused("stations.gpx", text, expected);
-    }
-    let undeclared = plain.replace("r1", "ré");
-    let bytes = Vec::from_iter(undeclared.chars().map(|it| it as u8));
-    assert_refused("stations.gpx", bytes, "this is not UTF-8 text");
+    let gpx = |text| read("stations.gpx", text);
+    gpx(format!("{0}\n{0}", declared("UTF-8"))).fails("line 5: this is not one XML document");
+    gpx(plain.replace("</gpx>", "")).fails("line 4: this is not one XML document");
+    gpx(plain.replace("36.1004", "36,1004")).fails("line 3: `lat`: \"36,1004\"");
+    let open = plain.replace("r0</name></wpt>", "r0</name>");
+    gpx(open.replace("</gpx>", "</wpt></gpx>")).fails("line 3: GPX has no `wpt`");
+    read("stations.gpx", latin(plain.replace("r1", "ré"))).fails("this is not UTF-8 text");
 }
 
 #[test]
@@ -265,57 +193,32 @@ fn gpx_gives_stations_and_a_ground() {
         <wpt lat="36.0999" lon="-112.097"><name>r2</name></wpt>
         <trk><trkseg><trkpt lat="36.1" lon="-112.1"/><trkpt lat="36.1" lon="-112.09"/></trkseg>
         <trkseg><trkpt lat="36.1" lon="-112.08"/></trkseg></trk></gpx>"#;
-    assert_eq!(read("stations.gpx", text), read("stations.csv", ROVERS));
-    assert_eq!(
-        ground("walk.gpx", text, None).unwrap().0.length_m().round(),
-        900.0
-    );
-    assert_refused("stations.gpx", text.replace("r2", "r0"), "line 4, `name`");
+    assert_eq!(*read("stations.gpx", text), *stations(ROVERS));
+    let walk = loose("walk.gpx", text, None);
+    assert_eq!(walk.ground().length_m().round(), 900.0);
+    read("stations.gpx", text.replace("r2", "r0")).fails("line 4, `name`");
 }
 
 #[test]
 fn null_ids_are_no_ids() {
-    let point = |lat| {
-        (
-            json!({"id": null, "bank": "W"}),
-            json!({"type": "Point", "coordinates": [11, lat]}),
-        )
-    };
-    let text = layer(&[47.0, 47.001, 47.002].map(point)).to_string();
-    let listed = read(
-        "stations.csv",
-        "id,lat,lon\n0,47,11\n1,47.001,11\n2,47.002,11",
-    );
-    assert_eq!(read("stations.geojson", text), listed);
+    let point = |lat| json!({"type": "Point", "coordinates": [11, lat]});
+    let features = [47.0, 47.001, 47.002].map(|it| (json!({"id": null, "bank": "W"}), point(it)));
+    let text = layer(&features).to_string();
+    let listed = stations("id,lat,lon\n0,47,11\n1,47.001,11\n2,47.002,11");
+    assert_eq!(*read("stations.geojson", text), *listed);
 }
 
 #[test]
 fn hemispheres_are_read_or_refused() {
     let unsigned = "name,lat,N/S,lon,E/W\nr0,36.1,S,112.099,W\nr1,36.1004,s,112.098,West\nr2,36.0999,S,-112.097,W";
-    let signed = read("stations.csv", ROVERS.replace(",36", ",-36"));
-    assert_eq!(read("stations.csv", unsigned), signed);
-    assert_refused(
-        "stations.csv",
-        unsigned.replace("097,W", "097,E"),
-        "contradicts",
-    );
-    assert_refused(
-        "stations.csv",
-        unsigned.replace("N/S", "hem"),
-        "rename it `north_south`",
-    );
-    assert_refused(
-        "stations.csv",
-        unsigned.replace("099,W", "099,"),
-        "must give both",
-    );
+    let signed = stations(ROVERS.replace(",36", ",-36"));
+    assert_eq!(*stations(unsigned), *signed);
+    stations(unsigned.replace("097,W", "097,E")).fails("contradicts");
+    stations(unsigned.replace("N/S", "hem")).fails("rename it `north_south`");
+    stations(unsigned.replace("099,W", "099,")).fails("must give both");
     let renamed = unsigned.replace("E/W", "lon_dir");
-    assert_refused(
-        "stations.csv",
-        renamed.replace('-', ""),
-        "rename it `east_west`",
-    );
-    assert_refused("stations.csv", ROVERS.replace("36.1,", "3606.0,"), "NMEA");
+    stations(renamed.replace('-', "")).fails("rename it `east_west`");
+    stations(ROVERS.replace("36.1,", "3606.0,")).fails("NMEA");
 }
 
 #[test]
@@ -327,53 +230,35 @@ fn summary_rows_are_no_rovers_in_any_language() {
         ("Mittelwert", "36.1028,-112.097"),
         ("Summe", "180.514,-560.485"),
     ] {
-        let (row, expected) = (
-            format!("{name},{numbers}\n"),
-            format!("{name}\" looks like"),
-        );
-        assert_refused(
-            "stations.csv",
-            format!("name,lat,lon\n{rovers}{row}"),
-            &expected,
-        );
-        assert_refused(
-            "stations.csv",
-            format!("name,lat,lon\n{row}{rovers}"),
-            &expected,
-        );
+        let words = format!("{name}\" looks like");
+        stations(format!("name,lat,lon\n{rovers}{name},{numbers}\n")).fails(&words);
+        stations(format!("name,lat,lon\n{name},{numbers}\n{rovers}")).fails(&words);
     }
     for sound in ["Ada,0,0\nBo,90,0\nMax,200,0", "r0,0,90\nr1,90,0\nr2,90,90"] {
-        survey(&[("stations.csv", format!("name,x,y\n{sound}").as_bytes())]).unwrap();
+        assert_eq!(stations(format!("name,x,y\n{sound}")).stations.len(), 3);
     }
 }
 
 #[test]
 fn kilometres_are_refused_whatever_their_heading() {
-    assert_refused(
-        "stations.csv",
-        "id,x_m,y_m\n0,0,0\n1,0.2,0\n2,0.4,0",
-        "kilometres",
-    );
+    stations("id,x_m,y_m\n0,0,0\n1,0.2,0\n2,0.4,0").fails("kilometres");
     let close_points = String::from_iter((0..2_000).map(|x| format!("{x},0,80\n")));
-    let ground = read("ground.csv", format!("x,y,width\n{close_points}")).ground;
-    assert_eq!(ground.unwrap().length_m(), 1_999.0);
+    let found = read("ground.csv", format!("x,y,width\n{close_points}"));
+    assert_eq!(found.ground().length_m(), 1_999.0);
 }
 
 #[test]
 fn a_node_may_be_linked_by_another_of_its_addresses() {
     let graph = r#"{"nodes": [{"id": "10.0.0.2", "label": "Big Bo", "local_addresses": ["10.1.0.2"]}],
         "links": [{"source": "Ada", "target": "10.0.0.2"}, {"source": "10.1.0.2", "target": "Cy"}]}"#;
-    assert_eq!(read("links.json", graph), read("links.txt", "0 1\n1 2"));
+    assert_eq!(*read("links.json", graph), *read("links.txt", "0 1\n1 2"));
 }
-
-/// One mesh, whether these are feet or metres.
-const CLOSE_FEET: &[u8] = b"id,x,y\n0,0,0\n1,100,0\n2,200,50";
 
 #[test]
 fn lengths_with_no_unit_that_hold_together_are_metres_and_a_warning_says_so() {
-    let found = survey(&[("stations.csv", CLOSE_FEET)]).unwrap();
-    assert_eq!(found.scenario.stations[1].place.x_m, 100.0);
-    assert!(found.warnings.concat().contains("are read as metres"));
+    let found = stations("id,x,y\n0,0,0\n1,100,0\n2,200,50");
+    assert_eq!(found.stations[1].place.x_m, 100.0);
+    found.warns("name no unit, and are read as metres");
 }
 
 #[test]
@@ -384,7 +269,7 @@ fn a_decimal_comma_that_splits_every_row_is_named() {
         "id,x_m,y_m,notes\n0,0,10,5\n1,100,20,5\n2,200,30,25",
         "id,x_m,y_m,name\n0,0,5,10\n1,100,25,-20\n2,200,75,130",
     ] {
-        assert_refused("stations.csv", text, "may be one number");
+        stations(text).fails("may be one number");
     }
     for text in [
         "id,x_m,y_m,z\n0,0,5,10\n1,100,25,20\n2,200,75,30",
@@ -392,21 +277,18 @@ fn a_decimal_comma_that_splits_every_row_is_named() {
         "id,x_m,y_m,name\n0,0.0,5,10\n1,100,25,-20\n2,200,75,130",
         "id,x_m,y_m\n0,0,5,\n1,100,25,\n2,200,75,",
     ] {
-        assert_eq!(read("stations.csv", text).stations[1].place.y_m, 25.0);
+        assert_eq!(stations(text).stations[1].place.y_m, 25.0);
     }
 }
 
 #[test]
 fn heights_in_steps_do_not_tell_shapes_apart() {
     let rows = ["0,0,90", "200,0,90", "400,0,90", "400,200,90"];
-    let clean = read(
-        "ground.csv",
-        format!("x_m,y_m,width_m\n{}", rows.join("\n")),
-    );
+    let clean = format!("x_m,y_m,width_m\n{}", rows.join("\n"));
     for heading in ["elevation", "Elev (m)", "z", "alt_m"] {
         let stepped = (0..4).map(|at| format!("\n{},{}", rows[at], 1200 + 10 * (at / 2)));
         let text = format!("x_m,y_m,width_m,{heading}{}", String::from_iter(stepped));
-        assert_eq!(read("ground.csv", text), clean);
+        assert_eq!(*read("ground.csv", text), *read("ground.csv", &clean));
     }
 }
 
@@ -414,7 +296,7 @@ fn heights_in_steps_do_not_tell_shapes_apart() {
 fn words_under_a_heading_like_a_height_s_do_tell_shapes_apart() {
     let rows = "0,0,90,main\n400,0,90,main\n200,50,90,side\n200,400,90,side";
     let text = format!("x_m,y_m,width_m,alt_name\n{rows}");
-    assert_refused("ground.csv", text, "seems to tell shapes apart");
+    read("ground.csv", text).fails("seems to tell shapes apart");
 }
 
 #[test]
@@ -423,19 +305,17 @@ fn whole_metres_that_no_program_writes_as_fractions_are_read() {
         "id,x_m,y_m,name\n0,0,5,4100\n1,100,25,4107\n2,200,70,4230",
         "id,x_m,y_m,z\n0,0000,0005,10\n1,0100,0025,20\n2,0200,0070,30",
     ] {
-        assert_eq!(read("stations.csv", text).stations[1].place.y_m, 25.0);
+        assert_eq!(stations(text).stations[1].place.y_m, 25.0);
     }
 }
 
 #[test]
 fn a_long_reach_that_was_a_line_of_its_own_is_read_again_once_it_is_joined() {
-    let pieces = [river(0..20), river([19, 99].into_iter())].map(|it| (Value::Null, it));
-    let (joined, _) = ground_of(&pieces, Some(100.0));
-    let row =
-        |it: &quiet_mesh_core::GroundPoint| format!("\n{},{},100", it.place.x_m, it.place.y_m);
-    let rows = String::from_iter(joined.lines[0].iter().map(row));
+    let joined = floor(&[river(0..20), river([19, 99].into_iter())]);
+    let row = |it: &GroundPoint| format!("\n{},{},100", it.place.x_m, it.place.y_m);
+    let rows = String::from_iter(joined.ground().lines[0].iter().map(row));
     let again = read("ground.csv", format!("x_m,y_m,width_m{rows}"));
-    assert_eq!(again.ground.unwrap().length_m(), joined.length_m());
+    assert_eq!(again.ground().length_m(), joined.ground().length_m());
 }
 
 #[test]
@@ -446,54 +326,33 @@ fn a_folder_that_a_release_saved_with_a_long_reach_at_its_end_is_read() {
         .map(|it| format!("\n0,{},30,100", 50 * it));
     let text = format!("line,x_m,y_m,width_m{}", String::from_iter(rows));
     let settings = format!("version = 1\n{SETTINGS}");
-    let files = [("ground.csv", &text), ("scenario.toml", &settings)];
-    let saved = survey(&files.map(|(name, text)| (name, text.as_bytes()))).unwrap();
-    assert_eq!(saved.scenario.ground.unwrap().length_m(), 4000.0);
-    assert!(saved.warnings.concat().contains("2.0 km in one step"));
+    let saved = read_beside(&[("scenario.toml", &settings)], "ground.csv", &text);
+    assert_eq!(saved.ground().length_m(), 4000.0);
+    saved.warns("2.0 km in one step");
 
-    assert_refused("ground.csv", text, "looks like a stray point");
+    read("ground.csv", text).fails("looks like a stray point");
 }
 
 #[test]
 fn feet_are_converted_or_named() {
     let rows = "\n0,0,0\n1,500,0\n2,1000,250";
-    let metres = read("stations.csv", "id,x_m,y_m\n0,0,0\n1,152.4,0\n2,304.8,76.2");
+    let metres = stations("id,x_m,y_m\n0,0,0\n1,152.4,0\n2,304.8,76.2");
     for header in ["id,x_ft,y_ft", "id,Easting (US ft),Northing (US ft)"] {
-        assert_eq!(read("stations.csv", format!("{header}{rows}")), metres);
+        assert_eq!(*stations(format!("{header}{rows}")), *metres);
     }
-    let ground = read(
-        "ground.csv",
-        "X (ft),Y (ft),Width (ft)\n0,0,250\n1250,0,250",
-    )
-    .ground;
-    assert_eq!(
-        ground.map(|it| [it.length_m(), it.widest_m()]),
-        Some([381.0, 76.2])
-    );
-    for text in [
-        format!("Units: US survey feet\nid,x,y{rows}"),
-        "id,x,y,elev_ft\n0,0,0,70".into(),
-        "id,x,y,unit\n0,0,0,ftUS".into(),
-    ] {
-        assert_refused("stations.csv", text, "speaks of feet");
-    }
-    let warnings = |header| {
-        let found = survey(&[("stations.csv", format!("{header}{rows}").as_bytes())]);
-        found.unwrap().warnings.concat()
-    };
-    let apart = format!("id,x,y{rows}");
-    assert_refused("stations.csv", apart, "as feet they are one mesh");
-    let close = survey(&[("stations.csv", CLOSE_FEET)]).unwrap();
-    assert!(close.warnings[0].contains("name no unit, and are read as metres"));
-    assert_eq!(warnings("Heights in feet\nid,x_m,y_m"), "");
+    let text = "X (ft),Y (ft),Width (ft)\n0,0,250\n1250,0,250";
+    let ground = read("ground.csv", text).ground().clone();
+    assert_eq!([ground.length_m(), ground.widest_m()], [381.0, 76.2]);
+    stations(format!("Units: US survey feet\nid,x,y{rows}")).fails("speaks of feet");
+    stations("id,x,y,elev_ft\n0,0,0,70").fails("speaks of feet");
+    stations("id,x,y,unit\n0,0,0,ftUS").fails("speaks of feet");
+    stations(format!("id,x,y{rows}")).fails("as feet they are one mesh");
+    let stated = stations(format!("Heights in feet\nid,x_m,y_m{rows}"));
+    assert_eq!(stated.warnings(), [""; 0]);
 
     let mut plane = layer(&[(json!({"width_m": 90}), river(0..2))]);
     plane["crs"] = json!({"properties": {"name": "EPSG:2223"}});
-    assert_refused(
-        "ground.geojson",
-        plane.to_string(),
-        "whose unit is the foot",
-    );
+    read("ground.geojson", plane.to_string()).fails("whose unit is the foot");
 }
 
 #[test]
@@ -502,7 +361,7 @@ fn a_ground_in_degrees_is_the_same_in_metres_wherever_the_rovers_stand() {
     let other = "name,lat,lon\nr0,36.1,-112.1\nr1,36.1001,-112.0995\nr2,36.1,-112.097";
     let [a, b] = [ROVERS, other].map(|rovers| {
         let files = [("stations.csv", rovers), ("ground.csv", river)];
-        let folder = folder(&files.map(|(name, text)| (name, text.as_bytes())));
+        let folder = folder(&files);
         let [fleet, ground] = files.map(|it| folder.path().join(it.0));
         let loose = Survey::of_positions(&fleet, None, Some((&ground, None)), 250.0);
         [loose, Survey::to_plan(folder.path(), None)].map(|it| it.unwrap().scenario)
@@ -516,8 +375,5 @@ fn a_ground_in_degrees_is_the_same_in_metres_wherever_the_rovers_stand() {
 #[test]
 fn degrees_have_no_thousands() {
     let rows = "id,lat,lon\n0,37.501,-110.498\n1,37.502,-110.498\n2,37.503,-110.498";
-    assert_eq!(
-        read("stations.csv", rows.replace(',', ";")),
-        read("stations.csv", rows)
-    );
+    assert_eq!(*stations(rows.replace(',', ";")), *stations(rows));
 }

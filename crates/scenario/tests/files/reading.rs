@@ -2,25 +2,20 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use quiet_mesh_core::{Change, Origin, RadioRate, Role, ScheduleKind};
-use quiet_mesh_scenario::Link;
 use quiet_mesh_scenario::generate::{self, CanyonRecipe, PostLayout};
 use quiet_mesh_scenario::{
-    Fault, FaultKind, Map, Measures, Scenario, ScriptedInput, Survey, degrees,
+    Fault, FaultKind, Link, Map, Measures, Scenario, ScriptedInput, Survey, degrees,
 };
 use tempfile::tempdir;
 
-use crate::{SETTINGS, STATIONS, assert_refused, folder, read, survey};
+use crate::{SETTINGS, STATIONS, folder, read, read_beside, stations};
 
 #[test]
 fn a_saved_scenario_loads_the_same() {
     let mut scenario = generate::ladder(40, 1);
-    scenario.set_ground(Some(
-        CanyonRecipe {
-            branches: 1,
-            ..CanyonRecipe::new(40)
-        }
-        .ground(),
-    ));
+    let mut recipe = CanyonRecipe::new(40);
+    recipe.branches = 1;
+    scenario.set_ground(Some(recipe.ground()));
     (scenario.ground_seed, scenario.cover_backoff) = (7, 0.75);
     (scenario.impairments.shadowing, scenario.longest_link) = (0.15, 0.7);
     scenario.origin = Some(Origin {
@@ -79,7 +74,7 @@ fn a_saved_scenario_loads_the_same() {
 
 #[test]
 fn untidy_tables_read_like_the_clean_one() {
-    let clean = read("stations.csv", STATIONS);
+    let clean = stations(STATIONS);
     assert_eq!(clean.stations[1].place.y_m, -4.25);
     let untidy = [
         format!("\u{feff}{STATIONS}"),
@@ -102,58 +97,41 @@ fn untidy_tables_read_like_the_clean_one() {
         "id,x,y,name,notes\n2,400,0,Cy,\"two\nlines\"\n0,0,0,Ada\n1,200.5,-4.25,Big Bo".to_owned(),
     ];
     for text in untidy {
-        let found = survey(&[("Stations.CSV", text.as_bytes())]).unwrap();
-        let is_of_units = found.warnings.iter().map(|it| it.contains("name no unit"));
+        let found = read("Stations.CSV", &text);
         let has_no_unit = text.starts_with("name,y,x\n") || text.starts_with("id,x,y");
-        assert_eq!(
-            (&found.scenario, Vec::from_iter(is_of_units)),
-            (&clean, vec![true; has_no_unit.into()]),
-            "{text}"
-        );
+        assert_eq!(*found, *clean, "{text}");
+        assert_eq!(found.has_warning("name no unit"), has_no_unit, "{text}");
+        assert_eq!(found.warnings().len(), usize::from(has_no_unit), "{text}");
     }
-    let utf16: Vec<u8> = format!("\u{feff}{STATIONS}")
-        .encode_utf16()
-        .flat_map(u16::to_le_bytes)
-        .collect();
-    assert_eq!(read("stations.csv", utf16), clean);
+    assert_eq!(*stations(crate::utf16(STATIONS)), *clean);
 }
 
 #[test]
 fn links_read_alike_in_every_format() {
-    let clean = read("links.csv", "a,b\n0,1\n1,2").links;
+    let clean = read("links.csv", "a,b\n0,1\n1,2").links.clone();
     assert_eq!(clean.as_ref().unwrap().len(), 2);
     let netjson = r#"{"type": "NetworkGraph",
         "nodes": [{"id": "10.0.0.1", "label": "Ada"}, {"id": "Big Bo"}, {"id": "2"}],
         "links": [{"source": "10.0.0.1", "target": "Big Bo", "cost": 1.5},
                   {"source": "Big Bo", "target": "10.0.0.1", "cost": 1},
                   {"source": "Big Bo", "target": "2", "cost": 1}]}"#;
-    assert_eq!(read("links.json", netjson).links, clean);
-    assert_eq!(
-        read("links.txt", "# from networkx\n0 1 {}\n1\tCy\n").links,
-        clean
-    );
-    assert_eq!(
-        read("links.csv", "Source;Target;One way\nAda;Big Bo;FALSE\n1;2;").links,
-        clean
-    );
+    for (name, text) in [
+        ("links.json", netjson),
+        ("links.txt", "# from networkx\n0 1 {}\n1\tCy\n"),
+        ("links.csv", "Source;Target;One way\nAda;Big Bo;FALSE\n1;2;"),
+    ] {
+        assert_eq!(read(name, text).links, clean);
+    }
 }
 
 #[test]
 fn events_may_name_their_rovers() {
-    let faults = read(
-        "faults.csv",
-        "at;until;kind;stations\n1,5;;Crash;Big Bo\n0,125;2;cut;Cy 0, Big Bo",
-    )
-    .faults;
-    assert_eq!(
-        (faults[0].at, &faults[0].stations[..]),
-        (0.125, &[2, 0, 1][..])
-    );
-    assert_eq!((faults[1].until, &faults[1].stations[..]), (None, &[1][..]));
-    assert_eq!(
-        read("inputs.csv", "run,rover,add\n0,Cy,7").inputs[0].station,
-        2
-    );
+    let text = "at;until;kind;stations\n1,5;;Crash;Big Bo\n0,125;2;cut;Cy 0, Big Bo";
+    let faults = &read("faults.csv", text).faults;
+    assert!(faults[0].at == 0.125 && faults[0].stations == [2, 0, 1]);
+    assert!(faults[1].until.is_none() && faults[1].stations == [1]);
+    let inputs = &read("inputs.csv", "run,rover,add\n0,Cy,7").inputs;
+    assert_eq!(inputs[0].station, 2);
 }
 
 #[test]
@@ -163,55 +141,37 @@ fn degrees_become_true_metres() {
             r#"{{"type": "Feature", "properties": {{"Name": "{name}", "role": null}}, "geometry": {{"type": "Point", "coordinates": [{lon}, {lat}, 900]}}}}"#
         )
     };
-    let geojson = |features: [String; 3]| {
-        format!(
-            "{{\"type\": \"FeatureCollection\", \"features\": [\n{}]}}",
-            features.join(",\n")
-        )
+    let layer = |points: [&str; 3]| {
+        let points = points.join(",\n");
+        let text = format!("{{\"type\": \"FeatureCollection\", \"features\": [\n{points}]}}");
+        read("stations.geojson", text)
     };
-    let points = [
-        point("A", 179.999, 60.0),
-        point("B", -179.999, 60.0),
-        point("C", 179.999, 60.27),
-    ];
-    let found = survey(&[("stations.geojson", geojson(points.clone()).as_bytes())]).unwrap();
+    let (a, b) = (point("A", 179.999, 60.0), point("B", -179.999, 60.0));
+    layer([&a, &b, &a]).fails("line 4, `name`: \"A\" is a duplicate of line 2");
+    let found = layer([&a, &b, &point("C", 179.999, 60.27)]);
     let table = "Name;Latitude;Longitude\nA;60;179,999\nB;60;-179,999\nC;60,27;179,999";
-    assert_eq!(read("stations.csv", table), found.scenario);
+    assert_eq!(*stations(table), *found);
 
     // The geodesics on WGS 84 are 111.600 m and 30,081.93 m.
-    let [a, b, c] = found.scenario.positions()[..] else {
+    let [a, b, c] = found.positions()[..] else {
         panic!("three stations")
     };
     assert!((a.distance(b) - 111.6).abs() < 0.01 && (a.distance(c) - 30_081.93).abs() < 0.2);
-    let (lat, lon) = degrees(found.scenario.origin.unwrap(), c);
+    let (lat, lon) = degrees(found.origin.unwrap(), c);
     assert!((lat - 60.27).abs() < 1e-7 && (lon - 179.999).abs() < 1e-7);
-
-    let [a, b, _] = points;
-    let expected = "line 4, `name`: \"A\" is a duplicate of line 2";
-    assert_refused("stations.geojson", geojson([a.clone(), b, a]), expected);
 }
 
 #[test]
 fn bare_positions_keep_their_ids_where_they_fit() {
-    let folder = folder(&[
-        (
-            "fleet.csv",
-            b"id,x_m,y_m,role\n1,0,0\n2,900,0\n3,50,0,retired",
-        ),
-        ("edges.txt", b"1 2"),
-    ]);
+    let fleet = "id,x_m,y_m,role\n1,0,0\n2,900,0\n3,50,0,retired";
+    let folder = folder(&[("fleet.csv", fleet), ("edges.txt", "1 2")]);
     let path = |name| folder.path().join(name);
-    let Survey {
-        scenario, warnings, ..
-    } = Survey::of_positions(&path("fleet.csv"), Some(&path("edges.txt")), None, 100.0).unwrap();
+    let found = Survey::of_positions(&path("fleet.csv"), Some(&path("edges.txt")), None, 100.0);
+    let (scenario, warnings) = found.map(|it| (it.scenario, it.warnings)).unwrap();
     assert!(matches!(&warnings[..], [one] if one.ends_with("3 on line 4 is station 0")));
     assert_eq!(scenario.roles(), [Role::Retired, Role::Rover, Role::Rover]);
-    let names: Vec<_> = scenario
-        .stations
-        .iter()
-        .map(|it| it.name.as_deref())
-        .collect();
-    assert_eq!(names, [Some("3"), None, None]);
+    let names = scenario.names(|_| true);
+    assert_eq!(names, [(0, Some("3")), (1, None), (2, None)]);
     assert_eq!(scenario.mesh().hearers(), [vec![], vec![2], vec![1]]);
     assert_eq!(scenario.class_warnings(), [""; 0]);
 
@@ -222,43 +182,35 @@ fn bare_positions_keep_their_ids_where_they_fit() {
 
 #[test]
 fn a_move_beyond_the_ground_is_reported() {
-    let warnings = |moves: &[u8]| {
-        let ground = b"x_m,y_m,width_m\n0,0,100\n400,0,100";
-        survey(&[("ground.csv", ground), ("moves.csv", moves)])
-            .unwrap()
-            .warnings
-    };
-    assert_eq!(warnings(b"run,station,x_m,y_m\n1,2,400,500"), [""; 0]);
-    let far = warnings(b"run,station,x_m,y_m\n1,2,400,2000");
-    assert!(matches!(&far[..], [one] if one.contains("in run 1, station 2 is beyond the ground")));
+    let ground = [("ground.csv", "x_m,y_m,width_m\n0,0,100\n400,0,100")];
+    let moves = [500, 2_000].map(|y_m| format!("run,station,x_m,y_m\n1,2,400,{y_m}"));
+    let [near, far] = moves.map(|it| read_beside(&ground, "moves.csv", it));
+    assert_eq!((near.warnings().len(), far.warnings().len()), (0, 1));
+    far.warns("in run 1, station 2 is beyond the ground");
 }
 
 #[test]
 fn what_is_left_unread_is_reported() {
-    let found = survey(&[("links.csv", b"a,b,weight\n0,1,3"), ("faults.csv.bak", b"")]).unwrap();
-    assert!(matches!(&found.warnings[..], [one] if one.ends_with("columns not read: \"weight\"")));
+    let found = read_beside(&[("faults.csv.bak", "")], "links.csv", "a,b,weight\n0,1,3");
+    assert!(matches!(found.warnings(), [one] if one.ends_with("columns not read: \"weight\"")));
 }
 
 #[test]
 fn stations_on_one_spot_are_reported() {
-    let warnings = |rows: &str| {
-        let stations = format!("id,lat,lon\n{rows}");
-        let found = survey(&[("stations.csv", stations.as_bytes())]).unwrap();
-        found.warnings.join("\n")
-    };
-    assert!(warnings("0,0,0\n1,0,0\n2,0,0").contains("3 of 3 stations share one position"));
-    assert!(!warnings("0,46,7\n1,46,7.001\n2,46.001,7").contains("share one position"));
+    stations("id,lat,lon\n0,0,0\n1,0,0\n2,0,0").warns("3 of 3 stations share one position");
+    let apart = stations("id,lat,lon\n0,46,7\n1,46,7.001\n2,46.001,7");
+    assert!(!apart.has_warning("share one position"));
 }
 
 #[test]
 fn a_name_stays_text_on_the_map() {
-    let svg = Map::of(&read("stations.csv", STATIONS.replace("Cy", "<script>&"))).svg();
+    let svg = Map::of(&stations(STATIONS.replace("Cy", "<script>&"))).svg();
     assert!(svg.contains("station 2: &lt;script&gt;&amp;") && !svg.contains("<script"));
 }
 
 #[test]
 fn a_name_puts_nothing_on_the_map_that_xml_cannot_hold() {
-    let svg = Map::of(&read("stations.csv", STATIONS.replace("Cy", "C\u{ffff}y"))).svg();
+    let svg = Map::of(&stations(STATIONS.replace("Cy", "C\u{ffff}y"))).svg();
     assert!(svg.contains("C\u{fffd}y") && !svg.contains('\u{ffff}'));
 }
 
@@ -273,18 +225,9 @@ fn hex_and_ip_ids_are_names() {
             let [a, b, c] = ids;
             let stations = format!("{heading},x_m,y_m\n{a},0,0\n{b},100,0\n{c},200,0");
             let inputs = format!("run,station,add\n0,{b},1\n0,{c},1");
-            let files = [
-                ("stations.csv", stations.as_bytes()),
-                ("inputs.csv", inputs.as_bytes()),
-            ];
-            let scenario = survey(&files).unwrap().scenario;
-            assert!(
-                scenario
-                    .stations
-                    .iter()
-                    .map(|it| it.name.as_deref().unwrap())
-                    .eq(ids)
-            );
+            let scenario = read_beside(&[("stations.csv", &stations)], "inputs.csv", inputs);
+            let names = scenario.stations.iter().map(|it| it.name.as_deref());
+            assert!(names.eq(ids.map(Some)));
             assert!(scenario.inputs.iter().map(|it| it.station).eq([1, 2]));
         }
     }
@@ -293,7 +236,7 @@ fn hex_and_ip_ids_are_names() {
 #[test]
 fn degrees_win_over_a_map_s_metres() {
     let both = "X,Y,id,lat,lon\n890556,8399738,0,60,8\n890556,8399961,1,60.001,8\n890556,8400183,2,60.002,8";
-    let places = read("stations.csv", both).positions();
+    let places = stations(both).positions();
     assert!((places[0].distance(places[1]) - 111.4).abs() < 0.1);
 }
 
@@ -302,12 +245,7 @@ fn a_stated_origin_lets_files_mix_metres_and_degrees() {
     let settings = format!("{SETTINGS}[origin]\nlat = 60\nlon = 8");
     let post =
         br#"{"type": "Feature", "geometry": {"type": "MultiPoint", "coordinates": [[8, 60.001]]}}"#;
-    let scenario = survey(&[
-        ("scenario.toml", settings.as_bytes()),
-        ("posts.geojson", post),
-    ])
-    .unwrap()
-    .scenario;
+    let scenario = read_beside(&[("scenario.toml", &settings)], "posts.geojson", post);
     assert!((scenario.posts[0].place.y_m - 111.4).abs() < 0.1);
     assert_eq!(scenario.stations[2].place.x_m, 400.0);
 }
@@ -317,60 +255,44 @@ fn a_dead_link_does_not_join_a_mesh() {
     let graph = r#"{"metric": "ETX", "links": [{"source": 0, "target": 1, "cost": 1},
         {"source": 1, "target": 2, "cost": 1}, {"source": 2, "target": 1, "cost": 4096}]}"#;
     let scenario = read("links.json", graph);
-    assert!(
-        scenario
-            .links
-            .iter()
-            .flatten()
-            .map(|it| it.loss)
-            .eq([0.0, 63.0 / 64.0])
-    );
+    let losses = scenario.links.iter().flatten().map(|it| it.loss);
+    assert!(losses.eq([0.0, 63.0 / 64.0]));
     assert_eq!(Measures::of(&scenario).stranded, [2]);
-    assert_refused(
-        "links.json",
-        graph.replace("ETX", "TQ"),
-        "may hide dead links",
-    );
+    read("links.json", graph.replace("ETX", "TQ")).fails("may hide dead links");
 }
 
 #[test]
 fn a_ground_reads_alike_in_every_format() {
-    let clean = read(
-        "ground.csv",
-        "line,x_m,y_m,width_m\n0,0,0,80\n0,500.5,0,80\n1,200,0,50\n1,200,300,50",
-    );
+    let text = "line,x_m,y_m,width_m\n0,0,0,80\n0,500.5,0,80\n1,200,0,50\n1,200,300,50";
+    let clean = read("ground.csv", text);
     let ground = clean.ground.clone().unwrap();
-    assert_eq!(
-        (ground.lines.len(), ground.length_m(), ground.widest_m()),
-        (2, 800.5, 80.0)
-    );
-    assert_eq!(
-        (clean.site().unwrap().ground, clean.class.schedule),
-        (ground, ScheduleKind::Apertures)
-    );
+    assert_eq!(ground.lines.len(), 2);
+    assert_eq!([ground.length_m(), ground.widest_m()], [800.5, 80.0]);
+    assert_eq!(clean.site().unwrap().ground, ground);
+    assert_eq!(clean.class.schedule, ScheduleKind::Apertures);
     let untidy = "Branch;X (m);Y (m);Width (m)\nmain;0;0;80\nmain;500,5;0;80\nside;200;0;50\nside;200;300;50";
-    assert_eq!(read("ground.csv", untidy), clean);
+    assert_eq!(*read("ground.csv", untidy), *clean);
     let geojson = r#"{"features": [
         {"properties": {"width_m": 80}, "geometry": {"type": "LineString", "coordinates": [[0, 0], [500.5, 0]]}},
         {"properties": {"Width_M": 50}, "geometry": {"type": "MultiLineString", "coordinates": [[[200, 0], [200, 300]]]}}]}"#;
-    assert_eq!(read("ground.geojson", geojson), clean);
+    assert_eq!(*read("ground.geojson", geojson), *clean);
 
     let line = br#"{"type": "Feature", "properties": {"width_m": 80}, "geometry": {"type": "LineString", "coordinates": [[8, 60], [8, 60.004]]}}"#;
-    let stations = b"id,lat,lon\n0,60,8\n1,60.001,8\n2,60.002,8";
-    let found = survey(&[("stations.csv", stations), ("ground.geojson", line)]).unwrap();
-    assert!((found.scenario.ground.unwrap().length_m() - 445.6).abs() < 0.1);
-    assert_refused("ground.geojson", line, "look like degrees");
+    let stations = "id,lat,lon\n0,60,8\n1,60.001,8\n2,60.002,8";
+    let found = read_beside(&[("stations.csv", stations)], "ground.geojson", line);
+    assert!((found.ground().length_m() - 445.6).abs() < 0.1);
+    read("ground.geojson", line).fails("look like degrees");
 }
 
 #[test]
 fn two_rovers_that_are_parked_together_are_no_sign_of_kilometres() {
-    let parked = read("stations.csv", "id,x_m,y_m\n0,0,0\n1,0.2,0\n2,100,0");
+    let parked = stations("id,x_m,y_m\n0,0,0\n1,0.2,0\n2,100,0");
     assert_eq!(parked.stations[1].place.x_m, 0.2);
 }
 
 #[test]
 fn a_row_that_is_commented_out_is_skipped_or_refused() {
-    let clean = read("links.csv", "a,b\n0,1\n1,2").links;
+    let clean = read("links.csv", "a,b\n0,1\n1,2").links.clone();
     for rows in [
         "0,1\n# 2,0\n1,2",
         "0,1\n# up, down, 2\n1,2",
@@ -379,17 +301,11 @@ fn a_row_that_is_commented_out_is_skipped_or_refused() {
         assert_eq!(read("links.csv", format!("a,b\n{rows}")).links, clean);
     }
     let rovers = "name,x_m,y_m\nAda,0,0\n# Di,9,9\nBo,200,0\nCy,400,0";
-    assert_eq!(read("stations.csv", rovers).stations.len(), 3);
-    let warns = |text: &str| {
-        let warnings = crate::survey(&[("stations.csv", text.as_bytes())])
-            .unwrap()
-            .warnings;
-        warnings
-            .iter()
-            .any(|it| it.contains("line 3 starts with #"))
-    };
-    assert!(warns(rovers) && !warns(&rovers.replace("Di,9,9", "Di stays at home")));
-    crate::assert_refused("links.csv", "a,b\n0,1\n1,2\n#2,0", "may begin a comment");
+    assert_eq!(stations(rovers).stations.len(), 3);
+    let warning = "line 3 starts with #";
+    stations(rovers).warns(warning);
+    assert!(!stations(rovers.replace("Di,9,9", "Di stays at home")).has_warning(warning));
+    read("links.csv", "a,b\n0,1\n1,2\n#2,0").fails("may begin a comment");
 }
 
 #[test]
@@ -405,15 +321,13 @@ fn a_sound_row_that_starts_with_a_hash_is_read() {
     ] {
         let sheet = format!("{heading},x_m,y_m\n{usual}Base,0,0\n\n{odd},200,0\n{usual}Cy,400,0");
         for sheet in [sheet.replace('\n', "\r\n"), sheet] {
-            let survey = crate::survey(&[("stations.csv", sheet.as_bytes())]).unwrap();
-            assert_eq!(survey.scenario.stations.len(), 3, "{sheet}");
-            let mut warnings = survey.warnings.iter();
-            assert!(warnings.any(|it| it.contains("line 4 starts with #, and is read")));
+            assert_eq!(stations(&sheet).stations.len(), 3, "{sheet}");
+            stations(sheet).warns("line 4 starts with #, and is read");
         }
     }
     for rows in ["R1,0,0\n#R2,200,0", "1,0,0\n#2,200,0"] {
         let sheet = format!("name,x_m,y_m\n{rows}\nCy,400,0");
-        crate::assert_refused("stations.csv", &sheet, "may begin a comment");
+        stations(&sheet).fails("may begin a comment");
     }
 }
 
