@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use geo::{Coord, Vector2DOps};
+use geo::{Coord, Polygon, Vector2DOps};
 use quiet_mesh_core::{Ground, GroundPoint, Place};
 
 pub(crate) fn coord(place: Place) -> Coord {
@@ -12,6 +12,10 @@ pub(crate) fn coord(place: Place) -> Coord {
 
 pub(crate) fn place(Coord { x, y }: Coord) -> Place {
     Place { x_m: x, y_m: y }
+}
+
+pub(crate) fn polygon(corners: &[Place]) -> Polygon {
+    Polygon::new(corners.iter().copied().map(coord).collect(), Vec::new())
 }
 
 /// A ground's lines laid end to end, so that one distance names any cross-section of the floor.

@@ -3,29 +3,25 @@
 use std::collections::HashMap;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, bail};
 use quiet_mesh_core::{MAX_STATIONS, NotOneStation, Role, StationId, find_station};
 
-use super::Reader;
-use super::doubts::check_fixes;
-use super::frame::{FAR_M, LAT, LON, X, Y, has_degrees, x_and_y_are_degrees};
-use super::precision::check_rounding;
-use super::roster::{DUTIES, DUTY, ID, NAME, label, unescaped};
+use super::places::degrees::{FAR_M, has_degrees, x_and_y_are_degrees};
+use super::places::precision::{check_fixes, check_rounding};
+use super::roster::{DUTIES, DUTY};
+use super::table::columns::{ID, LAT, LON, NAME, X, Y};
 use super::table::{Column, Row, Schema};
-use super::text::{fold, quote};
-use crate::{Station, Survey};
+use super::text::numbers::{label, unescaped};
+use super::text::{Source, fold, quote};
+use super::{Survey, formats};
+use crate::Station;
 
 /// Written for the crew, and of no use on the way back. A shapefile cuts a heading short.
-const NOTES: [Column; 2] = [
-    Column::plain(&["order"]),
-    Column::plain(&["tolerance_m", "tolerance"]),
-];
+const ORDER: Column = Column::plain("order");
+const TOLERANCE: Column = Column::plain("tolerance_m").or("tolerance");
 /// The plan has each relay's duty, so another column that speaks of duties hides nothing.
-const SCHEMA: Schema = Schema::of_places(
-    &[ID, NAME, DUTY.with_signs(&[]), NOTES[0], NOTES[1]],
-    MAX_STATIONS,
-    "relays",
-);
+const COLUMNS: &[Column] = &[ID, NAME, DUTY.signs(""), ORDER, TOLERANCE];
+const SCHEMA: Schema = Schema::of_places(COLUMNS, MAX_STATIONS, "relays");
 
 type Names<'a> = [(StationId, Option<&'a str>)];
 
@@ -34,8 +30,8 @@ impl Survey {
     /// id or name there, and one that is called `new`, with or without a number, joins the roster.
     /// The positions must be fine enough for `error_m`, or else for the scenario's bound or the usual one.
     pub fn take_built(&mut self, path: &Path, error_m: Option<f64>) -> Result<()> {
-        let reader = Reader::default();
-        let mut table = reader.table(path, SCHEMA)?;
+        let file = &Source::new(path);
+        let mut table = formats::points(file, SCHEMA)?;
         let is_in_degrees =
             |row| (self.frame.origin).is_some_and(|it| x_and_y_are_degrees(row, it));
         let in_degrees = table.rows().filter(|&it| is_in_degrees(it)).count();
@@ -45,9 +41,9 @@ impl Survey {
         }
         table.require(&[if table.has(NAME) { NAME } else { ID }])?;
         if self.frame.origin.is_none() && has_degrees(&table) {
-            return Err(table.error(
-                "the fence was planned in metres with no `origin`, so degrees cannot be placed; give metres alone",
-            ));
+            bail!(
+                "{table}: the fence was planned in metres with no `origin`, so degrees cannot be placed; give metres alone"
+            );
         }
         let planned = self.scenario.clone();
         let fence = planned.names(Station::is_in_fence);
@@ -56,7 +52,7 @@ impl Survey {
         for row in table.rows() {
             let id = station(row, &fence)?;
             if let Some(first) = id.and_then(|it| lines.insert(it, row.line)) {
-                return Err(row.fault(format!("this relay is listed twice, first on line {first}")));
+                bail!("{row}: this relay is listed twice, first on line {first}");
             }
             ids.push(id.map(usize::from));
         }
@@ -72,15 +68,12 @@ impl Survey {
         let mut added = Vec::new();
         for ((row, place), id) in table.rows().zip(places).zip(ids) {
             let duty = row.optional(DUTY, |it| row.keyword(it, DUTIES))?;
-            if planned
-                .stations
-                .iter()
-                .all(|it| it.place.distance(place) > FAR_M)
-            {
-                return Err(row.fault(format!(
-                    "this is over {} km from the whole fleet; are its units and axes those of the plan?",
+            let is_far = |it: &Station| it.place.distance(place) > FAR_M;
+            if planned.stations.iter().all(is_far) {
+                bail!(
+                    "{row}: this is over {} km from the whole fleet; are its units and axes those of the plan?",
                     FAR_M / 1e3
-                )));
+                );
             }
             match id.map(|id| &mut stations[id]) {
                 Some(station) => (station.place, station.duty) = (place, duty.or(station.duty)),
@@ -91,9 +84,9 @@ impl Survey {
             let is_there =
                 |it: &Station| it.is_in_fence() && it.place.distance(place) < planned.tolerance_m();
             if let Some(id) = stations.iter().position(is_there) {
-                return Err(row.fault(format!(
-                    "relay {id} stands here already; a relay is `new` in one survey, and goes by its id from then on"
-                )));
+                bail!(
+                    "{row}: relay {id} stands here already; a relay is `new` in one survey, and goes by its id from then on"
+                );
             }
             stations.push(Station {
                 duty,
@@ -103,15 +96,12 @@ impl Survey {
         let unseen = Vec::from_iter(fence.iter().filter(|it| !lines.contains_key(&it.0)));
         if let Some((first, _)) = unseen.first() {
             let count = unseen.len();
-            reader.warn(
-                path,
-                &format!(
-                    "{count} of the relays, such as {first}, are not listed and keep their places; \
+            file.warn(format!(
+                "{count} of the relays, such as {first}, are not listed and keep their places; \
                  the fence hides rovers only if every place is as surveyed"
-                ),
-            );
+            ));
         }
-        self.warnings.extend(reader.warnings.take());
+        self.warnings.extend(file.take_warnings());
         Ok(())
     }
 }
@@ -119,7 +109,7 @@ impl Survey {
 /// The station of the fence that a row is of, or none if it is new.
 fn station(row: Row, fence: &Names) -> Result<Option<StationId>> {
     let called = [ID, NAME].into_iter().find(|&it| !row.text(it).is_empty());
-    let called = called.ok_or_else(|| row.fault("the row has neither an id nor a name"))?;
+    let called = called.ok_or_else(|| anyhow!("{row}: the row has neither an id nor a name"))?;
     let meant = |column| {
         let text = unescaped(row.text(column));
         let find = |text: &str| find_station(text, fence.iter().copied());
@@ -134,23 +124,18 @@ fn station(row: Row, fence: &Names) -> Result<Option<StationId>> {
             found => found.map(Some),
         }
     };
+    let [id, name] = [ID, NAME].map(|it| quote(row.text(it)));
     match (meant(called), meant(NAME)) {
-        (Ok(by_id), Ok(by_name)) if by_id != by_name => Err(row.error(
-            NAME,
-            format!(
-                "{} and the id {} are different relays; remove the column that does not name them",
-                quote(row.text(NAME)),
-                quote(row.text(ID))
-            ),
-        )),
+        (Ok(by_id), Ok(by_name)) if by_id != by_name => bail!(
+            "{}: {name} and the id {id} are different relays; remove the column that does not name them",
+            row.at(NAME)
+        ),
         (Ok(id), _) => Ok(id),
-        (Err(NotOneStation::Unknown(text)), _) => Err(row.error(
-            called,
-            format!(
-                "{} is not in the fence; remove it, or call a relay that was added `new`",
-                quote(&text)
-            ),
-        )),
+        (Err(NotOneStation::Unknown(text)), _) => bail!(
+            "{}: {} is not in the fence; remove it, or call a relay that was added `new`",
+            row.at(called),
+            quote(&text)
+        ),
         (Err(why), _) => Err(row.error(called, why)),
     }
 }

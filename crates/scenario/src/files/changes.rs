@@ -5,53 +5,45 @@ use std::path::Path;
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_core::Role;
 
+use super::Survey;
 use super::ground::{self, Width};
-use super::roster::{Ids, Roster};
-use super::{Reader, Survey};
+use super::ids::Ids;
+use super::roster::Roster;
+use super::text::Source;
 
 impl Survey {
     /// Adds the rovers of a file of positions to the roster's end.
     pub fn add_rovers(&mut self, path: &Path) -> Result<()> {
-        let (reader, scenario, shown) = (Reader::default(), &mut self.scenario, path.display());
-        let added = Roster::read(
-            &reader,
-            path,
-            Ids::Any,
-            scenario.origin,
-            None,
-            scenario.range_m,
-        )?;
+        let (file, scenario) = (Source::new(path), &mut self.scenario);
+        let added = Roster::read(&file, Ids::Any, scenario.origin, None, scenario.range_m)?;
         ensure!(
             added.frame.origin == scenario.origin,
-            "{shown}: the fleet was planned in metres with no `origin`, so degrees cannot be placed; give metres"
+            "{file}: the fleet was planned in metres with no `origin`, so degrees cannot be placed; give metres"
         );
         for rover in added.stations {
-            ensure!(rover.is_free_rover(), "{shown}: only rovers can be added");
+            ensure!(rover.is_free_rover(), "{file}: only rovers can be added");
             if let Some(name) = (rover.name.as_ref())
                 .filter(|_| scenario.stations.iter().any(|it| it.name == rover.name))
             {
                 bail!(
-                    "{shown}: the fleet has a station named {name:?} already; list only the new rovers"
+                    "{file}: the fleet has a station named {name:?} already; list only the new rovers"
                 );
             }
             scenario.stations.push(rover);
         }
         scenario.class.stations = scenario.stations.len();
-        self.warnings.extend(reader.warnings.take());
+        self.warnings.extend(file.take_warnings());
         Ok(())
     }
 
     /// Takes the centre lines of a file for the whole ground. With no width there or in `width_m`, the
     /// floor is as wide as the old one was at most.
     pub fn take_ground(&mut self, path: &Path, width_m: Option<f64>) -> Result<()> {
-        let (reader, scenario) = (Reader::default(), &mut self.scenario);
+        let (file, scenario) = (Source::new(path), &mut self.scenario);
         let rovers = scenario.stations.iter().filter(|it| it.role == Role::Rover);
-        let roster = Roster::of(rovers.cloned().collect(), self.frame);
-        let read = |width| ground::read(&reader, path, &roster, width);
-        let old = scenario
-            .ground
-            .iter()
-            .flat_map(|it| it.lines.iter().flatten());
+        let rovers = Vec::from_iter(rovers.cloned());
+        let read = |width| ground::read(&file, &rovers, self.frame, width);
+        let old = scenario.ground.iter().flat_map(|it| it.lines.concat());
         let ground = match (width_m, old.map(|it| it.width_m).reduce(f64::max)) {
             (Some(width_m), _) => read(Width::Given(width_m)),
             (None, Some(old_m)) => read(Width::Stated).or_else(|_| read(Width::Given(old_m))),
@@ -60,7 +52,7 @@ impl Survey {
         let schedule = scenario.class.schedule;
         scenario.set_ground(Some(ground?));
         scenario.class.schedule = schedule;
-        self.warnings.extend(reader.warnings.take());
+        self.warnings.extend(file.take_warnings());
         Ok(())
     }
 }

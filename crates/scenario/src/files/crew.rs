@@ -10,8 +10,8 @@ use gpx::{Gpx, GpxVersion, Route, Waypoint};
 use quiet_mesh_core::{StationId, find_station};
 use serde::Serialize;
 
-use super::create_private;
 use super::roster::DUTIES;
+use super::save::{create_private, word};
 use crate::{FenceDuty, Located, Scenario, Station, Stop};
 
 /// One stop of the crew's walk.
@@ -48,9 +48,7 @@ impl Scenario {
             }
         };
         let visits: Vec<Visit> = (1..).zip(self.walking_order()).map(visit).collect();
-        let mut table = csv::Writer::from_writer(create_private(&folder.join("relays.csv"))?);
-        visits.iter().try_for_each(|it| table.serialize(it))?;
-        table.flush()?;
+        save_table(&folder.join("relays.csv"), &visits)?;
 
         let names = self.names(Station::is_in_fence);
         let (mut features, mut waypoints) = (Vec::new(), Vec::new());
@@ -61,7 +59,7 @@ impl Scenario {
             let mut feature = Feature::from(Geometry::from(&point));
             feature.properties = serde_json::to_value(visit)?.as_object().cloned();
             features.push(feature);
-            let duty = super::save::word(DUTIES, visit.fence);
+            let duty = word(DUTIES, visit.fence);
             let mut waypoint = Waypoint::new(point);
             let id = visit.id.to_string();
             waypoint.name = Some(match find_station(&id, names.iter().copied()) {
@@ -75,10 +73,8 @@ impl Scenario {
             waypoints.push(waypoint);
         }
         let collection = FeatureCollection::from_iter(features);
-        writeln!(
-            create_private(&folder.join("relays.geojson"))?,
-            "{collection}"
-        )?;
+        let create = |name| create_private(&folder.join(name));
+        writeln!(create("relays.geojson")?, "{collection}")?;
         let walk = Gpx {
             version: GpxVersion::Gpx11,
             creator: Some("quiet-mesh".to_owned()),
@@ -89,9 +85,16 @@ impl Scenario {
             waypoints,
             ..Gpx::default()
         };
-        Ok(gpx::write(
-            &walk,
-            create_private(&folder.join("relays.gpx"))?,
-        )?)
+        Ok(gpx::write(&walk, create("relays.gpx")?)?)
     }
+}
+
+/// Writes rows, if there are any, to a CSV file that only its owner can read.
+pub fn save_table(path: &Path, rows: &[impl Serialize]) -> Result<()> {
+    if rows.is_empty() {
+        return Ok(());
+    }
+    let mut table = csv::Writer::from_writer(create_private(path)?);
+    rows.iter().try_for_each(|it| table.serialize(it))?;
+    Ok(table.flush()?)
 }

@@ -1,29 +1,28 @@
 //! The tables of what happens: inputs, faults and moves.
 
-use std::path::Path;
+use anyhow::{Result, bail};
+use quiet_mesh_core::{Change, Field, MAX_FIELDS, Role, StationId};
 
-use anyhow::Result;
-use quiet_mesh_core::{Change, Field, Role, StationId};
-
-use super::Reader;
+use super::formats;
 use super::roster::Roster;
 use super::table::{Column, Row, Schema};
-use super::text::quote;
+use super::text::{Source, quote};
 use crate::scenario::DEFAULT_FIELD;
 use crate::{Fault, FaultKind, Move, ScriptedInput, fields};
 
-const RUN: Column = Column::plain(&["run"]);
-const STATION: Column =
-    Column::plain(&["station", "station_id", "rover", "rover_id", "id", "name"]);
-const FIELD: Column = Column::plain(&["field"]);
-const ADD: Column = Column::plain(&["add"]);
-const SET: Column = Column::plain(&["set"]);
-const AT: Column = Column::decimal(&["at"]);
-const UNTIL: Column = Column::decimal(&["until"]);
-const KIND: Column = Column::plain(&["kind"]);
-const STATIONS: Column = Column::plain(&["stations", "station", "rovers"]);
+const RUN: Column = Column::plain("run");
+const STATION: Column = Column::plain("station").or("station_id rover rover_id id name");
+const FIELD: Column = Column::plain("field");
+const ADD: Column = Column::plain("add");
+const SET: Column = Column::plain("set");
+const AT: Column = Column::decimal("at");
+const UNTIL: Column = Column::decimal("until");
+const KIND: Column = Column::plain("kind");
+const STATIONS: Column = Column::plain("stations").or("station rovers");
 
-pub(super) const FAULT_KINDS: &[(&str, FaultKind)] = &[
+const MOVES: Schema = Schema::of_places(&[RUN, STATION], usize::MAX, "moves");
+
+pub const FAULT_KINDS: &[(&str, FaultKind)] = &[
     ("crash", FaultKind::Crash),
     ("outage", FaultKind::Outage),
     ("pause", FaultKind::Pause),
@@ -33,13 +32,12 @@ pub(super) const FAULT_KINDS: &[(&str, FaultKind)] = &[
 ];
 
 /// Reads inputs and checks them against `fields`. Without any, each field takes 32 bits.
-pub(super) fn inputs(
-    reader: &Reader,
-    path: &Path,
+pub fn inputs(
+    file: &Source,
     roster: &Roster,
     fields: Option<Vec<Field>>,
 ) -> Result<Vec<ScriptedInput>> {
-    let table = reader.table(path, Schema::unlimited(&[RUN, STATION, FIELD, ADD, SET]))?;
+    let table = formats::points(file, Schema::unlimited(&[RUN, STATION, FIELD, ADD, SET]))?;
     table.require(&[RUN, STATION, if table.has(SET) { SET } else { ADD }])?;
     let mut rows = Vec::new();
     for row in table.rows() {
@@ -49,7 +47,7 @@ pub(super) fn inputs(
     let (rows, inputs): (Vec<Row>, Vec<ScriptedInput>) = rows.into_iter().unzip();
     let fields = fields.unwrap_or_else(|| widest_fields(&inputs));
     fields::check(&inputs, &fields).map_err(|misfit| {
-        let column = [ADD, SET].into_iter().find(|it| it.name() == misfit.column);
+        let column = [ADD, SET].into_iter().find(|it| it.name == misfit.column);
         rows[misfit.index].error(column.unwrap_or(FIELD), misfit.reason)
     })?;
     Ok(inputs)
@@ -59,10 +57,8 @@ fn input(row: Row, roster: &Roster) -> Result<ScriptedInput> {
     let run = row.whole(RUN)?.into();
     let station = roster.station(row, STATION)?;
     if roster.stations[usize::from(station)].role != Role::Rover {
-        return Err(row.error(
-            STATION,
-            format!("station {station} is no rover, so it takes no input"),
-        ));
+        let cell = row.at(STATION);
+        bail!("{cell}: station {station} is no rover, so it takes no input");
     }
     let change = match row.optional(SET, |it| row.whole(it))? {
         None => Change::Add(row.whole(ADD)?),
@@ -82,17 +78,15 @@ fn input(row: Row, roster: &Roster) -> Result<ScriptedInput> {
 fn widest_fields(inputs: &[ScriptedInput]) -> Vec<Field> {
     let mut fields: Vec<Field> = Vec::new();
     for input in inputs {
-        if fields.len() < quiet_mesh_core::MAX_FIELDS
-            && fields.iter().all(|it| it.name != input.field)
-        {
+        if fields.len() < MAX_FIELDS && fields.iter().all(|it| it.name != input.field) {
             fields.push(Field::new(&input.field, input.change.kind(), 32));
         }
     }
     fields
 }
 
-pub(super) fn faults(reader: &Reader, path: &Path, roster: &Roster) -> Result<Vec<Fault>> {
-    let table = reader.table(path, Schema::unlimited(&[AT, UNTIL, KIND, STATIONS]))?;
+pub fn faults(file: &Source, roster: &Roster) -> Result<Vec<Fault>> {
+    let table = formats::points(file, Schema::unlimited(&[AT, UNTIL, KIND, STATIONS]))?;
     table.require(&[AT, UNTIL, KIND, STATIONS])?;
     let latest = f64::from(u32::MAX);
     let mut faults = Vec::new();
@@ -100,10 +94,8 @@ pub(super) fn faults(reader: &Reader, path: &Path, roster: &Roster) -> Result<Ve
         let at = row.number(AT, 0.0, latest)?;
         let until = row.optional(UNTIL, |it| row.number(it, 0.0, latest))?;
         if let Some(until) = until.filter(|&until| until < at) {
-            return Err(row.error(
-                UNTIL,
-                format!("{until} is before the fault starts, at {at}"),
-            ));
+            let cell = row.at(UNTIL);
+            bail!("{cell}: {until} is before the fault starts, at {at}");
         }
         faults.push(Fault {
             at,
@@ -139,11 +131,8 @@ fn station_list(row: Row, roster: &Roster) -> Result<Vec<StationId>> {
     }
 }
 
-pub(super) fn moves(reader: &Reader, path: &Path, roster: &Roster) -> Result<Vec<Move>> {
-    let table = reader.table(
-        path,
-        Schema::of_places(&[RUN, STATION], usize::MAX, "moves"),
-    )?;
+pub fn moves(file: &Source, roster: &Roster) -> Result<Vec<Move>> {
+    let table = formats::points(file, MOVES)?;
     table.require(&[RUN, STATION])?;
     let places = roster.frame.places(&table)?;
     let mut lines = std::collections::HashMap::new();

@@ -1,22 +1,20 @@
 //! The table of a ground's centre lines.
 
-use std::path::Path;
-
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use geo::{BoundingRect, Distance, Euclidean, MultiPoint, Point};
-use quiet_mesh_core::{Ground, GroundPoint, Origin, Place, Role};
+use quiet_mesh_core::{Ground, GroundPoint, Origin, Role};
 
-use super::frame::{LINE, MISSING_FIX_M, has_degrees, middle_in_degrees};
-use super::polygons::polygon;
-use super::roster::Roster;
-use super::runs::LONG_STEP;
-use super::shapes::Shapes;
+use super::formats::{self, Shapes};
+use super::places::degrees::{has_degrees, middle_in_degrees};
+use super::places::frame::{Frame, MISSING_FIX_M};
+use super::places::runs::{self, LONG_STEP};
+use super::table::columns::LINE;
 use super::table::{Column, Row, Schema, Table};
-use super::{Reader, runs};
-use crate::floor::{coord, joined};
+use super::text::Source;
+use crate::floor::{coord, joined, place, polygon};
 use crate::{Scenario, Station};
 
-const WIDTH: Column = Column::decimal(&["width_m", "floor_width_m", "floor_width", "width"]);
+const WIDTH: Column = Column::decimal("width_m").or("floor_width_m floor_width width");
 const SCHEMA: Schema = Schema::of_places(&[LINE, WIDTH], 100_000, "points");
 const MAX_WIDTH_M: f64 = 100_000.0;
 /// A width is public, so one that comes from the rovers is rounded up to this share of a range.
@@ -26,7 +24,7 @@ const LEAST_STEP: f64 = 0.08;
 
 /// Where the floor's width comes from.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Width {
+pub enum Width {
     /// The file, which must give it.
     Stated,
     /// The same, in a folder that a program saved. A long last step in that is no slip of the hand.
@@ -39,8 +37,8 @@ pub(super) enum Width {
 
 /// The middle of a ground that is given in degrees, to about a kilometre, so that a small change
 /// to the ground seldom moves it. [`read`] gives the file's warnings.
-pub(super) fn middle(path: &Path) -> Result<Option<Origin>> {
-    let table = Reader::default().shapes(path, SCHEMA, Shapes::Lines, false)?;
+pub fn middle(file: &Source) -> Result<Option<Origin>> {
+    let table = formats::shapes(&Source::new(&file.path), SCHEMA, Shapes::Lines, false)?;
     if !has_degrees(&table) {
         return Ok(None);
     }
@@ -50,49 +48,42 @@ pub(super) fn middle(path: &Path) -> Result<Option<Origin>> {
 }
 
 /// Reads the points of each line in order. With no `line` column they are all one.
-pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster, width: Width) -> Result<Ground> {
-    let frame = roster.frame;
-    let table = reader.shapes(path, SCHEMA, Shapes::Lines, frame.origin.is_none())?;
-    let rovers = roster.stations.iter().filter(|it| it.role == Role::Rover);
+pub fn read(file: &Source, stations: &[Station], frame: Frame, width: Width) -> Result<Ground> {
+    let table = formats::shapes(file, SCHEMA, Shapes::Lines, frame.origin.is_none())?;
+    let rovers = stations.iter().filter(|it| it.role == Role::Rover);
     let distances_m =
         |ground: &Ground| Vec::from_iter(rovers.clone().map(|it| ground.distance_m(it.place)));
-    let with_width = |width_m: &dyn Fn(Row) -> Result<f64>| {
-        let mut lines = lines(&table, roster, width, width_m)?;
+    let with_width = |width_m: Option<f64>| {
+        let mut lines = lines(&table, stations, frame, width == Width::Saved, width_m)?;
         let is_raw = !matches!(width, Width::Stated | Width::Saved);
         if is_raw {
-            lines
-                .iter_mut()
-                .for_each(|it| thin(it, LEAST_STEP * frame.range_m));
-            lines.retain(|it| it.iter().any(|point| point.place != it[0].place));
+            lines.retain_mut(|it| thin(it, LEAST_STEP * frame.range_m));
         }
         let mut lines = joined(lines);
-        if is_raw {
-            lines.iter_mut().for_each(|it| halve_far_ends(it, roster));
+        for line in lines.iter_mut().filter(|_| is_raw) {
+            halve_far_ends(line, stations, frame.range_m);
         }
         let ground = Ground { lines };
-        ground
-            .validate()
-            .map_err(|why| anyhow!("{}: {why}", path.display()))?;
+        ground.validate().map_err(|why| anyhow!("{file}: {why}"))?;
         anyhow::Ok(ground)
     };
-    let stated = || with_width(&|row| row.number(WIDTH, 1.0, MAX_WIDTH_M));
+    let stated = || with_width(None);
     let ground = match width {
-        Width::Given(width_m) => with_width(&|_| Ok(width_m))?,
+        Width::Given(width_m) => with_width(Some(width_m))?,
         // On a map, a bare `width` is often that of the water.
         Width::StatedOrFitted if matches!(&*table.heading(WIDTH), "" | "width") => match stated() {
             Ok(ground) if distances_m(&ground).iter().all(|&it| it == 0.0) => ground,
             _ => {
-                let offsets_m = distances_m(&with_width(&|_| Ok(1.0))?).into_iter();
-                let farthest_m = offsets_m
-                    .filter(|&it| it <= frame.range_m)
-                    .fold(0.0, f64::max);
+                let offsets_m = distances_m(&with_width(Some(1.0))?).into_iter();
+                let near_m = offsets_m.filter(|&it| it <= frame.range_m);
+                let farthest_m = near_m.fold(0.0, f64::max);
                 let step_m = WIDTH_STEP * frame.range_m;
                 let width_m = ((2.0 * farthest_m + 1.0) / step_m).ceil() * step_m;
-                reader.warn(path, &format!(
+                file.warn(format!(
                     "there is no `width_m`, nor a `width` that holds the rovers, so the floor is taken as \
                      {width_m:.0} m wide, which does; --floor-width METRES gives its true width"
                 ));
-                with_width(&|_| Ok(width_m))?
+                with_width(Some(width_m))?
             }
         },
         _ => table.require(&[WIDTH]).and_then(|()| stated())?,
@@ -100,7 +91,7 @@ pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster, width: Width) 
     if let Some([from, to]) = long_step(&ground, frame.range_m) {
         let km = from.place.distance(to.place) / 1e3;
         let [from, to] = [from, to].map(|it| frame.locate(it.place));
-        reader.warn(path, &format!(
+        file.warn(format!(
             "the floor goes {km:.1} km in one step, from {from} to {to}; is one a stray point, or do two lines lack a `line` column?"
         ));
     }
@@ -108,7 +99,7 @@ pub(super) fn read(reader: &Reader, path: &Path, roster: &Roster, width: Width) 
 }
 
 /// Refuses the ground that was read from `path` if it and the areas miss most rovers.
-pub(super) fn check_reach(path: &Path, scenario: &Scenario) -> Result<()> {
+pub fn check_reach(file: &Source, scenario: &Scenario) -> Result<()> {
     let areas = Vec::from_iter(scenario.areas.iter().map(|it| polygon(it)));
     let is_far = |rover: &&Station| {
         let to_lines = scenario.ground.iter().map(|it| it.distance_m(rover.place));
@@ -119,101 +110,95 @@ pub(super) fn check_reach(path: &Path, scenario: &Scenario) -> Result<()> {
     let far = rovers.clone().filter(is_far).count();
     ensure!(
         2 * far <= rovers.count(),
-        "{}: {far} rovers are out of range of this floor; are its units and axes those of the stations, and is it wide enough?",
-        path.display()
+        "{file}: {far} rovers are out of range of this floor; are its units and axes those of the stations, and is it wide enough?"
     );
     Ok(())
 }
 
+/// Each point has `width_m`, or else its row's.
 fn lines(
     table: &Table,
-    roster: &Roster,
-    width: Width,
-    width_m: &dyn Fn(Row) -> Result<f64>,
+    stations: &[Station],
+    frame: Frame,
+    is_saved: bool,
+    width_m: Option<f64>,
 ) -> Result<Vec<Vec<GroundPoint>>> {
-    let (mut lines, frame) = (Vec::new(), roster.frame);
-    let stations = MultiPoint::from_iter(roster.stations.iter().map(|it| coord(it.place)));
-    let stations = stations.bounding_rect().expect("a roster has a station");
+    let width_m = |row: Row| width_m.map_or_else(|| row.number(WIDTH, 1.0, MAX_WIDTH_M), Ok);
+    let fleet = MultiPoint::from_iter(stations.iter().map(|it| coord(it.place)));
+    let fleet = fleet.bounding_rect().expect("a roster has a station");
+    let mut lines = Vec::new();
     let mut all = runs::of(table, frame.places(table)?, LINE, 2)?;
     for rows in &mut all {
         let (first, start) = rows[0];
         if rows.iter().all(|&(_, place)| place == start) {
-            return Err(first.error(
-                LINE,
-                "a line needs two points or more, with its name on each",
-            ));
+            let cell = first.at(LINE);
+            bail!("{cell}: a line needs two points or more, with its name on each");
         }
         rows.dedup_by_key(|it| it.1);
-        runs::check_spikes(rows, &roster.stations, frame)?;
+        runs::check_spikes(rows, stations, frame)?;
         let mut line = Vec::new();
         for &(row, place) in &*rows {
-            let away_m = Euclidean.distance(&Point(coord(place)), &stations);
+            let away_m = Euclidean.distance(&Point(coord(place)), &fleet);
             if away_m > MISSING_FIX_M {
-                return Err(row.fault(format!(
-                    "this is {:.0} km from the stations; are its units and axes theirs?",
-                    away_m / 1e3
-                )));
+                let km = away_m / 1e3;
+                bail!(
+                    "{row}: this is {km:.0} km from the stations; are its units and axes theirs?"
+                );
             }
-            line.push(GroundPoint {
-                place,
-                width_m: width_m(row)?,
-            });
+            let width_m = width_m(row)?;
+            line.push(GroundPoint { place, width_m });
         }
-        if let Some(at) = bulge(&line, roster) {
-            return Err(rows[at].0.error(
-                WIDTH,
-                format!(
-                    "the floor is over {LONG_STEP} times as wide here as at the points beside it; \
+        if let Some(at) = bulge(&line, stations, frame.range_m) {
+            let cell = rows[at].0.at(WIDTH);
+            bail!(
+                "{cell}: the floor is over {LONG_STEP} times as wide here as at the points beside it; \
                  correct the width, or give a basin as an area"
-                ),
-            ));
+            );
         }
         lines.push(line);
     }
-    if width != Width::Saved {
-        runs::check_ends(&all, &roster.stations, frame)?;
+    if !is_saved {
+        runs::check_ends(&all, stations, frame)?;
     }
     Ok(lines)
 }
 
 /// A point whose width is out of keeping with its neighbours', with no station out there.
-fn bulge(line: &[GroundPoint], roster: &Roster) -> Option<usize> {
+fn bulge(line: &[GroundPoint], stations: &[Station], range_m: f64) -> Option<usize> {
     (0..line.len()).find(|&at| {
         let beside = [at.wrapping_sub(1), at + 1].into_iter();
         let beside_m = beside.filter_map(|it| Some(line.get(it)?.width_m));
         let usual_m = LONG_STEP * beside_m.fold(0.0, f64::max);
         let width_m = line[at].width_m;
-        width_m > usual_m.max(runs::LEAST_SPIKE * roster.frame.range_m) && {
+        width_m > usual_m.max(runs::LEAST_SPIKE * range_m) && {
             let mut narrowed = line.to_vec();
             narrowed[at].width_m = width_m / 2.0;
             let [wide, narrow] = [line.to_vec(), narrowed].map(|it| Ground { lines: vec![it] });
             let is_out_there = |it: &Station| {
                 wide.distance_m(it.place) == 0.0 && narrow.distance_m(it.place) > 0.0
             };
-            !roster.stations.iter().any(is_out_there)
+            !stations.iter().any(is_out_there)
         }
     })
 }
 
-/// Drops the points that add little to a line, and keeps its ends.
-fn thin(line: &mut Vec<GroundPoint>, least_m: f64) {
+/// Drops the points that add little to a line, and keeps its ends. Returns whether it is still one.
+fn thin(line: &mut Vec<GroundPoint>, least_m: f64) -> bool {
     let end = line.pop();
     line.dedup_by(|next, kept| {
         next.width_m == kept.width_m && next.place.distance(kept.place) < least_m
     });
     line.extend(end);
+    line.iter().any(|it| it.place != line[0].place)
 }
 
 /// Puts a point half way to an end that would be taken for a stray one when the line is read again.
-fn halve_far_ends(line: &mut Vec<GroundPoint>, roster: &Roster) {
+fn halve_far_ends(line: &mut Vec<GroundPoint>, stations: &[Station], range_m: f64) {
     let places = Vec::from_iter(line.iter().map(|it| it.place));
-    let ends = runs::far_ends(&places, &roster.stations, roster.frame.range_m);
+    let ends = runs::far_ends(&places, stations, range_m);
     for end in ends.into_iter().rev() {
         let [a, b] = end.map(|it| line[it]);
-        let place = Place {
-            x_m: a.place.x_m.midpoint(b.place.x_m),
-            y_m: a.place.y_m.midpoint(b.place.y_m),
-        };
+        let place = place((coord(a.place) + coord(b.place)) / 2.0);
         let width_m = a.width_m.midpoint(b.width_m);
         line.insert(end[0].max(end[1]), GroundPoint { place, width_m });
     }

@@ -1,22 +1,23 @@
 //! The outlines of areas, and of what is to be kept out of.
 
 use std::collections::HashSet;
-use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use geo::line_intersection::LineIntersection;
 use geo::sweep::Intersections;
 use geo::{Area, BooleanOps, BoundingRect, MultiPolygon, Polygon, Validation};
 use quiet_mesh_core::Place;
 
-use super::Reader;
-use super::frame::{FAR_M, Frame, LINE};
-use super::roster::{ID, NAME, label};
-use super::runs::{self, Run};
-use super::shapes::Shapes;
+use super::formats::{self, Shapes};
+use super::places::degrees::FAR_M;
+use super::places::frame::Frame;
+use super::places::runs::{self, Run};
+use super::table::columns::{ID, LINE, NAME};
 use super::table::{Column, Schema, Table};
+use super::text::Source;
+use super::text::numbers::label;
 use crate::Scenario;
-use crate::floor::{coord, place};
+use crate::floor::{place, polygon};
 
 const SCHEMA: Schema = Schema::of_places(&[ID, NAME, LINE], 10_000, "corners");
 /// An outline that is walked or clicked shut may have loops up to this many square ranges, and up
@@ -35,22 +36,14 @@ pub enum PolygonUse {
 }
 
 /// Adds the polygons of a file to those that the scenario has.
-pub(super) fn add(
-    reader: &Reader,
-    path: &Path,
-    frame: Frame,
-    scenario: &mut Scenario,
-    purpose: PolygonUse,
-) -> Result<()> {
-    let table = reader.shapes(path, SCHEMA, Shapes::Outlines, frame.origin.is_none())?;
-    if table.len() == 0 {
-        return Err(table.error("no corner follows"));
-    }
+pub fn add(file: &Source, frame: Frame, scenario: &mut Scenario, to: PolygonUse) -> Result<()> {
+    let table = formats::shapes(file, SCHEMA, Shapes::Outlines, frame.origin.is_none())?;
+    ensure!(table.len() > 0, "{table}: no corner follows");
     let places = frame.places(&table)?;
     let column = naming_column(&table, &places, frame.range_m)?;
     let runs = runs::of(&table, places, column, 3)?;
     let outlines = (runs.iter())
-        .map(|run| outline(reader, path, run, frame, scenario))
+        .map(|run| outline(run, frame, scenario))
         .collect::<Result<Vec<_>>>()?;
 
     let away_m = scenario.distances_m(&outlines);
@@ -60,22 +53,22 @@ pub(super) fn add(
     );
     let how_far = |at: usize| format!("{:.1} km from the floor and the stations", away_m[at] / 1e3);
     // A whole region's layer of cliffs is sound if any of them is near, while every area is fenced.
-    let judged = match purpose {
+    let judged = match to {
         PolygonUse::Area => farthest,
         PolygonUse::KeepOut => nearest,
     };
     let question = "are its units and axes those of the stations?";
     if let Some(at) = judged.filter(|&at| away_m[at] > FAR_M.max(scenario.relay_range_m())) {
-        let message = format!("this polygon is {}; {question}", how_far(at));
-        return Err(runs[at][0].0.fault(message));
+        let (row, how_far) = (runs[at][0].0, how_far(at));
+        bail!("{row}: this polygon is {how_far}; {question}");
     }
     if let Some(at) = farthest.filter(|&at| away_m[at] > scenario.relay_range_m()) {
         let (line, how_far) = (runs[at][0].0.line, how_far(at));
         let message = format!("the polygon on line {line} is {how_far}; {question}");
-        reader.warn(path, &message);
+        file.warn(message);
     }
 
-    let all = match purpose {
+    let all = match to {
         PolygonUse::Area => &mut scenario.areas,
         PolygonUse::KeepOut => &mut scenario.keep_out,
     };
@@ -95,7 +88,7 @@ fn naming_column(table: &Table, places: &[Place], range_m: f64) -> Result<Column
         }
     };
     for column in [NAME, ID].into_iter().filter(|_| !table.has(LINE)) {
-        let labels = Vec::from_iter(table.rows().map(|row| label(row.text(column))));
+        let labels = Vec::from_iter(table.texts(column).map(label));
         let names = HashSet::<&String>::from_iter(&labels).len();
         let is_shut = labels.first() == labels.last();
         if !(2..labels.len() - usize::from(is_shut)).contains(&names) {
@@ -113,38 +106,27 @@ fn naming_column(table: &Table, places: &[Place], range_m: f64) -> Result<Column
         if several_m2.is_some_and(|it| (it - one_m2).abs() <= LOOP.1 * one_m2) {
             return Ok(column);
         } else if parts_m2.iter().any(Option::is_some) {
-            return Err(table.error(format!(
-                "these corners make one polygon, or {names} by their `{}`; \
-                 call that column `notes` if they are one, or `{}` if they are several",
-                column.name(),
-                LINE.name()
-            )));
+            bail!(
+                "{table}: these corners make one polygon, or {names} by their `{}`; \
+                 call that column `notes` if they are one, or `line` if they are several",
+                column.name
+            );
         }
     }
     Ok(LINE)
 }
 
-pub(super) fn polygon(corners: &[Place]) -> Polygon {
-    Polygon::new(corners.iter().copied().map(coord).collect(), Vec::new())
-}
-
 /// The corners of a valid polygon.
-fn outline(
-    reader: &Reader,
-    path: &Path,
-    run: &Run,
-    frame: Frame,
-    scenario: &Scenario,
-) -> Result<Vec<Place>> {
+fn outline(run: &Run, frame: Frame, scenario: &Scenario) -> Result<Vec<Place>> {
     let (first, corners) = (run[0].0, Vec::from_iter(run.iter().map(|it| it.1)));
     let mut ring = run.clone();
     ring.dedup_by_key(|it| it.1);
     ring.pop_if(|last| last.1 == corners[0] && corners.len() > 1);
     if ring.len() < 3 {
         let count = ring.len();
-        return Err(first.fault(format!(
-            "an area has 3 corners or more, not {count}; give each corner its polygon's name under `line`"
-        )));
+        bail!(
+            "{first}: an area has 3 corners or more, not {count}; give each corner its polygon's name under `line`"
+        );
     }
     // A thin triangle is all spike.
     if ring.len() > 3 {
@@ -154,24 +136,24 @@ fn outline(
     let drawn = polygon(&corners);
     let bounds = drawn.bounding_rect().expect("it has corners");
     if bounds.width().max(bounds.height()) < LEAST_SPAN * frame.range_m {
-        return Err(first.fault(
-            "as metres this polygon is a speck, so it looks like degrees or kilometres; \
-             call the columns `lon` and `lat`, or give metres",
-        ));
+        bail!(
+            "{first}: as metres this polygon is a speck, so it looks like degrees or kilometres; \
+             call the columns `lon` and `lat`, or give metres"
+        );
     }
     if drawn.is_valid() {
         return Ok(corners);
     }
     let there = crossing(&drawn).map_or(String::new(), |it| format!(" at {}", frame.locate(it)));
     let Some(mended) = without_loops(&drawn, frame.range_m) else {
-        return Err(first.fault(format!(
-            "this outline crosses or retraces itself{there}; list its corners in order round it, \
+        bail!(
+            "{first}: this outline crosses or retraces itself{there}; list its corners in order round it, \
              and tell polygons apart by a column `line`"
-        )));
+        );
     };
     let line = first.line;
-    reader.warn(path, &format!(
-        "the outline on line {line} crosses or retraces itself{there}, and is read without its small loops"
+    first.table.file.warn(format!(
+"the outline on line {line} crosses or retraces itself{there}, and is read without its small loops"
     ));
     Ok(mended.exterior().coords().copied().map(place).collect())
 }

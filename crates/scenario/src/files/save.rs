@@ -1,17 +1,19 @@
+//! Writes a scenario's folder.
+
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use quiet_mesh_core::{Change, Place};
 
 use super::events::FAULT_KINDS;
-use super::roster::{DUTIES, FORMULA_SIGNS, ROLES};
-use super::settings;
-use crate::scenario::DEFAULT_FIELD;
-use quiet_mesh_core::Change;
-
+use super::keys::Keys;
+use super::roster::{DUTIES, ROLES};
+use super::text::numbers::FORMULA_SIGNS;
 use crate::Scenario;
+use crate::scenario::DEFAULT_FIELD;
 
 /// Makes a row of cells from values that display.
 macro_rules! row {
@@ -29,46 +31,22 @@ impl Scenario {
 
     fn write_files(&self, folder: &Path) -> Result<()> {
         fs::create_dir_all(folder)?;
-        ensure!(
-            folder.read_dir()?.next().is_none(),
-            "the folder is not empty"
-        );
-        let rovers_only = self.rovers().len() == self.stations.len();
+        let is_empty = folder.read_dir()?.next().is_none();
+        ensure!(is_empty, "the folder is not empty");
+        let has_roles = self.rovers().len() < self.stations.len();
         let stations = self.stations.iter().enumerate().map(|(id, it)| {
-            let role = if rovers_only {
-                ""
-            } else {
-                word(ROLES, it.role)
-            };
-            let name = it.name.as_deref().unwrap_or_default();
+            let role = if has_roles { word(ROLES, it.role) } else { "" };
             let duty = it.duty.map_or("", |duty| word(DUTIES, duty));
-            row![
-                id,
-                it.place.x_m,
-                it.place.y_m,
-                role,
-                duty,
-                inert(name),
-                or_blank(it.colour)
-            ]
+            let name = inert(it.name.as_deref().unwrap_or_default());
+            let Place { x_m, y_m } = it.place;
+            row![id, x_m, y_m, role, duty, name, or_blank(it.colour)]
         });
-        write(
-            folder,
-            "stations",
-            "id,x_m,y_m,role?,fence?,name?,cell_colour?",
-            stations,
-        )?;
-        let posts = self
-            .posts
-            .iter()
-            .map(|it| row![it.id, it.place.x_m, it.place.y_m]);
+        let header = "id,x_m,y_m,role?,fence?,name?,cell_colour?";
+        write(folder, "stations", header, stations)?;
+        let posts = (self.posts.iter()).map(|it| row![it.id, it.place.x_m, it.place.y_m]);
         write(folder, "posts", "id,x_m,y_m", posts)?;
         let inputs = self.inputs.iter().map(|it| {
-            let field = if it.field == DEFAULT_FIELD {
-                ""
-            } else {
-                &it.field
-            };
+            let field = or_blank(Some(&it.field).filter(|&it| it != DEFAULT_FIELD));
             match it.change {
                 Change::Add(add) => row![it.run, it.station, add, field, ""],
                 Change::Set(value) => row![it.run, it.station, "", field, value],
@@ -77,11 +55,9 @@ impl Scenario {
         });
         write(folder, "inputs", "run,station,add,field?,set?", inputs)?;
         if let Some(ground) = &self.ground {
-            let points = ground.lines.iter().enumerate().flat_map(|(line, points)| {
-                points
-                    .iter()
-                    .map(move |it| row![line, it.place.x_m, it.place.y_m, it.width_m])
-            });
+            let points = (ground.lines.iter().enumerate())
+                .flat_map(|(line, all)| all.iter().map(move |it| (line, it)))
+                .map(|(line, it)| row![line, it.place.x_m, it.place.y_m, it.width_m]);
             write(folder, "ground", "line,x_m,y_m,width_m", points)?;
         }
         for (stem, polygons) in [("areas", &self.areas), ("keep-out", &self.keep_out)] {
@@ -105,12 +81,8 @@ impl Scenario {
         if !self.faults.is_empty() {
             let faults = self.faults.iter().map(|it| {
                 let stations: Vec<String> = it.stations.iter().map(|id| id.to_string()).collect();
-                row![
-                    it.at,
-                    or_blank(it.until),
-                    word(FAULT_KINDS, it.kind),
-                    stations.join(" ")
-                ]
+                let kind = word(FAULT_KINDS, it.kind);
+                row![it.at, or_blank(it.until), kind, stations.join(" ")]
             });
             write(folder, "faults", "at,until,kind,stations", faults)?;
         }
@@ -122,7 +94,7 @@ impl Scenario {
             write(folder, "moves", "run,station,x_m,y_m", moves)?;
         }
         // Last, so that a folder left half written does not load.
-        let settings = settings::text_of(self)?;
+        let settings = toml::to_string(&Keys::of(self))?;
         Ok(create_private(&folder.join("scenario.toml"))?.write_all(settings.as_bytes())?)
     }
 }
@@ -130,12 +102,8 @@ impl Scenario {
 /// Creates or empties a file that only its owner can read, as befits one that shows a mesh.
 pub fn create_private(path: &Path) -> io::Result<File> {
     let mut options = File::options();
-    let file = options
-        .write(true)
-        .create(true)
-        .truncate(true)
-        .mode(0o600)
-        .open(path)?;
+    options.write(true).create(true).truncate(true);
+    let file = options.mode(0o600).open(path)?;
     // A file that was there keeps its old mode.
     file.set_permissions(Permissions::from_mode(0o600))?;
     Ok(file)
@@ -161,7 +129,7 @@ fn write(
     Ok(file.flush()?)
 }
 
-pub(super) fn word<T: PartialEq>(words: &[(&'static str, T)], value: T) -> &'static str {
+pub fn word<T: PartialEq>(words: &[(&'static str, T)], value: T) -> &'static str {
     let found = words.iter().find(|(_, it)| *it == value);
     found.expect("every value has a word").0
 }
@@ -172,10 +140,8 @@ fn or_blank(value: Option<impl ToString>) -> String {
 
 /// A name that a spreadsheet will not run as a formula.
 fn inert(name: &str) -> String {
-    let guard = if name.starts_with(FORMULA_SIGNS) {
-        "'"
-    } else {
-        ""
-    };
-    format!("{guard}{name}")
+    match name.starts_with(FORMULA_SIGNS) {
+        true => format!("'{name}"),
+        false => name.to_owned(),
+    }
 }

@@ -1,8 +1,8 @@
-//! Numbers as spreadsheets write them. What could be read in two ways is refused.
+//! Numbers and names as spreadsheets write them. What could be read in two ways is refused.
 
 /// What separates a number from its fraction throughout one file.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(super) enum Mark {
+pub enum Mark {
     #[default]
     Point,
     Comma,
@@ -13,7 +13,7 @@ pub(super) enum Mark {
 impl Mark {
     /// The mark that `numbers` use. One that is not `usual` for the file must prove itself, as
     /// it does in any of the `degrees`, which have no thousands.
-    pub(super) fn of<'a>(
+    pub fn of<'a>(
         numbers: impl Iterator<Item = &'a str> + Clone,
         mut degrees: impl Iterator<Item = &'a str>,
         usual: Mark,
@@ -35,19 +35,14 @@ impl Mark {
 
 fn could_group_thousands(text: &str) -> bool {
     let digits = text.trim_start_matches(['-', '+', '−']);
-    digits
-        .split_once(['.', ','])
-        .is_some_and(|(before, after)| {
-            (1..=3).contains(&before.len())
-                && !before.starts_with('0')
-                && after.len() == 3
-                && after.bytes().all(|it| it.is_ascii_digit())
-        })
+    let (before, after) = digits.split_once(['.', ',']).unwrap_or_default();
+    let is_lead = (1..=3).contains(&before.len()) && !before.starts_with('0');
+    is_lead && after.len() == 3 && after.bytes().all(|it| it.is_ascii_digit())
 }
 
 const GROUPED: &str = "may have a thousands separator; write numbers without one";
 
-pub(super) fn decimal(text: &str, mark: Mark) -> Result<f64, String> {
+pub fn decimal(text: &str, mark: Mark) -> Result<f64, String> {
     let plain = text.replace('−', "-").replace(',', ".");
     let numeric = |it: char| it.is_ascii_digit() || " .-".contains(it);
     match plain.parse::<f64>() {
@@ -66,7 +61,7 @@ pub(super) fn decimal(text: &str, mark: Mark) -> Result<f64, String> {
     }
 }
 
-pub(super) fn whole(text: &str) -> Result<u32, String> {
+pub fn whole(text: &str) -> Result<u32, String> {
     if could_group_thousands(text) {
         return Err(format!("is not a whole number, or {GROUPED}"));
     }
@@ -80,7 +75,27 @@ pub(super) fn whole(text: &str) -> Result<u32, String> {
 }
 
 /// An id as a number. `0e12` is hex: a spreadsheet's exponent has a sign.
-pub(super) fn id(text: &str) -> Option<u32> {
+pub fn id(text: &str) -> Option<u32> {
     let is_hex = text.contains(['e', 'E']) && !text.contains('+');
     whole(text).ok().filter(|_| !is_hex)
+}
+
+/// A spreadsheet takes a cell that starts with one of these for a formula, unless `'` leads it.
+pub const FORMULA_SIGNS: [char; 5] = ['=', '+', '-', '@', '\''];
+
+/// An id or name in the one spelling by which it is looked up.
+pub fn label(text: &str) -> String {
+    id(text).map_or_else(|| unescaped(text).to_owned(), |number| number.to_string())
+}
+
+pub fn unescaped(text: &str) -> &str {
+    let escaped = text.strip_prefix('\'');
+    escaped
+        .filter(|rest| rest.starts_with(FORMULA_SIGNS))
+        .unwrap_or(text)
+}
+
+pub fn median(mut values: Vec<f64>) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied().unwrap_or_default()
 }

@@ -1,20 +1,42 @@
-//! Whether a survey's degrees were rounded more coarsely than its fence allows.
+//! Whether a survey is as fine as its fence needs: by its receiver's notes, and by its rounding.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use quiet_mesh_core::{Origin, Place};
 
-use super::frame::{LAT, LON, gives_degrees, lat_lon, median};
-use super::sources::{DEGREE_M, SLACK_M, last_digit};
-use super::table::{Column, Row, Table};
+use super::degrees::{gives_degrees, lat_lon};
+use super::twice::{DEGREE_M, SLACK_M, last_digit};
+use crate::files::table::columns::{LAT, LON};
+use crate::files::table::notes::Note;
+use crate::files::table::{Column, Row, Table};
+use crate::files::text::numbers::median;
+use crate::files::text::quote;
 
 /// What degrees are rounded to: decimals of a degree, of a minute and of a second.
 const ROUNDINGS: [f64; 3] = [1.0, 1.0 / 60.0, 1.0 / 3600.0];
 /// Degrees were rounded if luck puts so many of them on round numbers less often than this.
 const LUCK: f64 = 1e-3;
 
+/// Refuses a position that its receiver did not trust to `bound_m`.
+pub fn check_fixes(table: &Table, bound_m: f64) -> Result<()> {
+    for (at, heading) in table.other_headings() {
+        let is_poor =
+            |note: Note, row: Row| note.is_poor(heading, row.cell(at), bound_m.max(SLACK_M));
+        if let Some(note) = Note::under(heading)
+            && let Some(row) = table.rows().find(|&it| is_poor(note, it))
+        {
+            let [cell, heading] = [row.cell(at), heading].map(quote);
+            bail!(
+                "{row}: {cell} under {heading} says that this position may be over the {bound_m} m out \
+                 that the fence allows for; survey this relay again"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Refuses `places` that are read from degrees whose rounding alone can put them over `bound_m` out.
 /// The place that a row `had` in the plan may be round by design.
-pub(super) fn check_rounding(
+pub fn check_rounding(
     table: &Table,
     (places, had): (&[Place], &[Option<Place>]),
     origin: Origin,
@@ -30,9 +52,7 @@ pub(super) fn check_rounding(
         })
     };
     let is_new = |place, had: &Option<Place>| had.is_none_or(|it| it.distance(place) > SLACK_M);
-    let surveyed = rows
-        .clone()
-        .filter(|(_, (place, had))| is_new(**place, had));
+    let surveyed = rows.clone().filter(|(_, it)| is_new(*it.0, it.1));
     let odd = odd_steps(&Vec::from_iter(surveyed.map(|it| pair(it.0))), usual);
     for (row, (&place, had)) in rows.clone() {
         let is_own = |&step: &f64| is_new(place, had) && are_multiples(&pair(row), step);
@@ -43,10 +63,11 @@ pub(super) fn check_rounding(
         let off_m = north_m.hypot(east_m * origin.lat.to_radians().cos());
         let [lat, lon] = lat_lon(row)?;
         if off_m > bound_m.max(SLACK_M) && origin.place(lat, lon).is_ok_and(|it| it == place) {
-            return Err(row.error(LAT, format!(
-                "degrees that were rounded to so few decimals can be {off_m:.1} m out, and the fence allows for {bound_m} m; \
+            let cell = row.at(LAT);
+            bail!(
+                "{cell}: degrees that were rounded to so few decimals can be {off_m:.1} m out, and the fence allows for {bound_m} m; \
                  export the survey from its receiver again with 7 decimals, or state a larger --survey-error"
-            )));
+            );
         }
     }
     Ok(())
@@ -102,10 +123,8 @@ fn usual_step(column: &[Angle]) -> f64 {
         let chance = |it: &&Angle| (2.0 * it.blur().min(written / 2.0).max(1e-9) / step).min(1.0);
         4 * round.len() >= 3 * column.len() && round.iter().map(chance).product::<f64>() < LUCK
     };
-    steps()
-        .filter(|&it| it > 9.0 * written)
-        .filter(is_usual)
-        .fold(written, f64::max)
+    let coarser = steps().filter(|&it| it > 9.0 * written);
+    coarser.filter(is_usual).fold(written, f64::max)
 }
 
 /// What some rows were rounded to, where the others have the `usual` steps.

@@ -1,25 +1,21 @@
 //! The rows that a spreadsheet adds to a table of positions, which would be taken for stations.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 
-use super::frame::{LAT, LON, X, Y};
-use super::numbers;
-use super::roster::NAME;
-use super::table::{Column, Row, Table};
-use super::text::{fold, quote};
+use crate::files::table::columns::{LAT, LON, NAME, X, Y};
+use crate::files::table::{Column, Row, Table};
+use crate::files::text::{fold, is_among, numbers, quote};
 
-const WORDS: &[&str] = &[
-    "total", "totals", "subtotal", "sum", "average", "avg", "mean", "median", "stdev", "count",
-];
+const WORDS: &str = "total totals subtotal sum average avg mean median stdev count";
 /// People are called these too, so their numbers must bear them out.
-const EXTREME_WORDS: &[&str] = &["min", "max", "minimum", "maximum"];
+const EXTREME_WORDS: &str = "min max minimum maximum";
 /// How many rows at each end of a table may sum up the others.
 const END_ROWS: usize = 8;
 /// Among fewer rows, one is the sum or the mean of the others by chance.
 const FEWEST_ROWS: usize = 5;
 
 /// Refuses a row that sums up the others. Its name gives it away, or in any language its numbers do.
-pub(super) fn check(table: &Table, id: Column) -> Result<()> {
+pub fn check(table: &Table, id: Column) -> Result<()> {
     let rows: Vec<Row> = table.rows().collect();
     let points = |axes: [Column; 2]| {
         let number = |row: Row, axis| row.number(axis, f64::MIN, f64::MAX).ok();
@@ -32,10 +28,7 @@ pub(super) fn check(table: &Table, id: Column) -> Result<()> {
         .or_else(|| Some((points([X, Y])?, 1.0)))
         .unwrap_or_default();
     let column = |row: Row| if row.text(NAME).is_empty() { id } else { NAME };
-    let has_digit = |row: Row| {
-        row.text(column(row))
-            .contains(|it: char| it.is_ascii_digit())
-    };
+    let has_digit = |row: Row| row.text(column(row)).bytes().any(|it| it.is_ascii_digit());
     let most_have_digits = 2 * rows.iter().filter(|&&it| has_digit(it)).count() > rows.len();
 
     for (at, &row) in rows.iter().enumerate() {
@@ -43,11 +36,9 @@ pub(super) fn check(table: &Table, id: Column) -> Result<()> {
         if number.is_some_and(|it| it as usize <= rows.len()) {
             continue;
         }
-        let is_called = |words: &[&str]| {
+        let is_called = |words| {
             let last = [NAME, id].map(|it| row.text(it).split_whitespace().next_back());
-            last.into_iter()
-                .flatten()
-                .any(|it| words.contains(&&*fold(it)))
+            last.iter().flatten().any(|it| is_among(&fold(it), words))
         };
         let sums_up = |others: &[[f64; 2]]| {
             let is = |of: fn(Vec<f64>) -> f64| {
@@ -70,9 +61,10 @@ pub(super) fn check(table: &Table, id: Column) -> Result<()> {
                 || at < END_ROWS && sums_up(&points[at + 1..]));
         if is_called(WORDS) || is_measured {
             let name = quote(row.text(column(row)));
-            return Err(row.error(column(row), format!(
-                "{name} looks like a row of totals, extremes or averages; remove each such row, or give a real station an `id`"
-            )));
+            let cell = row.at(column(row));
+            bail!(
+                "{cell}: {name} looks like a row of totals, extremes or averages; remove each such row, or give a real station an `id`"
+            );
         }
     }
     Ok(())

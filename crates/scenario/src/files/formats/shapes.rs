@@ -1,16 +1,12 @@
 //! The features of a map's layer or a GPX file, as rows.
 
-use std::path::Path;
-
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use geo::{Area, ConvexHull, Coord, Distance, Euclidean, Geometry, Length, LineString};
 
-use super::Reader;
-use super::frame::{EAST_WEST, LAT, LINE, LON, NORTH_SOUTH, PLACING, X, Y};
 use super::json::{Properties, cells};
-use super::sources::{NOTED_LAT, NOTED_LON};
-use super::table::{Cells, Column, Schema};
-use super::text::error_at;
+use crate::files::table::Cells;
+use crate::files::table::columns::*;
+use crate::files::text::Source;
 
 /// A line is an outline if its ends are no further apart than this share of its length.
 const OPEN_SHARE: f64 = 0.1;
@@ -19,15 +15,25 @@ const STRAIGHT_SHARE: f64 = 0.8;
 /// A line keeps to some corners if it adds less than this share to the area that they span.
 const STRAY_SHARE: f64 = 0.1;
 
-pub(super) struct Feature {
-    pub(super) line: usize,
-    pub(super) geometry: Option<Geometry>,
-    pub(super) properties: Properties,
+pub struct Feature {
+    line: usize,
+    parts: Vec<Part>,
+    properties: Properties,
+}
+
+impl Feature {
+    pub fn new(line: usize, geometry: Geometry, properties: Properties) -> Self {
+        Feature {
+            line,
+            parts: parts(geometry),
+            properties,
+        }
+    }
 }
 
 /// What a layer is to hold.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Shapes {
+pub enum Shapes {
     Points,
     /// Polygons, or with none closed lines, or with neither their corners as points.
     Outlines,
@@ -35,6 +41,65 @@ pub(super) enum Shapes {
 }
 
 impl Shapes {
+    /// A row for each point of these shapes. Others are skipped, since exports mix them.
+    pub fn rows(
+        self,
+        file: &Source,
+        schema: Schema,
+        in_metres: bool,
+        features: Vec<Feature>,
+    ) -> Result<Cells> {
+        let (east, north) = if in_metres {
+            ("x", "y")
+        } else {
+            ("lon", "lat")
+        };
+        let kind = match self {
+            Shapes::Points => Kind::Point,
+            Shapes::Lines => Kind::Line,
+            Shapes::Outlines => {
+                outline_kind(&Vec::from_iter(features.iter().flat_map(|it| &it.parts)))
+            }
+        };
+        let (mut rows, mut lines, mut skipped, mut holed) = (Vec::new(), 0, Vec::new(), None);
+        for feature in features {
+            let (line, mut parts) = (feature.line, feature.parts);
+            let others = parts.extract_if(.., |it| it.kind != kind).count();
+            skipped.extend((others > 0 || parts.is_empty()).then_some(line));
+            let is_open = |it: &Part| it.kind == Kind::Line && openness(&it.points) > OPEN_SHARE;
+            if self == Shapes::Outlines && parts.iter().any(is_open) {
+                let advice = "close this line, or remove it if the points are the corners";
+                bail!("{}: {}; {advice}", file.line(line), self.rule());
+            } else if self == Shapes::Points && parts.len() > 1 {
+                bail!("{}: {}", file.line(line), self.rule());
+            }
+            let mut properties = kept(feature.properties, schema, self, kind);
+            for part in parts {
+                holed = holed.or(part.has_holes.then_some(line));
+                if kind != Kind::Point {
+                    properties.insert(LINE.name.to_owned(), lines.into());
+                    lines += 1;
+                }
+                schema.admit(file, rows.len() + part.points.len())?;
+                for Coord { x, y } in part.points {
+                    let mut row = properties.clone();
+                    row.extend([(east.into(), x.into()), (north.into(), y.into())]);
+                    rows.push((line, row));
+                }
+            }
+        }
+        if let Some(&first) = skipped.first() {
+            let (count, rule) = (skipped.len(), self.rule());
+            ensure!(!rows.is_empty(), file.error(first, rule));
+            file.warn(format!("features skipped for another geometry or none: {count}, the first on line {first}; {rule}"));
+        }
+        if let Some(line) = holed {
+            let message = format!("holes are filled, the first in the polygon on line {line}");
+            file.warn(message);
+        }
+        cells(file, rows)
+    }
+
     fn rule(self) -> &'static str {
         match self {
             Self::Points => "each feature must be one Point",
@@ -99,103 +164,23 @@ fn openness(points: &[Coord]) -> f64 {
 fn outline_kind(parts: &[&Part]) -> Kind {
     let of_kind = |kind| parts.iter().filter(move |it| it.kind == kind);
     let corners = Vec::from_iter(of_kind(Kind::Point).map(|it| it.points[0]));
-    let spanned = |more: &[Coord]| {
-        LineString([&corners, more].concat())
-            .convex_hull()
-            .unsigned_area()
-    };
+    let hull = |more: &[Coord]| LineString([&corners, more].concat()).convex_hull();
+    let spanned = |more: &[Coord]| hull(more).unsigned_area();
     let joins_corners = |line: &[Coord]| {
         let near = OPEN_SHARE / 2.0 * Euclidean.length(&LineString(line.to_vec()));
         let is_at_corner =
             |&end: &Coord| corners.iter().any(|&it| Euclidean.distance(it, end) < near);
         [line[0], line[line.len() - 1]].iter().all(is_at_corner)
     };
-    let is_a_way = |line: &&Part| match openness(&line.points) {
+    let is_a_way = |Part { points, .. }: &&Part| match openness(points) {
         ..=OPEN_SHARE => false,
         STRAIGHT_SHARE.. => true,
-        _ => {
-            joins_corners(&line.points)
-                && spanned(&line.points) < (1.0 + STRAY_SHARE) * spanned(&[])
-        }
+        _ => joins_corners(points) && spanned(points) < (1.0 + STRAY_SHARE) * spanned(&[]),
     };
     match parts.iter().map(|it| it.kind).max() {
         Some(Kind::Line) if corners.len() > 2 && of_kind(Kind::Line).all(is_a_way) => Kind::Point,
         kind => kind.unwrap_or(Kind::Polygon),
     }
-}
-
-/// A row for each point of the `wanted` shapes. Others are skipped, since exports mix them.
-pub(super) fn rows(
-    reader: &Reader,
-    path: &Path,
-    schema: Schema,
-    (wanted, in_metres): (Shapes, bool),
-    features: Vec<Feature>,
-) -> Result<Cells> {
-    let axes = if in_metres {
-        ["x", "y"]
-    } else {
-        ["lon", "lat"]
-    };
-    let split = |it: Feature| {
-        (
-            it.line,
-            it.properties,
-            it.geometry.map_or(Vec::new(), parts),
-        )
-    };
-    let features = Vec::from_iter(features.into_iter().map(split));
-    let kind = match wanted {
-        Shapes::Points => Kind::Point,
-        Shapes::Lines => Kind::Line,
-        Shapes::Outlines => outline_kind(&Vec::from_iter(features.iter().flat_map(|it| &it.2))),
-    };
-    let (mut rows, mut lines, mut skipped, mut holed) = (Vec::new(), 0, Vec::new(), None);
-    for (line, properties, mut parts) in features {
-        let others = parts.extract_if(.., |it| it.kind != kind).count();
-        skipped.extend((others > 0 || parts.is_empty()).then_some(line));
-        let is_open = |it: &Part| it.kind == Kind::Line && openness(&it.points) > OPEN_SHARE;
-        if wanted == Shapes::Outlines && parts.iter().any(is_open) {
-            let advice = "close this line, or remove it if the points are the corners";
-            return Err(error_at(path, line, format!("{}; {advice}", wanted.rule())));
-        } else if wanted == Shapes::Points && parts.len() > 1 {
-            return Err(error_at(path, line, wanted.rule()));
-        }
-        let mut properties = kept(properties, schema, wanted, kind);
-        for part in parts {
-            holed = holed.or(part.has_holes.then_some(line));
-            if kind != Kind::Point {
-                properties.insert(LINE.name().to_owned(), lines.into());
-                lines += 1;
-            }
-            schema.admit(path, rows.len() + part.points.len())?;
-            for Coord { x, y } in part.points {
-                let mut row = properties.clone();
-                row.extend(
-                    axes.map(str::to_owned)
-                        .into_iter()
-                        .zip([x.into(), y.into()]),
-                );
-                rows.push((line, row));
-            }
-        }
-    }
-    match skipped[..] {
-        [] => {}
-        [first, ..] if rows.is_empty() => return Err(error_at(path, first, wanted.rule())),
-        [first, ..] => {
-            let (count, rule) = (skipped.len(), wanted.rule());
-            let message = format!(
-                "features skipped for another geometry or none: {count}, the first on line {first}; {rule}"
-            );
-            reader.warn(path, &message);
-        }
-    }
-    if let Some(line) = holed {
-        let message = format!("holes are filled, the first in the polygon on line {line}");
-        reader.warn(path, &message);
-    }
-    cells(path, rows)
 }
 
 /// The properties that become columns. A river is tagged with hundreds, and only a point's own
@@ -204,8 +189,8 @@ fn kept(properties: Properties, schema: Schema, wanted: Shapes, kind: Kind) -> P
     let heading = |key: String| {
         let is = |columns: &[Column]| columns.iter().any(|it| it.rank(&key).is_some());
         match wanted {
-            Shapes::Points if is(&[LAT]) => Some(NOTED_LAT.name().to_owned()),
-            Shapes::Points if is(&[LON]) => Some(NOTED_LON.name().to_owned()),
+            Shapes::Points if is(&[LAT]) => Some(NOTED_LAT.name.to_owned()),
+            Shapes::Points if is(&[LON]) => Some(NOTED_LON.name.to_owned()),
             Shapes::Points if is(&[X, Y]) => Some(key),
             _ if is(&PLACING) => None,
             _ if kind == Kind::Point => Some(key),
@@ -215,6 +200,6 @@ fn kept(properties: Properties, schema: Schema, wanted: Shapes, kind: Kind) -> P
     };
     let renamed = (properties.into_iter()).filter_map(|(key, value)| Some((heading(key)?, value)));
     // Coordinates have their signs, whatever another property may say of sides.
-    let sides = [NORTH_SOUTH, EAST_WEST].map(|it| (it.name().to_owned(), "".into()));
+    let sides = [NORTH_SOUTH, EAST_WEST].map(|it| (it.name.to_owned(), "".into()));
     renamed.chain(sides).collect()
 }

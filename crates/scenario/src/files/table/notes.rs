@@ -1,11 +1,6 @@
 //! What a receiver noted of each fix. Every maker has its own headings, so they are known by their words.
 
-use anyhow::Result;
-
-use super::feet;
-use super::sources::SLACK_M;
-use super::table::Table;
-use super::text::{fold, quote};
+use crate::files::text::{feet, fold, is_among, words};
 
 /// A heading with one of these is about something else, or about some of the satellites.
 const OTHER_MATTERS: &str = "vert alt elev height vrms speed bearing heading time view visible \
@@ -18,7 +13,7 @@ const LEAST_SATELLITES: f64 = 4.0;
 const FAIR_HDOP: f64 = 5.0;
 
 #[derive(Clone, Copy)]
-pub(super) enum Note {
+pub enum Note {
     Fix,
     /// By NMEA's numbers. Under `fix_type`, an autopilot gives its best fixes the same ones.
     Quality,
@@ -29,35 +24,32 @@ pub(super) enum Note {
 }
 
 impl Note {
-    pub(super) fn under(heading: &str) -> Option<Note> {
-        let (folded, words) = (fold(heading), words(heading));
+    pub fn under(heading: &str) -> Option<Note> {
+        let folded = fold(heading);
         let has_part = |parts: &str| parts.split(' ').any(|it| folded.contains(it));
-        let has_word = |all: &str| all.split(' ').any(|it| words.iter().any(|word| word == it));
-        let is_fix = words.last().is_some_and(|it| it == "fix")
+        let has_word = |list| words(heading).any(|it| is_among(&it, list));
+        let is_fix = words(heading).last().is_some_and(|it| it == "fix")
             || has_part("gpsfix fixtype fixstatus fixmode solutionstatus");
         let is_error = has_word("rms eph epe ehpe")
             || has_part("accuracy hacc hrms precision horzprec positionerror horizontalerror");
-        let notes = [
-            (has_part("fixquality gpsquality"), Note::Quality),
-            (has_part("hdop"), Note::Hdop),
-            (has_part("pdop"), Note::Pdop),
-            (is_error, Note::Error),
-            (
-                has_word("sat sats") || has_part("satellites numsats satsused"),
-                Note::Satellites,
-            ),
-            (is_fix, Note::Fix),
-        ];
-        let is_other = has_part(OTHER_MATTERS) || has_word("v z up");
-        (notes.into_iter().find(|it| it.0 && !is_other)).map(|it| it.1)
+        let is_count = has_word("sat sats") || has_part("satellites numsats satsused");
+        match () {
+            () if has_part(OTHER_MATTERS) || has_word("v z up") => None,
+            () if has_part("fixquality gpsquality") => Some(Note::Quality),
+            () if has_part("hdop") => Some(Note::Hdop),
+            () if has_part("pdop") => Some(Note::Pdop),
+            () if is_error => Some(Note::Error),
+            () if is_count => Some(Note::Satellites),
+            () => is_fix.then_some(Note::Fix),
+        }
     }
 
-    fn is_poor(self, heading: &str, cell: &str, bound_m: f64) -> bool {
+    pub fn is_poor(self, heading: &str, cell: &str, bound_m: f64) -> bool {
         // As in `±12 ft`.
         let digits = cell.trim_matches(|it: char| !it.is_ascii_digit() && it != '.');
         let number = digits.replace(',', ".").parse().unwrap_or(0.0);
         let (word, most_hdop) = (fold(cell), FAIR_HDOP.max(bound_m));
-        let is_no_fix = word.starts_with("2d") || POOR_FIXES.split(' ').any(|it| it == word);
+        let is_no_fix = word.starts_with("2d") || is_among(&word, POOR_FIXES);
         match self {
             Note::Fix => is_no_fix,
             Note::Quality => is_no_fix || ["6", "7", "8"].contains(&cell),
@@ -66,16 +58,9 @@ impl Note {
             Note::Hdop => number > most_hdop,
             // It counts the height too, which is usually the larger part.
             Note::Pdop => number > 2.0 * most_hdop,
-            Note::Error => {
-                number * unit_m(cell).or(unit_m(heading)).unwrap_or(1.0) > bound_m.max(SLACK_M)
-            }
+            Note::Error => number * unit_m(cell).or(unit_m(heading)).unwrap_or(1.0) > bound_m,
         }
     }
-}
-
-fn words(text: &str) -> Vec<String> {
-    let words = text.split(|it: char| !it.is_alphabetic());
-    Vec::from_iter(words.filter(|it| !it.is_empty()).map(fold))
 }
 
 fn unit_m(text: &str) -> Option<f64> {
@@ -85,22 +70,4 @@ fn unit_m(text: &str) -> Option<f64> {
         "mm" => Some(0.001),
         word => feet::strip(word).map(|_| feet::FOOT_M),
     }
-}
-
-/// Refuses a position that its receiver did not trust to `bound_m`.
-pub(super) fn check_fixes(table: &Table, bound_m: f64) -> Result<()> {
-    for (at, heading) in table.other_headings() {
-        let Some(note) = Note::under(heading) else {
-            continue;
-        };
-        if let Some(row) = (table.rows()).find(|it| note.is_poor(heading, it.cell(at), bound_m)) {
-            return Err(row.fault(format!(
-                "{} under {} says that this position may be over the {bound_m} m out that the fence allows for; \
-                 survey this relay again",
-                quote(row.cell(at)),
-                quote(heading)
-            )));
-        }
-    }
-    Ok(())
 }

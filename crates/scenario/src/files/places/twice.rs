@@ -1,22 +1,21 @@
 //! A row that gives its position twice must give the same one.
 
-use anyhow::{Error, Result};
+use anyhow::{Result, bail};
 use geo::Coord;
 use quiet_mesh_core::{Origin, Place};
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
-use super::frame::{FAR_M, LAT, LON, X, Y, degrees, gives_degrees, median};
-use super::table::{Column, Row, Table};
+use super::degrees::{FAR_M, gives_degrees};
+use crate::degrees;
+use crate::files::table::columns::{LAT, LON, NOTED_LAT, NOTED_LON, X, Y};
+use crate::files::table::{Column, Row, Table};
+use crate::files::text::numbers::median;
 use crate::floor::coord;
 
-/// The degrees that a feature's properties give beside its geometry.
-pub(super) const NOTED_LAT: Column = Column::decimal(&["lat_property"]);
-pub(super) const NOTED_LON: Column = Column::decimal(&["lon_property"]);
-
-pub(super) const DEGREE_M: f64 = 111_700.0;
+pub const DEGREE_M: f64 = 111_700.0;
 /// What two sources may differ by, beyond their last digits.
-pub(super) const SLACK_M: f64 = 0.1;
+pub const SLACK_M: f64 = 0.1;
 /// A map's grid stretches neighbouring distances alike, to within this share of them and these metres.
 const GRID_SLACK: (f64, f64) = (0.02, 1.0);
 /// How many of its neighbours a row is held against on such a grid.
@@ -38,7 +37,7 @@ struct Pair<'a> {
 /// are on the plane of `origin` if that `is_stated` and they lie near, and else on some map's grid.
 /// One that only repeats the place that a row `had` is passed over. Of two that agree on one plane,
 /// the finer is kept.
-pub(super) fn reconcile(
+pub fn reconcile(
     table: &Table,
     places: &mut [Place],
     (origin, is_stated): (Origin, bool),
@@ -92,7 +91,14 @@ pub(super) fn reconcile(
             false => odd_on_grid(&pairs, steps_m),
         };
         if let Some((row, gap_m)) = odd {
-            return Err(disagreement(row, axes, gap_m));
+            let other = match axes[0] == X {
+                true => "`x_m`, `y_m`",
+                false => "the properties `lat`, `lon`",
+            };
+            let cell = row.at(LAT);
+            bail!(
+                "{cell}: this position and that in {other} disagree by {gap_m:.1} m; correct the stale one, or remove its columns"
+            );
         }
         let is_coarser = |it: &&Pair| is_on_plane && it.step_m > other_step_m.max(SLACK_M);
         for pair in pairs.iter().filter(is_coarser) {
@@ -111,18 +117,8 @@ fn rounds_to(pair: &Pair, origin: Origin) -> bool {
     DEGREE_M * gap <= pair.step_m / 2.0 + SLACK_M
 }
 
-fn disagreement(row: Row, [x, y]: [Column; 2], gap_m: f64) -> Error {
-    let other = match x == X {
-        true => format!("`{}`, `{}`", x.name(), y.name()),
-        false => "the properties `lat`, `lon`".to_owned(),
-    };
-    row.error(LAT, format!(
-        "this position and that in {other} disagree by {gap_m:.1} m; correct the stale one, or remove its columns"
-    ))
-}
-
 /// The worth of the finest digit in two cells.
-pub(super) fn last_digit(row: Row, axes: [Column; 2]) -> f64 {
+pub fn last_digit(row: Row, axes: [Column; 2]) -> f64 {
     let decimals = |text: &str| {
         let fraction = text.split(['.', ',']).nth(1).unwrap_or_default();
         fraction.bytes().take_while(u8::is_ascii_digit).count()
@@ -140,9 +136,8 @@ fn odd_on_grid<'a>(pairs: &[Pair<'a>], steps_m: [f64; 2]) -> Option<(Row<'a>, f6
     let distances = |from: &Pair| {
         let near = index.nearest_neighbor_iter(coord(from.place));
         let near = near.take(NEIGHBOURS + 1).map(|it| &pairs[it.data]);
-        Vec::from_iter(
-            near.map(|to| [from.place.distance(to.place), from.other.distance(to.other)]),
-        )
+        let gaps = |to: &Pair| [from.place.distance(to.place), from.other.distance(to.other)];
+        Vec::from_iter(near.map(gaps))
     };
     // Rows half a table apart give the scale, since rounding swamps it between neighbours.
     let apart = pairs.iter().zip(pairs.iter().cycle().skip(pairs.len() / 2));

@@ -1,0 +1,165 @@
+//! The keys of `scenario.toml`, and their limits.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, anyhow};
+use quiet_mesh_core::fence::MAX_CALLERS;
+use quiet_mesh_core::{LINK_BOUNDS, Origin, RadioRate, Run, ScheduleKind};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use toml::de::{DeTable, DeValue};
+
+use crate::{Impairments, RadioProfile, RelaySettings, Scenario};
+
+pub const VERSION: u32 = 1;
+/// Keys of `[relays]` that went with the fence of earlier releases.
+const DROPPED_KEYS: [&str; 3] = ["layout", "spares", "fix_error_m"];
+pub const RANGE_M: RangeInclusive<f64> = 0.001..=1e6;
+pub const RANGE_RULE: &str = "must be from 0.001 to 1000000 metres";
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Keys {
+    pub version: Option<u32>,
+    pub range_m: f64,
+    pub runs: Run,
+    pub algorithms: Option<Vec<String>>,
+    /// It went with planned places.
+    #[serde(default, skip_serializing, rename = "drift_m")]
+    _drift_m: IgnoredAny,
+    pub ground_seed: Option<u64>,
+    /// The kind of fence that decoys made.
+    #[serde(skip_serializing)]
+    pub fence: Option<String>,
+    pub cover_backoff: Option<f64>,
+    pub longest_link: Option<f64>,
+    pub antenna_m: Option<f64>,
+    pub class: ClassKeys,
+    pub relays: Option<RelaySettings>,
+    pub impairments: Option<Impairments>,
+    pub origin: Option<Origin>,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClassKeys {
+    pub stations: usize,
+    pub max_diameter: usize,
+    pub min_degree: usize,
+    pub max_degree: usize,
+    pub min_cut: Option<usize>,
+    pub period_s: Option<u64>,
+    pub schedule: Option<ScheduleKind>,
+    /// These two chose between designs, of which one is left.
+    #[serde(default, skip_serializing, rename = "agreement")]
+    _agreement: IgnoredAny,
+    #[serde(default, skip_serializing, rename = "carrier")]
+    _carrier: IgnoredAny,
+    pub laps: Option<u64>,
+    pub save_ms: Option<u64>,
+    pub radio: Option<RadioKeys>,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(untagged)]
+#[serde(
+    expecting = "expected a radio's name, or a table of whole `bits_per_s` and `overhead_us`, which may have `turnaround_slots` and `max_frame_len`"
+)]
+pub enum RadioKeys {
+    Profile(String),
+    Timing(RadioRate),
+}
+
+impl Keys {
+    pub fn of(scenario: &Scenario) -> Keys {
+        let class = &scenario.class;
+        let radio = match RadioProfile::of(class.radio).filter(|it| it.radio == class.radio) {
+            Some(profile) => RadioKeys::Profile(profile.name.to_owned()),
+            None => RadioKeys::Timing(class.radio),
+        };
+        let mut relays = scenario.relays;
+        if scenario.has_fence() {
+            relays.rule.get_or_insert_default();
+        }
+        Keys {
+            version: Some(VERSION),
+            range_m: scenario.range_m,
+            runs: scenario.runs,
+            algorithms: Some(scenario.algorithms.clone()),
+            _drift_m: IgnoredAny,
+            ground_seed: Some(scenario.ground_seed).filter(|&it| it != 0),
+            fence: None,
+            cover_backoff: Some(scenario.cover_backoff).filter(|&it| it != 1.0),
+            longest_link: Some(scenario.longest_link).filter(|it| it != LINK_BOUNDS.end()),
+            impairments: Some(scenario.impairments).filter(|&it| it != Impairments::default()),
+            antenna_m: scenario.antenna_m,
+            origin: scenario.origin,
+            relays: Some(relays).filter(|&it| it != RelaySettings::default()),
+            class: ClassKeys {
+                stations: class.stations,
+                max_diameter: class.max_diameter,
+                min_degree: class.min_degree,
+                max_degree: class.max_degree,
+                min_cut: Some(class.min_cut),
+                period_s: Some(class.period_s),
+                // Left out, it follows a ground or a radio that is edited later.
+                schedule: Some(class.schedule).filter(|&it| it != scenario.default_schedule()),
+                _agreement: IgnoredAny,
+                _carrier: IgnoredAny,
+                laps: class.laps,
+                save_ms: Some(class.save_ms),
+                radio: Some(radio),
+            },
+        }
+    }
+
+    pub fn parse(text: &str) -> Result<Self, toml::de::Error> {
+        let mut document = DeTable::parse(text)?;
+        let relays = document.get_mut().get_mut("relays");
+        if let Some(DeValue::Table(relays)) = relays.map(|it| it.get_mut()) {
+            DROPPED_KEYS.iter().for_each(|&key| _ = relays.remove(key));
+        }
+        Keys::deserialize(toml::Deserializer::from(document))
+    }
+
+    /// The first key whose value is beyond its limits, and what those are.
+    pub fn beyond_limits(&self) -> Option<(&'static str, String)> {
+        let (relays, range) = (self.relays.unwrap_or_default(), self.range_m);
+        let poor = self.impairments.unwrap_or_default();
+        let limits = [
+            ("range_m", Some(range), RANGE_M),
+            ("runs", Some(self.runs as f64), 1.0..=1e6),
+            ("cover_backoff", self.cover_backoff, 0.1..=1.0),
+            ("longest_link", self.longest_link, LINK_BOUNDS),
+            ("antenna_m", self.antenna_m, 0.001..=1e6),
+            ("power_step_db", Some(poor.power_step_db), 0.0..=10.0),
+            ("position_error_m", Some(poor.position_error_m), 0.0..=1e3),
+            ("impairments.deaf_db", Some(poor.deaf_db), -30.0..=30.0),
+            ("shadowing", Some(poor.shadowing), 0.0..=0.5),
+            ("relay_range_m", relays.relay_range_m, range..=20.0 * range),
+            ("survey_error_m", relays.survey_error_m, 0.0..=range / 10.0),
+            ("power_span_db", relays.power_span_db, 0.0..=200.0),
+            ("k", relays.k.map(f64::from), 0.0..=MAX_CALLERS as f64),
+            ("deaf_db", relays.deaf_db, 0.0..=8.0),
+            ("colours", relays.colours.map(f64::from), 3.0..=32.0),
+            ("bears", relays.bears, 0.01..=0.3),
+            ("mast_m", relays.mast_m, 0.0..=100.0),
+            ("lat", self.origin.map(|it| it.lat), -90.0..=90.0),
+            ("lon", self.origin.map(|it| it.lon), -180.0..=180.0),
+        ];
+        let mut limits = limits.into_iter();
+        let (key, _, limit) = limits.find(|it| it.1.is_some_and(|value| !it.2.contains(&value)))?;
+        let (least, most) = limit.into_inner();
+        Some((key, format!("must be from {least} to {most}")))
+    }
+}
+
+impl Scenario {
+    /// Refuses settings with which a saved folder would not load.
+    pub fn check_settings(&self) -> Result<()> {
+        match Keys::of(self).beyond_limits() {
+            Some((key, rule)) => Err(anyhow!("the setting `{key}` {rule}")),
+            None => Ok(()),
+        }
+    }
+}
