@@ -14,7 +14,7 @@ This was a fault of the product: in the stand-in, such a change lost runs.
 - A station that is changing over waits for the others to bear out its time, as it already waited for them to ask for its epoch.
 - Between runs, the virtual clock waits for any station that it has refused, until that repeats a request or gets a seat. A new epoch or a skip makes every refusal new again. The wait ends 3 s after the last request, so a station that is killed costs that once.
 
-**The first form of that wait had no end.** In seed 0 the fleet is split three ways, and the parts take the channel from each other. Each time made every refusal new, so the season hung. No run now waits more than 3 s.
+**The first form of that wait had no end.** In seed 0 the fleet is split three ways, and the parts take the channel from each other. Each time made every refusal new, so the season hung. No run now waits more than 3 s for refusals. It still hung, since each time also restarted the older wait for a new epoch's roster. That ends now once a fleet has had the channel three times before one run.
 
 The second is the cure of the kind. The first spares most changeovers the wait. The test's seeds, limits and steps are unchanged, and it now prints the reason first.
 

@@ -81,7 +81,13 @@ impl Conductor {
             self.resolver.stage().folder.set_fleet(&fleet)?;
         }
         self.restarted = None;
-        if air.is_none() {
+        let run = self.time.next_run();
+        self.adopted.retain(|it| it.0 == run);
+        self.adopted.push((run, fleet.clone()));
+        if self.adopted.iter().filter(|it| it.1 == fleet).count() > 2 {
+            // The parts of a split fleet take the channel from each other, so its roster never fills.
+            (self.mustering, _) = (false, self.adopted.pop());
+        } else if air.is_none() {
             self.mustering |= previous.is_some() || self.hold.is_none();
         } else if previous.is_none() {
             self.mustering = false;

@@ -61,6 +61,8 @@ pub(crate) struct Conductor {
     pub refusals: Refusals,
     /// The run that waits for refused stations, and since when.
     put_off: Option<(Run, Instant)>,
+    /// The fleets that it has begun to play before the next run.
+    adopted: Vec<(Run, PublicFleet)>,
     pub steered: Steered,
     pub peers: Peers,
     late_frames: Option<LateFrames>,
@@ -134,6 +136,7 @@ impl Conductor {
             recorder,
             refusals: Refusals::default(),
             put_off: None,
+            adopted: Vec::new(),
             steered: Steered::default(),
             peers: Peers::new(config.shard, &config.shards),
             late_frames: config.late_frames,
