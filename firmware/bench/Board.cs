@@ -70,7 +70,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         const long Ready = 0x400, Config = 0x504, ErasePage = 0x508;
         const uint Writing = 1, Erasing = 2;
         const uint TimerBase = 0x40008000, PinEvent = 0x40006100;
-        const long RadioState = 0x550, Listening = 2;
+        const long RadioState = 0x550, Listening = 2, Base0 = 0x51C, TxAddress = 0x52C;
 
         readonly IMachine machine;
         readonly Flash flash;
@@ -97,7 +97,8 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
             radio.FrameSent += (_, packet) =>
             {
                 var us = SwitchedOnAt + (long)machine.ClockSource.CurrentValue.TotalMicroseconds;
-                if (!isDead) Say($"sent {us} {Convert.ToHexString(packet)}");
+                var kind = radio.ReadDoubleWord(TxAddress) == 0 ? "sent" : "covered";
+                if (!isDead) Say($"{kind} {us} {Convert.ToHexString(packet)}");
             };
             uart.CharReceived += it =>
             {
@@ -204,6 +205,9 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
                         // Renode would keep a packet until the receiver is on. It takes 8 µs over a byte.
                         if (radio.ReadDoubleWord(RadioState) != Listening) break;
                         var packet = Convert.FromHexString(words[2]);
+                        // Renode matches no address. The word 0 stands for one that the bench does not know.
+                        var word = BitConverter.ToUInt32(packet, 0);
+                        if (word != 0 && word != radio.ReadDoubleWord(Base0)) break;
                         radio.ReceiveFrame(packet, null);
                         RunUntil(now + 8 * (packet.Length + 3));
                         break;

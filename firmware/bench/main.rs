@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::cells::Act;
-use quiet_mesh_core::{Catalog, Plan, Run, Slot, Time};
-use quiet_mesh_firmware::nrf52840::{ADDRESS, OVERHEAD_US, PACKET_AFTER_US, US_A_BYTE};
+use quiet_mesh_core::{Catalog, Keys, Plan, Run, Slot, SyncWords, Time};
+use quiet_mesh_firmware::nrf52840::{OVERHEAD_US, PACKET_AFTER_US, PREFIX, US_A_BYTE};
 use quiet_mesh_firmware::{PAGE_LEN, PAGES, provision};
 use quiet_mesh_radio::mio::{Events, Poll, Token};
 use quiet_mesh_radio::{Address, Driver, Fix, Host, Planning, PublicFleet};
@@ -23,6 +23,9 @@ use quiet_mesh_station::{Folder, outfit_of};
 
 /// How far a packet may be from its place in its slot.
 const TOLERANCE_US: u64 = 4;
+
+/// The bench has only the first epoch's keys, so it checks sync words in the runs before any other.
+const KEYED_RUNS: Run = 5;
 
 fn main() -> Result<()> {
     let words = Vec::from_iter(std::env::args().skip(1));
@@ -76,6 +79,8 @@ fn air(mut channel: Address, folder: &Folder, emulator: &mut Command) -> Result<
         output: BufReader::new(emulator.stdout.take().context("no pipe")?).lines(),
         fleet: fleet.clone(),
         run: 0,
+        keys: outfit.keys,
+        notice: SyncWords::of_notice(&outfit.recipient.courier_key),
         sent: BTreeMap::new(),
     };
     board.tell("wait 0");
@@ -103,6 +108,8 @@ struct Board {
     output: Lines<BufReader<ChildStdout>>,
     fleet: PublicFleet,
     run: Run,
+    keys: Keys,
+    notice: u32,
     /// The packets of the block under way: frames, and None for covers.
     sent: BTreeMap<Slot, Option<Vec<u8>>>,
 }
@@ -111,6 +118,11 @@ impl Board {
     fn us_at(&self, slot: Slot) -> i64 {
         let timing = &self.fleet.timing;
         (self.fleet.shift_ns + (self.run * timing.period_ns + timing.ns_at(slot)) as i64) / 1000
+    }
+
+    fn word(&mut self, slot: Slot) -> Option<u32> {
+        (self.run < KEYED_RUNS && self.keys.advance_to(self.run))
+            .then(|| SyncWords::new(&self.keys, Some(self.notice)).frame(&self.fleet.timing, slot))
     }
 
     fn tell(&mut self, line: &str) {
@@ -124,8 +136,9 @@ impl Board {
             let line = line.trim();
             match line.split_once(' ').unwrap_or((line, "")) {
                 ("done", _) => return,
-                ("sent", packet) if self.take(packet).is_some() => {}
-                ("sent", _) => panic!("a packet fits no slot of an open cell: {line}"),
+                ("sent", packet) if self.take(packet, true).is_some() => {}
+                ("covered", packet) if self.take(packet, false).is_some() => {}
+                ("sent" | "covered", _) => panic!("a packet fits no slot of an open cell: {line}"),
                 ("said", text) if text.starts_with('{') => println!("{text}"),
                 ("torn", _) => println!("torn"),
                 ("said" | "fault", text) => panic!("{text}"),
@@ -138,18 +151,24 @@ impl Board {
         }
     }
 
-    fn take(&mut self, packet: &str) -> Option<()> {
+    fn take(&mut self, packet: &str, is_frame: bool) -> Option<()> {
         let (us, bytes) = packet.split_once(' ')?;
         let (us, bytes) = (us.parse::<i64>().ok()?, const_hex::decode(bytes).ok()?);
-        let (&[ref address @ .., len], rest) = bytes.split_first_chunk::<6>()?;
+        let (&[word @ .., _, len], rest) = bytes.split_first_chunk::<6>()?;
         let timing = &self.fleet.timing;
         let slot = timing.slot_at((1000 * (us - self.us_at(0))).try_into().ok()?);
         let block = timing.block_at(slot).filter(|it| it.kind.opens_cells())?;
         let frame = rest
             .get(..len.into())
             .filter(|it| it.len() == block.frame_len)?;
-        self.sent
-            .insert(slot, (*address == ADDRESS).then(|| frame.into()));
+        self.sent.insert(slot, is_frame.then(|| frame.into()));
+        let due = self
+            .word(slot)
+            .map(|it| if is_frame { it } else { SyncWords::cover(it) });
+        assert!(
+            due.is_none_or(|it| it.to_le_bytes() == word),
+            "a wrong sync word"
+        );
         (us.abs_diff(self.us_at(slot) + PACKET_AFTER_US) <= TOLERANCE_US).then_some(())
     }
 }
@@ -191,7 +210,8 @@ impl Host for Board {
     }
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {
-        let packet = const_hex::encode([&ADDRESS[..], &[frame.len() as u8], frame].concat());
+        let word = self.word(slot).unwrap_or(0).to_le_bytes();
+        let packet = const_hex::encode([&word[..], &[PREFIX, frame.len() as u8], frame].concat());
         self.tell(&format!(
             "air {} {packet}",
             self.us_at(slot) + PACKET_AFTER_US

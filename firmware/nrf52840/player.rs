@@ -1,5 +1,6 @@
 //! Takes a station through the blocks of its runs, and turns its plans into the radio's acts.
 
+use alloc::boxed::Box;
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 
@@ -102,7 +103,7 @@ impl Player {
     }
 
     fn begin(&mut self, time: Time, host: &mut dyn Host) {
-        self.time = Some(time);
+        let is_new_run = self.time.replace(time).and_then(Time::run) != time.run();
         let Some((run, block)) = self.block() else {
             self.timed("plan", || host.advance(time));
             return crate::memory::erase_stack();
@@ -111,6 +112,15 @@ impl Player {
             host.advance(time);
             host.plan(run, block.index, None).unwrap_or_default()
         });
+        if is_new_run && let Some(words) = host.sync_words(run) {
+            let (timing, start) = (self.timing.clone(), self.us_at(run, 0));
+            let words = Box::new(move |us: i64| {
+                let slot = timing.slot_at(1000 * (us - start).max(0) as u64);
+                let edge = |slot| start + (timing.ns_at(slot) / 1000) as i64;
+                (edge(slot)..edge(slot + 1), words.frame(&timing, slot))
+            });
+            radio::with(|it| it.words = words);
+        }
         let (start, acts) = (
             self.us_at(run, block.first_slot),
             self.acts(run, &block, &plan),
@@ -119,6 +129,9 @@ impl Player {
         let transmits = plan.transmit.iter().any(|&it| it != 0);
         let mut acts = Some(acts);
         let replaced = radio::with(|it| {
+            if transmits {
+                it.word_at(start);
+            }
             let acts = acts.take_if(|_| !transmits || clock::now() < Some(start))?;
             let replaced = core::mem::replace(&mut it.acts, acts);
             it.serve();

@@ -1,14 +1,17 @@
 //! The nRF52840's radio. Interrupts play a queue of timed acts, and the timer itself starts each packet, so
 //! the air does not show what the processor is doing.
 
+use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use core::cell::RefCell;
+use core::ops::Range;
 
 use cortex_m::interrupt::{Mutex, free};
 use nrf_pac::radio::vals::{Crcstatus, Len, Mode, Ru, State};
 use nrf_pac::{PPI, RADIO, TIMER0};
-use quiet_mesh_firmware::nrf52840::{ADDRESS, PACKET_AFTER_US, US_A_BYTE};
+use quiet_mesh_core::SyncWords;
+use quiet_mesh_firmware::nrf52840::{PACKET_AFTER_US, PREFIX, US_A_BYTE};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
@@ -25,18 +28,24 @@ const STARTER: usize = 1;
 pub enum Act {
     Sleep,
     Listen,
-    /// So many random bytes, to an address that nobody listens for.
+    /// So many random bytes, after a sync word that nobody listens for.
     Cover(u8),
-    /// The same to the fleet's address, unless its frame comes in time.
+    /// The same after the slot's word, unless its frame comes in time.
     Filler(u8),
     Frame(Vec<u8>),
 }
+
+/// A slot's times, and its sync word.
+pub type Word = (Range<i64>, u32);
 
 pub struct Radio {
     /// These two are in the order of their times.
     pub acts: VecDeque<(i64, Act)>,
     pub heard: VecDeque<(i64, Vec<u8>)>,
-    is_listening: bool,
+    /// Draws the word of any time in the run.
+    pub words: Box<dyn Fn(i64) -> Word + Send>,
+    drawn: Word,
+    listens_for: Option<u32>,
     /// A length and then the bytes. The chip reads and writes it by DMA.
     packet: [u8; 256],
     /// Drawn ahead, since there is no time at a slot's edge.
@@ -60,11 +69,9 @@ pub fn start(seed: [u8; 32]) {
         it.set_maxlen(u8::MAX);
         it.set_balen(4);
     });
-    let [base @ .., prefix] = ADDRESS;
-    RADIO.base0().write_value(u32::from_le_bytes(base));
     RADIO
         .prefix0()
-        .write(|it| it.0 = 0x0101 * u32::from(prefix));
+        .write(|it| it.0 = 0x0101 * u32::from(PREFIX));
     RADIO.rxaddresses().write(|it| it.0 = 1);
     RADIO.crccnf().write(|it| it.set_len(Len::Two));
     RADIO.crcpoly().write(|it| it.set_crcpoly(0x1_1021));
@@ -74,7 +81,9 @@ pub fn start(seed: [u8; 32]) {
     let mut radio = Radio {
         acts: VecDeque::new(),
         heard: VecDeque::with_capacity(MOST_HEARD),
-        is_listening: false,
+        words: Box::new(|_| Word::default()),
+        drawn: Word::default(),
+        listens_for: None,
         packet: [0; _],
         noise: [0; _],
         dice: ChaCha8Rng::from_seed(seed),
@@ -92,10 +101,21 @@ impl Radio {
                 return self.stop();
             };
             let Some((_, act)) = self.acts.pop_front_if(|_| edge <= now) else {
+                // There is no time to draw a word at its slot's edge.
+                if let Some(&(next, _)) = self.acts.iter().find(|it| it.1 != Act::Sleep) {
+                    self.word_at(next);
+                }
                 return;
             };
-            self.begin(edge, act);
+            self.begin(if act == Act::Listen { now } else { edge }, act);
         }
+    }
+
+    pub fn word_at(&mut self, us: i64) -> u32 {
+        if !self.drawn.0.contains(&us) {
+            self.drawn = (self.words)(us);
+        }
+        self.drawn.1
     }
 
     pub fn stop(&mut self) {
@@ -104,15 +124,24 @@ impl Radio {
     }
 
     fn begin(&mut self, edge: i64, act: Act) {
-        if self.is_listening && act == Act::Listen {
-            return;
+        let word = (act != Act::Sleep).then(|| self.word_at(edge));
+        if act == Act::Listen {
+            let end = self.drawn.0.end;
+            if edge < end && self.acts.front().is_none_or(|it| end < it.0) {
+                self.acts.push_front((end, Act::Listen));
+            }
+            if self.listens_for == word {
+                return;
+            }
         }
         self.end_packet();
         PPI.chenclr().write(|it| it.set_ch(STARTER, true));
         RADIO.tasks_disable().write_value(1);
         while RADIO.state().read().state() != State::Disabled {}
         (RADIO.packetptr()).write_value(self.packet.as_mut_ptr() as u32);
-        self.is_listening = act == Act::Listen;
+        self.listens_for = word.filter(|_| act == Act::Listen);
+        RADIO.base0().write_value(word.unwrap_or(0));
+        RADIO.base1().write_value(word.map_or(0, SyncWords::cover));
         let bytes = match &act {
             Act::Sleep => return,
             Act::Listen => return RADIO.tasks_rxen().write_value(1),
@@ -124,9 +153,6 @@ impl Radio {
         self.packet[0] = len as u8;
         self.packet[1..=len].copy_from_slice(bytes);
         cortex_m::asm::dmb();
-        // An address's first bit sets the preamble.
-        let other = self.dice.next_u32() & !1 | u32::from(ADDRESS[0] & 1);
-        RADIO.base1().write_value(other);
         (RADIO.txaddress()).write(|it| it.set_txaddress(is_cover.into()));
         clock::set(clock::PACKET, edge + PACKET_AFTER_US);
         let due = TIMER0.events_compare(clock::PACKET);
@@ -140,7 +166,7 @@ impl Radio {
             return;
         }
         RADIO.events_end().write_value(0);
-        if !self.is_listening {
+        if self.listens_for.is_none() {
             return;
         }
         cortex_m::asm::dmb();

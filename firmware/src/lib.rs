@@ -66,8 +66,8 @@ impl Nor for &core::cell::RefCell<alloc::vec::Vec<u8>> {
 
 /// The packets of the nRF52840's driver, which every radio of its fleet must share.
 pub mod nrf52840 {
-    /// A frame's sync word. A cover has a random one.
-    pub const ADDRESS: [u8; 5] = [0x6B, 0x4E, 0xD2, 0x39, 0xA7];
+    /// With the slot's sync word, it makes a packet's address.
+    pub const PREFIX: u8 = 0xA7;
 
     /// From a slot's edge to its preamble: the interrupt, and 40 µs for the transmitter to ramp up.
     pub const PACKET_AFTER_US: i64 = 80;

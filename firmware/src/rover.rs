@@ -6,8 +6,8 @@ use alloc::vec::Vec;
 
 use quiet_mesh_core::chain::in_force;
 use quiet_mesh_core::{
-    Boot, Catalog, Courier, Fix, Fleet, Host, Node, Pieces, Plan, Planning, Run, Slot, Store, Time,
-    Timing, erasing_stack, first_write,
+    Boot, Catalog, Courier, Fix, Fleet, Host, Node, Pieces, Plan, Planning, Run, Slot, Store,
+    SyncWords, Time, Timing, erasing_stack, first_write,
 };
 
 use crate::epochs::Identity;
@@ -184,6 +184,11 @@ impl<F: Nor> Host for Rover<F> {
 
     fn plan(&mut self, _: Run, block: u64, _: Option<Fix>) -> Option<Plan> {
         self.node.plan(block)
+    }
+
+    fn sync_words(&mut self, _: Run) -> Option<SyncWords> {
+        let notice = SyncWords::of_notice(&self.identity.held[0].recipient.courier_key);
+        Some(SyncWords::new(self.node.keys(), Some(notice)))
     }
 
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
