@@ -5,7 +5,7 @@
 ## What the line must carry
 
 That guess counted a frame each way. The limit is really a relay's pledge, which must be in the modem before it answers a roll call, acknowledges or invites.
-For 800 rovers that was 58 blocks and about 4,500 slots: 17 kB, or 57 ms at 3 Mbaud, within one pause. `modem::least_baud` gave, in Mbaud:
+For 800 rovers on the fence of 206 relays that was 58 blocks and about 4,500 slots: 17 kB, or 57 ms at 3 Mbaud, within one pause. `modem::least_baud` gave, in Mbaud:
 
 | Turnaround | 2 | 5 | 12 | 32 | 64 |
 |---|---|---|---|---|---|

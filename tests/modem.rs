@@ -5,6 +5,7 @@ mod common;
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
+use std::iter::from_fn;
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
@@ -101,8 +102,8 @@ impl Modem {
     fn receive_any(&mut self) -> ToModem {
         let mut chunk = [0; 4096];
         loop {
-            if let Some(message) = line::decode(&mut self.input) {
-                return message.unwrap();
+            if let Some(message) = from_fn(|| line::decode(&mut self.input)).find_map(Result::ok) {
+                return message;
             }
             let count = self.port.read(&mut chunk).unwrap();
             self.input.extend(&chunk[..count]);

@@ -1,4 +1,4 @@
-//! What goes over the serial line: postcard and a CRC, framed with COBS.
+//! What goes over the serial line: postcard and a little-endian CRC-32C, framed with COBS, at 8N1.
 //!
 //! The modem has the GPS pulse and keeps the slots, so it asks and the station answers. An answer
 //! names its question, so a damaged message costs one block or one frame. The timing is repeated, so
