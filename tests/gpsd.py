@@ -66,9 +66,11 @@ def gpsd_says(start: int, has_fix: bool = True) -> list[bytes]:
     Path("receiver.log").write_text("".join(sentence(start + it, has_fix) for it in range(30)))
     line = ["gpsfake", "-1", "-q", "-p", "-c", "0.02", "-r", WATCH, "receiver.log"]
     # gpsfake does not wait for a gpsd that a busy machine holds up.
-    while (said := subprocess.run(line, capture_output=True).stdout).count(b'"TPV"') < 10:
-        print("gpsfake gave only", said)
-    return said.splitlines(keepends=True)
+    for _ in range(10):
+        done = subprocess.run(line, capture_output=True, check=False)
+        if done.stdout.count(b'"TPV"') >= 10:
+            return done.stdout.splitlines(keepends=True)
+    sys.exit(f"gpsfake does not work: {done}")
 
 
 class Bench:
