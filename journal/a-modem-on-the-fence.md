@@ -47,3 +47,5 @@ It mends a rollover into the past itself, and passes on one into the future, whi
 | One hash seeds a cheap stream, and the covers' word is the same backwards | **Chosen** |
 
 The notice's word follows from the key that outlives epochs. The channel and the tap ignore all words.
+
+The nRF52840 draws each word in its interrupt, a slot ahead. Its bench has only the first epoch's keys, so it checks the words of five runs. Given the next slot's word as a control, the rover was left out of just those five.

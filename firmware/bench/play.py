@@ -155,6 +155,7 @@ def story(survey: Survey, stolen: int, is_away: bool) -> None:
     board = survey.board
     survey.add()
     survey.play_until_counted()
+    require(survey.runs <= 5, "the firmware was deaf in the runs whose sync words are checked")
 
     print("Cutting the power while inputs are saved")
     for cut in ["tear-erasure 1", "tear 2", "tear 30", "tear 70", "tear 100"]:
