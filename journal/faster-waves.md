@@ -32,6 +32,8 @@ That is still slower than on flat ground. So the layout now plays its own waves,
 | The naming and the decision are sized as one word, which needs 20 to 34 slots | 2 ms |
 | The spread has an eighth more pieces, since a first motion's claims lengthen it | Costs 5 ms |
 
+Rows used to fall due at 2 slots a hop. With these waves on the denser fence, the audit's thief then told the nearer of two far rovers 62% of the time. That is 52% at 2.5 slots and 48% at 3, which we took. It costs no air.
+
 ## What lost
 
 | Idea | Result |

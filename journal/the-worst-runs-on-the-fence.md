@@ -55,9 +55,10 @@ But a listener's death would then take its rovers' endorsements, and a fleet in 
 
 | Case | Runs | Lost | Mean | Worst run |
 |---|---|---|---|---|
-| 5% of all stations die in mid-run, before the watch's last fix | 800 | 0 | 99.98% | 96% |
+| 5% of all stations die in mid-run, before the watch's last fix | 1,000 | 0 | 99.98% | 96% |
+| So does the root, in every run | 48 | 0 | 99.95% | 99% |
 | A day with 5% down, and a rockfall of 500 m and a flood of 1.5 km anew in each run | 144 | 0 | 99.7% | 97% |
 | A flood of 2 km | 48 | 0 | 98.6%, from 93.3% | 65% |
 | **A flood of 1.5 km at any moment of the run,** with the 5% | 48 | **3,** from 9 | **90%,** from 69% | |
 
-The first row has about 12 dead relays a run, so about 40 roots. The day's seeds were played twice, since they showed the watch's fault. The earlier figures are from other seeds and the sparser fence. We did not trace the three lost runs, or the two poor ones at 2 km.
+The first row has about 12 dead relays a run, so about 50 roots. The day's seeds were played twice, since they showed the watch's fault. The earlier figures are from other seeds and the sparser fence. We did not trace the three lost runs, or the two poor ones at 2 km.

@@ -305,5 +305,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "6726c36c0fdd507f");
+    assert_eq!(&frames.finalize().to_hex()[..16], "ac9b6a2d89cfbbdd");
 }

@@ -39,8 +39,9 @@ const SLOTS_A_HOP: usize = 2;
 const SLOTS_A_FRAME: f64 = 4.5;
 const SPARE_SLOTS: usize = 24;
 
-/// Rows fall due at a pace between those, so one that was lost catches up, and the rest is still to spare.
-const DUE_SLOTS_A_HOP: f64 = 2.0;
+/// Rows fall due so slowly that a far one catches up, even if it has waited for a turn. At 2 slots a hop
+/// a stolen relay could tell it from a near one.
+const DUE_SLOTS_A_HOP: f64 = 3.0;
 const DUE_SLOTS_A_FRAME: usize = 3;
 
 /// The root misses about one row in a hundred. The pool has five rounds for so many frames of them.
