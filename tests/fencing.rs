@@ -4,81 +4,90 @@ mod common;
 
 use std::iter::zip;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 use common::{Scratch, json, printed};
-use quiet_mesh_core::{Role, ScheduleKind};
+use quiet_mesh_core::{Place, Role, ScheduleKind};
 use quiet_mesh_scenario::Scenario;
 use serde_json::{Value, json};
 
-fn load(folder: &Path, name: &str) -> Scenario {
-    Scenario::load(folder.join(name)).unwrap()
-}
+const BUILT: &str = "plan planned --runs 0 --built built.csv";
 
-/// Plans thirty rovers in degrees, along a kilometre of meridian, into `planned`.
-fn plan_survey(folder: &Scratch, options: &str) -> Value {
-    let rows: String = (0..30)
-        .map(|at| format!("R{at};46,{:04};7,0\r\n", at * 4))
-        .collect();
-    folder.write(
-        "fleet.csv",
-        &("Name;Latitude;Longitude\r\n".to_owned() + &rows),
-    );
-    json(
-        folder,
-        &format!("plan fleet.csv --range 250 --runs 0 --out planned {options}"),
-    )
-}
+/// What an operator and a crew do in their folder.
+impl Scratch {
+    /// Thirty rovers in degrees, along a kilometre of meridian, planned into `planned`.
+    fn planned(options: &str) -> Self {
+        let (folder, mut sheet) = (Scratch::new(), "Name;Latitude;Longitude\r\n".to_owned());
+        sheet.extend((0..30).map(|at| format!("R{at};46,{:04};7,0\r\n", at * 4)));
+        folder.write("fleet.csv", &sheet);
+        folder.plan(format!("fleet.csv --range 250 --out planned {options}"));
+        folder
+    }
 
-/// The listener nearest the middle of the planned floor, which the fence cannot spare.
-fn middle_listener(folder: &Scratch) -> usize {
-    let stations = load(folder, "planned").stations;
-    let listeners = (0..stations.len()).filter(|&it| stations[it].colour.is_some());
-    (listeners.min_by_key(|&it| stations[it].place.y_m.abs() as u64)).unwrap()
+    /// The report of a plan that plays no run.
+    #[track_caller]
+    fn plan(&self, line: impl AsRef<str>) -> Value {
+        json(self, &format!("plan --runs 0 {}", line.as_ref().trim()))
+    }
+
+    fn generate(&self, options: impl AsRef<str>) {
+        printed(self, &format!("generate canyon {}", options.as_ref()));
+    }
+
+    fn parse(&self, file: &str) -> Value {
+        serde_json::from_str(&self.read(file)).unwrap()
+    }
+
+    fn load(&self, name: &str) -> Scenario {
+        Scenario::load(self.join(name)).unwrap()
+    }
+
+    /// Saves the crew's survey, and returns the command that takes it.
+    fn survey(&self, sheet: impl AsRef<str>) -> &'static str {
+        self.write("built.csv", sheet.as_ref());
+        BUILT
+    }
+
+    /// Saves a survey in which relays stand so far north of their planned places.
+    fn survey_astray(&self, relays: &[(usize, f64)]) {
+        let (places, mut sheet) = (self.load("planned").positions(), "id,x_m,y_m\n".to_owned());
+        for &(id, north_m) in relays {
+            sheet += &format!("{id},{},{}\n", places[id].x_m, places[id].y_m + north_m);
+        }
+        self.survey(sheet);
+    }
+
+    /// The listener nearest the middle of the planned floor, which the fence cannot spare.
+    fn middle_listener(&self) -> usize {
+        let stations = self.load("planned").stations;
+        let listeners = (0..stations.len()).filter(|&it| stations[it].colour.is_some());
+        (listeners.min_by_key(|&it| stations[it].place.y_m.abs() as u64)).unwrap()
+    }
 }
 
 #[test]
 fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
     let folder = &Scratch::new();
-    let canyon = "generate canyon --stations 60 --winding";
-    printed(
-        folder,
-        &format!("{canyon} --moves 1 --fence none --out bare"),
-    );
-    printed(
-        folder,
-        &format!("{canyon} --moves 1 --camps 40 --seed 1 --fence none --out camped"),
-    );
-    printed(folder, "plan camped --runs 0 --refit --out camps");
+    let canyon = |options| folder.generate(format!("--stations 60 --winding {options}"));
+    canyon("--moves 1 --fence none --out bare");
+    canyon("--moves 1 --camps 40 --seed 1 --fence none --out camped");
+    folder.plan("camped --refit --out camps");
     let plan = json(folder, "plan bare --runs 4 --refit --out fenced");
-    assert_eq!(
-        (
-            &plan["fence"]["served_share"],
-            &plan["commits"]["committed"]
-        ),
-        (&json!(1.0), &json!(4))
-    );
+    assert_eq!(plan["fence"]["served_share"], 1.0);
+    assert_eq!(plan["commits"]["committed"], json!(4));
     let relays = |nth: usize| plan["fences"][nth]["relays"].as_u64().unwrap();
     assert!(relays(0) == plan["fence"]["relays"] && relays(0) > 0 && relays(1) == 0);
 
-    let [fenced, camps] = ["fenced", "camps"].map(|it| load(folder, it));
+    let [fenced, camps] = ["fenced", "camps"].map(|it| folder.load(it));
     assert_eq!(fenced.class.schedule, ScheduleKind::Cells);
-    assert_eq!(
-        (fenced.fence(), &fenced.class),
-        (camps.fence(), &camps.class)
-    );
+    assert_eq!(fenced.fence(), camps.fence());
+    assert_eq!(fenced.class, camps.class);
     assert!(camps.strays().is_empty() && !camps.moves.is_empty());
 
     // `generate` lays the fence that `plan` does.
-    printed(
-        folder,
-        &format!("{canyon} --moves 1 --camps 40 --seed 1 --out drawn"),
-    );
-    let drawn = load(folder, "drawn");
-    assert_eq!(
-        (fenced.fence(), &fenced.class),
-        (drawn.fence(), &drawn.class)
-    );
+    canyon("--moves 1 --camps 40 --seed 1 --out drawn");
+    let drawn = folder.load("drawn");
+    assert_eq!(fenced.fence(), drawn.fence());
+    assert_eq!(fenced.class, drawn.class);
     assert!(drawn.strays().is_empty() && !drawn.moves.is_empty());
     for name in ["ground", "posts", "inputs", "faults", "moves"] {
         let [old, new] = ["bare", "fenced"].map(|it| folder.read(&format!("{it}/{name}.csv")));
@@ -93,7 +102,7 @@ fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
         "plan fenced --runs 0 --fence none --out alone",
         &["posts can tell"],
     );
-    assert!(!load(folder, "alone").has_fence());
+    assert!(!folder.load("alone").has_fence());
     printed(folder, "generate basin --stations 100 --out basin");
     let basin = json(folder, "plan basin --fence new --runs 1 --down 0");
     assert_eq!(basin["commits"]["member_share"], 1.0);
@@ -101,66 +110,46 @@ fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
 
 #[test]
 fn a_crew_gets_its_walk_and_brings_back_a_survey() {
-    let folder = &Scratch::new();
-    let plan = plan_survey(folder, "--fence sides");
+    let folder = &Scratch::planned("--fence sides");
+    let plan = folder.parse("planned/plan.json");
     for file in folder.join("planned").read_dir().unwrap() {
         assert_eq!(file.unwrap().metadata().unwrap().mode() & 0o077, 0);
     }
-    let planned = load(folder, "planned");
+    let planned = folder.load("planned");
     assert_eq!(plan["class"]["stations"], planned.stations.len());
     for format in ["csv", "gpx", "geojson"] {
         let command =
             format!("plan planned --runs 0 --built planned/relays.{format} --out {format}");
         folder.says(&command, &["No relay has to be moved or added"]);
-        let mut pairs = zip(load(folder, format).positions(), planned.positions());
+        let mut pairs = zip(folder.load(format).positions(), planned.positions());
         assert!(pairs.all(|(built, meant)| built.distance(meant) < 0.01));
     }
 
     // One relay is 3 m out, which is within the tolerance, and another 400 m along its row.
-    let far = middle_listener(folder);
-    let stands = |id: usize, north_m: f64| {
-        let place = planned.stations[id].place;
-        format!("{id},{},{}\n", place.x_m, place.y_m + north_m)
-    };
-    folder.write(
-        "built.csv",
-        &format!("id,x_m,y_m\n{}{}", stands(30, 3.0), stands(far, 400.0)),
-    );
-    let built = json(
-        folder,
-        "plan planned --runs 0 --built built.csv --out built",
-    );
+    let far = folder.middle_listener();
+    folder.survey_astray(&[(30, 3.0), (far, 400.0)]);
+    let built = folder.plan("planned --built built.csv --out built");
     let [back] = &built["crew"]["moves"].as_array().unwrap()[..] else {
         panic!("one relay to move: {}", built["crew"]);
     };
-    assert_eq!(
-        (&back["id"], &back["to"]["y_m"]),
-        (&json!(far), &json!(planned.stations[far].place.y_m))
-    );
+    assert_eq!(back["id"], far);
+    assert_eq!(back["to"]["y_m"], planned.stations[far].place.y_m);
     assert!((46.0..46.012).contains(&back["to"]["lat"].as_f64().unwrap()));
-    let off_m = load(folder, "built").stations[far]
-        .place
-        .distance(planned.stations[far].place);
-    assert!(
-        (off_m - 400.0).abs() < 0.01,
-        "stations must be told where it really stands"
-    );
+    let [meant, stands] = ["planned", "built"].map(|it| folder.load(it).stations[far].place);
+    // Stations must be told where it really stands.
+    assert!((meant.distance(stands) - 400.0).abs() < 0.01);
 
-    folder.write("built.csv", "id,x_m,y_m\n3,0,0");
+    folder.survey("id,x_m,y_m\n3,0,0");
     folder.refuses("plan planned --built built.csv", "is not in the fence");
 }
 
 #[test]
 fn the_next_survey_is_held_to_where_a_relay_was_sent() {
-    let folder = &Scratch::new();
-    plan_survey(folder, "--fence sides");
-    let far = middle_listener(folder);
-    let place = load(folder, "planned").stations[far].place;
+    let folder = &Scratch::planned("--fence sides");
+    let far = folder.middle_listener();
     let moves = |from: &str, north_m: f64, out: &str| {
-        let row = format!("id,x_m,y_m\n{far},{},{}", place.x_m, place.y_m + north_m);
-        folder.write("built.csv", &row);
-        let line = format!("plan {from} --runs 0 --built built.csv --out {out}");
-        json(folder, &line)["crew"]["moves"].take()
+        folder.survey_astray(&[(far, north_m)]);
+        folder.plan(format!("{from} --built built.csv --out {out}"))["crew"]["moves"].take()
     };
     let back = moves("planned", 400.0, "astray");
     assert_eq!(back[0]["id"], far);
@@ -170,92 +159,62 @@ fn the_next_survey_is_held_to_where_a_relay_was_sent() {
 
 #[test]
 fn an_errand_outlasts_a_plan_between_two_surveys() {
-    let folder = &Scratch::new();
-    plan_survey(folder, "--fence sides");
-    let far = middle_listener(folder);
-    let place = load(folder, "planned").stations[far].place;
-    let row = format!("id,x_m,y_m\n{far},{},{}", place.x_m, place.y_m + 400.0);
-    folder.write("built.csv", &row);
-    printed(
-        folder,
-        "plan planned --runs 0 --built built.csv --out astray",
-    );
-    printed(folder, "plan astray --runs 0 --period 300 --out again");
-    printed(folder, "plan again --runs 0 --out later");
+    let folder = &Scratch::planned("--fence sides");
+    let far = folder.middle_listener();
+    folder.survey_astray(&[(far, 400.0)]);
+    folder.plan("planned --built built.csv --out astray");
+    folder.plan("astray --period 300 --out again");
+    folder.plan("again --out later");
     for plan in ["again", "later"] {
-        let crew = &json(folder, &format!("plan {plan} --runs 0 --built built.csv"))["crew"];
+        let crew = &folder.plan(format!("{plan} --built built.csv"))["crew"];
         assert_eq!(crew["moves"][0]["id"], far, "the errand is forgotten");
     }
-    printed(folder, "plan again --runs 0 --fence sides --out afresh");
+    folder.plan("again --fence sides --out afresh");
     assert!(!folder.read("afresh/plan.json").contains("earlier_moves"));
 }
 
 #[test]
 fn a_missing_relay_is_asked_for_and_taken() {
-    let folder = &Scratch::new();
-    plan_survey(folder, "--fence floor");
-    let mut scenario = load(folder, "planned");
-    let middle = quiet_mesh_core::Place::default();
+    let folder = &Scratch::planned("--fence floor");
+    let mut scenario = folder.load("planned");
+    let middle = Place::default();
     for relay in scenario.stations.iter_mut().filter(|it| it.is_in_fence()) {
         if relay.place.distance(middle) < 240.0 && relay.place.x_m.abs() < 50.0 {
             relay.role = Role::Retired;
         }
     }
     scenario.save(folder.join("gappy")).unwrap();
-    folder.write("built.csv", "id,x_m,y_m,fence\n");
-    let gappy = json(folder, "plan gappy --runs 0 --built built.csv");
+    folder.survey("id,x_m,y_m,fence\n");
+    let gappy = folder.plan("gappy --built built.csv");
     assert!(gappy["fence"]["served_share"].as_f64().unwrap() < 0.95);
 
-    let row = |it: &Value| {
-        format!(
-            "new,{},{},{}\n",
-            it["to"]["x_m"], it["to"]["y_m"], it["duty"]
-        )
-    };
-    let rows: String = gappy["crew"]["additions"]
-        .as_array()
-        .unwrap()
-        .iter()
-        .map(row)
-        .collect();
-    folder.write("built.csv", &(folder.read("built.csv") + &rows));
-    let mended = json(folder, "plan gappy --runs 0 --built built.csv");
-    assert_eq!(
-        (
-            &mended["fence"]["served_share"],
-            &mended["crew"]["additions"]
-        ),
-        (&json!(1.0), &json!([]))
-    );
+    let mut sheet = folder.read("built.csv");
+    for it in gappy["crew"]["additions"].as_array().unwrap() {
+        let (to, duty) = (&it["to"], &it["duty"]);
+        sheet += &format!("new,{},{},{duty}\n", to["x_m"], to["y_m"]);
+    }
+    folder.survey(sheet);
+    let mended = folder.plan("gappy --built built.csv");
+    assert_eq!(mended["fence"]["served_share"], 1.0);
+    assert_eq!(mended["crew"]["additions"], json!([]));
 }
 
 #[test]
 fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
-    let folder = &Scratch::new();
-    let polygon = |name: &str, [west, south, east, north]: [f64; 4]| {
-        let ring = [
-            [west, south],
-            [east, south],
-            [east, north],
-            [west, north],
-            [west, south],
-        ];
-        folder.write(
-            name,
-            &json!({"type": "Polygon", "coordinates": [ring]}).to_string(),
-        );
+    let layers = Scratch::new();
+    let polygon = |option: &str, [w, s, e, n]: [f64; 4]| {
+        let ring = [[w, s], [e, s], [e, n], [w, n], [w, s]];
+        let shape = json!({"type": "Polygon", "coordinates": [ring]});
+        layers.write(&format!("{option}.geojson"), &shape.to_string());
+        format!("--{option} {}/{option}.geojson", layers.display())
     };
-    polygon("area.geojson", [6.995, 45.999, 7.001, 46.012]);
-    polygon("cliff.geojson", [6.9975, 46.003, 7.02, 46.009]);
-    let plan = plan_survey(
-        folder,
-        "--area area.geojson --keep-out cliff.geojson --park R7",
-    );
-    assert_eq!(
-        (&plan["fence"]["parked_rovers"], &plan["ground"]),
-        (&json!(1), &Value::Null)
-    );
-    let planned = load(folder, "planned");
+    let area = polygon("area", [6.995, 45.999, 7.001, 46.012]);
+    let cliff = polygon("keep-out", [6.9975, 46.003, 7.02, 46.009]);
+    let folder = &Scratch::planned(&format!("{area} {cliff} --park R7"));
+    let plan = folder.parse("planned/plan.json");
+    assert_eq!(plan["fence"]["parked_rovers"], json!(1));
+    assert_eq!(plan["ground"], Value::Null);
+    let planned = folder.load("planned");
     assert!(planned.stations[7].is_in_fence() && planned.rovers().len() == 30);
     for (_, stop) in planned.walking_order() {
         let at = planned.locate(stop.place);
@@ -274,31 +233,25 @@ fn decoys_are_refused_until_they_are_laid_as_relays() {
     let write = |name: &str, text: &str| folder.write(&format!("old/{name}"), text);
     let class =
         "stations = 3\nmax_diameter = 2\nmin_degree = 1\nmax_degree = 4\nschedule = \"apertures\"";
-    write(
-        "scenario.toml",
-        &format!("range_m = 250\nruns = 1\nfence = \"floor\"\n[class]\n{class}"),
-    );
-    write(
-        "stations.csv",
-        "id,x_m,y_m,role\n0,0,0,rover\n1,90,0,rover\n2,50,0,decoy",
-    );
+    let settings = format!("range_m = 250\nruns = 1\nfence = \"floor\"\n[class]\n{class}");
+    write("scenario.toml", &settings);
+    let stations = "id,x_m,y_m,role\n0,0,0,rover\n1,90,0,rover\n2,50,0,decoy";
+    write("stations.csv", stations);
     write("ground.csv", "x_m,y_m,width_m\n0,0,100\n500,0,100");
     folder.refuses("simulate old --out played", "quiet-mesh plan old --out NEW");
-    assert_eq!(
-        json(folder, "plan old --runs 0 --out new")["crew"]["moves"][0]["id"],
-        2
-    );
-    assert_eq!(load(folder, "new").stations[2].role, Role::Relay);
+    let plan = folder.plan("old --out new");
+    assert_eq!(plan["crew"]["moves"][0]["id"], 2);
+    assert_eq!(folder.load("new").stations[2].role, Role::Relay);
 }
 
 #[test]
 fn a_rover_needs_no_fix() {
     let folder = &Scratch::new();
-    printed(folder, "generate canyon --stations 20 --faults 0 --out a");
+    folder.generate("--stations 20 --faults 0 --out a");
     let settings = folder.read("a/scenario.toml") + "\n[impairments]\nposition_error_m = 900.0\n";
     folder.write("a/scenario.toml", &settings);
-    printed(folder, "plan a --runs 0 --fix-error 12 --out b");
-    assert_eq!(load(folder, "a").fence(), load(folder, "b").fence());
+    folder.plan("a --fix-error 12 --out b");
+    assert_eq!(folder.load("a").fence(), folder.load("b").fence());
     folder.says("simulate b --runs 1 --seed 1 --out played", &["count 20"]);
 }
 
@@ -309,76 +262,57 @@ fn sheet_with(folder: &Scratch, heading: &str, by: f64) -> usize {
     let mut rows = Vec::from_iter(sheet.lines().map(cells));
     let at = rows[0].iter().position(|it| it == heading).unwrap();
     rows[10][at] = (rows[10][at].parse::<f64>().unwrap() + by).to_string();
-    folder.write(
-        "built.csv",
-        &Vec::from_iter(rows.iter().map(|it| it.join(","))).join("\n"),
-    );
+    folder.survey(Vec::from_iter(rows.iter().map(|it| it.join(","))).join("\n"));
     rows[10][1].parse().unwrap()
 }
 
 #[test]
 fn a_survey_s_correction_is_never_dropped_for_a_stale_column() {
-    let folder = &Scratch::new();
-    plan_survey(folder, "--fence sides");
-    let built = "plan planned --runs 0 --built built.csv";
+    let folder = &Scratch::planned("--fence sides");
     sheet_with(folder, "x_m", 2.0);
     folder.refuses(
-        built,
+        BUILT,
         "line 11, `lat`: this position and that in `x_m`, `y_m` disagree by 2.0 m",
     );
 
     let id = sheet_with(folder, "lat", 0.00003);
-    printed(folder, &format!("{built} --out built"));
-    let [meant, stands] = ["planned", "built"].map(|it| load(folder, it).stations[id].place);
+    printed(folder, &format!("{BUILT} --out built"));
+    let [meant, stands] = ["planned", "built"].map(|it| folder.load(it).stations[id].place);
     assert_eq!((10.0 * (stands.y_m - meant.y_m)).round(), 33.0);
 
     for property in ["x_m", "lat"] {
-        let mut layer: Value =
-            serde_json::from_str(&folder.read("planned/relays.geojson")).unwrap();
+        let mut layer = folder.parse("planned/relays.geojson");
         let cell = &mut layer["features"][3]["properties"][property];
         *cell = json!(cell.as_f64().unwrap() + if property == "lat" { 0.001 } else { 9.0 });
         folder.write("built.geojson", &layer.to_string());
         folder.refuses("plan planned --runs 0 --built built.geojson", "disagree");
     }
-    for (text, expected) in [
-        ("id,name,x_m,y_m\n40,41,0,0", "are different relays"),
-        ("id,x_m,y_m\n40,544000,4150000", "from the whole fleet"),
-    ] {
-        folder.write("built.csv", text);
-        folder.refuses(built, expected);
-    }
+    folder.survey("id,name,x_m,y_m\n40,41,0,0");
+    folder.refuses(BUILT, "are different relays");
+    folder.survey("id,x_m,y_m\n40,544000,4150000");
+    folder.refuses(BUILT, "from the whole fleet");
 }
 
 #[test]
 fn a_survey_whose_last_digit_is_beyond_its_bound_is_refused() {
-    let folder = &Scratch::new();
-    plan_survey(folder, "--fence sides");
-    let planned = load(folder, "planned");
+    let folder = &Scratch::planned("--fence sides");
+    let relays = planned_degrees(folder);
     let save = |north: usize, east: usize| {
-        let rows = planned.walking_order().into_iter().map(|(id, stop)| {
-            let at = planned.locate(stop.place);
-            let (lat, lon) = at.lat.zip(at.lon).unwrap();
-            format!("{id},{lat:.north$},{lon:.east$}\n")
-        });
-        folder.write(
-            "built.csv",
-            &format!("id,lat,lon\n{}", String::from_iter(rows)),
-        );
+        let row = |(id, lat, lon): &(u16, f64, f64)| format!("{id},{lat:.north$},{lon:.east$}\n");
+        let rows = String::from_iter(relays.iter().map(row));
+        folder.survey(format!("id,lat,lon\n{rows}"))
     };
-    let built = "plan planned --runs 0 --built built.csv";
     save(7, 4);
-    folder.refuses(&format!("{built} --survey-error 1"), "so few decimals");
-    save(4, 4);
-    folder.refuses(built, "so few decimals");
+    folder.refuses(&format!("{BUILT} --survey-error 1"), "so few decimals");
+    folder.refuses(save(4, 4), "so few decimals");
     save(5, 5);
-    folder.refuses(&format!("{built} --survey-error 0.5"), "so few decimals");
-    printed(folder, built);
+    folder.refuses(&format!("{BUILT} --survey-error 0.5"), "so few decimals");
+    printed(folder, BUILT);
 }
 
 /// Each relay's id, latitude and longitude as planned.
 fn planned_degrees(folder: &Scratch) -> Vec<(u16, f64, f64)> {
-    plan_survey(folder, "--fence sides");
-    let planned = load(folder, "planned");
+    let planned = folder.load("planned");
     let stops = planned.walking_order().into_iter();
     let located = stops.map(|(id, stop)| (id, planned.locate(stop.place)));
     Vec::from_iter(located.map(|(id, at)| (id, at.lat.unwrap(), at.lon.unwrap())))
@@ -386,58 +320,47 @@ fn planned_degrees(folder: &Scratch) -> Vec<(u16, f64, f64)> {
 
 #[test]
 fn more_digits_do_not_mend_a_survey_that_was_rounded() {
-    let folder = &Scratch::new();
+    let folder = &Scratch::planned("--fence sides");
     let relays = planned_degrees(folder);
-    let built = "plan planned --runs 0 --built built.csv";
     let save = |step: f64, decimals: usize, count: usize| {
         let round = |degrees: f64| (degrees / step).round() * step;
         let row = |&(id, lat, lon): &(u16, f64, f64)| {
             format!("{id},{:.decimals$},{:.decimals$}\n", round(lat), round(lon))
         };
         let rows = String::from_iter(relays.iter().take(count).map(row));
-        folder.write("built.csv", &format!("id,lat,lon\n{rows}"));
+        folder.survey(format!("id,lat,lon\n{rows}"))
     };
     let (second, all) = (1.0 / 3600.0, relays.len());
     for (step, decimals, count) in [(1e-4, 5, all), (1e-4, 15, 2), (second, 6, all)] {
-        save(step, decimals, count);
-        folder.refuses(built, "so few decimals");
+        folder.refuses(save(step, decimals, count), "so few decimals");
     }
     for (step, decimals, count) in [(1e-5, 7, all), (1e-7, 7, 1), (second / 10.0, 7, all)] {
-        save(step, decimals, count);
-        printed(folder, built);
+        printed(folder, save(step, decimals, count));
     }
 }
 
 #[test]
 fn one_rounded_row_is_found_among_fine_ones() {
-    let folder = &Scratch::new();
+    let folder = &Scratch::planned("--fence sides");
     let relays = planned_degrees(folder);
     let ((id, lat, lon), others) = relays.split_first().unwrap();
     let row = |(id, lat, lon): &(u16, f64, f64)| format!("{id},{lat:.7},{lon:.7}\n");
     let fine = String::from_iter(others.iter().map(row));
-    for typed in [
-        format!("{lat:.3},{lon:.3}"),
-        format!("{lat:.4}000,{lon:.4}000"),
-    ] {
-        folder.write("built.csv", &format!("id,lat,lon\n{fine}{id},{typed}"));
-        folder.refuses("plan planned --runs 0 --built built.csv", "so few decimals");
+    let padded = format!("{lat:.4}000,{lon:.4}000");
+    let save = |others, typed| folder.survey(format!("id,lat,lon\n{others}{id},{typed}"));
+    for typed in [format!("{lat:.3},{lon:.3}"), padded.clone()] {
+        folder.refuses(save(&fine, typed), "so few decimals");
     }
     // Among rows with five decimals, those zeros are luck.
     let round = |degrees: f64| (degrees * 1e5).round() / 1e5;
-    let fair = others
-        .iter()
-        .map(|it| row(&(it.0, round(it.1), round(it.2))));
-    let sheet = format!(
-        "id,lat,lon\n{}{id},{lat:.4}000,{lon:.4}000",
-        String::from_iter(fair)
-    );
-    folder.write("built.csv", &sheet);
-    printed(folder, "plan planned --runs 0 --built built.csv");
+    let fair = others.iter().map(|it| (it.0, round(it.1), round(it.2)));
+    let fair = String::from_iter(fair.map(|it| row(&it)));
+    printed(folder, save(&fair, padded));
 }
 
 #[test]
 fn a_fix_that_its_receiver_doubted_is_no_survey() {
-    let folder = &Scratch::new();
+    let folder = &Scratch::planned("--fence sides");
     let (id, lat, lon) = planned_degrees(folder)[0];
     for (tag, poor, good) in [
         ("fix", "none", "3d"),
@@ -453,10 +376,7 @@ fn a_fix_that_its_receiver_doubted_is_no_survey() {
             };
             let point = format!(r#"<wpt lat="{lat}" lon="{lon}"><name>{id}</name>{element}</wpt>"#);
             folder.write("built.gpx", &format!("<gpx>{point}</gpx>"));
-            folder.write(
-                "built.csv",
-                &format!("id,lat,lon,{tag}\n{id},{lat},{lon},{value}"),
-            );
+            folder.survey(format!("id,lat,lon,{tag}\n{id},{lat},{lon},{value}"));
             for file in ["built.gpx", "built.csv"] {
                 let built = format!("plan planned --runs 0 --built {file}");
                 match value == poor {
@@ -470,7 +390,7 @@ fn a_fix_that_its_receiver_doubted_is_no_survey() {
 
 #[test]
 fn a_receiver_s_doubt_is_read_under_its_own_headings_and_units() {
-    let folder = &Scratch::new();
+    let folder = &Scratch::planned("--fence sides");
     let (id, lat, lon) = planned_degrees(folder)[0];
     let notes = [
         ("Lateral RMS", "18.4", "0.014"),
@@ -489,9 +409,7 @@ fn a_receiver_s_doubt_is_read_under_its_own_headings_and_units() {
         ("Fix time", "", "0"),
     ];
     let save = |headings: &str, cells: &str| {
-        let sheet = format!("id,lat,lon,{headings}\n{id},{lat},{lon},{cells}");
-        folder.write("built.csv", &sheet);
-        "plan planned --runs 0 --built built.csv"
+        folder.survey(format!("id,lat,lon,{headings}\n{id},{lat},{lon},{cells}"))
     };
     for (heading, poor, _) in notes.into_iter().filter(|it| !it.1.is_empty()) {
         folder.refuses(save(heading, poor), "survey this relay again");
@@ -502,7 +420,7 @@ fn a_receiver_s_doubt_is_read_under_its_own_headings_and_units() {
 
 #[test]
 fn the_crew_s_waypoints_come_back_through_a_map_program() {
-    let folder = &Scratch::new();
+    let folder = &Scratch::planned("--fence sides");
     let row = |(id, lat, lon)| {
         format!(
             "{lon},{lat},1204.5,2027/01/08 10:00,{id},6,\"Stop 1: a listener, within 5 m\",,Flag,,3d,8,0.9\n"
@@ -511,76 +429,57 @@ fn the_crew_s_waypoints_come_back_through_a_map_program() {
     let rows = String::from_iter(planned_degrees(folder).into_iter().map(row));
     // As GDAL heads its coordinates, and as a shapefile cuts `tolerance_m` short.
     let header = "X,Y,ele,time,name,tolerance_,desc,src,sym,type,fix,sat,hdop";
-    folder.write("built.csv", &format!("{header}\n{rows}"));
-    let said = printed(folder, "plan planned --runs 0 --built built.csv");
-    assert!(said.contains("No relay has to be moved"), "{said}");
+    folder.survey(format!("{header}\n{rows}"));
+    folder.says(BUILT, &["No relay has to be moved"]);
 }
 
 #[test]
 fn degrees_that_a_spreadsheet_has_rounded_move_no_relay() {
-    let folder = &Scratch::new();
-    plan_survey(folder, "--fence sides");
-    let planned = load(folder, "planned").stations;
+    let folder = &Scratch::planned("--fence sides");
+    let planned = folder.load("planned").stations;
     for (east_m, full_rows) in [(0.0, 0), (2.0, 0), (0.0, 1)] {
         let id = sheet_with(folder, "x_m", east_m);
-        let rounded = |line: &str| {
+        let mut sheet = String::new();
+        for (nth, line) in folder.read("built.csv").lines().enumerate() {
             let mut cells = Vec::from_iter(line.split(',').map(str::to_owned));
-            for cell in cells.iter_mut().rev().take(2) {
-                *cell = cell
-                    .parse()
-                    .map_or(cell.clone(), |it: f64| format!("{it:.4}"));
+            for cell in cells.iter_mut().rev().take(2).filter(|_| nth > full_rows) {
+                *cell = format!("{:.4}", cell.parse::<f64>().unwrap());
             }
-            cells.join(",") + "\n"
-        };
-        let sheet = folder.read("built.csv");
-        let full = sheet
-            .lines()
-            .take(1 + full_rows)
-            .map(|it| format!("{it}\n"));
-        let sheet = String::from_iter(full.chain(sheet.lines().skip(1 + full_rows).map(rounded)));
-        folder.write("built.csv", &sheet);
+            sheet += &(cells.join(",") + "\n");
+        }
+        folder.survey(sheet);
         let out = format!("built-{east_m}-{full_rows}");
-        printed(
-            folder,
-            &format!("plan planned --runs 0 --built built.csv --out {out}"),
-        );
-        let built = load(folder, &out).stations;
+        folder.plan(format!("planned --built built.csv --out {out}"));
+        let built = folder.load(&out).stations;
         for (other, (meant, stands)) in planned.iter().zip(built).enumerate() {
             let moved_m = if other == id { east_m } else { 0.0 };
-            assert!(
-                (meant.place.distance(stands.place) - moved_m).abs() < 0.01,
-                "{other}"
-            );
+            let off_m = meant.place.distance(stands.place);
+            assert!((off_m - moved_m).abs() < 0.01, "{other}");
         }
     }
 }
 
 #[test]
 fn a_fence_that_is_built_in_pieces_still_gets_its_errands() {
-    let folder = &Scratch::new();
-    plan_survey(folder, "--fence sides");
+    let folder = &Scratch::planned("--fence sides");
     let id = sheet_with(folder, "lon", 0.05);
-    let built = "plan planned --runs 0 --built built.csv";
-    let report = json(folder, built);
+    let report = json(folder, BUILT);
     assert_eq!(report["crew"]["moves"][0]["id"], id);
     assert_eq!(report["fence"]["served_share"], 0.0);
-    folder.refuses(&format!("{built} --out fleet"), "nothing is written");
+    folder.refuses(&format!("{BUILT} --out fleet"), "nothing is written");
     assert!(!folder.join("fleet").exists());
 }
 
 #[test]
 fn only_what_is_called_new_joins_the_fence_and_only_once() {
-    let folder = &Scratch::new();
-    let next_id = plan_survey(folder, "--fence sides")["class"]["stations"].clone();
+    let folder = &Scratch::planned("--fence sides");
+    let next_id = folder.parse("planned/plan.json")["class"]["stations"].clone();
     for landmark in ["Newt Spring", "New Camp"] {
-        folder.write("built.csv", &format!("name,x_m,y_m\n{landmark},0,9"));
+        folder.survey(format!("name,x_m,y_m\n{landmark},0,9"));
         folder.refuses("plan planned --built built.csv", "is not in the fence");
     }
-    folder.write("built.csv", "name,x_m,y_m\nNEW 01,0,9");
-    let report = json(
-        folder,
-        "plan planned --runs 0 --built built.csv --out built",
-    );
+    folder.survey("name,x_m,y_m\nNEW 01,0,9");
+    let report = folder.plan("planned --built built.csv --out built");
     assert_eq!(report["crew"]["enrolled"][0]["id"], next_id);
     folder.refuses(
         "plan built --built built.csv",
@@ -593,70 +492,50 @@ fn a_number_that_is_one_rover_s_id_and_another_s_name_parks_neither() {
     let folder = &Scratch::new();
     folder.write("fleet.csv", "name,x_m,y_m\n2,0,0\n7,150,0\n1,300,0");
     folder.write("ground.csv", "x_m,y_m,width_m\n0,0,100\n400,0,100");
-    let plan = "plan fleet.csv --range 250 --ground ground.csv --runs 0";
-    folder.refuses(
-        &format!("{plan} --park 2"),
-        "could be station 0 or station 2",
-    );
-    folder.refuses(
-        &format!("{plan} --park 7 --fence none"),
-        "--fence none has none",
-    );
-    printed(folder, &format!("{plan} --park name:2 --out planned"));
-    assert!(load(folder, "planned").stations[0].is_in_fence());
-    folder.write("built.csv", "id,x_m,y_m,lat,lon\n3,0,0,46,7");
+    let park = |rest| format!("plan fleet.csv --range 250 --ground ground.csv --park {rest}");
+    folder.refuses(&park("2"), "could be station 0 or station 2");
+    folder.refuses(&park("7 --fence none"), "--fence none has none");
+    printed(folder, &park("name:2 --runs 0 --out planned"));
+    assert!(folder.load("planned").stations[0].is_in_fence());
+    folder.survey("id,x_m,y_m,lat,lon\n3,0,0,46,7");
     folder.refuses("plan planned --built built.csv", "degrees cannot be placed");
 }
 
 #[test]
 fn planning_a_folder_again_keeps_its_polygons_and_its_antennas() {
-    let folder = &Scratch::new();
+    let folder = &Scratch::planned("--fence sides --radio lr2021 --antenna 0.6");
     let square = |name: &str, [x, y]: [i32; 2]| {
         let (east, north) = (x + 90, y + 90);
-        folder.write(
-            name,
-            &format!("x_m,y_m\n{x},{y}\n{east},{y}\n{east},{north}\n{x},{north}"),
-        );
+        let corners = format!("x_m,y_m\n{x},{y}\n{east},{y}\n{east},{north}\n{x},{north}");
+        folder.write(name, &corners);
     };
-    plan_survey(folder, "--fence sides --radio lr2021 --antenna 0.6");
     square("camp.csv", [20, 0]);
     square("cliff.csv", [-200, 0]);
     let polygons = "--runs 0 --area camp.csv --keep-out cliff.csv";
     printed(folder, &format!("plan planned {polygons} --out first"));
     square("camp.csv", [20, 300]);
     printed(folder, &format!("plan first {polygons} --out second"));
-    printed(
-        folder,
-        "plan second --runs 0 --built second/relays.gpx --out built",
-    );
-    let built = load(folder, "built");
+    folder.plan("second --built second/relays.gpx --out built");
+    let built = folder.load("built");
     assert_eq!((built.areas.len(), built.keep_out.len()), (2, 1));
-    assert_eq!(
-        (built.antenna_m, built.relays.power_span_db),
-        (Some(0.6), Some(22.0))
-    );
+    assert_eq!(built.antenna_m, Some(0.6));
+    assert_eq!(built.relays.power_span_db, Some(22.0));
 
     let span_db = |options: &str, out: &str| {
-        printed(
-            folder,
-            &format!("plan built --runs 0 {options} --out {out}"),
-        );
-        load(folder, out).relays.power_span_db
+        folder.plan(format!("built {options} --out {out}"));
+        folder.load(out).relays.power_span_db
     };
     assert_eq!(span_db("--antenna 3", "high"), Some(6.0));
     // As 0.3.0 wrote it.
-    let settings = folder
-        .read("built/scenario.toml")
-        .replace("antenna_m = 0.6\n", "");
-    folder.write("built/scenario.toml", &settings);
+    let file = "built/scenario.toml";
+    folder.write(file, &folder.read(file).replace("antenna_m = 0.6\n", ""));
     assert_eq!(span_db("--period 900", "old"), Some(22.0));
-    assert_eq!(load(folder, "old").antenna_m, Some(0.6));
+    assert_eq!(folder.load("old").antenna_m, Some(0.6));
 }
 
 #[test]
 fn what_a_plan_cannot_keep_is_named() {
-    let folder = &Scratch::new();
-    plan_survey(folder, "--fence sides");
+    let folder = &Scratch::planned("--fence sides");
     let warnings = |options: &str| {
         let output = common::run(folder, &format!("plan planned --runs 0 {options}"));
         String::from_utf8(output.stderr).unwrap()
@@ -664,20 +543,18 @@ fn what_a_plan_cannot_keep_is_named() {
     folder.write("planned/moves.csv", "run,station,x_m,y_m\n1,7,0,0");
     assert!(warnings("--park R7").contains("loses 1 move"));
     folder.write("cliff.csv", "x_m,y_m\n90,-900\n2000,-900\n2000,900\n90,900");
-    assert!(
-        warnings("--keep-out cliff.csv --built planned/relays.csv").contains("stand in a polygon")
-    );
+    let built = warnings("--keep-out cliff.csv --built planned/relays.csv");
+    assert!(built.contains("stand in a polygon"));
     assert_eq!(warnings("--keep-out cliff.csv"), "");
 }
 
 #[test]
 fn a_survey_is_taken_to_be_as_rough_as_a_fix_unless_its_error_is_stated() {
-    let folder = &Scratch::new();
-    plan_survey(folder, "--fence sides");
+    let folder = &Scratch::planned("--fence sides");
     let error_m = |from: &str, options: &str, out: &str| {
         let built = format!("--built planned/relays.gpx --out {out} {options}");
-        printed(folder, format!("plan {from} --runs 0 {built}").trim());
-        load(folder, out).design().survey_m
+        folder.plan(format!("{from} {built}"));
+        folder.load(out).design().survey_m
     };
     assert_eq!(error_m("planned", "", "rough"), 5.0);
     assert_eq!(error_m("planned", "--survey-error 0", "exact"), 0.0);
@@ -687,29 +564,25 @@ fn a_survey_is_taken_to_be_as_rough_as_a_fix_unless_its_error_is_stated() {
 #[test]
 fn a_fence_that_is_planned_and_built_with_the_defaults_is_sturdy() {
     let folder = &Scratch::new();
-    let canyon = "generate canyon --stations 60 --winding";
-    printed(folder, &format!("{canyon} --fence none --out bare"));
-    printed(folder, "plan bare --runs 0 --out planned");
-    let built = json(folder, "plan planned --runs 0 --built planned/relays.csv");
+    let canyon = |options| folder.generate(format!("--stations 60 --winding {options}"));
+    canyon("--fence none --out bare");
+    folder.plan("bare --out planned");
+    let built = folder.plan("planned --built planned/relays.csv");
     let down = &built["fence"]["with_relays_down"][1];
     assert!(down["served_share"].as_f64().unwrap() > 0.99, "{down}");
     assert_eq!(built["crew"]["additions"], json!([]));
 
     // A fence that stands keeps its places and its bound.
-    printed(folder, &format!("{canyon} --out exact"));
-    printed(folder, "plan exact --runs 0 --out again");
-    assert_eq!(load(folder, "again").fence(), load(folder, "exact").fence());
+    canyon("--out exact");
+    folder.plan("exact --out again");
+    assert_eq!(folder.load("again").fence(), folder.load("exact").fence());
 }
 
 #[test]
 fn each_choice_reaches_the_fence_and_gets_its_price() {
     let folder = &Scratch::new();
-    printed(
-        folder,
-        "generate canyon --stations 100 --fence none --out mesh",
-    );
-    let fence =
-        |options: &str| json(folder, &format!("plan mesh --runs 0 {options}"))["fence"].take();
+    folder.generate("--stations 100 --fence none --out mesh");
+    let fence = |options: &str| folder.plan(format!("mesh {options}"))["fence"].take();
     let usual = fence("--fence sides");
     assert_eq!(usual["prices"], json!([]));
     for (options, key, value) in [
@@ -719,7 +592,7 @@ fn each_choice_reaches_the_fence_and_gets_its_price() {
         ("--relay-range 800", "reach_m", json!(800.0)),
     ] {
         let chosen = fence(&format!("{options} --out {key}"));
-        assert_eq!(json!(load(folder, key).fence().unwrap().design)[key], value);
+        assert_eq!(json!(folder.load(key).fence().unwrap().design)[key], value);
         assert!(
             chosen["relays"].as_u64() > usual["relays"].as_u64(),
             "{options}"
@@ -735,8 +608,8 @@ fn each_choice_reaches_the_fence_and_gets_its_price() {
 
 #[test]
 fn a_crew_is_told_what_to_buy_and_where_that_is_legal() {
-    let folder = &Scratch::new();
-    let plan = plan_survey(folder, "--radio lr2021");
+    let folder = &Scratch::planned("--radio lr2021");
+    let plan = folder.parse("planned/plan.json");
     let relays = &plan["fence"]["relays"];
     let parts = folder.read("planned/parts.csv");
     assert!(parts.contains(&format!("{relays},mast of 4.3 m")) && parts.contains("amplifier"));
@@ -750,12 +623,8 @@ fn a_crew_is_told_what_to_buy_and_where_that_is_legal() {
     assert!((mean - plan["run"]["relay"]["joules"].as_f64().unwrap()).abs() < 0.002);
     let says = |options: &str, words: &str| {
         let text = printed(folder, &format!("plan planned --runs 0 {options}"));
-        assert!(
-            Vec::from_iter(text.split_whitespace())
-                .join(" ")
-                .contains(words),
-            "{text}"
-        );
+        let text = Vec::from_iter(text.split_whitespace()).join(" ");
+        assert!(text.contains(words), "{text}");
     };
     says(
         "--fence new",
@@ -769,21 +638,17 @@ fn a_crew_is_told_what_to_buy_and_where_that_is_legal() {
 
 #[test]
 fn under_shadowing_no_fence_is_said_to_hide_from_all_posts() {
-    let folder = &Scratch::new();
-    plan_survey(folder, "--fence sides");
+    let folder = &Scratch::planned("--fence sides");
     let hides = |options| {
         printed(folder, &format!("plan planned --runs 0 {options}")).contains("posts anywhere")
     };
-    assert_eq!(
-        [hides("--shadowing 0"), hides("--shadowing 0.15")],
-        [true, false]
-    );
+    assert!(hides("--shadowing 0") && !hides("--shadowing 0.15"));
 }
 
 #[test]
 fn a_fleet_for_adding_powers_counts_on_processes_and_is_provisioned_only_on_request() {
     let folder = &Scratch::new();
-    printed(folder, "generate canyon --stations 40 --out usual");
+    folder.generate("--stations 40 --out usual");
     let learned = ["packet", "software"];
     let plan = "plan usual --channel sinr --shadowing 0.42 --runs 0 --out real";
     folder.says(plan, &learned);
@@ -795,11 +660,8 @@ fn a_fleet_for_adding_powers_counts_on_processes_and_is_provisioned_only_on_requ
             &format!("{it} real --runs 2 --seed 1 --tap csv --out {it}"),
         );
         printed(folder, &format!("check {it}"));
-        assert!(
-            folder
-                .read(&format!("{it}/history.jsonl"))
-                .contains("\"count\":40")
-        );
+        let history = folder.read(&format!("{it}/history.jsonl"));
+        assert!(history.contains("\"count\":40"));
         folder.read(&format!("{it}/tap/run-1.csv")).lines().count()
     });
     assert!(simulated > 1_000 && played > 1_000);
@@ -818,9 +680,8 @@ fn a_fleet_for_adding_powers_counts_on_processes_and_is_provisioned_only_on_requ
 
 #[test]
 fn a_crew_s_soundings_reach_the_fence_and_the_stand_in() {
-    let folder = &Scratch::new();
-    plan_survey(folder, "--fence new");
-    let mut rough = load(folder, "planned");
+    let folder = &Scratch::planned("--fence new");
+    let mut rough = folder.load("planned");
     rough.impairments.shadowing = 0.15;
     let (truth, mut rows) = (rough.fence().unwrap(), "a,b,margin_db\n".to_owned());
     for (a, b) in (0..truth.stations.len() as u16).flat_map(|a| (0..a).map(move |b| (a, b))) {
@@ -834,7 +695,7 @@ fn a_crew_s_soundings_reach_the_fence_and_the_stand_in() {
         "plan planned --built planned/relays.csv --runs 2 --down 0 --out sounded",
     );
     assert_eq!(plan["commits"]["committed"], 2);
-    let sounded = load(folder, "sounded");
+    let sounded = folder.load("sounded");
     assert_eq!(sounded.fence().unwrap().soundings, truth.soundings);
     rough.impairments.shadowing = 0.0;
     assert_ne!(sounded.mesh().paths(), rough.mesh().paths());

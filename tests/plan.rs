@@ -3,27 +3,37 @@
 mod common;
 
 use common::{Scratch, json, printed};
-use serde_json::Value;
+use serde_json::{Value, json};
+
+impl Scratch {
+    fn generated(line: &str) -> Self {
+        let folder = Scratch::new();
+        printed(&folder, &format!("generate {line}"));
+        folder
+    }
+
+    #[track_caller]
+    fn plan(&self, line: impl AsRef<str>) -> Value {
+        json(self, &format!("plan {}", line.as_ref()))
+    }
+}
 
 #[test]
 fn a_sound_mesh_commits_and_one_without_a_quorum_does_not() {
-    let folder = &Scratch::new();
-    printed(folder, "generate basin --stations 60 --out basin");
-    let sound = json(folder, "plan basin --runs 4");
-    assert_eq!(
-        (&sound["down"], &sound["commits"]["committed"]),
-        (&3.into(), &4.into())
-    );
+    let folder = &Scratch::generated("basin --stations 60 --out basin");
+    let sound = folder.plan("basin --runs 4");
+    assert_eq!(sound["down"], 3);
+    assert_eq!(sound["commits"]["committed"], 4);
     assert_eq!(sound["commits"]["member_share"], 1.0);
     assert_eq!(sound["fits_radio"], true);
     let seconds = |key: &str| sound.pointer(key).unwrap().as_f64().unwrap();
     let duty = seconds("/run/rover/transmit_seconds") / seconds("/air_seconds");
     assert!((duty - 0.5).abs() < 0.03);
 
-    let halved = json(folder, "plan basin --runs 4 --down 1");
+    let halved = folder.plan("basin --runs 4 --down 1");
     assert_eq!(halved["commits"]["committed"], 0);
     assert_eq!(halved["splits"]["quorum_share"], 0.0);
-    let shattered = json(folder, "plan basin --runs 2 --range 40");
+    let shattered = folder.plan("basin --runs 2 --range 40");
     assert_eq!(shattered["commits"]["committed"], 0);
     assert!(shattered["outside_class"].to_string().contains("min_cut"));
     folder.says(
@@ -34,25 +44,16 @@ fn a_sound_mesh_commits_and_one_without_a_quorum_does_not() {
 
 #[test]
 fn posts_that_learn_something_are_named() {
-    let folder = &Scratch::new();
-    printed(folder, "generate ladder --stations 60 --out line");
-    let hidden = json(folder, "plan line --runs 0");
-    assert_eq!(
-        hidden["exposure"]["overlapping_posts"],
-        serde_json::json!([])
-    );
-    folder.write(
-        "line/posts.csv",
-        "id,x_m,y_m\n1,-240,0\n2,500,0\n3,700,0\n4,1500,0\n5,1500,900",
-    );
-    let expected = serde_json::json!({"posts": 5, "silent_posts": [5], "fragile_posts": [1], "overlapping_posts": [2, 3],
+    let folder = &Scratch::generated("ladder --stations 60 --out line");
+    let hidden = folder.plan("line --runs 0");
+    assert_eq!(hidden["exposure"]["overlapping_posts"], json!([]));
+    let posts = "id,x_m,y_m\n1,-240,0\n2,500,0\n3,700,0\n4,1500,0\n5,1500,900";
+    folder.write("line/posts.csv", posts);
+    let expected = json!({"posts": 5, "silent_posts": [5], "fragile_posts": [1], "overlapping_posts": [2, 3],
         "counting_posts": [], "beside_posts": [],  "stray_stations": []});
-    assert_eq!(json(folder, "plan line --runs 0")["exposure"], expected);
+    assert_eq!(folder.plan("line --runs 0")["exposure"], expected);
     let alerts = |schedule| {
-        printed(
-            folder,
-            &format!("plan line --runs 0 --schedule {schedule} --map map.svg"),
-        );
+        folder.plan(format!("line --runs 0 --schedule {schedule} --map map.svg"));
         let map = folder.read("map.svg");
         map.lines()
             .filter(|it| it.contains("data-post") && it.contains("#d55e00"))
@@ -63,25 +64,20 @@ fn posts_that_learn_something_are_named() {
 
 #[test]
 fn nothing_of_the_user_s_is_overwritten() {
-    let folder = &Scratch::new();
-    printed(folder, "generate canyon --stations 20 --out canyon");
+    let folder = &Scratch::generated("canyon --stations 20 --out canyon");
     folder.refuses("generate basin --out canyon", "not empty");
     folder.refuses("plan canyon --out canyon", "not an empty folder");
     folder.refuses("plan canyon --map canyon/stations.csv", "is not a map");
     folder.refuses("plan canyon/stations.csv", "--range is needed");
     for _ in 0..2 {
-        printed(folder, "plan canyon --runs 0 --map map.svg");
+        folder.plan("canyon --runs 0 --map map.svg");
     }
 }
 
 #[test]
 fn the_scenario_s_own_moves_and_faults_are_played() {
-    let folder = &Scratch::new();
-    printed(
-        folder,
-        "generate basin --stations 20 --runs 2 --faults 0 --out basin",
-    );
-    let committed = || json(folder, "plan basin --runs 4")["commits"]["committed"].clone();
+    let folder = &Scratch::generated("basin --stations 20 --runs 2 --faults 0 --out basin");
+    let committed = || folder.plan("basin --runs 4")["commits"]["committed"].clone();
     assert_eq!(committed(), 4);
     let scattered = (0..20).map(|id| format!("1,{id},{},0\n", id * 1_000));
     let moves = "run,station,x_m,y_m\n".to_owned() + &scattered.collect::<String>();
@@ -94,96 +90,64 @@ fn the_scenario_s_own_moves_and_faults_are_played() {
 
 #[test]
 fn positions_alone_lead_to_a_ground_for_rovers_alone() {
-    let folder = &Scratch::new();
-    printed(
-        folder,
-        "generate canyon --stations 100 --winding --fence none --out canyon",
+    let folder = &Scratch::generated("canyon --stations 100 --winding --fence none --out canyon");
+    let plan = folder.plan("canyon/stations.csv --range 250 --runs 0 --schedule apertures --shadowing 0.15 --out planned",
     );
-    let plan = json(
-        folder,
-        "plan canyon/stations.csv --range 250 --runs 0 --schedule apertures --shadowing 0.15 --out planned",
-    );
-    assert_eq!(
-        (&plan["ground"]["proposed"], &plan["fence"]),
-        (&true.into(), &Value::Null)
-    );
+    assert_eq!(plan["ground"]["proposed"], true);
+    assert_eq!(plan["fence"], Value::Null);
     let speaker = "plan canyon/stations.csv --range 250 --runs 0 --schedule one-speaker";
     assert_eq!(
         plan["fences"][2]["air_seconds"],
         json(folder, speaker)["air_seconds"]
     );
-    let again = json(folder, "plan planned --runs 0 --fence none");
+    let again = folder.plan("planned --runs 0 --fence none");
     assert_eq!(again["class"]["schedule"], "apertures");
     assert_eq!(again["ground"]["length_m"], plan["ground"]["length_m"]);
     assert!(again["ground"]["cover_backoff"].as_f64().unwrap() < 0.9);
     let map = folder.read("planned/map.svg");
     assert!(map.contains("class=\"floor\""));
 
-    let rough = json(folder, "plan canyon --runs 0 --shadowing 0.15 --fence none");
+    let rough = folder.plan("canyon --runs 0 --shadowing 0.15 --fence none");
     assert_eq!(rough["class"]["schedule"], "one-speaker");
     assert_eq!(rough["obstacle_to_apertures"], "shadowing is over 0.05");
 
     // Fifty posts on so short a ground see through the close cuts that long links need.
-    let text = folder.read("canyon/scenario.toml");
-    folder.write(
-        "canyon/scenario.toml",
-        &format!("longest_link = 0.7\n{text}"),
-    );
-    let compared = json(folder, "plan canyon --runs 1 --schedule apertures");
-    let told_apart = |nth: usize| {
-        compared["fences"][1 + nth]["told_apart"]["random"]
-            .as_f64()
-            .unwrap()
-    };
-    assert!(told_apart(0) < told_apart(1) && compared["recommended_schedule"] == "apertures");
+    let text = "longest_link = 0.7\n".to_owned() + &folder.read("canyon/scenario.toml");
+    folder.write("canyon/scenario.toml", &text);
+    let compared = folder.plan("canyon --runs 1 --schedule apertures");
+    let told_apart = |nth: usize| compared["fences"][nth]["told_apart"]["random"].as_f64();
+    assert!(told_apart(1).unwrap() < told_apart(2).unwrap());
+    assert_eq!(compared["recommended_schedule"], "apertures");
 }
 
 #[test]
 fn a_link_that_apertures_cannot_carry_is_marked() {
     let folder = &Scratch::new();
     let plan = |gap_m: u32| {
-        let rows =
-            (0..39).map(|id| format!("{id},{},0\n", id * 50 + (gap_m - 50) * u32::from(id >= 25)));
+        let x_m = |id: u32| id * 50 + (gap_m - 50) * u32::from(id >= 25);
+        let rows = String::from_iter((0..39).map(|id| format!("{id},{},0\n", x_m(id))));
         // The same last rover, so that both get the same ground.
-        folder.write(
-            "line.csv",
-            &("id,x_m,y_m\n39,2140,0\n".to_owned() + &rows.collect::<String>()),
-        );
-        json(
-            folder,
-            "plan line.csv --range 250 --runs 0 --schedule apertures --map map.svg",
-        )
+        folder.write("line.csv", &format!("id,x_m,y_m\n39,2140,0\n{rows}"));
+        folder.plan("line.csv --range 250 --runs 0 --schedule apertures --map map.svg")
     };
     let [near, far] = [150, 240].map(plan);
     assert_eq!(
         near["long_links"],
-        serde_json::json!({"bound": 0.9, "rovers_beyond": 0, "links": []})
+        json!({"bound": 0.9, "rovers_beyond": 0, "links": []})
     );
     assert_eq!(far["long_links"]["rovers_beyond"], 15);
-    assert_eq!(
-        far["long_links"]["links"][0]["ends"],
-        serde_json::json!([24, 25])
-    );
-    assert_eq!(
-        (&near["class"], &far["splits"]["whole_share"]),
-        (&far["class"], &0.0.into())
-    );
+    assert_eq!(far["long_links"]["links"][0]["ends"], json!([24, 25]));
+    assert_eq!(near["class"], far["class"]);
+    assert_eq!(far["splits"]["whole_share"], 0.0);
     let map = folder.read("map.svg");
     assert!(map.contains("link too long") && map.contains("narrowest cut\n"));
 }
 
 #[test]
 fn relays_take_no_room_for_state() {
-    let folder = &Scratch::new();
     let room = |fence: &str| {
-        printed(
-            folder,
-            &format!("generate canyon --stations 20 --fence {fence} --out {fence}"),
-        );
-        let plan = json(
-            folder,
-            &format!("plan {fence} --algorithms census,sites --runs 0"),
-        );
+        let folder = Scratch::generated(&format!("canyon --stations 20 --fence {fence} --out c"));
+        let plan = folder.plan("c --algorithms census,sites --runs 0");
         plan["class"]["state_bytes"].as_u64().unwrap()
     };
     let alone = room("none");
@@ -193,24 +157,22 @@ fn relays_take_no_room_for_state() {
 
 #[test]
 fn an_algorithm_keeps_the_commas_between_its_numbers() {
-    let folder = &Scratch::new();
-    printed(folder, "generate basin --stations 20 --out basin");
+    let folder = &Scratch::generated("basin --stations 20 --out basin");
     let names = ["census", "quantiles:50,90:depth", "histogram:10,20,50"];
     let options = format!("--runs 0 --algorithms {} --out planned", names.join(","));
-    printed(folder, &format!("plan basin {options}"));
+    folder.plan(format!("basin {options}"));
     let planned = quiet_mesh_scenario::Scenario::load(folder.join("planned")).unwrap();
     assert_eq!(planned.algorithms, names);
 }
 
 /// Plans a canyon, and holds each radio's row to what `simulate` makes of a fleet planned for it.
 fn assert_radios_as_simulated(canyon: &str, radios: &[&str]) {
-    let folder = &Scratch::new();
-    printed(folder, &format!("generate canyon {canyon} --out canyon"));
+    let folder = &Scratch::generated(&format!("canyon {canyon} --out canyon"));
     let options = match canyon.contains("--fence none") {
         true => "--runs 0 --fence none",
         false => "--runs 0",
     };
-    let plan = json(folder, &format!("plan canyon {options}"));
+    let plan = folder.plan(format!("canyon {options}"));
     for radio in radios {
         let mut rows = plan["radios"].as_array().unwrap().iter();
         let row = &rows.find(|it| it["name"] == *radio).unwrap()["cost"];
@@ -219,10 +181,8 @@ fn assert_radios_as_simulated(canyon: &str, radios: &[&str]) {
         for key in ["relays", "slots_per_run", "reach", "kit", "parts"] {
             assert_eq!(own[key], row[key], "{radio}");
         }
-        let played = json(
-            folder,
-            &format!("simulate {radio} --seed 1 --out {radio}/out"),
-        );
+        let line = format!("simulate {radio} --seed 1 --out {radio}/out");
+        let played = json(folder, &line);
         assert_eq!(row["air_seconds"], played["air_seconds"], "{radio}");
         let pairs =
             [row, own].map(|it| [(&it["rover"], &played), (&it["relay"], &played["relays"])]);
@@ -246,21 +206,16 @@ fn each_radio_s_figures_are_those_of_a_fleet_on_that_radio() {
 
 #[test]
 fn the_recommended_radio_is_the_cheapest_that_reaches_and_keeps_the_limits() {
-    let folder = &Scratch::new();
-    printed(folder, "generate canyon --stations 60 --out canyon");
+    let folder = &Scratch::generated("canyon --stations 60 --out canyon");
     let plan = |antenna_m| {
-        json(
-            folder,
-            &format!("plan canyon --runs 0 --region europe --antenna {antenna_m}"),
-        )
+        folder.plan(format!(
+            "canyon --runs 0 --region europe --antenna {antenna_m}"
+        ))
     };
     let plans = [2.0, 0.5, 0.2].map(plan);
     let sent = |role: &str| plans[1]["run"][role]["transmit_seconds"].as_f64().unwrap();
     assert!(0.0 < sent("rover") && sent("rover") < sent("relay") / 4.0);
-    let chosen = &json(
-        folder,
-        "plan canyon --runs 0 --region europe --radio lr2021",
-    )["run"];
+    let chosen = &folder.plan("canyon --runs 0 --region europe --radio lr2021")["run"];
     assert_eq!(chosen["reach"]["attenuator_db"], 0.0);
     assert_eq!(chosen["relay"]["europe"]["is_kept"], true);
     let names = plans.map(|it| it["recommended_radio"].clone());
@@ -269,8 +224,7 @@ fn the_recommended_radio_is_the_cheapest_that_reaches_and_keeps_the_limits() {
 
 #[test]
 fn no_command_takes_a_class_whose_frames_its_radio_cannot_send() {
-    let folder = &Scratch::new();
-    printed(folder, "generate canyon --stations 20 --out c");
+    let folder = &Scratch::generated("canyon --stations 20 --out c");
     let text = folder.read("c/scenario.toml");
     let set = |most: usize, algorithms: &str| {
         let radio = format!("{{ bits_per_s = 250000, overhead_us = 350, max_frame_len = {most} }}");
@@ -294,8 +248,7 @@ fn no_command_takes_a_class_whose_frames_its_radio_cannot_send() {
 
 #[test]
 fn a_radio_that_falls_short_of_the_range_does_not_fit() {
-    let folder = &Scratch::new();
-    printed(folder, "generate canyon --stations 20 --out canyon");
+    let folder = &Scratch::generated("canyon --stations 20 --out canyon");
     let fits = |antenna_m| {
         let line = format!(
             "plan canyon --runs 0 --radio nrf54l15 --antenna {antenna_m} --out at-{antenna_m}"
@@ -304,10 +257,8 @@ fn a_radio_that_falls_short_of_the_range_does_not_fit() {
     };
     assert_eq!([0.5, 2.0].map(fits), [false, true]);
     let is_warned = |antenna_m| {
-        let output = common::run(
-            folder,
-            &format!("provision at-{antenna_m} --out fleet-{antenna_m}"),
-        );
+        let line = format!("provision at-{antenna_m} --out fleet-{antenna_m}");
+        let output = common::run(folder, &line);
         assert!(output.status.success());
         String::from_utf8_lossy(&output.stderr).contains("reaches 116 m")
     };
@@ -316,17 +267,9 @@ fn a_radio_that_falls_short_of_the_range_does_not_fit() {
 
 #[test]
 fn plan_writes_no_folder_that_it_would_refuse() {
-    let folder = &Scratch::new();
-    printed(
-        folder,
-        "generate canyon --stations 20 --reach 700 --out canyon",
-    );
-    folder.refuses(
-        "plan canyon --runs 0 --fence none --range 800 --out wide",
-        "`relay_range_m` must be from 800",
-    );
-    folder.refuses(
-        "plan canyon --runs 0 --survey-error 30 --out rough",
-        "`survey_error_m` must be from 0 to 25",
-    );
+    let folder = &Scratch::generated("canyon --stations 20 --reach 700 --out canyon");
+    let wide = "plan canyon --runs 0 --fence none --range 800 --out wide";
+    folder.refuses(wide, "`relay_range_m` must be from 800");
+    let rough = "plan canyon --runs 0 --survey-error 30 --out rough";
+    folder.refuses(rough, "`survey_error_m` must be from 0 to 25");
 }

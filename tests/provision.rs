@@ -35,6 +35,10 @@ fn provisioned() -> Scratch {
     dir
 }
 
+fn roster(dir: &Scratch, out: &str) -> Roster {
+    Roster::load(&dir.join(out)).unwrap()
+}
+
 fn stations_in(folder: &Path) -> Vec<usize> {
     let has_folder = |id: &usize| folder.join(format!("station-{id}")).exists();
     (0..10).filter(has_folder).collect()
@@ -81,9 +85,7 @@ fn an_epoch_that_leaves_no_quorum_of_the_old_roster_goes_by_hand_and_says_what_i
     let line = format!("{line} --without-old-quorum");
     assert!(!run(dir, &format!("{line} --over-the-air")).status.success());
     assert!(printed(dir, &line).contains("is undone"));
-    let fleet = Roster::load(&dir.join("next"))
-        .unwrap()
-        .fleet(&Catalog::default());
+    let fleet = roster(dir, "next").fleet(&Catalog::default());
     assert_eq!(fleet.unwrap().link().floor.epoch, 1);
 }
 
@@ -95,22 +97,14 @@ fn only_hardware_that_had_a_vote_counts_towards_an_old_quorum() {
     printed(dir, &format!("{NEXT} --over-the-air --replace 0"));
     let line = "provision mesh --out last --after next --first-run 9 --over-the-air";
     printed(dir, &format!("{line} --retire id:2"));
-    let fleet = Roster::load(&dir.join("last"))
-        .unwrap()
-        .fleet(&Catalog::default());
+    let fleet = roster(dir, "last").fleet(&Catalog::default());
     let link = fleet.unwrap().link().clone();
     let voters = |epoch| {
         let has_vote =
             |&id: &u16| link.margin(Electorate { epoch, quorum: 1 }, [id].into_iter()) == 0;
         Vec::from_iter(link.ids().filter(has_vote))
     };
-    assert_eq!(
-        link.floor,
-        Electorate {
-            epoch: 0,
-            quorum: 5
-        }
-    );
+    assert_eq!((link.floor.epoch, link.floor.quorum), (0, 5));
     assert_eq!(voters(0), [1, 3, 4, 5, 6]);
     assert_eq!(voters(1), [0, 1, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
 }
@@ -213,7 +207,7 @@ fn an_announcement_with_no_time_to_spread_is_refused_unless_it_has_spread() {
 fn a_new_period_counts_from_the_start_of_its_first_run() {
     let dir = &provisioned();
     let starts_s = |out: &str, period_s: i64, run: i64| {
-        run * period_s + Roster::load(&dir.join(out)).unwrap().shift_ns / 1_000_000_000
+        run * period_s + roster(dir, out).shift_ns / 1_000_000_000
     };
     write_mesh(dir, ROWS, "", "period_s = 60");
     printed(dir, &format!("{NEXT} --over-the-air"));
@@ -233,7 +227,7 @@ fn runs_on_another_fence_never_overlap_those_of_a_station_that_missed_it() {
     printed(dir, "generate canyon --stations 40 --out mesh");
     printed(dir, "provision mesh --out fleet");
     let air = |out: &str| {
-        let roster = Roster::load(&dir.join(out)).unwrap();
+        let roster = roster(dir, out);
         let (timing, shift_ns) = (Timing::of(&roster.class), roster.shift_ns);
         shift_ns..shift_ns + timing.ns_at(timing.slots_per_run) as i64
     };

@@ -1,29 +1,27 @@
 //! Canyons have the shape that their recipe asks for, and a ground can be found from their rovers.
 
-use quiet_mesh_core::Place;
 use quiet_mesh_scenario::generate::{self, CanyonRecipe};
 use quiet_mesh_scenario::{Floor, Measures, Scenario};
 
 use crate::winding;
 
-fn farthest_off_floor_m(scenario: &Scenario, places: &[Place]) -> f64 {
+fn farthest_off_floor_m(scenario: &Scenario, run: u64) -> f64 {
     let ground = scenario.ground.as_ref().unwrap();
-    places
-        .iter()
-        .map(|&it| ground.distance_m(it))
-        .fold(0.0, f64::max)
+    let places = scenario.mesh_at(run).stations.into_iter();
+    places.map(|it| ground.distance_m(it)).fold(0.0, f64::max)
+}
+
+fn branching(stations: usize, floor_m: f64, branches: usize, seed: u64) -> CanyonRecipe {
+    winding(stations, |it| {
+        (it.floor_m, it.branches, it.ground_seed) = (floor_m, branches, seed)
+    })
 }
 
 #[test]
 fn every_floor_holds_a_whole_mesh_and_seeds_share_it() {
     for (floor_m, branches) in [(50.0, 0), (100.0, 1), (240.0, 3), (400.0, 2)] {
         for stations in [60, 200, 800] {
-            let recipe = CanyonRecipe {
-                floor_m,
-                branches,
-                ground_seed: stations as u64,
-                ..winding(stations, |_| ())
-            };
+            let recipe = branching(stations, floor_m, branches, stations as u64);
             let [a, b] = [1, 2].map(|seed| recipe.generate(seed).unwrap().scenario);
             assert!(a.site() == b.site() && a.positions() != b.positions());
             assert_eq!(a.ground.as_ref().unwrap().lines.len(), branches + 1);
@@ -33,7 +31,7 @@ fn every_floor_holds_a_whole_mesh_and_seeds_share_it() {
                     mesh.parts == 1 && mesh.min_degree >= 5 && mesh.min_cut >= 4,
                     "{recipe:?}: {mesh}"
                 );
-                assert!(farthest_off_floor_m(&scenario, &scenario.positions()) < 1.0);
+                assert!(farthest_off_floor_m(&scenario, 0) < 1.0);
             }
         }
     }
@@ -42,12 +40,8 @@ fn every_floor_holds_a_whole_mesh_and_seeds_share_it() {
 #[test]
 fn density_and_depth_differ_within_one_class() {
     let made = |degree, depth| {
-        let recipe = CanyonRecipe {
-            degree,
-            depth,
-            length_m: 12_000.0,
-            ..winding(800, |_| ())
-        };
+        let mut recipe = winding(800, |it| it.length_m = 12_000.0);
+        (recipe.degree, recipe.depth) = (degree, depth);
         let scenario = recipe.generate(1).unwrap().scenario;
         assert_eq!(scenario.class.stations, 800);
         Measures::of(&scenario)
@@ -72,7 +66,7 @@ fn one_relay_holds_a_pass_and_a_camp_spreads() {
         let canyon = recipe.generate(seed).unwrap();
         let mut scenario = canyon.scenario;
         assert_eq!(Measures::of(&scenario).parts, 1);
-        assert!((450.0..501.0).contains(&farthest_off_floor_m(&scenario, &scenario.positions())));
+        assert!((450.0..501.0).contains(&farthest_off_floor_m(&scenario, 0)));
         scenario
             .stations
             .retain(|it| it.place.distance(canyon.pass.unwrap()) > 1.0);
@@ -83,17 +77,15 @@ fn one_relay_holds_a_pass_and_a_camp_spreads() {
 
 #[test]
 fn rovers_that_drive_stay_on_the_floor_and_in_their_class() {
-    let mut scenario = winding(300, |it| it.branches = 1)
-        .generate(1)
-        .unwrap()
-        .scenario;
+    let recipe = winding(300, |it| it.branches = 1);
+    let mut scenario = recipe.generate(1).unwrap().scenario;
     scenario.runs = 9;
     scenario.moves = generate::moves(&scenario, 1.0, 300.0, 1);
     assert_eq!(scenario.class_warnings(), [""; 0]);
     let mut driven_m = Vec::new();
     for run in 1..scenario.runs {
         let [before, after] = [run - 1, run].map(|run| scenario.mesh_at(run).stations);
-        assert!(farthest_off_floor_m(&scenario, &after) < 1.0);
+        assert!(farthest_off_floor_m(&scenario, run) < 1.0);
         driven_m.extend(before.iter().zip(after).map(|(from, to)| from.distance(to)));
     }
     driven_m.sort_by(f64::total_cmp);
@@ -107,44 +99,27 @@ fn rovers_that_drive_stay_on_the_floor_and_in_their_class() {
 
 #[test]
 fn a_proposed_ground_follows_the_true_one() {
-    for (seed, (floor_m, branches)) in
-        (0..).zip([(50.0, 0), (100.0, 0), (100.0, 3), (240.0, 1), (400.0, 2)])
-    {
-        let recipe = CanyonRecipe {
-            floor_m,
-            branches,
-            ground_seed: seed,
-            ..winding(800, |_| ())
-        };
+    let floors = [(50.0, 0), (100.0, 0), (100.0, 3), (240.0, 1), (400.0, 2)];
+    for (seed, (floor_m, branches)) in (0..).zip(floors) {
+        let recipe = branching(800, floor_m, branches, seed);
         let scenario = recipe.generate(seed).unwrap().scenario;
         let ground = scenario.proposed_ground().unwrap();
         let floor = Floor::of(&recipe.ground());
         let centre = (0..300).map(|step| floor.place(100.0 * f64::from(step), 0.0));
         let missed = centre.filter(|&it| ground.distance_m(it) > 0.0).count();
-        let found = (
-            ground.lines.len(),
-            ground.widest_m() / floor_m,
-            ground.length_m() / 30e3,
-            missed,
-        );
-        assert!(
-            found.0 == branches + 1
-                && (0.75..1.3).contains(&found.1)
-                && (0.97..1.08).contains(&found.2)
-                && missed < 6,
-            "{found:?}"
-        );
+        let (width, length) = (ground.widest_m() / floor_m, ground.length_m() / 30e3);
+        assert_eq!(ground.lines.len(), branches + 1);
+        assert!((0.75..1.3).contains(&width), "{width}");
+        assert!((0.97..1.08).contains(&length), "{length}");
+        assert!(missed < 6, "{missed}");
     }
 }
 
 #[test]
 fn open_country_and_small_groups_get_no_ground() {
     for (seed, stations) in (0..).zip((1..300).step_by(3).chain([800, 3_000])) {
-        assert_eq!(
-            generate::basin(stations, seed).proposed_ground(),
-            None,
-            "{stations}"
-        );
+        let ground = generate::basin(stations, seed).proposed_ground();
+        assert_eq!(ground, None, "{stations}");
     }
     assert!(generate::ladder(100, 1).proposed_ground().is_some());
 }

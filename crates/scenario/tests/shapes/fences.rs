@@ -2,30 +2,18 @@
 
 use std::f64::consts::TAU;
 
-use quiet_mesh_core::{Class, Ground, GroundPoint, Place, Role};
+use quiet_mesh_core::{Class, Ground, Role, Timing};
 use quiet_mesh_scenario::generate::{self, CanyonRecipe};
 use quiet_mesh_scenario::placer::Trial;
 use quiet_mesh_scenario::{FenceRule, Scenario, Station};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::winding;
+use crate::{at, ground, rectangle, straight, winding};
 
-fn at(x_m: f64, y_m: f64) -> Place {
-    Place { x_m, y_m }
-}
-
-fn line(points: impl IntoIterator<Item = (f64, f64)>) -> Vec<GroundPoint> {
-    let point = |(x_m, y_m)| GroundPoint {
-        place: at(x_m, y_m),
-        width_m: 100.0,
-    };
-    points.into_iter().map(point).collect()
-}
-
-fn on(lines: Vec<Vec<GroundPoint>>) -> Scenario {
-    let mut scenario = Scenario::new(Class::new(1, 1, 1, 1), 250.0, [lines[0][0].place]);
-    scenario.set_ground(Some(Ground { lines }));
+fn on(ground: Ground) -> Scenario {
+    let mut scenario = Scenario::new(Class::new(1, 1, 1, 1), 250.0, [ground.lines[0][0].place]);
+    scenario.set_ground(Some(ground));
     scenario
 }
 
@@ -34,20 +22,13 @@ fn fenced(mut scenario: Scenario) -> Scenario {
     scenario
 }
 
-fn straight(from_m: f64, to_m: f64) -> Scenario {
-    on(vec![line([(from_m, 0.0), (to_m, 0.0)])])
-}
-
 /// The share of rovers all over the floor that no listener would invite.
 fn shut_share(scenario: &Scenario) -> f64 {
     let mut crowded = scenario.clone();
     let places = scenario.draw_from_floor(10_000, &mut StdRng::seed_from_u64(7));
     (crowded.stations).extend(places.into_iter().map(|it| Station::new(it, Role::Rover)));
-    let strays = crowded.strays().into_iter();
-    strays
-        .filter(|&it| usize::from(it) >= scenario.stations.len())
-        .count() as f64
-        / 1e4
+    let is_new = |&id: &u16| usize::from(id) >= scenario.stations.len();
+    crowded.strays().into_iter().filter(is_new).count() as f64 / 1e4
 }
 
 fn assert_sturdy(built: &Scenario) {
@@ -70,18 +51,16 @@ fn all_of_any_floor_is_served() {
         winding(120, |it| it.floor_m = 400.0),
     ];
     let ring = (0..=40).map(|it| (TAU * f64::from(it) / 40.0).sin_cos());
-    let mut camp = on(vec![line([(0.0, 0.0), (2e3, 0.0)])]);
-    camp.areas = vec![vec![at(800.0, 0.0), at(700.0, 700.0), at(1400.0, 500.0)]];
+    let mut camp = on(straight(0.0, 2e3));
+    let corners = [[800.0, 0.0], [700.0, 700.0], [1400.0, 500.0]];
+    camp.areas = vec![corners.map(at).into()];
     let grounds = [
-        vec![line(ring.map(|(y, x)| (600.0 * x, 600.0 * y)))],
-        vec![line([(1200.0, 0.0), (0.0, 0.0), (1150.0, 350.0)])],
-        vec![
-            line([(0.0, 0.0), (900.0, 0.0)]),
-            line([(2e3, 500.0), (2e3, 1500.0)]),
-        ],
-        vec![line([(0.0, 0.0), (3.0, 0.0)])],
+        ground(&[&Vec::from_iter(ring.map(|(y, x)| [600.0 * x, 600.0 * y]))]),
+        ground(&[&[[1200.0, 0.0], [0.0, 0.0], [1150.0, 350.0]]]),
+        ground(&[&[[0.0, 0.0], [900.0, 0.0]], &[[2e3, 500.0], [2e3, 1500.0]]]),
+        straight(0.0, 3.0),
     ];
-    let grounds = recipes.iter().map(|it| it.ground().lines).chain(grounds);
+    let grounds = recipes.iter().map(|it| it.ground()).chain(grounds);
     for (nth, bare) in grounds.map(on).chain([camp]).enumerate() {
         let scenario = fenced(bare);
         let unserved = scenario.terrain().unserved(&scenario.fence().unwrap());
@@ -96,9 +75,8 @@ fn all_of_any_floor_is_served() {
 #[test]
 fn no_one_relay_joins_two_parts_of_a_fence() {
     for length_m in [900.0, 1200.0, 1350.0, 1500.0] {
-        let stretch = |from_m: f64| line([(from_m, 0.0), (from_m + length_m, 0.0)]);
-        let bare = on(vec![stretch(0.0), stretch(length_m + 1e3)]);
-        let whole = fenced(bare);
+        let stretch = |from_m: f64| [[from_m, 0.0], [from_m + length_m, 0.0]];
+        let whole = fenced(on(ground(&[&stretch(0.0), &stretch(length_m + 1e3)])));
         for id in whole.ids_of(Role::Relay) {
             let mut scenario = whole.clone();
             scenario.stations[usize::from(id)].role = Role::Retired;
@@ -107,19 +85,14 @@ fn no_one_relay_joins_two_parts_of_a_fence() {
         let mut parted = whole;
         let between = length_m - 400.0..length_m + 1_400.0;
         (parted.stations).retain(|it| !between.contains(&it.place.x_m));
-        assert!(
-            parted
-                .fit_fence()
-                .unwrap_err()
-                .to_string()
-                .contains("no chain")
-        );
+        let refusal = parted.fit_fence().unwrap_err().to_string();
+        assert!(refusal.contains("no chain"), "{refusal}");
     }
 }
 
 #[test]
 fn thirty_kilometres_keep_their_budget() {
-    let scenario = fenced(on(winding(800, |it| it.ground_seed = 31).ground().lines));
+    let scenario = fenced(on(winding(800, |it| it.ground_seed = 31).ground()));
     let walk = scenario.walking_order();
     assert!(walk.len() <= 260, "{}", walk.len());
     assert_sturdy(&scenario);
@@ -131,7 +104,7 @@ fn thirty_kilometres_keep_their_budget() {
 
 #[test]
 fn a_fence_is_the_same_on_any_number_of_cores() {
-    let scenario = straight(0.0, 2e3);
+    let scenario = on(straight(0.0, 2e3));
     let [one, five] = [1, 5].map(|threads| {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
         let lay = || scenario.terrain().lay(scenario.design(), &scenario.aim());
@@ -143,20 +116,21 @@ fn a_fence_is_the_same_on_any_number_of_cores() {
 #[test]
 fn a_line_in_pieces_gets_the_fence_of_the_whole() {
     let piece = |nth: i32| {
-        let mut ends = [0, 1].map(|end| (f64::from(nth + end) * 300.0, 0.0));
+        let mut ends = [0, 1].map(|end| [f64::from(nth + end) * 300.0, 0.0]);
         ends.rotate_left(nth as usize % 2);
-        line(ends)
+        ends
     };
-    let pieces = fenced(on([0, 7, 2, 9, 4, 1, 6, 3, 8, 5].map(piece).into()));
-    assert_eq!(fenced(straight(0.0, 3e3)).fence(), pieces.fence());
+    let pieces = [0, 7, 2, 9, 4, 1, 6, 3, 8, 5].map(piece);
+    let pieces = fenced(on(ground(&pieces.each_ref().map(|it| &it[..]))));
+    assert_eq!(fenced(on(straight(0.0, 3e3))).fence(), pieces.fence());
 }
 
 #[test]
 fn the_fleet_s_own_relays_are_laid_again() {
-    let old = fenced(straight(0.0, 3e3));
+    let old = fenced(on(straight(0.0, 3e3)));
     let extended = |from_m, to_m| {
         let mut scenario = old.clone();
-        scenario.ground = straight(from_m, to_m).ground;
+        scenario.ground = Some(straight(from_m, to_m));
         scenario.extend_fence().unwrap();
         assert_eq!(shut_share(&scenario), 0.0);
         scenario
@@ -171,7 +145,7 @@ fn the_fleet_s_own_relays_are_laid_again() {
     for to_m in [5e3, 12e3] {
         let longer = extended(0.0, to_m);
         assert_eq!(longer.stations[..old.stations.len()], old.stations);
-        let afresh = fenced(straight(0.0, to_m));
+        let afresh = fenced(on(straight(0.0, to_m)));
         assert!(
             longer.stations.len() <= afresh.stations.len() + 15,
             "{}",
@@ -187,11 +161,8 @@ fn a_roster_with_only_roles_is_a_fence() {
     laid.lay_fence().unwrap();
     let folder = tempfile::tempdir().unwrap();
     let mut by_hand = laid.clone();
-    by_hand.stations = (laid
-        .stations
-        .iter()
-        .map(|it| Station::new(it.place, it.role)))
-    .collect();
+    let bare = |it: &Station| Station::new(it.place, it.role);
+    by_hand.stations = laid.stations.iter().map(bare).collect();
     by_hand.save(&folder).unwrap();
     let loaded = Scenario::load(&folder).unwrap();
     assert_eq!(shut_share(&loaded), 0.0);
@@ -199,11 +170,8 @@ fn a_roster_with_only_roles_is_a_fence() {
     // A list of the rovers' links leaves the relays theirs.
     let hearers = loaded.mesh().hearers();
     assert!(loaded.links.is_some() && hearers[40..].iter().all(|it| it.len() >= 2));
-    assert!(
-        hearers[..40]
-            .iter()
-            .all(|row| row.iter().any(|&it| it >= 40))
-    );
+    let has_relay = |row: &Vec<u16>| row.iter().any(|&it| it >= 40);
+    assert!(hearers[..40].iter().all(has_relay));
 }
 
 /// A fence with each relay at the edge of its tolerance.
@@ -211,7 +179,7 @@ fn built(mut built: Scenario, seed: u64) -> Scenario {
     let (off_m, rng) = (built.tolerance_m(), &mut StdRng::seed_from_u64(seed));
     for Station { place, .. } in &mut built.stations {
         let (north, east) = rng.random_range(0.0..TAU).sin_cos();
-        *place = at(place.x_m + off_m * east, place.y_m + off_m * north);
+        *place = at([place.x_m + off_m * east, place.y_m + off_m * north]);
     }
     built
 }
@@ -246,14 +214,14 @@ fn a_fence_is_sturdy_as_built_whatever_it_was_laid_for() {
         |it| it.set_ground(Some(winding(80, |it| it.floor_m = 200.0).ground())),
     ];
     for change in changes {
-        let mut bare = on(winding(80, |_| ()).ground().lines);
+        let mut bare = on(winding(80, |_| ()).ground());
         change(&mut bare);
         assert_sturdy(&completed(built(fenced(bare), 0)));
     }
 }
 
 fn without_every_other() -> Scenario {
-    let mut scenario = fenced(straight(0.0, 3e3));
+    let mut scenario = fenced(on(straight(0.0, 3e3)));
     (scenario.stations.iter_mut().skip(1).step_by(2)).for_each(|it| it.role = Role::Retired);
     scenario
 }
@@ -272,13 +240,12 @@ fn a_crew_is_asked_for_the_relays_that_make_a_fence_sturdy_again() {
 
 #[test]
 fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
-    let mut scenario = fenced(straight(0.0, 3e3));
+    let mut scenario = fenced(on(straight(0.0, 3e3)));
     let places = scenario.stations.iter().map(|it| it.place);
     let guard =
         (places.filter(|it| it.y_m > 200.0)).min_by_key(|it| (it.x_m - 1500.0).abs() as u64);
     let [west, east] = [-500.0, 500.0].map(|it| guard.unwrap().x_m + it);
-    let corners = [(west, 130.0), (east, 130.0), (east, 1500.0), (west, 1500.0)];
-    scenario.keep_out = vec![corners.map(|(x, y)| at(x, y)).into()];
+    scenario.keep_out = vec![rectangle([west, 130.0], [east, 1500.0])];
     let is_inside = |it: &Station| {
         it.is_in_fence()
             && (west..east).contains(&it.place.x_m)
@@ -289,12 +256,7 @@ fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
     assert!(!scenario.stations.iter().any(is_inside));
     assert_eq!(shut_share(&scenario), 0.0);
 
-    scenario.keep_out = vec![vec![
-        at(600.0, -9e4),
-        at(2.4e3, -9e4),
-        at(2.4e3, 9e4),
-        at(600.0, 9e4),
-    ]];
+    scenario.keep_out = vec![rectangle([600.0, -9e4], [2.4e3, 9e4])];
     let refusal = scenario.extend_fence().unwrap_err().to_string();
     assert!(refusal.contains("cut off the fence"), "{refusal}");
 }
@@ -302,8 +264,8 @@ fn relays_leave_ground_that_turns_out_to_be_out_of_reach() {
 #[test]
 fn retired_relays_lengthen_no_run() {
     let mut scenario = generate::fenced_canyon(200, 7_500.0, 0);
-    let air = quiet_mesh_core::Timing::of(&scenario.class).air_seconds();
-    (scenario.stations).extend(vec![Station::new(at(0.0, 9e3), Role::Relay); 1_700]);
+    let air = Timing::of(&scenario.class).air_seconds();
+    (scenario.stations).extend(vec![Station::new(at([0.0, 9e3]), Role::Relay); 1_700]);
     scenario.lay_fence().unwrap();
-    assert!(quiet_mesh_core::Timing::of(&scenario.class).air_seconds() < 1.02 * air);
+    assert!(Timing::of(&scenario.class).air_seconds() < 1.02 * air);
 }

@@ -60,10 +60,8 @@ fn a_canyon_is_sparse_at_its_chokepoints_and_dense_at_its_camps() {
         let canyon = generate::canyon(800, seed);
         assert_inside_class(&canyon.scenario, &format!("seed {seed}"));
         let near = |x_m: f64| {
-            let stations = canyon.scenario.stations.iter();
-            stations
-                .filter(|it| (it.place.x_m - x_m).abs() < 350.0)
-                .count()
+            let places = canyon.scenario.positions().into_iter();
+            places.filter(|it| (it.x_m - x_m).abs() < 350.0).count()
         };
         assert_eq!((canyon.chokepoints.len(), canyon.camps.len()), (3, 3));
         assert!(canyon.chokepoints.iter().all(|it| near(it.x_m) <= 11));
@@ -86,15 +84,10 @@ fn only_spaced_posts_share_no_station() {
         },
         PostLayout::Chain { spacing_m: 300.0 },
     ];
+    let forked = winding(900, |it| it.branches = 2);
     for (mut scenario, least) in [
         (generate::canyon(800, 1).scenario, 50),
-        (
-            winding(900, |it| it.branches = 2)
-                .generate(1)
-                .unwrap()
-                .scenario,
-            45,
-        ),
+        (forked.generate(1).unwrap().scenario, 45),
         (generate::basin(800, 1), 9),
     ] {
         for layout in layouts {
@@ -123,19 +116,14 @@ fn events_keep_to_their_shares_and_allowances() {
     let moves = generate::moves(&scenario, 0.1, 30.0, 1);
     assert!((230..=240).contains(&moves.len()));
     let start = scenario.positions();
-    assert!(
-        moves
-            .iter()
-            .all(|it| it.place.distance(start[usize::from(it.station)]) <= 30.0)
-    );
+    let driven_m = |it: &Move| it.place.distance(start[usize::from(it.station)]);
+    assert!(moves.iter().all(|it| driven_m(it) <= 30.0));
 
-    let added = generate::inputs(&scenario, 1)
-        .into_iter()
-        .map(|input| match input.change {
-            Change::Add(add) => add,
-            _ => panic!("the census has no reading"),
-        });
-    let mut added: Vec<u32> = added.collect();
+    let inputs = generate::inputs(&scenario, 1);
+    let mut added = Vec::from_iter(inputs.iter().map(|input| match input.change {
+        Change::Add(add) => add,
+        _ => panic!("the census has no reading"),
+    }));
     added.sort_unstable();
     assert!(added[added.len() - 1] > 50 * added[added.len() / 2]);
 }
@@ -152,12 +140,9 @@ fn a_warning_names_each_broken_bound() {
         "min_cut of 4",
     ];
     assert_eq!(warnings.len(), bounds.len());
-    assert!(
-        warnings
-            .iter()
-            .zip(bounds)
-            .all(|(warning, bound)| warning.ends_with(bound))
-    );
+    for (warning, bound) in warnings.iter().zip(bounds) {
+        assert!(warning.ends_with(bound), "{warning}");
+    }
 
     let mut canyon = generate::canyon(80, 1).scenario;
     canyon.runs = 3;

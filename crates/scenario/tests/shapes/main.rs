@@ -3,7 +3,10 @@
 mod canyons;
 mod fences;
 mod generators;
+mod kits;
+mod placer;
 
+use quiet_mesh_core::{Ground, GroundPoint, Place};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 
 /// A winding canyon, after a change.
@@ -12,4 +15,26 @@ fn winding(stations: usize, change: impl FnOnce(&mut CanyonRecipe)) -> CanyonRec
     recipe.winding = true;
     change(&mut recipe);
     recipe
+}
+
+fn at([x_m, y_m]: [f64; 2]) -> Place {
+    Place { x_m, y_m }
+}
+
+fn rectangle([west, south]: [f64; 2], [east, north]: [f64; 2]) -> Vec<Place> {
+    let corners = [[west, south], [east, south], [east, north], [west, north]];
+    corners.map(at).into()
+}
+
+/// A floor that is 100 m wide.
+fn ground(lines: &[&[[f64; 2]]]) -> Ground {
+    let width_m = 100.0;
+    let point = |place| GroundPoint { place, width_m };
+    let line = |points: &&[[f64; 2]]| points.iter().map(|&it| point(at(it))).collect();
+    let lines = lines.iter().map(line).collect();
+    Ground { lines }
+}
+
+fn straight(from_m: f64, to_m: f64) -> Ground {
+    ground(&[&[[from_m, 0.0], [to_m, 0.0]]])
 }

@@ -1,13 +1,12 @@
 //! The fence's placer, judged by the core's rule on draws that it has not seen.
 
-mod kits;
-
 use std::sync::LazyLock;
 
 use quiet_mesh_core::fence::{Design, Fence};
-use quiet_mesh_core::{Ground, GroundPoint, Place};
-use quiet_mesh_scenario::generate::CanyonRecipe;
+use quiet_mesh_core::{Ground, Place};
 use quiet_mesh_scenario::placer::{Aim, Disaster, Laid, Terrain, Trial};
+
+use crate::{ground, rectangle, straight};
 
 const FIVE_DOWN: Trial = Trial {
     down_share: 0.05,
@@ -16,29 +15,6 @@ const FIVE_DOWN: Trial = Trial {
     layings: 60,
     seed: 7,
 };
-
-fn at([x_m, y_m]: [f64; 2]) -> Place {
-    Place { x_m, y_m }
-}
-
-fn ground(lines: &[&[[f64; 2]]]) -> Ground {
-    let point = |&it| GroundPoint {
-        place: at(it),
-        width_m: 100.0,
-    };
-    Ground {
-        lines: lines
-            .iter()
-            .map(|it| it.iter().map(point).collect())
-            .collect(),
-    }
-}
-
-fn rectangle([west, south]: [f64; 2], [east, north]: [f64; 2]) -> Vec<Place> {
-    [[west, south], [east, south], [east, north], [west, north]]
-        .map(at)
-        .into()
-}
 
 fn lay(terrain: &Terrain) -> Laid {
     terrain.lay(Design::default(), &Aim::default()).unwrap()
@@ -50,22 +26,23 @@ fn keeping(fence: &Fence, keep: impl Fn(Place, Option<u8>) -> bool) -> Fence {
     fence
 }
 
+fn open(ground: &Ground) -> Terrain {
+    Terrain::new(Some(ground), &[], &[])
+}
+
 fn winding() -> Terrain {
-    Terrain::new(
-        Some(
-            &CanyonRecipe {
-                winding: true,
-                ..CanyonRecipe::new(160)
-            }
-            .ground(),
-        ),
-        &[],
-        &[],
-    )
+    open(&crate::winding(160, |_| ()).ground())
+}
+
+/// The usual design or aim, after a change.
+fn usual<T: Default>(change: impl FnOnce(&mut T)) -> T {
+    let mut it = T::default();
+    change(&mut it);
+    it
 }
 
 /// Six kilometres.
-static WINDING: LazyLock<Laid> =
+pub static WINDING: LazyLock<Laid> =
     LazyLock::new(|| winding().lay(Design::default(), &thinnest()).unwrap());
 
 /// Twelve colours, and no bad batch, need the fewest guards.
@@ -113,17 +90,14 @@ fn a_single_deaf_post_hears_rovers_alone_only_once_callers_are_gone_too() {
         "{deaf:?}, {deafer:?}"
     );
     // Shorter covers leave such posts a hole.
-    (
-        fence.design.callers,
-        fence.design.muffle,
-        fence.design.deaf_db,
-    ) = (0, 11, 1.5);
+    let design = &mut fence.design;
+    (design.callers, design.muffle, design.deaf_db) = (0, 11, 1.5);
     assert!(winding().exposure(&fence, 0.8).alone > 300.0, "the control");
 }
 
 #[test]
 fn the_floor_that_is_named_as_unserved_is_the_floor_that_trials_miss() {
-    let terrain = Terrain::new(Some(&ground(&[&[[0.0, 0.0], [2_000.0, 0.0]]])), &[], &[]);
+    let terrain = open(&straight(0.0, 2_000.0));
     let whole = lay(&terrain).fence;
     let all_up = Trial {
         down_share: 0.0,
@@ -144,7 +118,7 @@ fn the_floor_that_is_named_as_unserved_is_the_floor_that_trials_miss() {
 
 #[test]
 fn the_same_ground_gets_the_same_fence() {
-    let terrain = Terrain::new(Some(&ground(&[&[[0.0, 0.0], [300.0, 40.0]]])), &[], &[]);
+    let terrain = open(&ground(&[&[[0.0, 0.0], [300.0, 40.0]]]));
     let laid = lay(&terrain);
     assert!(laid.meets_aim);
     assert_eq!(laid.fence, lay(&terrain).fence);
@@ -160,10 +134,8 @@ fn guards_carry_the_network_past_a_rockfall_or_a_flood() {
         };
         winding().try_fence(fence, &trial).break_chance
     };
-    let plain = winding()
-        .lay(Design::reference(2), &Aim::bearing(0.05))
-        .unwrap()
-        .fence;
+    let plain = winding().lay(Design::reference(2), &Aim::bearing(0.05));
+    let plain = plain.unwrap().fence;
     assert!(breaks(&plain, Disaster::Rockfall(1_000.0)) < 0.002);
     assert!(breaks(&plain, Disaster::Flood(1_500.0)) < 0.002);
 
@@ -202,21 +174,14 @@ fn a_loop_with_a_branch_a_camp_and_a_keep_out_area_is_served() {
 
 #[test]
 fn floor_that_no_listener_can_reach_is_named_and_the_rest_is_served() {
-    let ground = ground(&[&[[0.0, 0.0], [2_500.0, 0.0]]]);
+    let ground = straight(0.0, 2_500.0);
     let lake = [rectangle([900.0, -350.0], [1_600.0, 350.0])];
     let laid = lay(&Terrain::new(Some(&ground), &[], &lake));
     assert!(!laid.meets_aim && laid.unserved.area_m2() > 20_000.0);
-    assert!(
-        laid.unserved
-            .outlines()
-            .flatten()
-            .all(|it| (1_050.0..1_450.0).contains(&it.x_m))
-    );
-    assert!(
-        laid.fence.stations.len() < 50,
-        "{}",
-        laid.fence.stations.len()
-    );
+    let mut corners = laid.unserved.outlines().flatten();
+    assert!(corners.all(|it| (1_050.0..1_450.0).contains(&it.x_m)));
+    let count = laid.fence.stations.len();
+    assert!(count < 50, "{count}");
 }
 
 #[test]
@@ -225,21 +190,14 @@ fn floors_that_lie_apart_are_joined_round_what_lies_between() {
         &[[0.0, 0.0], [400.0, 0.0]],
         &[[8_000.0, 0.0], [8_400.0, 0.0]],
     ]);
-    let terrain = Terrain::new(
-        Some(&ground),
-        &[],
-        &[rectangle([3_000.0, -2_000.0], [5_000.0, 1_500.0])],
-    );
+    let lake = [rectangle([3_000.0, -2_000.0], [5_000.0, 1_500.0])];
+    let terrain = Terrain::new(Some(&ground), &[], &lake);
     let laid = lay(&terrain);
     assert!(laid.meets_aim);
     assert!(terrain.try_fence(&laid.fence, &FIVE_DOWN).break_chance < 0.01);
     let between = keeping(&laid.fence, |it, _| (3_000.0..5_000.0).contains(&it.x_m));
-    assert!(
-        between
-            .stations
-            .iter()
-            .all(|it| !(-2_000.0..1_500.0).contains(&it.place().y_m))
-    );
+    let drowned = keeping(&between, |it, _| (-2_000.0..1_500.0).contains(&it.y_m));
+    assert_eq!(drowned.stations, []);
 
     let unbridged = keeping(&laid.fence, |it, _| !(3_000.0..5_000.0).contains(&it.x_m));
     assert!(terrain.try_fence(&unbridged, &FIVE_DOWN).joined_share < 0.6);
@@ -248,15 +206,7 @@ fn floors_that_lie_apart_are_joined_round_what_lies_between() {
 #[test]
 fn a_basin_takes_more_colours_only_if_it_may() {
     let basin = Terrain::new(None, &[rectangle([0.0, 0.0], [1_000.0, 1_000.0])], &[]);
-    let lay = |colours| {
-        basin.lay(
-            Design::default(),
-            &Aim {
-                colours,
-                ..Aim::default()
-            },
-        )
-    };
+    let lay = |colours| basin.lay(Design::default(), &usual::<Aim>(|it| it.colours = colours));
     assert!(lay(2..=2).unwrap_err().to_string().contains("more colours"));
     let enough = lay(2..=32).unwrap();
     assert!(enough.meets_aim && enough.fence.colours() > 2);
@@ -264,7 +214,7 @@ fn a_basin_takes_more_colours_only_if_it_may() {
 
 #[test]
 fn a_shorter_reach_or_a_listener_that_does_not_muffle_costs_stations() {
-    let terrain = Terrain::new(Some(&ground(&[&[[0.0, 0.0], [3_000.0, 0.0]]])), &[], &[]);
+    let terrain = open(&straight(0.0, 3_000.0));
     let short = Design {
         reach_m: 750.0,
         step_db: 1.0,
@@ -294,66 +244,23 @@ fn mending_adds_only_what_is_missing_and_moves_nothing() {
 
 #[test]
 fn what_cannot_be_laid_is_refused_with_the_reason() {
-    let line = |length_m| ground(&[&[[0.0, 0.0], [length_m, 0.0]]]);
-    let why = |terrain: Terrain, design, aim| terrain.lay(design, &aim).unwrap_err().to_string();
-    let plain = |length_m| Terrain::new(Some(&line(length_m)), &[], &[]);
+    let refuses = |terrain: Terrain, design, aim, words| {
+        let why = terrain.lay(design, &aim).unwrap_err().to_string();
+        assert!(why.contains(words), "{why}");
+    };
+    let plain = |length_m| open(&straight(0.0, length_m));
     let (design, aim) = (Design::default(), Aim::default);
-    let drowned = Terrain::new(
-        Some(&line(100.0)),
-        &[],
-        &[rectangle([-900.0; 2], [900.0; 2])],
-    );
-    for (why, word) in [
-        (why(Terrain::new(None, &[], &[]), design, aim()), "no floor"),
-        (
-            why(
-                plain(1e2),
-                Design {
-                    callers: 0,
-                    muffle: 0,
-                    backoff: 0,
-                    ..design
-                },
-                aim(),
-            ),
-            "half of the floor",
-        ),
-        (why(drowned, design, aim()), "keep-out"),
-        (why(plain(9e6), design, aim()), "roster"),
-        (
-            why(
-                plain(1e3),
-                Design {
-                    reach_m: f64::NAN,
-                    ..design
-                },
-                aim(),
-            ),
-            "reach_m",
-        ),
-        (
-            why(
-                plain(1e3),
-                design,
-                Aim {
-                    colours: 0..=4,
-                    ..aim()
-                },
-            ),
-            "colours",
-        ),
-        (
-            why(
-                plain(1e3),
-                design,
-                Aim {
-                    served_share: 1.0,
-                    ..aim()
-                },
-            ),
-            "99.9%",
-        ),
-    ] {
-        assert!(why.contains(word), "{why}");
-    }
+    refuses(Terrain::new(None, &[], &[]), design, aim(), "no floor");
+    let bare = usual::<Design>(|it| (it.callers, it.muffle, it.backoff) = (0, 0, 0));
+    refuses(plain(1e2), bare, aim(), "half of the floor");
+    let lake = [rectangle([-900.0; 2], [900.0; 2])];
+    let drowned = Terrain::new(Some(&straight(0.0, 100.0)), &[], &lake);
+    refuses(drowned, design, aim(), "keep-out");
+    refuses(plain(9e6), design, aim(), "roster");
+    let unsound = usual::<Design>(|it| it.reach_m = f64::NAN);
+    refuses(plain(1e3), unsound, aim(), "reach_m");
+    let colourless = usual::<Aim>(|it| it.colours = 0..=4);
+    refuses(plain(1e3), design, colourless, "colours");
+    let perfect = usual::<Aim>(|it| it.served_share = 1.0);
+    refuses(plain(1e3), design, perfect, "99.9%");
 }
