@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{ValueEnum, value_parser};
 use quiet_mesh_core::{MAX_STATIONS, Place, Role, Run};
 use quiet_mesh_plan::covering_class;
@@ -195,7 +195,7 @@ impl PostPattern {
             (Self::Spaced, None) => PostLayout::Spaced,
             (Self::Random, None) => PostLayout::Random,
             (Self::Spaced | Self::Random, Some(_)) => {
-                bail!("only pairs, clusters and a chain of posts have a gap")
+                bail!("--post-gap: only pairs, clusters and a chain of posts have a gap")
             }
             (Self::Pairs, _) => PostLayout::Pairs {
                 gap_m: gap_m.unwrap_or(100.0),
@@ -235,13 +235,9 @@ impl Generate {
         };
         print(format!("Wrote {out}: {mesh}; {fence}{posts}"))?;
         if !chokepoints.is_empty() {
-            let places = chokepoints
-                .iter()
-                .map(|it| format!("({:.0}, {:.0})", it.x_m, it.y_m));
-            print(format!(
-                "Chokepoints at {}",
-                places.collect::<Vec<_>>().join(", ")
-            ))?;
+            let places = chokepoints.iter().map(|&it| scenario.locate(it));
+            let places = Vec::from_iter(places.map(|it| it.to_string())).join(", ");
+            print(format!("Chokepoints at {places}"))?;
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -253,17 +249,11 @@ impl Generate {
             rows <= MAX_ROWS,
             "--stations times --runs is {rows}, and the limit is {MAX_ROWS}"
         );
-        let layout = self
-            .post_layout
-            .layout(self.post_gap)
-            .context("--post-gap")?;
+        let layout = self.post_layout.layout(self.post_gap)?;
         let (mut scenario, chokepoints) = self.mesh()?;
         let seed = self.seed;
         scenario.runs = self.runs;
-        let posts_seed = scenario
-            .ground
-            .as_ref()
-            .map_or(seed, |_| scenario.ground_seed);
+        let posts_seed = (scenario.ground.as_ref()).map_or(seed, |_| scenario.ground_seed);
         scenario.posts = generate::posts(&scenario, layout, self.posts.into(), posts_seed);
         scenario.inputs = generate::inputs(&scenario, seed);
         scenario.faults = generate::faults(&scenario, self.faults, 1..self.runs, seed);

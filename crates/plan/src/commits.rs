@@ -202,10 +202,8 @@ fn one_run(scenario: &Scenario, run: Run) -> Scenario {
         .retain(|it| it.at < start + 1.0 && it.until.is_none_or(|until| until > start));
     for fault in &mut one.faults {
         fault.at = (fault.at - start).max(0.0);
-        fault.until = fault
-            .until
-            .map(|until| until - start)
-            .filter(|&until| until <= 1.0);
+        let until = fault.until.map(|until| until - start);
+        fault.until = until.filter(|&until| until <= 1.0);
     }
     one
 }
@@ -216,11 +214,8 @@ fn late_tallies(
     rng: &mut StdRng,
 ) -> Vec<ScriptedInput> {
     let mut inputs = Vec::new();
-    for field in algorithm
-        .fields()
-        .iter()
-        .filter(|it| it.kind == FieldKind::Tally)
-    {
+    let fields = algorithm.fields();
+    for field in fields.iter().filter(|it| it.kind == FieldKind::Tally) {
         inputs.extend(scenario.rovers().into_iter().map(|station| ScriptedInput {
             run: 0,
             station,
@@ -231,27 +226,35 @@ fn late_tallies(
     inputs
 }
 
+fn crash(id: StationId, at: f64) -> Fault {
+    Fault {
+        at,
+        until: None,
+        kind: FaultKind::Crash,
+        stations: vec![id],
+    }
+}
+
+/// The stations that a fault of their own has struck `by` this time.
+fn struck(one: &Scenario, by: f64) -> BTreeSet<StationId> {
+    let own = one.faults.iter().filter(|it| it.kind != FaultKind::Cut);
+    let begun = own.filter(|it| it.at <= by);
+    begun.flat_map(|it| it.stations.clone()).collect()
+}
+
 /// Crashes stations of one role until a share of them have a fault, and returns the others.
 fn strike(one: &mut Scenario, role: Role, share: f64, rng: &mut StdRng) -> Vec<StationId> {
-    let own = one.faults.iter().filter(|it| it.kind != FaultKind::Cut);
-    let mut struck: BTreeSet<StationId> = own.flat_map(|it| it.stations.clone()).collect();
+    let mut struck = struck(one, 1.0);
     let mut up = one.ids_of(role);
     if role == Role::Relay {
         strike_early(one, &up, share);
     }
     let spared = up.len() - (share * up.len() as f64).round() as usize;
     up.retain(|id| !struck.contains(id));
-    for (nth, &id) in up
-        .choose_multiple(rng, up.len().saturating_sub(spared))
-        .enumerate()
-    {
+    let chosen = up.choose_multiple(rng, up.len().saturating_sub(spared));
+    for (nth, &id) in chosen.enumerate() {
         let at = if nth % 2 == 0 { 0.0 } else { rng.random() };
-        one.faults.push(Fault {
-            at,
-            until: None,
-            kind: FaultKind::Crash,
-            stations: vec![id],
-        });
+        one.faults.push(crash(id, at));
         struck.insert(id);
     }
     one.faults.sort_by(|a, b| a.at.total_cmp(&b.at));
@@ -262,28 +265,15 @@ fn strike(one: &mut Scenario, role: Role, share: f64, rng: &mut StdRng) -> Vec<S
 /// Brings forward the scenario's own faults of `relays`, until half of them, or of a `share`, come before
 /// the run. Only a relay that misses the roll call silences the rovers near it.
 fn strike_early(one: &mut Scenario, relays: &[StationId], share: f64) {
-    let struck = |by: f64| {
-        let own = one
-            .faults
-            .iter()
-            .filter(|it| it.kind != FaultKind::Cut && it.at <= by);
-        let own = BTreeSet::from_iter(own.flat_map(|it| it.stations.clone()));
-        BTreeSet::from_iter(relays.iter().copied().filter(|it| own.contains(it)))
-    };
-    let (early, all) = (struck(0.0), struck(1.0));
-    let due = all
-        .len()
-        .min((share * relays.len() as f64).round() as usize)
-        .div_ceil(2);
+    let relays = BTreeSet::from_iter(relays.iter().copied());
+    let [early, all] = [0.0, 1.0].map(|by| &struck(one, by) & &relays);
+    let most = (share * relays.len() as f64).round() as usize;
+    let due = all.len().min(most).div_ceil(2);
     // Evenly, since ids follow the fence.
     let late = Vec::from_iter(all.difference(&early).copied());
     let lacking = due.saturating_sub(early.len());
-    one.faults.extend((0..lacking).map(|nth| Fault {
-        at: 0.0,
-        until: None,
-        kind: FaultKind::Crash,
-        stations: vec![late[nth * late.len() / lacking]],
-    }));
+    let chosen = (0..lacking).map(|nth| late[nth * late.len() / lacking]);
+    one.faults.extend(chosen.map(|id| crash(id, 0.0)));
 }
 
 #[cfg(test)]

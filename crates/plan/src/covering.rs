@@ -25,35 +25,25 @@ pub fn covering_class(scenario: &Scenario) -> Class {
             .map_or(most, |it| it.min(most))
     };
     if matches!(base.schedule, ScheduleKind::Apertures | ScheduleKind::Cells) {
-        let Class {
-            max_diameter,
-            min_degree,
-            max_degree,
-            min_cut,
-            ..
-        } = generate::class(base.stations);
+        let usual = generate::class(base.stations);
         let hops = HOPS_PER_RANGE as f64 * scenario.ground.as_ref().map_or(0.0, Ground::length_m)
             / scenario.range_m;
         let crowd = CROWDING * even_crowd(scenario);
         return Class {
-            max_diameter: round_up(hops).min(max_diameter).max(hops as usize),
-            min_degree,
-            max_degree: if crowd > max_degree as f64 {
-                round_up(crowd)
-            } else {
-                max_degree
+            max_diameter: round_up(hops).min(usual.max_diameter).max(hops as usize),
+            min_degree: usual.min_degree,
+            max_degree: match crowd > usual.max_degree as f64 {
+                true => round_up(crowd),
+                false => usual.max_degree,
             },
-            min_cut,
+            min_cut: usual.min_cut,
             ..base.clone()
         };
     }
     let mesh = Measures::of(scenario);
     let above = |value: usize| round_up(value as f64 * SLACK);
     let below = |value: usize, round: &[usize]| {
-        round
-            .iter()
-            .rfind(|&&it| it <= value)
-            .map_or(round[0], |&it| it)
+        *round.iter().rfind(|&&it| it <= value).unwrap_or(&round[0])
     };
     Class {
         max_diameter: above(mesh.diameter),

@@ -47,20 +47,12 @@ impl ExposedPosts {
         }
         let posts_whose = |test: &dyn Fn(&[u16]) -> bool| {
             let posts = scenario.posts.iter().zip(&earshots);
-            posts
-                .filter(|(_, earshot)| test(earshot))
-                .map(|(post, _)| post.id)
-                .collect()
+            let found = posts.filter(|(_, earshot)| test(earshot));
+            found.map(|(post, _)| post.id).collect()
         };
         let schedule = scenario.class.schedule;
-        let site = scenario
-            .site()
-            .filter(|_| schedule == ScheduleKind::Apertures);
-        let is_beside = |place| {
-            site.iter()
-                .map(|it| it.ground.distance_m(place))
-                .any(|off_m| off_m > RIM * scenario.range_m)
-        };
+        let (site, rim_m) = (scenario.site_in_use(), RIM * scenario.range_m);
+        let is_beside = |place| site.iter().any(|it| it.ground.distance_m(place) > rim_m);
         let posts = scenario.posts.iter().zip(&earshots);
         let beside = posts.filter(|(post, earshot)| !earshot.is_empty() && is_beside(post.place));
         ExposedPosts {

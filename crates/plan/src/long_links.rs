@@ -26,7 +26,7 @@ pub struct LongLink {
 
 /// The links between rovers that work both ways, each with the share of the range that it needs.
 fn two_way_links(scenario: &Scenario) -> Vec<(StationId, StationId, f64)> {
-    let is_rover = |id: StationId| scenario.stations[usize::from(id)].role == Role::Rover;
+    let is_rover = |id: StationId| scenario.station(id).role == Role::Rover;
     let mut links = scenario.mesh().working().two_way_links();
     links.retain(|&(a, b, _)| is_rover(a) && is_rover(b));
     links
@@ -36,20 +36,21 @@ fn two_way_links(scenario: &Scenario) -> Vec<(StationId, StationId, f64)> {
 pub(crate) fn reliable_links(scenario: &Scenario) -> Vec<(StationId, StationId)> {
     let any_length = scenario.class.schedule != ScheduleKind::Apertures;
     let links = two_way_links(scenario).into_iter();
-    links
-        .filter(|it| any_length || it.2 <= scenario.longest_link)
-        .map(|it| (it.0, it.1))
-        .collect()
+    let reliable = links.filter(|it| any_length || it.2 <= scenario.longest_link);
+    reliable.map(|it| (it.0, it.1)).collect()
 }
 
 impl LongLinks {
     pub(crate) fn of(scenario: &Scenario) -> Self {
+        if scenario.has_fence() {
+            return LongLinks::default();
+        }
         let mut parts = UnionFind::new(scenario.stations.len());
         for (a, b) in reliable_links(scenario) {
             parts.union(a, b);
         }
         let largest = |parts: &UnionFind<StationId>| largest_part(parts, scenario.rovers());
-        let place = |id: StationId| scenario.stations[usize::from(id)].place;
+        let place = |id: StationId| scenario.station(id).place;
         let mut links = two_way_links(scenario);
         links.retain(|&(a, b, _)| !parts.equiv(a, b));
         links.sort_by(|a, b| a.2.total_cmp(&b.2));

@@ -24,7 +24,7 @@ impl PlanReport {
             map.marks
                 .extend(apart.into_iter().map(|it| (it, label.to_owned())));
         };
-        let first_end = |it: &(u16, u16)| scenario.stations[usize::from(it.0)].place;
+        let first_end = |it: &(u16, u16)| scenario.station(it.0).place;
         mark("narrowest cut", Vec::from_iter(cut.first().map(first_end)));
         let weak_spots = self.splits.iter().flat_map(|it| &it.weak_spots);
         mark("weak spot", weak_spots.map(|it| it.place).collect());

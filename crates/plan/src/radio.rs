@@ -1,6 +1,7 @@
 //! How far a radio reaches, and whether Europe lets it transmit as much as the fleet does.
 
 use quiet_mesh_core::Timing;
+use quiet_mesh_core::fence::decibels;
 use quiet_mesh_scenario::placer::Region;
 use quiet_mesh_scenario::{Band, RadioProfile, Scenario, USUAL_ANTENNA_M};
 use serde::Serialize;
@@ -27,16 +28,9 @@ impl RadioReach {
     /// shortest transmission, as a share of the full range.
     pub fn of_fleet(scenario: &Scenario, shortest_share: f64) -> Option<Self> {
         let profile = RadioProfile::of(scenario.class.radio)?;
-        let mut reach = Self::of(
-            profile,
-            scenario.range_m,
-            antenna_m(scenario),
-            shortest_share,
-        )?;
-        let asked_m = scenario
-            .relays
-            .relay_range_m
-            .filter(|_| scenario.has_fence());
+        let (range_m, antenna_m) = (scenario.range_m, antenna_m(scenario));
+        let mut reach = Self::of(profile, range_m, antenna_m, shortest_share)?;
+        let asked_m = (scenario.relays.relay_range_m).filter(|_| scenario.has_fence());
         reach.is_enough &= asked_m.is_none_or(|it| scenario.relay_range_m() >= it);
         Some(reach)
     }
@@ -51,8 +45,7 @@ impl RadioReach {
         let (band, budget_db) = (profile.band, profile.output_dbm - sensitivity_dbm);
         let reach_m = band.reach_m(budget_db, [antenna_m; 2]);
         let needed_dbm = sensitivity_dbm + band.loss_db(range_m, [antenna_m; 2]);
-        let quietest_dbm =
-            needed_dbm - RadioProfile::backoff_db(shortest_share.max(profile.shortest_share()));
+        let quietest_dbm = needed_dbm + decibels(shortest_share.max(profile.shortest_share()));
         Some(RadioReach {
             reach_m,
             needed_dbm,
@@ -100,22 +93,13 @@ impl DutyLimit {
         let utilisation = most(|it| it.busiest_second_ns) / 1e9 * 10_f64.powf(output_dbm / 10.0);
         let burst_ms = most(|it| it.longest_burst_ns as f64) / 1e6;
         let most_dbm = Region::Europe.most_dbm(band);
+        let (most_duty, most_ms) = (Region::Europe.most_duty(band), LEGAL_BURST_NS as f64 / 1e6);
         let (measure, unit, value, limit) = match band {
             Band::Mhz868 if output_dbm > most_dbm => ("output", " dBm", output_dbm, most_dbm),
-            Band::Mhz868 => (
-                "duty in an hour",
-                "%",
-                100.0 * duty,
-                100.0 * Region::Europe.most_duty(band),
-            ),
+            Band::Mhz868 => ("duty in an hour", "%", 100.0 * duty, 100.0 * most_duty),
             Band::Mhz2400 if output_dbm < FREE_DBM => ("output", " dBm", output_dbm, FREE_DBM),
             _ if utilisation > burst_ms => ("medium utilisation", "%", utilisation, 10.0),
-            _ => (
-                "longest burst",
-                " ms",
-                burst_ms,
-                LEGAL_BURST_NS as f64 / 1e6,
-            ),
+            _ => ("longest burst", " ms", burst_ms, most_ms),
         };
         DutyLimit {
             measure,
@@ -136,14 +120,9 @@ mod tests {
         let bare = RadioProfile::named("nrf54l15").unwrap();
         let reach = |antenna_m| RadioReach::of(bare, 250.0, antenna_m, 1.0).unwrap();
         // 97 dB are 116 m between antennas at 0.5 m, and 693 m in free space.
-        assert_eq!(
-            (reach(0.5).reach_m.round(), reach(30.0).reach_m.round()),
-            (116.0, 693.0)
-        );
-        assert_eq!(
-            (reach(0.5).needed_dbm.round(), reach(0.5).is_enough),
-            (18.0, false)
-        );
+        assert_eq!(reach(0.5).reach_m.round(), 116.0);
+        assert_eq!(reach(30.0).reach_m.round(), 693.0);
+        assert!(reach(0.5).needed_dbm.round() == 18.0 && !reach(0.5).is_enough);
     }
 
     #[test]

@@ -1,10 +1,7 @@
-use std::sync::Arc;
+//! Puts a report together.
 
 use anyhow::Result;
-use indicatif::ProgressBar;
-use quiet_mesh_core::{
-    Algorithm, Class, Origin, RadioRate, ScheduleKind, Timing, advised_cover_backoff,
-};
+use quiet_mesh_core::{Class, Origin, ScheduleKind, Timing, advised_cover_backoff};
 use quiet_mesh_scenario::placer::Region;
 use quiet_mesh_scenario::{Channel, Measures, Scenario};
 use rayon::prelude::*;
@@ -13,29 +10,9 @@ use serde::Serialize;
 use crate::commits::{RUN_STEPS, Trial, metered};
 use crate::prices::prices;
 use crate::{
-    Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks, RadioOption,
-    RelayEnergy, RunCost, Splits, covering_class, options,
+    Commits, CrewWork, ExposedPosts, FenceOption, FenceSummary, LongLinks, PlanQuestions,
+    RadioOption, RelayEnergy, RunCost, Splits, covering_class, options,
 };
-
-/// What the user asks beyond the scenario.
-pub struct PlanQuestions<'a> {
-    pub algorithm: Arc<dyn Algorithm>,
-    pub down_share: f64,
-    /// How many to play.
-    pub runs: u64,
-    pub seed: u64,
-    /// The fleet as it would be planned with one thing changed.
-    pub instead: &'a (dyn Fn(Instead) -> Result<Scenario> + Sync),
-    pub progress: ProgressBar,
-}
-
-/// What a fleet could have in place of its own.
-#[derive(Clone, Copy)]
-pub enum Instead {
-    Radio(RadioRate),
-    /// With a new fence for `cells`, and otherwise none.
-    Schedule(ScheduleKind),
-}
 
 /// Everything that `plan` says.
 #[derive(Serialize)]
@@ -113,10 +90,8 @@ impl PlanReport {
             (both.filter(|it| it.0.radio.planned.is_zero())).for_each(|it| it.0.clone_from(it.1));
         }
         let own = (scenario, metered.as_ref());
-        let (run, radios) = (
-            RunCost::of(scenario, asked, own)?,
-            options::radios(fleets, own, asked),
-        );
+        let run = RunCost::of(scenario, asked, own)?;
+        let radios = options::radios(fleets, own, asked);
         if fence.is_some() {
             let (cost, told_apart) = (run.clone(), None);
             fences.insert(0, FenceOption { cost, told_apart });
@@ -146,11 +121,7 @@ impl PlanReport {
             }),
             fences,
             crew: CrewWork::default(),
-            long_links: if fence.is_some() {
-                LongLinks::default()
-            } else {
-                LongLinks::of(scenario)
-            },
+            long_links: LongLinks::of(scenario),
             recommended_schedule: grounded.default_schedule(),
             obstacle_to_apertures: grounded.obstacle_to_apertures(),
             recommended_radio: options::cheapest(&radios, in_europe),

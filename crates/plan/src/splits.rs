@@ -64,10 +64,8 @@ impl Splits {
             whole += usize::from(largest == rovers.len() - down);
             with_quorum += usize::from(largest >= quorum);
             for &id in rovers.iter().filter(|id| !is_up(id)) {
-                let mut sides = neighbours[usize::from(id)]
-                    .iter()
-                    .filter(is_up)
-                    .map(|&it| parts.find(it));
+                let live = neighbours[usize::from(id)].iter().filter(is_up);
+                let mut sides = live.map(|&it| parts.find(it));
                 let first = sides.next();
                 splits_at[usize::from(id)] += usize::from(sides.any(|side| Some(side) != first));
             }
@@ -86,14 +84,11 @@ fn weak_spots(scenario: &Scenario, splits_at: &[usize], draws: usize) -> Vec<Wea
     // Where every station is as weak as the next, as on a ladder, chance alone picks the worst.
     let mean = splits_at.iter().sum::<usize>() as f64 / splits_at.len() as f64;
     let beyond_chance = (mean + 5.0 * mean.sqrt()) as usize + 3;
-    let mut ranked: Vec<(StationId, &usize)> = (0..)
-        .zip(splits_at)
-        .filter(|it| *it.1 >= beyond_chance)
-        .collect();
+    let mut ranked = Vec::from_iter((0..).zip(splits_at).filter(|it| *it.1 >= beyond_chance));
     ranked.sort_by_key(|&(_, splits)| std::cmp::Reverse(splits));
     let spots = ranked.into_iter().map(|(station, &splits)| WeakSpot {
         station,
-        place: scenario.stations[usize::from(station)].place,
+        place: scenario.station(station).place,
         share: splits as f64 / draws as f64,
     });
     let mut spots = one_for_each_neighbourhood(spots, |it| it.place, scenario.range_m);
@@ -109,10 +104,8 @@ pub(crate) fn one_for_each_neighbourhood<T>(
 ) -> Vec<T> {
     let mut kept: Vec<T> = Vec::new();
     for item in items {
-        if kept
-            .iter()
-            .all(|it| place(it).distance(place(&item)) > 4.0 * range_m)
-        {
+        let is_apart = |it: &T| place(it).distance(place(&item)) > 4.0 * range_m;
+        if kept.iter().all(is_apart) {
             kept.push(item);
         }
     }

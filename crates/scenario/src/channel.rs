@@ -3,17 +3,11 @@
 //! A **strength** is a received power, over the least that a receiver decodes in silence.
 
 use quiet_mesh_core::FULL_RANGE;
-use quiet_mesh_core::fence::{PATH_LOSS_EXPONENT, decibels};
+use quiet_mesh_core::fence::PATH_LOSS_EXPONENT;
 use serde::{Deserialize, Serialize};
-
-use crate::{Impairments, RadioPath};
 
 /// A frame must be 1 dB over the noise and all else together. ns-3's 802.15.4 then decodes 99%.
 const CAPTURE: f32 = 1.259;
-
-/// A transmission is left out of the sum beyond so many of its sender's full ranges, where it is
-/// 30 dB under the threshold.
-pub(crate) const FAINTEST_RANGES: f64 = 8.0;
 
 /// So that rounding loses no lone frame at the very end of its range.
 const ROUNDING: f32 = 1.0001;
@@ -47,23 +41,5 @@ impl Channel {
     /// What a share of the range, in a plan's units, does to a strength.
     pub fn gain(range: u16) -> f32 {
         (f32::from(range) / f32::from(FULL_RANGE)).powf(PATH_LOSS_EXPONENT as f32)
-    }
-}
-
-impl Impairments {
-    /// The share of its full power that a radio sends, when its plan asks for this `range`.
-    pub fn power(&self, range: u16) -> f32 {
-        if self.power_step_db == 0.0 || range == 0 {
-            return Channel::gain(range);
-        }
-        let steps = decibels(f64::from(range) / f64::from(FULL_RANGE)) / self.power_step_db;
-        10_f64.powf(steps.floor() * self.power_step_db / 10.0) as f32
-    }
-}
-
-impl RadioPath {
-    /// The strength of its sender's full power. No path is shorter than the least range of a plan.
-    pub fn strength(&self) -> f32 {
-        (self.share.max(1.0 / f32::from(FULL_RANGE))).powf(-PATH_LOSS_EXPONENT as f32)
     }
 }

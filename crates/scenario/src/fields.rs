@@ -8,24 +8,17 @@ use quiet_mesh_core::{Algorithm, Catalog, Change, Field, FieldKind};
 
 use crate::{Scenario, ScriptedInput};
 
-/// An input that no station would accept.
-pub(crate) struct Misfit {
-    pub(crate) index: usize,
-    pub(crate) column: &'static str,
-    pub(crate) reason: String,
-}
+/// An input that no station would accept: its index, the column at fault, and why.
+type Misfit = (usize, &'static str, String);
 
 impl Scenario {
     /// Looks up [`Self::algorithms`], sizes the class for them and checks the inputs against them.
     pub fn algorithm(&mut self, catalog: &Catalog) -> Result<Arc<dyn Algorithm>> {
         let algorithm = catalog.resolve(&self.algorithms).context("`algorithms`")?;
         self.class.fit(&*algorithm);
-        check(&self.inputs, &algorithm.fields()).map_err(|misfit| {
-            let ScriptedInput { run, station, .. } = self.inputs[misfit.index];
-            anyhow!(
-                "the input for station {station} in run {run}: {}",
-                misfit.reason
-            )
+        check(&self.inputs, &algorithm.fields()).map_err(|(index, _, why)| {
+            let ScriptedInput { run, station, .. } = self.inputs[index];
+            anyhow!("the input for station {station} in run {run}: {why}")
         })?;
         Ok(algorithm)
     }
@@ -36,21 +29,13 @@ pub(crate) fn check(inputs: &[ScriptedInput], fields: &[Field]) -> Result<(), Mi
     let open = || fields.iter().filter(|field| field.kind != FieldKind::Memo);
     let mut totals = HashMap::new();
     for (index, input) in inputs.iter().enumerate() {
-        let misfit = |column, reason| {
-            Err(Misfit {
-                index,
-                column,
-                reason,
-            })
-        };
+        let misfit = |column, why| Err((index, column, why));
         let name = &input.field;
         let Some(field) = open().find(|field| field.name == *name) else {
             let names: Vec<&str> = open().map(|field| field.name.as_str()).collect();
             let names = names.join(", ");
-            return misfit(
-                "field",
-                format!("the algorithms have no field {name:?}, only {names}"),
-            );
+            let why = format!("the algorithms have no field {name:?}, only {names}");
+            return misfit("field", why);
         };
         let (column, value) = match (input.change, field.kind) {
             (Change::Add(add), FieldKind::Tally) => {
@@ -69,10 +54,8 @@ pub(crate) fn check(inputs: &[ScriptedInput], fields: &[Field]) -> Result<(), Mi
         };
         if value > u64::from(field.max()) {
             let most = field.max();
-            return misfit(
-                column,
-                format!("{name:?} would be {value}, which overflows its {most}"),
-            );
+            let why = format!("{name:?} would be {value}, which overflows its {most}");
+            return misfit(column, why);
         }
     }
     Ok(())

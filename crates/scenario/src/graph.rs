@@ -6,8 +6,9 @@ const UNREACHED: usize = usize::MAX;
 
 /// A directed graph on the nodes 0 to N-1.
 pub(crate) struct Graph {
-    out: Vec<Vec<u16>>,
-    back: Vec<Vec<u16>>,
+    /// Each node's successors, and its predecessors.
+    pub(crate) out: Vec<Vec<u16>>,
+    pub(crate) back: Vec<Vec<u16>>,
 }
 
 impl Graph {
@@ -28,21 +29,9 @@ impl Graph {
         for (new, &old) in (0..).zip(nodes) {
             renumbered[usize::from(old)] = Some(new);
         }
-        let row = |&old: &u16| {
-            out[usize::from(old)]
-                .iter()
-                .filter_map(|&to| renumbered[usize::from(to)])
-                .collect()
-        };
+        let new = |old: &u16| renumbered[usize::from(*old)];
+        let row = |old: &u16| out[usize::from(*old)].iter().filter_map(new).collect();
         Graph::new(nodes.iter().map(row).collect())
-    }
-
-    pub(crate) fn successors(&self) -> &[Vec<u16>] {
-        &self.out
-    }
-
-    pub(crate) fn predecessors(&self) -> &[Vec<u16>] {
-        &self.back
     }
 
     /// The groups of nodes that all reach each other, largest first, each in ascending order.
@@ -98,12 +87,8 @@ impl Graph {
         let starts: Vec<usize> = starts.iter().map(|&it| it.into()).collect();
         let hops = hops(&self.out, &starts);
         let of = |node: &u16| hops[usize::from(*node)];
-        let nearer = |node: &u16| {
-            self.back[usize::from(*node)]
-                .iter()
-                .copied()
-                .find(|it| of(it) < of(node))
-        };
+        let before = |node: &u16| self.back[usize::from(*node)].iter().copied();
+        let nearer = |node: &u16| before(node).find(|it| of(it) < of(node));
         std::iter::successors(ends.iter().copied().max_by_key(of), nearer).collect()
     }
 
@@ -115,11 +100,8 @@ impl Graph {
         let tour = self.tour();
         let mut search = PathSearch::new(self);
         let mut narrowest = None;
-        for (&source, &sink) in tour
-            .iter()
-            .zip(tour.iter().cycle().skip(1))
-            .filter(|(a, b)| a != b)
-        {
+        let legs = tour.iter().zip(tour.iter().cycle().skip(1));
+        for (&source, &sink) in legs.filter(|(a, b)| a != b) {
             if let Some(cut) = search.cut_under(limit, source, sink) {
                 limit = cut.len();
                 narrowest = Some(cut);
@@ -134,11 +116,8 @@ impl Graph {
         while let Some(node) = stack.pop() {
             if !std::mem::replace(&mut seen[usize::from(node)], true) {
                 tour.push(node);
-                stack.extend(
-                    self.out[usize::from(node)]
-                        .iter()
-                        .filter(|&&it| !seen[usize::from(it)]),
-                );
+                let onward = self.out[usize::from(node)].iter();
+                stack.extend(onward.filter(|&&it| !seen[usize::from(it)]));
             }
         }
         tour
@@ -191,11 +170,8 @@ impl<'a> PathSearch<'a> {
         if (0..limit).all(|_| self.add_path(source, sink)) {
             return None;
         }
-        let edges = |&from: &u16| {
-            self.out[usize::from(from)]
-                .iter()
-                .map(move |&to| (from, to))
-        };
+        let onward = |from: u16| self.out[usize::from(from)].iter();
+        let edges = |&from: &u16| onward(from).map(move |&to| (from, to));
         let leaves = |&(_, to): &(u16, u16)| self.came_from[usize::from(to)].is_none();
         let mut cut: Vec<_> = self.visited.iter().flat_map(edges).filter(leaves).collect();
         cut.sort_unstable();
@@ -266,10 +242,8 @@ mod tests {
     fn cut_by_trial(out: &[Vec<u16>]) -> usize {
         let leaving = |set: u32| {
             let inside = (0..out.len()).filter(|node| set >> node & 1 == 1);
-            inside
-                .flat_map(|node| &out[node])
-                .filter(|&&to| set >> to & 1 == 0)
-                .count()
+            let ends = inside.flat_map(|node| &out[node]);
+            ends.filter(|&&to| set >> to & 1 == 0).count()
         };
         (1..(1 << out.len()) - 1).map(leaving).min().unwrap()
     }
@@ -286,14 +260,8 @@ mod tests {
                 let share = if a % 2 == b % 2 { inside } else { across };
                 let forth = rng.random_bool(share);
                 out[usize::from(a)].extend(forth.then_some(b));
-                out[usize::from(b)].extend(
-                    if two_way {
-                        forth
-                    } else {
-                        rng.random_bool(share)
-                    }
-                    .then_some(a),
-                );
+                let back = two_way && forth || !two_way && rng.random_bool(share);
+                out[usize::from(b)].extend(back.then_some(a));
             }
             let graph = Graph::new(out.clone());
             let narrowest = cut_by_trial(&out);

@@ -1,7 +1,7 @@
 //! How a radio falls short of the ideal one.
 
-use quiet_mesh_core::fence::PATH_LOSS_EXPONENT;
-use quiet_mesh_core::{Place, Run, StationId};
+use quiet_mesh_core::fence::{PATH_LOSS_EXPONENT, decibels};
+use quiet_mesh_core::{FULL_RANGE, Place, Run, StationId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{StandardNormal, UnitDisc};
@@ -66,6 +66,15 @@ impl Impairments {
         needed
     }
 
+    /// The share of its full power that a radio sends, when its plan asks for this `range`.
+    pub fn power(&self, range: u16) -> f32 {
+        if self.power_step_db == 0.0 || range == 0 {
+            return Channel::gain(range);
+        }
+        let steps = decibels(f64::from(range) / f64::from(FULL_RANGE)) / self.power_step_db;
+        10_f64.powf(steps.floor() * self.power_step_db / 10.0) as f32
+    }
+
     /// Where a station at `place` believes itself to be in `run`.
     pub fn fix(&self, place: Place, station: StationId, run: Run, seed: u64) -> Place {
         if self.position_error_m == 0.0 {
@@ -112,15 +121,8 @@ mod tests {
             ..ideal
         };
         for shadows in [Shadows::Pairs, Shadows::Smooth, Shadows::Places] {
-            let end = |nth: usize| {
-                (
-                    nth,
-                    Place {
-                        x_m: 100.0 * nth as f64,
-                        y_m: 0.0,
-                    },
-                )
-            };
+            let east = |x_m| Place { x_m, y_m: 0.0 };
+            let end = |nth: usize| (nth, east(100.0 * nth as f64));
             let path_m = |a, b| Impairments { shadows, ..rough }.path_m([end(a), end(b)], 0);
             assert_eq!(path_m(1, 2), path_m(2, 1));
             let shadows = (0..5_000).map(|nth| (path_m(nth, nth + 1) / 100.0).ln());

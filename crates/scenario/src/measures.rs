@@ -1,11 +1,10 @@
 use std::fmt;
 
-use crate::Mesh;
 use quiet_mesh_core::{Class, Role, Run, ScheduleKind, StationId};
 use serde::Serialize;
 
-use crate::Scenario;
 use crate::graph::Graph;
+use crate::{Mesh, Scenario};
 
 /// How many of the runs with moves are compared with the class, spread evenly.
 const MOVES_CHECKED: usize = 8;
@@ -51,29 +50,23 @@ impl Measures {
     /// Measures a mesh whose stations have `roles`, at least one of them a rover.
     pub fn of_mesh(mesh: Mesh, roles: &[Role]) -> Self {
         let hearers = mesh.working().hearers();
-        let rovers: Vec<StationId> = (0..)
-            .zip(roles)
-            .filter(|it| *it.1 == Role::Rover)
-            .map(|it| it.0)
-            .collect();
+        let mut rovers = Vec::from_iter(0..roles.len() as StationId);
+        rovers.retain(|&id| roles[usize::from(id)] == Role::Rover);
         let graph = Graph::among(&hearers, &rovers);
-        let mut rovers_heard: Vec<usize> = graph.predecessors().iter().map(Vec::len).collect();
-        let fewest = (graph.successors().iter().zip(&rovers_heard))
-            .map(|(row, &heard)| heard.min(row.len()));
+        let mut rovers_heard: Vec<usize> = graph.back.iter().map(Vec::len).collect();
+        let fewest =
+            (graph.out.iter().zip(&rovers_heard)).map(|(row, &heard)| heard.min(row.len()));
         let (min_degree, &sparsest) = fewest.zip(&rovers).min().expect("a mesh has a rover");
         let heard = rovers_heard.iter().copied().zip(rovers.iter().copied());
         let (max_degree, densest) = heard.max().expect("a mesh has a rover");
         rovers_heard.sort_unstable();
 
         let parts = graph.parts();
-        let largest = Graph::among(graph.successors(), &parts[0]);
+        let largest = Graph::among(&graph.out, &parts[0]);
         let id_in_largest = |node: u16| rovers[usize::from(parts[0][usize::from(node)])];
         let cut = largest.narrowest_cut(Self::WIDE_CUT);
-        let mut stranded: Vec<StationId> = parts[1..]
-            .iter()
-            .flatten()
-            .map(|&node| rovers[usize::from(node)])
-            .collect();
+        let outside = parts[1..].iter().flatten();
+        let mut stranded = Vec::from_iter(outside.map(|&node| rovers[usize::from(node)]));
         stranded.sort_unstable();
         Measures {
             rovers: rovers.len(),
@@ -119,39 +112,23 @@ impl Measures {
 
     /// Each bound of `class` that this mesh breaks: its key, and a sentence that says how.
     pub fn broken_bounds(&self, class: &Class) -> Vec<(&'static str, String)> {
-        let Measures {
-            min_degree,
-            max_degree,
-            diameter,
-            min_cut,
-            parts,
-            ..
-        } = *self;
         let mut broken = Vec::new();
         let mut report = |key, bound, how: String| {
             broken.push((key, format!("{how}, outside the class's {key} of {bound}")));
         };
-        if diameter > class.max_diameter {
-            report(
-                "max_diameter",
-                class.max_diameter,
-                format!("the mesh is {diameter} hops deep"),
-            );
+        if self.diameter > class.max_diameter {
+            let how = format!("the mesh is {} hops deep", self.diameter);
+            report("max_diameter", class.max_diameter, how);
         }
-        if min_degree < class.min_degree {
-            report(
-                "min_degree",
-                class.min_degree,
-                format!("station {} has degree {min_degree}", self.sparsest),
-            );
+        if self.min_degree < class.min_degree {
+            let how = format!("station {} has degree {}", self.sparsest, self.min_degree);
+            report("min_degree", class.min_degree, how);
         }
-        if max_degree > class.max_degree {
-            report(
-                "max_degree",
-                class.max_degree,
-                format!("station {} has degree {max_degree}", self.densest),
-            );
+        if self.max_degree > class.max_degree {
+            let how = format!("station {} has degree {}", self.densest, self.max_degree);
+            report("max_degree", class.max_degree, how);
         }
+        let (parts, min_cut) = (self.parts, self.min_cut);
         if let Some(first) = self.stranded.first() {
             let how = format!(
                 "the mesh is split into {parts} parts, which leaves {} of the rovers, such as station {first}, cut off from the largest",
@@ -169,29 +146,17 @@ impl Measures {
 
 impl fmt::Display for Measures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Measures {
-            rovers,
-            min_degree,
-            median_degree,
-            max_degree,
-            diameter,
-            min_cut,
-            parts,
-            ..
-        } = *self;
-        write!(
-            f,
-            "{rovers} rovers, degree {min_degree} to {max_degree} (median {median_degree}), "
-        )?;
-        if parts > 1 {
-            write!(f, "split into {parts} parts, the largest ")?;
+        let (least, median, most) = (self.min_degree, self.median_degree, self.max_degree);
+        let (hops, cut) = (self.diameter, self.min_cut);
+        write!(f, "{} rovers, ", self.rovers)?;
+        write!(f, "degree {least} to {most} (median {median}), ")?;
+        if self.parts > 1 {
+            write!(f, "split into {} parts, the largest ", self.parts)?;
         }
-        let or_more = if min_cut == Self::WIDE_CUT {
-            " or more"
-        } else {
-            ""
-        };
-        write!(f, "{diameter} hops deep, narrowest cut {min_cut}{or_more}")
+        match cut {
+            Self::WIDE_CUT => write!(f, "{hops} hops deep, narrowest cut {cut} or more"),
+            _ => write!(f, "{hops} hops deep, narrowest cut {cut}"),
+        }
     }
 }
 
@@ -224,10 +189,9 @@ impl Scenario {
             for (key, how) in broken {
                 if !keys.contains(&key) {
                     keys.push(key);
-                    warnings.push(if run == 0 {
-                        how
-                    } else {
-                        format!("in run {run}, {how}")
+                    warnings.push(match run {
+                        0 => how,
+                        _ => format!("in run {run}, {how}"),
                     });
                 }
             }
@@ -256,14 +220,9 @@ impl Scenario {
             let unserved = self.unserved_rovers().into_iter();
             return unserved.filter(|it| it.0 == 0).map(|it| it.1).collect();
         }
-        let site = self
-            .site()
-            .filter(|_| self.class.schedule == ScheduleKind::Apertures);
-        let mut rovers = self.rovers();
-        rovers.retain(|&id| {
-            site.iter()
-                .any(|it| !it.is_on_ground(self.stations[usize::from(id)].place))
-        });
+        let (site, mut rovers) = (self.site_in_use(), self.rovers());
+        let is_off = |place| site.iter().any(|it| !it.is_on_ground(place));
+        rovers.retain(|&id| is_off(self.station(id).place));
         rovers
     }
 }

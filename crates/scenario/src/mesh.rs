@@ -1,8 +1,12 @@
+use quiet_mesh_core::fence::PATH_LOSS_EXPONENT;
 use quiet_mesh_core::{FULL_RANGE, Place, Run, StationId};
 use serde::{Deserialize, Serialize};
 
 use crate::Impairments;
-use crate::channel::FAINTEST_RANGES;
+
+/// A transmission is left out of the sum beyond so many of its sender's full ranges, where it is
+/// 30 dB under the threshold.
+const FAINTEST_RANGES: f64 = 8.0;
 
 /// A radio link between two stations.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +32,13 @@ pub struct RadioPath {
     pub share: f32,
     /// The share of clean frames lost.
     pub loss: f64,
+}
+
+impl RadioPath {
+    /// The strength of its sender's full power. No path is shorter than the least range of a plan.
+    pub fn strength(&self) -> f32 {
+        (self.share.max(1.0 / f32::from(FULL_RANGE))).powf(-PATH_LOSS_EXPONENT as f32)
+    }
 }
 
 /// Where the stations and the listening posts are, and who is in range of whom.
@@ -120,9 +131,8 @@ impl Mesh {
     }
 
     fn paths_by_distance(&self, ranges: f64) -> Vec<Vec<RadioPath>> {
-        self.paths_from(&self.stations, 0.., ranges, |here, _| {
-            self.full_range_m(here)
-        })
+        let range_m = |here, _| self.full_range_m(here);
+        self.paths_from(&self.stations, 0.., ranges, range_m)
     }
 
     /// The same mesh without the links that lose most frames.
@@ -205,10 +215,8 @@ impl Mesh {
         [range_m, full_m]: [f64; 2],
     ) -> Option<RadioPath> {
         let there = self.stations[usize::from(station)];
-        let apart_m = (there.x_m - place.x_m)
-            .abs()
-            .max((there.y_m - place.y_m).abs());
-        if apart_m > range_m * self.impairments.horizon() {
+        let (east_m, north_m) = (there.x_m - place.x_m, there.y_m - place.y_m);
+        if east_m.abs().max(north_m.abs()) > range_m * self.impairments.horizon() {
             return None;
         }
         let share = self.path_m(place, [number, station.into()]) / full_m;

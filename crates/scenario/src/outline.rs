@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rstar::RTree;
 
-pub(crate) use crate::floor::{coord, place};
+use crate::floor::{coord, place, polygon};
 
 /// A disc becomes the polygon of this many sides that holds it.
 const DISC_SIDES: usize = 24;
@@ -27,10 +27,7 @@ pub(crate) fn polygons(
     let stretches = lines
         .flat_map(|line| line.windows(2))
         .map(|ends| stretch(ends[0], ends[1], least_width_m));
-    let areas = areas.iter().map(|corners| {
-        let ring = corners.iter().copied().map(coord).collect();
-        Polygon::new(ring, Vec::new())
-    });
+    let areas = areas.iter().map(|corners| polygon(corners));
     let all: Vec<Polygon> = (stretches.chain(areas))
         .map(|it| it.orient(orient::Direction::Default))
         .collect();
@@ -115,10 +112,8 @@ impl Outline {
         crossings.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
         let mut points = Vec::new();
         for &[(row, from), (_, to)] in crossings.as_chunks().0 {
-            let (first, y) = (
-                shift[0] + (0.382 * row as f64).fract(),
-                row as f64 + shift[1],
-            );
+            let first = shift[0] + (0.382 * row as f64).fract();
+            let y = row as f64 + shift[1];
             for column in (from - first).ceil() as i64..(to - first).ceil() as i64 {
                 let x = column as f64 + first;
                 points.push(Coord::from([0.96 * x - 0.28 * y, 0.28 * x + 0.96 * y]) * pitch_m);

@@ -26,27 +26,20 @@ impl Scenario {
     /// An outline round the rovers, for open country. Its corners lie on a grid of one range.
     pub fn proposed_area(&self) -> Vec<Place> {
         let corners = self.rovers().into_iter().flat_map(|id| {
-            let Place { x_m, y_m } = self.stations[usize::from(id)].place;
+            let Place { x_m, y_m } = self.station(id).place;
             let [x, y] = [x_m, y_m].map(|it| (it / self.range_m).round());
             [(-0.5, -0.5), (0.5, -0.5), (0.5, 0.5), (-0.5, 0.5)]
                 .map(|(east, north)| [x + east, y + north].map(|it| it * self.range_m))
         });
         let hull = MultiPoint::from_iter(corners).convex_hull();
-        hull.exterior()
-            .coords()
-            .skip(1)
-            .copied()
-            .map(place)
-            .collect()
+        let corners = hull.exterior().coords().skip(1);
+        corners.copied().map(place).collect()
     }
 
     /// Centre lines through the rovers, if they stand along a canyon and not over open country.
     pub fn proposed_ground(&self) -> Option<Ground> {
         let range_m = self.range_m;
-        let stations: Vec<Place> = (self.rovers().iter())
-            .map(|&id| self.stations[usize::from(id)].place)
-            .collect();
-        let rovers = &stations;
+        let rovers = &Vec::from_iter(self.rovers().iter().map(|&id| self.station(id).place));
         let graph = Graph::new(Mesh::of(rovers, range_m).hearers());
         let mut joined = graph.parts().swap_remove(0);
         // The farthest rover from any is at one end, and the farthest from that is at the other.
@@ -70,18 +63,13 @@ impl Scenario {
         let grain_m = range_m / 25.0;
         let width_m = (width_m(offsets_m) / grain_m).ceil().max(5.0) * grain_m;
         let ground = ground(&lines, width_m);
-        let beside = rovers
-            .iter()
-            .filter(|&&it| ground.distance_m(it) > STEP * range_m)
-            .count();
+        let is_beside = |it: &&Place| ground.distance_m(**it) > STEP * range_m;
         // Enough branches would cover a basin too, but its main line would be short.
         let main_m = Floor::of(&ground).lines()[0].end;
+        let least_m = (6.0 * width_m).max(4.0 * range_m);
         let is_canyon = width_m <= WIDEST * range_m
-            && main_m
-                >= (6.0 * width_m)
-                    .max(4.0 * range_m)
-                    .max(ground.length_m() / 3.0)
-            && 10 * beside <= rovers.len();
+            && main_m >= least_m.max(ground.length_m() / 3.0)
+            && 10 * rovers.iter().filter(is_beside).count() <= rovers.len();
         Some(ground).filter(|it| is_canyon && it.validate().is_ok())
     }
 }
@@ -91,12 +79,9 @@ fn ground(lines: &[Vec<Place>], width_m: f64) -> Ground {
         place: generate::place(it.x_m, it.y_m),
         width_m,
     };
-    Ground {
-        lines: lines
-            .iter()
-            .map(|line| line.iter().map(point).collect())
-            .collect(),
-    }
+    let line = |places: &Vec<Place>| places.iter().map(point).collect();
+    let lines = lines.iter().map(line).collect();
+    Ground { lines }
 }
 
 fn distances_m(line: &[Place], rovers: &[Place]) -> Vec<f64> {

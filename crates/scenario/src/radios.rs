@@ -1,7 +1,7 @@
 //! The radios that a fleet could carry. `journal/choosing-a-radio.md` has the sources.
 
 use quiet_mesh_core::RadioRate;
-use quiet_mesh_core::fence::{decibels, range_ratio};
+use quiet_mesh_core::fence::range_ratio;
 use serde::Serialize;
 
 /// A kind of radio that a fleet could carry.
@@ -137,11 +137,6 @@ impl RadioProfile {
         self
     }
 
-    /// How far under full power a transmission is that reaches this share of the range.
-    pub fn backoff_db(range_share: f64) -> f64 {
-        -decibels(range_share)
-    }
-
     /// The reach of its lowest power, as a share of the reach of its greatest.
     pub fn shortest_share(&self) -> f64 {
         range_ratio(self.lowest_dbm - self.output_dbm)
@@ -149,27 +144,19 @@ impl RadioProfile {
 
     /// The profile called `name`, in any letter case.
     pub fn named(name: &str) -> Result<&'static RadioProfile, String> {
-        let found = Self::ALL
-            .iter()
-            .find(|it| it.name.eq_ignore_ascii_case(name));
-        found.ok_or_else(|| {
-            let names: Vec<&str> = Self::ALL.iter().map(|it| it.name).collect();
-            format!(
-                "no radio is called {name:?}; choose from {}",
-                names.join(", ")
-            )
+        let is_it = |it: &&RadioProfile| it.name.eq_ignore_ascii_case(name);
+        Self::ALL.iter().find(is_it).ok_or_else(|| {
+            let names = Vec::from_iter(Self::ALL.iter().map(|it| it.name)).join(", ");
+            format!("no radio is called {name:?}; choose from {names}")
         })
     }
 
     /// The profile that has this timing, or has it behind a line that lengthens the turnaround.
     pub fn of(radio: RadioRate) -> Option<&'static RadioProfile> {
         Self::ALL.iter().find(|it| {
-            let turnaround_slots = radio.turnaround_slots.min(it.radio.turnaround_slots);
-            it.radio
-                == RadioRate {
-                    turnaround_slots,
-                    ..radio
-                }
+            let mut bare = radio;
+            bare.turnaround_slots = radio.turnaround_slots.min(it.radio.turnaround_slots);
+            it.radio == bare
         })
     }
 }
@@ -201,10 +188,8 @@ mod tests {
                 ("802.15.4", 32 * bytes + 192 + 64 + 40),
                 ("lr2021", 8_000 * bytes / 1_950 + 52 + 107),
             ] {
-                let slot_ns = RadioProfile::named(name)
-                    .unwrap()
-                    .radio
-                    .slot_ns(bytes as usize);
+                let radio = RadioProfile::named(name).unwrap().radio;
+                let slot_ns = radio.slot_ns(bytes as usize);
                 assert!(slot_ns >= 1_000 * least_us, "{name}, {bytes} bytes");
             }
         }

@@ -1,13 +1,14 @@
-use crate::Soundings;
-use crate::{Link, Mesh};
-use quiet_mesh_core::{
-    Change, Class, Ground, HOPS_PER_RANGE, LINK_BOUNDS, MAX_STATIONS, Origin, Place, Role, Run,
-    Site, StationId, insecure_secret,
-};
-use serde::{Deserialize, Serialize};
+//! A scenario, and the mesh that follows from it.
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{FenceDuty, Impairments, Located, RadioProfile, RelaySettings};
+use quiet_mesh_core::{
+    Change, Class, Ground, HOPS_PER_RANGE, LINK_BOUNDS, MAX_STATIONS, Origin, Place, Role, Run,
+    ScheduleKind, Site, StationId, insecure_secret,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{FenceDuty, Impairments, Link, Located, Mesh, RadioProfile, RelaySettings, Soundings};
 
 /// The field that an input changes unless it names another.
 pub(crate) const DEFAULT_FIELD: &str = "tally";
@@ -85,6 +86,23 @@ impl Station {
             name: None,
             duty: None,
             colour: None,
+        }
+    }
+
+    /// Whether it is a relay, or a rover that is parked in a relay's place.
+    pub fn is_in_fence(&self) -> bool {
+        self.role == Role::Relay || (self.role == Role::Rover && self.duty.is_some())
+    }
+
+    /// Whether it is a rover that may drive.
+    pub fn is_free_rover(&self) -> bool {
+        self.role == Role::Rover && self.duty.is_none()
+    }
+
+    pub(crate) fn leave_fence(&mut self) {
+        (self.duty, self.colour) = (None, None);
+        if self.role == Role::Relay {
+            self.role = Role::Retired;
         }
     }
 }
@@ -220,7 +238,7 @@ impl Scenario {
     /// The fence's links that go by distance: those of its stations that no listed link names, and those
     /// beyond a rover's range if the list was made at a rover's power.
     fn unlisted_links(&self, listed: &[Link], by_distance: &Mesh) -> Vec<Link> {
-        let is_fixed = |id: StationId| self.stations[usize::from(id)].is_in_fence();
+        let is_fixed = |id: StationId| self.station(id).is_in_fence();
         let place = |id: StationId| by_distance.stations[usize::from(id)];
         let ranges = |a, b| place(a).distance(place(b)) / self.range_m;
         // The least loss at which each station that is named sends, and hears.
@@ -231,11 +249,8 @@ impl Scenario {
                 let known = best.entry(id).or_insert(losses);
                 *known = [0, 1].map(|way| known[way].min(losses[way]));
             }
-            pairs.extend(
-                [(it.a, it.b), (it.b, it.a)]
-                    .into_iter()
-                    .filter(|it| is_fixed(it.0)),
-            );
+            let ways = [(it.a, it.b), (it.b, it.a)];
+            pairs.extend(ways.into_iter().filter(|it| is_fixed(it.0)));
         }
         let is_short = !pairs.is_empty() && pairs.iter().all(|it| ranges(it.0, it.1) < 2.0);
         let link = |a, b| {
@@ -273,10 +288,15 @@ impl Scenario {
 
     /// The stations that have `role`, from west to east before any move.
     pub fn west_to_east(&self, role: Role) -> Vec<StationId> {
-        let x_m = |id: &StationId| self.stations[usize::from(*id)].place.x_m;
+        let x_m = |id: &StationId| self.station(*id).place.x_m;
         let mut ids = self.ids_of(role);
         ids.sort_by(|a, b| x_m(a).total_cmp(&x_m(b)));
         ids
+    }
+
+    /// The station with this id, which must be on the roster.
+    pub fn station(&self, id: StationId) -> &Station {
+        &self.stations[usize::from(id)]
     }
 
     /// Each station's position before any move, by id.
@@ -296,11 +316,8 @@ impl Scenario {
 
     /// The ids of the stations that have `role`, in ascending order.
     pub fn ids_of(&self, role: Role) -> Vec<StationId> {
-        (0..)
-            .zip(&self.stations)
-            .filter(|(_, station)| station.role == role)
-            .map(|(id, _)| id)
-            .collect()
+        let stations = (0..).zip(&self.stations).filter(|it| it.1.role == role);
+        stations.map(|(id, _)| id).collect()
     }
 
     /// The id and name of each station that is `wanted`, for [`quiet_mesh_core::find_station`].
@@ -323,6 +340,11 @@ impl Scenario {
             longest_link: self.longest_link,
             shortest_cover: (100.0 * shortest_share).ceil() / 100.0,
         })
+    }
+
+    /// The same, if `apertures` is the schedule.
+    pub fn site_in_use(&self) -> Option<Site> {
+        (self.class.schedule == ScheduleKind::Apertures).then(|| self.site())?
     }
 
     /// A place in metres, and in degrees if there is an origin.

@@ -37,21 +37,16 @@ pub(crate) fn smooth(ends: [Place; 2], of_ends: f64, seed: u64) -> f64 {
     if of_ends == 0.0 {
         return path;
     }
-    let own: f64 = here
-        .iter()
-        .chain(&there)
-        .map(|it| it.1 * normal(it.0))
-        .sum();
+    let both = here.iter().chain(&there);
+    let own: f64 = both.map(|it| it.1 * normal(it.0)).sum();
     (1.0 - of_ends).sqrt() * path + (of_ends / 2.0).sqrt() * own
 }
 
 /// The key and weight of each corner round `place`. The weights' squares add up to 1.
 fn corners(place: Place, seed: u64) -> [(u64, f64); 4] {
     let [east, north] = [place.x_m, place.y_m].map(|metres| {
-        let (line, past) = (
-            (metres / SQUARE_M).floor(),
-            (metres / SQUARE_M).rem_euclid(1.0),
-        );
+        let line = (metres / SQUARE_M).floor();
+        let past = (metres / SQUARE_M).rem_euclid(1.0);
         let length = (past * past + (1.0 - past) * (1.0 - past)).sqrt();
         let line = line as i64 as u64;
         [

@@ -13,12 +13,8 @@ impl Soundings {
     /// Notes a path's margin. Of several, in either direction, the least counts.
     pub fn add(&mut self, [a, b]: [usize; 2], margin_db: f64) {
         for (from, to) in [(a, b), (b, a)] {
-            let least_db = self
-                .0
-                .entry(from)
-                .or_default()
-                .entry(to)
-                .or_insert(margin_db);
+            let row = self.0.entry(from).or_default();
+            let least_db = row.entry(to).or_insert(margin_db);
             *least_db = least_db.min(margin_db);
         }
     }
@@ -31,10 +27,8 @@ impl Soundings {
 
     /// The share of the reach that a path takes, if both ends were sounded. One not listed is too long.
     pub(crate) fn share(&self, [a, b]: [usize; 2]) -> Option<f64> {
-        let row = self
-            .0
-            .get(&a)
-            .filter(|_| a != b && self.0.contains_key(&b))?;
+        let is_sounded = a != b && self.0.contains_key(&b);
+        let row = self.0.get(&a).filter(|_| is_sounded)?;
         Some(row.get(&b).map_or(f64::INFINITY, |it| range_ratio(-it)))
     }
 

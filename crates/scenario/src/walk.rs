@@ -44,10 +44,8 @@ fn walk_of_tree(places: &[Place], root: usize) -> Vec<usize> {
     let (mut joined, mut newest) = (Vec::new(), root);
     while !outside.is_empty() {
         for (at, parent, gap_m) in &mut outside {
-            let (east, north) = (
-                places[*at].x_m - places[newest].x_m,
-                places[*at].y_m - places[newest].y_m,
-            );
+            let east = places[*at].x_m - places[newest].x_m;
+            let north = places[*at].y_m - places[newest].y_m;
             if east * east + north * north < *gap_m * *gap_m {
                 (*parent, *gap_m) = (newest, east.hypot(north));
             }

@@ -90,10 +90,8 @@ pub(crate) fn crew_lines(work: &CrewWork) -> Vec<String> {
     let mut lines = Vec::from_iter(errands("Move", &work.moves));
     lines.extend(errands("Add", &work.additions));
     if !work.retired.is_empty() {
-        let (count, ids) = (
-            counted(work.retired.len(), "relay"),
-            list(work.retired.iter()),
-        );
+        let count = counted(work.retired.len(), "relay");
+        let ids = list(work.retired.iter());
         lines.push(format!("Retire {count}: {ids}."));
     }
     if !work.is_planned {

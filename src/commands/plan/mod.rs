@@ -92,12 +92,8 @@ fn radio_parser() -> impl TypedValueParser<Value = &'static RadioProfile> {
 
 impl PlanOptions {
     pub fn run(&self, catalog: &Catalog) -> Result<ExitCode> {
-        self.map
-            .iter()
-            .try_for_each(|it| output::check_map_path(it))?;
-        self.out
-            .iter()
-            .try_for_each(|it| output::check_folder(it))?;
+        (self.map.as_deref()).map_or(Ok(()), output::check_map_path)?;
+        self.out.as_deref().map_or(Ok(()), output::check_folder)?;
         let mut survey = self.survey(catalog)?;
         let (had_ground, has_old_fence) = (survey.scenario.ground.is_some(), survey.has_old_fence);
         let before = self.fencing.meant(&survey.scenario, &self.scenario);
@@ -136,16 +132,13 @@ impl PlanOptions {
             }
             anyhow::Ok((scenario, crew))
         };
-        let (scenario, crew) = match metered("Laying the fence", |_| planned(Instead::Radio(radio)))
-        {
+        let laid = metered("Laying the fence", |_| planned(Instead::Radio(radio)));
+        let (scenario, crew) = match laid {
             Ok(found) => found,
             Err(why) => return self.report_broken(why.downcast()?),
         };
-        warn_of(
-            &scenario,
-            &given,
-            own_span_db.filter(|_| radio == given.class.radio),
-        );
+        let own_span_db = own_span_db.filter(|_| radio == given.class.radio);
+        warn_of(&scenario, &given, own_span_db);
         let mut report = metered("Playing runs and pricing choices", |bar| {
             let questions = PlanQuestions {
                 algorithm: algorithm.clone(),
@@ -195,24 +188,14 @@ impl PlanOptions {
     fn survey(&self, catalog: &Catalog) -> Result<Survey> {
         let path = &self.scenario;
         let shown = path.display();
-        if !path
-            .metadata()
-            .with_context(|| format!("cannot read {shown}"))?
-            .is_dir()
-        {
-            ensure!(
-                !path.ends_with("scenario.toml"),
-                "give the folder that holds {shown}"
-            );
-            let range_m = self
-                .range
-                .with_context(|| format!("{shown} is a file of positions, so --range is needed"))?;
-            return Survey::of_positions(
-                path,
-                self.links.as_deref(),
-                self.ground.as_deref().map(|it| (it, self.floor_width)),
-                range_m,
-            );
+        let unreadable = || format!("cannot read {shown}");
+        if !path.metadata().with_context(unreadable)?.is_dir() {
+            let is_settings = path.ends_with("scenario.toml");
+            ensure!(!is_settings, "give the folder that holds {shown}");
+            let no_range = || format!("{shown} is a file of positions, so --range is needed");
+            let range_m = self.range.with_context(no_range)?;
+            let ground = self.ground.as_deref().map(|it| (it, self.floor_width));
+            return Survey::of_positions(path, self.links.as_deref(), ground, range_m);
         }
         ensure!(
             self.links.is_none() && self.ground.is_none(),
@@ -274,10 +257,8 @@ fn warn_of(scenario: &Scenario, given: &Scenario, own_span_db: Option<f64>) {
     }
     let (wanted_m, reach_m) = (scenario.wanted_design().reach_m, scenario.relay_range_m());
     let is_stated = scenario.has_fence() && scenario.relays.relay_range_m.is_some();
-    if let Some(kit) = scenario
-        .kit()
-        .filter(|it| is_stated && it.amplifier_db > 0.0)
-    {
+    let amplified = scenario.kit().filter(|it| it.amplifier_db > 0.0);
+    if is_stated && let Some(kit) = amplified {
         let (needed, own) = (kit.output_dbm, kit.radio.output_dbm);
         eprintln!(
             "warning: that reach takes {needed:.1} dBm and the radio has {own}, so every relay needs an amplifier"

@@ -4,10 +4,10 @@ use std::fs::File;
 use std::io::{Read, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use quiet_mesh_core::Place;
 use quiet_mesh_plan::PlanReport;
-use quiet_mesh_scenario::{Map, Scenario, USUAL_ANTENNA_M, create_private};
+use quiet_mesh_scenario::{Map, Scenario, USUAL_ANTENNA_M, create_private, save_table};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -17,28 +17,21 @@ const MAP_SIGNATURE: &str = "<!-- quiet-mesh plan -->\n";
 /// Refuses a map's path that holds anything but an earlier map.
 pub(crate) fn check_map_path(path: &Path) -> Result<()> {
     let mut start = [0; MAP_SIGNATURE.len()];
-    let is_map = path.is_file()
-        && File::open(path)
-            .and_then(|mut it| it.read_exact(&mut start))
-            .is_ok()
-        && start == MAP_SIGNATURE.as_bytes();
-    ensure!(
-        is_map || !path.exists(),
-        "{} exists and is not a map that `plan` drew",
-        path.display()
-    );
+    let mut read = || File::open(path)?.read_exact(&mut start);
+    let is_map = path.is_file() && read().is_ok() && start == MAP_SIGNATURE.as_bytes();
+    if path.exists() && !is_map {
+        bail!(
+            "{} exists and is not a map that `plan` drew",
+            path.display()
+        );
+    }
     Ok(())
 }
 
 pub(crate) fn check_folder(path: &Path) -> Result<()> {
-    let is_empty = path
-        .read_dir()
-        .is_ok_and(|mut entries| entries.next().is_none());
-    ensure!(
-        is_empty || !path.exists(),
-        "{} exists and is not an empty folder",
-        path.display()
-    );
+    if path.exists() && !path.read_dir().is_ok_and(|mut it| it.next().is_none()) {
+        bail!("{} exists and is not an empty folder", path.display());
+    }
     Ok(())
 }
 
@@ -72,19 +65,10 @@ pub(crate) fn write_folder(
     writeln!(create_private(&folder.join("plan.json"))?, "{json}")?;
     if scenario.has_fence() {
         scenario.save_for_crew(folder)?;
-        write_table(&folder.join("energy.csv"), &report.energy)?;
-        write_table(&folder.join("parts.csv"), &report.run.parts)?;
+        save_table(&folder.join("energy.csv"), &report.energy)?;
+        save_table(&folder.join("parts.csv"), &report.run.parts)?;
     }
     write_map(&folder.join("map.svg"), map)
-}
-
-fn write_table(path: &Path, rows: &[impl Serialize]) -> Result<()> {
-    if rows.is_empty() {
-        return Ok(());
-    }
-    let mut table = csv::Writer::from_writer(create_private(path)?);
-    rows.iter().try_for_each(|it| table.serialize(it))?;
-    Ok(table.flush()?)
 }
 
 /// The antennas' height in a folder's report, which is the only place where 0.3.0 kept it.
@@ -102,11 +86,8 @@ pub(crate) fn asked_moves(folder: &Path) -> Vec<(usize, Place)> {
     };
     let surveyed =
         (report["crew"]["moves"].as_array()).filter(|_| report["crew"]["is_planned"] == false);
-    let moves = report["earlier_moves"]
-        .as_array()
-        .into_iter()
-        .chain(surveyed)
-        .flatten();
+    let earlier = report["earlier_moves"].as_array();
+    let moves = earlier.into_iter().chain(surveyed).flatten();
     moves.filter_map(asked).collect()
 }
 

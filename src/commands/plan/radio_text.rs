@@ -8,10 +8,8 @@ use super::figures::{self, duration, figure};
 
 pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     let mut costs = report.radios.iter().filter_map(|it| it.cost.as_ref());
-    let (own, best) = (
-        &report.run,
-        costs.find(|it| it.name == report.recommended_radio),
-    );
+    let own = &report.run;
+    let best = costs.find(|it| it.name == report.recommended_radio);
     let mut lines = vec![match best {
         Some(cost) => format!(
             "Recommended: {}, with a run of {}. It takes the least energy of those that fit{}.",
@@ -30,10 +28,8 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     }];
     if let Some(other) = best.filter(|it| it.name != own.name) {
         lines.extend(radio_lines(other, report));
-        lines.push(format!(
-            "The fleet's radio is {}.",
-            own.name.unwrap_or("another")
-        ));
+        let name = own.name.unwrap_or("another");
+        lines.push(format!("The fleet's radio is {name}."));
     }
     lines.extend(radio_lines(own, report));
     lines
@@ -51,10 +47,8 @@ pub(super) fn part_lines(report: &PlanReport) -> Vec<String> {
         };
         let advice = report.recommended_radio.filter(|&it| Some(it) != run.name);
         let advice = advice.map(|it| format!(" Plan with --radio {it} before you lay it."));
-        return vec![format!(
-            "{why}, so there is no list.{}",
-            advice.unwrap_or_default()
-        )];
+        let advice = advice.unwrap_or_default();
+        return vec![format!("{why}, so there is no list.{advice}")];
     };
     let amplifier = match kit.amplifier_db {
         0.0 => "with no amplifier".to_owned(),
@@ -71,20 +65,14 @@ pub(super) fn part_lines(report: &PlanReport) -> Vec<String> {
         "A relay reaches {:.0} m from an antenna {:.1} m up at {:.1} dBm, {amplifier}. That is legal in the United States {europe}. Buy:",
         kit.design.reach_m, kit.mast_m, kit.output_dbm
     )];
-    lines.extend(
-        run.parts
-            .iter()
-            .map(|it| format!("{:>5} × {}", it.count, it.name)),
-    );
+    let parts = run.parts.iter();
+    lines.extend(parts.map(|it| format!("{:>5} × {}", it.count, it.name)));
     lines
 }
 
 pub(super) fn energy_lines(report: &PlanReport) -> Vec<String> {
-    let each = report
-        .energy
-        .iter()
-        .filter_map(|it| Some((it.season_watt_hours?, it.id)));
-    let mut each = Vec::from_iter(each);
+    let all = report.energy.iter();
+    let mut each = Vec::from_iter(all.filter_map(|it| Some((it.season_watt_hours?, it.id))));
     each.sort_by(|a, b| a.0.total_cmp(&b.0));
     Vec::from_iter(each.first().zip(each.last()).map(|(least, most)| {
         format!(

@@ -1,7 +1,7 @@
 //! A [`PlanReport`] for the terminal.
 
 use quiet_mesh_core::fence::Design;
-use quiet_mesh_core::{Class, Place, ScheduleKind};
+use quiet_mesh_core::{Class, ScheduleKind};
 use quiet_mesh_plan::PlanReport;
 use quiet_mesh_scenario::{Channel, Located};
 
@@ -102,44 +102,28 @@ fn schedule_lines(report: &PlanReport) -> Vec<String> {
 }
 
 fn class_lines(report: &PlanReport) -> Vec<String> {
+    let (class, suited, broken) = (&report.class, &report.covering_class, &report.outside_class);
     if let Some(fence) = &report.fence {
-        let (class, suited) = (&report.class, report.covering_class.max_degree);
         let mut lines = vec![format!(
             "{} stations, with cells sized for a degree of {}. The fence has {} colours.",
             class.stations, class.max_degree, fence.colours
         )];
-        lines.extend(
-            (report.outside_class.iter()).map(|how| format!("Rovers may be left out: {how}.")),
-        );
-        lines.extend((suited > class.max_degree).then(|| {
-            format!(
-                "So many rovers on this floor need a max_degree of {suited}, which --refit sets."
-            )
-        }));
+        lines.extend((broken.iter()).map(|how| format!("Rovers may be left out: {how}.")));
+        if suited.max_degree > class.max_degree {
+            lines.push(format!(
+                "So many rovers on this floor need a max_degree of {}, which --refit sets.",
+                suited.max_degree
+            ));
+        }
         return lines;
     }
-    let mut lines = vec![format!(
-        "{} stations, {}.",
-        report.class.stations,
-        bounds(&report.class)
-    )];
-    lines.extend(
-        report
-            .outside_class
-            .iter()
-            .map(|how| format!("Runs may abort: {how}.")),
-    );
-    lines.extend(
-        report
-            .outside_class
-            .is_empty()
-            .then(|| "The mesh is inside it.".to_owned()),
-    );
-    if report.covering_class != report.class {
-        let (class, air) = (
-            bounds(&report.covering_class),
-            duration(report.covering_air_seconds),
-        );
+    let mut lines = vec![format!("{} stations, {}.", class.stations, bounds(class))];
+    lines.extend(broken.iter().map(|how| format!("Runs may abort: {how}.")));
+    if broken.is_empty() {
+        lines.push("The mesh is inside it.".to_owned());
+    }
+    if suited != class {
+        let (class, air) = (bounds(suited), duration(report.covering_air_seconds));
         lines.push(format!(
             "--refit takes the class that suits this fleet: {class}, with a run of {air}."
         ));
@@ -170,15 +154,11 @@ fn run_lines(report: &PlanReport) -> Vec<String> {
 }
 
 fn commit_lines(report: &PlanReport) -> Vec<String> {
-    let relays = if report.fence.is_some() {
-        " and that share of the relays"
-    } else {
-        ""
+    let (down, rovers) = (report.down, report.mesh.rovers);
+    let down = match report.fence {
+        Some(_) => format!("With {down} of {rovers} rovers and that share of the relays down"),
+        None => format!("With {down} of {rovers} rovers down"),
     };
-    let down = format!(
-        "With {} of {} rovers{relays} down",
-        report.down, report.mesh.rovers
-    );
     let mut lines = vec![match &report.commits {
         Some(it) => format!(
             "{down}, {} of {} runs commit, and {} of the rovers that stay up commit as members.",
@@ -197,16 +177,11 @@ fn commit_lines(report: &PlanReport) -> Vec<String> {
         percent(splits.whole_share),
         percent(splits.quorum_share)
     ));
+    let locate = |place| Located::new(place, report.origin);
     let long = &report.long_links;
     if !long.links.is_empty() {
-        let links = long.links.iter().map(|it| {
-            format!(
-                "{} to {} {}",
-                it.ends.0,
-                it.ends.1,
-                place_text(report, it.middle)
-            )
-        });
+        let links = (long.links.iter())
+            .map(|it| format!("{} to {} {}", it.ends.0, it.ends.1, locate(it.middle)));
         lines.push(format!(
                 "Only links over {:.0} m, which apertures seldom carry, join {} to the rest. Put a rover at: {}.",
                 report.long_links.bound * report.range_m,
@@ -215,7 +190,7 @@ fn commit_lines(report: &PlanReport) -> Vec<String> {
             ));
     }
     lines.extend(splits.weak_spots.iter().map(|spot| {
-        let (place, share) = (place_text(report, spot.place), percent(spot.share));
+        let (place, share) = (locate(spot.place), percent(spot.share));
         format!("It splits at station {} {place} in {share}.", spot.station)
     }));
     lines
@@ -247,16 +222,10 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
         ),
     ];
     let found = findings.iter().filter(|(posts, _)| !posts.is_empty());
-    let mut lines: Vec<String> = found
-        .map(|(posts, what)| {
-            format!(
-                "{} of {} posts {what}: {}.",
-                posts.len(),
-                exposure.posts,
-                list(posts.iter())
-            )
-        })
-        .collect();
+    let mut lines = Vec::from_iter(found.map(|(posts, what)| {
+        let (count, ids) = (posts.len(), list(posts.iter()));
+        format!("{count} of {} posts {what}: {ids}.", exposure.posts)
+    }));
     let powers_add = report.channel == Channel::Sinr;
     if lines.is_empty()
         && !powers_add
@@ -304,17 +273,9 @@ fn defence_line(report: &PlanReport) -> String {
     }
 }
 
-fn place_text(report: &PlanReport, place: Place) -> String {
-    Located::new(place, report.origin).to_string()
-}
-
 fn bounds(class: &Class) -> String {
-    let Class {
-        max_diameter,
-        min_degree,
-        max_degree,
-        min_cut,
-        ..
-    } = class;
-    format!("{max_diameter} hops, degree {min_degree} to {max_degree}, cut {min_cut}")
+    format!(
+        "{} hops, degree {} to {}, cut {}",
+        class.max_diameter, class.min_degree, class.max_degree, class.min_cut
+    )
 }

@@ -1,14 +1,13 @@
-//! What a scenario asks of its fence, and the design and hardware that follow.
+//! The design, the aim and the hardware that follow from a scenario's choices.
 
 use std::f64::consts::PI;
 
 use quiet_mesh_core::fence::Design;
 use quiet_mesh_core::{Place, ROVER_SPEED_M_S};
-use serde::{Deserialize, Serialize};
 
-use crate::outline::place;
+use crate::floor::place;
 use crate::placer::{Aim, Kit, Region, TOLERANCE};
-use crate::{Channel, RadioProfile, Scenario};
+use crate::{Channel, FenceRule, RadioProfile, Scenario};
 
 /// How high antennas are taken to be, unless a scenario says.
 pub const USUAL_ANTENNA_M: f64 = 0.5;
@@ -26,45 +25,6 @@ const SINR_SERVED: f64 = 0.998;
 /// No covers need the room between two cells of one colour.
 const SINR_COLOURS: u8 = 6;
 const WIDTH_SAMPLES: usize = 1_000;
-
-/// What a listener hears while its cell is open.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum FenceRule {
-    /// It attenuates what it hears, so covers go past it and leave no hole.
-    #[default]
-    Muffled,
-    /// It hears as far as a rover does. That takes a third more relays, and posts that are a little
-    /// deaf can beat it (`journal/thin-fence-muffled-listeners.md`). Choose it if no attenuator can
-    /// be put before a receiver.
-    Plain,
-}
-
-/// What a scenario says about its relays, beyond their places. Each has a default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RelaySettings {
-    /// What a listener hears.
-    pub rule: Option<FenceRule>,
-    /// The relays that may lose power round an open cell, with its rovers still hidden.
-    pub k: Option<u8>,
-    /// Rovers are hidden from posts that are this much deafer than they are.
-    pub deaf_db: Option<f64>,
-    /// The share of the relays that may be down, with nearly all of the floor still served.
-    pub bears: Option<f64>,
-    /// The fewest colours that a new fence gets.
-    pub colours: Option<u8>,
-    /// How far a relay should be heard. Its radio and region may allow less.
-    pub relay_range_m: Option<f64>,
-    /// A relay is never further than this from its surveyed place.
-    pub survey_error_m: Option<f64>,
-    /// Whose limits the relays must keep.
-    pub region: Option<Region>,
-    /// The tallest mast that they may have.
-    pub mast_m: Option<f64>,
-    /// How far the radio's lowest power lies below the one that spans a rover's range.
-    pub power_span_db: Option<f64>,
-}
 
 impl Scenario {
     /// The fence's design, with the reach that its radio, masts and region give.
@@ -107,13 +67,10 @@ impl Scenario {
         design.with_steps_of(self.impairments.power_step_db.max(usual.step_db))
     }
 
-    /// What each relay carries. With no region, any that allows it will do.
+    /// What each relay carries, if the radio can be bought and a rover may use it. With no region,
+    /// any that allows it will do.
     pub fn kit(&self) -> Option<Kit> {
-        self.kit_in(self.relays.region.unwrap_or(Region::UnitedStates))
-    }
-
-    /// What each relay would carry in `region`, if the radio can be bought and a rover may use it there.
-    pub fn kit_in(&self, region: Region) -> Option<Kit> {
+        let region = self.relays.region.unwrap_or(Region::UnitedStates);
         let (radio, asked) = (RadioProfile::of(self.class.radio)?, self.relays);
         let antenna_m = self.antenna_m.unwrap_or(USUAL_ANTENNA_M);
         let mast_m = asked.mast_m.unwrap_or(TALLEST_MAST_M);
@@ -147,19 +104,13 @@ impl Scenario {
         let floor = self.floor();
         let places = floor.spread(WIDTH_SAMPLES, 0).into_iter().map(place);
         let (places, radius_m) = (Vec::from_iter(places), 3.0 * self.range_m);
-        let near = |at: &Place| {
-            places
-                .iter()
-                .filter(|it| it.distance(*at) < radius_m)
-                .count()
-        };
+        let near = |&at: &Place| (places.iter().filter(|it| it.distance(at) < radius_m)).count();
         let pairs = places.iter().map(near).sum::<usize>() as f64;
         let near_m2 = floor.area_m2() * pairs / places.len().max(1).pow(2) as f64;
         let more = (OPEN_COLOURS * (near_m2 / (PI * radius_m * radius_m) - 0.25)).round() as u8;
-        more + if self.is_slow() {
-            SLOW_COLOURS.min(narrow)
-        } else {
-            narrow
+        match self.is_slow() {
+            true => more + narrow.min(SLOW_COLOURS),
+            false => more + narrow,
         }
     }
 

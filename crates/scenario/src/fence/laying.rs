@@ -9,7 +9,7 @@ use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
 use super::{FenceDuty, Stop, parted};
-use crate::outline::coord;
+use crate::floor::coord;
 use crate::placer::{Aim, Trial};
 use crate::{Scenario, Station};
 
@@ -52,17 +52,15 @@ impl Scenario {
             return Ok(fence.clone());
         }
         let (terrain, aim) = (self.terrain(), &order.3);
-        let first = terrain.lay(design, aim)?;
-        let mended = (!first.meets_aim).then(|| terrain.mend(&first.fence, aim));
-        let fence = (mended
-            .transpose()?
-            .filter(|it| it.meets_aim)
-            .unwrap_or(first))
-        .fence;
+        let mut best = terrain.lay(design, aim)?;
+        if !best.meets_aim {
+            let mended = terrain.mend(&best.fence, aim)?;
+            best = if mended.meets_aim { mended } else { best };
+        }
         let mut laid = laid();
-        laid.insert(0, (order, fence.clone()));
+        laid.insert(0, (order, best.fence.clone()));
         laid.truncate(REMEMBERED);
-        Ok(fence)
+        Ok(best.fence)
     }
 
     /// As [`Self::lay_fence`], but no relay moves that stands by the floor and outside the polygons
@@ -75,9 +73,7 @@ impl Scenario {
         if trespassers.is_empty() && self.shortfall(&fence) == 0.0 {
             return self.fit_fence();
         }
-        let Design {
-            range_m, reach_m, ..
-        } = fence.design;
+        let (range_m, reach_m) = (self.range_m, fence.design.reach_m);
         fence.stations.retain(|it| {
             let is_near = floor.distance_m(it.place()) <= it.colour.map_or(reach_m, |_| range_m);
             is_near && !trespassers.contains(&it.id)
@@ -143,29 +139,17 @@ impl Scenario {
     /// The fence with those stations of a new one that stand by floor which it is far from. Mending
     /// adds one relay at a time, and so never finds a whole new row.
     fn grafted(&self, mut fence: Fence) -> Result<Fence> {
-        let listeners = Vec::from_iter(
-            fence
-                .stations
-                .iter()
-                .filter_map(|it| Some((it.place(), it.colour?))),
-        );
-        let is_far = |at: Place| {
-            listeners
-                .iter()
-                .all(|it| it.0.distance(at) > 0.6 * self.range_m)
-        };
+        let standing = fence.stations.iter();
+        let listeners = Vec::from_iter(standing.filter_map(|it| Some((it.place(), it.colour?))));
+        let far_m = 0.6 * self.range_m;
+        let is_far = |at: Place| listeners.iter().all(|it| it.0.distance(at) > far_m);
         let (floor, mut new) = (self.floor(), self.new_fence(self.design(), self.aim())?);
         new.stations
             .retain(|it| floor.nearest(it.place()).is_some_and(is_far));
         // The new colours come round in turn as they did, under the names that are freest at the seam.
-        let gap_m = |new_colour: u8, old_colour: Option<u8>| {
-            let old = listeners
-                .iter()
-                .filter(|it| old_colour.is_none_or(|colour| it.1 == colour));
-            let new = new
-                .stations
-                .iter()
-                .filter(|it| it.colour == Some(new_colour));
+        let gap_m = |colour: u8, name: Option<u8>| {
+            let old = (listeners.iter()).filter(|it| name.is_none_or(|name| it.1 == name));
+            let new = new.stations.iter().filter(|it| it.colour == Some(colour));
             let gaps_m = old.flat_map(|old| new.clone().map(|it| it.place().distance(old.0)));
             gaps_m.fold(f64::INFINITY, f64::min) as u64
         };
@@ -177,15 +161,13 @@ impl Scenario {
             free.sort_by_cached_key(|&it| gap_m(colour, Some(it)));
             names[usize::from(colour)] = free.pop().expect("there is a name for each");
         }
-        fence
-            .stations
-            .extend(new.stations.into_iter().map(|mut it| {
-                it.colour = it.colour.map(|it| names[usize::from(it)]);
-                it
-            }));
-        (0..)
-            .zip(&mut fence.stations)
-            .for_each(|(id, it)| it.id = id);
+        for mut it in new.stations {
+            it.colour = it.colour.map(|it| names[usize::from(it)]);
+            fence.stations.push(it);
+        }
+        for (id, it) in (0..).zip(&mut fence.stations) {
+            it.id = id;
+        }
         Ok(fence)
     }
 

@@ -1,37 +1,30 @@
 //! A scenario's fence: the stations that stand in it, and where they should stand.
 
+mod choices;
 mod design;
 mod laying;
 
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use geo::{Distance, Euclidean, MultiPoint, Polygon};
+use geo::{Distance, Euclidean, MultiPoint};
 use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::fence::{self, Fence};
-use quiet_mesh_core::{Place, ROVER_SPEED_M_S, Role, Run, ScheduleKind, StationId, Timing};
+use quiet_mesh_core::{Place, ROVER_SPEED_M_S, Run, ScheduleKind, StationId, Timing};
 use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
 
-pub use self::design::{FenceRule, RelaySettings, USUAL_ANTENNA_M};
+pub use self::choices::{FenceDuty, FenceRule, RelaySettings};
+pub use self::design::USUAL_ANTENNA_M;
+use crate::floor::{coord, polygon};
 use crate::graph::Graph;
-use crate::outline::{Outline, coord, polygons};
-use crate::placer::{Terrain, colours};
+use crate::outline::{Outline, polygons};
+use crate::placer::{Terrain, apart_m, colours, invitations, within};
 use crate::{Mesh, Scenario, Station};
 
 /// A relay of no stated duty listens if it is within this many ranges of the floor.
 const LISTENING_MARGIN: f64 = 0.25;
-
-/// What a station does in a fence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum FenceDuty {
-    /// It has a cell, in which it hears rovers.
-    Listener,
-    /// It only covers and passes frames on.
-    Guard,
-}
 
 /// A place in a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -99,7 +92,7 @@ impl Scenario {
         }
         let reach_m = fence.design.reach_m;
         fence.sounded(|a, b| {
-            let ends = [a, b].map(|it| (it.id.into(), self.stations[usize::from(it.id)].place));
+            let ends = [a, b].map(|it| (it.id.into(), self.station(it.id).place));
             let measured = self.soundings.share(ends.map(|it| it.0));
             measured.map_or_else(
                 || self.impairments.path_m(ends, self.ground_seed),
@@ -144,12 +137,8 @@ impl Scenario {
             "too slow for a fence: a rover could drive {travel_m} m in one poll"
         );
         fence.validate()?;
-        if let Some([one, other]) = parted(&fence) {
-            bail!(
-                "no chain of relays joins relay {} to relay {}",
-                one.id,
-                other.id
-            );
+        if let Some([one, other]) = parted(&fence).map(|ends| ends.map(|it| it.id)) {
+            bail!("no chain of relays joins relay {one} to relay {other}");
         }
         let turnaround = self.class.radio.turnaround_slots;
         Ok(Some(Layout::new(fence, turnaround).into()))
@@ -172,7 +161,7 @@ impl Scenario {
     /// The guards and listeners in the order of a short walk, from one end to the other.
     pub fn walking_order(&self) -> Vec<(StationId, Stop)> {
         let stations = self.fence().map_or(Vec::new(), |it| it.stations);
-        let place = |it: &fence::Station| self.stations[usize::from(it.id)].place;
+        let place = |it: &fence::Station| self.station(it.id).place;
         let places = Vec::from_iter(stations.iter().map(place));
         let stop = |at: usize| {
             let (place, colour) = (places[at], stations[at].colour);
@@ -199,31 +188,19 @@ impl Scenario {
         let Some(fence) = self.fence().filter(|it| it.validate().is_ok()) else {
             return Vec::new();
         };
-        let mut cells = Vec::new();
-        for open in (0..fence.colours()).map(|it| fence.listeners(it)) {
-            cells.extend(open.iter().filter_map(|&it| {
-                let opening = fence.cell_on_flat_ground(it, &open).open(u32::MAX).ok()?;
-                Some((
-                    fence.stations[usize::from(it)].place(),
-                    opening.invitation_m,
-                ))
-            }));
-        }
-        cells.sort_by(|a, b| a.0.x_m.total_cmp(&b.0.x_m));
-        let is_served = |place: Place| {
-            let [west, east] = [-self.range_m, self.range_m]
-                .map(|by_m| cells.partition_point(|it| it.0.x_m < place.x_m + by_m));
-            cells[west..east]
-                .iter()
-                .any(|it| it.0.distance(place) <= it.1)
-        };
+        let invitations = invitations(&fence);
         let starts = (0..).zip(&self.stations).map(|(id, it)| (0, id, it.place));
         let moves = self.moves.iter().map(|it| (it.run, it.station, it.place));
-        let is_unserved = |&(_, id, place): &(Run, StationId, Place)| {
-            self.stations[usize::from(id)].is_free_rover() && !is_served(place)
-        };
-        let found = starts.chain(moves).filter(is_unserved);
-        found.map(|(run, id, _)| (run, id)).collect()
+        let stands = starts
+            .chain(moves)
+            .filter(|it| self.station(it.1).is_free_rover());
+        let stands = Vec::from_iter(stands.map(|(run, id, place)| ((run, id), coord(place))));
+        let listeners = invitations.iter().map(|it| it.0).enumerate();
+        let near = within(stands.iter().map(|it| it.1), listeners, self.range_m);
+        let invites = |cell: usize, at| apart_m(invitations[cell].0, at) <= invitations[cell].1;
+        let all = stands.into_iter().zip(near);
+        let found = all.filter(|((_, at), near)| !near.iter().any(|&cell| invites(cell, *at)));
+        found.map(|(stand, _)| stand.0).collect()
     }
 
     /// The area of the ground's floor and of the areas, in square metres.
@@ -241,7 +218,7 @@ impl Scenario {
         let floor = polygons(self.ground.as_ref(), &self.areas, 0.0);
         let stations = MultiPoint::from_iter(self.positions().into_iter().map(coord));
         let distance_m = |corners: &Vec<Place>| {
-            let outline = Polygon::new(corners.iter().copied().map(coord).collect(), Vec::new());
+            let outline = polygon(corners);
             let pieces = floor.iter().map(|it| Euclidean.distance(&outline, it));
             pieces.fold(Euclidean.distance(&outline, &stations), f64::min)
         };
@@ -260,23 +237,4 @@ fn parted(fence: &Fence) -> Option<[fence::Station; 2]> {
     let parts = Graph::new(Mesh::of(&places, fence.design.reach_m).hearers()).parts();
     let two = parts.first_chunk::<2>()?.each_ref();
     Some(two.map(|it| fence.stations[usize::from(it[0])]))
-}
-
-impl Station {
-    /// Whether it is a relay, or a rover that is parked in a relay's place.
-    pub fn is_in_fence(&self) -> bool {
-        self.role == Role::Relay || (self.role == Role::Rover && self.duty.is_some())
-    }
-
-    /// Whether it is a rover that may drive.
-    pub fn is_free_rover(&self) -> bool {
-        self.role == Role::Rover && self.duty.is_none()
-    }
-
-    fn leave_fence(&mut self) {
-        (self.duty, self.colour) = (None, None);
-        if self.role == Role::Relay {
-            self.role = Role::Retired;
-        }
-    }
 }

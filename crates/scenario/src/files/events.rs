@@ -46,9 +46,9 @@ pub fn inputs(
     rows.sort_by_key(|(_, input)| input.run);
     let (rows, inputs): (Vec<Row>, Vec<ScriptedInput>) = rows.into_iter().unzip();
     let fields = fields.unwrap_or_else(|| widest_fields(&inputs));
-    fields::check(&inputs, &fields).map_err(|misfit| {
-        let column = [ADD, SET].into_iter().find(|it| it.name == misfit.column);
-        rows[misfit.index].error(column.unwrap_or(FIELD), misfit.reason)
+    fields::check(&inputs, &fields).map_err(|(index, name, why)| {
+        let column = [ADD, SET].into_iter().find(|it| it.name == name);
+        rows[index].error(column.unwrap_or(FIELD), why)
     })?;
     Ok(inputs)
 }

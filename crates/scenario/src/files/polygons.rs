@@ -47,10 +47,8 @@ pub fn add(file: &Source, frame: Frame, scenario: &mut Scenario, to: PolygonUse)
         .collect::<Result<Vec<_>>>()?;
 
     let away_m = scenario.distances_m(&outlines);
-    let (nearest, farthest) = (
-        (0..runs.len()).min_by(|&a, &b| away_m[a].total_cmp(&away_m[b])),
-        (0..runs.len()).max_by(|&a, &b| away_m[a].total_cmp(&away_m[b])),
-    );
+    let nearest = (0..runs.len()).min_by(|&a, &b| away_m[a].total_cmp(&away_m[b]));
+    let farthest = (0..runs.len()).max_by(|&a, &b| away_m[a].total_cmp(&away_m[b]));
     let how_far = |at: usize| format!("{:.1} km from the floor and the stations", away_m[at] / 1e3);
     // A whole region's layer of cliffs is sound if any of them is near, while every area is fenced.
     let judged = match to {

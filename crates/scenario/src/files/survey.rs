@@ -120,9 +120,7 @@ impl Survey {
         if let Some(file) = folder.find("moves", PLACES)? {
             scenario.moves = events::moves(&file, &roster)?;
         }
-        if scenario.class.schedule == ScheduleKind::Apertures
-            && let Some(site) = scenario.site()
-        {
+        if let Some(site) = scenario.site_in_use() {
             site.validate().with_context(|| whole.to_string())?;
             let starts = scenario.strays().into_iter().map(|station| (0, station));
             let moves = (scenario.moves.iter()).filter(|step| !site.is_on_ground(step.place));

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use super::{place, rng};
-use crate::{Mesh, Move, Scenario};
+use crate::{Move, Scenario};
 
 /// The places that a rover considers before it stays where it is.
 pub(super) const TRIES: usize = 60;
@@ -21,8 +21,8 @@ pub fn moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) -> Vec<Mo
     if scenario.has_fence() && scenario.has_floor() {
         return super::roaming::moves(scenario, share, reach_m, seed);
     }
-    let mesh = MovingMesh::new(scenario, scenario.class.clone(), scenario.range_m, reach_m);
-    drive(scenario, &mut [mesh], share, reach_m, seed)
+    let mesh = (scenario.class.clone(), scenario.range_m);
+    drive(scenario, [mesh], share, reach_m, seed)
 }
 
 /// As [`moves`], and the links that apertures can rely on keep the class's cut by themselves.
@@ -32,21 +32,17 @@ pub fn reliable_moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) 
         min_degree: 0,
         ..class.clone()
     };
-    let mut meshes = [
-        MovingMesh::new(scenario, class, range_m, reach_m),
-        MovingMesh::new(
-            scenario,
-            cut_alone,
-            scenario.longest_link * range_m,
-            reach_m,
-        ),
+    let meshes = [
+        (class, range_m),
+        (cut_alone, scenario.longest_link * range_m),
     ];
-    drive(scenario, &mut meshes, share, reach_m, seed)
+    drive(scenario, meshes, share, reach_m, seed)
 }
 
-fn drive(
+/// Each of `meshes` is a class to keep, over the links up to a range.
+fn drive<const N: usize>(
     scenario: &Scenario,
-    meshes: &mut [MovingMesh],
+    meshes: [(Class, f64); N],
     share: f64,
     reach_m: f64,
     seed: u64,
@@ -57,6 +53,7 @@ fn drive(
     if count == 0 {
         return Vec::new();
     }
+    let mut meshes = meshes.map(|it| MovingMesh::new(scenario, it.0, it.1, reach_m));
     let homes = scenario.positions();
     let floors: Vec<Option<(Ground, f64)>> = (homes.iter())
         .map(|&home| Some(floor_near(scenario.ground.as_ref()?, home, reach_m)))
@@ -66,11 +63,7 @@ fn drive(
         for &station in rovers.choose_multiple(rng, count) {
             let id = usize::from(station);
             let from = meshes[0].places[id];
-            let on_floor = |&to: &Place| {
-                floors[id]
-                    .iter()
-                    .all(|(near, off_m)| near.distance_m(to) <= *off_m)
-            };
+            let on_floor = |&to: &Place| floors[id].iter().all(|it| it.0.distance_m(to) <= it.1);
             let place = (0..TRIES)
                 .map(|_| within(homes[id], reach_m, rng))
                 .filter(|to| to.distance(from) <= reach_m)
@@ -97,12 +90,8 @@ fn floor_near(ground: &Ground, home: Place, reach_m: f64) -> (Ground, f64) {
         let size_m = ends[0].place.distance(ends[1].place) + ends[0].width_m.max(ends[1].width_m);
         ends[0].place.distance(home) <= reach_m + off_m + size_m
     });
-    (
-        Ground {
-            lines: near.map(<[_]>::to_vec).collect(),
-        },
-        off_m,
-    )
+    let lines = near.map(<[_]>::to_vec).collect();
+    (Ground { lines }, off_m)
 }
 
 /// The rovers' links as they drive.
@@ -120,13 +109,11 @@ struct MovingMesh {
 impl MovingMesh {
     fn new(scenario: &Scenario, class: Class, range_m: f64, reach_m: f64) -> Self {
         let rovers_within = |range_m| {
-            let mut rows = Mesh {
-                range_m,
-                ..scenario.mesh()
-            }
-            .hearers();
+            let mut mesh = scenario.mesh();
+            mesh.range_m = range_m;
+            let mut rows = mesh.hearers();
             for row in &mut rows {
-                row.retain(|&id| scenario.stations[usize::from(id)].role == Role::Rover);
+                row.retain(|&id| scenario.station(id).role == Role::Rover);
             }
             rows
         };
@@ -147,11 +134,8 @@ impl MovingMesh {
     fn neighbours_at(&self, rover: StationId, place: Place) -> Vec<StationId> {
         let in_range =
             |other: &StationId| self.places[usize::from(*other)].distance(place) <= self.range_m;
-        self.candidates[usize::from(rover)]
-            .iter()
-            .copied()
-            .filter(in_range)
-            .collect()
+        let candidates = self.candidates[usize::from(rover)].iter();
+        candidates.copied().filter(in_range).collect()
     }
 
     fn put(&mut self, rover: StationId, place: Place) {
@@ -161,11 +145,8 @@ impl MovingMesh {
 
     /// Whether the mesh would keep its bounds with a rover moved. It is left as it was.
     fn bears(&mut self, rover: StationId, to: Place) -> bool {
-        let (class, new, old) = (
-            &self.class,
-            self.neighbours_at(rover, to),
-            self.of(rover).to_vec(),
-        );
+        let class = &self.class;
+        let (new, old) = (self.neighbours_at(rover, to), self.of(rover).to_vec());
         if new == old {
             return true;
         }
@@ -219,14 +200,9 @@ impl MovingMesh {
 pub(super) fn within(centre: Place, radius_m: f64, rng: &mut StdRng) -> Place {
     let distance_m = radius_m * rng.random::<f64>().sqrt();
     let (north, east) = rng.random_range(0.0..TAU).sin_cos();
-    let drawn = place(
-        centre.x_m + distance_m * east,
-        centre.y_m + distance_m * north,
-    );
+    let Place { x_m, y_m } = centre;
+    let drawn = place(x_m + distance_m * east, y_m + distance_m * north);
     // Rounding can carry a place on the rim just outside.
-    if drawn.distance(centre) <= radius_m {
-        drawn
-    } else {
-        centre
-    }
+    let is_inside = drawn.distance(centre) <= radius_m;
+    if is_inside { drawn } else { centre }
 }

@@ -64,7 +64,7 @@ fn on_floor(
     let length_m = floor.length_m();
     let evenly =
         |count: usize| (0..count).map(move |nth| length_m * (nth as f64 + 0.5) / count as f64);
-    let along_m: Vec<f64> = match layout {
+    let mut along_m: Vec<f64> = match layout {
         PostLayout::Spaced => evenly(count.min((length_m / apart_m) as usize).max(1)).collect(),
         PostLayout::Random => (0..count)
             .map(|_| rng.random_range(0.0..length_m))
@@ -85,10 +85,8 @@ fn on_floor(
     };
     let scattered = matches!(layout, PostLayout::Random | PostLayout::Clusters { .. });
     let mut places: Vec<Place> = Vec::new();
-    for along_m in along_m
-        .into_iter()
-        .filter(|it| (0.0..=length_m).contains(it))
-    {
+    along_m.retain(|it| (0.0..=length_m).contains(it));
+    for along_m in along_m {
         let aside = if scattered {
             rng.random_range(-0.5..0.5)
         } else {

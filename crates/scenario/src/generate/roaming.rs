@@ -22,14 +22,14 @@ pub fn scatter(scenario: &mut Scenario, camp: usize, seed: u64) {
 pub(super) fn moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) -> Vec<Move> {
     let rng = &mut rng("moves", seed);
     let mut rovers = scenario.rovers();
-    rovers.retain(|&id| scenario.stations[usize::from(id)].is_free_rover());
+    rovers.retain(|&id| scenario.station(id).is_free_rover());
     let count = (share * rovers.len() as f64).round() as usize;
     let drives = |run: Run| rovers.choose_multiple(rng, count).map(move |&it| (run, it));
     let drives: Vec<_> = (1..scenario.runs).flat_map(drives).collect();
     let floor = scenario.floor();
     let anywhere = floor.draw(drives.len(), rng);
     let drive = |((run, station), drawn): ((Run, StationId), Place)| {
-        let home = scenario.stations[usize::from(station)].place;
+        let home = scenario.station(station).place;
         let place = match reach_m {
             f64::INFINITY => place(drawn.x_m, drawn.y_m),
             _ => (0..TRIES)

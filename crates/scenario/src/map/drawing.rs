@@ -83,14 +83,12 @@ impl Map {
             .set("class", "map")
             .set("font-family", "sans-serif")
             .set("font-size", 11)
-            .add(paper(width, height.ceil(), "white"));
+            .add(paper(width, height.ceil(), "white"))
+            .add(page);
         // XML cannot hold these even as references, and a name may have them.
         let is_barred =
             |it: char| it < ' ' && !"\t\n\r".contains(it) || matches!(it, '\u{fffe}' | '\u{ffff}');
-        document
-            .add(page)
-            .to_string()
-            .replace(is_barred, "\u{fffd}")
+        document.to_string().replace(is_barred, "\u{fffd}")
     }
 
     fn points(&self, places: impl IntoIterator<Item = Place>) -> Vec<Point> {
@@ -102,11 +100,8 @@ impl Map {
         let (scenario, scale) = (&self.scenario, self.strips.pixels_per_m);
         for (polygons, colour) in [(&scenario.areas, FLOOR), (&scenario.keep_out, KEEP_OUT)] {
             for corners in polygons.iter().map(|it| self.points(it.clone())) {
-                layers.add(
-                    &corners,
-                    0.0,
-                    line(&corners, colour, 1.0).set("fill", colour),
-                );
+                let filled = line(&corners, colour, 1.0).set("fill", colour);
+                layers.add(&corners, 0.0, filled);
             }
         }
         let lines = scenario.ground.iter().flat_map(|it| &it.lines);
@@ -132,24 +127,22 @@ impl Map {
         if self.scenario.has_fence() {
             return Vec::new();
         }
-        let carries = |id: StationId| self.scenario.stations[usize::from(id)].is_free_rover();
+        let carries = |id: StationId| self.scenario.station(id).is_free_rover();
         let rows = (0..).zip(self.scenario.mesh().hearers());
         let every = rows.flat_map(|(a, row)| row.into_iter().map(move |b| (b.min(a), b.max(a))));
         let mut links = Vec::from_iter(every.filter(|it| carries(it.0) && carries(it.1)));
         links.sort_unstable();
         links.dedup();
-        links.truncate(if links.len() > MAX_LINKS {
-            0
-        } else {
-            MAX_LINKS
-        });
+        if links.len() > MAX_LINKS {
+            links.clear();
+        }
         links
     }
 
     fn draw_links(&self, layers: &mut Layers, links: &[(u16, u16)], colour: &str, width: f64) {
         let mut paths = vec![Data::new(); self.strips.count];
         for &(a, b) in links {
-            let ends = self.points([a, b].map(|id| self.scenario.stations[usize::from(id)].place));
+            let ends = self.points([a, b].map(|id| self.scenario.station(id).place));
             for path in &mut paths[self.strips.across(&ends, 0.0)] {
                 *path = std::mem::take(path).move_to(ends[0]).line_to(ends[1]);
             }

@@ -13,6 +13,9 @@ use super::trial::parts;
 const STRIDE: f64 = 0.23;
 /// Stations that are this near, as a share of the reach, need no guard between them.
 const JOINED: f64 = 0.5;
+/// The eight steps on the lattice, the most direct first.
+const ALONG: [i32; 8] = [1, 1, 1, 0, 0, -1, -1, -1];
+const ACROSS: [i32; 8] = [0, 1, -1, 1, -1, 1, -1, 0];
 
 impl Terrain {
     /// The guards that make one network of the pieces that have listeners, as far as keep-out
@@ -26,11 +29,8 @@ impl Terrain {
         let at = |it: usize| stations[it].0;
 
         // The shortest tree of the pieces. Each station outside has its nearest one inside.
-        let mut outside = Vec::from_iter(
-            (0..stations.len())
-                .filter(|&it| listens[parts[it]])
-                .map(|it| (it, it, f64::INFINITY)),
-        );
+        let joinable = (0..stations.len()).filter(|&it| listens[parts[it]]);
+        let mut outside = Vec::from_iter(joinable.map(|it| (it, it, f64::INFINITY)));
         let mut guards = Vec::new();
         while let Some(&(to, from, _)) = outside.iter().min_by(|a, b| a.2.total_cmp(&b.2)) {
             guards.extend(self.way(at(from), at(to), STRIDE * reach_m));
@@ -63,16 +63,7 @@ impl Terrain {
             .pop_front()
             .filter(|_| !came_from.contains_key(&(steps, 0)))
         {
-            for (along, across) in [
-                (1, 0),
-                (1, 1),
-                (1, -1),
-                (0, 1),
-                (0, -1),
-                (-1, 1),
-                (-1, -1),
-                (-1, 0),
-            ] {
+            for (along, across) in ALONG.into_iter().zip(ACROSS) {
                 let next: (i32, i32) = (node.0 + along, node.1 + across);
                 let is_near = (-64..steps + 64).contains(&next.0) && next.1.abs() < 64;
                 if let Entry::Vacant(entry) = came_from.entry(next)

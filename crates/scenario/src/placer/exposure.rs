@@ -5,7 +5,7 @@ use quiet_mesh_core::fence::{Fence, Index, Step};
 use rayon::prelude::*;
 
 use super::terrain::{Terrain, apart_m, within};
-use crate::outline::coord;
+use crate::floor::coord;
 
 /// The brief's rival, and the share of the relays that fail in each run once all have answered.
 const POSTS: usize = 50;
@@ -51,11 +51,8 @@ impl Terrain {
         for it in self.thinnest(fence, 1.0) {
             let outward = (it.post - it.listener) / apart_m(it.post, it.listener).max(1.0);
             let at = self.footing(it.post + outward * 0.6 * range_m);
-            if it.failures[0] <= 3
-                && guards
-                    .iter()
-                    .all(|&other| apart_m(other, at) > 2.0 * range_m)
-            {
+            let is_far = |&other: &Coord| apart_m(other, at) > 2.0 * range_m;
+            if it.failures[0] <= 3 && guards.iter().all(is_far) {
                 guards.push(at);
             }
         }
@@ -65,11 +62,8 @@ impl Terrain {
     fn thinnest(&self, fence: &Fence, hearing: f64) -> Vec<Thinnest> {
         let rovers = self.inside(PITCH * fence.design.range_m, 0);
         let places = fence.stations.iter().map(|it| coord(it.place()));
-        let near = within(
-            places,
-            rovers.iter().copied().enumerate(),
-            fence.design.range_m,
-        );
+        let numbered = rovers.iter().copied().enumerate();
+        let near = within(places, numbered, fence.design.range_m);
         let cell = |(nth, near): (usize, Vec<usize>)| {
             let rovers = Vec::from_iter(near.into_iter().map(|it| rovers[it]));
             thinnest(fence, nth as Index, &rovers, hearing)
@@ -101,12 +95,8 @@ fn thinnest(fence: &Fence, listener: Index, rovers: &[Coord], hearing: f64) -> O
     let cover = |it: Index| {
         let clear = open.iter().map(|&to| {
             let raise = opening.raise * u8::from(to == listener);
-            Some(Step(
-                ladder
-                    .short_of(fence.path_m(it, to))?
-                    .0
-                    .saturating_add(raise),
-            ))
+            let short = ladder.short_of(fence.path_m(it, to))?;
+            Some(Step(short.0.saturating_add(raise)))
         });
         let cover = sound(it, fence.design.cover(clear)?);
         let is_near = apart_m(cover.0, middle) < cover.1 + 2.0 * range_m;

@@ -7,46 +7,13 @@ use quiet_mesh_core::fence::{Design, REMOTE, ROLL, SPARE_CALLERS};
 use wide::f32x8;
 
 use super::TOLERANCE;
+use super::draft::{Setting, Spot};
 use super::odds::{Cover, Misses, Odds};
 use super::partings::Partings;
-use super::terrain::{Tile, apart_m, within};
+use super::terrain::{Tile, apart_m, inverted, within};
 
 /// How far a listener and a guard may move before the forecast must be made anew, in rovers' ranges.
 const LEASHES: [f64; 2] = [0.2, 0.8];
-
-/// A station of a draft.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Spot {
-    pub(super) at: Coord,
-    /// Only a listener has one.
-    pub(super) colour: Option<usize>,
-    /// One that does not is a candidate, or has been taken away.
-    pub(super) stands: bool,
-}
-
-impl Spot {
-    pub(super) fn new(at: Coord, colour: Option<usize>) -> Self {
-        Spot {
-            at,
-            colour,
-            stands: true,
-        }
-    }
-
-    fn open_in(&self) -> Option<usize> {
-        self.colour.filter(|_| self.stands)
-    }
-}
-
-/// What a forecast takes as given.
-#[derive(Clone, Copy)]
-pub(super) struct Setting {
-    pub(super) design: Design,
-    pub(super) down_share: f64,
-    pub(super) colours: usize,
-    /// If set, every cell is taken to have about this hole, and covers are left out.
-    pub(super) hole_m: Option<f64>,
-}
 
 pub(super) struct Forecast {
     design: Design,
@@ -91,12 +58,7 @@ struct Undo {
 
 impl Forecast {
     pub(super) fn new(setting: Setting, spots: Vec<Spot>, tiles: Rc<[Tile]>) -> Self {
-        let Setting {
-            design,
-            colours,
-            hole_m,
-            ..
-        } = setting;
+        let (design, colours, hole_m) = (setting.design, setting.colours, setting.hole_m);
         let odds = Odds::new(&design, setting.down_share);
         let anchors = Vec::from_iter(spots.iter().map(|it| it.at));
         let all = || anchors.iter().copied().enumerate();
@@ -115,10 +77,7 @@ impl Forecast {
         for (servers, tile) in servers.iter_mut().zip(&*tiles) {
             servers.retain(|&it| apart_m(anchors[it], tile.middle) < leeway_m + tile.radius_m);
         }
-        let mut served = vec![Vec::new(); spots.len()];
-        for (tile, servers) in servers.iter().enumerate() {
-            servers.iter().for_each(|&it| served[it].push(tile));
-        }
+        let served = inverted(&servers, spots.len());
         let listeners = |near: &Vec<usize>| near.iter().copied().filter(listens).collect();
         let slack_m = 2.0 * TOLERANCE * design.range_m;
         let mut it = Forecast {
@@ -306,17 +265,11 @@ impl Forecast {
         let colour = middle
             .open_in()
             .filter(|_| it.stands && station != listener)?;
-        let at = [
-            (it.at.x - middle.at.x) as f32,
-            (it.at.y - middle.at.y) as f32,
-        ];
+        let at = <[f64; 2]>::from(it.at - middle.at).map(|it| it as f32);
         let away_m = (at[0] * at[0] + at[1] * at[1]).sqrt();
         let [first_m, second_m] = self.limits_m[station * self.colours + colour];
-        let limit_m = if away_m < first_m + 0.01 {
-            second_m
-        } else {
-            first_m
-        };
+        let is_nearest = away_m < first_m + 0.01;
+        let limit_m = if is_nearest { second_m } else { first_m };
         let cover = Cover {
             at,
             away_m,
@@ -362,10 +315,8 @@ impl Forecast {
                 .select_nth_unstable_by(ROLL - standby, |a, b| gap_m(a).total_cmp(&gap_m(b)));
             covers.truncate(ROLL);
         }
-        let rival_m = self
-            .rivals(listener)
-            .map(|it| it.1)
-            .fold(f64::INFINITY, f64::min);
+        let rivals_m = self.rivals(listener).map(|it| it.1);
+        let rival_m = rivals_m.fold(f64::INFINITY, f64::min);
         self.cells[listener] = (self.odds).beside(self.odds.cell(&covers, standby), rival_m as f32);
         self.covers = covers;
     }
@@ -430,16 +381,10 @@ mod tests {
         let mut expected = total(&kept);
         for _ in 0..500 {
             let station = rng.random_range(0..kept.spots.len());
-            let at = kept.anchors[station] + offset(kept.leash_m(station), rng);
-            let cost = kept.change(
-                station,
-                Spot {
-                    at,
-                    stands: rng.random_bool(0.9),
-                    ..kept.spots[station]
-                },
-                f64::INFINITY,
-            );
+            let mut spot = kept.spots[station];
+            spot.at = kept.anchors[station] + offset(kept.leash_m(station), rng);
+            spot.stands = rng.random_bool(0.9);
+            let cost = kept.change(station, spot, f64::INFINITY);
             match rng.random() {
                 true => expected += cost,
                 false => kept.undo(),

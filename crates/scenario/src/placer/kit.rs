@@ -132,56 +132,31 @@ impl Kit {
 
     /// What to buy for a fence.
     pub fn parts(&self, fence: &Fence) -> Vec<Part> {
-        let Kit {
-            mast_m,
-            antenna_m,
-            output_dbm,
-            amplifier_db,
-            attenuator_db,
-            ..
-        } = *self;
         let (all, step_db) = (fence.stations.len(), self.design.step_db);
-        let listeners = fence
-            .stations
-            .iter()
-            .filter(|it| it.colour.is_some())
-            .count();
-        let muffling = match self.design.muffle {
-            0 => "",
-            _ => ", through which a listener must hear as well as send",
-        };
-        let has_mast = mast_m > antenna_m + 0.05;
-        let parts = [
-            (
-                true,
-                all,
-                format!("{} radio, with an antenna", self.radio.name),
-            ),
-            (
-                attenuator_db > 0.0,
-                all,
-                format!(
-                    "attenuator of {:.0} dB, in steps of {step_db} dB{muffling}",
-                    attenuator_db.ceil()
-                ),
-            ),
-            (
-                amplifier_db > 0.0,
-                all,
-                format!("amplifier of {amplifier_db:.1} dB, to {output_dbm:.1} dBm"),
-            ),
-            (has_mast, all, format!("mast of {mast_m:.1} m")),
-            (
-                has_mast,
-                listeners,
-                format!("antenna to listen on, {antenna_m} m up, with a switch"),
-            ),
-        ];
+        let mut parts = Vec::new();
+        let mut buy = |count, name| parts.push(Part { count, name });
+        buy(all, format!("{} radio, with an antenna", self.radio.name));
+        if self.attenuator_db > 0.0 {
+            let db = self.attenuator_db.ceil();
+            let mut name = format!("attenuator of {db:.0} dB, in steps of {step_db} dB");
+            if self.design.muffle > 0 {
+                name += ", through which a listener must hear as well as send";
+            }
+            buy(all, name);
+        }
+        if self.amplifier_db > 0.0 {
+            let (db, dbm) = (self.amplifier_db, self.output_dbm);
+            buy(all, format!("amplifier of {db:.1} dB, to {dbm:.1} dBm"));
+        }
+        if self.mast_m > self.antenna_m + 0.05 {
+            buy(all, format!("mast of {:.1} m", self.mast_m));
+            let name = format!(
+                "antenna to listen on, {} m up, with a switch",
+                self.antenna_m
+            );
+            buy(fence.stations.iter().flat_map(|it| it.colour).count(), name);
+        }
         parts
-            .into_iter()
-            .filter(|it| it.0)
-            .map(|(_, count, name)| Part { count, name })
-            .collect()
     }
 
     /// What its amplifier draws at the top step, if it has one.

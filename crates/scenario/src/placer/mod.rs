@@ -15,8 +15,10 @@
 //! assert!(laid.meets_aim);
 //! ```
 
+mod aim;
 mod bridges;
 pub(crate) mod colours;
+mod draft;
 mod exposure;
 mod forecast;
 mod kit;
@@ -26,71 +28,22 @@ mod search;
 mod terrain;
 mod trial;
 
-use std::ops::RangeInclusive;
-
 use anyhow::{Result, ensure};
 use quiet_mesh_core::fence::{Design, Fence, Station};
 use quiet_mesh_core::{MAX_STATIONS, Place};
 
+pub use self::aim::{Aim, Laid, TOLERANCE};
 pub use self::exposure::Exposure;
 pub use self::kit::{Kit, Part, Region};
 use self::search::Search;
 pub use self::terrain::Terrain;
+pub(crate) use self::terrain::{apart_m, within};
+pub(crate) use self::trial::invitations;
 pub use self::trial::{Disaster, Trial, Unserved, Verdict};
-
-/// A crew must put each station this near its place, as a share of a rover's range.
-pub const TOLERANCE: f64 = 0.02;
 
 /// In squares of a rover's range. On a smaller floor one cell may hold a quorum, and a few more
 /// stations cut the loss to a third.
 const SMALL_FLOOR: f64 = 16.0;
-
-/// What a fence is to achieve, with as few stations as can be found.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Aim {
-    /// The fence has the first of these, unless the floor is so wide that it cannot be served with
-    /// so few. Each colour lengthens a run, and saves stations.
-    pub colours: RangeInclusive<u8>,
-    /// The share of the stations that are down, each by chance.
-    pub down_share: f64,
-    /// The mean share of the floor that must then be served.
-    pub served_share: f64,
-    /// The stations should stay one network through any one of these, with that share down too.
-    pub disasters: Vec<Disaster>,
-}
-
-/// With 5% down and a bad batch of a tenth, 98% of the rovers are counted.
-impl Default for Aim {
-    fn default() -> Self {
-        Aim::bearing(0.14)
-    }
-}
-
-impl Aim {
-    /// For this share of the stations being down. It serves 99.1% with 5% down, and 98.3% with 14%.
-    pub fn bearing(down_share: f64) -> Self {
-        Aim {
-            // The most that keep a run of 800 rovers under a second.
-            colours: 11..=32,
-            down_share,
-            served_share: 0.991 - (down_share - 0.05) * 0.008 / 0.09,
-            disasters: vec![Disaster::Flood(1_500.0), Disaster::Rockfall(1_000.0)],
-        }
-    }
-}
-
-/// A fence, and what the rule makes of it.
-#[derive(Clone, Debug)]
-pub struct Laid {
-    /// New stations come after any that stood, in the order of a short walk, with the next ids.
-    pub fence: Fence,
-    /// How it bears the aim's share being down.
-    pub verdict: Verdict,
-    /// The floor that it leaves out with all stations up.
-    pub unserved: Unserved,
-    /// Whether it serves the aim's share, and all of the floor with all up.
-    pub meets_aim: bool,
-}
 
 impl Terrain {
     /// Lays a new fence. If the aim cannot be met, this is the nearest that was found.
@@ -143,12 +96,9 @@ impl Terrain {
             (0.0..=0.3).contains(&aim.down_share) && (0.5..=0.999).contains(&aim.served_share),
             "a fence can be laid for 0 to 30% down, and to serve 50 to 99.9% of the floor"
         );
-        ensure!(
-            aim.disasters
-                .iter()
-                .all(|it| (0.0..=5_000.0).contains(&it.radius_m())),
-            "a disaster may be up to 10 km across"
-        );
+        let mut radii_m = aim.disasters.iter().map(|it| it.radius_m());
+        let are_small = radii_m.all(|it| (0.0..=5_000.0).contains(&it));
+        ensure!(are_small, "a disaster may be up to 10 km across");
         ensure!(self.floor.area_m2() > 0.0, "there is no floor to fence");
         // Each station serves at most a rover's disc, or two ranges of a thin floor.
         let range_m = design.range_m;

@@ -353,10 +353,8 @@ impl Discs {
                 .fast_max(-most)
                 .fast_min(most);
             let across = (most * most - along * along).sqrt();
-            let (at_x, at_y) = (
-                x * along - y * across + middle[0],
-                y * along + x * across + middle[1],
-            );
+            let at_x = x * along - y * across + middle[0];
+            let at_y = y * along + x * across + middle[1];
             let far = at_x * at_x + at_y * at_y;
             let [touches, crosses, at_x, at_y, far] =
                 [touches, crosses, at_x, at_y, far].map(f32x8::to_array);
@@ -394,18 +392,13 @@ impl Discs {
                 }
                 under[0] -= under[0] * over;
             }
-            let weak = under
-                .iter()
-                .fold(f32x8::ZERO, |sum, &it| sum + it)
-                .to_array();
+            let weak = under.into_iter().sum::<f32x8>().to_array();
             let starts = (under[DEEP - 1] * lanes(&weights, first)).to_array();
             for lane in 0..LANES.min(count - first) {
                 arcs += starts[lane];
-                worst = if weak[lane] > worst {
-                    weak[lane]
-                } else {
-                    worst
-                };
+                if weak[lane] > worst {
+                    worst = weak[lane];
+                }
             }
         }
         worst.max(arcs / (1.0 + arcs * arcs).sqrt())

@@ -8,8 +8,8 @@ use std::rc::Rc;
 use geo::Coord;
 
 use super::Disaster;
-use super::forecast::{Setting, Spot};
-use super::terrain::{Terrain, apart_m, within};
+use super::draft::{Setting, Spot};
+use super::terrain::{Terrain, apart_m, inverted, within};
 
 /// A way round a disaster is looked for this far beyond its edge, as a share of the reach.
 const DETOUR: f64 = 0.8;
@@ -47,25 +47,15 @@ impl Partings {
     ) -> Self {
         let widest_m = sites.iter().map(|it| it.0.radius_m()).fold(0.0, f64::max);
         let places = spots.iter().map(|it| it.at).enumerate();
-        let near = within(
-            sites.iter().map(|it| it.1),
-            places,
-            widest_m + DETOUR * setting.design.reach_m,
-        );
-        let mut sites_of = vec![Vec::new(); spots.len()];
-        for (site, near) in near.iter().enumerate() {
-            near.iter().for_each(|&it| sites_of[it].push(site));
-        }
+        let radius_m = widest_m + DETOUR * setting.design.reach_m;
+        let near = within(sites.iter().map(|it| it.1), places, radius_m);
+        let sites_of = inverted(&near, spots.len());
         let node = |&spot: &Spot| Node {
             spot,
             foot: terrain.foot(spot.at),
         };
         let mut it = Partings {
-            nodes: if sites.is_empty() {
-                Vec::new()
-            } else {
-                spots.iter().map(node).collect()
-            },
+            nodes: Vec::from_iter(spots.iter().filter(|_| !sites.is_empty()).map(node)),
             terrain,
             setting,
             sites,
@@ -87,12 +77,8 @@ impl Partings {
         {
             return 0.0;
         }
-        if most
-            < -self.sites_of[station]
-                .iter()
-                .map(|&it| self.chances[it])
-                .sum::<f64>()
-        {
+        let chances = self.sites_of[station].iter().map(|&it| self.chances[it]);
+        if most < -chances.sum::<f64>() {
             return f64::INFINITY;
         }
         let foot = self.terrain.foot(spot.at);

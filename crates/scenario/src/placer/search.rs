@@ -15,11 +15,12 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rstar::RTree;
 
-use super::forecast::{Forecast, Setting, Spot};
+use super::draft::{Setting, Spot};
+use super::forecast::Forecast;
 use super::partings::Partings;
 use super::terrain::{Sample, Terrain, Tile, along, apart_m, offset, tiles, within};
 use super::{Aim, Laid, TOLERANCE, Trial, Verdict, colours};
-use crate::outline::{coord, place};
+use crate::floor::{coord, place};
 use crate::walk::walking_order;
 
 /// From one sample of the floor to the next, in rovers' ranges.
@@ -99,29 +100,19 @@ impl<'a> Search<'a> {
     /// places after each thinning, evened out and as they were.
     pub(super) fn listeners(&self) -> Vec<Vec<Coord>> {
         let (mut alone, range_m) = (self.clone(), self.setting.design.range_m);
-        let mut places = Vec::from_iter(
-            self.samples[0]
-                .0
-                .iter()
-                .map(|it| self.terrain.footing(it.at)),
-        );
+        let floor = self.samples[0].0.iter();
+        let mut places = Vec::from_iter(floor.map(|it| self.terrain.footing(it.at)));
         places.shuffle(&mut alone.rng);
         let mut taken = RTree::new();
         for at in places {
-            if taken
-                .locate_within_distance([at.x, at.y], (0.4 * range_m).powi(2))
-                .count()
-                == 0
-            {
+            let near = taken.locate_within_distance([at.x, at.y], (0.4 * range_m).powi(2));
+            if near.count() == 0 {
                 taken.insert([at.x, at.y]);
                 alone.spots.push(Spot::new(at, Some(0)));
             }
         }
-        let sets = if self.setting.design.muffle > 0 {
-            MUFFLED_SETS
-        } else {
-            PLAIN_SETS
-        };
+        let muffles = self.setting.design.muffle > 0;
+        let sets = if muffles { MUFFLED_SETS } else { PLAIN_SETS };
         let thinned = sets.map(|(hole, part)| {
             (alone.setting.hole_m, alone.allowed_m2) =
                 (Some(hole * range_m), part * self.allowed_m2);
@@ -139,18 +130,13 @@ impl<'a> Search<'a> {
     /// much floor, but its cells cover each other less.
     fn even_out(&self, places: &mut [Coord], turn: usize) {
         let floor = self.samples[turn % SAMPLE_SETS].0.iter().map(|it| it.at);
-        let near = within(
-            floor.clone(),
-            places.iter().copied().enumerate(),
-            self.setting.design.range_m,
-        );
+        let listeners = places.iter().copied().enumerate();
+        let near = within(floor.clone(), listeners, self.setting.design.range_m);
         // Its own place weighs as six samples, which damps their noise.
         let mut sums = Vec::from_iter(places.iter().map(|&it| (it * 6.0, 6.0)));
         for (at, near) in zip(floor, near) {
-            if let Some(it) = near
-                .into_iter()
-                .min_by_key(|&it| apart_m(places[it], at).to_bits())
-            {
+            let away = |it: &usize| apart_m(places[*it], at).to_bits();
+            if let Some(it) = near.into_iter().min_by_key(away) {
                 sums[it] = (sums[it].0 + at, sums[it].1 + 1.0);
             }
         }
@@ -162,9 +148,7 @@ impl<'a> Search<'a> {
     pub(super) fn drafted(&self, listeners: &[Vec<Coord>], colours: u8) -> Self {
         let (mut draft, mut least) = (self.clone(), f64::INFINITY);
         draft.setting.colours = colours.into();
-        let Design {
-            reach_m, range_m, ..
-        } = self.setting.design;
+        let (range_m, reach_m) = (self.setting.design.range_m, self.setting.design.reach_m);
         // Covers must reach two ranges out, which takes several rows if they are short.
         let rows = OFFSETS.map(|share| {
             let rows = 1..=(1.5 * range_m / (share * reach_m)).round().max(1.0) as u8;
@@ -193,11 +177,8 @@ impl<'a> Search<'a> {
     /// stations than `least`. Returns whether it kept one.
     fn try_guards(&mut self, listeners: &[Spot], rows: &MultiPolygon, least: &mut f64) -> bool {
         let before = *least;
-        let (mut spacing_m, range_m) = (
-            2.0 * self.setting.design.reach_m,
-            self.setting.design.range_m,
-        );
-        while spacing_m > 0.4 * range_m {
+        let mut spacing_m = 2.0 * self.setting.design.reach_m;
+        while spacing_m > 0.4 * self.setting.design.range_m {
             let guards = along(rows, spacing_m, 0.5).into_iter();
             let guards = guards.map(|at| Spot::new(self.terrain.footing(at), None));
             let spots = Vec::from_iter(listeners.iter().copied().chain(guards));
@@ -289,12 +270,8 @@ impl<'a> Search<'a> {
         let design = self.setting.design;
         let places = Vec::from_iter(self.spots.iter().map(|it| (it.at, it.colour.is_some())));
         let mut new = self.spots[self.standing.len()..].to_vec();
-        new.extend(
-            self.terrain
-                .bridges(&places, design.reach_m)
-                .into_iter()
-                .map(|at| Spot::new(at, None)),
-        );
+        let guards = self.terrain.bridges(&places, design.reach_m);
+        new.extend(guards.into_iter().map(|at| Spot::new(at, None)));
         // A short fence may have lost every listener of some colour.
         let used = BTreeSet::from_iter(self.spots.iter().filter_map(|it| it.colour));
         let number = |it: usize| if self.standing.is_empty() { used.range(..it).count() } else { it } as u8;
@@ -420,19 +397,10 @@ impl<'a> Search<'a> {
         let mut forecast = self.forecast(spots);
         if self.setting.hole_m.is_none() {
             let rim = self.samples[0].0.iter().filter(|it| it.area_m2 == 0.0);
-            let sites = self
-                .aim
-                .disasters
-                .iter()
-                .copied()
-                .cycle()
-                .zip(rim.step_by(5).map(|it| it.at));
-            let partings = Partings::new(
-                self.servable.clone(),
-                self.setting,
-                forecast.spots(),
-                sites.collect(),
-            );
+            let disasters = self.aim.disasters.iter().copied().cycle();
+            let sites = disasters.zip(rim.step_by(5).map(|it| it.at)).collect();
+            let partings =
+                Partings::new(self.servable.clone(), self.setting, forecast.spots(), sites);
             forecast.weigh(partings, PARTING * self.share_m2());
         }
         forecast
@@ -449,7 +417,7 @@ impl<'a> Search<'a> {
             } else if self.setting.hole_m.is_none() {
                 forecast = self.thickened(forecast);
             }
-            let heat_m2 = 1.0 * heat * self.share_m2() * round as f64 / rounds as f64;
+            let heat_m2 = heat * self.share_m2() * round as f64 / rounds as f64;
             let mut free = Vec::from_iter(self.standing.len()..forecast.spots().len());
             free.retain(|&it| forecast.spots()[it].stands);
             self.shake(&mut forecast, free.repeat(3), heat_m2);
@@ -482,14 +450,11 @@ impl<'a> Search<'a> {
 
     /// Takes away the cheapest stations, until there is no floor to spare.
     fn thin(&mut self, forecast: &mut Forecast, mut spare_m2: f64) {
-        let count = forecast.spots().len();
-        for (price_m2, station) in prices(forecast, self.free())
-            .into_iter()
-            .take(count.div_ceil(10))
-        {
+        let most = forecast.spots().len().div_ceil(10);
+        for (price_m2, station) in cheapest(forecast, self.free(), most) {
             // It may have become dearer, because a neighbour has gone.
             let cost_m2 = toggle(forecast, station);
-            if cost_m2 > 1.0 * spare_m2 || cost_m2 > 1.2 * price_m2.max(0.0) + 1.0 {
+            if cost_m2 > spare_m2 || cost_m2 > 1.2 * price_m2.max(0.0) + 1.0 {
                 forecast.undo();
             } else {
                 spare_m2 -= cost_m2.max(0.0);
@@ -503,38 +468,24 @@ impl<'a> Search<'a> {
         let Ok(by_cost) = WeightedIndex::new(weights) else {
             return last;
         };
-        let Design {
-            range_m, reach_m, ..
-        } = self.setting.design;
+        let (range_m, reach_m) = (self.setting.design.range_m, self.setting.design.reach_m);
         let (count, mut spots) = (self.spots.len(), self.spots.clone());
         for nth in 0..(count / 2).max(40) {
-            let (poor, listens) = (
-                self.samples[0].1[self.rng.sample(&by_cost)].middle,
-                nth % 4 == 0,
-            );
-            let radius_m = if listens {
-                0.6 * range_m
-            } else {
-                0.85 * reach_m
-            };
-            let at = self.terrain.footing(poor + offset(radius_m, &mut self.rng));
-            let new = if listens {
+            let poor = self.samples[0].1[self.rng.sample(&by_cost)].middle;
+            let mut near = |radius_m| self.terrain.footing(poor + offset(radius_m, &mut self.rng));
+            let new = if nth % 4 == 0 {
+                let at = near(0.6 * range_m);
                 self.listener(at)
             } else {
-                Spot::new(at, None)
+                Spot::new(near(0.85 * reach_m), None)
             };
-            spots.push(Spot {
-                stands: false,
-                ..new
-            });
+            spots.push(new.toggled());
         }
         let candidates = count..spots.len();
         let mut forecast = self.wary_forecast(spots);
         let mut over_m2 = forecast.lost_m2() - self.allowed_m2;
-        for (price_m2, station) in prices(&mut forecast, candidates)
-            .into_iter()
-            .take(count.div_ceil(10).max(4))
-        {
+        let most = count.div_ceil(10).max(4);
+        for (price_m2, station) in cheapest(&mut forecast, candidates, most) {
             let gain_m2 = -toggle(&mut forecast, station);
             // In a good fence the last station wins about eight shares.
             let worth = if over_m2 > 0.0 { 1.0 } else { 12.0 };
@@ -550,25 +501,18 @@ impl<'a> Search<'a> {
 
 /// Takes a station away, or puts it up, and returns the cost.
 fn toggle(forecast: &mut Forecast, station: usize) -> f64 {
-    let spot = forecast.spots()[station];
-    forecast.change(
-        station,
-        Spot {
-            stands: !spot.stands,
-            ..spot
-        },
-        f64::INFINITY,
-    )
+    forecast.change(station, forecast.spots()[station].toggled(), f64::INFINITY)
 }
 
-/// What it would cost to toggle each of `stations` alone, cheapest first.
-fn prices(forecast: &mut Forecast, stations: impl Iterator<Item = usize>) -> Vec<(f64, usize)> {
+/// The `most` of `stations` that cost least to toggle alone, with those costs.
+fn cheapest(forecast: &mut Forecast, stations: Range<usize>, most: usize) -> Vec<(f64, usize)> {
     let mut prices = Vec::from_iter(stations.map(|station| {
         let price_m2 = toggle(forecast, station);
         forecast.undo();
         (price_m2, station)
     }));
     prices.sort_by(|a, b| a.0.total_cmp(&b.0));
+    prices.truncate(most);
     prices
 }
 

@@ -7,7 +7,8 @@ use quiet_mesh_core::{Ground, Place};
 use rand::Rng;
 use wide::f32x8;
 
-use crate::outline::{Outline, coord, place, polygons};
+use crate::floor::{coord, place};
+use crate::outline::{Outline, polygons};
 
 /// A station keeps this far from a keep-out area.
 const BERTH_M: f64 = 6.0;
@@ -112,11 +113,8 @@ impl Terrain {
         if self.may_stand(at) {
             return at;
         }
-        let edge = coord(
-            self.keep_out
-                .nearest_edge(place(at))
-                .expect("it lies in a keep-out area"),
-        );
+        let edge = self.keep_out.nearest_edge(place(at));
+        let edge = coord(edge.expect("it lies in a keep-out area"));
         edge + (edge - at) * (0.2 / apart_m(edge, at).max(1e-9))
     }
 
@@ -132,31 +130,21 @@ impl Terrain {
         let inside = self.inside(pitch_m, turn);
         let area_m2 = (self.floor.area_m2() / inside.len() as f64) as f32;
         let stake_m2 = 4.0 * area_m2;
-        let inside = inside.into_iter().map(|at| Sample {
+        let sample = |at, area_m2| Sample {
             at,
             area_m2,
             stake_m2,
-        });
-        let rim = along(
-            &self.floor.polygons,
-            2.0 * pitch_m,
-            (turn as f64 * 0.618).fract(),
-        );
-        inside
-            .chain(rim.into_iter().map(|at| Sample {
-                at,
-                area_m2: 0.0,
-                stake_m2,
-            }))
-            .collect()
+        };
+        let phase = (turn as f64 * 0.618).fract();
+        let rim = along(&self.floor.polygons, 2.0 * pitch_m, phase).into_iter();
+        let inside = inside.into_iter().map(|at| sample(at, area_m2));
+        inside.chain(rim.map(|at| sample(at, 0.0))).collect()
     }
 
     /// The ground within `offset_m` of the floor.
     pub(super) fn around(&self, offset_m: f64) -> MultiPolygon {
-        self.floor
-            .polygons
-            .simplify(offset_m / 40.0)
-            .buffer(offset_m)
+        let rough = self.floor.polygons.simplify(offset_m / 40.0);
+        rough.buffer(offset_m)
     }
 }
 
@@ -183,12 +171,12 @@ pub(super) fn along(polygons: &MultiPolygon, spacing_m: f64, phase: f64) -> Vec<
     stops
 }
 
-pub(super) fn apart_m(a: Coord, b: Coord) -> f64 {
+pub(crate) fn apart_m(a: Coord, b: Coord) -> f64 {
     ((a.x - b.x).powi(2) + (a.y - b.y).powi(2)).sqrt()
 }
 
 /// For each of `from`, those of `among` that lie within `radius_m`.
-pub(super) fn within(
+pub(crate) fn within(
     from: impl Iterator<Item = Coord>,
     among: impl Iterator<Item = (usize, Coord)>,
     radius_m: f64,
@@ -203,15 +191,21 @@ pub(super) fn within(
             let [west, east] = [at.x - radius_m, at.x + radius_m]
                 .map(|x| among.partition_point(|it| (it.0, it.1.x) < (row, x)));
             let found = among[west..east].iter();
-            near.extend(
-                found
-                    .filter(|it| apart_m(it.1, at) <= radius_m)
-                    .map(|it| it.2),
-            );
+            let found = found.filter(|it| apart_m(it.1, at) <= radius_m);
+            near.extend(found.map(|it| it.2));
         }
         near
     };
     from.map(near).collect()
+}
+
+/// For each of `count` items, the `lists` that have it.
+pub(super) fn inverted(lists: &[Vec<usize>], count: usize) -> Vec<Vec<usize>> {
+    let mut inverted = vec![Vec::new(); count];
+    for (nth, list) in lists.iter().enumerate() {
+        list.iter().for_each(|&it| inverted[it].push(nth));
+    }
+    inverted
 }
 
 /// A step of at most `radius_m`, drawn evenly.

@@ -11,8 +11,8 @@ use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::terrain::{Terrain, apart_m, offset, within};
-use crate::outline::{coord, place};
+use super::terrain::{Terrain, apart_m, inverted, offset, within};
+use crate::floor::{coord, place};
 
 /// The roll calls that are drawn for each fence as laid.
 const DRAWS: usize = 100;
@@ -28,24 +28,18 @@ pub enum Disaster {
     Rockfall(f64),
     /// Every station that stands on so many metres of floor, or within 50 m of its rim.
     Flood(f64),
-    /// Every station of so many metres of fence, however far off the floor it stands.
-    Cut(f64),
 }
 
 impl Disaster {
     pub(super) fn radius_m(self) -> f64 {
-        let (Self::Rockfall(m) | Self::Flood(m) | Self::Cut(m)) = self;
+        let (Self::Rockfall(m) | Self::Flood(m)) = self;
         m / 2.0
     }
 
     /// Whether it takes the station at `at`, whose nearest place of the floor is `foot`.
     pub(super) fn strikes(self, middle: Coord, at: Coord, foot: Coord) -> bool {
-        let is_in = |it| apart_m(it, middle) <= self.radius_m();
-        match self {
-            Self::Rockfall(_) => is_in(at),
-            Self::Flood(_) => is_in(at) && apart_m(at, foot) <= 50.0,
-            Self::Cut(_) => is_in(foot),
-        }
+        let is_spared = || matches!(self, Self::Flood(_)) && apart_m(at, foot) > 50.0;
+        apart_m(at, middle) <= self.radius_m() && !is_spared()
     }
 }
 
@@ -94,10 +88,8 @@ pub struct Verdict {
 fn cells(fence: &Fence) -> Vec<(usize, Cell)> {
     let of_colour = |colour| {
         let open = fence.listeners(colour);
-        Vec::from_iter(
-            open.iter()
-                .map(|&it| (it.into(), fence.cell_on_flat_ground(it, &open))),
-        )
+        let cell = |&it| (usize::from(it), fence.cell_on_flat_ground(it, &open));
+        Vec::from_iter(open.iter().map(cell))
     };
     (0..fence.colours()).flat_map(of_colour).collect()
 }
@@ -107,21 +99,24 @@ fn invitation_m(cell: &Cell, down: u32) -> f64 {
     cell.open(!down).map_or(0.0, |it| it.invitation_m)
 }
 
+/// Each listener's place, and how far it invites while all stations are up.
+pub(crate) fn invitations(fence: &Fence) -> Vec<(Coord, f64)> {
+    let at = |listener: usize| coord(fence.stations[listener].place());
+    let invitation = |(listener, cell)| (at(listener), invitation_m(&cell, 0));
+    cells(fence).into_iter().map(invitation).collect()
+}
+
 impl Terrain {
     /// The floor on which no rover is invited while all stations are up, as outlines.
     pub fn unserved(&self, fence: &Fence) -> Unserved {
-        let disc = |(listener, cell): &(usize, Cell)| {
-            let (middle, radius_m) = (
-                coord(fence.stations[*listener].place()),
-                invitation_m(cell, 0),
-            );
+        let disc = |(middle, radius_m): (Coord, f64)| {
             let corner = |nth| {
                 let (y, x) = (std::f64::consts::TAU * f64::from(nth) / f64::from(SIDES)).sin_cos();
                 middle + Coord { x, y } * radius_m
             };
             Polygon::new((0..SIDES).map(corner).collect(), Vec::new())
         };
-        let served = unary_union(&Vec::from_iter(cells(fence).iter().map(disc)));
+        let served = unary_union(&Vec::from_iter(invitations(fence).into_iter().map(disc)));
         Unserved(self.floor.polygons.difference(&served))
     }
 
@@ -154,66 +149,45 @@ impl Terrain {
         let cells = cells(&fence);
         let floor = self.inside(0.2 * fence.design.range_m, rng.random_range(100..1_000_000));
         let listeners = cells.iter().map(|it| places[it.0]).enumerate();
-        let mut servers = Vec::new();
-        for (near, &at) in within(floor.iter().copied(), listeners, fence.design.range_m)
-            .iter()
-            .zip(&floor)
-        {
-            servers.push(Vec::from_iter(
-                near.iter()
-                    .map(|&it| (it, apart_m(places[cells[it].0], at))),
-            ));
-        }
-        let feet = Vec::from_iter(
-            all()
-                .filter(|_| trial.disaster.is_some())
-                .map(|at| self.foot(at)),
-        );
+        let near = within(floor.iter().copied(), listeners, fence.design.range_m);
+        let servers = Vec::from_iter(near.iter().zip(&floor).map(|(near, &at)| {
+            let server = |&it: &usize| (it, apart_m(places[cells[it].0], at));
+            Vec::from_iter(near.iter().map(server))
+        }));
+        let feet = |disaster| (disaster, Vec::from_iter(all().map(|at| self.foot(at))));
+        let disaster = trial.disaster.map(feet);
         let whole_m = Vec::from_iter(cells.iter().map(|it| invitation_m(&it.1, 0)));
 
         // Each station is down in the same number of draws, which lessens the noise.
         let downs = (trial.down_share * DRAWS as f64).round() as usize;
-        let mut downs_in = vec![Vec::new(); DRAWS];
-        for station in 0..places.len() {
-            sample(rng, DRAWS, downs)
-                .iter()
-                .for_each(|it| downs_in[it].push(station));
-        }
+        let draws = Vec::from_iter(all().map(|_| sample(rng, DRAWS, downs).into_vec()));
         let mut sums = [0.0; 3];
-        for down in downs_in {
+        for down in inverted(&draws, DRAWS) {
             let struck = floor.choose(rng).copied().unwrap_or_default();
-            let is_spared = |it: usize| {
-                !trial
-                    .disaster
-                    .is_some_and(|disaster| disaster.strikes(struck, places[it], feet[it]))
+            let is_spared = |it: usize| match &disaster {
+                Some((disaster, feet)) => !disaster.strikes(struck, places[it], feet[it]),
+                None => true,
             };
             let mut up = Vec::from_iter((0..places.len()).map(is_spared));
             down.into_iter().for_each(|it| up[it] = false);
             let parts = parts(&links, &up);
             let mut sizes = vec![0; places.len()];
-            cells
-                .iter()
-                .filter(|it| up[it.0])
-                .for_each(|it| sizes[parts[it.0]] += 1);
+            let live = cells.iter().filter(|it| up[it.0]);
+            live.for_each(|it| sizes[parts[it.0]] += 1);
             let largest = (0..sizes.len()).max_by_key(|&it| sizes[it]);
-            let invitations = Vec::from_iter(cells.iter().zip(&whole_m).map(
-                |((listener, cell), &whole_m)| match up[*listener] {
-                    true => (
-                        {
-                            let bits = cell.roll().iter().enumerate();
-                            let down = bits
-                                .map(|(nth, &it)| u32::from(!up[usize::from(it)]) << nth)
-                                .sum();
-                            match down {
-                                0 => whole_m,
-                                _ => invitation_m(cell, down),
-                            }
-                        },
-                        Some(parts[*listener]) == largest,
-                    ),
-                    false => (0.0, false),
-                },
-            ));
+            let invitation = |((listener, cell), &whole_m): (&(usize, Cell), &f64)| {
+                let bits = cell
+                    .roll()
+                    .iter()
+                    .map(|&it| u32::from(!up[usize::from(it)]));
+                let reach_m = match bits.enumerate().map(|(nth, bit)| bit << nth).sum() {
+                    _ if !up[*listener] => 0.0,
+                    0 => whole_m,
+                    down => invitation_m(cell, down),
+                };
+                (reach_m, Some(parts[*listener]) == largest)
+            };
+            let invitations = Vec::from_iter(cells.iter().zip(&whole_m).map(invitation));
             let share = |joined: bool| {
                 let invites = |&(it, away_m): &(usize, f64)| {
                     away_m < invitations[it].0 && invitations[it].1 >= joined

@@ -38,11 +38,7 @@ impl CanyonRecipe {
         for branch in 0..self.branches {
             let share = (branch as f64 + rng.random_range(0.7..1.3)) / (branches + 1.0);
             let fork = lines[0][(share * lines[0].len() as f64) as usize].place;
-            let side = if branch % 2 == 0 {
-                FRAC_PI_2
-            } else {
-                -FRAC_PI_2
-            };
+            let side = [FRAC_PI_2, -FRAC_PI_2][branch % 2];
             lines.push(self.line(fork, branch_m, |along_m| side + winding(along_m) / 2.0));
         }
         Ground { lines }

@@ -6,7 +6,7 @@ mod scatter;
 
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{Place, Role};
 use rand::Rng;
 
@@ -74,11 +74,8 @@ pub fn fenced_canyon(rovers: usize, length_m: f64, seed: u64) -> Scenario {
         winding: true,
         ..CanyonRecipe::new(rovers)
     };
-    let mut scenario = Scenario::new(
-        super::class(rovers),
-        RANGE_M,
-        vec![Place::default(); rovers],
-    );
+    let places = vec![Place::default(); rovers];
+    let mut scenario = Scenario::new(super::class(rovers), RANGE_M, places);
     scenario.set_ground(Some(recipe.ground()));
     super::scatter(&mut scenario, 1, seed);
     scenario.lay_fence().expect("a plain floor gets a fence");
@@ -137,15 +134,10 @@ impl CanyonRecipe {
             scatter::clear_pass(&mut spots, middle_m);
         }
         if self.camp_spread_m > 0.0 {
-            let camp = spaced(CAMP_SPACING_M)
-                .next()
-                .context("this canyon has no camp to spread")?;
-            scatter::spread_camp(
-                &mut spots,
-                camp,
-                self.floor_m / 2.0 + 0.99 * self.camp_spread_m,
-                rng,
-            );
+            let camp = spaced(CAMP_SPACING_M).next();
+            let camp = camp.context("this canyon has no camp to spread")?;
+            let out_m = self.floor_m / 2.0 + 0.99 * self.camp_spread_m;
+            scatter::spread_camp(&mut spots, camp, out_m, rng);
         }
         let line_of =
             |spot: &scatter::Spot| floor.lines().partition_point(|it| it.end <= spot.along_m);
@@ -172,41 +164,30 @@ impl CanyonRecipe {
     /// How many of the stations are rovers, if the recipe can be made.
     fn rovers(&self) -> Result<usize> {
         let Range { start, end } = self.stretch;
-        ensure!(
-            (10.0..=1e6).contains(&self.length_m),
-            "a canyon is from 10 m to 1000 km long"
-        );
-        ensure!(
-            (10.0..=400.0).contains(&self.floor_m),
-            "a floor is from 10 to 400 m wide"
-        );
-        ensure!(self.camp_spread_m <= 500.0, "a camp spreads 500 m at most");
-        ensure!(
-            0.0 <= start && start < end && end <= 1.0,
-            "a stretch goes from one share of the floor to a greater one"
-        );
-        ensure!(
-            self.branches == 0 || end - start == 1.0,
-            "rovers work the whole of a canyon with branches"
-        );
-        ensure!(
-            self.branches as f64 * 2.0 * RANGE_M <= self.length_m,
-            "the canyon is too short for {} branches",
-            self.branches
-        );
-        ensure!(
-            self.degree.is_none_or(|it| it >= 6),
-            "the degree is 6 or more"
-        );
+        let (branches, stations) = (self.branches, self.stations);
+        if !(10.0..=1e6).contains(&self.length_m) {
+            bail!("a canyon is from 10 m to 1000 km long");
+        } else if !(10.0..=400.0).contains(&self.floor_m) {
+            bail!("a floor is from 10 to 400 m wide");
+        } else if !(..=500.0).contains(&self.camp_spread_m) {
+            bail!("a camp spreads 500 m at most");
+        } else if !(0.0 <= start && start < end && end <= 1.0) {
+            bail!("a stretch goes from one share of the floor to a greater one");
+        } else if branches > 0 && end - start != 1.0 {
+            bail!("rovers work the whole of a canyon with branches");
+        } else if branches as f64 * 2.0 * RANGE_M > self.length_m {
+            bail!("the canyon is too short for {branches} branches");
+        } else if self.degree.is_some_and(|it| it < 6) {
+            bail!("the degree is 6 or more");
+        }
         let worked_m = self.length_m * (end - start);
         let spacing_m = self
             .degree
             .map_or(50.0, |it| 2.0 * RANGE_M / (it + 1) as f64);
         let needed = (worked_m / spacing_m).ceil() as usize;
         ensure!(
-            needed <= self.stations,
-            "{worked_m:.0} m of floor need {needed} stations at this density, not {}",
-            self.stations
+            needed <= stations,
+            "{worked_m:.0} m of floor need {needed} stations at this density, not {stations}"
         );
         Ok(self.degree.map_or(self.stations, |_| needed))
     }
@@ -222,10 +203,8 @@ fn junctions_m(floor: &Floor) -> Vec<f64> {
             .min_by(|a, b| away_m(a).total_cmp(&away_m(b)))
             .unwrap_or(0.0)
     };
-    branches
-        .iter()
-        .flat_map(|line| [line.start, fork_m(line.start)])
-        .collect()
+    let starts_m = branches.iter().map(|line| line.start);
+    starts_m.flat_map(|it| [it, fork_m(it)]).collect()
 }
 
 /// The pairs in range that are near in order, or on different lines.

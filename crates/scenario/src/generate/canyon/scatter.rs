@@ -113,10 +113,8 @@ fn is_thin(places: &[Place], at: usize, class: &Class) -> bool {
 pub(super) fn clear_pass(spots: &mut [Spot], middle_m: f64) {
     let away_m = |spot: &Spot| (spot.along_m - middle_m).abs();
     let relay = (0..spots.len()).min_by(|&a, &b| away_m(&spots[a]).total_cmp(&away_m(&spots[b])));
-    for spot in spots
-        .iter_mut()
-        .filter(|spot| away_m(spot) < 2.0 * PASS_HALF_M)
-    {
+    let is_near = |spot: &&mut Spot| away_m(spot) < 2.0 * PASS_HALF_M;
+    for spot in spots.iter_mut().filter(is_near) {
         let from_middle_m = spot.along_m - middle_m;
         spot.along_m = middle_m
             + PASS_HALF_M.copysign(from_middle_m)
