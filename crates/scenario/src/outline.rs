@@ -12,10 +12,33 @@ use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rstar::RTree;
 
+use crate::Scenario;
 use crate::floor::{coord, place, polygon};
 
 /// A disc becomes the polygon of this many sides that holds it.
 const DISC_SIDES: usize = 24;
+
+impl Scenario {
+    /// Whether there is a ground or an area to fence.
+    pub fn has_floor(&self) -> bool {
+        self.ground.is_some() || !self.areas.is_empty()
+    }
+
+    /// The area of the ground's floor and of the areas, in square metres.
+    pub fn floor_m2(&self) -> f64 {
+        self.floor().area_m2()
+    }
+
+    /// Places drawn evenly from the floor, or none if there is no floor.
+    pub fn draw_from_floor(&self, count: usize, rng: &mut impl Rng) -> Vec<Place> {
+        self.floor().draw(count, rng)
+    }
+
+    /// The ground's floor and the areas together.
+    pub(crate) fn floor(&self) -> Outline {
+        Outline::new(polygons(self.ground.as_ref(), &self.areas, 0.0))
+    }
+}
 
 /// The union of `areas` and of a ground, whose floor is taken as at least `least_width_m` wide.
 pub(crate) fn polygons(

@@ -7,17 +7,14 @@ mod laying;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use geo::{Distance, Euclidean, MultiPoint};
 use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::fence::{self, Fence};
 use quiet_mesh_core::{Place, ROVER_SPEED_M_S, Run, ScheduleKind, StationId, Timing};
-use rand::Rng;
-use rayon::prelude::*;
 use serde::Serialize;
 
 pub use self::choices::{FenceDuty, FenceRule, RelaySettings};
 pub use self::design::USUAL_ANTENNA_M;
-use crate::floor::{coord, polygon};
+use crate::floor::coord;
 use crate::graph::Graph;
 use crate::outline::{Outline, polygons};
 use crate::placer::{Terrain, apart_m, colours, invitations, within};
@@ -51,11 +48,6 @@ impl Stop {
 }
 
 impl Scenario {
-    /// Whether there is a ground or an area to fence.
-    pub fn has_floor(&self) -> bool {
-        self.ground.is_some() || !self.areas.is_empty()
-    }
-
     /// Whether any station stands in a fence.
     pub fn has_fence(&self) -> bool {
         self.stations.iter().any(|it| it.is_in_fence())
@@ -201,33 +193,6 @@ impl Scenario {
         let all = stands.into_iter().zip(near);
         let found = all.filter(|((_, at), near)| !near.iter().any(|&cell| invites(cell, *at)));
         found.map(|(stand, _)| stand.0).collect()
-    }
-
-    /// The area of the ground's floor and of the areas, in square metres.
-    pub fn floor_m2(&self) -> f64 {
-        self.floor().area_m2()
-    }
-
-    /// Places drawn evenly from the floor, or none if there is no floor.
-    pub fn draw_from_floor(&self, count: usize, rng: &mut impl Rng) -> Vec<Place> {
-        self.floor().draw(count, rng)
-    }
-
-    /// How far each outline is from the floor or a station, whichever is nearer.
-    pub(crate) fn distances_m(&self, outlines: &[Vec<Place>]) -> Vec<f64> {
-        let floor = polygons(self.ground.as_ref(), &self.areas, 0.0);
-        let stations = MultiPoint::from_iter(self.positions().into_iter().map(coord));
-        let distance_m = |corners: &Vec<Place>| {
-            let outline = polygon(corners);
-            let pieces = floor.iter().map(|it| Euclidean.distance(&outline, it));
-            pieces.fold(Euclidean.distance(&outline, &stations), f64::min)
-        };
-        outlines.par_iter().map(distance_m).collect()
-    }
-
-    /// The ground's floor and the areas together.
-    pub(crate) fn floor(&self) -> Outline {
-        Outline::new(polygons(self.ground.as_ref(), &self.areas, 0.0))
     }
 }
 

@@ -5,8 +5,12 @@ use std::collections::HashSet;
 use anyhow::{Result, bail, ensure};
 use geo::line_intersection::LineIntersection;
 use geo::sweep::Intersections;
-use geo::{Area, BooleanOps, BoundingRect, MultiPolygon, Polygon, Validation};
+use geo::{
+    Area, BooleanOps, BoundingRect, Distance, Euclidean, MultiPoint, MultiPolygon, Polygon,
+    Validation,
+};
 use quiet_mesh_core::Place;
+use rayon::prelude::*;
 
 use super::formats::{self, Shapes};
 use super::places::degrees::FAR_M;
@@ -17,7 +21,7 @@ use super::table::{Column, Schema, Table};
 use super::text::Source;
 use super::text::numbers::label;
 use crate::Scenario;
-use crate::floor::{place, polygon};
+use crate::floor::{coord, place, polygon};
 
 const SCHEMA: Schema = Schema::of_places(&[ID, NAME, LINE], 10_000, "corners");
 /// An outline that is walked or clicked shut may have loops up to this many square ranges, and up
@@ -46,7 +50,7 @@ pub fn add(file: &Source, frame: Frame, scenario: &mut Scenario, to: PolygonUse)
         .map(|run| outline(run, frame, scenario))
         .collect::<Result<Vec<_>>>()?;
 
-    let away_m = scenario.distances_m(&outlines);
+    let away_m = distances_m(&outlines, scenario);
     let nearest = (0..runs.len()).min_by(|&a, &b| away_m[a].total_cmp(&away_m[b]));
     let farthest = (0..runs.len()).max_by(|&a, &b| away_m[a].total_cmp(&away_m[b]));
     let how_far = |at: usize| format!("{:.1} km from the floor and the stations", away_m[at] / 1e3);
@@ -73,6 +77,18 @@ pub fn add(file: &Source, frame: Frame, scenario: &mut Scenario, to: PolygonUse)
     let known = all.clone();
     all.extend(outlines.into_iter().filter(|it| !known.contains(it)));
     Ok(())
+}
+
+/// How far each outline is from the floor or a station, whichever is nearer.
+fn distances_m(outlines: &[Vec<Place>], scenario: &Scenario) -> Vec<f64> {
+    let floor = scenario.floor().polygons;
+    let stations = MultiPoint::from_iter(scenario.positions().into_iter().map(coord));
+    let distance_m = |corners: &Vec<Place>| {
+        let outline = polygon(corners);
+        let pieces = floor.iter().map(|it| Euclidean.distance(&outline, it));
+        pieces.fold(Euclidean.distance(&outline, &stations), f64::min)
+    };
+    outlines.par_iter().map(distance_m).collect()
 }
 
 /// The column that tells polygons apart. A name or an id that corners share may as well be that of
