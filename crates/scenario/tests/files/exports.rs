@@ -258,7 +258,7 @@ fn a_node_may_be_linked_by_another_of_its_addresses() {
 fn lengths_with_no_unit_that_hold_together_are_metres_and_a_warning_says_so() {
     let found = stations("id,x,y\n0,0,0\n1,100,0\n2,200,50");
     assert_eq!(found.stations[1].place.x_m, 100.0);
-    found.warns("name no unit, and are read as metres");
+    found.warns_first("name no unit, and are read as metres");
 }
 
 #[test]

@@ -79,6 +79,11 @@ impl Reading {
         assert!(self.has_warning(words), "{:?}", self.warnings());
     }
 
+    #[track_caller]
+    fn warns_first(&self, words: &str) {
+        assert!(self.warnings()[0].contains(words), "{:?}", self.warnings());
+    }
+
     /// The message must name the file too.
     #[track_caller]
     fn fails(&self, words: &str) {

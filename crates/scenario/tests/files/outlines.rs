@@ -32,7 +32,8 @@ fn an_outline_that_is_no_shape_or_is_elsewhere_is_refused() {
         outline("0,0\n0.3,0\n0.3,0.6").fails("degrees or kilometres");
         outline("544000,4150000\n544600,4150000\n544600,4150300").fails("km from the floor");
     }
-    read("keep-out.csv", "x_m,y_m\n0,3000\n90,3000\n0,3090").warns("is 3.0 km from the floor");
+    read("keep-out.csv", "x_m,y_m\n0,3000\n90,3000\n0,3090")
+        .warns_first("is 3.0 km from the floor");
 }
 
 #[test]
@@ -75,7 +76,7 @@ fn a_walked_track_is_the_outline_and_its_landmarks_are_not() {
     let track = [[0, 0], [0, 4], [4, 4], [4, 0], [0, 0]];
     let found = walked(&marks, &track);
     assert_eq!((found.floor_m2() / 1e3).round(), 138.0);
-    found.warns("skipped for another geometry or none: 3");
+    found.warns_first("skipped for another geometry or none: 3");
     walked(&marks, &track[..3]).fails("ends where it began");
 }
 
@@ -114,7 +115,7 @@ fn waypoints_are_the_corners_beside_a_track_that_can_be_no_other_outline() {
     let from_corner_to_corner = [[0, 0], [0, 2], [0, 4], [4, 4], [4, 0]];
     for track in [&from_corner_to_corner[..], &[[9, 9], [7, 8], [4, 4]]] {
         assert_eq!((areas(track).floor_m2() / 1e3).round(), 138.0);
-        areas(track).warns("skipped for another geometry or none: 1");
+        areas(track).warns_first("skipped for another geometry or none: 1");
     }
     for inside in [[1, 1], [0, 0]] {
         areas(&[inside, [1, 3], [3, 3], [3, 1], [2, 1]]).fails("close this line");
