@@ -28,6 +28,6 @@ below. The control is the same build with the feature on. That says nothing of 3
 
 ## What the core needs
 
-[The figures](../docs/porting.md#what-the-core-needs) come from replaying what 20 stations heard, each alone under a counting allocator.
+The figures, since replaced by [the firmware's](../docs/firmware.md#what-it-needs), came from replaying what 20 stations heard, each alone under a counting allocator.
 We expected the node to dominate. On apertures the planner does: the heap is five times that of `one-speaker`, and laying a run's
 apertures is the longest call. That rules out the smaller microcontrollers until the planner keeps less.

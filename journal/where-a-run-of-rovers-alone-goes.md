@@ -57,3 +57,29 @@ mesh of the class.
 | A quorum has endorsed it | 40 (43) | 665 (670) | 610 (760) |
 | A quorum has voted | 42 (47) | 778 (783) | 709 (983) |
 | The run ends | 52 | 1,130 | 1,130 |
+
+## What committed
+
+`benches/air-time` made this table, and was last in `60b693ac`.
+Each simulated fleet has a new mesh and new keys, and 5% of its rovers crash or pause in each run. The shares are of [owed](../docs/promises.md#progress) commits. Tallies have 32 bits.
+
+| Schedule | Mesh | Stations | Runs | Commits |
+|---|---|---|---|---|
+| `apertures` | Winding canyons in which every rover drives 300 m before each run | 800 | 144 | 100%, but see below |
+| | Ladder of 399 hops | 800 | 6 | 100% |
+| | Three branches; a pass; a floor of 400 m. All drive, with 12 bits | 200 | 30 each | 100% |
+| | The same in hairpins, where it is not the default | 200 | 30 | **74%** |
+| `one-speaker` | Ladder; 40-cliques joined by 4 links. Both in a run of only 806 s | 800 | 12 each | 100% |
+| | 20-cliques joined through one station | 800 | 6 | 100% |
+| | The same | 120 | 36 | **97%** |
+| | Canyon, basin, ladder, and cliques joined by 1 or 4 links | 120 | 36 each | 100% |
+
+## What long links gave away
+
+| `longest_link` | Cuts every | Posts at random tell two meshes apart: mean (worst) |
+|---|---|---|
+| 0.9 | 12 m | 80% (92%) |
+| 0.8 | 30 m | 62% (71%) |
+| 0.63 | 60 m | 59% (68%) |
+
+These are 8 pairs of winding canyons with an ideal radio, against a weaker rival than [the audit's](../docs/audit.md), so compare the rows only with each other.
