@@ -28,7 +28,7 @@ The trial: four rovers, and 80 steps that each send 15 keyed inputs and repeat t
 
 The rest were `counted`. With the last two designs, each sum was exactly that of the counted inputs. The broker ended with every result in every trial.
 
-The wrong guess was that asking is only for news, and so can wait. A receipt collects marks as it is asked with, and after two wipes only those say whether a row had the input. `Delivery::resume` has to throw some of them away, since its caller may have resent. The last 15 are one step's inputs, which met two kills of the gateway and then two wipes. They were not traced. A kill between a sending and its save would explain them.
+The wrong guess was that asking is only for news, and so can wait. A receipt collects marks as it is asked with, and after two wipes only those say whether a row had the input. `Delivery::resume` has to throw some of them away, since its caller may have resent. The last 15 are one step's inputs, which met two kills of the gateway and then two wipes. [They were traced later](base-camp-as-a-new-user.md), and `follow` is gone.
 
 `no-room` was first taken for a full outbox, and waited out. It means a fleet with no `orders`, so such an order stayed queued for ever. It is now refused.
 

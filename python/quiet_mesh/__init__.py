@@ -16,6 +16,7 @@ from collections.abc import Callable
 from contextlib import closing
 from dataclasses import dataclass
 from functools import partial
+from threading import Lock
 from typing import Any
 from urllib.parse import urlencode
 
@@ -72,6 +73,7 @@ class Sender(ABC):
 class Station(Sender):
     """The station in `folder`. A call that takes over `timeout` seconds raises TimeoutError.
 
+    Call the same object again then: it knows what a rover forgets with its disk.
     `on_saved` gets each acknowledgement, whose receipt `quiet-mesh submit` can go on with.
     """
 
@@ -107,16 +109,27 @@ class Station(Sender):
     def __post_init__(self) -> None:
         # A folder with a wrong name would be waited for for ever.
         os.listdir(self.folder)
+        # For each call: what to send, and what to ask for its fate with.
+        self._calls: dict[str, tuple[Lock, Json, Json]] = {}
 
     def _deliver(self, kind: str, body: Json) -> Json:
-        end = time.monotonic() + self.timeout
-        if kind == "order":
-            return _persist(partial(self._order, body), end)
-        while True:
-            receipt = _persist(partial(self._offer, body), end)["receipt"]
-            fate = _persist(partial(self._follow, {"key": body["key"], "receipt": receipt}), end)
-            if fate["fate"] != "lost":
-                return fate
+        lock, body, query = self._calls.setdefault(json.dumps(body), (Lock(), body, {}))
+
+        def step() -> Json | None:
+            with lock:
+                return self._order(body) if kind == "order" else self._input(body, query)
+
+        return _persist(step, time.monotonic() + self.timeout)
+
+    def _input(self, body: Json, query: Json) -> Json | None:
+        if not query:
+            if not (ack := self._offer(body)):
+                return None
+            query.update(key=body["key"], receipt=ack["receipt"])
+        fate = self.call(f"/v1/fate?wait=1&{urlencode(query)}")
+        query.update(receipt=fate["receipt"], known_exclusions=len(fate.get("excluded_from", [])))
+        if fate["fate"] == "lost":
+            query.clear()
             del body["unanswered"], body["epoch"]
             first_run, was_acknowledged, _ = fate["receipt"].partition("-")
             if was_acknowledged:
@@ -124,6 +137,7 @@ class Station(Sender):
                 # The first loss keeps a reading in its place, and a correction in its season.
                 if body.get("add", -1) < 0:
                     body.setdefault("receipt", fate["receipt"])
+        return None if fate["fate"] in ("waiting", "lost") else fate
 
     def _offer(self, body: Json) -> Json | None:
         """Sends the input once, if the station has a clock."""
@@ -146,12 +160,6 @@ class Station(Sender):
         if self.on_saved:
             self.on_saved(ack)
         return ack
-
-    def _follow(self, query: Json) -> Json | None:
-        fate = self.call(f"/v1/fate?wait=1&{urlencode(query)}")
-        query["receipt"] = fate["receipt"]
-        query["known_exclusions"] = len(fate.get("excluded_from", []))
-        return None if fate["fate"] == "waiting" else fate
 
     def _order(self, body: Json) -> Json | None:
         report = self.call("/v1/orders", body)

@@ -28,24 +28,31 @@ class Gateway(Sender):
     ) -> None:
         self.timeout = timeout
         self._broker, self._topic = broker, f"{prefix}/station/{station}"
-        self._waiting: dict[SimpleQueue[Json], tuple[str, str]] = {}
+        self._waiting: dict[SimpleQueue[Json], tuple[str, Json]] = {}
         broker.message_callback_add(f"{self._topic}/fate", self._hear)
 
     def _hear(self, _client: Client, _data: object, message: MQTTMessage) -> None:
         # Anyone may publish here, and an exception would end paho's thread.
         with suppress(ValueError, LookupError, TypeError):
             answer = json.loads(message.payload)
-            for answers, name in list(self._waiting.items()):
-                if answer["final"] and name == (answer["kind"], answer["key"]):
+            for answers, (kind, body) in list(self._waiting.items()):
+                # The answer to another request with this key says nothing of this one.
+                request = dict.fromkeys(body) | answer["request"]
+                if answer["final"] and (kind, body) == (answer["kind"], request):
                     answers.put(answer)
 
     def _deliver(self, kind: str, body: Json) -> Json:
-        message, end = json.dumps(body), time.monotonic() + self.timeout
+        message, end = (
+            json.dumps(body, ensure_ascii=False).encode(),
+            time.monotonic() + self.timeout,
+        )
+        # The gateway could not read such a message's key, so no answer would name it.
+        if any(isinstance(it, (int, float)) and not abs(it) < 2**64 for it in body.values()):
+            raise Refused({"error": "bad-request", "message": "a number is out of range"})
         if len(message) > MAX_MESSAGE_BYTES:
-            # The gateway would not read its key, so no answer would name it.
             raise Refused({"error": "too-large", "message": f"over {MAX_MESSAGE_BYTES} bytes"})
         answers: SimpleQueue[Json] = SimpleQueue()
-        self._waiting[answers] = (kind, body["key"])
+        self._waiting[answers] = (kind, body)
         try:
             while (left := end - time.monotonic()) > 0:
                 # A broker that restarts can forget the subscription, the message or its answer.

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import socket
 import subprocess
 import time
@@ -76,6 +77,12 @@ class Camp:
         for name in names:
             self.processes[name].kill()
             self.processes.pop(name).wait()
+
+    def wipe_rover_0(self) -> None:
+        self.kill("0")
+        shutil.rmtree("fleet/station-0/state")
+        for it in filter(Path.is_file, Path("fleet/station-0/identity").iterdir()):
+            it.unlink()
 
     def run(self, line: str, program: str = PROGRAM, code: int | None = 0) -> str:
         command = [program, *line.split()]

@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -30,13 +29,6 @@ def passes_promtool(metrics: str) -> bool:
     return subprocess.run(command, input=metrics, text=True, check=False).returncode == 0
 
 
-def wipe_rover_0() -> None:
-    shutil.rmtree("fleet/station-0/state")
-    for it in Path("fleet/station-0/identity").iterdir():
-        if it.is_file():
-            it.unlink()
-
-
 def test_no_result_is_lost_with_the_gateway_or_the_station(camp: Camp) -> None:
     camp.broker()
     heard = camp.subscribe()
@@ -60,8 +52,8 @@ def test_no_result_is_lost_with_the_gateway_or_the_station(camp: Camp) -> None:
     reports = {camp.report(run) for run in range(9)}
     until(lambda: set(heard.texts("result")) == reports)
     assert_broker_gets_every_run(camp)
-    camp.kill("0", "gateway", "broker")
-    wipe_rover_0()
+    camp.kill("gateway", "broker")
+    camp.wipe_rover_0()
     camp.broker()
     heard = camp.subscribe()
     assert "rovers counted in run 8" in camp.get(camp.gateway())
@@ -119,8 +111,8 @@ def test_a_message_counts_once_and_a_bad_one_is_answered(camp: Camp) -> None:
         crew.send("order", '{"text": "<b>home", "to": 2, "key": "wiped"}')
     for kind in ["input", "order"]:
         crew.wait(FATE, kind=kind, key="wiped", fate="waiting")
-    camp.kill("gateway", "0")
-    wipe_rover_0()
+    camp.kill("gateway")
+    camp.wipe_rover_0()
     crew.send("input", '{"add": 1000, "key": "meanwhile"}')
     crew.send("input", '{"add": 10, "key": "twice"}')
     camp.gateway()
@@ -138,6 +130,84 @@ def test_a_message_counts_once_and_a_bad_one_is_answered(camp: Camp) -> None:
     assert crew.wait("rows", run=camp.last_run)["rows"][0]["counted"]["tally"] == 1111
     inbox = json.loads(camp.run("inbox fleet/station-2 --json"))
     assert [it["text"] for it in inbox] == ["<b>home"]
+
+
+def test_a_death_in_mid_sending_leaves_one_input_at_most_in_doubt(camp: Camp) -> None:
+    camp.broker()
+    crew, station = camp.subscribe(), Station("fleet/station-0")
+    camp.gateway()
+    camp.logged("gateway", "broker is connected")
+    camp.play(2)
+    camp.kill("0")
+    for key in range(300):
+        crew.send("input", json.dumps({"add": 1, "key": str(key)}))
+    crew.wait(FATE, key="299")
+    camp.kill("gateway")
+    camp.stations(0)
+    camp.play(2)
+    camp.gateway()
+    until(lambda: any(it["value"] for it in station.call("/v1/status")["input"]))
+    camp.kill("gateway")
+    camp.play(3)
+    camp.wipe_rover_0()
+    camp.stations(0)
+    camp.gateway()
+
+    def fates() -> dict[str, str]:
+        return {it["key"]: it["fate"] for it in map(json.loads, crew.texts(FATE)) if it["final"]}
+
+    until(lambda: camp.play() and len(fates()) == 300)
+    assert 299 <= list(fates().values()).count("counted") <= camp.play()["sum"] <= 300
+
+
+def test_a_gateway_that_is_behind_leaves_the_newest_run_retained(camp: Camp) -> None:
+    def retained() -> set[int]:
+        late = camp.subscribe()
+        return {late.wait(topic)["run"] for topic in ["result", "rows"]}
+
+    second = f"gateway fleet/station-3 --listen {HOST}:0 --mqtt {HOST}:{PORT}"
+    camp.broker()
+    heard = camp.subscribe()
+    camp.start("second", second)
+    camp.play()
+    old = {topic: heard.wait(topic, run=0) for topic in ["result", "rows"]}
+    camp.kill("second", "3")
+    camp.gateway()
+    camp.play(2)
+    until(lambda: retained() == {2})
+    for topic, value in old.items():
+        heard.client.publish(f"quiet-mesh/{topic}", json.dumps(value), 1, True).wait_for_publish()
+    until(lambda: retained() == {2})
+    camp.kill("gateway")
+    camp.start("second", second)
+    until(lambda: "out of reach" in str(heard.texts("station/3/alarms")))
+    assert retained() == {2}
+
+
+def test_a_call_gets_its_own_answer_and_can_be_repeated_after_a_lost_disk(camp: Camp) -> None:
+    camp.broker()
+    crew = camp.subscribe()
+    camp.gateway()
+    camp.logged("gateway", "broker is connected")
+    gateway = Gateway(camp.subscribe().client, station=0, timeout=150)
+    station = Station("fleet/station-0", timeout=0, on_saved=(saved := list[object]()).append)
+    while not saved:
+        with pytest.raises(TimeoutError):
+            station.add(100, key="b")
+    with pytest.raises(Refused):
+        gateway.add(10**400, key="c")
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(gateway.add, 7, key="a")
+        crew.wait(FATE, key="a", fate="waiting")
+        with pytest.raises(Refused, match="another body"):
+            gateway.add(8, key="a")
+        assert camp.play()["sum"] == 107 and first.result()["run"] == 0
+        camp.wipe_rover_0()
+        camp.stations(0)
+        station.timeout = 150
+        again = pool.submit(station.add, 100, key="b")
+        until(lambda: camp.play() and again.done())
+    assert again.result()["fate"] == "counted" and camp.play(2)["sum"] == 107
 
 
 @pytest.mark.parametrize("way", ["socket", "broker"])

@@ -1,11 +1,15 @@
 //! What a client does to have one input counted exactly once. [`Client`](crate::Client) does the IO.
 
 use quiet_mesh_core::{Ack, Fate, Receipt, Run, Stamp, Tracked};
+use serde::{Deserialize, Serialize};
 
 use crate::Submission;
 
 /// One input on its way to being counted, whatever becomes of the station's disk.
-#[derive(Clone, Debug, PartialEq, Eq)]
+///
+/// A client that must outlast its own death saves it after each step, and before each sending saves
+/// a copy that is [`Self::unanswered`]. So the fields' names are a stored format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
     submission: Submission,
     /// While there is one, the input is asked after and not sent.
@@ -56,15 +60,6 @@ impl Delivery {
             earlier: Some(receipt),
             may_be_replaced: true,
             is_repeat: true,
-            ..Delivery::new(submission)
-        }
-    }
-
-    /// Goes on asking, from a delivery's [`Self::submission`] and [`Self::receipt`]. The caller must
-    /// know that nothing was sent since. After a lost disk, this settles more than [`Self::resume`].
-    pub fn follow(submission: Submission, receipt: Receipt) -> Self {
-        Delivery {
-            receipt: Some(receipt),
             ..Delivery::new(submission)
         }
     }

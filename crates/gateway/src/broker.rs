@@ -3,12 +3,15 @@
 //! The archive is the queue of results, and two cursors point into it. That of
 //! `result` is in the store, and moves once the broker has acknowledged. That of `runs/N` is retained
 //! at the broker, behind those runs: a broker that forgets them forgets it too, and gets them again.
+//!
+//! Other rovers' gateways share the topics of the fleet. One that is behind leaves them be, and one
+//! that hears an older run there says its own again.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use quiet_mesh_client::{RunReport, RunStatus};
+use quiet_mesh_client::{Run, RunReport, RunStatus, StationId};
 use rumqttc::{Publish, QoS};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -32,13 +35,16 @@ struct Session<'a> {
     /// What the topics of the fleet begin with, and those of this station.
     fleet: &'a str,
     own: String,
+    station: StationId,
+    /// The last committed result that another gateway has published.
+    other: Option<RunReport>,
     /// The name in the store of `results`.
     mark: String,
     results: Results,
     /// Whether this connection has published the newest result.
     has_retained: bool,
     /// What this connection has said of each topic of state, and of each open request.
-    said: HashMap<String, String>,
+    said: HashMap<String, Value>,
     answered: HashMap<u64, Value>,
     view_edition: Option<u64>,
 }
@@ -72,6 +78,8 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         link: Link::open(broker, &id, &format!("{own}/online"))?,
         fleet: &broker.prefix,
         own,
+        station,
+        other: None,
         results: gateway.store.get(&mark)?.unwrap_or_default(),
         mark,
         has_retained: false,
@@ -104,6 +112,9 @@ impl Session<'_> {
         // At QoS 0, these do not queue behind inputs that are not yet acknowledged.
         link.subscribe(&cursor, QoS::AtMostOnce)?;
         link.subscribe(&online, QoS::AtMostOnce)?;
+        for name in ["result", "rows", "fence"] {
+            link.subscribe(&format!("{}/{name}", self.fleet), QoS::AtMostOnce)?;
+        }
         link.subscribe(&input, QoS::AtLeastOnce)?;
         link.subscribe(&order, QoS::AtLeastOnce)?;
         // A broker also acknowledges what its access list drops, so only the echo shows that it
@@ -141,28 +152,48 @@ impl Session<'_> {
             if let Some(kind) = kind.filter(|_| !message.payload.is_empty())
                 && let Some(answer) = self.gateway.requests.take(kind, &message.payload)?
             {
-                self.link
-                    .publish(&self.topic("fate"), false, answer.to_string())?;
+                self.link.publish(&self.topic("fate"), false, answer)?;
             }
+            self.compare(&message);
             self.link.acknowledge(&message)?;
         }
         Ok(())
     }
 
+    /// Sees whether a message on a topic of the fleet is behind this gateway's.
+    fn compare(&mut self, message: &Publish) -> Option<()> {
+        if message.topic.strip_prefix(self.fleet)? == "/result" {
+            let it: RunReport = serde_json::from_slice(&message.payload).ok()?;
+            if it.station != self.station && it.status == RunStatus::Committed {
+                self.has_retained &= Some(it.run) >= self.results.newest.as_ref().map(|it| it.run);
+                self.other = Some(it);
+            }
+        } else if self.said.get(&message.topic)?["run"].as_u64()?
+            > serde_json::from_slice::<Value>(&message.payload).ok()?["run"].as_u64()?
+        {
+            self.said.remove(&message.topic);
+            self.view_edition = None;
+        }
+        Some(())
+    }
+
+    /// Another gateway's run, if it is later than `report`. Last year's fleet has only a higher number.
+    fn later_run(&self, report: &RunReport) -> Option<Run> {
+        let other = self.other.as_ref()?;
+        (other.run > report.run && other.started_at >= report.started_at).then_some(other.run)
+    }
+
     fn publish_fates(&mut self) -> Result<()> {
         let open = self.gateway.requests.lock();
-        let news = open
-            .values()
-            .filter(|it| self.answered.get(&it.place) != Some(&it.answer));
+        let news = (open.values()).filter(|it| self.answered.get(&it.place) != Some(&it.news));
         let (news, mut over) = (Vec::from_iter(news.cloned()), Vec::new());
         drop(open);
         for request in news {
-            self.link
-                .publish(&self.topic("fate"), false, request.answer.to_string())?;
-            over.extend(request.is_over().then_some(request.place));
-            match request.is_over() {
+            (self.link).publish(&self.topic("fate"), false, request.answer())?;
+            over.extend(request.is_over.then_some(request.place));
+            match request.is_over {
                 true => self.answered.remove(&request.place),
-                false => self.answered.insert(request.place, request.answer),
+                false => self.answered.insert(request.place, request.news),
             };
         }
         if !over.is_empty() {
@@ -179,14 +210,16 @@ impl Session<'_> {
         for report in reports.iter().filter(|it| it.decision().is_some()) {
             // A result that is learned late must not take the place of a newer one.
             let newest = self.results.newest.as_ref().map(|it| it.run);
-            let retain = report.status == RunStatus::Committed && Some(report.run) >= newest;
-            self.link
-                .publish(&topic, retain, serde_json::to_vec(report)?)?;
-            if retain {
-                (self.results.newest, self.has_retained) = (Some(report.clone()), true);
+            let is_newest = report.status == RunStatus::Committed && Some(report.run) >= newest;
+            let retain = is_newest && self.later_run(report).is_none();
+            (self.link).publish(&topic, retain, serde_json::to_vec(report)?)?;
+            if is_newest {
+                (self.results.newest, self.has_retained) = (Some(report.clone()), retain);
             }
         }
-        if let Some(newest) = self.results.newest.as_ref().filter(|_| !self.has_retained) {
+        if let Some(newest) = self.results.newest.as_ref().filter(|_| !self.has_retained)
+            && self.later_run(newest).is_none()
+        {
             self.link
                 .publish(&topic, true, serde_json::to_vec(newest)?)?;
             self.has_retained = true;
@@ -232,11 +265,12 @@ impl Session<'_> {
             (self.topic("alarms"), json!(view.alarms())),
         ];
         drop(view);
+        let later_run = (self.results.newest.as_ref()).and_then(|it| self.later_run(it));
         for (topic, value) in state.into_iter().filter(|it| !it.1.is_null()) {
-            let text = value.to_string();
-            if self.said.get(&topic) != Some(&text) {
-                self.link.publish(&topic, true, &*text)?;
-                self.said.insert(topic, text);
+            let is_old = value["run"].as_u64().is_some_and(|it| Some(it) < later_run);
+            if !is_old && self.said.get(&topic) != Some(&value) {
+                self.link.publish(&topic, true, value.to_string())?;
+                self.said.insert(topic, value);
             }
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quiet_mesh_client::{
-    Client, Delivery, Error, Fate, NewOrder, OrderId, OrderStatus, Receipt, Submission,
+    Client, Delivery, Error, Fate, NewOrder, OrderId, OrderStatus, Submission,
 };
 use quiet_mesh_core::Input;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ use serde_json::{Value, json};
 /// The station's own limits.
 const MAX_BYTES: usize = 8192;
 const MAX_KEY_BYTES: usize = 256;
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// This refusal is no verdict on a request, which waits until the station is mended.
 const DAMAGED: &str = "store-damaged";
@@ -24,61 +26,52 @@ pub(crate) enum Kind {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(untagged)]
 pub(crate) enum Body {
     Input(Submission),
     Order(NewOrder),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Request {
     /// Its place among the open requests. Readings and corrections depend on their order.
     pub place: u64,
     pub kind: Kind,
     pub key: String,
     pub body: Body,
-    /// What the sender is told.
-    pub answer: Value,
-    /// What to resume an input with. It is on the disk before the input is first sent.
-    pub receipt: Option<Receipt>,
-    /// The input as it was last sent, while `receipt` answers that. It is gone from the disk before
-    /// the input is sent again.
-    sent: Option<Submission>,
+    /// Its `fate` and the fields that go with that.
+    pub news: Value,
+    pub is_over: bool,
+    /// An input's, once it has been sent.
+    delivery: Option<Delivery>,
     /// An order's id while the station holds it, and its `given` from then on.
     order: (Option<OrderId>, Option<u64>),
-    #[serde(skip)]
-    delivery: Option<Delivery>,
 }
 
-/// The last answer to a request that changes nothing.
-pub(crate) fn refusal(kind: Kind, key: Option<&str>, error: &str, message: &str) -> Value {
-    json!({"kind": kind, "key": key, "fate": "refused", "final": true, "error": error, "message": message})
+pub(crate) fn refusal(error: &str, message: &str) -> Value {
+    json!({"fate": "refused", "error": error, "message": message})
+}
+
+/// What a sender is told. It repeats the `request`, since two can come with one key.
+pub(crate) fn answer(kind: Kind, request: Value, mut news: Value, is_final: bool) -> String {
+    (news["kind"], news["key"]) = (json!(kind), json!(request["key"].as_str()));
+    (news["request"], news["final"]) = (request, is_final.into());
+    news.to_string()
 }
 
 impl Request {
     /// The request in a message, or the answer that refuses it.
-    pub fn parse(kind: Kind, message: &[u8]) -> Result<Self, Value> {
+    pub fn parse(kind: Kind, message: &[u8]) -> Result<Self, String> {
+        let refuse = |json, error, why: String| answer(kind, json, refusal(error, &why), true);
         if message.len() > MAX_BYTES {
-            return Err(refusal(
-                kind,
-                None,
-                "too-large",
-                &format!("a message has at most {MAX_BYTES} bytes"),
-            ));
+            let why = format!("a message has at most {MAX_BYTES} bytes");
+            return Err(refuse(Value::Null, "too-large", why));
         }
-        let message = message
-            .strip_prefix("\u{feff}".as_bytes())
-            .unwrap_or(message);
-        let json: Value = serde_json::from_slice(message).map_err(|it| {
-            refusal(
-                kind,
-                None,
-                "bad-request",
-                &format!("the message is not JSON: {it}"),
-            )
-        })?;
+        let message = message.strip_prefix(BYTE_ORDER_MARK).unwrap_or(message);
+        let json: Value = serde_json::from_slice(message)
+            .map_err(|it| refuse(Value::Null, "bad-request", format!("it is not JSON: {it}")))?;
         let key = json["key"].as_str();
-        let bad = |message: String| refusal(kind, key, "bad-request", &message);
+        let bad = |why| refuse(json.clone(), "bad-request", why);
         let key = key.filter(|it| (1..=MAX_KEY_BYTES).contains(&it.len())).ok_or_else(|| {
             bad(format!("MQTT can deliver a message twice, so each needs a `key`: a text of 1 to {MAX_KEY_BYTES} bytes"))
         })?;
@@ -102,65 +95,57 @@ impl Request {
             kind,
             key: key.to_owned(),
             body,
-            answer: json!({"kind": kind, "key": key, "fate": "queued", "final": false}),
-            receipt: None,
-            sent: None,
-            order: (None, None),
+            news: json!({"fate": "queued"}),
+            is_over: false,
             delivery: None,
+            order: (None, None),
         })
     }
 
-    pub fn is_over(&self) -> bool {
-        self.answer["final"] == true
+    pub fn answer(&self) -> String {
+        answer(self.kind, json!(self.body), self.news.clone(), self.is_over)
     }
 
     /// Whether its next step is to be sent, and not to be asked after.
     pub fn is_unsent(&self) -> bool {
-        self.order.0.is_none() && self.sent.is_none()
+        self.order.0.is_none() && self.delivery.as_ref().and_then(Delivery::receipt).is_none()
     }
 
-    /// Takes one step. The caller saves the request before it takes another.
+    /// An input that is about to be sent, as it stands if the gateway dies before it saves the answer.
+    pub fn unanswered(&self, station: &Client) -> Result<Option<Self>, Error> {
+        let (Body::Input(submission), true) = (&self.body, self.is_unsent()) else {
+            return Ok(None);
+        };
+        let mut request = self.clone();
+        let delivery = (request.delivery).get_or_insert(Delivery::new(submission.clone()));
+        let now = station.now(delivery.submission().unanswered.is_some())?;
+        delivery.sending(now);
+        delivery.unanswered(now.run);
+        Ok(Some(request))
+    }
+
+    /// Sends it or asks after it, once.
     pub fn advance(&mut self, station: &Client) -> Result<(), Error> {
         let is_unsent = self.is_unsent();
         let news = match self.body.clone() {
             Body::Input(submission) => self.advance_input(submission, station),
             Body::Order(order) => self.advance_order(order, station),
         };
-        match news {
-            Ok(None) => {}
-            Ok(Some((mut answer, is_over))) => {
-                (answer["kind"], answer["key"]) = (json!(self.kind), json!(self.key));
-                answer["final"] = is_over.into();
-                self.answer = answer;
-            }
+        (self.news, self.is_over) = match news {
             Err(Error::Refused(it)) if is_unsent && !it.retry && it.error != DAMAGED => {
-                self.answer = refusal(self.kind, Some(&self.key), &it.error, &it.message);
+                (refusal(&it.error, &it.message), true)
             }
-            Err(error) => return Err(error),
-        }
+            news => news?.unwrap_or((json!({"fate": "queued"}), false)),
+        };
         Ok(())
     }
 
     fn advance_input(&mut self, submission: Submission, station: &Client) -> News {
-        let Some(receipt) = self.receipt.clone() else {
-            self.receipt = Some(Receipt::sent(station.now(false)?));
-            self.delivery = Some(Delivery::new(submission));
-            return Ok(None);
-        };
-        let delivery = (self.delivery).get_or_insert_with(|| match self.sent.clone() {
-            Some(sent) => Delivery::follow(sent, receipt.clone()),
-            None => Delivery::resume(submission, receipt.clone()),
-        });
+        let delivery = self.delivery.get_or_insert(Delivery::new(submission));
         station.advance(delivery, Duration::ZERO)?;
-        self.sent = delivery.receipt().map(|_| delivery.submission().clone());
-        self.receipt = (delivery.receipt().cloned())
-            .or(delivery.resume_with())
-            .or(Some(receipt));
-        Ok(match delivery.fate() {
-            // A sender that is told `lost` might send it again under another key.
-            Some(Fate::Lost { .. }) => Some((json!({"fate": "queued"}), false)),
-            fate => fate.map(|fate| (json!(fate), delivery.is_over())),
-        })
+        // A sender that is told `lost` might send it again under another key.
+        let fate = (delivery.fate()).filter(|it| !matches!(it, Fate::Lost { .. }));
+        Ok(fate.map(|it| (json!(it), delivery.is_over())))
     }
 
     fn advance_order(&mut self, order: NewOrder, station: &Client) -> News {
@@ -171,12 +156,11 @@ impl Request {
         };
         let is_held = report.status != OrderStatus::NoRecord;
         self.order = (is_held.then_some(report.id), given.or(report.given));
-        let mut answer = json!(report);
-        let status = answer.as_object_mut().and_then(|it| it.remove("status"));
-        answer["fate"] = status.filter(|_| is_held).unwrap_or("queued".into());
-        Ok(Some((answer, report.status.is_over())))
+        let mut news = json!(report);
+        news["fate"] = json!(news.as_object_mut().and_then(|it| it.remove("status")));
+        Ok(is_held.then_some((news, report.status.is_over())))
     }
 }
 
-/// What there is to tell, and whether it is the last word.
+/// The station's word of a request that it has taken, and whether that is the last.
 type News = Result<Option<(Value, bool)>, Error>;

@@ -12,7 +12,7 @@ use quiet_mesh_client::{Client, Error};
 use serde_json::{Value, json};
 
 use crate::Gateway;
-use crate::request::{Body, Kind, Request, refusal};
+use crate::request::{Body, Kind, Request, answer, refusal};
 use crate::store::Store;
 use crate::view::Part;
 
@@ -20,6 +20,9 @@ const MAX_OPEN: usize = 10_000;
 
 /// A fate can change while the status stays, as when a slow disk saves an outcome.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
+
+/// The most answers of the station that one write saves.
+const BATCH: usize = 64;
 
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -45,24 +48,24 @@ impl Requests {
     }
 
     /// Takes a message. If it opens no request, as a repeat does not, this returns its answer.
-    pub fn take(&self, kind: Kind, message: &[u8]) -> Result<Option<Value>> {
+    pub fn take(&self, kind: Kind, message: &[u8]) -> Result<Option<String>> {
         let mut request = match Request::parse(kind, message) {
             Ok(request) => request,
             Err(refusal) => return Ok(Some(refusal)),
         };
         let mut open = self.lock();
-        let refuse = |error, message: &str| refusal(kind, Some(&request.key), error, message);
+        let refuse = |news, is_final| answer(kind, json!(request.body), news, is_final);
         let find = |shelf| self.store.get::<Request>(&name(shelf, &request));
         Ok(Some(match find("open")?.or(find("closed")?) {
-            Some(first) if first.body == request.body => first.answer,
-            Some(_) => refuse(
-                "key-reused",
-                "this key came before with another body, which stands",
-            ),
-            None if open.len() >= MAX_OPEN => refuse(
-                "busy",
-                &format!("{MAX_OPEN} requests are open: send this again later"),
-            ),
+            Some(first) if first.body == request.body => first.answer(),
+            Some(_) => {
+                let why = "this key came before with another body, which stands";
+                refuse(refusal("key-reused", why), true)
+            }
+            None if open.len() >= MAX_OPEN => {
+                let why = format!("{MAX_OPEN} requests are open: send this again later");
+                refuse(refusal("busy", &why), false)
+            }
             None => {
                 request.place = open.last_key_value().map_or(0, |it| it.0 + 1);
                 self.store.set(&name("open", &request), &request)?;
@@ -77,7 +80,7 @@ impl Requests {
         let mut open = self.lock();
         let closed = places.iter().filter_map(|place| open.remove(place));
         self.store.change(closed.flat_map(|it| {
-            assert!(it.is_over());
+            assert!(it.is_over);
             [
                 (name("open", &it), Value::Null),
                 (name("closed", &it), json!(it)),
@@ -85,42 +88,62 @@ impl Requests {
         }))
     }
 
-    /// Takes one step with each request, or only with the unsent ones, and saves them all together.
-    /// Returns whether any has moved, and why one could not.
+    fn save(&self, changed: &mut Vec<Request>) -> Result<()> {
+        if !changed.is_empty() {
+            (self.store).change(changed.iter().map(|it| (name("open", it), json!(it))))?;
+            (self.lock()).extend(changed.drain(..).map(|it| (it.place, it)));
+        }
+        Ok(())
+    }
+
+    /// Takes one step with each request, or only with the queued ones. Returns whether any has moved,
+    /// and why one could not.
+    ///
+    /// Each sending has a write of its own before it. So a death leaves one input at most in doubt,
+    /// and only that can end as `unknown` if the rover's disk is lost too.
     fn advance(&self, station: &Client, asks: bool) -> Result<(bool, Option<Error>)> {
-        let is_due = |it: &&Request| !it.is_over() && (asks || it.is_unsent());
-        let mut due = Vec::from_iter(self.lock().values().filter(is_due).cloned());
-        let (mut changes, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
-        let mut has_moved = false;
-        for request in &mut due {
-            // None overtakes one of its kind that the station has yet to take.
-            if request.is_unsent() && held_up.contains(&request.kind) {
+        let is_due = |it: &&Request| !it.is_over && (asks || it.news["fate"] == "queued");
+        let due = Vec::from_iter(self.lock().values().filter(is_due).map(|it| it.place));
+        let (mut changed, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
+        let (mut has_moved, mut first_sent) = (false, None);
+        for place in due {
+            let (was_unsent, kind) = {
+                let request = &self.lock()[&place];
+                (request.is_unsent(), request.kind)
+            };
+            // None overtakes one of its kind that the station has yet to take. A long queue takes
+            // turns with the asking.
+            if was_unsent
+                && (held_up.contains(&kind)
+                    || has_moved && first_sent.get_or_insert_with(Instant::now).elapsed() > PAUSE)
+            {
                 continue;
             }
-            let (before, was_unsent) = (json!(request), request.is_unsent());
-            match request.advance(station) {
-                Ok(()) => has_moved |= was_unsent || request.is_unsent(),
-                Err(error @ Error::Refused(_)) => trouble = Some(error),
-                Err(error) => {
-                    trouble = Some(error);
-                    break;
-                }
+            let mut request = self.lock()[&place].clone();
+            let mut saved = request.clone();
+            let in_doubt = request.unanswered(station);
+            if let Ok(Some(in_doubt)) = &in_doubt {
+                saved = in_doubt.clone();
+                changed.push(saved.clone());
             }
-            if json!(request) != before {
-                changes.push((name("open", request), json!(request)));
+            if was_unsent || changed.len() >= BATCH {
+                self.save(&mut changed)?;
             }
+            let error = in_doubt.and_then(|_| request.advance(station)).err();
+            has_moved |= error.is_none() && (was_unsent || request.is_unsent());
+            trouble = error.or(trouble);
             // A lost correction waits for the input that it corrects, which may come after it.
             let is_correction =
                 matches!(&request.body, Body::Input(it) if it.add.is_some_and(i64::is_negative));
-            let is_just_stamped = before["receipt"].is_null() && request.receipt.is_some();
-            if request.is_unsent() && !request.is_over() && !is_correction && !is_just_stamped {
+            if request.is_unsent() && !request.is_over && !is_correction {
                 held_up.push(request.kind);
             }
+            changed.extend((request != saved).then_some(request));
+            if !matches!(trouble, None | Some(Error::Refused(_))) {
+                break;
+            }
         }
-        if !changes.is_empty() {
-            self.store.change(changes)?;
-        }
-        self.lock().extend(due.into_iter().map(|it| (it.place, it)));
+        self.save(&mut changed)?;
         Ok((has_moved, trouble))
     }
 }
@@ -130,17 +153,18 @@ impl Requests {
 /// It asks after each one as soon as the station's state changes. A receipt then has all that the
 /// station would forget with its disk, and a loss is told as such, and not as `unknown`.
 pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
-    let (mut asked_in, mut asked_at) = (None, Instant::now());
+    let (mut asked_in, mut ask_at) = (None, Instant::now());
     loop {
         let (mut has_moved, mut trouble) = (false, None);
-        if gateway.requests.lock().values().any(|it| !it.is_over()) {
+        if gateway.requests.lock().values().any(|it| !it.is_over) {
             let it = gateway.status()?;
             let state = Some((it.clock.map(|it| it.run), it.last_run, it.recovering));
-            let asks = asked_in != state || asked_at.elapsed() > ASK_AGAIN;
+            let began = Instant::now();
+            let asks = asked_in != state || began > ask_at;
             (has_moved, trouble) = gateway.requests.advance(&gateway.station, asks)?;
-            asked_in = state.filter(|_| !has_moved);
             if asks {
-                asked_at = Instant::now();
+                // Thousands of open inputs must not keep a rover busy until its next run.
+                (asked_in, ask_at) = (state, began + ASK_AGAIN + 10 * began.elapsed());
             }
         }
         gateway
@@ -175,7 +199,7 @@ mod tests {
             ("five", "not JSON"),
             (&" ".repeat(8193), "too-large"),
         ] {
-            let answer = take(message).unwrap().to_string();
+            let answer = take(message).unwrap();
             assert!(answer.contains(words), "{answer}");
         }
         assert_eq!(start().lock().len(), 1);

@@ -28,7 +28,7 @@ impl Store {
         let file = folder.join("gateway.redb");
         let store = match Database::builder().set_cache_size(1 << 20).create(file) {
             Err(DatabaseError::DatabaseAlreadyOpen) => {
-                bail!("another gateway uses it: stop that, or give --state")
+                bail!("another gateway uses it: stop that, or give --state and another broker")
             }
             database => Store(database?),
         };
