@@ -40,6 +40,9 @@ struct Options {
     channel: String,
     #[arg(long, default_value = "reference")]
     radio: String,
+    /// In slots, if a modem or a slow processor lengthens the radio's.
+    #[arg(long, default_value_t = 1)]
+    turnaround: u64,
     /// The rovers on each spot. They drive to new spots before every run.
     #[arg(long, default_value_t = 1)]
     camps: usize,
@@ -111,6 +114,8 @@ fn scenario(options: &Options, seed: u64) -> Result<Scenario> {
     scenario.class.radio = RadioProfile::named(&options.radio)
         .map_err(|it| anyhow!(it))?
         .radio;
+    let turnaround = &mut scenario.class.radio.turnaround_slots;
+    *turnaround = options.turnaround.max(*turnaround);
     (scenario.relays.relay_range_m, scenario.relays.colours) = (options.reach, options.colours);
     (scenario.impairments.shadowing, scenario.ground_seed) = (options.shadowing, seed);
     scenario.impairments.shadows = serde_json::from_value(options.shadows.clone().into())?;

@@ -86,6 +86,16 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
 }
 
 #[test]
+fn a_long_fence_counts_everyone_however_long_its_radio_takes_to_turn_round() {
+    let mut scenario = canyon(60, 12_000.0, 1);
+    for turnaround in [2, 5, 12, 64] {
+        scenario.class.radio.turnaround_slots = turnaround;
+        scenario.fit_fence().unwrap();
+        counted(&mut fleet(&scenario), &Vec::from_iter(0..60));
+    }
+}
+
+#[test]
 fn a_fence_is_refused_on_a_radio_so_slow_that_an_invited_rover_could_leave_its_covers() {
     let fleet = fleet(&canyon(40, 1_000.0, 1)).fleet().clone();
     let mut class = fleet.class().clone();
@@ -305,5 +315,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "ac9b6a2d89cfbbdd");
+    assert_eq!(&frames.finalize().to_hex()[..16], "3fc766130ce8a5a9");
 }

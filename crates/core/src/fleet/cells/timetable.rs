@@ -409,9 +409,7 @@ impl Timetable {
         (0..2).for_each(|_| it.push(Stage::Raises, shape.muster_slots, raises));
         it.open_cells();
         it.push(Stage::Poll, poll, SIGN);
-        let (count, votes) = it.shortest(|len| {
-            Some(shape.first_turns() + it.crossing(it.frames_of_rows(len, 0, 0)?))
-        })?;
+        let (count, votes) = it.shortest(|len| Some(it.inward(it.frames_of_rows(len, 0, 0)?)))?;
         it.vote_frames = it.frames_of_rows(votes, 0, 0)?;
         it.push(Stage::Count, count, 8 * votes as u32);
         it.push(Stage::Decision, flood, SIGN);
@@ -517,6 +515,12 @@ impl Timetable {
         SLOTS_A_HOP * self.shape.crossing + (slots * frames as f64) as usize + SPARE_SLOTS
     }
 
+    /// The same toward the root. The last row must [fall due](Self::rows_due) there with time to spare.
+    fn inward(&self, frames: usize) -> usize {
+        let due = DUE_SLOTS_A_HOP as usize * self.shape.crossing + DUE_SLOTS_A_FRAME * frames;
+        self.shape.first_turns() + self.crossing(frames).max(due + SPARE_SLOTS)
+    }
+
     fn silence(&mut self) {
         self.push(Stage::Silence, 0, 0);
     }
@@ -585,8 +589,10 @@ impl Timetable {
             outward,
             frames,
             parcels: self.poll_slots(turns),
-            rows: shape.first_turns() + self.crossing(frames),
-            gather: shape.first_turns() + self.crossing(frames + inward).max(handing_on),
+            rows: self.inward(frames),
+            gather: self
+                .inward(frames + inward)
+                .max(shape.first_turns() + handing_on),
             pool: 5 * POOLERS * frames.div_ceil(FRAMES_A_POOL),
             delivery: self.crossing(outward + 2),
         })

@@ -15,6 +15,9 @@ pub(crate) const CYCLE: usize = u64::BITS as usize;
 /// How many waves pass a place in a cycle. It is odd, so no two slots have the waves in one place.
 const WAVES: u64 = 27;
 
+/// In slots a hop. Slower waves would be too few to carry a load, so on a slower radio news waits for a later one.
+const SLOWEST: u64 = 4;
+
 /// In reaches, from one wave to the next.
 const WAVELENGTH: f64 = 2.0;
 
@@ -41,7 +44,7 @@ pub(super) struct Waves {
     pub turns: Vec<u64>,
     /// How far each station is from the centre, along the fence.
     pub depths_m: Vec<f64>,
-    /// The slots in which a wave goes from the centre to the furthest.
+    /// The slots in which news goes from the centre to the furthest.
     pub crossing: usize,
     /// The pieces that two cycles bring to 99% of the listeners, with nothing lost.
     pub pace: usize,
@@ -57,7 +60,8 @@ impl Waves {
     ) -> Waves {
         let (depths_m, sides) = depths_from_the_centre(places, LINK * reach_m);
         let wavelength_m = WAVELENGTH * reach_m;
-        let hop_m = wavelength_m * ((WAVES / turnaround) | 1) as f64 / CYCLE as f64;
+        let slowness = turnaround.min(SLOWEST);
+        let hop_m = wavelength_m * ((WAVES / slowness) | 1) as f64 / CYCLE as f64;
         let mut turns = vec![0u64; places.len()];
         let hearers = |it: usize| links[it].iter().map(|&it| usize::from(it));
         // The speakers that reach each station.
@@ -117,7 +121,7 @@ impl Waves {
         Waves {
             turns,
             depths_m,
-            crossing,
+            crossing: crossing * (2 * turnaround - slowness) as usize / slowness as usize,
             pace: pieces.get(pieces.len() / 100).copied().unwrap_or(0),
         }
     }
