@@ -36,6 +36,26 @@ This is the fence since 0.9.0. Read its second reader first, then its callers an
 | [Plans and pledges on the fence](plans-and-pledges.md) | A node makes its own plans, and its radio is pledged three times | Stands |
 | [The fence on real processes](the-fence-on-real-processes.md) | Pledges, the understudy, and where the demo's time went | Stands |
 | [Blind relays](blind-relays.md) | Sealed rows, aliases, and keys by square | Stands |
+| [Raising the covers](raising-the-covers.md) | A listener that is short of covers has them raised, and listeners stand closer, in eleven colours | Stands |
+| [The floor of the contests](the-floor-of-the-contests.md) | No better law was found. Cells with none save a third of the air, and give back a promise | Record |
+| [Faster waves](faster-waves.md) | What a crossing costs, and each phase's floor | Stands |
+| [The worst runs](the-worst-runs-on-the-fence.md) | Eleven deputies, one-way links, and floods in mid-run | Stands |
+| [A quicker placer and plan](a-quicker-placer-and-plan.md) | What made them quick, and real rivers | Stands |
+| [What a simulated run costs](what-a-run-on-the-fence-costs.md) | The floor, each change's gain, and growth to 30,000 rovers | Record |
+| [Dropping late frames](dropping-late-frames.md) | On the real clock a station has one turnaround for a frame | Stands |
+| [A channel that follows the roster](a-channel-that-follows-the-roster.md) | The stand-in grows with no restart | Stands |
+| [Ten thousand rovers as processes](ten-thousand-rovers-as-processes.md) | Exact sums while machines fail | Record |
+
+## Out of the stand-in
+
+| Entry | Decides | State |
+|---|---|---|
+| [The gateway](the-gateway.md) | Where results wait, and how an input counts once through wipes | Stands |
+| [Base camp as a new user](base-camp-as-a-new-user.md) | What a test from outside found in it | Record |
+| [A rover on a microcontroller](a-rover-on-a-microcontroller.md) | Fitting the core's code, stack, heap and time to an nRF52840 | Stands |
+| [A modem on the fence](a-modem-on-the-fence.md) | The serial line, time from gpsd, and keyed sync words | Stands |
+| [A channel in which powers add](a-channel-in-which-powers-add.md) | One threshold, held to ns-3 | Stands |
+| [Hiding where powers add](hiding-where-powers-add.md) | No covers hide the shape there, so that fence has none | Stands |
 
 ## The earlier fence
 
@@ -161,6 +181,7 @@ These apply to a fleet with no fence.
 | [Folders are layers](folders-are-layers.md) | Which crates there are | Stands |
 | [What the tree is made of](what-the-tree-is-made-of.md) | What two passes removed; lengths lie below the carriers; which second copies stay | Stands |
 | [The leads on planning and the stand-in](the-leads-on-planning-and-the-stand-in.md) | Which were bugs | Record |
+| [Shrinking the scenario readers](shrinking-the-scenario-readers.md) | Four layers in the place of a circle, and what could not be cut | Stands |
 
 ## The audit
 
@@ -340,6 +361,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A test of the real clock gave the machine 50 ms to play a run](bug-a-test-gave-the-machine-50-ms.md)
 - [A test of epochs outran a station that the channel had refused](bug-a-test-outran-a-refused-station.md)
 - [A third machine called an input counted that the first had taken out of reach](bug-a-third-machine-counted-a-shut-out-input.md)
+- [A torn header closed the flash store](bug-a-torn-header-closed-the-flash-store.md)
 - [A guard with a poor antenna split a run between two motions](bug-a-weak-guard-split-the-motion.md)
 - [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
 - [An order that never arrived held up every other](bug-a-weak-sender-blocked-all-orders.md)
@@ -486,6 +508,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Rovers on floor that was proved served were never counted](bug-served-floor-at-a-junction-was-dead.md)
 - [One message from a shard made the channel panic](bug-shard-message-killed-the-channel.md)
 - [With three shards and a partial cut, posts could record rovers without their covers](bug-shard-taped-rovers-without-covers.md)
+- [Shards waited for each other for good](bug-shards-waited-for-each-other.md)
 - [Shards with one rover each did not find a lost time](bug-shards-with-one-rover-each-stayed-lost.md)
 - [`fits_radio` was true for a radio that reaches half of the range](bug-short-radio-fits.md)
 - [Shredding the folder of one epoch wiped the history in every folder](bug-shredding-a-folder-wiped-the-history.md)
@@ -514,6 +537,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The real clock stayed late after its channel was dead, or lost its folder](bug-the-real-clock-stayed-late.md)
 - [The list of relays that are down could make a small fleet's motion too long](bug-the-relays-that-were-down-had-no-room.md)
 - [The upgrade from 0.1.3 forgot `own-entry`, misdated rows and saw false clones](bug-the-upgrade-from-0.1.3-miscounted.md)
+- [The virtual clock outran the stations that it had refused](bug-the-virtual-clock-outran-refused-stations.md)
 - [`--timeout 2` took 30 s against a paused station](bug-timeout-not-kept.md)
 - [With a surveyed ground, the turns and the run's length followed the median rover](bug-turns-that-followed-the-median-rover.md)
 - [Two copies of one rover change a post's rate](bug-two-copies-led-the-same-rounds.md)
@@ -525,5 +549,6 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [While no run committed, each write grew, and results beyond 256 were never learned](bug-unproven-results-grew-every-write.md)
 - [After an upgrade a rover could save an abort over its own commit](bug-upgrade-turns-a-commit-into-an-abort.md)
 - [Valid GPX was refused, and half of a joined file dropped](bug-valid-gpx-refused.md)
+- [Votes fell due after the count had ended](bug-votes-fell-due-after-the-count.md)
 - [`next_run.starts_at` ignored the next epoch's timing](bug-wake-time-ignored-the-next-epoch.md)
 - [Going back undid a chosen list of things, and the rest kept the wrong time](bug-what-a-wrong-clock-left-behind.md)
