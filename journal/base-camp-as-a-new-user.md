@@ -38,7 +38,8 @@ A backlog of 10,000 now takes 147 s in place of 84, for the writes, and 68 MB in
 ## What held
 
 - **Gateway.** `result` was `result --json` byte for byte, on both clocks. It answered 24 odd messages, and one of 200 MB, which takes as much memory. It followed `fleet stolen`, and `fleet replace` of its own rover. A battery that was a pipe, a folder or `/dev/zero` stopped no run.
-- **Powers that add**, with shadowing of 0.42: four grounds of 800 rovers and one of 1,000, each for 12 simulated runs. All committed and passed `check`. Calm runs counted every rover. Runs in which 5% crash or pause counted 97.1 to 98.3% of the whole fleet. `audit` exits 1 and says why, and `provision` wants `--unfenced`.
+- **Powers that add**, with shadowing of 0.42: four grounds of 800 rovers and one of 1,000, each for 12 simulated runs. All committed and passed `check`. Calm runs counted every rover. Runs in which 5% crash or pause counted 97.1 to 98.3% of the whole fleet, and every rover that `check` expects. A sixth ground, a ladder, counted 799 of 800 when calm. One ground was played as processes too, for 4 runs. `audit` exits 1 and says why, and `provision` wants `--unfenced`.
+- **Firmware.** With 24 rovers it passed with `--away`, and with `--mips 32`. A clean checkout built with no help, from a warm cache of tools. With 800 rovers it was then counted in each of five runs, and aborted each, so that play could not pass.
 - **Modem.** A rover and a relay on a mock, written from `line.rs`, took the time from a mock gpsd. They survived 4,000 random messages each. A line that is too slow is refused with its cure.
 
 ## What is left

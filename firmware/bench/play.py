@@ -235,6 +235,8 @@ def main(stack: ExitStack) -> None:
     parser.add_argument("--mips", type=int, default=64, help="its instructions a µs (64)")
     parser.add_argument("--away", action="store_true", help="have it miss the announcement")
     options = parser.parse_args()
+    if options.rovers < 3 or options.mips < 1:
+        parser.error("--rovers must be at least 3, and --mips at least 1")
     os.chdir(stack.enter_context(tempfile.TemporaryDirectory(prefix="firmware-")))
     os.environ.update(QUIET_MESH_SCRATCH=".", RUST_BACKTRACE="0")
 
