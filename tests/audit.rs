@@ -134,6 +134,21 @@ fn one_mesh_gets_a_verdict_a_place_and_a_remedy() {
 }
 
 #[test]
+fn a_plain_leak_stops_an_audit_early_unless_its_runs_are_given() {
+    let folder = Folder::with_two_meshes();
+    let report = folder.audit("a --rivals 1 --out brief", "leak");
+    assert_eq!(report["stops_early"], true);
+    assert_eq!(report["train_runs_each"], 20);
+    assert_eq!(
+        report["remedy"]["deployments"][0]["together"]["trials"],
+        1000
+    );
+    let report = folder.audit("a --rivals 1 --train 25 --test 25 --out asked", "leak");
+    assert_eq!(report["stops_early"], false);
+    assert_eq!(report["train_runs_each"], 25);
+}
+
+#[test]
 fn the_commands_of_a_leak_close_it() {
     let bare = "canyon --stations 40 --fence none --out bare";
     let frail = "canyon --stations 40 --stretch 0 0.3 --rule plain --k 0 --out frail";

@@ -18,6 +18,10 @@ use crate::world::{Arena, Conditions, Deployment, Receiver, Subject};
 const POOLED_RUNS: usize = 300;
 /// The runs of each mesh that are first trained and scored on, where powers add.
 const BRIEF_RUNS: usize = 30;
+/// The same with no fence, where every rival is tried.
+const UNFENCED_RUNS: usize = 20;
+/// An accuracy that is shown to be over this is no luck, and more runs would change no verdict.
+const PLAIN_LEAK: f64 = 0.75;
 /// A ground of fewer ranges than this has too few places for naming one to mean anything.
 const LEAST_POOLED_RANGES: f64 = 16.0;
 /// The places that are marked on the map.
@@ -33,6 +37,8 @@ pub struct Effort {
     /// The runs of each mesh in each comparison.
     #[serde(flatten)]
     pub runs: RunCounts,
+    /// With no fence, whether a plain leak in a few runs ends the search. In a report, whether one did.
+    pub stops_early: bool,
 }
 
 /// What an audit of one mesh found.
@@ -126,6 +132,7 @@ impl Exposure {
                 rivals: 1,
                 runs: RunCounts::new(BRIEF_RUNS, BRIEF_RUNS),
                 pooled_meshes: 0,
+                stops_early: false,
             };
             let with = |receiver| {
                 let mut conditions = conditions.clone();
@@ -160,19 +167,31 @@ impl Exposure {
             repeats: 2,
             runs: &[POOLED_RUNS],
         };
-        let search = |scenario: &Scenario, rivals| -> Result<Tournament> {
+        let search = |scenario: &Scenario, rivals, runs| -> Result<Tournament> {
             let mut arena = arena.clone();
             (arena.templates, arena.deployments) =
                 (from_ref(scenario), Deployment::value_variants().into());
             arena.deployments.retain(|it| it.suits(scenario));
-            let mut found = arena.tournament(rivals, effort.runs, recorder)?;
+            let mut found = arena.tournament(rivals, runs, recorder)?;
             (found.scores).sort_by(|a, b| b.together.accuracy.total_cmp(&a.together.accuracy));
             Ok(found)
         };
         let is_long = subject.terrain.length_m() >= LEAST_POOLED_RANGES * scenario.range_m;
+        // A run with no fence has hundreds of times the slots, and its leak is seldom subtle.
+        let brief = Effort {
+            runs: RunCounts::new(UNFENCED_RUNS, UNFENCED_RUNS),
+            pooled_meshes: 0,
+            ..effort
+        };
+        let plain = (effort.stops_early && scenario.class.schedule != ScheduleKind::Cells)
+            .then(|| search(scenario, brief.rivals, brief.runs))
+            .transpose()?
+            .filter(|it| it.scores[0].together.lower > PLAIN_LEAK);
+        let mut done = if plain.is_some() { brief } else { effort };
+        done.stops_early = plain.is_some();
         let (searched, pooled) = rayon::join(
-            || search(scenario, effort.rivals),
-            || (is_long && pooling.meshes > 0).then(|| pooling.play(&arena, recorder)),
+            || plain.map_or_else(|| search(scenario, effort.rivals, effort.runs), Ok),
+            || (is_long && done.pooled_meshes > 0).then(|| pooling.play(&arena, recorder)),
         );
         let (searched, pooled) = (searched?, pooled.transpose()?.unwrap_or_default());
         let (mut verdict, deployments) = (searched.verdict, searched.scores);
@@ -185,7 +204,7 @@ impl Exposure {
         let diagnosis = diagnosis.unwrap_or_default();
         let remedy = (diagnosis.cause == Some(Cause::NoFence)).then(|| {
             let fenced = fenced(scenario)?;
-            let found = search(&fenced, effort.rivals.div_ceil(2)).ok()?;
+            let found = search(&fenced, effort.rivals.div_ceil(2), effort.runs).ok()?;
             Some(Remedy {
                 relays: relays(&fenced),
                 verdict: found.verdict,
@@ -198,7 +217,7 @@ impl Exposure {
             relays: relays(scenario),
             conditions: subject.describe(),
             limit: LIMIT,
-            effort,
+            effort: done,
             hotspots,
             diagnosis,
             remedy: remedy.flatten(),

@@ -248,6 +248,10 @@ impl Exposure {
                 " From {runs} runs, posts name a chokepoint on this ground {score} of the time, where chance is {chance}."
             );
         }
+        if self.effort.stops_early {
+            conclusion += " So few runs showed the leak that the audit stopped there. With --train 500 the \
+                           rival may score more, and also looks for chokepoints.";
+        }
         if let Some(it) = &self.software_radio {
             let score = percent(it.deployments[0].together.accuracy);
             conclusion +=

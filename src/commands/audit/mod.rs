@@ -57,9 +57,9 @@ struct Playing {
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 struct Runs {
-    /// Runs of each mesh to train on
-    #[arg(long, value_name = "RUNS", default_value_t = 500, value_parser = count(2))]
-    train: usize,
+    /// Runs of each mesh to train on [default: 500]
+    #[arg(long, value_name = "RUNS", value_parser = count(2))]
+    train: Option<usize>,
     /// Fresh runs of each mesh to score [default: 500; for two given meshes 1000, and up to 16000 while
     /// that decides nothing]
     #[arg(long, value_name = "RUNS", value_parser = count(1))]
@@ -70,7 +70,7 @@ impl Runs {
     /// One pair needs more runs for a pass than the median of many does.
     fn counts(self, is_one_pair: bool) -> RunCounts {
         let usual = if is_one_pair { 1000 } else { 500 };
-        RunCounts::new(self.train, self.test.unwrap_or(usual))
+        RunCounts::new(self.train.unwrap_or(500), self.test.unwrap_or(usual))
     }
 }
 

@@ -36,9 +36,9 @@ pub struct Meshes {
     /// For one mesh: the rival meshes to compare it with
     #[arg(long, value_name = "N", default_value_t = 5, value_parser = count(1), conflicts_with = "other")]
     rivals: usize,
-    /// For one mesh: the meshes on its ground in which to look for a chokepoint
-    #[arg(long, value_name = "N", default_value_t = 60, value_parser = count(0), conflicts_with = "other")]
-    meshes: usize,
+    /// For one mesh: the meshes on its ground in which to look for a chokepoint [default: 60]
+    #[arg(long, value_name = "N", value_parser = count(0), conflicts_with = "other")]
+    meshes: Option<usize>,
     /// A condition for the first mesh alone
     #[arg(long, value_name = "KEY=VALUE", requires = "other")]
     with_a: Vec<String>,
@@ -62,6 +62,7 @@ pub struct Meshes {
 impl Meshes {
     pub(super) fn run(self, playing: &Playing, runs: Runs, catalog: &Catalog) -> Result<bool> {
         let most_tests = runs.test.unwrap_or(MOST_TESTS);
+        let stops_early = runs.train.or(runs.test).or(self.meshes).is_none();
         let runs = runs.counts(self.other.is_some());
         let open = |path: &Path| {
             let mut scenario = open_scenario(path, catalog)?.0;
@@ -80,8 +81,9 @@ impl Meshes {
             let output = Output::claim(&self.out)?;
             let effort = Effort {
                 rivals: self.rivals,
-                pooled_meshes: self.meshes,
+                pooled_meshes: self.meshes.unwrap_or(60),
                 runs,
+                stops_early,
             };
             let mut report = recording(catalog, |it| {
                 Exposure::of(&a, &conditions, effort, playing.seed, it)
