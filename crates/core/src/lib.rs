@@ -52,7 +52,7 @@ pub use crypto::square::Square;
 pub use fleet::calendar::Calendar;
 pub use fleet::charter::Charter;
 pub use fleet::class::{Class, FenceShape, RadioRate, ScheduleKind};
-pub use fleet::commons::{Commons, Shared};
+pub use fleet::commons::{Commons, Received, Shared};
 pub use fleet::lengths::gossip::HOPS_PER_RANGE;
 pub use fleet::levels::ContentionLevel;
 pub use fleet::limits::ClassError;

@@ -2,7 +2,6 @@
 //! itself, or a copy of a station, drives its own.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 use quiet_mesh_core::{
@@ -10,6 +9,7 @@ use quiet_mesh_core::{
     StationId, Store, StoreError, Time, Timing, Write, first_write,
 };
 
+use crate::air::frame::Frame;
 use crate::player::RunAnswer;
 
 /// Whether a station's process runs.
@@ -72,8 +72,8 @@ pub struct Host<S = MemoryStore> {
     pub(crate) salt: u64,
     pub(crate) power: Power,
     pub(crate) on_air: bool,
-    /// What the radio has received and not passed on: each frame's slot, and where its bytes are.
-    pub(crate) inbox: VecDeque<(Slot, Range<u32>)>,
+    /// What the radio has received and not passed on, with each frame's slot.
+    pub(crate) inbox: VecDeque<(Slot, Arc<Frame>)>,
     /// The plans that a fixed station's radio holds and has yet to play, by run and block.
     pub(crate) pledge: BTreeMap<(Run, u64), Plan>,
 }
@@ -222,20 +222,20 @@ impl<S: Store> Host<S> {
     }
 
     /// Passes on what the radio received in the slots before `end`.
-    pub(crate) fn catch_up(&mut self, end: Slot, frames: &[u8]) {
-        while let Some((slot, at)) = self.inbox.pop_front_if(|(slot, _)| *slot < end) {
+    pub(crate) fn catch_up(&mut self, end: Slot) {
+        while let Some((slot, frame)) = self.inbox.pop_front_if(|(slot, _)| *slot < end) {
             if self.power == Power::Up {
-                (self.node).hear(slot, &frames[at.start as usize..at.end as usize]);
+                self.node.receive(slot, &*frame);
             }
         }
     }
 
     /// Whether the station may open a frame in `slot`. What it has yet to hear may wake it, and
     /// of that it can be told what came before `end`.
-    pub(crate) fn opens(&mut self, slot: Slot, end: Slot, frames: &[u8]) -> bool {
+    pub(crate) fn opens(&mut self, slot: Slot, end: Slot) -> bool {
         let opens = |host: &Self| host.power != Power::Down && host.node.opens(slot);
         opens(self) || {
-            self.catch_up(end, frames);
+            self.catch_up(end);
             opens(self) || self.inbox.front().is_some_and(|(first, _)| *first < slot)
         }
     }

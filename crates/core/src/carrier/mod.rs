@@ -12,7 +12,7 @@ use core::hash::Hasher;
 use self::gossip::Gossiper;
 use crate::book::{Book, Bundle, Entry, Motion};
 use crate::fence::{Gauges, Index};
-use crate::{Decision, Fleet, Keys, Plan, Role, Run, RunReport, Slot, StationId};
+use crate::{Decision, Fleet, Keys, Plan, Received, Role, Run, RunReport, Slot, StationId};
 
 /// How a run stands at one station.
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,7 +72,7 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// Whether an entry under this station's id has come from someone else.
     fn has_foreign_own_entry(&self) -> bool;
 
-    fn hear(&mut self, slot: Slot, frame: &[u8]);
+    fn hear(&mut self, slot: Slot, frame: &dyn Received);
 
     /// Writes what the station says in `slot`. `salt` is its start's.
     fn frame(&self, slot: Slot, salt: u64, frame: &mut [u8]);

@@ -1,10 +1,12 @@
+use alloc::borrow::Cow;
+
 use aes_gcm_siv::aead::{AeadInPlace, KeyInit};
 use aes_gcm_siv::{AesGcmSiv, Nonce, Tag};
 
 use crate::crypto::erased::Erased;
 use crate::crypto::keys::{Key, without_traces};
 use crate::wire::FRAME_LAYOUT;
-use crate::{Fleet, Keys, Slot, Square, TAG_LEN};
+use crate::{Fleet, Keys, Received, Slot, Square, TAG_LEN};
 
 /// Seals and opens the frames of one run. The slot is the nonce, so a frame is ciphertext and tag
 /// alone, and opens in no other slot, run or fleet.
@@ -49,13 +51,19 @@ impl Seal {
         self.cipher.seal_with(slot, &binding.to_le_bytes(), frame);
     }
 
-    pub(crate) fn open_bound<'a>(
+    /// The body of a frame that was sealed for this slot, and with this `binding` or none.
+    pub(crate) fn receive<'a>(
         &self,
         slot: Slot,
-        binding: u64,
-        frame: &'a mut [u8],
-    ) -> Option<&'a [u8]> {
-        self.cipher.open_with(slot, &binding.to_le_bytes(), frame)
+        binding: Option<u64>,
+        frame: &'a dyn Received,
+    ) -> Option<Cow<'a, [u8]>> {
+        frame.body((&self.digest_key.0, binding), &|| {
+            let (mut body, context) = (frame.bytes().to_vec(), binding.map(u64::to_le_bytes));
+            (self.cipher).open_with(slot, context.as_slice().as_flattened(), &mut body)?;
+            body.truncate(body.len() - TAG_LEN);
+            Some(body)
+        })
     }
 }
 

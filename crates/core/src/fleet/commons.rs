@@ -1,19 +1,49 @@
 //! What stations in one process have in common.
 
+use alloc::borrow::Cow;
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 use core::any::{Any, TypeId};
 
 use super::Fleet;
-use crate::{Field, FieldKind};
+use crate::cells::Round;
+use crate::fence::Index;
+use crate::{Field, FieldKind, Slot};
 
 /// A value that several stations may hold.
 pub type Shared = Arc<dyn Any + Send + Sync>;
 
-/// Lets a driver that plays many stations read each motion once, and hold its rows once.
+/// Lets a driver that plays many stations read each motion once, hold its rows once, and throw each
+/// cell's dice once.
 pub trait Commons: Send + Sync {
     /// What `read` makes of `bytes`, now or in an earlier call with the same `kind` and bytes. `read`
     /// may call this in turn.
     fn share(&self, kind: TypeId, bytes: &[u8], read: &dyn Fn() -> Shared) -> Shared;
+
+    /// What `draw` gives for `slot` in a cell, now or in an earlier call. A cell goes by its listener, that
+    /// one's salt, and the digest key of its square.
+    fn round(&self, cell: (Index, u64, &[u8; 32]), slot: Slot, draw: &dyn Fn() -> Round) -> Round;
+}
+
+/// One slot's frame. A driver that plays all its hearers need open it only once.
+pub trait Received {
+    /// As it came off the air.
+    fn bytes(&self) -> &[u8];
+
+    /// What `open` makes of it, now or in an earlier attempt. A seal's digest key and a binding name one.
+    fn body(
+        &self,
+        _attempt: (&[u8; 32], Option<u64>),
+        open: &dyn Fn() -> Option<Vec<u8>>,
+    ) -> Option<Cow<'_, [u8]>> {
+        open().map(Cow::Owned)
+    }
+}
+
+impl Received for &[u8] {
+    fn bytes(&self) -> &[u8] {
+        self
+    }
 }
 
 impl Fleet {

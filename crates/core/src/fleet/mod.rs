@@ -49,7 +49,7 @@ pub struct Fleet {
     powers: Powers,
     fingerprint: [u8; 32],
     binding: [u8; 32],
-    commons: Option<Arc<dyn commons::Commons>>,
+    pub(crate) commons: Option<Arc<dyn commons::Commons>>,
 }
 
 /// A fleet that cannot run.

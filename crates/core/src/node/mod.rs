@@ -23,7 +23,9 @@ use crate::storage::endorsements::Endorsements;
 use crate::storage::log::keeper::Standing;
 use crate::storage::saver::{After, Prepared, Save};
 use crate::storage::unproven::Unproven;
-use crate::{Fleet, Keys, Outcome, Record, Run, Slot, StationId, Store, StoreError, Time, Write};
+use crate::{
+    Fleet, Keys, Outcome, Received, Record, Run, Slot, StationId, Store, StoreError, Time, Write,
+};
 
 /// How a station came to be running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -210,6 +212,11 @@ impl Node {
     /// Takes what the radio received in `slot` of the current run. Anything but a frame that was
     /// sealed for that slot tells only that the radio is listening.
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        self.receive(slot, &frame);
+    }
+
+    /// [`hear`](Self::hear), for a frame that other stations of the process hear too.
+    pub fn receive(&mut self, slot: Slot, frame: &dyn Received) {
         let is_listening = self.in_step && self.playing.is_some();
         if let Some(carrier) = self.carrier.as_mut().filter(|_| is_listening) {
             carrier.hear(slot, frame);

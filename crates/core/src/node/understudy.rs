@@ -63,6 +63,6 @@ impl Understudy {
 
     /// As [`Node::hear`].
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
-        self.carrier.hear(slot, frame);
+        self.carrier.hear(slot, &frame);
     }
 }

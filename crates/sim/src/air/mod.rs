@@ -4,6 +4,7 @@
 //! it says who receives from whom, and the caller moves the bytes.
 
 mod collisions;
+pub(crate) mod frame;
 mod medium;
 mod reach;
 mod receptions;

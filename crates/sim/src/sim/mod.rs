@@ -51,8 +51,6 @@ pub struct Sim<S = MemoryStore> {
     hosts: Vec<Host<S>>,
     plans: Vec<Plan>,
     in_fence: Vec<bool>,
-    /// The frames that some station has yet to hear, end to end.
-    frames: Vec<u8>,
     time: Time,
     restarts: u64,
 }
@@ -89,7 +87,6 @@ impl<S: Store + Send> Sim<S> {
             keys,
             plans: vec![Plan::default(); fleet.class().stations],
             in_fence: in_fence(&fleet),
-            frames: Vec::new(),
             time: Time::BeforeFirstRun,
             restarts: 0,
             fleet,

@@ -1,11 +1,14 @@
 //! One block on the air.
 
+use std::sync::Arc;
+
 use quiet_mesh_core::{Block, PhaseKind, Run, Slot, Store};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use rayon::prelude::*;
 
 use super::Sim;
+use crate::air::frame::Frame;
 use crate::{Host, Probe};
 
 /// No frame waits longer for a station that is silent, or it would have left the cache.
@@ -31,8 +34,7 @@ impl<S: Store + Send> Sim<S> {
         self.carry_frames(run, block, probe);
         let end = self.fleet.timing().heard_by(block.end_slot());
         let is_shared = self.is_worth_threads();
-        catch_up_all(&mut self.hosts, is_shared, end, &self.frames);
-        self.drop_heard_frames();
+        catch_up_all(&mut self.hosts, is_shared, end);
     }
 
     fn plan(&mut self, run: Run, block: Block) {
@@ -65,38 +67,36 @@ impl<S: Store + Send> Sim<S> {
         while let Some(slot) = deliveries.peek().map(|it| it.slot) {
             let known = timing.heard_by(slot);
             if slot >= caught_up + WAITING_SLOTS {
-                catch_up_all(&mut self.hosts, is_shared, known, &self.frames);
+                catch_up_all(&mut self.hosts, is_shared, known);
                 caught_up = slot;
             }
             let of_slot = std::iter::from_fn(|| deliveries.next_if(|it| it.slot == slot));
             wanted.extend(of_slot.filter(|&delivery| {
                 let mut listeners = delivery.listeners.iter().map(|&id| usize::from(id));
-                probe.needs(delivery)
-                    || listeners.any(|id| self.hosts[id].opens(slot, known, &self.frames))
+                probe.needs(delivery) || listeners.any(|id| self.hosts[id].opens(slot, known))
             }));
-            let (start, len) = (self.frames.len(), block.frame_len);
-            self.frames.resize(start + wanted.len() * len, 0);
-            let (earlier, new) = self.frames.split_at_mut(start);
             // The speakers of a slot ascend, and none depends on another.
             let (mut hosts, mut passed) = (self.hosts.iter_mut(), 0);
             let speakers = wanted.iter().filter_map(|it| {
                 let next = usize::from(it.speaker) + 1;
                 hosts.nth(next - 1 - std::mem::replace(&mut passed, next))
             });
-            let mut speeches = Vec::from_iter(speakers.zip(new.chunks_mut(len)));
+            let mut speeches = Vec::from_iter(speakers.map(|it| (it, vec![0; block.frame_len])));
             let seed = self.seed;
             each(&mut speeches, is_shared, |(speaker, frame)| {
-                speaker.catch_up(known, earlier);
+                speaker.catch_up(known);
                 match speaker.on_air {
                     true => speaker.node.frame(slot, frame),
                     false => fill([seed, run, slot, speaker.id.into()], frame),
                 }
             });
-            for (delivery, at) in wanted.drain(..).zip((start..).step_by(len)) {
-                probe.frame(run, delivery, &mut self.frames[at..at + len]);
+            let frames = Vec::from_iter(speeches.into_iter().map(|it| it.1));
+            for (delivery, mut bytes) in wanted.drain(..).zip(frames) {
+                probe.frame(run, delivery, &mut bytes);
+                let frame = Arc::new(Frame::new(bytes));
                 for &listener in delivery.listeners {
                     let inbox = &mut self.hosts[usize::from(listener)].inbox;
-                    inbox.push_back((slot, at as u32..(at + len) as u32));
+                    inbox.push_back((slot, frame.clone()));
                 }
             }
         }
@@ -107,24 +107,13 @@ impl<S: Store + Send> Sim<S> {
     pub(super) fn is_worth_threads(&self) -> bool {
         self.hosts.len() >= 2_000 && rayon::current_thread_index().is_none()
     }
-
-    /// A radio that is slow to turn round passes a block's last frames on in the next.
-    fn drop_heard_frames(&mut self) {
-        let oldest = self.hosts.iter().filter_map(|host| host.inbox.front());
-        let heard = oldest.map(|(_, at)| at.start).min();
-        let heard = heard.unwrap_or(self.frames.len() as u32);
-        self.frames.drain(..heard as usize);
-        for (_, at) in self.hosts.iter_mut().flat_map(|host| &mut host.inbox) {
-            *at = at.start - heard..at.end - heard;
-        }
-    }
 }
 
 /// Neighbours have heard the same frames, so they go one after another, and find those in the cache.
-fn catch_up_all<S: Store + Send>(hosts: &mut [Host<S>], is_shared: bool, end: Slot, frames: &[u8]) {
+fn catch_up_all<S: Store + Send>(hosts: &mut [Host<S>], is_shared: bool, end: Slot) {
     let mut hearers = Vec::from_iter(hosts.iter_mut().filter(|it| !it.inbox.is_empty()));
-    hearers.sort_by_cached_key(|it| it.inbox[0].1.start);
-    each(&mut hearers, is_shared, |it| it.catch_up(end, frames));
+    hearers.sort_by_cached_key(|it| Arc::as_ptr(&it.inbox[0].1));
+    each(&mut hearers, is_shared, |it| it.catch_up(end));
 }
 
 /// Does `work` on each of `items`, on every core if `is_shared`.

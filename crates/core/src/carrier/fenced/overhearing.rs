@@ -61,10 +61,10 @@ impl Overhearing {
                 slot,
                 binding,
             },
-            frame,
+            &frame,
         )?;
         self.relay.hear((slot - block.first_slot) as usize, &body);
-        Some((block, body))
+        Some((block, body.into_owned()))
     }
 
     /// The entries and the votes so far.

@@ -18,7 +18,9 @@ use crate::carrier::{Carrier, Progress};
 use crate::cells::{Block, Stage, Timetable};
 use crate::fence::{Gauges, Index};
 use crate::wire::mix::mix;
-use crate::{Decision, Fleet, Keys, Plan, Run, RunReport, Slot, Stall, StationId, TAG_LEN};
+use crate::{
+    Decision, Fleet, Keys, Plan, Received, Run, RunReport, Slot, Stall, StationId, TAG_LEN,
+};
 
 #[derive(Clone)]
 pub(crate) struct Fenced {
@@ -237,8 +239,8 @@ impl Round {
         }
     }
 
-    fn hear(&mut self, slot: Slot, frame: &[u8], turnaround: u64) -> Option<()> {
-        let (offset, address) = (self.offset(slot)?, self.address(slot, frame)?);
+    fn hear(&mut self, slot: Slot, frame: &dyn Received, turnaround: u64) -> Option<()> {
+        let (offset, address) = (self.offset(slot)?, self.address(slot, frame.bytes())?);
         self.note_turns_before(offset + turnaround as usize);
         let body = self.voices.open(address, frame)?;
         self.has_heard = true;
@@ -401,7 +403,7 @@ impl Carrier for Fenced {
         matches!(self.player(), Some(Player::Rover(it)) if it.has_heard_clone())
     }
 
-    fn hear(&mut self, slot: Slot, frame: &[u8]) {
+    fn hear(&mut self, slot: Slot, frame: &dyn Received) {
         if let Some(round) = &mut self.round {
             round.hear(slot, frame, self.fleet.class().radio.turnaround_slots);
         }

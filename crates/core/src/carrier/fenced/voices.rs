@@ -3,15 +3,16 @@
 //! A frame that could show where rovers are is sealed under the key of its square, and a cell's draws follow
 //! from that key too. So a stolen relay opens no such frame from beyond its own stretch.
 
+use alloc::borrow::Cow;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use crate::cells::{CellDraws, Layout, Stage};
+use crate::cells::{CellDraws, KeyedDice, Law, Layout, Round, Stage, Thrower};
 use crate::crypto::keys::{Key, erasing_stack};
 use crate::crypto::seal::fill;
 use crate::fence::Index;
 use crate::fleet::cells::CYCLE;
-use crate::{Draws, Fleet, Keys, Seal, Slot, Square};
+use crate::{Draws, Fleet, Keys, Received, Seal, Slot, Square};
 
 #[derive(Clone)]
 pub(super) struct Voices {
@@ -101,13 +102,8 @@ impl Voices {
         Some(())
     }
 
-    pub fn open(&mut self, to: Address, frame: &[u8]) -> Option<Vec<u8>> {
-        let open = |seal: &Seal| {
-            let mut frame = frame.to_vec();
-            let len = seal.open_bound(to.slot, to.binding, &mut frame)?.len();
-            frame.truncate(len);
-            Some(frame)
-        };
+    pub fn open<'a>(&mut self, to: Address, frame: &'a dyn Received) -> Option<Cow<'a, [u8]>> {
+        let open = |seal: &Seal| seal.receive(to.slot, Some(to.binding), frame);
         if to.is_common() {
             return open(&self.common);
         }
@@ -129,5 +125,22 @@ impl Voices {
 impl CellDraws for Voices {
     fn of(&self, listener: Index) -> Option<&Draws> {
         Some(&self.near(listener)?.1)
+    }
+
+    fn round(&self, law: &Law, slot: Slot, listener: Index, salt: u64) -> Option<Round> {
+        let (seal, draws) = self.near(listener)?;
+        let draw = || {
+            law.round(&mut KeyedDice::new(
+                draws,
+                slot,
+                Thrower::Cell(listener),
+                salt,
+            ))
+        };
+        let (commons, cell) = (
+            self.fleet.commons.as_ref(),
+            (listener, salt, &seal.digest_key.0),
+        );
+        Some(commons.map_or_else(draw, |it| it.round(cell, slot, &draw)))
     }
 }

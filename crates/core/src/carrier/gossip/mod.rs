@@ -18,7 +18,7 @@ use self::round::Round;
 use crate::book::{Book, Bundle, Entry, Motion, WhyNot};
 use crate::carrier::gossip::catch_up::{CatchUp, Topic};
 use crate::carrier::{Carrier, Progress};
-use crate::{Decision, Fleet, Keys, Run, RunReport, Slot, Stall, StationId};
+use crate::{Decision, Fleet, Keys, Received, Run, RunReport, Slot, Stall, StationId};
 
 #[derive(Clone)]
 pub(super) struct Gossiper {
@@ -118,7 +118,7 @@ impl Carrier for Gossiper {
         (self.round.as_ref()).is_some_and(Round::has_foreign_own_entry)
     }
 
-    fn hear(&mut self, slot: Slot, frame: &[u8]) {
+    fn hear(&mut self, slot: Slot, frame: &dyn Received) {
         if let Some(round) = &mut self.round {
             round.hear(slot, frame, &mut self.catch_up);
         }

@@ -6,8 +6,7 @@ use crate::carrier::gossip::catch_up::CatchUp;
 use crate::carrier::gossip::frames::frame::FrameReader;
 use crate::carrier::gossip::frames::header::{Header, Name, Progress, Proposal, Stage, hint};
 use crate::carrier::gossip::table::row::Row;
-use crate::{Slot, StationId};
-use alloc::borrow::ToOwned;
+use crate::{Received, Slot, StationId};
 
 /// Once a station and all that it hears have decided, it opens one frame in this many. That is
 /// enough to notice a neighbour that restarts or asks about an earlier run.
@@ -31,17 +30,15 @@ impl Round {
         slot < self.rests_from || slot.is_multiple_of(RESTING_STRIDE)
     }
 
-    pub fn hear(&mut self, slot: Slot, frame: &[u8], catch_up: &mut CatchUp) {
+    pub fn hear(&mut self, slot: Slot, frame: &dyn Received, catch_up: &mut CatchUp) {
         let timing = self.fleet.timing();
-        if !self.opens(slot) || frame.len() != timing.frame_len || slot >= timing.guard_slot {
+        if !self.opens(slot) || frame.bytes().len() != timing.frame_len || slot >= timing.guard_slot
+        {
             return;
         }
-        let mut scratch = core::mem::take(&mut self.scratch);
-        frame.clone_into(&mut scratch);
-        if let Some(body) = self.seal.open(slot, &mut scratch) {
-            self.read(slot, body, catch_up);
+        if let Some(body) = self.seal.receive(slot, None, frame) {
+            self.read(slot, &body, catch_up);
         }
-        self.scratch = scratch;
     }
 
     fn read(&mut self, slot: Slot, body: &[u8], catch_up: &mut CatchUp) {

@@ -6,7 +6,6 @@ mod hear;
 mod speak;
 
 use alloc::sync::Arc;
-use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use self::draft::{Draft, Occasion};
@@ -49,7 +48,6 @@ pub(crate) struct Round {
     has_trimmed: bool,
     /// When the station may rest, unless it hears of anything but the decision before.
     rests_from: Slot,
-    scratch: Vec<u8>,
 }
 
 impl Hash for Round {
@@ -95,7 +93,6 @@ impl Round {
             election: Election::default(),
             has_trimmed: false,
             rests_from: Slot::MAX,
-            scratch: Vec::new(),
             fleet,
         })
     }
