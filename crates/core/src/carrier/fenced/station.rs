@@ -15,7 +15,7 @@ use super::{Relay, Rover, Text, batteries};
 use crate::book::decision::PackedDecision;
 use crate::book::{Book, Bundle, Entry, Motion, hash};
 use crate::carrier::{Carrier, Progress};
-use crate::cells::{Block, Stage, Timetable};
+use crate::cells::{Act, Block, Stage, Timetable};
 use crate::fence::{Gauges, Index};
 use crate::wire::mix::mix;
 use crate::{
@@ -62,7 +62,8 @@ struct Round {
     voices: Voices,
     player: Player,
     block: Block,
-    plan: Plan,
+    /// None for a relay in open cells, whose radio has it as a pledge already.
+    plan: Option<Plan>,
     /// How many of the plan's frames the player has been told of.
     noted: usize,
     may_enter: bool,
@@ -123,7 +124,7 @@ impl Fenced {
             voices,
             player,
             block: self.timetable.blocks()[0],
-            plan: Plan::default(),
+            plan: Some(Plan::default()),
             noted: 0,
             may_enter: !under_way_at_boot,
             has_offered: false,
@@ -230,11 +231,12 @@ impl Round {
     /// Making a frame changes nothing, so this is where a relay learns what it has sent before `offset`.
     /// Turns with nothing heard between them carried the same rows, so only the last counts.
     fn note_turns_before(&mut self, offset: usize) {
-        let past = (self.plan.speak).partition_point(|&it| (it as usize) < offset);
+        let speak = self.plan.as_ref().map_or(&[][..], |it| &it.speak);
+        let past = speak.partition_point(|&it| (it as usize) < offset);
         if let Player::Relay(relay) = &mut self.player
             && past > self.noted
         {
-            relay.note_sent(self.plan.speak[past - 1] as usize);
+            relay.note_sent(speak[past - 1] as usize);
             self.noted = past;
         }
     }
@@ -333,7 +335,8 @@ impl Carrier for Fenced {
                     office.take_parcels(relay);
                 }
                 relay.begin(&block, office);
-                round.plan = Plan::of_relay(&relay.plan(&round.voices), &self.fleet);
+                round.plan = (!block.stage.opens_cells())
+                    .then(|| Plan::of_relay(&relay.plan(&round.voices), &self.fleet));
             }
             (Player::Rover(rover), _) => {
                 rover.begin(&block);
@@ -345,14 +348,14 @@ impl Carrier for Fenced {
                 if block.stage != Stage::Delivery || rover.awaits_delivery {
                     (round.voices).tune_in(block.stage, rover.listeners());
                 }
-                round.plan = Plan::of_rover(&rover.plan(&round.voices));
-                let own = mix(self.salt ^ round.report.run, self.id.into());
-                for &it in round
+                let acts = rover.plan(&round.voices);
+                // A rover sleeps through most blocks.
+                let sleeps = acts.iter().all(|it| matches!(it, Act::Sleep));
+                let plan = round
                     .plan
-                    .speak
-                    .iter()
-                    .filter(|_| block.stage == Stage::Parcels)
-                {
+                    .insert(Plan::of_rover(if sleeps { &[] } else { &acts }));
+                let own = mix(self.salt ^ round.report.run, self.id.into());
+                for &it in plan.speak.iter().filter(|_| block.stage == Stage::Parcels) {
                     rover.wrap_parcel(it as usize, mix(own, it.into()));
                 }
             }
@@ -447,7 +450,7 @@ impl Carrier for Fenced {
             self.timetable.blocks().get(block as usize)?,
         );
         match &round.player {
-            _ if *block == round.block => Some(round.plan.clone()),
+            _ if *block == round.block && round.plan.is_some() => round.plan.clone(),
             Player::Relay(it) if block.roll_call == round.block.roll_call => Some(Plan::of_relay(
                 &it.plan_ahead(block, &round.voices),
                 &self.fleet,
