@@ -174,6 +174,12 @@ impl<S: Store> Host<S> {
         self.on_air
     }
 
+    /// The same, and a write in flight waits one more block if one `has_passed`.
+    pub(crate) fn tick(&mut self, time: Time, has_passed: bool) {
+        (self.writing.iter_mut()).for_each(|it| it.1 += u32::from(has_passed));
+        self.advance(time);
+    }
+
     /// Offers it an input, and returns false unless it is up. The answer is an event, at once
     /// unless the disk is slow.
     pub fn submit(&mut self, ticket: u64, input: &Input) -> bool {

@@ -105,10 +105,15 @@ impl Serialize for Grid {
         let mut all = serializer.serialize_tuple(1 + len)?;
         all.serialize_element(&(self.columns(), len))?;
         // The same bytes. Postcard pushes a `u8`, but calls `memcpy` for even the least `u32`.
-        self.numbers().try_for_each(|it| match it {
-            ..128 => all.serialize_element(&(it as u8)),
-            _ => all.serialize_element(&it),
-        })?;
+        for row in 0..self.rows {
+            for column in &self.columns {
+                match column.word(row) & column.most {
+                    it @ ..128 => all.serialize_element(&(it as u8))?,
+                    it @ ..0x4000 => all.serialize_element(&(it as u8 | 128, (it >> 7) as u8))?,
+                    it => all.serialize_element(&it)?,
+                }
+            }
+        }
         all.end()
     }
 }
@@ -144,9 +149,12 @@ impl<'de> Visitor<'de> for Reader {
 
 #[test]
 fn columns_widen_and_are_saved_as_plain_numbers() {
-    let (numbers, mut grid) = (vec![0, 255, 7, 256, 1 << 16, u32::MAX], Grid::new(3, 2));
+    let (numbers, mut grid) = (
+        vec![0, 255, 7, 256, 127, 128, 0x3fff, 0x4000, 1 << 16, u32::MAX],
+        Grid::new(5, 2),
+    );
     grid.set(0, 0, 1 << 30);
-    (0..6).for_each(|at| grid.set(at / 2, at % 2, numbers[at]));
+    (0..10).for_each(|at| grid.set(at / 2, at % 2, numbers[at]));
     let bytes = postcard::to_allocvec(&(2usize, numbers)).unwrap();
     assert_eq!(postcard::to_allocvec(&grid).unwrap(), bytes);
     assert_eq!(postcard::from_bytes(&bytes), Ok(grid));

@@ -135,13 +135,6 @@ impl<S: Store + Send> Sim<S> {
         let block = timing
             .block_at(first_slot)
             .expect("it is before the deadline");
-        self.announce(
-            Time::At {
-                run,
-                slot: first_slot,
-            },
-            true,
-        );
         self.play(run, block, probe);
         let slot = block.end_slot();
         self.time = Time::At { run, slot };
@@ -270,12 +263,10 @@ impl<S: Store + Send> Sim<S> {
         self.restarts.wrapping_mul(0x9E37_79B9_7F4A_7C15)
     }
 
-    /// Each write in flight waits one more block, if one `has_passed`.
     fn announce(&mut self, time: Time, has_passed: bool) {
         let is_shared = self.is_worth_threads();
         playing::each(&mut self.hosts, is_shared, |host| {
-            (host.writing.iter_mut()).for_each(|it| it.1 += u32::from(has_passed));
-            host.advance(time);
+            host.tick(time, has_passed)
         });
     }
 }

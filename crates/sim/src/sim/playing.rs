@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_core::{Block, PhaseKind, Run, Slot, Store};
+use quiet_mesh_core::{Block, PhaseKind, Run, Slot, Store, Time};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use rayon::prelude::*;
@@ -16,10 +16,12 @@ const WAITING_SLOTS: Slot = 128;
 
 impl<S: Store + Send> Sim<S> {
     pub(super) fn play(&mut self, run: Run, block: Block, probe: &mut (impl Probe + ?Sized)) {
+        let slot = block.first_slot;
+        let time = Time::At { run, slot };
         if block.kind == PhaseKind::Silence {
-            return;
+            return self.announce(time, true);
         }
-        self.plan(run, block);
+        self.plan(time, run, block);
         let hosts = self.hosts.iter();
         let nodes = hosts.map(|host| host.on_air.then_some(&host.node));
         probe.plans(crate::Block {
@@ -37,22 +39,38 @@ impl<S: Store + Send> Sim<S> {
         catch_up_all(&mut self.hosts, is_shared, end);
     }
 
-    fn plan(&mut self, run: Run, block: Block) {
-        let hosts = self.hosts.iter_mut();
+    fn plan(&mut self, time: Time, run: Run, block: Block) {
+        let (timing, is_shared) = (self.fleet.timing(), self.is_worth_threads());
         if let Some(planner) = &mut self.planner {
+            each(&mut self.hosts, is_shared, |it| it.tick(time, true));
             planner.plan(
                 block.index,
                 |id| Some(self.medium.fix(id, run)),
                 &mut self.plans,
             );
-            let silent = hosts.zip(&mut self.plans).filter(|it| !it.0.on_air);
+            let silent = self
+                .hosts
+                .iter_mut()
+                .zip(&mut self.plans)
+                .filter(|it| !it.0.on_air);
             return silent.for_each(|it| it.1.clear());
         }
-        for ((host, plan), &is_fixed) in hosts.zip(&mut self.plans).zip(&self.in_fence) {
-            *plan = host
-                .plan(self.fleet.timing(), run, &block, is_fixed)
-                .unwrap_or_default();
-        }
+        // Each station is brought into the cache once for its clock and its plan.
+        let all = self
+            .hosts
+            .iter_mut()
+            .zip(&mut self.plans)
+            .zip(&self.in_fence);
+        each(
+            &mut Vec::from_iter(all),
+            is_shared,
+            |((host, plan), is_fixed)| {
+                host.tick(time, true);
+                **plan = host
+                    .plan(timing, run, &block, **is_fixed)
+                    .unwrap_or_default();
+            },
+        );
     }
 
     /// As in the channel process, a station gets what it has heard just before it speaks. That
