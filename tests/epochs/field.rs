@@ -96,8 +96,8 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
 
     fs::write(dir.join("ground.csv"), "x_m,y_m\n0,0\n700,0\n1400,0\n").unwrap();
     let change = fleet.change("move fleet --ground ground.csv");
-    // Seventeen more relays and their keys take the announcement past twice the 1,500 bytes that cross in two runs.
-    let run = fleet.see_through_within(7, run + 3, &change);
+    // Seventeen more relays and their keys take the announcement past the 1,500 bytes that cross in two runs.
+    let run = fleet.see_through_within(5, run + 3, &change);
     fleet.play_through(run + 2);
     assert_eq!(fleet.result(0, run + 2)["sum"], 1255);
 
@@ -111,7 +111,7 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
         relay.y_m
     );
     fs::write(dir.join("built.csv"), survey).unwrap();
-    let run = fleet.see_through_within(5, run + 3, &fleet.change("move fleet --built built.csv"));
+    let run = fleet.see_through(run + 3, &fleet.change("move fleet --built built.csv"));
     assert_eq!(fleet.result(0, run)["sum"], 1255);
 }
 
@@ -122,8 +122,8 @@ fn a_move_is_repeated_in_announcements_until_every_station_has_followed() {
     fs::write(ground, "x_m,y_m\n0,0\n700,0\n1400,0\n").unwrap();
     fleet.stations.remove(&7);
     let change = fleet.change("move fleet --ground ground.csv");
-    let run = fleet.see_through_within(7, 2, &change);
-    let run = fleet.see_through_within(7, run + 1, &fleet.change("stolen fleet 3"));
+    let run = fleet.see_through_within(5, 2, &change);
+    let run = fleet.see_through_within(5, run + 1, &fleet.change("stolen fleet 3"));
     fleet.switch_on(7);
     let is_back = |run| fleet.result(0, run)["count"] == ROVERS - 1;
     let run = fleet.play_until(run + 1..run + 20, is_back);
