@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 
 use quiet_mesh_client::{Ack, Client, Error, Fate, RunReport, RunStatus, Status, Submission};
 use quiet_mesh_core::{Catalog, Class, Place, Role, Run, StationId, Time, Timing};
-use quiet_mesh_radio::control::{Clock, Control};
+use quiet_mesh_radio::control::{Clock, Control, LateFrames};
 use quiet_mesh_radio::{Address, with_short_path};
 use quiet_mesh_scenario::{Mesh, Scenario, generate};
 use quiet_mesh_sim::air::TapFormat;
@@ -82,6 +82,8 @@ impl Air {
         let mut config = Config::new(mesh, dir);
         (config.hold, config.patience, config.clock) = (true, LONG, clock);
         config.tap.tap = TapFormat::Csv;
+        // A busy machine wakes no thread within a slot.
+        config.late_frames = Some(LateFrames::Wait);
         let channel = Channel::bind(&config).unwrap();
         Air {
             thread: Some(thread::spawn(|| channel.run())),
