@@ -95,8 +95,7 @@ fn a_break_that_is_heard_across_one_way_gives_one_motion() {
 }
 
 /// Four rovers stand at the near end of the second of two stretches of floor.
-#[test]
-fn rovers_beside_a_gap_are_counted_under_the_covers_from_beyond_it() {
+fn counted_beside_a_gap(colours: Option<u8>) {
     let west = (0..16).map(|it| (f64::from(100 + 60 * it), 0.0));
     let rovers = Vec::from_iter(west.chain((0..4).map(|it| (f64::from(2_205 + 5 * it), -7.0))));
     let lines = [
@@ -104,14 +103,25 @@ fn rovers_beside_a_gap_are_counted_under_the_covers_from_beyond_it() {
         &[(2_200.0, 0.0), (3_400.0, 0.0)],
     ];
     let mut scenario = fenced(&lines, 40.0, &rovers, "nrf54l15-pa");
-    // A short floor's listeners stand so close that eleven colours come round just beyond the gap.
-    scenario.relays.colours = Some(15);
+    scenario.relays.colours = colours;
     scenario.lay_fence().unwrap();
     let listeners = scenario.stations.iter().filter(|it| it.colour.is_some());
     let own_m =
         (listeners.map(|it| it.place.x_m).filter(|&it| it > 2_000.0)).fold(f64::MAX, f64::min);
     let gap = struck(&scenario, |it| (1.0..490.0).contains(&(it.x_m - own_m)));
     counted_without(&scenario, &gap);
+}
+
+#[test]
+fn rovers_beside_a_gap_are_counted_under_the_covers_from_beyond_it() {
+    counted_beside_a_gap(Some(15));
+}
+
+/// A short floor's listeners stand so close that eleven colours come round just beyond the gap.
+#[test]
+#[should_panic(expected = "left: (Number(16)")]
+fn known_issue_so_they_are_with_the_default_colours() {
+    counted_beside_a_gap(None);
 }
 
 /// Two canyons of 1.5 km cross, and five rovers stand in the northern arm.
