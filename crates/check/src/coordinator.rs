@@ -6,7 +6,6 @@ use std::cmp::Reverse;
 
 use crate::facts::{Decision, Facts};
 use crate::ledger::Ledger;
-use crate::season::followed;
 use crate::{Run, StationId, ToldStatus};
 
 const PRIORITY: &str = "priority";
@@ -49,7 +48,7 @@ pub(crate) fn objection(
 /// Goes back from `run`, through the runs that follow each other, for as long as they name `station`.
 fn sits(facts: &Facts, station: StationId, run: Run) -> Sits {
     let own = &facts.stations[&station];
-    let (mut found, mut at_most, mut before) = (Sits::No, Sits::Surely, followed(facts, run));
+    let (mut found, mut at_most, mut before) = (Sits::No, Sits::Surely, facts.followed(run));
     while let Some(earlier) = before.filter(|&it| it < run) {
         let Some(decision) = facts.decisions.get(&earlier) else {
             // Nobody told that run, so it may have named anyone, and followed the last that was told.
@@ -74,7 +73,9 @@ fn sits(facts: &Facts, station: StationId, run: Run) -> Sits {
             Some(ToldStatus::Aborted) => {}
             _ => found = Sits::Perhaps,
         }
-        before = followed(facts, earlier).filter(|&it| it < earlier && found == Sits::No);
+        before = facts
+            .followed(earlier)
+            .filter(|&it| it < earlier && found == Sits::No);
     }
     found
 }

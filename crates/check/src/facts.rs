@@ -277,6 +277,14 @@ impl Facts {
         self.stations.values().filter(has_lost).count()
     }
 
+    /// The run that a result says it follows, or if it does not say, the last to commit before it.
+    pub fn followed(&self, run: Run) -> Option<Run> {
+        match self.decisions[&run].result.get("follows") {
+            Some(told) => told.as_u64(),
+            None => self.decisions.range(..run).next_back().map(|(&it, _)| it),
+        }
+    }
+
     /// The first committed run from `from` on that has `station` as a member.
     pub fn next_membership(&self, station: StationId, from: Run) -> Option<Run> {
         let mut later = self.decisions.range(from..);

@@ -6,6 +6,7 @@
 mod coordinator;
 mod facts;
 mod folder;
+mod functions;
 mod judge;
 mod ledger;
 mod orders;
@@ -21,6 +22,7 @@ mod subset;
 mod sums;
 
 pub use folder::{check_folder, read_folder};
+pub use functions::{AlgorithmState, Functions, Inputs};
 pub use judge::{Judge, MIN_PROGRESS};
 pub use quorum::{disks_tolerated, joined_to_quorum};
 pub use record::{
@@ -30,4 +32,3 @@ pub use record::{
 use record::{Run, StationId};
 pub use recorder::HistoryWriter;
 pub use report::{Breach, LongLinkShares, Progress, Report, Rule, Share, Verdict};
-pub use results::{AlgorithmState, Functions, Inputs};

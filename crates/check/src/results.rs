@@ -3,41 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
-use serde_json::Value;
 
 use crate::facts::{CENSUS, Decision, Facts};
 use crate::ledger::Ledger;
 use crate::season::Season;
 use crate::standing::standings;
 use crate::sums::Sums;
-use crate::{Report, Rule, Run, StationId, coordinator};
-
-/// A member's input, by field. A field that is absent has had no input.
-pub type Inputs<'a> = BTreeMap<&'a str, u64>;
-
-/// What an algorithm has kept from earlier runs.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub enum AlgorithmState {
-    /// Nothing yet.
-    #[default]
-    Initial,
-    /// What [`Functions::evaluate`] left.
-    Kept(Vec<u8>),
-    /// An earlier run could not be evaluated.
-    Unknown,
-}
-
-/// Evaluates algorithms other than the census, which the judge knows for itself.
-pub trait Functions {
-    /// The result of `algorithm` for `members`, which ascend, with `state` moved on. None if the
-    /// algorithm is unknown, or needs more than what clients sent.
-    fn evaluate(
-        &self,
-        algorithm: &str,
-        members: &[(StationId, Inputs<'_>)],
-        state: &mut AlgorithmState,
-    ) -> Option<Value>;
-}
+use crate::{AlgorithmState, Functions, Inputs, Report, Rule, Run, StationId, coordinator};
 
 #[derive(Deserialize)]
 struct Census {

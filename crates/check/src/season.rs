@@ -52,7 +52,7 @@ impl<'a> Season<'a> {
             last_told.extend(members.map(|&id| (id, told)));
         }
         // An untold run may itself follow any since the last that was told.
-        let followed = (facts.decisions.range(..=run)).filter_map(|it| followed(facts, *it.0));
+        let followed = (facts.decisions.range(..=run)).filter_map(|it| facts.followed(*it.0));
         let untold = followed.filter(|it| !facts.decisions.contains_key(it));
         let last_untold = untold.max().map(|it| it.min(start - 1));
         ledger.close_season(start, |id| last_told.get(&id).copied(), last_untold);
@@ -68,7 +68,7 @@ impl<'a> Season<'a> {
         ledger: &mut Ledger<'_>,
         report: &mut Report,
     ) -> Legacy<'a> {
-        let follows = followed(self.facts, run);
+        let follows = self.facts.followed(run);
         if let Some(fault) = follows_fault(self.facts, run, follows) {
             report.breach(Rule::Follows, run, None, &fault);
         }
@@ -150,14 +150,6 @@ impl<'a> Season<'a> {
         for (count, note) in notes.into_iter().filter(|&(count, _)| count > 0) {
             report.notes.push(format!("{count} results {note}"));
         }
-    }
-}
-
-/// The run that a result says it follows, or if it does not say, the last to commit before it.
-pub(crate) fn followed(facts: &Facts, run: Run) -> Option<Run> {
-    match facts.decisions[&run].result.get("follows") {
-        Some(told) => told.as_u64(),
-        None => facts.decisions.range(..run).next_back().map(|(&it, _)| it),
     }
 }
 

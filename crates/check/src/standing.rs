@@ -1,7 +1,6 @@
 //! Which runs must count an input, and which may: the exact reading of promise 3.
 
 use crate::facts::{Answer, Facts, Input};
-use crate::season::followed;
 use crate::{ClockReading, OfferedChange, Report, Rule, Run, ToldFate};
 
 /// What the committed runs that have an input's station as a member do with the input.
@@ -73,7 +72,7 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
     };
     // A run can count though nobody told it. Later sums of its season must then have the input.
     let is_hidden = |told: ClockReading| {
-        let followed = (facts.decisions.keys()).filter_map(|&run| followed(facts, run));
+        let followed = (facts.decisions.keys()).filter_map(|&run| facts.followed(run));
         let mut untold = followed.filter(|run| !facts.decisions.contains_key(run));
         untold.any(|run| first_run <= run && run as i64 <= told.run)
     };

@@ -74,7 +74,11 @@ impl Trial {
             world.keep_logs(0.8);
         }
         let seeds = [rng.random(), rng.random()];
-        let is_reckless = Nemesis::new(&mut world, &setup.mesh, seeds).rage(&self);
+        let mut nemesis = Nemesis::new(&mut world, &setup.mesh, seeds);
+        if self.machines {
+            nemesis.mark_a_rover(self.unassuming);
+        }
+        let is_reckless = nemesis.rage(self.runs, self.epochs);
         world.heal();
         let last_ailing = self.lasting.then(|| {
             let run = world.play_with_lasting_faults(MAX_CALM_RUNS, &mut rng);

@@ -10,7 +10,6 @@ use quiet_mesh_core::{StationId, StoreError};
 use quiet_mesh_radio::Spot;
 use rayon::prelude::*;
 
-use crate::first_run;
 use crate::store::Fault;
 
 /// The operator's record of an epoch, beside the stations' folders.
@@ -103,16 +102,6 @@ impl Folder {
         let cause = Fault::behind(&error).map_or(error.into(), anyhow::Error::from);
         let store = self.store();
         cause.context(format!("cannot use {}{advice}", store.display()))
-    }
-
-    /// Takes any names that the folder `from` has, and its note of the fleet's first run. It is a later
-    /// epoch's, or this station's in it.
-    pub fn take_names(&self, from: &Path) -> io::Result<()> {
-        first_run::note(&self.0, first_run::known(from, None))?;
-        match fs::read(from.join(NAMES_FILE)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            names => replace_file(&self.0.join(NAMES_FILE), &names?),
-        }
     }
 
     /// Notes where the stand-in has this new hardware, for a channel whose scenario is older.

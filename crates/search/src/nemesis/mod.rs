@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use self::marked::{TURNS, Turn};
-use crate::{Action, Drive, Manner, Trial, World};
+use crate::{Action, Drive, Manner, World};
 
 /// The faults that a scenario can name, and those that only a simulator can play.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,25 +121,27 @@ impl<'a, D: Drive> Nemesis<'a, D> {
         }
     }
 
-    /// Plays so many runs. Returns whether it may have lost more disks than promise 3 allows for.
-    pub fn rage(mut self, trial: &Trial) -> bool {
-        let marked = trial.machines.then(|| self.rover());
-        if let Some(id) = marked {
-            self.world.mark(id);
-            let share = self.rng.random_range(0.15..0.9);
-            self.turns = TURNS.to_vec();
-            self.turns.retain(|_| self.rng.random_bool(share));
-            // A history of machines needs many runs that commit.
-            self.faults_per_run *= self.rng.random::<f64>().powi(3);
-            self.is_unassuming = trial.unassuming;
-        }
-        for _ in 0..trial.runs * self.run_blocks {
-            if trial.epochs {
+    /// Picks the rover whose id goes to other machines.
+    pub fn mark_a_rover(&mut self, is_unassuming: bool) {
+        let id = self.rover();
+        self.world.mark(id);
+        let share = self.rng.random_range(0.15..0.9);
+        self.turns = TURNS.to_vec();
+        self.turns.retain(|_| self.rng.random_bool(share));
+        // A history of machines needs many runs that commit.
+        self.faults_per_run *= self.rng.random::<f64>().powi(3);
+        self.is_unassuming = is_unassuming;
+    }
+
+    /// Plays so many `runs`. Returns whether it may have lost more disks than promise 3 allows for.
+    pub fn rage(mut self, runs: u64, changes_epochs: bool) -> bool {
+        for _ in 0..runs * self.run_blocks {
+            if changes_epochs {
                 self.rekey();
             }
             self.strike();
-            if let Some(id) = marked {
-                self.strike_marked(id, trial.runs);
+            if let Some(id) = self.world.marked {
+                self.strike_marked(id, runs);
             }
             self.flood();
             self.world.step();

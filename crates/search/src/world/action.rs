@@ -4,7 +4,6 @@ use quiet_mesh_core::{Change, Place, Run, StationId};
 use quiet_mesh_scenario::Link;
 use quiet_mesh_sim::Disk;
 
-use super::{Heir, Manner, Visit};
 use crate::MarkKind;
 
 /// One step of a history. An action that makes no sense for a station's state does nothing.
@@ -76,4 +75,43 @@ pub enum Action {
     Mark(MarkKind, u32, usize, Visit),
     /// The client of this mark goes to the machine of this number.
     Visit(usize, usize, Visit),
+}
+
+/// Which machine an epoch gives the id to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Heir {
+    /// New hardware.
+    New,
+    /// New hardware, with a copy of the last one's files.
+    WithFiles,
+    /// This machine out of reach, by `--replace`.
+    Named(usize),
+    /// The same, by taking back the epochs that replaced it.
+    TakenBack(usize),
+}
+
+/// What a client does about its mark, at one machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Visit {
+    /// It sends the mark or asks after it, whichever is due.
+    Next,
+    /// The same, and no answer to a sending arrives.
+    Unanswered,
+    /// A new process goes on from the key and the receipt that was kept so many before the latest.
+    Resume(usize),
+    /// It asks by the key and the first run, with no receipt, and does nothing about the answer.
+    ByKey,
+    /// The key is sent again with nothing else, as from a shell.
+    Bare,
+}
+
+/// How a client behaves that sends an addition again until it is counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Manner {
+    /// It waits on the station, and so hears of each run.
+    Waits,
+    /// It asks only at [`Action::AskFates`].
+    Asks,
+    /// The same, and its first acknowledgement never arrives.
+    MissesAck,
 }

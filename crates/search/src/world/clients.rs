@@ -6,18 +6,8 @@ use quiet_mesh_core::{Ack, Change, Fate, Input, NodeStatus, Refusal, Run, Stamp,
 use quiet_mesh_sim::Host;
 use quiet_mesh_sim::player::Offer;
 
+use super::Manner;
 use super::witness::Witness;
-
-/// How a client behaves that sends an addition again until it is counted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Manner {
-    /// It waits on the station, and so hears of each run.
-    Waits,
-    /// It asks only at [`Action::AskFates`](crate::Action::AskFates).
-    Asks,
-    /// The same, and its first acknowledgement never arrives.
-    MissesAck,
-}
 
 pub(super) struct Client {
     /// What the judge knows it as. A delivery that is lost is sent again as another offer.

@@ -5,28 +5,13 @@ use quiet_mesh_core::{Ack, Event, Fate, Input, Receipt, Refusal, Run, Stamp, Tra
 
 use quiet_mesh_sim::Host;
 
-use super::World;
 use super::machines::SPARE;
+use super::{Visit, World};
 use crate::Drive;
 use crate::marks::{MarkJudge, MarkKind, Moment, Story};
 
 /// Tickets from here on are of marks.
 pub(super) const FIRST_TICKET: u64 = 1 << 32;
-
-/// What a client does about its mark, at one machine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Visit {
-    /// It sends the mark or asks after it, whichever is due.
-    Next,
-    /// The same, and no answer to a sending arrives.
-    Unanswered,
-    /// A new process goes on from the key and the receipt that was kept so many before the latest.
-    Resume(usize),
-    /// It asks by the key and the first run, with no receipt, and does nothing about the answer.
-    ByKey,
-    /// The key is sent again with nothing else, as from a shell.
-    Bare,
-}
 
 pub(super) struct Errand {
     delivery: Delivery,

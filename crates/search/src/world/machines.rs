@@ -8,23 +8,10 @@ use quiet_mesh_core::{Fleet, Keys, Run, StationId, Time};
 use quiet_mesh_sim::{Disk, Host, Power};
 use rand::Rng;
 
-use super::{Action, World};
+use super::{Action, Heir, World};
 use crate::Drive;
 
 pub(super) const SPARE: &str = "a spare";
-
-/// Which machine an epoch gives the id to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Heir {
-    /// New hardware.
-    New,
-    /// New hardware, with a copy of the last one's files.
-    WithFiles,
-    /// This machine out of reach, by `--replace`.
-    Named(usize),
-    /// The same, by taking back the epochs that replaced it.
-    TakenBack(usize),
-}
 
 /// What the world knows of a machine, wherever it is.
 #[derive(Clone, Copy, Default)]

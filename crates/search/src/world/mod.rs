@@ -24,11 +24,8 @@ use quiet_mesh_sim::{Power, Setup, Sim};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-pub use self::action::Action;
-pub use self::clients::Manner;
+pub use self::action::{Action, Heir, Manner, Visit};
 use self::errands::Errand;
-pub use self::errands::Visit;
-pub use self::machines::Heir;
 use self::machines::{Away, Machine};
 pub use self::witness::Coverage;
 use self::{clients::Client, duties::Duties, ether::Ether, senders::Sender, witness::Witness};
@@ -106,7 +103,7 @@ pub struct World<D: Drive = MemoryStore> {
     /// Every epoch that was made, though only a spare be given it.
     chain: Vec<Arc<Fleet>>,
     /// The id that gets marks and no other inputs, and the machines out of reach that have it.
-    marked: Option<StationId>,
+    pub(crate) marked: Option<StationId>,
     away: Vec<Away<D>>,
     /// Each mark's client, and what the judge knows of it.
     errands: Vec<Errand>,

@@ -4,7 +4,8 @@
 
 use quiet_mesh_core::{Block, FULL_RANGE, Fleet, PhaseKind, Plan, StationId};
 
-use crate::fleet::Group;
+/// A set of stations, a bit for each.
+pub type Group = u32;
 
 /// Who hears whom, until it changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

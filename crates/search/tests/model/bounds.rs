@@ -5,8 +5,8 @@ use quiet_mesh_search::{clique, fenced, refit};
 use quiet_mesh_sim::WriteFault;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::air::Air;
-use crate::fleet::{Group, Move, State};
+use crate::air::{Air, Group};
+use crate::fleet::{Move, State};
 use crate::history::{Sight, X};
 use crate::host::Hosts;
 

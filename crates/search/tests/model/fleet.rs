@@ -8,12 +8,9 @@ use std::sync::Arc;
 use quiet_mesh_core::{PhaseKind, Run, Slot, StationId, Time};
 use quiet_mesh_sim::WriteFault;
 
-use crate::air::Air;
+use crate::air::{Air, Group};
 use crate::history::{ADDRESSEE, History, Sight, X};
 use crate::host::{After, Backup, Befall, Host, Hosts, hash_of};
-
-/// A set of stations, a bit for each.
-pub type Group = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Move {

@@ -6,7 +6,7 @@ use quiet_mesh_core::{Outcome, Run, StationId};
 use quiet_mesh_search::keeps_state;
 use serde_json::Value;
 
-use crate::host::ORDER;
+pub const ORDER: &str = "go";
 
 /// The one rover whose tally changes.
 pub const X: StationId = 0;

@@ -15,10 +15,8 @@ use quiet_mesh_core::{
 use quiet_mesh_search::next_epoch;
 use quiet_mesh_sim::{Disk, WriteFault};
 
-use crate::air::{Air, is_played, reaches, turns};
-use crate::fleet::Group;
-
-pub const ORDER: &str = "go";
+use crate::air::{Air, Group, is_played, reaches, turns};
+use crate::history::ORDER;
 
 /// Enough frames for a speaker to come to each of its topics.
 const FRAMES_PER_TURN: Slot = 12;

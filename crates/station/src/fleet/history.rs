@@ -92,6 +92,37 @@ impl Record {
     }
 }
 
+impl OperatorFolder {
+    /// The epochs that were made after this one, less their names and fences.
+    pub fn successors(&self) -> Result<Vec<Roster>> {
+        let history = History::around(self)?;
+        let later = history.since(&self.roster);
+        Ok(later.map(|it| it.roster.clone()).collect())
+    }
+
+    /// All the fleet's folders, from the oldest. It fails unless they reach every epoch that a station has `held`.
+    pub fn all(&self, held: &[u32]) -> Result<Vec<Self>> {
+        let history = History::around(self)?;
+        let open = |path: &PathBuf| {
+            Ok(OperatorFolder {
+                is_chosen: true,
+                ..Self::open(path)?
+            })
+        };
+        let all: Vec<_> = history.folders().map(open).collect::<Result<_>>()?;
+        let kept = all.last().map(|it| it.roster.epoch);
+        match history
+            .rosters()
+            .rfind(|it| Some(it.epoch) > kept && held.contains(&it.epoch))
+        {
+            Some(Roster { epoch, .. }) => anyhow::bail!(
+                "the folder of epoch {epoch} is gone: put it back, or take that epoch back with `provision --after`"
+            ),
+            None => Ok(all),
+        }
+    }
+}
+
 impl History {
     /// Reads the folder of `last`, and the fleet's other folders: those in it, around it and beside it, and those at
     /// any place on record.

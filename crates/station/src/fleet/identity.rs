@@ -16,12 +16,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use zeroize::Zeroizing;
 
+use super::roster::FORMAT;
 use super::{KeyFile, Roster};
 use crate::folder::{create_private_file, create_private_folder, sync};
-
-/// The version of an identity's files. Format 1 had no [`RECIPIENT`] and no [`SITE`], and format 2
-/// no [`FENCE`].
-pub(super) const FORMAT: u32 = 4;
 
 const CARD: &str = "station.json";
 pub(super) const KEYS: &str = "keys";

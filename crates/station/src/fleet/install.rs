@@ -1,6 +1,7 @@
 //! Takes a new epoch into a station's folder, from another folder or from an announcement.
 
 use std::path::Path;
+use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{
@@ -10,11 +11,12 @@ use quiet_mesh_core::{
 
 use super::announcement::Announcement;
 use super::epochs::{self, Epochs};
-use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
+use super::identity::{self, ANNOUNCEMENT, Card, Extras, RECIPIENT};
 use super::key_file::secret_bytes;
-use super::{Identity, Roster, ShutOut};
-use crate::folder::create_private_file;
-use crate::{DiskStore, FileVolume, Folder};
+use super::roster::FORMAT;
+use super::{Identity, Roster};
+use crate::folder::{NAMES_FILE, create_private_file, replace_file};
+use crate::{DiskStore, FileVolume, Folder, first_run};
 
 /// An epoch that the station would never play.
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +25,25 @@ use crate::{DiskStore, FileVolume, Folder};
     .0.epoch, .0.first_run, .1.epoch, .1.first_run
 )]
 pub(crate) struct Unwanted(Installed, Installed);
+
+/// An epoch that the operator has signed, and that the fleet plays without this station.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("this station cannot join epoch {epoch}, and is silent from run {first_run}: {reason}")]
+pub(crate) struct ShutOut {
+    pub(super) epoch: u32,
+    pub first_run: Run,
+    pub(super) reason: String,
+}
+
+impl ShutOut {
+    fn of(roster: &Roster, reason: String) -> Self {
+        ShutOut {
+            epoch: roster.epoch,
+            first_run: roster.first_run,
+            reason,
+        }
+    }
+}
 
 /// An epoch that a station has been given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -170,6 +191,18 @@ pub fn is_replaced_in(roster: &Roster, folder: &Folder, catalog: &Catalog) -> Re
 /// The serial of an announcement, if the operator of the `latest` epoch has signed it.
 pub(crate) fn signed_serial(bytes: &[u8], latest: &Identity) -> Option<Serial> {
     Some(latest.verify(bytes)?.roster(&latest.card.roster).serial())
+}
+
+impl Folder {
+    /// Takes any names that the folder `from` has, and its note of the fleet's first run. It is a later
+    /// epoch's, or this station's in it.
+    pub fn take_names(&self, from: &Path) -> io::Result<()> {
+        first_run::note(self.path(), first_run::known(from, None))?;
+        match fs::read(from.join(NAMES_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            names => replace_file(&self.path().join(NAMES_FILE), &names?),
+        }
+    }
 }
 
 impl Installed {

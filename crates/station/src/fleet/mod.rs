@@ -22,10 +22,10 @@ pub(crate) use identity::{BY_HAND, Identity};
 pub use install::{
     Installed, install_announcement, install_epoch, is_replaced_in, replace_lost_epochs,
 };
-pub(crate) use install::{Unwanted, signed_serial};
+pub(crate) use install::{ShutOut, Unwanted, signed_serial};
 pub(crate) use key_file::KeyFile;
 pub use operator::OperatorFolder;
-pub(crate) use outlook::{Offer, Outlook, ShutOut};
+pub(crate) use outlook::{Offer, Outlook};
 pub(crate) use provision::SEEDED;
 pub use provision::{
     Secret, announce, announcement_len, provision, provision_after, random_secret,

@@ -4,21 +4,19 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::chain::TooFewLeft;
-use quiet_mesh_core::{Catalog, ScheduleKind, Site};
+use quiet_mesh_core::{ScheduleKind, Site};
 use zeroize::Zeroizing;
 
+use super::Roster;
 use super::announcement::OperatorKey;
-use super::history::History;
 use super::identity::{ANNOUNCEMENT, FENCE, SITE, id_of, parse_roster, parse_versioned};
-use super::{Roster, RosterChanges};
 use crate::folder::ROSTER_FILE;
 
 pub(super) const OPERATOR_KEY: &str = "operator-key";
 
 /// The operator's record of one epoch, from which the next one is made.
 pub struct OperatorFolder {
-    path: PathBuf,
+    pub(super) path: PathBuf,
     /// Whether it was picked from all the fleet's, so that it is no slip if a later one is still there.
     pub(super) is_chosen: bool,
     /// The epoch's roster.
@@ -71,52 +69,6 @@ impl OperatorFolder {
         Some(self.path.join(ANNOUNCEMENT)).filter(|file| file.exists())
     }
 
-    /// Makes `next` the chain's next epoch. It has this one's hardware, and so takes back any that came between.
-    pub fn followed_by(
-        &self,
-        mut next: Roster,
-        changes: &RosterChanges,
-        catalog: &Catalog,
-    ) -> Result<Roster> {
-        let history = History::around(self)?;
-        next.keep_fields(&history, &self.roster, catalog)?;
-        let next = next.after_all(&history, &self.roster, changes);
-        // A folder that a first step would need must not be erased.
-        if !next.as_ref().is_err_and(|it| it.is::<TooFewLeft>()) {
-            history.check_is_latest(self)?;
-        }
-        next
-    }
-
-    /// The epochs that were made after this one, less their names and fences.
-    pub fn successors(&self) -> Result<Vec<Roster>> {
-        let history = History::around(self)?;
-        let later = history.since(&self.roster);
-        Ok(later.map(|it| it.roster.clone()).collect())
-    }
-
-    /// All the fleet's folders, from the oldest. It fails unless they reach every epoch that a station has `held`.
-    pub fn all(&self, held: &[u32]) -> Result<Vec<Self>> {
-        let history = History::around(self)?;
-        let open = |path: &PathBuf| {
-            Ok(OperatorFolder {
-                is_chosen: true,
-                ..Self::open(path)?
-            })
-        };
-        let all: Vec<_> = history.folders().map(open).collect::<Result<_>>()?;
-        let kept = all.last().map(|it| it.roster.epoch);
-        match history
-            .rosters()
-            .rfind(|it| Some(it.epoch) > kept && held.contains(&it.epoch))
-        {
-            Some(Roster { epoch, .. }) => anyhow::bail!(
-                "the folder of epoch {epoch} is gone: put it back, or take that epoch back with `provision --after`"
-            ),
-            None => Ok(all),
-        }
-    }
-
     /// Where it is.
     pub fn path(&self) -> PathBuf {
         Path::new(".").join(&self.path)
@@ -141,5 +93,12 @@ impl OperatorFolder {
             file.display()
         );
         Ok(key)
+    }
+}
+
+impl Roster {
+    /// Reads the `roster.json` that provisioning wrote, at `path` or in the folder `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        Ok(OperatorFolder::open(path)?.roster)
     }
 }

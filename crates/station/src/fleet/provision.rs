@@ -13,9 +13,10 @@ use zeroize::Zeroizing;
 
 use super::announcement::OperatorKey;
 use super::history::{Gap, History};
-use super::identity::{self, ANNOUNCEMENT, Card, Extras, FORMAT, RECIPIENT};
+use super::identity::{self, ANNOUNCEMENT, Card, Extras, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::operator::OPERATOR_KEY;
+use super::roster::FORMAT;
 use super::{OperatorFolder, Roster, RosterChanges};
 use crate::folder::{NAMES_FILE, ROSTER_FILE, create_private_file, create_private_folder};
 use crate::{Folder, first_run};

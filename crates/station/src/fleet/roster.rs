@@ -1,6 +1,5 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::path::Path;
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::{Context, Result};
@@ -14,8 +13,9 @@ use quiet_mesh_core::{
 use quiet_mesh_upgrade::LostCover;
 use serde::{Deserialize, Serialize};
 
-use super::OperatorFolder;
-use super::identity::FORMAT;
+/// The version of a roster and of an identity's files. Format 1 had no announcement keys and no site, and
+/// format 2 no fence.
+pub(super) const FORMAT: u32 = 4;
 
 /// Who is in a fleet during one epoch, and what it computes. It holds no key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -166,11 +166,6 @@ impl Roster {
             .set_fence(&*self.lay_out(&fence, None)?, &self.roles());
         self.fence = Some(fence);
         Ok(self)
-    }
-
-    /// Reads the `roster.json` that provisioning wrote, at `path` or in the folder `path`.
-    pub fn load(path: &Path) -> Result<Self> {
-        Ok(OperatorFolder::open(path)?.roster)
     }
 
     /// The one station that has this name or id. `name:` or `id:` before it says which.

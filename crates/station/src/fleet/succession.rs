@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::chain::Heading;
+use quiet_mesh_core::chain::{Heading, TooFewLeft};
 use quiet_mesh_core::{Catalog, Field, FieldKind, Role, ScheduleKind, StationId, dropped_field};
 
-use super::Roster;
 use super::history::{Gap, History};
+use super::{OperatorFolder, Roster};
 
 /// What the operator says of the next epoch, beyond what its scenario does.
 #[derive(Clone, Debug, Default)]
@@ -36,11 +36,30 @@ pub struct RosterChanges {
     pub share_air: bool,
 }
 
+impl OperatorFolder {
+    /// Makes `next` the chain's next epoch. It has this one's hardware, and so takes back any that came between.
+    pub fn followed_by(
+        &self,
+        mut next: Roster,
+        changes: &RosterChanges,
+        catalog: &Catalog,
+    ) -> Result<Roster> {
+        let history = History::around(self)?;
+        next.keep_fields(&history, &self.roster, catalog)?;
+        let next = next.after_all(&history, &self.roster, changes);
+        // A folder that a first step would need must not be erased.
+        if !next.as_ref().is_err_and(|it| it.is::<TooFewLeft>()) {
+            history.check_is_latest(self)?;
+        }
+        next
+    }
+}
+
 impl Roster {
     /// Makes this roster the epoch after `last`. Keys and tallies go by id, so ids keep their
     /// meaning: a roster only grows, and a retired station stays so until it is reinstated.
     ///
-    /// This knows of no other epoch. [`OperatorFolder::followed_by`](super::OperatorFolder::followed_by) does.
+    /// This knows of no other epoch. [`OperatorFolder::followed_by`] does.
     pub fn after(self, last: &Roster, changes: &RosterChanges) -> Result<Self> {
         self.after_all(&History::default(), last, changes)
     }

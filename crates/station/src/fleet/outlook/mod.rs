@@ -8,17 +8,8 @@ use quiet_mesh_core::chain::is_wanted;
 use quiet_mesh_core::{Catalog, Fountain, Run, Serial, runs_to_spread};
 
 use super::epochs::{Epochs, holds_only, refused_in};
-use super::{Identity, Roster, Unwanted, install_announcement};
+use super::{Identity, Roster, ShutOut, Unwanted, install_announcement};
 use crate::Folder;
-
-/// An epoch that the operator has signed, and that the fleet plays without this station.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("this station cannot join epoch {epoch}, and is silent from run {first_run}: {reason}")]
-pub(crate) struct ShutOut {
-    epoch: u32,
-    pub first_run: Run,
-    reason: String,
-}
 
 /// What a station's folder holds beyond the epoch that it runs.
 #[derive(Default)]
@@ -50,16 +41,6 @@ impl Offer {
             fountain,
             until: Run::MAX,
             is_joined: false,
-        }
-    }
-}
-
-impl ShutOut {
-    pub(super) fn of(roster: &Roster, reason: String) -> Self {
-        ShutOut {
-            epoch: roster.epoch,
-            first_run: roster.first_run,
-            reason,
         }
     }
 }
