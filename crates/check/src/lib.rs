@@ -1,8 +1,6 @@
 //! Judges a recorded Quiet Mesh client history against promises 1 to 3. It shares no code with
 //! the protocol.
 
-#![warn(missing_docs)]
-
 mod coordinator;
 mod facts;
 mod folder;

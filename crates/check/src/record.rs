@@ -8,7 +8,6 @@ use serde_json::{Map, Value};
 /// A station's place on the roster.
 pub(crate) type StationId = u16;
 
-/// A run's number.
 pub(crate) type Run = u64;
 
 /// The format of `summary.json` and the two logs beside it.
@@ -58,7 +57,6 @@ pub struct Summary {
 pub struct RecordedEpoch {
     /// The first run that the fleet played in it.
     pub run: Run,
-    /// The rovers.
     pub rovers: BTreeSet<StationId>,
     /// The algorithms. None means the census.
     #[serde(default)]
@@ -108,9 +106,7 @@ pub enum Line {
 /// however often it was repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AckLine {
-    /// The station.
     pub station: StationId,
-    /// The amount.
     pub add: u64,
     /// The first run that can count it.
     pub first_run: Run,
@@ -123,9 +119,7 @@ pub struct AckLine {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ToldStatus {
-    /// With a result.
     Committed,
-    /// Without one.
     Aborted,
 }
 
@@ -134,9 +128,7 @@ pub enum ToldStatus {
 pub struct OutcomeLine {
     /// The station that was asked.
     pub station: StationId,
-    /// The run.
     pub run: Run,
-    /// How it ended.
     pub status: ToldStatus,
     /// The slot at which it ended.
     pub end_slot: u64,
@@ -200,45 +192,32 @@ pub enum RecordedEvent {
     Offer {
         /// Unique in the record.
         offer: u64,
-        /// The station.
         station: StationId,
         /// The field's name: `tally` for the census.
         field: String,
-        /// The input.
         change: OfferedChange,
     },
     /// An offer was acknowledged that is no addition to `tally`.
     Taken {
-        /// The offer.
         offer: u64,
         /// The first run that can count it.
         first_run: Run,
     },
     /// Every attempt at an offer was refused and no more will be made, so it must not count.
-    Refused {
-        /// The offer.
-        offer: u64,
-    },
+    Refused { offer: u64 },
     /// A fault begins.
     Fault {
-        /// Which.
         kind: RecordedFault,
-        /// Whom it strikes.
         stations: Vec<StationId>,
     },
     /// A fault ends: the stations are started again, woken or joined.
     Healed {
-        /// Which.
         kind: RecordedFault,
-        /// Whom it struck.
         stations: Vec<StationId>,
     },
     /// A station's latest rollback left it no `identity/own-entry` that shows its store to be old. It
     /// then takes its disk for sound, and counts toward a quorum.
-    Unnoticed {
-        /// Which.
-        station: StationId,
-    },
+    Unnoticed { station: StationId },
     /// The radio has taken up an epoch with another length of run. If the clock is at a deadline,
     /// that of the run just ended may be the old or the new, and the first outcome told shows which.
     Retimed {
@@ -249,23 +228,12 @@ pub enum RecordedEvent {
     Epoch(RecordedEpoch),
     /// The rovers that were up for all of a run and joined to a quorum of such rovers, recorded
     /// after its deadline. Progress is owed to these.
-    Joined {
-        /// The run.
-        run: Run,
-        /// The rovers.
-        stations: Vec<StationId>,
-    },
+    Joined { run: Run, stations: Vec<StationId> },
     /// Those that were joined if links too long to rely on count as well, where that is more.
-    JoinedByLongLinks {
-        /// The run.
-        run: Run,
-        /// The rovers.
-        stations: Vec<StationId>,
-    },
+    JoinedByLongLinks { run: Run, stations: Vec<StationId> },
     /// How the fence stood in a run, recorded after its deadline. Relays whose state changed
     /// are in neither list.
     Relays {
-        /// The run.
         run: Run,
         /// Those that were up for all of it, in the piece of the fence that served a quorum.
         up: Vec<StationId>,
@@ -287,58 +255,32 @@ pub enum RecordedEvent {
     OrderFate {
         /// The sender.
         station: StationId,
-        /// The order's text.
         text: String,
-        /// What it was told.
         #[serde(flatten)]
         told: ToldOrder,
     },
     /// A client first saw this outcome. The clock is read after the answer.
-    Seen {
-        /// The station.
-        station: StationId,
-        /// The run.
-        run: Run,
-    },
+    Seen { station: StationId, run: Run },
     /// A station said that a run has not ended. The clock is read before the question.
-    Pending {
-        /// The station.
-        station: StationId,
-        /// The run.
-        run: Run,
-    },
+    Pending { station: StationId, run: Run },
     /// A station said that it has no record of a run that is over.
-    NoRecord {
-        /// The station.
-        station: StationId,
-        /// The run.
-        run: Run,
-    },
+    NoRecord { station: StationId, run: Run },
     /// A station told a result that it learned later, and did not commit itself.
     Learned {
-        /// The station.
         station: StationId,
-        /// The run.
         run: Run,
         /// The rovers that are not members.
         excluded: Vec<StationId>,
-        /// The result.
         result: Value,
     },
     /// A station said that it has finished recovering.
     Recovered {
-        /// The station.
         station: StationId,
         /// The tally that it came back with, before any later input.
         tally: u64,
     },
     /// A client asked after an acknowledged offer, and was told its fate.
-    Fate {
-        /// The offer.
-        offer: u64,
-        /// What it was told.
-        fate: ToldFate,
-    },
+    Fate { offer: u64, fate: ToldFate },
 }
 
 /// What a client is told of an acknowledged input.
@@ -362,13 +304,9 @@ pub enum ToldOrder {
     /// It is on the disk.
     Waiting,
     /// It is in a result.
-    Carried {
-        /// That result's run.
-        run: Run,
-    },
+    Carried { run: Run },
     /// Its addressee has committed a run that carried it. For an order to all, a quorum has.
     Delivered {
-        /// That run.
         run: Run,
         /// For an order to all, the rovers that did not say so.
         #[serde(default)]
@@ -389,7 +327,6 @@ pub struct EventLine {
     pub after: u64,
     /// The radio's clock.
     pub at: ClockReading,
-    /// What happened.
     #[serde(flatten)]
     pub event: RecordedEvent,
 }

@@ -60,22 +60,17 @@ impl Rule {
 pub struct Breach {
     /// From 1 to 3.
     pub promise: u8,
-    /// The part of it.
     pub rule: Rule,
-    /// The run.
     pub run: Run,
     /// The station, when it is one station's doing.
     pub station: Option<StationId>,
-    /// What was wrong.
     pub detail: String,
 }
 
 /// Of the chances to do something, how many were taken.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Share {
-    /// Times that it was done.
     pub done: u64,
-    /// Times that it was owed.
     pub owed: u64,
 }
 
@@ -156,9 +151,7 @@ pub struct Progress {
 /// The two shares of [`Progress`], over links of any length.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct LongLinkShares {
-    /// As [`Progress::commits`].
     pub commits: Share,
-    /// As [`Progress::members`].
     pub members: Share,
 }
 
@@ -174,7 +167,6 @@ pub struct Report {
     pub promises: [Verdict; 3],
     /// The runs played.
     pub runs: u64,
-    /// The rovers.
     pub rovers: u64,
     /// The runs that some station committed.
     pub committed_runs: u64,
@@ -190,7 +182,6 @@ pub struct Report {
     pub breach_counts: BTreeMap<Rule, u64>,
     /// The first few breaches of each rule.
     pub breaches: Vec<Breach>,
-    /// Whether the mesh got its work done.
     pub progress: Progress,
     /// What the record left open, or did outside the promises' assumptions.
     pub notes: Vec<String>,

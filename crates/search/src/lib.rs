@@ -3,8 +3,6 @@
 //! A [`World`] is a simulated fleet with clients, whose every answer goes to the judge of
 //! `quiet-mesh check`. A test scripts one with [`Action`]s, and a [`Trial`] draws them from a seed.
 
-#![warn(missing_docs)]
-
 mod drive;
 mod lineage;
 mod marks;
@@ -16,7 +14,7 @@ mod trial;
 mod world;
 
 pub use drive::Drive;
-pub use lineage::{keeps_state, with_orders_and_state};
+pub use lineage::keeps_state;
 pub use marks::MarkKind;
 pub use meshes::{clique, fenced, next_epoch, refit};
 pub use sweep::{Calm, Failure, Sweep};

@@ -40,11 +40,6 @@ impl Stateful for Lineage {
     }
 }
 
-/// The census, with orders and a state.
-pub fn with_orders_and_state() -> Arc<dyn Algorithm> {
-    census_with(true, false)
-}
-
 pub(crate) fn census_with(has_orders: bool, has_marks: bool) -> Arc<dyn Algorithm> {
     let all = [
         ("census", true),

@@ -16,7 +16,6 @@ const MAX_SHORT_SEEDS: usize = 5;
 /// The seeds that broke one thing.
 #[derive(Clone, Debug, Serialize)]
 pub struct Failure {
-    /// How many they are.
     pub seeds: u64,
     /// The lowest of them.
     pub first_seed: u64,
@@ -27,7 +26,6 @@ pub struct Failure {
 /// What one design got done in the calm runs.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Calm {
-    /// Commits.
     pub commits: Share,
     /// Memberships of rovers that were not recovering.
     pub members: Share,
@@ -47,9 +45,7 @@ impl Calm {
 /// What a range of seeds came to.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Sweep {
-    /// The seeds played.
     pub seeds: u64,
-    /// How many of them failed.
     pub failed: u64,
     /// Their failures, by wording less the numbers.
     pub failures: BTreeMap<String, Failure>,

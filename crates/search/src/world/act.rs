@@ -149,7 +149,6 @@ impl<D: Drive> World<D> {
         self.serve_clients();
     }
 
-    /// Does each of `actions` in turn.
     pub fn act_all(&mut self, actions: impl IntoIterator<Item = Action>) {
         actions.into_iter().for_each(|action| self.act(action));
     }

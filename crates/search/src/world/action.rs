@@ -45,7 +45,6 @@ pub enum Action {
     Cut(Vec<Vec<StationId>>),
     /// Replaces the links, with their loss and direction. None restores the mesh as it began.
     Links(Option<Vec<Link>>),
-    /// Moves a station.
     Move(StationId, Place),
     /// Replaces the stations that hear nothing.
     Deafen(Vec<StationId>),

@@ -170,12 +170,10 @@ impl<D: Drive> World<D> {
         self.dossiers[usize::from(rover)].machine.serves_from = Some(0);
     }
 
-    /// The fleet, to look at.
     pub fn sim(&self) -> &Sim<D> {
         &self.sim
     }
 
-    /// The rovers.
     pub fn rovers(&self) -> &[StationId] {
         &self.rovers
     }
