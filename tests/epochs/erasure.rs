@@ -135,7 +135,7 @@ fn after_a_changeover_its_memory_holds_nothing_that_opens_the_announcement() {
     // Station 0 opens the announcement itself, as it comes from station 1.
     let line = "provision mesh --out next --after fleet --over-the-air --first-run 4";
     fleet.run(line);
-    fleet.run("rekey fleet/station-1 --from next");
+    fleet.give([1], "next");
     (0..3).for_each(|run| fleet.play_through(run));
     wait_until(|| fleet.status(0)["next_epoch"]["epoch"] == 1);
     let first = chains(&fleet, 1);
@@ -157,7 +157,7 @@ fn a_station_that_plans_no_more_runs_keeps_no_schedule_of_its_last() {
     let draws = blake3::derive_key("quiet-mesh schedule draws", &derive(&chain, "schedule"));
     fleet.start("virtual");
     fleet.run("provision mesh --out next --after fleet --over-the-air --first-run 4 --retire 0");
-    fleet.run("rekey fleet/station-1 --from next");
+    fleet.give([1], "next");
     (0..3).for_each(|run| fleet.play_through(run));
     assert!(holds(&capture(&fleet, 3, &[]), &draws));
     (3..5).for_each(|run| fleet.play_through(run));
@@ -173,13 +173,8 @@ fn a_start_while_it_was_shut_out_leaves_no_old_announcement_key_in_memory() {
     fleet.give([1], "wrong");
     fleet.play(1..=6);
     let identity = fleet.dir().join("fleet/station-0/identity");
-    assert!(
-        fleet.status(0)["alarms"]
-            .to_string()
-            .contains("cannot join")
-    );
-    fleet.stations.remove(&0);
-    fleet.start_station(0);
+    assert!(fleet.alarms(0).contains("cannot join"));
+    fleet.restart(0);
     fleet.erase("wrong");
     fleet.make("right", "fleet", 13, "--over-the-air");
     fleet.give([1], "right");

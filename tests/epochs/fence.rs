@@ -10,40 +10,29 @@ use crate::fleet::{Fleet, ROVERS};
 
 const FIRST_RUN: u64 = 16;
 
-/// A fenced fleet that has counted `1 << id` for each rover in run 0.
-fn counted_fleet() -> Fleet {
-    let mut fleet = Fleet::fenced(&["census"]);
-    fleet.count_each();
-    fleet
-}
-
-/// Gives station `id` the folder that the next epoch made for it.
-fn install_new_hardware(fleet: &mut Fleet, id: usize) {
-    fleet.stations.remove(&id);
-    let [new, place] = ["next", "fleet"].map(|it| fleet.dir().join(format!("{it}/station-{id}")));
-    drop(std::fs::remove_dir_all(&place));
-    std::fs::rename(new, place).unwrap();
-}
-
-/// The first run that `rekey` names at station `id`, for the epoch `soon`, which has these options.
-fn earliest_first_run(fleet: &Fleet, id: usize, options: &str) -> u64 {
+/// Gives station `id` an epoch with these options, from the first run that `rekey` names. Returns that run.
+fn give_at_the_earliest(fleet: &Fleet, id: usize, options: &str) -> u64 {
     fleet.make("soon", "fleet", 2, options);
     let line = format!("rekey fleet/station-{id} --from soon");
     let refusal = String::from_utf8(crate::common::run(fleet.dir(), &line).stderr).unwrap();
     let named = (refusal.split("first-run of ").nth(1)).and_then(|it| it.split(' ').next());
-    named.expect(&refusal).parse().unwrap()
+    let first_run = named.expect(&refusal).parse().unwrap();
+    fleet.erase("soon");
+    fleet.make("next", "fleet", first_run, options);
+    fleet.give([id], "next");
+    first_run
 }
 
 #[test]
 fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away() {
-    let mut fleet = counted_fleet();
+    let mut fleet = Fleet::counted_fence();
     let spare = fleet.stations.len() - 1;
     let (away, replaced) = ([6, spare], ROVERS);
     away.iter().for_each(|id| drop(fleet.stations.remove(id)));
     fleet.announce(FIRST_RUN, &format!("--retire 3 --replace {replaced}"));
     fleet.play_until(1..FIRST_RUN - 1, |_| fleet.lacking() == json!(away));
     fleet.play_through(FIRST_RUN - 1);
-    install_new_hardware(&mut fleet, replaced);
+    fleet.field_hardware(replaced, "next");
     fleet.start_station(replaced);
     let staying = fleet.stations.keys().filter(|&&id| id != 3);
     staying.for_each(|&id| fleet.await_epoch(id, 1));
@@ -110,10 +99,7 @@ fn an_announcement_enters_the_fence_in_two_runs_however_many_orders_wait() {
 /// This radio's parcels hold little more than the longest orders.
 #[test]
 fn a_long_announcement_is_in_time_although_its_rover_has_long_orders_waiting() {
-    let mut fleet = Fleet::provision("one-speaker");
-    for folder in ["fleet", "mesh"] {
-        fleet.erase(folder);
-    }
+    let mut fleet = Fleet::empty();
     fleet.run("generate canyon --stations 100 --length 1500 --faults 0 --out drawn");
     fleet.run("plan drawn --radio 802.15.4 --runs 0 --out mesh");
     fleet.change_scenario(|it| {
@@ -135,10 +121,7 @@ fn a_long_announcement_is_in_time_although_its_rover_has_long_orders_waiting() {
     }
     let lost = Vec::from_iter(lost.iter().map(usize::to_string)).join(" ");
     let options = format!("--over-the-air --retire {lost}");
-    let first_run = earliest_first_run(&fleet, 0, &options);
-    fleet.erase("soon");
-    fleet.make("next", "fleet", first_run, &options);
-    fleet.give([0], "next");
+    let first_run = give_at_the_earliest(&fleet, 0, &options);
     let has_it = |&id: &usize| !fleet.status(id)["next_epoch"].is_null();
     fleet.play_until(2..first_run - 1, |_| staying.iter().all(has_it));
 }
@@ -160,7 +143,7 @@ fn every_run_carries_an_order_while_an_announcement_spreads() {
 
 #[test]
 fn one_epoch_doubles_the_rovers_and_changes_the_ground_and_the_period() {
-    let mut fleet = counted_fleet();
+    let mut fleet = Fleet::counted_fence();
     let before = fleet.scenario().stations.len();
     fleet.change_scenario(|scenario| {
         let place = |id| Place {
@@ -181,7 +164,7 @@ fn one_epoch_doubles_the_rovers_and_changes_the_ground_and_the_period() {
     // The stand-in's mesh has grown.
     fleet.start_channel("virtual");
     for id in before..after {
-        install_new_hardware(&mut fleet, id);
+        fleet.field_hardware(id, "next");
         fleet.start_station(id);
     }
     (0..after).for_each(|id| fleet.await_epoch(id, 1));
@@ -208,7 +191,7 @@ fn a_relay_that_hears_no_other_says_so_and_keeps_its_slots() {
     fleet.play_through(4);
     let frames = [1, 3, 4].map(|run| fleet.tap(run).len());
     assert!(frames.iter().all(|&it| it > 10), "{frames:?}");
-    assert!((fleet.status(ROVERS)["alarms"].to_string()).contains("hears no other relay"));
+    assert!(fleet.alarms(ROVERS).contains("hears no other relay"));
 
     // Then all are alone, and find each other.
     for id in (0..ROVERS).chain(relays[1..].iter().copied()) {
@@ -232,18 +215,17 @@ fn a_relay_that_hears_no_other_says_so_and_keeps_its_slots() {
 
 #[test]
 fn a_retired_rovers_tally_is_corrected_by_a_station_that_takes_its_id() {
-    let mut fleet = counted_fleet();
+    let mut fleet = Fleet::counted_fence();
     fleet.stations.remove(&3);
     fleet.announce(FIRST_RUN, "--retire 3");
     fleet.play_through(FIRST_RUN);
     assert_eq!(fleet.result(0, FIRST_RUN)["season_sum"], 255);
-    std::fs::rename(fleet.dir().join("next"), fleet.dir().join("last")).unwrap();
+    fleet.rename("next", "last");
     let run = 2 * FIRST_RUN;
-    let line = "provision mesh --out next --after last --over-the-air --reinstate 3 --first-run";
-    fleet.run(&format!("{line} {run}"));
-    fleet.run("rekey fleet/station-0 --from next/announcement");
+    fleet.make("next", "last", run, "--over-the-air --reinstate 3");
+    fleet.give([0], "next/announcement");
     fleet.play_through(run - 1);
-    install_new_hardware(&mut fleet, 3);
+    fleet.field_hardware(3, "next");
     fleet.start_station(3);
     fleet.await_epoch(3, 2);
     fleet.play_through(run + 1);
@@ -261,13 +243,10 @@ fn a_retired_rovers_tally_is_corrected_by_a_station_that_takes_its_id() {
 
 #[test]
 fn a_new_season_starts_from_nothing_and_keeps_the_old_results() {
-    let fleet = counted_fleet();
+    let fleet = Fleet::counted_fence();
     fleet.announce(FIRST_RUN, "--new-season");
     fleet.play_through(FIRST_RUN - 1);
-    fleet
-        .stations
-        .keys()
-        .for_each(|&id| fleet.await_epoch(id, 1));
+    fleet.await_all_in(1);
     fleet.run("submit fleet/station-2 --add 7");
     fleet.play_through(FIRST_RUN + 2);
     let result = fleet.result(0, FIRST_RUN + 2);
@@ -293,10 +272,7 @@ fn an_order_that_never_arrives_keeps_no_announcement_at_base_camp() {
 
 #[test]
 fn the_first_run_that_rekey_names_is_in_time_on_a_thinned_fence_with_orders_waiting() {
-    let mut fleet = Fleet::provision("one-speaker");
-    for folder in ["fleet", "mesh"] {
-        fleet.erase(folder);
-    }
+    let mut fleet = Fleet::empty();
     fleet.run("generate canyon --stations 100 --faults 0 --out mesh");
     fleet.change_scenario(|it| it.algorithms.push("orders".into()));
     fleet.run("provision mesh --out fleet");
@@ -325,10 +301,7 @@ fn the_first_run_that_rekey_names_is_in_time_on_a_thinned_fence_with_orders_wait
 
     let (west, east) = (nearest(0..100, -1e4), nearest(0..100, 1e4));
     let options = format!("--over-the-air --retire {east}");
-    let first_run = earliest_first_run(&fleet, west, &options);
-    fleet.erase("soon");
-    fleet.make("next", "fleet", first_run, &options);
-    fleet.give([west], "next");
+    let first_run = give_at_the_earliest(&fleet, west, &options);
     for (id, text) in (0..100).flat_map(|id| ["a", "b"].map(|it| (id, it.repeat(200)))) {
         let (to, last_run) = ((id + 12) % 100, first_run - 1);
         fleet.run(&format!(

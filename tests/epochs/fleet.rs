@@ -6,13 +6,13 @@ use std::process::Command;
 
 use quiet_mesh_client::Client;
 use quiet_mesh_scenario::Scenario;
-use quiet_mesh_station::{OperatorFolder, RosterChanges, Secret, announce, provision};
+use quiet_mesh_station::{OperatorFolder, Roster, RosterChanges, Secret, announce, provision};
 use quiet_mesh_testbed::roster_of;
 use quiet_mesh_testing::wait_until;
 use serde_json::Value;
 
 use crate::common::process::Process;
-use crate::common::{Scratch, json, printed, run};
+use crate::common::{Scratch, assert_refused, json, printed, run};
 
 /// They stand in a row, and each hears two on either side.
 pub const ROVERS: usize = 8;
@@ -25,7 +25,7 @@ pub fn copy_folder(from: &Path, to: &Path) {
 pub struct Fleet {
     pub stations: BTreeMap<usize, Process>,
     channel: Option<Process>,
-    dir: Scratch,
+    pub dir: Scratch,
 }
 
 impl Fleet {
@@ -72,8 +72,41 @@ impl Fleet {
         fleet
     }
 
+    /// An empty folder, with no scenario yet.
+    pub fn empty() -> Self {
+        Fleet {
+            stations: BTreeMap::new(),
+            channel: None,
+            dir: Scratch::new(),
+        }
+    }
+
+    /// What an earlier release left, from an archive beside this file.
+    pub fn unpacked(archive: &str) -> Self {
+        let (fleet, root) = (Fleet::empty(), env!("CARGO_MANIFEST_DIR"));
+        let mut tar = Command::new("tar");
+        tar.args(["-xzf", &format!("{root}/tests/epochs/{archive}.tar.gz")]);
+        assert!(tar.current_dir(fleet.dir()).status().unwrap().success());
+        fleet
+    }
+
+    /// The same from a `folder`, which is copied `to` that path.
+    pub fn copied(folder: &str, to: &str) -> Self {
+        let (fleet, root) = (Fleet::empty(), env!("CARGO_MANIFEST_DIR"));
+        fleet.copy(&format!("{root}/tests/epochs/{folder}/."), to);
+        fleet
+    }
+
+    /// A fenced fleet that has counted `1 << id` for each rover in run 0.
+    pub fn counted_fence() -> Self {
+        let mut fleet = Fleet::fenced(&["census"]);
+        fleet.count_each();
+        fleet
+    }
+
     fn unprovisioned(schedule: &str) -> Self {
-        let dir = Scratch::new();
+        let fleet = Fleet::empty();
+        let dir = &fleet.dir;
         let settings = format!(
             "range_m = 250\nruns = 1\n[class]\nschedule = \"{schedule}\"\nstations = 8\n\
              max_diameter = 7\nmin_degree = 1\nmax_degree = 5\nperiod_s = 1\n"
@@ -88,11 +121,7 @@ impl Fleet {
             "mesh/ground.csv",
             "line,x_m,y_m,width_m\n0,0,0,50\n0,650,0,50\n",
         );
-        Fleet {
-            stations: BTreeMap::new(),
-            channel: None,
-            dir,
-        }
+        fleet
     }
 
     pub fn scenario(&self) -> Scenario {
@@ -115,6 +144,56 @@ impl Fleet {
         printed(&self.dir, line)
     }
 
+    /// Eight rovers that all hear each other, and have counted `1 << id` each in run 0.
+    pub fn huddled() -> Self {
+        let mut fleet = Fleet::unprovisioned_huddle();
+        fleet.run("provision mesh --out fleet --unfenced");
+        fleet.count_each();
+        fleet
+    }
+
+    pub fn give(&self, ids: impl IntoIterator<Item = usize>, from: &str) {
+        for id in ids {
+            self.run(&format!("rekey fleet/station-{id} --from {from}"));
+        }
+    }
+
+    pub fn restart(&mut self, id: usize) {
+        self.stations.remove(&id);
+        self.start_station(id);
+    }
+
+    /// Plays run by run, so that no station is late for a change of epoch.
+    pub fn play(&self, runs: std::ops::RangeInclusive<u64>) {
+        runs.for_each(|run| self.play_through(run));
+    }
+
+    pub fn erase(&self, folder: &str) {
+        fs::remove_dir_all(self.dir().join(folder)).unwrap();
+    }
+
+    pub fn rename(&self, from: &str, to: &str) {
+        fs::create_dir_all(self.dir().join(to).parent().unwrap()).unwrap();
+        fs::rename(self.dir().join(from), self.dir().join(to)).unwrap();
+    }
+
+    #[track_caller]
+    pub fn refuses(&self, line: &str, words: &str) {
+        assert_refused(self.dir(), line, words);
+    }
+
+    pub fn roster(&self, out: &str) -> Roster {
+        Roster::load(&self.dir().join(out)).unwrap()
+    }
+
+    pub fn copy(&self, from: &str, to: &str) {
+        copy_folder(&self.dir().join(from), &self.dir().join(to));
+    }
+
+    pub fn has(&self, path: &str) -> bool {
+        self.dir().join(path).exists()
+    }
+
     /// Starts the fleet, and has run 0 count `1 << id` for each rover.
     pub fn count_each(&mut self) {
         self.start("virtual");
@@ -132,8 +211,12 @@ impl Fleet {
     }
 
     pub fn start_channel(&mut self, clock: &str) {
+        self.start_channel_of("mesh", clock);
+    }
+
+    pub fn start_channel_of(&mut self, scenario: &str, clock: &str) {
         self.channel = None;
-        let line = format!("channel mesh --dir air --hold --clock {clock} --tap csv");
+        let line = format!("channel {scenario} --dir air --hold --clock {clock} --tap csv");
         self.channel = Some(Process::start(self.dir(), &line, "air.log"));
     }
 
@@ -143,24 +226,35 @@ impl Fleet {
 
     /// The same, with no wait for its radio.
     pub fn switch_on(&mut self, id: usize) {
-        let line = format!("station fleet/station-{id} --channel air");
-        self.stations
-            .insert(id, Process::start(self.dir(), &line, &format!("{id}.log")));
-        let status = format!("status fleet/station-{id}");
-        wait_until(|| !run(self.dir(), &status).stdout.is_empty());
+        self.switch_on_in(&format!("fleet/station-{id}"), id, "air");
+    }
+
+    pub fn switch_on_in(&mut self, folder: &str, id: usize, channel: &str) {
+        let line = format!("station {folder} --channel {channel}");
+        let process = Process::start(self.dir(), &line, &format!("{id}.log"));
+        self.stations.insert(id, process);
+        wait_until(|| !self.shown(folder).is_empty());
+    }
+
+    /// Stops any station `id`, and gives its place to the folder that `epoch` made for it.
+    pub fn field_hardware(&mut self, id: usize, epoch: &str) {
+        self.stations.remove(&id);
+        let place = format!("fleet/station-{id}");
+        drop(fs::remove_dir_all(self.dir().join(&place)));
+        self.rename(&format!("{epoch}/station-{id}"), &place);
     }
 
     /// Signs the next epoch, and gives it to station 0 alone.
     pub fn announce(&self, first_run: u64, options: &str) {
         let line = "provision mesh --out next --after fleet --over-the-air --first-run";
         self.run(format!("{line} {first_run} {options}").trim());
-        self.run("rekey fleet/station-0 --from next/announcement");
+        self.give([0], "next/announcement");
     }
 
     /// [`Self::announce`] for a fleet that is [`Self::seeded`].
     pub fn announce_seeded(&self, first_run: u64, retired: usize) {
         self.sign_seeded(first_run, retired);
-        self.run("rekey fleet/station-0 --from next/announcement");
+        self.give([0], "next/announcement");
     }
 
     pub fn sign_seeded(&self, first_run: u64, retired: usize) {
@@ -196,9 +290,25 @@ impl Fleet {
         self.run(&format!("steer air hold {run} --wait"));
     }
 
+    pub fn client(&self, id: usize) -> Client {
+        Client::new(self.dir().join(format!("fleet/station-{id}")))
+    }
+
     pub fn status(&self, id: usize) -> Value {
-        let client = Client::new(self.dir().join(format!("fleet/station-{id}")));
-        serde_json::json!(client.status().unwrap())
+        serde_json::json!(self.client(id).status().unwrap())
+    }
+
+    pub fn alarms(&self, id: usize) -> String {
+        self.status(id)["alarms"].to_string()
+    }
+
+    /// What `status` prints of the station in `folder`, which is nothing until that is up.
+    pub fn shown(&self, folder: &str) -> String {
+        String::from_utf8(run(self.dir(), &format!("status {folder}")).stdout).unwrap()
+    }
+
+    pub fn await_all_in(&self, epoch: u32) {
+        (self.stations.keys()).for_each(|&id| self.await_epoch(id, epoch));
     }
 
     pub fn await_epoch(&self, id: usize, epoch: u32) {

@@ -32,7 +32,7 @@ fn recordings(fleet: &Fleet) -> Vec<Recording> {
 #[test]
 fn a_fence_that_carries_orders_and_an_epoch_sounds_like_one_with_no_rovers() {
     let fleet = fleet_from(0);
-    fleet.run("rekey fleet/station-0 --from next/announcement");
+    fleet.give([0], "next/announcement");
     for run in 1..=LAST_RUN {
         fleet.run(&format!("order fleet/station-5 go-{run}"));
         fleet.play_through(run);
@@ -43,11 +43,7 @@ fn a_fence_that_carries_orders_and_an_epoch_sounds_like_one_with_no_rovers() {
 
     // These relays have nothing to carry, since each is handed the epoch.
     let deserted = fleet_from(ROVERS);
-    for id in deserted.stations.keys() {
-        deserted.run(&format!(
-            "rekey fleet/station-{id} --from next/announcement"
-        ));
-    }
+    deserted.give(deserted.stations.keys().copied(), "next/announcement");
     assert_eq!(
         difference(&recordings(&fleet), &recordings(&deserted)),
         None

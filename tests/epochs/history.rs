@@ -3,37 +3,17 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown, symlink};
-use std::path::Path;
 
-use quiet_mesh_station::Roster;
 use serde_json::{Value, json};
 
 use crate::common::{json, run};
-use crate::fleet::{Fleet, copy_folder};
+use crate::fleet::Fleet;
 
 impl Fleet {
     /// Makes an epoch in `out`, and returns what `provision` says of it.
     #[track_caller]
     pub fn make(&self, out: &str, after: &str, first_run: u64, options: &str) -> Value {
         json(self.dir(), &line(out, after, first_run, options))
-    }
-
-    pub fn erase(&self, folder: &str) {
-        fs::remove_dir_all(self.dir().join(folder)).unwrap();
-    }
-
-    pub fn rename(&self, from: &str, to: &str) {
-        fs::create_dir_all(self.dir().join(to).parent().unwrap()).unwrap();
-        fs::rename(self.dir().join(from), self.dir().join(to)).unwrap();
-    }
-
-    #[track_caller]
-    pub fn refuses(&self, line: &str, words: &str) {
-        crate::common::assert_refused(self.dir(), line, words);
-    }
-
-    pub fn roster(&self, out: &str) -> Roster {
-        Roster::load(&self.dir().join(out)).unwrap()
     }
 }
 
@@ -95,7 +75,7 @@ fn an_epoch_whose_folder_is_still_there_is_not_taken_back_by_a_slip() {
     let fleet = Fleet::provision("one-speaker");
     fleet.rename("fleet", "keys/fleet");
     fleet.make("keys/e1", "keys/fleet", 50, "--retire 3");
-    copy_folder(&fleet.dir().join("keys"), &fleet.dir().join("moved"));
+    fleet.copy("keys", "moved");
     fleet.erase("keys");
     for way in ["", AIR] {
         let line = line("e2", "moved/fleet", 60, way);
@@ -110,11 +90,8 @@ fn no_epoch_is_made_that_cannot_be_recorded() {
     fs::remove_file(&history).unwrap();
     symlink("gone/history", &history).unwrap();
     fleet.refuses(&line("next", "fleet", 50, AIR), "must be writable");
-    assert!(!fleet.dir().join("next/announcement").exists());
-    copy_folder(
-        &fleet.dir().join("fleet"),
-        &fleet.dir().join("unwritable-copy"),
-    );
+    assert!(!fleet.has("next/announcement"));
+    fleet.copy("fleet", "unwritable-copy");
     fs::remove_file(&history).unwrap();
     fleet.make("next", "fleet", 50, AIR);
 }
@@ -168,7 +145,7 @@ fn names_beside_an_announcement_in_the_station_s_own_folder_are_kept() {
     let station = fleet.dir().join("fleet/station-0");
     // Only root can give the station a user of its own.
     drop(chown(&station, Some(65534), None));
-    fleet.run("rekey fleet/station-0 --from fleet/station-0/announcement");
+    fleet.give([0], "fleet/station-0/announcement");
     let names = station.join("names.json");
     assert!(fs::read_to_string(&names).unwrap().contains("Ada"));
     let [names, station] = [names, station].map(|it| fs::metadata(it).unwrap().uid());
@@ -178,13 +155,7 @@ fn names_beside_an_announcement_in_the_station_s_own_folder_are_kept() {
 /// Release 0.3.0 made `fleet`. It made an epoch after it with a new season that replaced rovers 3 and
 /// 4, which was taken back, and then `right`, which replaced rover 3 alone.
 fn fleet_of_0_3_0() -> Fleet {
-    let fleet = Fleet::provision("one-speaker");
-    for it in ["fleet", "mesh"] {
-        fleet.erase(it);
-    }
-    let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/epochs/fleet-of-0.3.0/.");
-    copy_folder(&old, fleet.dir());
-    fleet
+    Fleet::copied("fleet-of-0.3.0", ".")
 }
 
 #[test]
@@ -206,7 +177,7 @@ fn a_fleet_in_which_0_3_0_took_an_epoch_back_is_safe_from_its_next_one() {
         let line = format!("rekey {lost} --from next/announcement");
         fleet.refuses(&line, "retired or replaced");
     }
-    fleet.run("rekey fleet/station-0 --from next");
+    fleet.give([0], "next");
 }
 
 #[test]

@@ -20,8 +20,7 @@ fn a_station_that_has_lost_its_epoch_takes_a_new_one_by_hand_and_keeps_its_other
     for id in [2, 4] {
         fs::remove_dir_all(identity(&fleet, id).join("epoch-0")).unwrap();
     }
-    let alarms = |fleet: &Fleet, id| fleet.status(id)["alarms"].to_string();
-    assert!(alarms(&fleet, 1).contains("give it a new epoch by hand"));
+    assert!(fleet.alarms(1).contains("give it a new epoch by hand"));
 
     fleet.make("next", "fleet", 4, "");
     fleet.refuses("rekey fleet/station-3 --from next", "epoch by hand");
@@ -51,9 +50,9 @@ fn a_station_that_has_lost_its_epoch_takes_a_new_one_by_hand_and_keeps_its_other
     fleet.run("submit fleet/station-1 --add 1000");
     fleet.play(1..=2);
     assert_eq!(fleet.result(0, 2)["count"], ROVERS - 3);
-    wait_until(|| [1, 2].map(|id| alarms(&fleet, id)) == ["[]"; 2]);
+    wait_until(|| [1, 2].map(|id| fleet.alarms(id)) == ["[]"; 2]);
     fleet.play_through(3);
-    (fleet.stations.keys()).for_each(|&id| fleet.await_epoch(id, 1));
+    fleet.await_all_in(1);
     for id in [3, 4, 5] {
         fleet.start_station(id);
         fleet.await_epoch(id, 1);

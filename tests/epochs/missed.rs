@@ -37,8 +37,7 @@ fn a_rover_that_holds_a_later_epoch_catches_up_with_the_one_that_has_begun() {
         let mut fleet = back_with_a_later_epoch(options);
         fleet.give([3], "first --catch-up");
         fleet.await_epoch(3, 1);
-        fleet.stations.remove(&3);
-        fleet.start_station(3);
+        fleet.restart(3);
         is_whole_and_waits_for_the_second(&fleet, 8);
     }
 }
@@ -94,8 +93,7 @@ fn an_announcement_enters_the_mesh_at_a_rover_that_has_yet_to_hear_the_fleet_s_e
 
 #[test]
 fn an_announcement_enters_the_mesh_at_no_rover_that_is_silent() {
-    let mut fleet = Fleet::fenced(&["census"]);
-    fleet.count_each();
+    let fleet = Fleet::counted_fence();
     fleet.run("steer air cut 3");
     fleet.play(1..=2);
     fleet.make("first", "fleet", 2000, AIR);
@@ -159,9 +157,7 @@ fn new_hardware_passes_on_no_epoch_that_the_fleet_was_never_given() {
     let mut fleet = Fleet::huddled();
     fleet.make("first", "fleet", 2, "--over-the-air --replace 7");
     fleet.refuses("rekey fleet/station-0 --from first", "too soon");
-    fleet.stations.remove(&7);
-    fleet.erase("fleet/station-7");
-    fleet.rename("first/station-7", "fleet/station-7");
+    fleet.field_hardware(7, "first");
     fleet.start_station(7);
     fleet.play(1..=20);
     assert_eq!(fleet.status(7)["epoch"], 1);
@@ -171,8 +167,7 @@ fn new_hardware_passes_on_no_epoch_that_the_fleet_was_never_given() {
 /// That release left no note of such an epoch in the folder before it.
 #[test]
 fn an_epoch_that_0_2_0_made_by_hand_gives_up_its_number() {
-    let fleet = Fleet::unprovisioned_fence(&["census"]);
-    fleet.run("provision mesh --out fleet");
+    let fleet = Fleet::fenced(&["census"]);
     fleet.make("wrong", "fleet", 3, "");
     let erased = fleet.roster("wrong").epoch;
     fleet.erase("wrong");
@@ -215,7 +210,7 @@ fn stations_that_were_away_for_several_changes_of_the_timing_catch_up_over_the_a
             fleet
                 .stations
                 .retain(|&id, _| epoch < 2 || id != away[1] - 1);
-            (fleet.stations.keys()).for_each(|&id| fleet.await_epoch(id, epoch as u32));
+            fleet.await_all_in(epoch as u32);
             fleet.play_through(first_run);
         }
         away.iter().for_each(|&id| fleet.switch_on(id));

@@ -34,8 +34,7 @@ fn an_epoch_crosses_the_mesh(schedule: &str) {
 
     (1..FIRST_RUN - 1).for_each(|run| fleet.play_through(run));
     // What a station has heard outlives a crash.
-    fleet.stations.remove(&RESTARTED);
-    fleet.start_station(RESTARTED);
+    fleet.restart(RESTARTED);
     assert_eq!(
         fleet.status(RESTARTED)["next_epoch"]["first_run"],
         FIRST_RUN
@@ -71,7 +70,7 @@ fn an_epoch_crosses_the_mesh(schedule: &str) {
     let submit = run(fleet.dir(), &line);
     assert!(String::from_utf8_lossy(&submit.stderr).starts_with("error: refused"));
     let identity = format!("fleet/station-{CAPTURED}/identity/epoch-1");
-    assert!(!fleet.dir().join(identity).exists());
+    assert!(!fleet.has(&identity));
 }
 
 #[test]
@@ -125,12 +124,11 @@ fn two_epochs_in_a_row_shut_out_both_rovers_for_good() {
     let first_run = spread + 10;
     let line = "provision mesh --out last --after next --over-the-air --retire 1 --first-run";
     fleet.run(&format!("{line} {first_run}"));
-    fleet.run("rekey fleet/station-7 --from last");
+    fleet.give([7], "last");
     fleet.play_until(spread + 1..first_run - 1, |_| {
         fleet.status(0)["next_epoch"] == json!({"epoch": 2, "first_run": first_run, "lacking": []})
     });
-    fleet.stations.remove(&1);
-    fleet.start_station(1);
+    fleet.restart(1);
     fleet.play_through(first_run - 1);
     let staying = [0, 2, 4, 5, 6, 7];
     staying.iter().for_each(|&id| fleet.await_epoch(id, 2));

@@ -160,7 +160,7 @@ fn in_an_erased_part_of(period_s: u64) -> (Fleet, i64) {
 fn a_take_back_whose_period_holds_two_runs_keeps_clear_of_the_run_before() {
     let (fleet, end_ns) = in_an_erased_part_of(4);
     fleet.make("right", "fleet", 20, "");
-    fleet.run("rekey fleet/station-0 --from right");
+    fleet.give([0], "right");
     assert!(end_ns <= fleet.start_ns("right", 20));
     assert_eq!(fleet.start_ns("right", 20), fleet.start_ns("fleet", 20));
 }
@@ -187,7 +187,7 @@ fn before_a_take_back(stopped_after: u64, last_run: u64) -> Fleet {
     fleet.give(0..ROVERS, "wrong");
     for run in 0..=last_run {
         fleet.play_through(run);
-        (fleet.stations.keys()).for_each(|&id| fleet.await_epoch(id, (run >= 3).into()));
+        fleet.await_all_in((run >= 3).into());
         if run == stopped_after {
             fleet.stations.remove(&3);
         }

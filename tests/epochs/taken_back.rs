@@ -1,37 +1,13 @@
 //! Fleets of which some stations miss the news of an epoch, or of its being taken back.
 
-use quiet_mesh_client::{Client, Fate, Submission};
+use quiet_mesh_client::{Fate, Submission};
 use serde_json::{Value, json};
 
 use crate::common::run;
-use crate::fleet::{Fleet, ROVERS, copy_folder};
+use crate::fleet::{Fleet, ROVERS};
 use crate::history::AIR;
 
 impl Fleet {
-    /// Eight rovers that all hear each other, and have counted `1 << id` each in run 0.
-    pub fn huddled() -> Self {
-        let mut fleet = Fleet::unprovisioned_huddle();
-        fleet.run("provision mesh --out fleet --unfenced");
-        fleet.count_each();
-        fleet
-    }
-
-    pub fn give(&self, ids: impl IntoIterator<Item = usize>, from: &str) {
-        for id in ids {
-            self.run(&format!("rekey fleet/station-{id} --from {from}"));
-        }
-    }
-
-    fn restart(&mut self, id: usize) {
-        self.stations.remove(&id);
-        self.start_station(id);
-    }
-
-    /// Plays run by run, so that no station is late for a change of epoch.
-    pub fn play(&self, runs: std::ops::RangeInclusive<u64>) {
-        runs.for_each(|run| self.play_through(run));
-    }
-
     fn takes_inputs(&self, id: usize) -> bool {
         let line = format!("submit fleet/station-{id} --add 0");
         run(self.dir(), &line).status.success()
@@ -89,7 +65,7 @@ fn taking_back_an_epoch_with_many_new_rovers_costs_no_run() {
 fn a_doubling_is_undone_in_two_steps_that_lose_no_run() {
     for on_before in [1, 4, u64::MAX] {
         let mut fleet = Fleet::huddled();
-        copy_folder(&fleet.dir().join("mesh"), &fleet.dir().join("small"));
+        fleet.copy("mesh", "small");
         fleet.change_scenario(|it| {
             it.stations = [&it.stations[..]; 2].concat();
             (it.class.stations, it.class.max_degree) = (2 * ROVERS, 2 * ROVERS);
@@ -99,10 +75,7 @@ fn a_doubling_is_undone_in_two_steps_that_lose_no_run() {
         fleet.start_channel("virtual");
         for run in 1..=16 {
             for id in (ROVERS..2 * ROVERS).filter(|_| run == on_before) {
-                fleet.rename(
-                    &format!("wrong/station-{id}"),
-                    &format!("fleet/station-{id}"),
-                );
+                fleet.field_hardware(id, "wrong");
                 fleet.start_station(id);
             }
             (0..ROVERS).for_each(|id| {
@@ -138,7 +111,7 @@ fn a_rover_that_was_away_leaves_an_epoch_that_was_taken_back_and_its_field() {
     fleet.change_scenario(|it| it.algorithms.push("max".into()));
     fleet.make("wrong", "fleet", 10, AIR);
     fleet.stations.remove(&7);
-    fleet.run("rekey fleet/station-7 --from wrong --catch-up");
+    fleet.give([7], "wrong --catch-up");
     fleet.erase("wrong");
     fleet.change_scenario(|it| it.algorithms.truncate(1));
     fleet.make("right", "fleet", 10, AIR);
@@ -146,7 +119,7 @@ fn a_rover_that_was_away_leaves_an_epoch_that_was_taken_back_and_its_field() {
     fleet.play(1..=11);
     fleet.start_station(7);
     quiet_mesh_testing::wait_until(|| fleet.status(7)["epoch"] == 1);
-    fleet.run("rekey fleet/station-7 --from right --catch-up");
+    fleet.give([7], "right --catch-up");
     fleet.await_epoch(7, 2);
     fleet.restart(7);
     fleet.play_until(12..20, |run| fleet.result(0, run)["sum"] == 255);
@@ -195,10 +168,7 @@ fn the_tally_of_a_rover_that_only_a_taken_back_epoch_had_is_kept() {
         });
         fleet.make("wrong", "fleet", 1, "--share-air");
         fleet.give(0..new, "wrong");
-        fleet.rename(
-            &format!("wrong/station-{new}"),
-            &format!("fleet/station-{new}"),
-        );
+        fleet.field_hardware(new, "wrong");
         fleet.stations.clear();
         fleet.start("virtual");
         fleet.play(1..=1);
@@ -338,11 +308,7 @@ fn rovers_that_the_fleet_went_on_without_wait_for_the_epoch_that_reinstates_them
     fleet.restart(3);
     fleet.play(1..=3);
     assert_eq!(fleet.result(3, 3), Value::Null);
-    assert!(
-        fleet.status(4)["alarms"]
-            .to_string()
-            .contains("waits for epoch 2")
-    );
+    assert!(fleet.alarms(4).contains("waits for epoch 2"));
 }
 
 #[test]
@@ -357,7 +323,7 @@ fn a_station_that_knows_that_it_has_missed_a_ground_is_silent_until_it_has_it() 
     fleet.refuses("rekey fleet/station-0 --from later --catch-up", "missed");
     fleet.play(0..=2);
     assert!(!fleet.tap(1).is_empty() && fleet.tap(2).is_empty());
-    fleet.run("rekey fleet/station-0 --from missed --catch-up");
+    fleet.give([0], "missed --catch-up");
     fleet.await_epoch(0, 2);
     fleet.play(3..=4);
     assert!(!fleet.tap(4).is_empty());
@@ -385,8 +351,7 @@ fn a_statistic_of_the_priority_is_added_and_keeps_every_priority() {
 
 #[test]
 fn an_epoch_that_is_forced_on_one_relay_does_not_cut_the_fence() {
-    let mut fleet = Fleet::fenced(&["census"]);
-    fleet.count_each();
+    let fleet = Fleet::counted_fence();
     fleet.play(1..=1);
     fleet.make("now", "fleet", 1, AIR);
     for id in [0, ROVERS] {
@@ -404,8 +369,7 @@ fn an_epoch_that_is_forced_on_one_relay_does_not_cut_the_fence() {
 
 #[test]
 fn an_epoch_that_is_forced_after_the_last_deadline_stays_at_one_relay_and_commits_if_all_get_it() {
-    let mut fleet = Fleet::fenced(&["census"]);
-    fleet.count_each();
+    let fleet = Fleet::counted_fence();
     fleet.make("now", "fleet", 1, AIR);
     fleet.give([ROVERS], "now --catch-up");
     fleet.play(1..=12);
@@ -421,12 +385,10 @@ fn an_epoch_that_is_forced_after_the_last_deadline_stays_at_one_relay_and_commit
 
 #[test]
 fn an_epoch_that_is_forced_on_nearly_all_reaches_the_rest_once_it_has_committed() {
-    let mut fleet = Fleet::fenced(&["census"]);
-    fleet.count_each();
+    let fleet = Fleet::counted_fence();
     fleet.make("soon", "fleet", 2, AIR);
-    for id in fleet.stations.keys().filter(|&&id| id != 4) {
-        fleet.run(&format!("rekey fleet/station-{id} --from soon --catch-up"));
-    }
+    let told = fleet.stations.keys().copied().filter(|&id| id != 4);
+    fleet.give(told, "soon --catch-up");
     fleet.play_until(1..40, |_| fleet.status(4)["epoch"] == 1);
 }
 
@@ -450,17 +412,13 @@ fn a_rover_that_was_silenced_by_an_epoch_that_was_taken_back_hears_of_that() {
 
 #[test]
 fn a_stopped_relay_that_is_forced_into_an_epoch_draws_no_neighbour_after_it() {
-    let mut fleet = Fleet::fenced(&["census"]);
-    fleet.count_each();
+    let mut fleet = Fleet::counted_fence();
     force_on_a_stopped_relay(&mut fleet, ROVERS, 1, 7);
 }
 
 #[test]
 fn an_epoch_that_is_forced_on_a_stopped_relay_does_not_spread_part_of_the_way() {
-    let mut fleet = Fleet::provision("one-speaker");
-    for folder in ["fleet", "mesh"] {
-        fleet.erase(folder);
-    }
+    let mut fleet = Fleet::empty();
     fleet.run("generate canyon --length 4000 --stations 80 --faults 0 --out mesh");
     fleet.run("provision mesh --out fleet");
     fleet.start("virtual");
@@ -471,9 +429,7 @@ fn an_epoch_that_is_forced_on_a_stopped_relay_does_not_spread_part_of_the_way() 
 fn force_on_a_stopped_relay(fleet: &mut Fleet, relay: usize, first_run: u64, members: u64) {
     fleet.make("soon", "fleet", first_run, AIR);
     fleet.stations.remove(&relay);
-    fleet.run(&format!(
-        "rekey fleet/station-{relay} --from soon --catch-up"
-    ));
+    fleet.give([relay], "soon --catch-up");
     fleet.start_station(relay);
     for run in 1..=20 {
         fleet.play_through(run);
@@ -500,7 +456,7 @@ fn with_no_fence_a_forced_epoch_is_passed_on_only_if_it_has_time_to_spread() {
 
     fleet.make("later", "soon", 14, AIR);
     fleet.stations.remove(&7);
-    fleet.run("rekey fleet/station-7 --from later --catch-up");
+    fleet.give([7], "later --catch-up");
     fleet.start_station(7);
     fleet.play(4..=14);
     assert!((1..ROVERS).all(|id| fleet.status(id)["epoch"] == 2));
@@ -508,12 +464,14 @@ fn with_no_fence_a_forced_epoch_is_passed_on_only_if_it_has_time_to_spread() {
 
 #[test]
 fn a_fleet_that_was_caught_up_passes_its_epoch_on_to_those_whom_its_quorum_needs() {
-    let mut fleet = Fleet::fenced(&["census"]);
-    fleet.count_each();
+    let fleet = Fleet::counted_fence();
     fleet.make("soon", "fleet", 2, AIR);
-    for id in fleet.stations.keys().filter(|&&id| id >= ROVERS / 2) {
-        fleet.run(&format!("rekey fleet/station-{id} --from soon --catch-up"));
-    }
+    let told = fleet
+        .stations
+        .keys()
+        .copied()
+        .filter(|&id| id >= ROVERS / 2);
+    fleet.give(told, "soon --catch-up");
     fleet.play_until(1..40, |run| {
         run > 1 && fleet.result(7, run)["count"] == ROVERS
     });
@@ -527,10 +485,7 @@ fn an_abort_tells_how_many_rovers_an_earlier_roster_needs() {
         fleet.make("next", "fleet", 1, "--retire 5 6 7");
         fleet.stations.retain(|id, _| !(4..ROVERS).contains(id));
         fleet.give(fleet.stations.keys().copied(), "next");
-        fleet
-            .stations
-            .keys()
-            .for_each(|&id| fleet.await_epoch(id, 1));
+        fleet.await_all_in(1);
         fleet.play(1..=2);
         let report = crate::common::json(fleet.dir(), "result fleet/station-0 --run 2 --wait");
         let told = ["rovers_heard", "rovers_needed"].map(|it| &report["abort"][it]);
@@ -545,7 +500,7 @@ fn a_rover_that_is_reinstated_on_its_own_hardware_takes_an_epoch_that_supersedes
     fleet.make("slip", "without", 2000, "--over-the-air --reinstate 3");
     fleet.give([3], "slip");
     fleet.make("right", "slip", 20, AIR);
-    fleet.run("rekey fleet/station-3 --from right --catch-up");
+    fleet.give([3], "right --catch-up");
 }
 
 #[test]
@@ -565,10 +520,7 @@ fn a_station_that_was_off_for_two_epochs_by_hand_joins_the_second() {
 
 #[test]
 fn retiring_rovers_that_are_gone_ends_the_wait_for_a_roster_that_0_3_0_may_have_forgotten() {
-    let mut fleet = Fleet::provision("one-speaker");
-    for folder in ["fleet", "mesh"] {
-        fleet.erase(folder);
-    }
+    let mut fleet = Fleet::empty();
     fleet.run("generate basin --stations 10 --faults 0 --out mesh");
     fleet.run("provision mesh --out fleet --unfenced");
     fleet.make("old", "fleet", 1, "");
@@ -630,7 +582,7 @@ fn on_apertures_less_time_than_rekey_allows_is_enough_for_a_forced_epoch() {
     fleet.count_each();
     fleet.make("soon", "fleet", 3, AIR);
     fleet.refuses("rekey fleet/station-0 --from soon", "too soon");
-    fleet.run("rekey fleet/station-0 --from soon --catch-up");
+    fleet.give([0], "soon --catch-up");
     fleet.play(1..=3);
     assert!((0..ROVERS).all(|id| fleet.status(id)["epoch"] == 1));
 }
@@ -639,7 +591,7 @@ fn on_apertures_less_time_than_rekey_allows_is_enough_for_a_forced_epoch() {
 fn take_a_replacement_back(last: u64, [before, meanwhile]: [fn(&Fleet); 2]) -> (Fleet, u64) {
     let mut fleet = Fleet::huddled();
     fleet.run("steer air cut 3");
-    let client = Client::new(fleet.dir().join("fleet/station-3"));
+    let client = fleet.client(3);
     let receipt = client
         .submit(&Submission::add(500).key("k"))
         .unwrap()
@@ -659,7 +611,7 @@ fn take_a_replacement_back(last: u64, [before, meanwhile]: [fn(&Fleet); 2]) -> (
     meanwhile(&fleet);
     fleet.play(9..=last);
     assert_eq!(fleet.result(0, last)["count"] == ROVERS, last > 6);
-    let alarms = fleet.status(3)["alarms"].to_string();
+    let alarms = fleet.alarms(3);
     assert!(alarms.contains("or this is new hardware"), "{alarms}");
 
     fleet.stations.remove(&3);
@@ -686,9 +638,9 @@ fn a_rover_whose_replacement_was_never_counted_keeps_its_uncounted_input() {
 fn a_rover_whose_replacement_was_counted_has_its_uncounted_input_sent_again() {
     let (fleet, run) = take_a_replacement_back(9, [|_| (); 2]);
     assert_eq!(fleet.result(0, run)["sum"], 255);
-    let alarms = fleet.status(3)["alarms"].to_string();
+    let alarms = fleet.alarms(3);
     assert!(alarms.contains("has dropped 1 of") && !alarms.contains("wiped"));
-    let client = Client::new(fleet.dir().join("fleet/station-3"));
+    let client = fleet.client(3);
     let receipt = serde_json::from_slice(&std::fs::read(fleet.dir().join("receipt")).unwrap());
     let tracked = client.track(&receipt.unwrap(), Some("k"), 0, Default::default());
     assert_eq!(tracked.unwrap().fate, Fate::Lost { run });
@@ -705,14 +657,10 @@ fn a_rover_whose_replacement_was_counted_has_its_uncounted_input_sent_again() {
 fn one_command_sends_dropped_inputs_again_so_that_each_counts_once() {
     let before = |fleet: &Fleet| {
         fleet.run("submit fleet/station-3 --add 1000 --key resent");
-        let client = Client::new(fleet.dir().join("fleet/station-3"));
-        client.submit(&Submission::add(2000)).unwrap();
+        fleet.client(3).submit(&Submission::add(2000)).unwrap();
     };
     let meanwhile = |fleet: &Fleet| {
-        copy_folder(
-            &fleet.dir().join("fleet/station-3"),
-            &fleet.dir().join("early-copy"),
-        );
+        fleet.copy("fleet/station-3", "early-copy");
         fleet.run("submit fleet/station-3 --add 1000 --key resent");
     };
     let (mut fleet, joined) = take_a_replacement_back(9, [before, meanwhile]);
@@ -734,11 +682,7 @@ fn one_command_sends_dropped_inputs_again_so_that_each_counts_once() {
         [null, 2000, "listed"]
     ]);
     assert_eq!(dropped(""), (listed, false));
-    assert!(
-        fleet.status(3)["alarms"]
-            .to_string()
-            .contains("has dropped 3 of")
-    );
+    assert!(fleet.alarms(3).contains("has dropped 3 of"));
     fleet.refuses("dropped fleet/station-3 --resend", "--other");
     for other in ["fleet/station-2", "fleet/station-3"] {
         fleet.refuses(

@@ -7,7 +7,6 @@ use quiet_mesh_testing::wait_until;
 use serde_json::json;
 
 use crate::common::process::Process;
-use crate::common::run;
 use crate::fleet::{Fleet, ROVERS};
 
 impl Fleet {
@@ -27,9 +26,7 @@ impl Fleet {
 
     fn move_rover_to(&mut self, channel: &str) {
         self.stations.remove(&3);
-        let line = format!("station fleet/station-3 --channel {channel}");
-        (self.stations).insert(3, Process::start(self.dir(), &line, "3.log"));
-        wait_until(|| !run(self.dir(), "status fleet/station-3").stdout.is_empty());
+        self.switch_on_in("fleet/station-3", 3, channel);
         // It is refused until it has tried another epoch, and the virtual clock would not wait for that.
         wait_until(|| self.status(3)["radio"] == "attached");
     }
@@ -95,11 +92,6 @@ fn a_rover_returns_to_the_middle_one_of_three_calendars_and_erases_the_first() {
         fleet.mislead(2, |_| ());
         fleet.await_epoch(3, 1);
         fleet.play_until(6..10, |run| fleet.result(0, run)["count"] == ROVERS);
-        wait_until(|| {
-            !fleet
-                .dir()
-                .join("fleet/station-3/identity/epoch-0")
-                .exists()
-        });
+        wait_until(|| !fleet.has("fleet/station-3/identity/epoch-0"));
     }
 }

@@ -33,6 +33,12 @@ fn passes(trial: Trial, seeds: u64, reached: &[&str]) {
     }
 }
 
+#[track_caller]
+fn passes_with_seed(trial: Trial, seed: u64) {
+    let sweep = Sweep::of::<MemoryStore>(trial, seed..seed + 1, || ());
+    assert!(sweep.passed(), "{sweep}");
+}
+
 #[test]
 fn small_meshes_keep_every_promise_through_every_kind_of_fault() {
     let reached = [
@@ -83,10 +89,8 @@ fn a_key_that_two_stores_took_counts_once() {
     (four.own_entries, four.stations) = (true, Some(4));
     let mut changing = SMALL;
     (changing.own_entries, changing.orders, changing.epochs) = (true, true, true);
-    for (trial, seed) in [(four, 832_049), (changing, 820_839)] {
-        let sweep = Sweep::of::<MemoryStore>(trial, seed..seed + 1, || ());
-        assert!(sweep.passed(), "{sweep}");
-    }
+    passes_with_seed(four, 832_049);
+    passes_with_seed(changing, 820_839);
 }
 
 #[test]
@@ -124,29 +128,20 @@ fn the_others_make_progress_while_some_stay_deaf_mute_or_dead() {
 /// In this history only the last deputy holds the newest book.
 #[test]
 fn a_late_deputy_proposes_in_time_when_the_others_cannot() {
-    let sweep = Sweep::of::<MemoryStore>(
-        Trial {
-            cells: true,
-            ..SMALL
-        },
-        926..927,
-        || (),
-    );
-    assert!(sweep.passed(), "{sweep}");
+    let cells = true;
+    passes_with_seed(Trial { cells, ..SMALL }, 926);
 }
 
 /// In this history a rover is counted, misses that motion, and is then heard in runs that abort.
 #[test]
 fn a_rover_that_has_never_held_a_motion_is_a_member_once_the_faults_end() {
-    let sweep = Sweep::of::<MemoryStore>(SMALL, 910_462..910_463, || ());
-    assert!(sweep.passed(), "{sweep}");
+    passes_with_seed(SMALL, 910_462);
 }
 
 /// In this history a new rover's store is put back before it has committed as a member.
 #[test]
 fn a_new_rover_on_an_old_store_tells_its_lost_inputs() {
-    let sweep = Sweep::of::<MemoryStore>(SMALL, 1292..1293, || ());
-    assert!(sweep.passed(), "{sweep}");
+    passes_with_seed(SMALL, 1292);
 }
 
 #[test]

@@ -53,11 +53,7 @@ fn an_added_rover_is_counted_and_owed_from_its_epoch_on() {
     let added = || epoch(begun(), &[0, 1, 2, 3], 0).add(3, 4);
     assert!(play(added(), &[0, 1, 2, 3], &[], [22, 22]).report().passed);
     play(added(), &[0, 1, 2, 3], &[], [18, 18]).breaks(&[Rule::Counted]);
-    let report = play(added(), &ALL, &[], [22, 22]).report();
-    assert_eq!(
-        Vec::from_iter(report.breach_counts.into_keys()),
-        [Rule::Ends, Rule::Exact]
-    );
+    play(added(), &ALL, &[], [22, 22]).breaks(&[Rule::Ends, Rule::Exact]);
 }
 
 #[test]
@@ -73,13 +69,7 @@ fn a_new_season_has_only_the_inputs_that_no_run_had_counted() {
 #[test]
 fn a_correction_can_be_lost_only_with_its_season() {
     let lost = |season, sums: [[u64; 2]; 2]| {
-        let taken = RecordedEvent::Taken {
-            offer: 3,
-            first_run: 1,
-        };
-        let story = begun()
-            .offer(2, "tally", OfferedChange::Subtract(4))
-            .event(taken);
+        let story = begun().take(2, "tally", OfferedChange::Subtract(4));
         let story = play(story, &ALL, &[2], [10, 15]);
         let story = play(epoch(story, &ALL, season), &ALL, &ALL, sums[0]);
         play(story, &ALL, &[], sums[1]).fate(3, ToldFate::Lost)
@@ -90,11 +80,7 @@ fn a_correction_can_be_lost_only_with_its_season() {
 
 #[test]
 fn a_correction_can_be_lost_if_its_first_run_begins_a_season_and_not_after() {
-    let correct = |story: Story| {
-        let (offer, first_run) = (3, story.next_run());
-        let offered = story.offer(2, "tally", OfferedChange::Subtract(2));
-        offered.event(RecordedEvent::Taken { offer, first_run })
-    };
+    let correct = |story: Story| story.take(2, "tally", OfferedChange::Subtract(2));
     let open = |story| play(epoch(story, &ALL, 1), &ALL, &ALL, [0, 0]);
     let lost = |story| play(story, &ALL, &[], [3, 3]).fate(3, ToldFate::Lost);
     lost(open(correct(begun()))).breaks(&[]);

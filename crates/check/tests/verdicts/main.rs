@@ -197,19 +197,15 @@ fn a_run_that_nobody_committed_may_be_followed_with_the_tallies_of_its_time() {
 #[test]
 fn corrections_and_clears_count_as_other_inputs_do() {
     let unanswered = || (Story::new().add(1, 9)).offer(1, "tally", OfferedChange::Subtract(4));
-    let taken = |offer| RecordedEvent::Taken {
-        offer,
-        first_run: 0,
-    };
-    let corrected = || unanswered().event(taken(1));
+    let corrected = || (Story::new().add(1, 9)).take(1, "tally", OfferedChange::Subtract(4));
     corrected().run(&[], 5).breaks(&[]);
     corrected().run(&[], 9).breaks(&[Exact]);
     unanswered().run(&[], 9).run(&[], 5).breaks(&[]);
     unanswered().run(&[], 5).run(&[], 9).breaks(&[Exact]);
     let cleared = |elected| {
         let story = Story::new().priority(1, 50).priority(2, 10);
-        let story = story.offer(1, "priority", OfferedChange::Clear);
-        story.event(taken(2)).result(&[], census(elected, 3, 0))
+        let story = story.take(1, "priority", OfferedChange::Clear);
+        story.result(&[], census(elected, 3, 0))
     };
     cleared(2).breaks(&[]);
     cleared(1).breaks(&[Exact]);
@@ -261,13 +257,16 @@ fn a_sender_is_told_the_truth_about_its_order() {
         story.breaks(if is_true { &[] } else { &[Orders] });
     }
     // Rover 2 is down through the run that carries it, and tells nothing.
-    for (to, is_back, is_true) in [(1, false, true), (2, false, false), (2, true, false)] {
-        let mut story = sent(Some(to), None).strike(Crash, 2);
+    let carry_without_2 = |to: Option<StationId>| {
+        let mut story = sent(to, None).strike(Crash, 2);
         let mut result = census(0, 2, 0);
         result["orders"] = json!([{ "from": station, "to": to, "text": text() }]);
         story.clock = ClockReading::at(0, DEADLINE);
         let told = |story: Story, id| story.outcome(commit(id, 0, &[2], result.clone()));
-        story = [0, 1].into_iter().fold(story, told).joined(0, &[0, 1]);
+        [0, 1].into_iter().fold(story, told).joined(0, &[0, 1])
+    };
+    for (to, is_back, is_true) in [(1, false, true), (2, false, false), (2, true, false)] {
+        let mut story = carry_without_2(Some(to));
         if is_back {
             story = (story.heal(Crash, 2)).event(RecordedEvent::NoRecord { station: 2, run: 0 });
         }
@@ -275,12 +274,7 @@ fn a_sender_is_told_the_truth_about_its_order() {
     }
     // It is back for the next run, in which an order to all is confirmed.
     for (unconfirmed, is_true) in [(1, true), (0, false)] {
-        let mut story = sent(None, None).strike(Crash, 2);
-        let mut result = census(0, 2, 0);
-        result["orders"] = json!([{ "from": station, "to": null, "text": text() }]);
-        story.clock = ClockReading::at(0, DEADLINE);
-        let told = |story: Story, id| story.outcome(commit(id, 0, &[2], result.clone()));
-        story = [0, 1].into_iter().fold(story, told).joined(0, &[0, 1]);
+        let mut story = carry_without_2(None);
         story = (story.heal(Crash, 2)).event(RecordedEvent::NoRecord { station: 2, run: 0 });
         let story = tell(story.run(&[], 0), delivered(0, unconfirmed));
         story.breaks(if is_true { &[] } else { &[Orders] });

@@ -113,10 +113,15 @@ impl Story {
         self.add_from(station, add, first_run)
     }
 
-    pub fn priority(self, station: StationId, value: u64) -> Self {
+    /// An input that is acknowledged for the next run, and is no addition to the tally.
+    pub fn take(self, station: StationId, field: &str, change: OfferedChange) -> Self {
         let (offer, first_run) = (self.offers, self.next_run());
-        self.offer(station, "priority", OfferedChange::Set(value))
+        self.offer(station, field, change)
             .event(RecordedEvent::Taken { offer, first_run })
+    }
+
+    pub fn priority(self, station: StationId, value: u64) -> Self {
+        self.take(station, "priority", OfferedChange::Set(value))
     }
 
     pub fn strike(self, kind: RecordedFault, station: StationId) -> Self {

@@ -6,10 +6,8 @@ use crate::{Fleet, Lost, X, again, by};
 
 #[test]
 fn a_later_attempt_is_not_called_lost_for_an_earlier_one() {
-    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
-    let first = fleet.offer(input.clone()).unwrap().receipt;
-    let original = fleet.swap_hardware();
-    fleet.play(2);
+    let input = by(500).key("k");
+    let (mut fleet, first, original) = Fleet::replaced_after(&input);
     assert!(fleet.is_lost(&first));
     let second = fleet.offer(again(input.clone(), &first)).unwrap();
     assert_eq!(fleet.play(1), 600);
@@ -27,12 +25,7 @@ fn a_later_attempt_is_not_called_lost_for_an_earlier_one() {
 
 #[test]
 fn a_void_correction_is_not_called_counted_by_its_first_run() {
-    let mut fleet = Fleet::new();
-    fleet.cut_off(true);
-    let correction = fleet.add(-40);
-    fleet.play(1);
-    fleet.new_season();
-    fleet.cut_off(false);
+    let (mut fleet, correction) = Fleet::with_a_void_correction();
     fleet.play(4);
     assert!(fleet.is_lost(&correction));
     let fate = fleet.by_run(correction.first_run, None);
@@ -41,10 +34,8 @@ fn a_void_correction_is_not_called_counted_by_its_first_run() {
 
 #[test]
 fn an_input_that_the_operator_has_resent_is_not_called_lost() {
-    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
-    let receipt = fleet.offer(input.clone()).unwrap().receipt;
-    let original = fleet.swap_hardware();
-    fleet.play(2);
+    let input = by(500).key("k");
+    let (mut fleet, receipt, original) = Fleet::replaced_after(&input);
     fleet.take_back(&original);
     fleet.play(3);
     fleet.resend_dropped();
@@ -98,10 +89,7 @@ fn a_counted_input_is_not_lost_to_a_stale_receipt() {
 
 #[test]
 fn a_backup_that_lists_an_input_does_not_call_it_lost_once_it_was_resent() {
-    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
-    fleet.offer(input).unwrap();
-    let original = fleet.swap_hardware();
-    fleet.play(2);
+    let (mut fleet, _, original) = Fleet::replaced_after(&by(500).key("k"));
     fleet.take_back(&original);
     fleet.play(3);
     let backup = fleet.0[X].store.clone();
@@ -138,10 +126,8 @@ fn a_keyless_input_that_was_resent_is_not_lost_by_a_mark() {
 
 #[test]
 fn a_client_that_was_told_lost_does_not_replace_what_the_operator_has_resent_since() {
-    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
-    let receipt = fleet.offer(input.clone()).unwrap().receipt;
-    let original = fleet.swap_hardware();
-    fleet.play(2);
+    let input = by(500).key("k");
+    let (mut fleet, receipt, original) = Fleet::replaced_after(&input);
     assert!(fleet.is_lost(&receipt));
     let replacement = fleet.0[X].store.clone();
     fleet.take_back(&original);

@@ -97,9 +97,7 @@ fn the_seasons_add_up_to_the_inputs_of_both_machines_when_a_replacement_is_taken
             }
         };
         let before = work(&mut fleet, false);
-        let original = fleet.0[X].store.clone();
-        fleet.replace(true);
-        fleet.wipe(Lost);
+        let original = fleet.swap_hardware();
         let others = work(&mut fleet, true);
         tally(&fleet, &others, false);
         fleet.replace(false);
@@ -204,8 +202,7 @@ fn a_machine_on_its_own_disk_tells_each_of_its_inputs_counted_or_lost() {
                 3 => fleet.cut_off(rng.random_ratio(1, 3)),
                 4 => fleet.restart(X),
                 5 => {
-                    fleet.0.step(&mut ());
-                    fleet.0.crash(X);
+                    fleet.enter_and_crash();
                     fleet.play(1);
                     fleet.restart(X);
                 }
@@ -289,11 +286,7 @@ impl Client {
 
     /// Asks for the fate, which never changes, and sends the input again if it is lost.
     fn ask(&mut self, fleet: &mut Fleet) {
-        let (host, key) = (&fleet.0[X], self.input.key.as_deref());
-        let inquiry = host.node.inquiry(None);
-        let tracked = inquiry
-            .track(self.receipt.clone(), key, &host.store)
-            .unwrap();
+        let tracked = fleet.ask(&self.receipt, self.input.key.as_deref());
         match (&self.fate, &tracked.fate) {
             (_, Fate::Waiting { .. }) => return,
             (None | Some(Fate::Counted { .. }), Fate::Counted { .. }) => {}

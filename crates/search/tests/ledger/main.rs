@@ -12,7 +12,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use quiet_mesh_core::{
     Ack, Change, Event, Fate, Input, MemoryStore, Order, OrderFate, OrderId, Receipt, Recovery,
-    Refusal, Run, Slot, StationId, Time,
+    Refusal, Run, Slot, StationId, Time, Tracked,
 };
 use quiet_mesh_search::{clique, next_epoch, refit};
 use quiet_mesh_sim::{Disk, Host, Sim, WriteFault};
@@ -38,14 +38,51 @@ use OwnEntry::{Kept, Lost};
 struct Fleet(Sim, Option<u32>);
 
 impl Fleet {
-    /// With X counted at 100.
-    fn new() -> Self {
+    /// Before its first run.
+    fn unplayed() -> Self {
         let mut setup = clique(ROVERS.len());
         setup.fleet = refit(&setup.fleet, 0, setup.fleet.roles().to_vec(), true).unwrap();
-        let mut fleet = Fleet(Sim::new(&setup), None);
+        Fleet(Sim::new(&setup), None)
+    }
+
+    /// With X counted at 100.
+    fn new() -> Self {
+        let mut fleet = Fleet::unplayed();
         fleet.add(100);
         assert_eq!(fleet.play(1), 100);
         fleet
+    }
+
+    /// X takes `input`, and before any run can count that, new hardware has its id and is counted.
+    /// Returns the receipt and the earlier one's disk too.
+    fn replaced_after(input: &Input) -> (Self, Receipt, MemoryStore) {
+        let mut fleet = Fleet::new();
+        let receipt = fleet.offer(input.clone()).unwrap().receipt;
+        let original = fleet.swap_hardware();
+        fleet.play(2);
+        (fleet, receipt, original)
+    }
+
+    /// X takes -40 out of reach, and is back only in a new season.
+    fn with_a_void_correction() -> (Self, Receipt) {
+        let mut fleet = Fleet::new();
+        fleet.cut_off(true);
+        let correction = fleet.add(-40);
+        fleet.play(1);
+        fleet.new_season();
+        fleet.cut_off(false);
+        (fleet, correction)
+    }
+
+    fn enter_and_crash(&mut self) {
+        self.0.step(&mut ());
+        self.0.crash(X);
+    }
+
+    fn miss_a_run(&mut self) {
+        self.cut_off(true);
+        self.play(1);
+        self.cut_off(false);
     }
 
     /// The last run's `season_sum`.
@@ -72,16 +109,23 @@ impl Fleet {
         self.offer(by(amount)).unwrap().receipt
     }
 
+    fn ask(&self, receipt: &Receipt, key: Option<&str>) -> Tracked {
+        let Host { node, store, .. } = &self.0[X];
+        let tracked = node.inquiry(None).track(receipt.clone(), key, store);
+        tracked.unwrap()
+    }
+
+    fn track_key(&self, receipt: &Receipt) -> Fate {
+        self.ask(receipt, Some("k")).fate
+    }
+
     fn fate(&self, receipt: &Receipt) -> Fate {
         self.track(&mut receipt.clone())
     }
 
     /// The fate, as a client hears it that keeps each new receipt.
     fn track(&self, receipt: &mut Receipt) -> Fate {
-        let inquiry = self.0[X].node.inquiry(None);
-        let tracked = inquiry
-            .track(receipt.clone(), None, &self.0[X].store)
-            .unwrap();
+        let tracked = self.ask(receipt, None);
         *receipt = tracked.receipt;
         tracked.fate
     }
@@ -284,12 +328,7 @@ fn a_correction_that_its_season_never_counted_takes_nothing_from_the_next() {
 
 #[test]
 fn a_disk_that_fails_for_hundreds_of_runs_keeps_the_fates_of_a_closed_season() {
-    let mut fleet = Fleet::new();
-    fleet.cut_off(true);
-    let correction = fleet.add(-40);
-    fleet.play(1);
-    fleet.new_season();
-    fleet.cut_off(false);
+    let (mut fleet, correction) = Fleet::with_a_void_correction();
     while !fleet.0[X].node.status().decided {
         fleet.0.step(&mut ());
     }
@@ -317,8 +356,7 @@ fn a_correction_goes_into_the_next_season_with_the_input_that_it_corrects() {
 fn an_input_is_called_counted_in_a_run_of_the_season_that_has_it() {
     let mut fleet = Fleet::new();
     let sample = fleet.add(7);
-    fleet.0.step(&mut ());
-    fleet.0.crash(X);
+    fleet.enter_and_crash();
     assert_eq!(fleet.play(1), 107);
     fleet.0.restart(X).unwrap();
     fleet.new_season();
@@ -374,12 +412,7 @@ fn a_lost_store_leaves_a_void_correction_lost_and_every_other_input_counted() {
 
 #[test]
 fn a_correction_whose_season_closes_while_its_rover_is_away_is_lost_and_listed() {
-    let mut fleet = Fleet::new();
-    fleet.cut_off(true);
-    let correction = fleet.add(-40);
-    fleet.play(1);
-    fleet.new_season();
-    fleet.cut_off(false);
+    let (mut fleet, correction) = Fleet::with_a_void_correction();
     fleet.play(3);
     assert!(fleet.is_lost(&correction));
     assert_eq!(fleet.dropped(), [Change::Subtract(40)]);
@@ -398,9 +431,7 @@ fn a_rover_that_restarts_on_a_sound_disk_is_a_member_of_its_next_whole_run() {
         for _ in 0..restarts {
             fleet.0.step(&mut ());
             fleet.restart(X);
-            fleet.cut_off(true);
-            fleet.play(1);
-            fleet.cut_off(false);
+            fleet.miss_a_run();
         }
         fleet.add(5);
         assert_eq!(fleet.play(1), tally as u64 + 105, "{restarts} restarts");
@@ -410,8 +441,7 @@ fn a_rover_that_restarts_on_a_sound_disk_is_a_member_of_its_next_whole_run() {
 #[test]
 fn restarts_around_a_new_season_do_not_make_a_sound_disk_old() {
     let mut fleet = Fleet::new();
-    fleet.0.step(&mut ());
-    fleet.0.crash(X);
+    fleet.enter_and_crash();
     fleet.play(1);
     fleet.0.restart(X).unwrap();
     fleet.new_season();
@@ -512,10 +542,7 @@ fn an_unanswered_input_is_not_called_lost_once_its_key_may_have_come_again() {
     let unanswered = Receipt::unanswered(fleet.next_run());
     fleet.restart(X);
     fleet.play(2);
-    let inquiry = fleet.0[X].node.inquiry(None);
-    let told = inquiry
-        .track(unanswered, Some("k"), &fleet.0[X].store)
-        .unwrap();
+    let told = fleet.ask(&unanswered, Some("k"));
     assert!(matches!(told.fate, Fate::Lost { .. }));
     fleet.offer(by(5).key("k")).unwrap();
     fleet.play(1);
@@ -529,8 +556,7 @@ fn putting_back_every_store_keeps_an_entry_whose_rover_died_as_it_sent_it() {
     let mut fleet = Fleet::new();
     let backups = fleet.back_up_all();
     let sample = fleet.add(1000);
-    fleet.0.step(&mut ());
-    fleet.0.crash(X);
+    fleet.enter_and_crash();
     assert_eq!(fleet.play(1), 1100);
     fleet.put_back_all(&backups);
     assert_eq!(fleet.play(3), 1100);
@@ -614,9 +640,7 @@ fn a_key_that_two_stores_took_stays_counted_once_the_one_that_came_back_is_lost_
     fleet.play(2);
     fleet.wipe(Kept);
     fleet.play(2);
-    let Host { node, store, .. } = &fleet.0[X];
-    let tracked = node.inquiry(None).track(receipt, Some("k"), store).unwrap();
-    assert!(matches!(tracked.fate, Fate::Counted { .. }));
+    assert!(matches!(fleet.track_key(&receipt), Fate::Counted { .. }));
     assert!(fleet.offer(input).unwrap().repeat);
 }
 
@@ -787,8 +811,7 @@ fn hardware_that_is_back_after_another_had_its_id_has_each_input_counted_once_or
         let mut fleet = Fleet::new();
         let entered = fleet.add(500);
         fleet.cut_off(!was_heard);
-        fleet.0.step(&mut ());
-        fleet.0.crash(X);
+        fleet.enter_and_crash();
         fleet.play(1);
         fleet.restart(X);
         let waiting = fleet.add(20);
@@ -832,9 +855,7 @@ fn a_resumed_input_that_is_lost_is_sent_again_after_a_second_lost_store() {
         fleet.play(1);
     }
     let unanswered = Receipt::unanswered(receipt.first_run + 1);
-    let Host { node, store, .. } = &fleet.0[X];
-    let tracked = node.inquiry(None).track(unanswered, Some("k"), store);
-    assert!(matches!(tracked.unwrap().fate, Fate::Lost { .. }));
+    assert!(matches!(fleet.track_key(&unanswered), Fate::Lost { .. }));
 }
 
 #[test]
@@ -899,12 +920,7 @@ fn a_key_that_no_store_took_is_not_called_counted_after_a_lost_store() {
     fleet.play(2);
     fleet.wipe(Kept);
     fleet.play(2);
-    let fate = |key| {
-        fleet.0[X]
-            .node
-            .fate(first_run, Some(key), &fleet.0[X].store)
-            .unwrap()
-    };
+    let fate = |key| fleet.by_run(first_run, Some(key));
     assert!(matches!(fate("real"), Fate::Counted { .. }));
     assert!(matches!(fate("never sent"), Fate::Unknown { .. }));
 }
@@ -916,12 +932,8 @@ fn an_unanswered_input_that_a_lost_store_never_took_is_lost() {
     fleet.play(1);
     fleet.wipe(Kept);
     fleet.play(2);
-    let Host { node, store, .. } = &fleet.0[X];
-    let tracked = node
-        .inquiry(None)
-        .track(unanswered, Some("k"), store)
-        .unwrap();
-    assert!(matches!(tracked.fate, Fate::Lost { .. }), "unknown");
+    let fate = fleet.track_key(&unanswered);
+    assert!(matches!(fate, Fate::Lost { .. }), "unknown");
 }
 
 #[test]

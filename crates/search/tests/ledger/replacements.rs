@@ -2,10 +2,9 @@
 
 use quiet_mesh_client::Delivery;
 use quiet_mesh_core::{Change, Fate, Input, MemoryStore, Receipt, Refusal, Stamp, Time, Tracked};
-use quiet_mesh_search::{clique, refit};
-use quiet_mesh_sim::{Host, Sim};
+use quiet_mesh_sim::Host;
 
-use crate::{Fleet, Kept, Lost, ROVERS, X, again, by, priority};
+use crate::{Fleet, Kept, Lost, X, again, by, priority};
 
 impl Fleet {
     /// X's reading in the last run, as the row holds it.
@@ -19,10 +18,8 @@ impl Fleet {
 #[test]
 fn an_input_that_the_replacement_has_called_lost_does_not_come_back() {
     for restarts in [false, true] {
-        let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
-        let mut receipt = fleet.offer(input.clone()).unwrap().receipt;
-        let original = fleet.swap_hardware();
-        fleet.play(2);
+        let input = by(500).key("k");
+        let (mut fleet, mut receipt, original) = Fleet::replaced_after(&input);
         fleet.track(&mut receipt);
         if restarts {
             fleet.restart(X);
@@ -41,10 +38,8 @@ fn an_input_that_the_replacement_has_called_lost_does_not_come_back() {
 #[test]
 fn either_machine_calls_an_uncounted_input_lost_at_the_first_question() {
     for asks_the_replacement in [true, false] {
-        let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
-        let receipt = fleet.offer(input.clone()).unwrap().receipt;
-        let original = fleet.swap_hardware();
-        fleet.play(2);
+        let input = by(500).key("k");
+        let (mut fleet, receipt, original) = Fleet::replaced_after(&input);
         assert!(!asks_the_replacement || fleet.is_lost(&receipt));
         fleet.take_back(&original);
         let recovery = fleet.recover();
@@ -98,13 +93,7 @@ fn hardware_that_never_stopped_tells_its_inputs_apart_with_no_store() {
     let (counted, _) = (fleet.add(7), fleet.play(1));
     let (lost, mut earlier) = (fleet.add(500), fleet.0[X].clone());
     fleet.swap_hardware();
-    for _ in 0..3 {
-        let (run, last) = (
-            fleet.0.play_run(&mut ()),
-            fleet.0.fleet().timing().slots_per_run,
-        );
-        (0..=last).for_each(|slot| _ = earlier.advance(Time::At { run, slot }));
-    }
+    fleet.play_without(&mut earlier, 3);
     fleet.0[X] = earlier;
     fleet.replace(false);
     fleet.play(3);
@@ -125,9 +114,7 @@ fn a_store_that_both_machines_have_run_on_counts_once() {
         fleet.add(500);
         let original = fleet.swap_hardware();
         if is_late {
-            fleet.cut_off(true);
-            fleet.play(1);
-            fleet.cut_off(false);
+            fleet.miss_a_run();
         }
         fleet.put_back(X, &original, if is_late { Kept } else { Lost });
         if is_wiped {
@@ -190,9 +177,7 @@ fn hardware_that_is_back_with_no_store_tells_its_own_inputs_from_the_other_s() {
 #[test]
 fn hardware_that_no_run_had_counted_is_back_with_its_inputs_or_calls_them_lost() {
     for (runs, sum) in [(1, 500), (3, 3)] {
-        let mut setup = clique(ROVERS.len());
-        setup.fleet = refit(&setup.fleet, 0, setup.fleet.roles().to_vec(), true).unwrap();
-        let mut fleet = Fleet(Sim::new(&setup), None);
+        let mut fleet = Fleet::unplayed();
         fleet.cut_off(true);
         let receipt = fleet.add(500);
         assert_eq!(fleet.play(2), 0);
@@ -356,8 +341,7 @@ fn a_rover_that_runs_on_as_its_own_replacement_calls_its_first_entry_counted() {
     let mut fleet = Fleet::new();
     fleet.replace(true);
     let receipt = fleet.add(5);
-    fleet.0.step(&mut ());
-    fleet.0.crash(X);
+    fleet.enter_and_crash();
     assert_eq!(fleet.play(1), 105);
     fleet.restart(X);
     assert_eq!(fleet.play(3), 105);
@@ -375,17 +359,9 @@ impl Fleet {
     /// Replaces X with hardware that never runs, and takes the fleet back to that which `joined` then.
     fn replace_and_return_to(&mut self, joined: Option<u32>) {
         self.replace(true);
-        self.cut_off(true);
-        self.play(1);
-        self.cut_off(false);
+        self.miss_a_run();
         self.1 = joined;
         self.new_epoch(0);
-    }
-
-    fn track_key(&self, receipt: &Receipt) -> Fate {
-        let host = &self.0[X];
-        let tracked = (host.node.inquiry(None)).track(receipt.clone(), Some("k"), &host.store);
-        tracked.unwrap().fate
     }
 }
 
@@ -412,10 +388,8 @@ fn hardware_whose_handover_is_forgotten_is_not_taken_for_new_after_a_take_back()
 #[test]
 fn a_key_that_both_machines_took_is_told_by_neither_taking_alone() {
     for is_counted in [false, true] {
-        let (mut fleet, input) = (Fleet::new(), by(5).key("k"));
-        let first = fleet.offer(input.clone()).unwrap().receipt;
-        let original = fleet.swap_hardware();
-        fleet.play(2);
+        let input = by(5).key("k");
+        let (mut fleet, first, original) = Fleet::replaced_after(&input);
         let second = fleet.offer(again(input.clone(), &first)).unwrap().receipt;
         if is_counted {
             fleet.play(1);
@@ -452,10 +426,8 @@ fn the_other_s_input_is_not_called_counted_in_the_next_season() {
 #[test]
 fn hardware_that_is_back_after_its_replacement_was_counted_lists_its_input_until_it_is_sent_again()
 {
-    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
-    let receipt = fleet.offer(input.clone()).unwrap().receipt;
-    let original = fleet.swap_hardware();
-    fleet.play(2);
+    let input = by(500).key("k");
+    let (mut fleet, receipt, original) = Fleet::replaced_after(&input);
     fleet.take_back(&original);
     for _ in 0..2 {
         assert_eq!(fleet.play(3), 100);
@@ -596,15 +568,11 @@ fn hardware_that_knows_of_its_successor_does_not_call_that_one_s_input_lost() {
     let mut fleet = Fleet::new();
     let own = fleet.add(7);
     fleet.wipe(Lost);
-    let ask = |fleet: &Fleet, receipt: &Receipt| {
-        let (inquiry, store) = (fleet.0[X].node.inquiry(None), &fleet.0[X].store);
-        (inquiry.track(receipt.clone(), None, store)).unwrap()
-    };
     fleet.recover();
-    let early = ask(&fleet, &early).receipt;
+    let early = fleet.ask(&early, None).receipt;
     fleet.play(2);
-    assert!(matches!(ask(&fleet, &early).fate, Fate::Waiting { .. }));
-    assert!(matches!(ask(&fleet, &own).fate, Fate::Lost { .. }));
+    assert!(matches!(fleet.fate(&early), Fate::Waiting { .. }));
+    assert!(matches!(fleet.fate(&own), Fate::Lost { .. }));
 }
 
 #[test]
@@ -648,9 +616,8 @@ fn an_unanswered_input_that_the_replacement_calls_lost_is_delivered_to_the_hardw
     delivery.unanswered(fleet.offer(input).unwrap().first_run);
     let original = fleet.swap_hardware();
     let advance = |fleet: &mut Fleet, delivery: &mut Delivery| {
-        let Host { node, store, .. } = &fleet.0[X];
         if let Some(receipt) = delivery.receipt().cloned() {
-            return delivery.tracked(node.inquiry(None).track(receipt, Some("k"), store).unwrap());
+            return delivery.tracked(fleet.ask(&receipt, Some("k")));
         }
         let (epoch, run) = (fleet.0.fleet().epoch(), fleet.next_run());
         delivery.sending(Stamp { epoch, run });

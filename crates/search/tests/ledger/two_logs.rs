@@ -8,13 +8,9 @@ use crate::{Fleet, Kept, Lost, X};
 fn two_logs_in_one_folder_keep_or_list_the_inputs_of_both() {
     let mut fleet = Fleet::new();
     let receipt = fleet.add(500);
-    let original = fleet.0[X].store.clone();
-    fleet.replace(true);
-    fleet.wipe(Lost);
+    let original = fleet.swap_hardware();
     fleet.add(1);
-    fleet.cut_off(true);
-    fleet.play(1);
-    fleet.cut_off(false);
+    fleet.miss_a_run();
     for _ in 0..2 {
         fleet.put_back(X, &original, Kept);
         assert_eq!(fleet.play(3), 101);

@@ -238,14 +238,14 @@ fn a_shared_socket_lies_apart_from_the_keys_and_serves_one_station() {
     assert!(other.share_api(&shared).is_err());
 
     let file = "identity/epoch-0/station.json";
-    std::fs::remove_file(site.folder(0).path().join(file)).unwrap();
+    std::fs::remove_file(site.file(0, file)).unwrap();
     await_alarm(&Client::new(&shared), &format!("{file} is missing"));
 
     // A socket that is removed is made again, and one that cannot be is an alarm until it can.
     std::fs::remove_dir_all(&shared).unwrap();
     wait_until(|| Client::new(&shared).status().is_ok());
     assert_eq!(mode(&shared), 0o660);
-    let (private, in_the_way) = (site.folder(0).path().join(SOCKET), site.path("link"));
+    let (private, in_the_way) = (site.file(0, SOCKET), site.path("link"));
     std::os::unix::fs::symlink("nowhere", &in_the_way).unwrap();
     std::fs::rename(&in_the_way, &private).unwrap();
     await_alarm(&Client::new(&shared), "clients cannot connect");

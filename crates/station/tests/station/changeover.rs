@@ -5,38 +5,19 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use quiet_mesh_client::{Client, NewOrder, OrderId, OrderStatus, RunStatus, Submission};
-use quiet_mesh_core::Run;
+use quiet_mesh_client::{NewOrder, OrderId, OrderStatus, RunStatus, Submission};
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{Daemon, Folder, Roster};
+use quiet_mesh_station::{Daemon, Folder};
 
-use crate::disk::{Faults, volume};
-use crate::epochs::{await_epoch, install, provision_next};
+use crate::disk::{Faults, volume, with_faulty_disk};
+use crate::epochs::{announce, await_epoch, install, provision_next};
 use crate::fixture::*;
 use crate::identity::holds_keys_of;
 use crate::orders::with_orders;
 
-/// Station 0 is the one on the faulty disk.
-fn start(roster: &Roster, clock: Clock) -> (Site, Arc<Faults>) {
-    let (mut site, faults) = (Site::provision(roster), Arc::default());
-    site.start_air(clock);
-    site.start_on(0, volume(&site, &faults));
-    site.start_stations(1..4);
-    (site, faults)
-}
-
-fn announce(site: &mut Site, first_run: Run) {
-    let out = provision_next(site, 4, first_run, &[]);
-    (0..4).for_each(|id| _ = install(site, id, Folder::of(&out, id)).unwrap());
-}
-
-fn status_of(client: &Client, id: OrderId) -> OrderStatus {
-    client.wait_for_order(id, Duration::ZERO).unwrap().status
-}
-
 #[test]
 fn a_write_that_spans_a_change_of_epoch_is_answered_only_once_it_is_synced() {
-    let (mut site, faults) = start(&rovers(4), Clock::Real);
+    let (mut site, faults) = with_faulty_disk(&rovers(4), Clock::Real);
     // The new field comes before the tally.
     site.roster.algorithms.insert(0, "mean".into());
     announce(&mut site, 1);
@@ -65,7 +46,7 @@ fn a_write_that_spans_a_change_of_epoch_is_answered_only_once_it_is_synced() {
 #[test]
 fn all_that_clients_are_told_while_epochs_change_on_a_slow_disk_stays_true() {
     const EPOCHS: u32 = 6;
-    let (mut site, faults) = start(&with_orders(rovers(4)), Clock::Virtual);
+    let (mut site, faults) = with_faulty_disk(&with_orders(rovers(4)), Clock::Virtual);
     let (client, is_over) = (site.client(0), AtomicBool::new(false));
     let [mut inputs, mut withdrawn] = [Vec::new(), Vec::new()];
     let spare = Mutex::new(Vec::new());
@@ -126,7 +107,7 @@ fn all_that_clients_are_told_while_epochs_change_on_a_slow_disk_stays_true() {
         if is_restarted {
             site.start_stations([0]);
         }
-        let status = |key: &String| status_of(&client, OrderId::of_key(key));
+        let status = |key: &String| site.order_status(0, OrderId::of_key(key));
         assert!(kept.iter().map(status).all(OrderStatus::is_open));
         assert!((withdrawn.iter().map(status)).all(|it| it == OrderStatus::Withdrawn));
         assert_eq!(site.status(0).input[0].value, Some(inputs.len() as u32));
@@ -145,7 +126,7 @@ impl Drop for SetOnDrop<'_> {
 
 #[test]
 fn a_full_disk_holds_up_neither_the_next_epoch_nor_the_erasure_of_keys() {
-    let (mut site, faults) = start(&rovers(4), Clock::Virtual);
+    let (mut site, faults) = with_faulty_disk(&rovers(4), Clock::Virtual);
     site.add(0, 5, "a");
     announce(&mut site, 2);
     let timing = site.timing();
@@ -154,7 +135,7 @@ fn a_full_disk_holds_up_neither_the_next_epoch_nor_the_erasure_of_keys() {
     site.play_through(1);
     await_epoch(&mut site, 1);
     assert_eq!(holds_keys_of(&site.folder(0), 1), [false; 2]);
-    let path = site.folder(0).path().join("identity/epoch-1/keys");
+    let path = site.file(0, "identity/epoch-1/keys");
     let before = std::fs::read(&path).unwrap();
     site.play_through(2);
     wait_until(|| std::fs::read(&path).unwrap() != before);
@@ -170,7 +151,7 @@ fn a_full_disk_holds_up_neither_the_next_epoch_nor_the_erasure_of_keys() {
 
 #[test]
 fn a_mended_disk_takes_an_order_between_runs() {
-    let (mut site, faults) = start(&with_orders(rovers(4)), Clock::Virtual);
+    let (mut site, faults) = with_faulty_disk(&with_orders(rovers(4)), Clock::Virtual);
     site.play_through(0);
     faults.is_full.store(true, SeqCst);
     assert_eq!(problem(site.offer(0, 1, None)), "not-saved");
@@ -192,10 +173,7 @@ fn a_station_that_starts_on_a_full_disk_sees_it_mended_with_no_clock() {
 #[test]
 fn keys_that_could_not_be_overwritten_are_as_soon_as_they_can_be() {
     let mut site = Site::start(&rovers(3));
-    let (keys, aside) = (
-        site.folder(0).path().join("identity/epoch-0/keys"),
-        site.path("aside"),
-    );
+    let (keys, aside) = (site.file(0, "identity/epoch-0/keys"), site.path("aside"));
     std::fs::copy(&keys, &aside).unwrap();
     std::fs::remove_file(&keys).unwrap();
     site.play_through(2);
@@ -208,7 +186,7 @@ fn keys_that_could_not_be_overwritten_are_as_soon_as_they_can_be() {
 
 #[test]
 fn an_epoch_that_is_installed_while_the_station_starts_is_found() {
-    let (mut site, faults) = start(&rovers(4), Clock::Virtual);
+    let (mut site, faults) = with_faulty_disk(&rovers(4), Clock::Virtual);
     site.stop(0);
     let out = provision_next(&mut site, 4, 2, &[]);
     let (volume, folder, address) = (volume(&site, &faults), site.folder(0), site.address());
@@ -226,7 +204,7 @@ fn a_start_goes_on_in_the_epoch_of_its_store_though_its_folder_could_not_mark_it
     let mut site = Site::start(&rovers(4));
     site.roster.algorithms.push("mean".into());
     announce(&mut site, 1);
-    let identity = site.folder(0).path().join("identity");
+    let identity = site.file(0, "identity");
     copy_folder(&identity, &site.path("unchanged"));
     site.play_through(0);
     await_epoch(&mut site, 1);
@@ -243,7 +221,7 @@ fn a_start_goes_on_in_the_epoch_of_its_store_though_its_folder_could_not_mark_it
 fn an_epoch_that_cannot_be_marked_is_entered_once() {
     let mut site = Site::start(&rovers(4));
     announce(&mut site, 1);
-    let identity = site.folder(0).path().join("identity");
+    let identity = site.file(0, "identity");
     std::os::unix::fs::symlink("nowhere", identity.join("epoch-1/used-slots")).unwrap();
     std::fs::write(identity.join("outgoing"), "in the way").unwrap();
     site.play_through(0);

@@ -13,7 +13,7 @@ use quiet_mesh_station::Folder;
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
 use crate::identity::holds_keys_of;
-use crate::script::{Script, answers, encoded, messages};
+use crate::script::{Script, answers, encoded, messages, start_of};
 
 #[test]
 fn a_clock_that_steps_back_means_silence_even_after_a_wipe() {
@@ -107,11 +107,7 @@ fn runs_past_32_bits_are_kept_apart() {
 fn a_clock_that_is_wrong_for_one_run_costs_that_run() {
     let (_site, script) = Script::start(&rovers(3));
     let mut messages = vec![ToStation::Welcome(Clock::Virtual)];
-    for run in [2, 903, 4] {
-        let (block, place) = (0, Default::default());
-        messages.push(ToStation::Time(Time::At { run, slot: 0 }));
-        messages.push(ToStation::AskPlan { run, block, place });
-    }
+    messages.extend([2, 903, 4].into_iter().flat_map(start_of));
     let plays = answers(&mut script.attach(&messages), 3);
     assert_eq!(plays, Some(vec![true, false, true]));
 }
@@ -156,10 +152,7 @@ fn a_timely_reading_is_believed_after_a_line_was_slow_since_the_start() {
     let welcome = encoded(&[ToStation::Welcome(Clock::Real)]);
     radio.write_all(&welcome).unwrap();
     let mut plays = |run| {
-        let (block, place) = (0, Default::default());
-        let time = ToStation::Time(Time::At { run, slot: 0 });
-        let messages = encoded(&[time, ToStation::AskPlan { run, block, place }]);
-        radio.write_all(&messages).unwrap();
+        radio.write_all(&encoded(&start_of(run))).unwrap();
         answers(&mut radio, 1).unwrap()[0]
     };
     assert!(plays(0));
@@ -179,12 +172,8 @@ fn a_timely_reading_is_believed_after_a_line_became_slow_behind_the_greeting() {
     let start = |run| Time::At { run, slot: 0 };
     let mut plays = |after_s, answer: Option<Run>, run| {
         sleep(Duration::from_secs(after_s));
-        let (block, place) = (0, Default::default());
         let mut said = Vec::from_iter(answer.map(|it| ToStation::Now(start(it))));
-        said.extend([
-            ToStation::Time(start(run)),
-            ToStation::AskPlan { run, block, place },
-        ]);
+        said.extend(start_of(run));
         radio.write_all(&encoded(&said)).unwrap();
         answers(&mut radio, 1).unwrap()[0]
     };

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, RwLock};
 use quiet_mesh_client::{RunStatus, Submission};
 use quiet_mesh_core::{LEARNABLE_RUNS, Record, Store};
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{Bytes, Daemon, DiskStore, FileVolume, Folder, Volume};
+use quiet_mesh_station::{Bytes, Daemon, DiskStore, FileVolume, Folder, Roster, Volume};
 
 use crate::fixture::*;
 
@@ -105,8 +105,9 @@ pub fn volume_of(folder: &Folder, faults: &Arc<Faults>) -> impl Volume + use<> {
     Faulty(FileVolume(folder.store()), faults.clone())
 }
 
-fn site_with_faulty_disk(clock: Clock) -> (Site, Arc<Faults>) {
-    let (mut site, faults) = (Site::provision(&rovers(4)), Arc::default());
+/// Four stations, of which 0 has the faulty disk.
+pub fn with_faulty_disk(roster: &Roster, clock: Clock) -> (Site, Arc<Faults>) {
+    let (mut site, faults) = (Site::provision(roster), Arc::default());
     site.start_air(clock);
     site.start_on(0, volume(&site, &faults));
     site.start_stations(1..4);
@@ -115,7 +116,7 @@ fn site_with_faulty_disk(clock: Clock) -> (Site, Arc<Faults>) {
 
 #[test]
 fn a_full_disk_refuses_input_keeps_the_schedule_and_recovers() {
-    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    let (mut site, faults) = with_faulty_disk(&rovers(4), Clock::Virtual);
     let fill = |is_full| faults.is_full.store(is_full, Ordering::SeqCst);
     fill(true);
     assert_eq!(problem(site.offer(0, 5, Some("a"))), "not-saved");
@@ -153,7 +154,7 @@ fn a_full_disk_refuses_input_keeps_the_schedule_and_recovers() {
 
 #[test]
 fn on_the_real_clock_a_stalled_write_stops_neither_the_radio_nor_the_api() {
-    let (mut site, faults) = site_with_faulty_disk(Clock::Real);
+    let (mut site, faults) = with_faulty_disk(&rovers(4), Clock::Real);
     let client = site.client(0);
     site.add(0, 5, "a");
     let stall = faults.gate.write().unwrap();
@@ -169,7 +170,7 @@ fn on_the_real_clock_a_stalled_write_stops_neither_the_radio_nor_the_api() {
 
 #[test]
 fn a_stalled_read_does_not_stop_the_radio_and_a_damaged_record_is_reported() {
-    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    let (mut site, faults) = with_faulty_disk(&rovers(4), Clock::Virtual);
     // A station reads its latest outcomes when it starts.
     let run = LEARNABLE_RUNS + 2;
     site.play_through(run - 1);
@@ -194,7 +195,7 @@ fn a_stalled_read_does_not_stop_the_radio_and_a_damaged_record_is_reported() {
 
 #[test]
 fn inputs_that_wait_for_the_disk_hold_up_no_status_and_the_disk_is_named() {
-    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    let (mut site, faults) = with_faulty_disk(&rovers(4), Clock::Virtual);
     let client = site.client(0);
     let stall = faults.gate.write().unwrap();
     let offer = || client.begin_submit(&Submission::add(1)).unwrap();
@@ -212,7 +213,7 @@ fn inputs_that_wait_for_the_disk_hold_up_no_status_and_the_disk_is_named() {
 /// Each save syncs the log once too.
 #[test]
 fn a_run_syncs_the_store_three_times_and_now_and_then_to_make_room() {
-    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    let (mut site, faults) = with_faulty_disk(&rovers(4), Clock::Virtual);
     let before = faults.syncs.load(Ordering::SeqCst);
     (0..100).for_each(|run| site.play_through(run));
     site.stop(0);
@@ -222,7 +223,7 @@ fn a_run_syncs_the_store_three_times_and_now_and_then_to_make_room() {
 
 #[test]
 fn a_history_has_the_runs_whose_outcomes_wait_for_the_disk() {
-    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    let (mut site, faults) = with_faulty_disk(&rovers(4), Clock::Virtual);
     site.play_through(0);
     site.client(0).wait_for_run(0, LONG).unwrap();
     let timing = site.timing();
@@ -303,7 +304,7 @@ fn a_store_that_is_removed_or_replaced_under_its_station_acknowledges_nothing() 
 
 #[test]
 fn a_store_that_cannot_be_read_is_not_called_damaged() {
-    let (mut site, faults) = site_with_faulty_disk(Clock::Virtual);
+    let (mut site, faults) = with_faulty_disk(&rovers(4), Clock::Virtual);
     site.stop(0);
     faults.fails_reads.store(true, Ordering::SeqCst);
     let (volume, catalog) = (volume(&site, &faults), Default::default());
@@ -317,7 +318,7 @@ fn a_store_that_cannot_be_read_is_not_called_damaged() {
 
 #[test]
 fn a_disk_that_stalls_still_lets_a_run_end_at_its_deadline() {
-    let (mut site, faults) = site_with_faulty_disk(Clock::Real);
+    let (mut site, faults) = with_faulty_disk(&rovers(4), Clock::Real);
     let stall = faults.gate.write().unwrap();
     site.play_through(0);
     wait_until(|| site.status(0).last_run == Some(0));

@@ -37,8 +37,27 @@ pub fn install(site: &Site, id: StationId, from: Folder) -> anyhow::Result<Insta
     Ok(next)
 }
 
-fn install_in(site: &Site, ids: std::ops::Range<StationId>, out: &std::path::Path) {
+pub fn install_in(site: &Site, ids: std::ops::Range<StationId>, out: &std::path::Path) {
     ids.for_each(|id| _ = install(site, id, Folder::of(out, id)).unwrap());
+}
+
+/// Gives every station an epoch with the same stations, from `first_run`.
+pub fn announce(site: &mut Site, first_run: Run) {
+    let stations = site.roster.class.stations;
+    let out = provision_next(site, stations, first_run, &[]);
+    install_in(site, 0..stations as StationId, &out);
+}
+
+/// Gives every station an epoch that begins a season with `first_run`.
+pub fn announce_season(site: &Site, mut next: Roster, first_run: Run) {
+    next.first_run = first_run;
+    let changes = RosterChanges {
+        new_season: true,
+        ..Default::default()
+    };
+    let next = next.after(&site.roster, &changes).unwrap();
+    let out = site.provision_in("next", &next, 9).unwrap();
+    install_in(site, 0..next.class.stations as StationId, &out);
 }
 
 /// A fleet that has counted `1 << id` for each rover in run 0.
@@ -59,14 +78,7 @@ pub fn await_epoch(site: &mut Site, epoch: u32) {
 #[test]
 fn a_correction_is_not_acknowledged_for_the_first_run_of_a_coming_season() {
     let mut site = counted_site(4);
-    let mut next = rovers(4);
-    next.first_run = 2;
-    let changes = RosterChanges {
-        new_season: true,
-        ..Default::default()
-    };
-    let next = next.after(&site.roster, &changes).unwrap();
-    install_in(&site, 0..4, &site.provision_in("next", &next, 9).unwrap());
+    announce_season(&site, rovers(4), 2);
     let correct = |site: &Site, key| site.client(3).submit(&Submission::subtract(1).key(key));
     assert_eq!(correct(&site, "in time").unwrap().first_run, 1);
     site.play_to(1, site.timing().block_slots);
@@ -92,7 +104,7 @@ fn a_running_fleet_changes_its_keys_at_the_agreed_run() {
     await_epoch(&mut site, 1);
     assert_eq!(site.census(0, 1), (4, 23));
     assert_eq!(holds_keys_of(&site.folder(0), 1), [false; 2]);
-    assert!(!site.folder(0).path().join("identity/epoch-0").exists());
+    assert!(!site.file(0, "identity/epoch-0").exists());
 
     site.play_through(2);
     site.start_stations([3]);
@@ -110,8 +122,7 @@ fn a_running_fleet_changes_its_keys_at_the_agreed_run() {
 #[test]
 fn a_rover_that_starts_during_an_epochs_first_run_stays_out_of_it() {
     let mut site = counted_site(5);
-    let out = provision_next(&mut site, 5, 2, &[]);
-    install_in(&site, 0..5, &out);
+    announce(&mut site, 2);
     site.stop(3);
     site.play_through(1);
     await_epoch(&mut site, 1);
@@ -155,7 +166,7 @@ fn a_fleet_with_most_rovers_gone_goes_on_with_new_ones_and_every_tally() {
 fn a_power_cut_at_any_step_of_a_changeover_costs_no_tally_and_leaves_no_old_key() {
     let mut site = counted_site(5);
     let out = provision_next(&mut site, 5, 2, &[]);
-    let identity = |site: &Site, id, name| site.folder(id).path().join("identity").join(name);
+    let identity = |site: &Site, id, name| site.file(id, "identity").join(name);
     // Station 0 was cut off while the epoch was being installed.
     fs::create_dir(identity(&site, 0, "incoming")).unwrap();
     fs::write(identity(&site, 0, "incoming/keys"), "torn").unwrap();
@@ -186,10 +197,9 @@ fn a_power_cut_at_any_step_of_a_changeover_costs_no_tally_and_leaves_no_old_key(
 #[test]
 fn old_keys_that_cannot_be_erased_raise_an_alarm_until_they_are() {
     let mut site = Site::start(&rovers(3));
-    let identity = site.folder(0).path().join("identity");
+    let identity = site.file(0, "identity");
     fs::write(identity.join("outgoing"), "in the way").unwrap();
-    let out = provision_next(&mut site, 3, 1, &[]);
-    install_in(&site, 0..3, &out);
+    announce(&mut site, 1);
     site.play_through(0);
     await_epoch(&mut site, 1);
     site.play_through(2);
@@ -275,8 +285,7 @@ fn hardware_that_waits_for_a_superseded_epoch_joins_the_later_one() {
     let running = Running::start(site.open(&site.folder(4)).unwrap());
     site.stations.insert(4, running);
     install(&site, 0, Folder::of(&far, 0)).unwrap();
-    let near = provision_next(&mut site, 5, 2, &[]);
-    install_in(&site, 0..5, &near);
+    announce(&mut site, 2);
     site.play_through(1);
     await_epoch(&mut site, 2);
     site.play_through(3);

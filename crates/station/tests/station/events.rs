@@ -3,7 +3,6 @@
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::os::unix::net::UnixStream;
 
-use quiet_mesh_client::NewOrder;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -68,10 +67,8 @@ fn a_stream_resumes_with_nothing_missed_or_repeated_and_tells_of_alarms() {
 
     // The station misses run 1, and learns of it later.
     site.stop(1);
-    site.client(0).order(&NewOrder::new("all", None)).unwrap();
-    site.client(0)
-        .order(&NewOrder::new("other", Some(2)))
-        .unwrap();
+    site.order(0, "all", None);
+    site.order(0, "other", Some(2));
     site.play_through(1);
     site.start_stations([1]);
     let mut told = Vec::new();
@@ -93,7 +90,7 @@ fn a_stream_resumes_with_nothing_missed_or_repeated_and_tells_of_alarms() {
 #[test]
 fn a_run_that_is_learned_after_a_long_night_is_streamed_with_its_orders() {
     let mut site = Site::start(&with_orders(rovers(5)));
-    site.client(0).order(&NewOrder::new("flood", None)).unwrap();
+    site.order(0, "flood", None);
     // Station 1 saves the motion of run 0 and misses its end. No run has a quorum for the next 70.
     let mut slots = (0..).step_by(site.timing().block_slots as usize);
     let client = site.client(1);

@@ -246,13 +246,6 @@ fn an_input_taken_in_the_run_of_a_recovery_keeps_its_fate_through_a_wipe() {
     assert_eq!(tracked.fate, Fate::Counted { run: 2 });
 }
 
-/// Loses station 0's store, and nothing beside its identity.
-fn lose_store(site: &mut Site) {
-    site.stop(0);
-    fs::remove_file(site.folder(0).store()).unwrap();
-    site.start_stations([0]);
-}
-
 #[test]
 fn a_lost_or_restored_store_costs_no_input_and_no_key() {
     let mut site = Site::start(&rovers(4));
@@ -260,7 +253,7 @@ fn a_lost_or_restored_store_costs_no_input_and_no_key() {
     site.play_through(0);
     site.back_up();
     site.add(0, 10, "uncounted");
-    lose_store(&mut site);
+    site.lose_store(0);
     let repeats = |site: &Site, amount, key| site.offer(0, amount, Some(key)).unwrap().repeat;
     assert!(repeats(&site, 10, "uncounted"));
     site.play_through(2);
@@ -280,7 +273,7 @@ fn an_unanswered_input_that_a_lost_store_took_is_found_by_its_key() {
     let mut site = Site::start(&rovers(4));
     site.add(0, 5, "k");
     site.play_through(0);
-    lose_store(&mut site);
+    site.lose_store(0);
     site.play_through(2);
     let mut delivery = Delivery::resume(Submission::add(5).key("k"), Receipt::unanswered(0));
     attend(&site, &mut delivery);
@@ -337,7 +330,7 @@ fn a_log_that_is_behind_damaged_or_gone_is_mended_from_the_store() {
         site.stop(0);
         fault(&log_of(&site), before);
         site.start_stations([0]);
-        lose_store(&mut site);
+        site.lose_store(0);
         assert!(site.offer(0, 10, Some("not copied")).unwrap().repeat);
         site.play_through(1);
         assert_eq!(site.census(1, 1), (4, 15));
@@ -394,7 +387,7 @@ fn known_issue_a_key_that_every_file_has_lost_counts_once() {
 }
 
 fn log_of(site: &Site) -> PathBuf {
-    site.folder(0).path().join("identity/own-entry")
+    site.file(0, "identity/own-entry")
 }
 
 /// Replaces station 0's store with the file `name`, beside its log.
@@ -473,7 +466,7 @@ fn a_log_that_cannot_be_written_raises_an_alarm_and_is_brought_up_to_date_once_i
         site.offer(0, 0, None).unwrap();
         site.status(0).alarms.is_empty()
     });
-    lose_store(&mut site);
+    site.lose_store(0);
     assert!(site.offer(0, 5, Some("k")).unwrap().repeat);
 }
 

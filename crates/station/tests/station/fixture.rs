@@ -3,8 +3,12 @@ use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
-use quiet_mesh_client::{Ack, Client, Error, Fate, RunReport, RunStatus, Status, Submission};
+use quiet_mesh_client::{
+    Ack, Client, Error, Fate, NewOrder, OrderId, OrderStatus, RunReport, RunStatus, Status,
+    Submission,
+};
 use quiet_mesh_core::{Catalog, Class, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::{Clock, Control, LateFrames};
 use quiet_mesh_radio::{Address, with_short_path};
@@ -138,6 +142,11 @@ impl Site {
         Folder::of(&self.path("fleet"), id)
     }
 
+    /// A path in the folder of station `id`.
+    pub fn file(&self, id: StationId, name: &str) -> PathBuf {
+        self.folder(id).path().join(name)
+    }
+
     pub fn client(&self, id: StationId) -> Client {
         self.folder(id).client().with_timeout(LONG)
     }
@@ -217,6 +226,13 @@ impl Site {
         self.start_stations([id]);
     }
 
+    /// Restarts a station with no store, and with all that is beside its identity.
+    pub fn lose_store(&mut self, id: StationId) {
+        self.stop(id);
+        std::fs::remove_file(self.folder(id).store()).unwrap();
+        self.start_stations([id]);
+    }
+
     /// Copies the store of station 0.
     pub fn back_up(&self) {
         self.folder(0).back_up(&self.path("backup")).unwrap();
@@ -266,6 +282,16 @@ impl Site {
         let mut submission = Submission::add(amount);
         submission.key = key.map(str::to_owned);
         self.client(id).submit(&submission)
+    }
+
+    pub fn order(&self, from: StationId, text: &str, to: Option<StationId>) -> OrderId {
+        let order = NewOrder::new(text, to);
+        self.client(from).order(&order).unwrap().id
+    }
+
+    pub fn order_status(&self, from: StationId, id: OrderId) -> OrderStatus {
+        let report = self.client(from).wait_for_order(id, Duration::ZERO);
+        report.unwrap().status
     }
 
     pub fn report(&self, id: StationId, run: Run) -> RunReport {

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use quiet_mesh_client::{Delivery, Fate, Receipt, RunStatus, Submission};
 use quiet_mesh_core::FORMAT_VERSION;
-use quiet_mesh_station::{Folder, Roster, RosterChanges};
+use quiet_mesh_station::Roster;
 
-use crate::epochs::install;
+use crate::epochs::announce_season;
 use crate::fixture::*;
 
 fn golden(format: u8) -> PathBuf {
@@ -174,9 +174,7 @@ fn receipts_of_format_9_get_the_answers_that_its_release_gave_even_with_the_new_
     assert_eq!(site.census(0, 15), (7, 7338));
     check(&site);
     for id in [0, 2, 5] {
-        site.stop(id);
-        fs::remove_file(site.folder(id).store()).unwrap();
-        site.start_stations([id]);
+        site.lose_store(id);
     }
     site.play_through(17);
     check(&site);
@@ -200,7 +198,6 @@ fn receipts_of_format_9_get_the_answers_that_its_release_gave_even_with_the_new_
 #[test]
 fn a_conversion_that_is_cut_short_at_any_step_loses_nothing() {
     let (mut site, _) = fleet_of_format_9();
-    let file = |site: &Site, id, name: &str| site.folder(id).path().join(name);
     let names = [
         "identity/taken-keys",
         "identity/own-entry",
@@ -208,13 +205,13 @@ fn a_conversion_that_is_cut_short_at_any_step_loses_nothing() {
     ];
     // The store takes its new file first, then the log, and then the keys go.
     for (id, steps_left) in [(0, 1), (1, 2), (4, 3), (5, 2)] {
-        let before = names.map(|name| fs::read(file(&site, id, name)).ok());
+        let before = names.map(|name| fs::read(site.file(id, name)).ok());
         site.start_stations([id]);
         site.stop(id);
-        assert!(!file(&site, id, names[0]).exists());
+        assert!(!site.file(id, names[0]).exists());
         for (name, bytes) in names.iter().zip(before).take(steps_left) {
-            fs::write(file(&site, id, name), bytes.unwrap()).unwrap();
-            fs::write(file(&site, id, name).with_extension("new"), "half a draft").unwrap();
+            fs::write(site.file(id, name), bytes.unwrap()).unwrap();
+            fs::write(site.file(id, name).with_extension("new"), "half a draft").unwrap();
         }
     }
     site.start_air_after(13);
@@ -226,7 +223,7 @@ fn a_conversion_that_is_cut_short_at_any_step_loses_nothing() {
 #[test]
 fn keys_of_format_9_that_alone_are_left_still_count_once() {
     let (mut site, _) = fleet_of_format_9();
-    fs::remove_file(site.folder(1).path().join("identity/own-entry")).unwrap();
+    fs::remove_file(site.file(1, "identity/own-entry")).unwrap();
     site.start_air_after(13);
     site.start_stations(0..7);
     site.play_through(15);
@@ -243,15 +240,7 @@ fn keys_of_format_9_that_alone_are_left_still_count_once() {
 #[test]
 fn a_season_that_begins_with_the_upgrade_gets_only_the_inputs_that_no_run_counted() {
     let (mut site, _) = fleet_of_format_9();
-    let mut next = site.roster.clone();
-    next.first_run = 14;
-    let changes = RosterChanges {
-        new_season: true,
-        ..Default::default()
-    };
-    let next = next.after(&site.roster, &changes).unwrap();
-    let out = site.provision_in("next", &next, 9).unwrap();
-    (0..7).for_each(|id| _ = install(&site, id, Folder::of(&out, id)).unwrap());
+    announce_season(&site, site.roster.clone(), 14);
     site.start_air_after(13);
     site.start_stations(0..7);
     site.play_through(17);

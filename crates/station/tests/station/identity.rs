@@ -42,15 +42,8 @@ fn keys_move_forward_and_leave_nothing_behind() {
 
     // `rekey` tells by the file's time how long the station has been without a clock.
     site.stop(0);
-    let written = || {
-        folder
-            .path()
-            .join("identity/epoch-0/keys")
-            .metadata()
-            .unwrap()
-            .modified()
-            .unwrap()
-    };
+    let keys = site.file(0, "identity/epoch-0/keys");
+    let written = || keys.metadata().unwrap().modified().unwrap();
     let before = written();
     site.start_stations([0]);
     site.client(0).reload().unwrap();
@@ -60,7 +53,7 @@ fn keys_move_forward_and_leave_nothing_behind() {
 #[test]
 fn a_power_cut_while_the_keys_are_saved_costs_nothing() {
     let mut site = Site::start(&rovers(3));
-    let file = site.folder(0).path().join("identity/epoch-0/keys");
+    let file = site.file(0, "identity/epoch-0/keys");
     let old = fs::read(&file).unwrap();
     site.play_through(1);
     site.stop(0);
@@ -86,7 +79,7 @@ fn a_power_cut_while_the_keys_are_saved_costs_nothing() {
 #[test]
 fn a_changed_or_later_identity_is_refused_by_name() {
     let site = Site::provision(&rovers(3));
-    let card = site.folder(0).path().join("identity/epoch-0/station.json");
+    let card = site.file(0, "identity/epoch-0/station.json");
     let text = fs::read_to_string(&card).unwrap();
     let other = text.replace("\"station\": 0", "\"station\": 1");
     let later = text.replace("\"format\": 4", "\"format\": 99");

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quiet_mesh_client::{NewOrder, OrderId, OrderStatus, StationId};
+use quiet_mesh_client::{NewOrder, OrderStatus};
 use quiet_mesh_station::Roster;
 
 use crate::disk::{Faults, volume};
@@ -14,9 +14,9 @@ pub fn with_orders(mut roster: Roster) -> Roster {
     roster
 }
 
-fn status_at(site: &Site, station: StationId, id: OrderId) -> OrderStatus {
-    let report = site.client(station).wait_for_order(id, Duration::ZERO);
-    report.unwrap().status
+/// Has station 0 take `order`, unless it has it.
+fn attend(site: &Site, order: &mut NewOrder) {
+    site.client(0).advance_order(order, Duration::ZERO).unwrap();
 }
 
 #[test]
@@ -29,11 +29,13 @@ fn an_order_outlives_a_restart_reaches_a_rover_that_was_down_and_is_sent_again_a
     site.play_through(0);
     site.start_stations([0]);
     site.play_through(1);
-    let status = |site: &Site, id| status_at(site, 0, id);
-    assert_eq!(status(&site, id), OrderStatus::Carried { run: 1 });
+    assert_eq!(site.order_status(0, id), OrderStatus::Carried { run: 1 });
     site.start_stations([1]);
     site.play_through(5);
-    assert!(matches!(status(&site, id), OrderStatus::Delivered { .. }));
+    assert!(matches!(
+        site.order_status(0, id),
+        OrderStatus::Delivered { .. }
+    ));
     let inbox = site.client(1).inbox(0).unwrap();
     let inbox: Vec<_> = inbox
         .into_iter()
@@ -47,14 +49,14 @@ fn an_order_outlives_a_restart_reaches_a_rover_that_was_down_and_is_sent_again_a
     site.stop(0);
     std::fs::remove_dir_all(site.path("fleet/station-0/state")).unwrap();
     site.start_stations([0]);
-    assert_eq!(status(&site, id), OrderStatus::NoRecord);
+    assert_eq!(site.order_status(0, id), OrderStatus::NoRecord);
     site.play_through(6);
     let report = site.client(0).deliver_order(&order, Duration::ZERO);
     assert_eq!(report.unwrap().status, OrderStatus::Waiting);
     site.play_through(8);
     let (run, unconfirmed) = (7, 0);
     assert_eq!(
-        status(&site, id),
+        site.order_status(0, id),
         OrderStatus::Delivered { run, unconfirmed }
     );
     assert_eq!(site.client(2).inbox(0).unwrap().len(), 1);
@@ -78,7 +80,7 @@ fn an_order_that_is_withdrawn_or_past_its_last_run_never_arrives() {
     site.start_stations([0]);
     assert_eq!(problem(send(&site, order("late", Some(0)))), "too-late");
     site.play_through(4);
-    let fates = [withdrawn, expired].map(|id| status_at(&site, 0, id));
+    let fates = [withdrawn, expired].map(|id| site.order_status(0, id));
     assert_eq!(fates, [OrderStatus::Withdrawn, OrderStatus::Expired]);
     let inbox = site.client(1).inbox(0).unwrap();
     let inbox = Vec::from_iter(inbox.iter().map(|it| (&*it.text, it.expired)));
@@ -89,20 +91,14 @@ fn an_order_that_is_withdrawn_or_past_its_last_run_never_arrives() {
 fn an_inbox_is_in_the_order_of_giving_through_a_wipe_and_admits_that_it_has_no_clock() {
     let mut site = Site::start(&with_orders(rovers(7)));
     let mut older = NewOrder::new("go north", Some(1));
-    site.client(0)
-        .advance_order(&mut older, Duration::ZERO)
-        .unwrap();
+    attend(&site, &mut older);
     site.stop(0);
     site.play_through(0);
-    site.client(2)
-        .order(&NewOrder::new("come back", Some(1)))
-        .unwrap();
+    site.order(2, "come back", Some(1));
     site.play_through(1);
     std::fs::remove_file(site.folder(0).store()).unwrap();
     site.start_stations([0]);
-    site.client(0)
-        .advance_order(&mut older, Duration::ZERO)
-        .unwrap();
+    attend(&site, &mut older);
     site.play_through(4);
     let inbox = |site: &Site| site.client(1).inbox(0).unwrap();
     let orders = Vec::from_iter(inbox(&site).into_iter().map(|it| (it.text, it.age)));
@@ -121,16 +117,9 @@ fn an_inbox_is_in_the_order_of_giving_through_a_wipe_and_admits_that_it_has_no_c
 fn an_inbox_has_a_rovers_orders_of_one_period_as_they_were_given_however_they_are_sent_again() {
     let mut site = Site::start(&with_orders(rovers(7)));
     let mut orders = ["go", "stop", "return"].map(|text| NewOrder::new(text, Some(1)));
-    let mut send = |site: &Site, at: usize| {
-        (site
-            .client(0)
-            .advance_order(&mut orders[at], Duration::ZERO))
-        .unwrap();
-    };
+    let mut send = |site: &Site, at: usize| attend(site, &mut orders[at]);
     (0..2).for_each(|at| send(&site, at));
-    site.stop(0);
-    std::fs::remove_file(site.folder(0).store()).unwrap();
-    site.start_stations([0]);
+    site.lose_store(0);
     send(&site, 2);
     site.play_through(1);
     [1, 0].into_iter().for_each(|at| send(&site, at));
@@ -142,8 +131,8 @@ fn an_inbox_has_a_rovers_orders_of_one_period_as_they_were_given_however_they_ar
     );
 }
 
-#[test]
-fn an_order_with_no_key_that_was_not_saved_in_time_is_never_carried() {
+/// A fleet whose station 0 has a faulty disk, and an order for it to send.
+fn with_an_unkeyed_order() -> (Site, Arc<Faults>, NewOrder) {
     let mut site = Site::start(&with_orders(rovers(4)));
     let faults = Arc::<Faults>::default();
     site.start_on(0, volume(&site, &faults));
@@ -151,6 +140,12 @@ fn an_order_with_no_key_that_was_not_saved_in_time_is_never_carried() {
         key: None,
         ..NewOrder::new("go", Some(1))
     };
+    (site, faults, order)
+}
+
+#[test]
+fn an_order_with_no_key_that_was_not_saved_in_time_is_never_carried() {
+    let (mut site, faults, order) = with_an_unkeyed_order();
     let stall = faults.gate.write();
     assert_eq!(problem(site.client(0).order(&order)), "not-saved");
     drop(stall);
@@ -161,13 +156,7 @@ fn an_order_with_no_key_that_was_not_saved_in_time_is_never_carried() {
 
 #[test]
 fn an_order_with_no_key_stays_refused_though_its_station_dies_after_one_more_write() {
-    let mut site = Site::start(&with_orders(rovers(4)));
-    let faults = Arc::<Faults>::default();
-    site.start_on(0, volume(&site, &faults));
-    let order = NewOrder {
-        key: None,
-        ..NewOrder::new("go", Some(1))
-    };
+    let (mut site, faults, order) = with_an_unkeyed_order();
     *faults.writes_left.lock().unwrap() = Some(1);
     let stall = faults.gate.write();
     assert_eq!(problem(site.client(0).order(&order)), "not-saved");

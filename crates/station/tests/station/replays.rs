@@ -122,7 +122,7 @@ fn a_listeners_draws_never_sound_twice() {
         // As `provision` leaves it without a seed.
         copy_folder(&site.path("seeded"), &fleet);
         for id in site.roster.ids() {
-            fs::write(site.folder(id).path().join("identity/never-started"), "").unwrap();
+            fs::write(site.file(id, "identity/never-started"), "").unwrap();
         }
         heard.push(calls(&mut site, &scenario));
     }

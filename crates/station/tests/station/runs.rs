@@ -57,7 +57,7 @@ fn a_restart_keeps_outcomes_and_keys_even_with_no_clock() {
     assert_eq!(problem(site.offer(0, 6, Some("a"))), "key-reused");
 
     // Station 1 has written nothing since the guard slot.
-    let last_run = site.folder(1).path().join("state/last-run");
+    let last_run = site.file(1, "state/last-run");
     wait_until(|| std::fs::read(&last_run).unwrap().starts_with(&[1]));
     site.air = None;
     site.start_stations([0, 1]);

@@ -26,19 +26,11 @@ impl Script {
         (site, script)
     }
 
-    pub fn start_run(&self, run: Run) -> Option<UnixStream> {
-        self.start_block(run, 0, 0)
-    }
-
-    /// Takes the station's next attachment, tells it that a block starts, and asks for its plan.
+    /// Takes the station's next attachment, tells it that a run starts, and asks for its plan.
     /// Returns the attachment if the station would go on the air.
-    pub fn start_block(&self, run: Run, block: u64, block_slots: u64) -> Option<UnixStream> {
-        let (slot, place) = (block * block_slots, Place::default());
-        let mut stream = self.attach(&[
-            ToStation::Welcome(Clock::Virtual),
-            ToStation::Time(Time::At { run, slot }),
-            ToStation::AskPlan { run, block, place },
-        ]);
+    pub fn start_run(&self, run: Run) -> Option<UnixStream> {
+        let [time, ask] = start_of(run);
+        let mut stream = self.attach(&[ToStation::Welcome(Clock::Virtual), time, ask]);
         answers(&mut stream, 1)?[0].then_some(stream)
     }
 
@@ -54,6 +46,13 @@ impl Script {
             }
         }
     }
+}
+
+/// Says that `run` starts, and asks for the plan of its first block.
+pub fn start_of(run: Run) -> [ToStation<'static>; 2] {
+    let (block, place) = (0, Place::default());
+    let time = ToStation::Time(Time::At { run, slot: 0 });
+    [time, ToStation::AskPlan { run, block, place }]
 }
 
 pub fn encoded(messages: &[ToStation]) -> Vec<u8> {

@@ -174,7 +174,7 @@ fn an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns() {
         site.play_through(0);
         wait_until(|| stall.has_begun.load(Ordering::SeqCst));
         let ids = Vec::from_iter(site.roster.ids());
-        let entered = |id| site.folder(id).path().join("identity/epoch-1/used-slots");
+        let entered = |id| site.file(id, "identity/epoch-1/used-slots");
         wait_until(|| ids.iter().all(|&id| entered(id).exists()));
         let relays = || ids.iter().filter(|&&id| id > 1 && id != parked);
         wait_until(|| {

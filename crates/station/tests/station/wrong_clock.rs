@@ -7,9 +7,9 @@ use quiet_mesh_client::{Fate, RunStatus, Submission};
 use quiet_mesh_core::{Run, Time};
 use quiet_mesh_radio::Address;
 use quiet_mesh_radio::control::Clock;
-use quiet_mesh_station::{Daemon, Folder, Roster, read_history};
+use quiet_mesh_station::{Daemon, Roster, read_history};
 
-use crate::epochs::{await_epoch, install, provision_next};
+use crate::epochs::{announce, await_epoch, install_in};
 use crate::events::Stream;
 use crate::fixture::*;
 use crate::identity::holds_keys_of;
@@ -205,8 +205,7 @@ fn a_new_epoch_cures_a_clock_that_stayed_wrong() {
     mislead(&site, 499, 503);
     assert_eq!(holds_keys_of(&site.folder(3), 1), [false; 2]);
 
-    let out = provision_next(&mut site, 4, 2, &[]);
-    (0..4).for_each(|id| _ = install(&site, id, Folder::of(&out, id)).unwrap());
+    announce(&mut site, 2);
     await_epoch(&mut site, 1);
     site.start_stations([3]);
     assert_eq!(site.report(3, 501).status, RunStatus::Pending);
@@ -234,7 +233,7 @@ fn site_before_an_epoch(change: impl FnOnce(&mut Roster)) -> Site {
     change(&mut next);
     site.roster = next.after(&site.roster, &Default::default()).unwrap();
     let out = site.provision_in("next", &site.roster, 2).unwrap();
-    (0..4).for_each(|id| _ = install(&site, id, Folder::of(&out, id)).unwrap());
+    install_in(&site, 0..4, &out);
     site
 }
 
@@ -250,7 +249,7 @@ fn is_back_and_changes_over(mut site: Site, sum: u64) {
     await_epoch(&mut site, 1);
     site.play_through(8);
     assert_eq!(site.census(3, 8), (4, sum));
-    wait_until(|| !site.folder(3).path().join("identity/epoch-0").exists());
+    wait_until(|| !site.file(3, "identity/epoch-0").exists());
 }
 
 #[test]
@@ -270,7 +269,7 @@ fn an_epoch_that_a_wrong_reading_has_begun_waits_again() {
 /// Has rover 3 take `inputs` in an epoch that a wrong reading has begun. It would refuse them if it
 /// saw the epoch before, but release 0.5.0 did not.
 fn submit_as_0_5_0_let(site: &Site, inputs: impl IntoIterator<Item = Submission>) {
-    let first = site.folder(3).path().join("identity/epoch-0");
+    let first = site.file(3, "identity/epoch-0");
     fs::rename(&first, site.path("aside")).unwrap();
     on_another_channel(site, 900, 900, || {
         for input in inputs {
@@ -312,15 +311,21 @@ fn an_input_to_a_new_field_waits_for_the_clock_s_proof_and_does_not_bar_the_retu
     is_back_and_changes_over(site, 12);
 }
 
-#[test]
-fn a_rover_that_slept_through_a_change_of_epoch_takes_inputs_to_a_new_field_after_one_run() {
-    let mut site = site_before_an_epoch(|it| it.algorithms.push("max".into()));
+/// Rover 3 was off while the others began an epoch with this `change`.
+fn one_run_after_sleeping_through(change: fn(&mut Roster)) -> Site {
+    let mut site = site_before_an_epoch(change);
     site.play_through(7);
     await_epoch(&mut site, 1);
     site.play_through(9);
     site.start_stations([3]);
     await_epoch(&mut site, 1);
     site.play_through(10);
+    site
+}
+
+#[test]
+fn a_rover_that_slept_through_a_change_of_epoch_takes_inputs_to_a_new_field_after_one_run() {
+    let mut site = one_run_after_sleeping_through(|it| it.algorithms.push("max".into()));
     let input = Submission::set("reading", 7);
     site.client(3).submit(&input).unwrap();
     site.play_through(11);
@@ -330,22 +335,12 @@ fn a_rover_that_slept_through_a_change_of_epoch_takes_inputs_to_a_new_field_afte
 #[test]
 fn an_epoch_that_an_earlier_rekey_has_begun_by_the_computer_s_clock_waits_again() {
     let site = site_before_an_epoch(|_| {});
-    fs::write(
-        site.folder(3).path().join("identity/epoch-1/used-slots"),
-        "",
-    )
-    .unwrap();
+    fs::write(site.file(3, "identity/epoch-1/used-slots"), "").unwrap();
     is_back_and_changes_over(site, 5);
 }
 
 #[test]
 fn a_station_that_slept_through_a_change_of_epoch_erases_the_old_one_once_the_time_is_proven() {
-    let mut site = site_before_an_epoch(|_| {});
-    site.play_through(7);
-    await_epoch(&mut site, 1);
-    site.play_through(9);
-    site.start_stations([3]);
-    await_epoch(&mut site, 1);
-    site.play_through(10);
-    wait_until(|| !site.folder(3).path().join("identity/epoch-0").exists());
+    let site = one_run_after_sleeping_through(|_| {});
+    wait_until(|| !site.file(3, "identity/epoch-0").exists());
 }

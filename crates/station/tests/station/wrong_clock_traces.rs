@@ -169,8 +169,7 @@ fn a_store_from_the_wrong_time_that_is_put_back_sends_no_withdrawn_order() {
     site.play_through(1);
     site.stop(3);
     let air = wrong_air(&mut site, 900, None);
-    let order = site.client(3).order(&NewOrder::new("go", Some(1)));
-    let id = order.unwrap().id;
+    let id = site.order(3, "go", Some(1));
     site.stop(3);
     drop(air);
     back_up(&site);
@@ -182,8 +181,7 @@ fn a_store_from_the_wrong_time_that_is_put_back_sends_no_withdrawn_order() {
     site.start_stations([3]);
     site.play_through(8);
     assert_eq!(site.client(1).inbox(0).unwrap(), []);
-    let report = site.client(3).wait_for_order(id, Duration::ZERO).unwrap();
-    assert_eq!(report.status, OrderStatus::Unknown);
+    assert_eq!(site.order_status(3, id), OrderStatus::Unknown);
 }
 
 #[test]
@@ -256,7 +254,7 @@ fn a_return_that_fails_in_mid_run_is_tried_again_in_time_for_the_next() {
     let mut site = linked_site();
     let air = wrong_air(&mut site, 50, None);
     site.play_to(2, site.timing().block_slots);
-    let keys = site.folder(3).path().join("identity/epoch-0/keys");
+    let keys = site.file(3, "identity/epoch-0/keys");
     fs::rename(&keys, site.path("keys")).unwrap();
     link_to(&site, "air");
     drop(air);
@@ -280,8 +278,7 @@ fn an_order_expires_at_a_rover_that_hears_nobody_once_its_clock_is_proven() {
     site.start_stations([3]);
     let statuses = [10, 11].map(|run| {
         site.play_through(run);
-        let report = site.client(3).wait_for_order(id, Duration::ZERO);
-        report.unwrap().status
+        site.order_status(3, id)
     });
     assert_eq!(statuses, [OrderStatus::Waiting, OrderStatus::Expired]);
 }
