@@ -102,7 +102,8 @@ impl Air {
         request: impl FnOnce(&mut Control) -> Result<T, ControlError>,
     ) -> Result<T> {
         request(&mut self.control).map_err(|error| {
-            std::thread::sleep(TICK);
+            // A process closes its sockets before it can be seen to have ended.
+            wait_for(|| self.child.has_ended());
             match self.child.exit() {
                 Some(exit) => anyhow!("the channel {}", exit.how),
                 None => error.into(),
