@@ -56,6 +56,8 @@ Opening a motion holds three books.
 The play still failed after the first three. Columns that are apart also need no long free block. The saved bytes are the same.
 Four simulated runs of 800 took 6.0 to 6.9 s of CPU before, and 5.5 to 7.3 after, in five plays each on a busy machine. With one seed their taps were identical.
 
+On the denser fence it ran out again, at a change of epoch: shuffling the aliases kept 36 bytes for each rover, beside two carriers. It now keeps 6, and drops the old carrier first. The peak is 186 KiB.
+
 A daemon keeps 768 results and a million keys, which neither RAM nor flash could hold here. The firmware keeps 33, and 64 or a day's.
 
 ## Time

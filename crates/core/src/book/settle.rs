@@ -61,7 +61,8 @@ impl Book {
     fn evaluate(&self, fleet: &Fleet, context: &mut RunContext) -> Option<Decision> {
         let fields = fleet.fields();
         let tally = fields.iter().position(|field| field.name == TALLY_FIELD);
-        let (mut members, mut inputs, mut excluded) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut members, mut excluded) = (Vec::new(), Vec::new());
+        let mut inputs = Vec::with_capacity(fleet.rovers() * fields.len());
         for id in rovers(fleet).chain(self.rows.strays(fleet)) {
             let row = self.row(id);
             context.rovers += 1;

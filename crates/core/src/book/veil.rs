@@ -236,16 +236,22 @@ fn tweak(id: StationId, run: Option<Run>, is_handed: bool) -> Tweak {
 
 /// A keyed shuffle of each group of rovers whose votes count alike, so a quorum of aliases is one of ids.
 fn aliases(fleet: &Fleet, key: &RowKey) -> [Vec<StationId>; 2] {
-    let [mut ids, mut shuffled] = [(); 2].map(|()| Vec::from_iter(voters(fleet)));
+    let mut ids = Vec::from_iter(voters(fleet));
     let tenure = |id: StationId| {
         fleet.link().rovers[usize::from(id)]
             .as_ref()
             .map(|it| (it.since, it.gap.start, it.gap.end))
     };
     ids.sort_by_key(|&id| tenure(id));
-    shuffled.sort_by_cached_key(|&id| (tenure(id), key.lot(id)));
+    // A microcontroller has no room for every rover's whole lot.
+    let start = |id| key.lot(id).first_chunk::<3>().copied();
+    let mut shuffled = Vec::from_iter(ids.iter().map(|&id| (id, start(id))));
+    shuffled.sort_unstable_by(|a, b| {
+        let order = (tenure(a.0), a.1).cmp(&(tenure(b.0), b.1));
+        order.then_with(|| key.lot(a.0).cmp(&key.lot(b.0)))
+    });
     let mut tables = [(); 2].map(|()| Vec::from_iter(0..fleet.class().stations as StationId));
-    for (id, alias) in ids.into_iter().zip(shuffled) {
+    for (id, (alias, _)) in ids.into_iter().zip(shuffled) {
         (tables[0][usize::from(id)], tables[1][usize::from(alias)]) = (alias, id);
     }
     tables

@@ -109,6 +109,8 @@ impl Node {
             unpublished: _,
             events: _,
         } = self;
+        // A microcontroller has no room for two.
+        drop(carrier.take());
         (*carrier, *held_off_until) = (carrier_of(&next, *id, salt), None);
         (*own_keys, *fleet, *own_salt) = (keys.of_station(&next, *id), next, salt);
         (*own_now, *in_step) = (now, false);
