@@ -18,7 +18,7 @@ Figures are seconds of CPU, for three new seeds each: 9101 to 9103, and on anoth
 | With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` instead | | | 1.58, 1.59, 1.38 | | |
 
 A profile on the denser fence has no new hot spot. More relays hear each frame, the cache of opened frames is gone, and the cipher has a quarter of the time. How the rise divides between those, and the machine, was not measured.
-The cache was judged on a busy machine, so it deserves another try on an idle one. For 10,000 rovers e1ab8cd1 has 1,276 relays and 3.11 s of air, and a run takes 91 s of CPU.
+For 10,000 rovers e1ab8cd1 has 1,276 relays and 3.11 s of air, and a run takes 91 s of CPU.
 
 ## The floor
 
@@ -57,7 +57,7 @@ The library still runs the rounds, and a test compares every length with its own
 
 Opening was a fifth of the time, and a frame has eleven hearers, so this looked the largest gain. a7350568 remembered each answer by key, slot, binding and bytes.
 A look-up misses the cache twice, which costs what the cipher does. With every other change in place, nine plays each gave medians of 1.29 s with it and 1.22 without. At 10,000 rovers one play gave 42 s and 45.
-A smaller table missed less and opened more. So it went, and each simulated station opens its own frames.
+A smaller table missed less and opened more. So it went, until the answer was [kept with the frame](#on-the-denser-fence).
 
 ### Other wrong guesses
 
@@ -66,10 +66,29 @@ A smaller table missed less and opened more. So it went, and each simulated stat
 - Handing speakers to threads in fours, not sixteens, gave 44 s of wall time against 43, on four threads.
 - The cipher's next release takes 0.31 µs for a short frame. Building for AES and CLMUL would give 0.19, and shut out processors that lack them.
 
+## On the denser fence
+
+With 259 relays the raises, the rolls and eleven deputies were suspected, and are innocent: all that a relay does to begin its blocks is 3.5%. The cipher had over a quarter.
+The builds below had no LTO, and shared one core of a busy machine, so that all met the same neighbours. Figures are seconds of CPU for three runs, before and after. Histories and taps stayed the same, byte for byte.
+
+| Change | Plays | Gain |
+|---|---|---|
+| A frame carries its body once it is opened, and the keys that failed on it | 5.22 to 4.34 | 17% |
+| A cell's rounds are drawn once for all who are in it | 4.34 to 4.09 | 6% |
+| A relay plans an open block only as it pledges it, and a sleeping rover builds no masks | 4.19 to 4.11, 4.87 to 4.80, 4.87 to 4.80 | 2% |
+| One visit for a station's clock and its plan, and numbers of two bytes saved with no `memcpy` | 4.35 to 4.26, 4.15 to 4.06 | 2% |
+
+The last pair also differ by a change in the pace of the gather. The first change takes 12% off a run with no fence, and the second costs 5 MB.
+
+The first is the cache that lost, without its table. Every hearer holds the frame already, so there is no hash, no comparing of bytes and no second miss. A hearer gets the body only under the key and the binding that opened it.
+A real station opens each frame itself, and holds nothing new.
+
+**Letting rovers sleep once they have the motion was not tried.** A radio gets a block's plan before its first slot, so the spread would have to be several blocks, each with a slow radio's pause. Such a rover opens nothing already.
+
 ## What is left
 
-No function has over 6%. Opening frames is a fifth, and some of that is filler, which a relay tries under each of its squares. Plans are a sixth, most of it the dice that each caller throws for itself.
-The gather is an eighth, and the allocator a tenth. Much of each is waiting for memory: a block visits 1,014 stations, which hold 70 MB.
+No function has over 4%. Hearing is three tenths, of which the cipher is 6%. Making, copying and dropping plans is about as much. The gather is an eighth, and so is the allocator.
+Much of each is waiting for memory: each block visits 1,059 stations, which hold 90 MB. Another allocator was not tried, since every station's process would get it too.
 
 ## Growth
 
@@ -79,11 +98,37 @@ Every station hears and keeps the whole table, so a process that plays them all 
 **100,000 rovers cannot be played.** A roster holds 20,000, an id has 16 bits, and a distance ends at 655 km. With only the first limit raised, 30,000 rovers on 450 km had 3,067 relays and 7.85 s of air.
 One calm run took 534 s of CPU, with the laying of its fence, and 30 GiB. It counted all, **but 187 rovers did not commit,** which was not traced. At that rate 100,000 would need over 300 GiB.
 
+The timetable has no such limit, so `Timetable::new` was asked. The first four fences were laid on winding floor, with seed 77. The others are the fourth, with its relays and its crossing scaled by the length.
+Figures are seconds on the reference radio, at 0a9479d2. Fields keep their present widths, which the last two rows would outgrow.
+
+| Rovers, km | Relays | Air | Gather | Launch and spread | Contests |
+|---|---|---|---|---|---|
+| 100, 3.8 | 48 | 0.95 | 0.09 | 0.03 | 0.38 |
+| 800, 30 | 255 | 0.96 | 0.11 | 0.09 | 0.40 |
+| 3,000, 45 | 378 | 1.45 | 0.33 | 0.26 | 0.48 |
+| 10,000, 150 | 1,248 | 2.89 | 0.99 | 0.80 | 0.53 |
+| 30,000, 450 | 3,744 | 6.80 | 2.85 | 2.35 | 0.60 |
+| 100,000, 1,500 | 12,480 | 20.2 | 9.36 | 7.79 | 0.66 |
+| 100,000, 150 | 1,248 | 19.9 | 8.01 | 6.54 | 2.97 |
+
+So air grows with the table, by 0.19 ms a rover.
+
 ## Commands that were silent
 
 `audit` drew a bar, which is hidden where stderr is no terminal. A thread now reports every 10 s, so it speaks while the work scouts or trains too. `check` and `provision` use the same.
 
-An audit with no fence stays slow: 0.55 s for each of its 56,000 runs at 10,000 rovers. A fifth of that was a search for the nearest floor with no first bound, which now has one. A sixth is cache misses on the kept coins.
+An audit with no fence took 0.55 s for each of its 56,000 runs at 10,000 rovers. A fifth of that was a search for the nearest floor with no first bound, which now has one. A sixth is cache misses on the kept coins.
 With a fence, a sixth of a small audit was a library's mean, which divides for every value.
+
+## An audit with no fence
+
+Such a run has 130,000 to 210,000 slots, and each is played to 13 placements of 50 posts. Counting pairs and triples of posts is 43% at 30 rovers, and already takes 256 slots at a time, so tuning had little to give.
+The waste was in the runs: 20,000 against five rivals, and 36,000 more to look for chokepoints on a long ground, although the best posts score 100% after 20.
+
+So the audit first plays 20 runs to train on and 20 to score, against every rival and with every placement. It stops if the best lower bound is over 75%. The usual 55% would not do, since with so few runs
+and so many tries luck could pass it. Anything less gets the whole audit, so **no mesh can pass on fewer runs than before.** The same mesh inside a fence is always played in full.
+
+30 rovers then took 47 s of CPU for ten minutes, and 800 took 92 s, on a busy machine. The price is in the report: it has no pooled runs, and weaker placements score less. Posts at random had 78% at 800 rovers, where
+500 runs had given 87% on other meshes. The report says so, and any of `--train`, `--test` and `--meshes` makes it play all.
 
 The example `laps`, which tuned gossip, was last in 60b693ac.

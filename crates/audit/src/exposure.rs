@@ -177,7 +177,7 @@ impl Exposure {
             Ok(found)
         };
         let is_long = subject.terrain.length_m() >= LEAST_POOLED_RANGES * scenario.range_m;
-        // A run with no fence has hundreds of times the slots, and its leak is seldom subtle.
+        // A run with no fence has dozens of times the slots, and its leak is seldom subtle.
         let brief = Effort {
             runs: RunCounts::new(UNFENCED_RUNS, UNFENCED_RUNS),
             pooled_meshes: 0,
