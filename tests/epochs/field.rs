@@ -131,6 +131,19 @@ fn a_move_is_repeated_in_announcements_until_every_station_has_followed() {
 }
 
 #[test]
+fn a_fleet_can_be_changed_after_its_floor_has_left_the_rovers_first_places() {
+    let fleet = in_the_field();
+    fs::write(fleet.dir().join("on.csv"), "x_m,y_m\n650,0\n700,0\n").unwrap();
+    fleet.change("move fleet --ground on.csv");
+    let theft = fleet.change("stolen fleet 3");
+    assert_eq!(theft["changes"]["retired"], json!([3]));
+
+    let next = "provision fleet/epoch-2/scenario --out next --first-run 50 --after";
+    fleet.refuses(&format!("{next} fleet"), "out of range of this floor");
+    fleet.run(&format!("{next} fleet/epoch-2"));
+}
+
+#[test]
 fn a_theft_does_not_bring_a_planned_season_forward() {
     let mut fleet = in_the_field();
     fleet.make("season", "fleet", 12, &format!("{AIR} --new-season"));

@@ -233,7 +233,7 @@ impl Change {
                 last.path().display()
             )
         })?;
-        let mut survey = Survey::of_folder(&folder, Some(catalog))?;
+        let mut survey = Survey::of_fleet(&folder, catalog)?;
         survey.warnings.clear();
         let (mut crew, before) = (Vec::new(), survey.scenario.stations.clone());
         let mut changes = RosterChanges {

@@ -87,12 +87,12 @@ pub struct Provision {
 
 impl Provision {
     pub(super) fn run(self, catalog: &Catalog) -> Result<()> {
-        let scenario = self.read_scenario(catalog)?;
         let last = self
             .after
             .as_deref()
             .map(OperatorFolder::open)
             .transpose()?;
+        let scenario = self.read_scenario(last.as_ref(), catalog)?;
         let last_site = last.as_ref().map_or(Ok(None), OperatorFolder::site)?;
         let mut site = site_of(&scenario, last_site.as_ref())?;
         let mut roster = roster_of(&scenario)?;
@@ -152,8 +152,13 @@ impl Provision {
         self.report(&roster, &fleet, &difference, &lines)
     }
 
-    fn read_scenario(&self, catalog: &Catalog) -> Result<Scenario> {
-        let mut survey = Survey::of_folder(&self.scenario, Some(catalog))?;
+    fn read_scenario(&self, last: Option<&OperatorFolder>, catalog: &Catalog) -> Result<Scenario> {
+        let ground = |path: &Path| Some(Survey::to_plan(path, None).ok()?.scenario.ground);
+        let kept = last.and_then(|it| ground(&it.path().join(SCENARIO)));
+        let mut survey = match kept.is_some() && kept == ground(&self.scenario) {
+            true => Survey::of_fleet(&self.scenario, catalog)?,
+            false => Survey::of_folder(&self.scenario, Some(catalog))?,
+        };
         survey.scenario.algorithm(catalog)?;
         let (range_m, reach) = (
             survey.scenario.range_m,

@@ -41,15 +41,24 @@ impl Scenario {
 impl Survey {
     /// Reads a scenario folder. With a `catalog`, the inputs must suit the algorithms.
     pub fn of_folder(path: &Path, catalog: Option<&Catalog>) -> Result<Self> {
-        let mut survey = Self::to_plan(path, catalog)?;
+        let survey = Self::to_plan(path, catalog)?;
         survey.check_floor()?;
+        survey.fenced(path)
+    }
+
+    /// The same for a fleet in the field, whose floor may have moved on from where its rovers began.
+    pub fn of_fleet(path: &Path, catalog: &Catalog) -> Result<Self> {
+        Self::to_plan(path, Some(catalog))?.fenced(path)
+    }
+
+    fn fenced(mut self, path: &Path) -> Result<Self> {
         let shown = path.display();
         let advice = format!("quiet-mesh plan {shown} --out NEW");
         ensure!(
-            !survey.has_old_fence,
+            !self.has_old_fence,
             "an earlier release laid the fence of {shown}, which must be laid again: {advice}"
         );
-        let scenario = &mut survey.scenario;
+        let scenario = &mut self.scenario;
         if scenario.has_fence() || scenario.class.schedule == ScheduleKind::Cells {
             let no_fence =
                 || format!("{shown} has no working fence, and `{advice}` lays or mends one");
@@ -61,7 +70,7 @@ impl Survey {
                     false => it.context(no_fence()),
                 })?;
         }
-        Ok(survey)
+        Ok(self)
     }
 
     /// As [`Self::of_folder`], for a scenario whose fence may yet have to be laid or mended.
