@@ -1,10 +1,11 @@
 //! Runs that a fence owes under its worst faults.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use quiet_mesh_core::{MemoryStore, PhaseKind, Stall, StationId};
+use quiet_mesh_core::{Census, MemoryStore, PhaseKind, Stall, StationId};
 use quiet_mesh_scenario::{Scenario, Station};
-use quiet_mesh_sim::Sim;
+use quiet_mesh_sim::{Sim, player};
 
 use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
 use crate::roots::{impair, served};
@@ -59,6 +60,30 @@ fn known_issue_a_run_commits_although_the_fence_breaks_between_the_centre_and_th
     let mut struck = relays(&scenario);
     struck.retain(|&id| (1_900.0..3_450.0).contains(&east_m(&scenario, id)));
     outlives_deaths_in_the_gather(&scenario, &struck);
+}
+
+#[test]
+fn neighbours_that_come_back_on_old_keys_cost_no_run() {
+    let mut lost = Vec::new();
+    for length_m in [1_100.0, 2_200.0, 4_400.0] {
+        let scenario = canyon(30, length_m, 1);
+        let layout = scenario.layout().unwrap().unwrap();
+        let mut stations = Vec::from_iter((0..).zip(&layout.fence().stations));
+        stations.sort_by_key(|it| layout.rank(it.0));
+        let old = Sim::new(&player::setup(&scenario, Arc::new(Census), 2).unwrap());
+        for count in 1..=4 {
+            let mut sim = fleet(&scenario);
+            for id in stations[..count].iter().map(|it| it.1.id) {
+                sim[id].keys = old[id].keys.clone();
+                sim.restart(id).unwrap();
+            }
+            let run = sim.play_run(&mut ());
+            if (0..30).all(|id| decision(&sim, id, run).is_none()) {
+                lost.push((length_m, count));
+            }
+        }
+    }
+    assert_eq!(lost, []);
 }
 
 #[test]

@@ -144,7 +144,7 @@ impl Relay {
                 let heard = self.answered.iter().map(|it| (*it.0, *it.1)).chain(further);
                 self.naming =
                     Naming::of_root(&self.layout, self.station, self.sign, heard, is_weak)
-                        .filter(|_| !self.is_barred);
+                        .filter(|_| !self.is_barred && !self.duty.roll_call().is_outnumbered());
                 if let Some(it) = &mut self.naming {
                     it.holdings = self.holdings;
                     if it.deputies.iter().any(|it| self.other_books.contains(it)) {

@@ -209,6 +209,9 @@ impl Duty {
 
     /// Makes up for those that are down: before the naming, and again once that has told it the `root`.
     pub fn take_turns(&mut self, root: Option<Index>) {
+        if self.roll_call.is_outnumbered() {
+            return;
+        }
         let detour = detour(&self.layout, self.station, root, &self.roll_call.down());
         self.turns = detour.unwrap_or_else(|| self.roll_call.turns());
     }

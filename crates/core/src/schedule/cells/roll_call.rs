@@ -261,6 +261,13 @@ impl RollCall {
         }
     }
 
+    /// Whether nearly all that it has word of seem down. They are then more likely on newer keys, and
+    /// it would jam them if it took their turns or named deputies.
+    pub fn is_outnumbered(&self) -> bool {
+        let up = self.absences.values().filter(|&&it| it == 0).count();
+        4 * up < self.absences.len()
+    }
+
     /// Its turns in the waves, with those that it takes over.
     pub(super) fn turns(&self) -> u64 {
         let own = self.layout.turns(self.station);
