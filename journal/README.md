@@ -40,6 +40,7 @@ This is the fence since 0.9.0. Read its second reader first, then its callers an
 | [The floor of the contests](the-floor-of-the-contests.md) | No better law was found. Cells with none save a third of the air, and give back a promise | Record |
 | [Faster waves](faster-waves.md) | What a crossing costs, and each phase's floor | Stands |
 | [The worst runs](the-worst-runs-on-the-fence.md) | Eleven deputies, one-way links, and floods in mid-run | Stands |
+| [The raised fence, checked from outside](the-raised-fence-checked-from-outside.md) | No wrong answer or leak, but a refused theft and a lost run | Record |
 | [A quicker placer and plan](a-quicker-placer-and-plan.md) | What made them quick, and real rivers | Stands |
 | [What a simulated run costs](what-a-run-on-the-fence-costs.md) | The floor, each change's gain, and growth to 30,000 rovers | Record |
 | [Dropping late frames](dropping-late-frames.md) | On the real clock a station has one turnaround for a frame | Stands |
@@ -182,6 +183,7 @@ These apply to a fleet with no fence.
 | [What the tree is made of](what-the-tree-is-made-of.md) | What two passes removed; lengths lie below the carriers; which second copies stay | Stands |
 | [The leads on planning and the stand-in](the-leads-on-planning-and-the-stand-in.md) | Which were bugs | Record |
 | [Shrinking the scenario readers](shrinking-the-scenario-readers.md) | Four layers in the place of a circle, and what could not be cut | Stands |
+| [A third search for lines to cut](a-third-search-for-lines-to-cut.md) | It found 279 of a hoped-for 3,000, and broke six circles | Record |
 
 ## The audit
 
