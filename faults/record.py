@@ -160,6 +160,9 @@ def note_fault(rover: Rover, event: Line) -> None:
     # A power cut can end the driver before it has removed the files.
     if kind == "wipe" and is_healed and is_in_one_run and not rover.open_faults["crash"]:
         rover.started_empty_in.add(run)
+    elif kind == "rollback" and is_healed:
+        # It has a store again, which may be the very one that was wiped.
+        rover.started_empty_in.discard(run)
     rover.troubled_in.update(range(since, run + 1))
     if kind == "disk":
         rover.first_bad_disk = min(rover.first_bad_disk, run)
