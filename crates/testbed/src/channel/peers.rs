@@ -74,7 +74,7 @@ impl Message {
             Message::Beat(beat) => {
                 let reading = |air| Calendar::of(&beat.fleet).reading_at(air);
                 let airs = beat.air.into_iter().chain(beat.reckoned.map(|it| it.1));
-                is_sane(&beat.fleet.timing) && airs.map(reading).all(is_playable)
+                is_sane(&beat.fleet.timing) && airs.map(reading).chain([beat.time]).all(is_playable)
             }
             Message::Offer(Offer { start: time, .. }) | Message::Frame(time, ..) => {
                 is_playable(*time)

@@ -115,6 +115,7 @@ fn one_shard_that_has_gone_on_alone_costs_the_others_no_block() {
     shards.extend(configs[..2].iter().map(Running::start));
     shards[1].await_stations(&[0]);
     await_peers(&mut shards);
+    play_to(&mut shards, at(0, 30));
     play_to(&mut shards, deadline(0));
     assert!(stations[0].toy().times.contains(&at(0, 20)));
 }

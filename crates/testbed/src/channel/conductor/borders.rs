@@ -146,11 +146,16 @@ impl Conductor {
         let has_come = |(offer, beat): &(&Offer, &Beat)| {
             !is_running || beat.fleet == own && self.pace.has_come(begins(calendar, offer.start))
         };
-        let later = firsts.filter(has_come).map(|it| it.0.start).max();
-        let is_past = |peer: &&Peer| {
+        // One that is held makes no offer.
+        let next_of = |peer: &Peer| {
             let first = peer.offers.front().map(|it| it.start);
-            first.or(peer.beat.as_ref().map(|it| it.time)) > Some(start)
+            first.or(peer.beat.as_ref().map(|it| it.time))
         };
+        let later = match self.clock {
+            Clock::Real => firsts.filter(has_come).map(|it| it.0.start).max(),
+            Clock::Virtual => peers().filter_map(next_of).max(),
+        };
+        let is_past = |peer: &&Peer| next_of(peer) > Some(start);
         // A few that were cut off have had less to play, and wait so that the rest lose no run.
         let few_wait = !is_running
             && later.is_some_and(|it| it > start && it.run() <= Some(start.next_run()))
