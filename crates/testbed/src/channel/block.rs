@@ -35,7 +35,8 @@ pub(crate) struct Block {
     starts: Vec<usize>,
     frames: Vec<u8>,
     arrived: Vec<bool>,
-    missing: usize,
+    /// The frames that have yet to arrive.
+    pub missing: usize,
 }
 
 impl Block {

@@ -77,6 +77,10 @@ impl Flow {
         self.blocks.is_empty()
     }
 
+    pub fn lacks_frames(&self) -> bool {
+        self.blocks.iter().any(|it| it.missing > 0)
+    }
+
     /// Puts the block after the newest into play.
     pub fn open(&mut self, serial: Serial, mut block: Block, seats: &mut Seats) {
         if self.blocks.is_empty() {

@@ -69,6 +69,10 @@ impl Conductor {
             let needs = self.needs(calendar);
             (arrivals.into_iter()).for_each(|id| self.ask_station(id, &needs, calendar));
         } else if self.phase != Phase::Playing && calendar.0.timetable.is_some() {
+            // Planning fills every core, and must not make a relay's frame late.
+            if self.flow.lacks_frames() && self.is_strict(&calendar.0, true) {
+                return;
+            }
             self.awaited.is_cued = true;
             self.ask_everyone(calendar);
         }
