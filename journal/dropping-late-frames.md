@@ -37,6 +37,21 @@ Three runs each, of 800 rovers with no faults, on 32 idle cores.
 
 Four fifths of the first losses were orders, acknowledgements and invitations. Relays hand over their pledges then, and the channel read those before the frames that lay behind them. We had expected the roll call, which has the most frames to a slot, and it lost one.
 
+## Rovers that made relays late
+
+The default fence then grew to 259 relays. On new canyons, eight runs with no faults counted all 800 and lost 0.07% of their frames. With 5% of the stations struck, one run of eight counted 688, where the simulator counts 789 under 24 seeds of 24.
+
+It repeated, and over half of the lost frames were invitations. A rover was asked for its plan as soon as it had heard its own listener, and hundreds that planned took the cores from the listeners further on, for all three of their invitations. We think that this run's plans were slow because the rovers had to hand over the book.
+No plan is now asked for while a frame is missing.
+
+| That canyon, three runs a play | Plays | Invitations lost | All lost | Delayed | Counted in the third run |
+|---|---|---|---|---|---|
+| Wait | 3 | | | | 789 |
+| Drop | 9 | 177 to 294 | 0.25 to 0.32% | 21 to 26% | 648 to 753 |
+| **Drop, with plans after frames** | 3 | 3 to 9 | 0.12 to 0.16% | 25 to 26% | 789 |
+
+No test holds this, since it takes a timed fleet. The runs with no faults were not played again.
+
 ## The default
 
 Every guide uses `reference`, and `channel` has the real clock by default. To drop there would abort every run of a program that works today. So frames are dropped where a process can be in time: a turnaround of 0.5 ms or more, and a station on the channel's machine. `--late-frames` overrides that.
@@ -44,7 +59,7 @@ Every guide uses `reference`, and `channel` has the real clock by default. To dr
 ## What a post hears
 
 A dropped frame is filler of the same length, slot and power, and a test compares the two taps. To its listeners it is a frame that the air lost, which the fence's rule bears. A plan keeps the whole grace, so no load silences a relay that would not have before.
-Which frames are lost may follow from how busy the machine is, and so from the rovers. Those that decide whether a cell opens come after a silence, and before any rover is asked for anything. We have not audited taps of the real clock.
+Which frames are lost may still follow from how busy the machine is, and so from rovers that save or answer clients. We have not audited taps of the real clock.
 
 ## An outside harness
 

@@ -18,3 +18,33 @@ Do 10,000 rovers and their 1,000 relays commit exact sums as real processes, wit
 lose their unsynced writes and their connections as a power cut does.
 
 A machine's stations may be one stretch of the canyon, with a shard of their own, or be strewn along it, on one channel. The fence is built for 5% of strewn failures, so that takes at least 20 machines.
+
+## The plays
+
+Each had 10,000 rovers on 150 km for 14 runs of the virtual clock, driving up to 300 m between runs. Clients added heavy-tailed inputs, far more often at some rovers than at others. `faults draw --share 0.01` struck single stations about 2,000 times, wiping or rolling back
+over 600 disks, and killed every relay late in run 4. In each play two machines lost power with their unsynced writes and were restarted, and one or two were cut off. The machines were 2 ms apart, through tunnels that use their cores, so the times are rough.
+
+| | Strewn | Shards | Shards again |
+|---|---|---|---|
+| Machines | 20 of 2 cores, and a channel | 8 of 4 cores | The same |
+| Relays | 994 | 994 | 1,250: the later default |
+| A run | 77 to 195 s | 13 to 31 s | 20 to 43 s |
+| Inputs acknowledged | 147,091 | 40,967 | 43,298 |
+| Promises 1 to 3, by both judges | Held | Held | Held |
+| Commits of those owed | All | All | All |
+| Members of those owed | 99.99% | 98.83% | 98.98% |
+| Runs that aborted | 4 | 4, 10, 11 | 5, 10, 11 |
+| Counted of the rovers on a channel throughout, by committed run | 98.6% or more in all 13 | 98.4% or more in 9 of 11, and 85, 87 | 98.8% or more in 7 of 11, and 87, 88, 92, 97 |
+
+So the answer is yes where a machine's stations are strewn. With shards `check` fails progress, which is held to 99%. A shard is 19 km of canyon. One that is cut off leaves its 1,250 rovers up and out of reach, which is an 87 in each play. One in the middle that dies leaves no quorum, as in runs 10 and 11.
+The 92 is the run in which the end's machine lost power, and the 97 that after a cut. They cost owed rovers too, and we did not trace why, nor the 88 of the run in which all relays died.
+
+The real clock was not played at this size.
+
+## What they found
+
+- [Shards that waited for each other](bug-shards-waited-for-each-other.md), in a first play that we gave up.
+- **Stations starved their own shard.** After relays had restarted, the first contest took 6 s, and shards gave each other up as silent. That cost the 85. We suspected the tunnels, and then the host. With the channel's priority raised on four machines, it stalled for 4 to 6 s on exactly the other four, ready to run.
+  Stations now run at the lowest priority, and the last play's logs have no such stall where we looked.
+- **A false alarm of our second judge,** 15 times: a rover that was counted straight after a wipe. In the five that we read, a rollback in the same run had given it a store again. The rule now allows for that.
+- Rovers listen to the spread long after they have the motion, which is about 4 GB a run through the channel.
