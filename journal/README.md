@@ -43,6 +43,7 @@ This is the fence since 0.9.0. Read its second reader first, then its callers an
 | [The raised fence, checked from outside](the-raised-fence-checked-from-outside.md) | No wrong answer or leak, but a refused theft and a lost run | Record |
 | [A quicker placer and plan](a-quicker-placer-and-plan.md) | What made them quick, and real rivers | Stands |
 | [What a simulated run costs](what-a-run-on-the-fence-costs.md) | The floor, each change's gain, and growth to 30,000 rovers | Record |
+| [The demo near its floor](the-demo-near-its-floor.md) | Where its nine seconds go | Record |
 | [Dropping late frames](dropping-late-frames.md) | On the real clock a station has one turnaround for a frame | Stands |
 | [A channel that follows the roster](a-channel-that-follows-the-roster.md) | The stand-in grows with no restart | Stands |
 | [Ten thousand rovers as processes](ten-thousand-rovers-as-processes.md) | Exact sums while machines fail | Record |
