@@ -116,7 +116,7 @@ Leaves that were given in the order of the places should need fewer. That was no
 | Posts that must hear into a cell are deafer, in five tests and a known issue | The fence now hides from the old ones | The same |
 
 As strict or stricter: pairs of posts must now fail at 0.8 of the range, three known issues of lost runs and floods are ordinary tests, the model has five groups of rovers over two runs again, and the core links for a real target in place of the `no_std` check.
-`faults` judges each shard by its own clock, which changes nothing with one. The search of the chain does not try a store's new count of idle runs, which only two simulated tests do.
+`faults` judges each shard by its own clock, which changes nothing with one. A rover that is wiped and then rolled back in one run need no longer sit out the next, since it has a store again: it is judged as after any rollback. The search of the chain does not try a store's new count of idle runs, which only two simulated tests do.
 The test of soundings fails without its file. The new case of a burst would give 95 ms for 80 under the old rule, by reading.
 
 | Played at a load of 70 to 300 on 32 cores | Passed |
