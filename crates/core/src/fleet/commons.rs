@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use core::any::{Any, TypeId};
 
 use super::Fleet;
-use crate::cells::Round;
+use super::cells::Round;
 use crate::fence::Index;
 use crate::{Field, FieldKind, Slot};
 
