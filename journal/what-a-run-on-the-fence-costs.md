@@ -1,6 +1,6 @@
 # What a simulated run on the fence costs
 
-One recorded run of 800 rovers took 1.5 to 2 s of CPU. It had to take 1.3 s, with a goal of 0.3. **Both are missed.** It took 1.0 s on the fence that was tuned for, and then the default fence grew denser.
+One recorded run of 800 rovers took 1.5 to 2 s of CPU. It had to take 1.3 s, with a goal of 0.3. It now takes 1.0 to 1.2 s, so **the goal is missed.** It was tuned twice, since the default fence grew denser.
 
 ## Beside 0.7.0
 
@@ -16,6 +16,19 @@ Figures are seconds of CPU, for three new seeds each: 9101 to 9103, and on anoth
 | The same again | | | 1.68, 1.63, 1.43 | | |
 | With the core in one codegen unit, which is now the setting | | | 1.54, 1.63, 1.38 | | |
 | With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` instead | | | 1.58, 1.59, 1.38 | | |
+
+After [the second tuning](#on-the-denser-fence), de8201e5 took turns with 0.7.0 in the same way, on seeds 9301 to 9303.
+
+| Seconds of CPU | 0.7.0 | de8201e5 |
+|---|---|---|
+| `simulate`, each of three runs | 13.9, 14.0, 11.9 | **1.12, 1.07, 1.00** |
+| `simulate --runs 1`, with its start | 14.2, 13.5, 12.0 | 1.16, 1.15, 1.06 |
+| `generate` | 1.0, 1.1, 1.1 | 2.0, 1.9, 1.8 |
+| `plan --fence new --out` | Not timed: it calls that fence `sides` | 15.8, 16.1, 15.3 |
+| `demo` | 294, 266, 244 | 64, 67, 62 |
+| `demo`, in wall time | 31.0, 29.0, 26.1 | 9.7, 9.4, 9.0 |
+
+At 3,000 rovers a run took 3.3 s, and 13 s of CPU on 32 cores. Threads that spin between slots were left as they are.
 
 A profile on the denser fence has no new hot spot. More relays hear each frame, the cache of opened frames is gone, and the cipher has a quarter of the time. How the rise divides between those, and the machine, was not measured.
 For 10,000 rovers e1ab8cd1 has 1,276 relays and 3.11 s of air, and a run takes 91 s of CPU.
@@ -128,7 +141,8 @@ The waste was in the runs: 20,000 against five rivals, and 36,000 more to look f
 So the audit first plays 20 runs to train on and 20 to score, against every rival and with every placement. It stops if the best lower bound is over 75%. The usual 55% would not do, since with so few runs
 and so many tries luck could pass it. Anything less gets the whole audit, so **no mesh can pass on fewer runs than before.** The same mesh inside a fence is always played in full.
 
-30 rovers then took 47 s of CPU for ten minutes, and 800 took 92 s, on a busy machine. The price is in the report: it has no pooled runs, and weaker placements score less. Posts at random had 78% at 800 rovers, where
+30 rovers then took 47 s of CPU for ten minutes, and 800 took 92 s, on two threads of a busy machine. On 32 idle cores 30 took 5 s (99 of CPU), and 10,000 took 41 s (735).
+The price is in the report: it has no pooled runs, and weaker placements score less. Posts at random had 78% at 800 rovers, where
 500 runs had given 87% on other meshes. The report says so, and any of `--train`, `--test` and `--meshes` makes it play all.
 
 The example `laps`, which tuned gossip, was last in 60b693ac.
