@@ -24,7 +24,8 @@ After [the second tuning](#on-the-denser-fence), de8201e5 took turns with 0.7.0 
 | `simulate`, each of three runs | 13.9, 14.0, 11.9 | **1.12, 1.07, 1.00** |
 | `simulate --runs 1`, with its start | 14.2, 13.5, 12.0 | 1.16, 1.15, 1.06 |
 | `generate` | 1.0, 1.1, 1.1 | 2.0, 1.9, 1.8 |
-| `plan --fence new --out` | Not timed: it calls that fence `sides` | 15.8, 16.1, 15.3 |
+| `plan --out`, laying the fence again | | 15.8, 16.1, 15.3 |
+| The same on another machine, with 76f4ba83 | 338, 308, 356 | 14.7, 15.0, 15.8 |
 | `demo` | 294, 266, 244 | 64, 67, 62 |
 | `demo`, in wall time | 31.0, 29.0, 26.1 | 9.7, 9.4, 9.0 |
 
