@@ -34,6 +34,8 @@ On winding ground the placer needs 252 to 264. We read "98% with a bad batch" as
 | 0.7, at random | | 53.0 | 13% at random |
 | 15% shadowing that belongs to places | 50 / 99 | 50.0 / 52.7 | 7%, so it adds up |
 
+**These did not hold for 800 rovers:** see [the later audit](the-raised-fence-audited.md).
+
 ## What it costs
 
 - Four blocks of raises take 15 ms, besides the naming that two of them carry. A listener needs 11 dB of attenuation, not 2.75.
