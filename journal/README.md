@@ -41,6 +41,7 @@ This is the fence since 0.9.0. Read its second reader first, then its callers an
 | [Faster waves](faster-waves.md) | What a crossing costs, and each phase's floor | Stands |
 | [The worst runs](the-worst-runs-on-the-fence.md) | Eleven deputies, one-way links, and floods in mid-run | Stands |
 | [The raised fence, checked from outside](the-raised-fence-checked-from-outside.md) | No wrong answer or leak, but a refused theft and a lost run | Record |
+| [The raised fence, audited](the-raised-fence-audited.md) | The README's scores, and three that did not hold for 800 rovers | Record |
 | [A quicker placer and plan](a-quicker-placer-and-plan.md) | What made them quick, and real rivers | Stands |
 | [What a simulated run costs](what-a-run-on-the-fence-costs.md) | The floor, each change's gain, and growth to 30,000 rovers | Record |
 | [The demo near its floor](the-demo-near-its-floor.md) | Where its nine seconds go | Record |
