@@ -131,3 +131,5 @@ The test of soundings fails without its file. The new case of a burst would give
 **None of that was on an idle machine**, which is where [the last race](bug-the-virtual-clock-outran-refused-stations.md) showed.
 
 The model check and the audit's tests of cells have flat profiles, with no function over 8%, so they stay as they are. The longest part of CI was one cargo that played the test binaries in turn. Two now share them.
+
+The fault tests' judge no longer takes a rover for empty if a rollback in the same run gave it a store after its wipe. That was changed after 15 alarms among 10,000 rovers. A second reader finds it right, since the rule holds only for a start with no store.

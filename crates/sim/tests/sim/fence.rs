@@ -87,7 +87,7 @@ fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
 
 #[test]
 fn a_long_fence_counts_everyone_however_long_its_radio_takes_to_turn_round() {
-    let mut scenario = canyon(60, 12_000.0, 1);
+    let mut scenario = canyon(60, 30_000.0, 1);
     for turnaround in [2, 5, 12, 64] {
         scenario.class.radio.turnaround_slots = turnaround;
         scenario.fit_fence().unwrap();
