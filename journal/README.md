@@ -256,6 +256,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A bad antenna jammed its neighbours](bug-a-bad-antenna-jammed-its-neighbours.md)
 - [A disk that had failed was not tried again, so old keys stayed and a mended rover stayed out](bug-a-bad-disk-was-not-tried-again.md)
 - [A fleet in one camp lost the run when two of its cells closed](bug-a-camp-lost-both-its-seats.md)
+- [A child kept a stopped station's lock](bug-a-child-kept-a-stopped-station-s-lock.md)
 - [After a lost store, an input of a closed season was called counted by a run of the new one](bug-a-closed-seasons-input-named-a-new-run.md)
 - [A copy of a folder with no store counted toward a quorum beside its original](bug-a-copied-identity-was-not-noticed.md)
 - [A new folder displaced its copy's counted input, if it had once entered the same tally](bug-a-copy-passed-by-an-earlier-tally.md)

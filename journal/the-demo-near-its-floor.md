@@ -39,3 +39,7 @@ We had expected the hold to be the largest gain, since it woke every station som
 
 Every rover is asked for a plan in each of 32 blocks, though most have their seat after a few. A plan that stood until an echo is missed would save up to a third of the round trips, and needs the carrier's word for it.
 Each relay still gives out the slots of the whole fence: 33 ms, and 0.33 s on 150 km.
+
+## Beside the first census
+
+Three plays each, in turn, on 32 idle cores, with the default seed. `demo` of 59a51f1 took 33.4 to 36.7 s, and 255 to 271 s of CPU, with no fence and 448 s of air. That of cc876030 took 9.0 to 10.5 s, and 65 to 72 s of CPU, with 260 relays and 0.98 s of air.

@@ -27,6 +27,16 @@ const KEEPS_NO_MODE: &str = "this file system keeps no permissions, so other use
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Folder(PathBuf);
 
+/// A running station's hold on its folder.
+pub(crate) struct Lock(File);
+
+/// Closing is not enough: a child that another thread is starting has a copy of the handle.
+impl Drop for Lock {
+    fn drop(&mut self) {
+        drop(self.0.unlock());
+    }
+}
+
 impl Folder {
     /// The folder at `path`.
     pub fn new(path: impl Into<PathBuf>) -> Self {
@@ -122,7 +132,7 @@ impl Folder {
 
     /// Keeps any other station out for as long as the handle is open. The kernel drops the lock
     /// with the process, so none is ever stale.
-    pub(crate) fn lock(&self) -> Result<File> {
+    pub(crate) fn lock(&self) -> Result<Lock> {
         let handle = File::open(&self.0)?;
         match handle.try_lock() {
             Err(TryLockError::WouldBlock) => {
@@ -130,7 +140,7 @@ impl Folder {
             }
             locked => locked.with_context(|| format!("cannot lock {}", self.0.display()))?,
         }
-        Ok(handle)
+        Ok(Lock(handle))
     }
 
     /// The identity, the state and all that is in them. Any of it may be a link or a mount.
@@ -327,4 +337,15 @@ mod tests {
             assert_eq!(path.exists(), is_written);
         }
     }
+}
+
+#[test]
+fn a_copy_of_its_handle_does_not_keep_a_folder_locked() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::new(dir.path());
+    let lock = folder.lock().unwrap();
+    let _inherited = lock.0.try_clone().unwrap();
+    assert!(folder.lock().is_err());
+    drop(lock);
+    assert!(folder.lock().is_ok());
 }

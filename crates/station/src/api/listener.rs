@@ -1,5 +1,5 @@
 use std::cell::RefCell;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result};
 use quiet_mesh_radio::with_short_path;
 use tokio::net::{UnixListener, UnixSocket, UnixStream};
 
-use crate::Folder;
+use crate::folder::{Folder, Lock};
 
 /// The kernel cuts this to its own limit.
 const BACKLOG: u32 = u16::MAX as u32;
@@ -24,7 +24,7 @@ pub(super) struct Listener {
 
 struct Bound {
     socket: UnixListener,
-    _lock: Option<File>,
+    _lock: Option<Lock>,
 }
 
 impl Listener {

@@ -20,7 +20,7 @@ mod state;
 mod timekeeper;
 mod worker;
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -35,7 +35,7 @@ use quiet_mesh_radio::Driver;
 
 use crate::api::Server;
 use crate::fleet::{Identity, KeyFile, Outlook, SEEDED, epochs};
-use crate::folder::sync;
+use crate::folder::{Lock, sync};
 use crate::{DiskStore, FileVolume, Folder, Volume, first_run};
 use air::Air;
 use disk::Disk;
@@ -59,7 +59,7 @@ pub struct Daemon {
     air_poll: Poll,
     disk: Disk,
     server: Server,
-    _lock: File,
+    _lock: Lock,
 }
 
 /// Ends a [`Daemon::run`] from another thread.

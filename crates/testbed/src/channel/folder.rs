@@ -62,6 +62,13 @@ pub(crate) struct Folder {
     mark_file: Option<File>,
 }
 
+/// A child that another thread is starting would otherwise keep the lock for a moment.
+impl Drop for Folder {
+    fn drop(&mut self) {
+        drop(self.handle.unlock());
+    }
+}
+
 impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
         let handle = fs::create_dir_all(path)
