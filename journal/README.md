@@ -4,8 +4,24 @@ Each entry records one decision: the problem, the options with their figures, wh
 it was written, so its figures, commands and terms are those of its day. [The manual](../docs/overview.md) has today's. A hash names
 a commit in this repository.
 
-For the reasons behind today's design, read [the thin fence](#the-thin-fence), [the book](the-book.md),
-[one log](one-log.md) and [one chain of epochs](one-chain-of-epochs.md) first.
+## Twelve decisions that shape the design
+
+| | Decision | Why | It replaced |
+|---|---|---|---|
+| 1 | [Fixed relays carry the run](a-fence-that-relays.md) | A post with no rover in range hears nothing, under any schedule | [Decoys](apertures.md) |
+| 2 | [Listeners muffle their receivers](thin-fence-muffled-listeners.md) | Far covers can then pass over a cell, so a seventh of the relays do | [A gate on each rover's fix](opening-cells-closer.md) |
+| 3 | [Two callers speak with each listener](fence-callers.md) | A deaf post, or a loss of power, must not bare a rover | [Spares](spares-for-each-relay.md) |
+| 4 | [Covers are measured, and raised where others are down](raising-the-covers.md) | A survey does not tell what rough ground or a dead relay leaves open | [A fence proved from its map](laying-a-fence.md) |
+| 5 | [Rovers speak by exact laws](the-laws-of-speaking-on-the-thin-fence.md) | A bias adds up over 300 runs | [Sized phases](sizing-the-phases.md) |
+| 6 | [News travels in waves, and deputies lock one motion](the-thin-carrier.md) | The earlier carrier rested on a gate and turns, and took 2.4 s | [Two attempts](two-attempts-and-an-endorsement.md) |
+| 7 | [Relays are blind](blind-relays.md) | They stand where the rival walks | Relays that held every key |
+| 8 | [A quorum saves the book](the-book.md) | Nothing less keeps a committed run from being undone | [Building on the newest commit](what-a-run-takes-over.md) |
+| 9 | [Each rover keeps one log](one-log.md) | A fate that is worked out from clues is sometimes false | [Three sums](recovering-from-a-lost-disk.md) |
+| 10 | [Epochs form one chain](one-chain-of-epochs.md) | A tool cannot know which epochs have begun | [Superseding](superseding-an-epoch.md) |
+| 11 | [Old formats stay at the door](old-formats-at-the-door.md) | Every release's data must open, in a core that knows one format | Types that were generic over their past |
+| 12 | [The audit plays the core's own relays](a-rival-for-the-thin-fence.md) | A classifier misses rare failures, so it counts the runs that bare a rover | [A model of the fence](a-rival-built-for-the-fence.md) |
+
+[Hiding where powers add](hiding-where-powers-add.md) is the main attempt that failed. The tables below list every entry, with its state:
 
 | State | Means |
 |---|---|
