@@ -7,38 +7,42 @@ use std::process::ExitCode;
 use clap::Command;
 use clap_complete::Shell;
 
-/// The commands in the order in which a new user needs them. Any other follows.
-const MAIN_COMMANDS: [&str; 20] = [
-    "demo",
-    "generate",
-    "plan",
-    "simulate",
-    "cluster",
-    "fault",
-    "check",
-    "audit",
-    "provision",
-    "fleet",
-    "rekey",
-    "channel",
-    "steer",
-    "station",
-    "submit",
-    "result",
-    "status",
-    "order",
-    "inbox",
-    "gateway",
+/// Every command under its heading, in the order in which a new user needs them.
+const GROUPS: [(&str, &str); 5] = [
+    (
+        "In the field, to set a fleet up",
+        "plan audit provision station fleet rekey",
+    ),
+    (
+        "In the field, to use it",
+        "submit result status order inbox dropped gateway",
+    ),
+    (
+        "For testing, with no radio",
+        "demo generate simulate cluster fault check search",
+    ),
+    (
+        "For testing stations that you start yourself",
+        "channel steer",
+    ),
+    ("For your shell", "completions"),
 ];
 
-/// Lists the main commands first.
+/// Lists the commands in groups. Clap has headings only for options.
 pub(crate) fn arrange(command: Command) -> Command {
-    command.mut_subcommands(|subcommand| {
-        let place = MAIN_COMMANDS
-            .iter()
-            .position(|&name| name == subcommand.get_name());
-        subcommand.display_order(place.unwrap_or(MAIN_COMMANDS.len()))
-    })
+    let styles = command.get_styles();
+    let (header, literal) = (styles.get_header(), styles.get_literal());
+    let mut template = "{about}\n\n{usage-heading} {usage}\n".to_owned();
+    for (heading, names) in GROUPS {
+        template += &format!("\n{header}{heading}:{header:#}\n");
+        for name in names.split(' ') {
+            let about = command.find_subcommand(name).and_then(Command::get_about);
+            let about = about.expect("each group lists commands that have a summary");
+            template += &format!("  {literal}{name:13}{literal:#}{about}\n");
+        }
+    }
+    template += &format!("\n{header}Options:{header:#}\n{{options}}{{after-help}}");
+    command.help_template(template)
 }
 
 /// Prints the completions of this program, which has another name if it is a user's own.

@@ -10,8 +10,23 @@ fn stdout(args: &[&str]) -> String {
 }
 
 #[test]
-fn help_starts_with_the_demo() {
-    assert!(stdout(&["--help"]).contains("Commands:\n  demo "));
+fn help_lists_every_command_once_and_those_for_the_field_apart() {
+    let help = stdout(&["--help"]);
+    let (field, testing) = help.split_once("For testing").unwrap();
+    assert!(field.contains("\n  provision ") && field.contains("\n  submit "));
+    assert!(testing.contains(":\n  demo ") && testing.contains("\n  channel "));
+
+    let script = stdout(&["completions", "fish"]);
+    let commands: Vec<_> = (script.lines())
+        .filter_map(|line| line.split_once("_needs_command\" -f -a \""))
+        .filter_map(|(_, rest)| rest.split('"').next())
+        .filter(|&command| command != "help")
+        .collect();
+    assert!(commands.contains(&"gateway"), "{script}");
+    for command in commands {
+        let listed = help.matches(&format!("\n  {command} ")).count();
+        assert_eq!(listed, 1, "{command}");
+    }
 }
 
 #[test]
