@@ -6,8 +6,8 @@ use quiet_mesh_scenario::{Scenario, Station};
 use rand::prelude::*;
 
 use super::Subject;
-use super::cells::shifted;
-use super::faults::fence_script;
+use super::script::fence_script;
+use super::terrain::shifted;
 
 /// Densities are set for cells of this many ranges.
 const CELL: f64 = 0.04;

@@ -6,12 +6,12 @@ use itertools::Itertools;
 use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::fence::decibels;
 use quiet_mesh_core::{ApertureTuning, Place, Run, ScheduleKind, Site};
-use quiet_mesh_scenario::{Channel, Fault, Mesh, RadioPath, RadioProfile, Scenario};
+use quiet_mesh_scenario::{Channel, Mesh, RadioPath, RadioProfile, Scenario};
 use rand::prelude::*;
 
-use super::cells::{Cells, Season, shifted};
+use super::cells::{Cells, Season};
 use super::conditions::Failing;
-use super::terrain::Section;
+use super::terrain::{Section, shifted};
 use super::{Conditions, Control, Receiver, Secret, Terrain, derive, draws};
 
 /// A rover with no fence sets its power by its fix. These are the usual errors of both.
@@ -36,14 +36,6 @@ pub struct Subject {
     pub(super) seed: u64,
     /// Sets its faults and moves apart from those of the other subjects with its seed.
     number: u64,
-}
-
-/// The state of a mesh in one run.
-pub(crate) struct Trial {
-    /// It has no posts.
-    pub mesh: Mesh,
-    /// In shares of the run, from 0 to 1.
-    pub faults: Vec<Fault>,
 }
 
 impl Subject {
@@ -193,15 +185,6 @@ impl Subject {
         run % self.scenario.runs.max(1)
     }
 
-    /// A scripted run, with fresh faults and moves on top.
-    pub(crate) fn trial(&self, run: Run) -> Trial {
-        let mesh = self.mesh(run);
-        Trial {
-            faults: self.faults(run, &mesh),
-            mesh,
-        }
-    }
-
     /// Whether a station comes into the range of any of these posts.
     pub(crate) fn is_in_earshot(&self, posts: &[Place]) -> bool {
         let runs = self.scenario.moves.iter().map(|it| it.run).dedup();
@@ -231,7 +214,7 @@ impl Subject {
         turns(self) == turns(other)
     }
 
-    fn mesh(&self, run: Run) -> Mesh {
+    pub(super) fn mesh(&self, run: Run) -> Mesh {
         let rng = &mut self.draws("trial", run);
         let mut mesh = self.scenario.mesh_at(self.scripted(run));
         mesh.posts.clear();

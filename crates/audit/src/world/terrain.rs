@@ -128,3 +128,11 @@ fn rectangle(scenario: &Scenario) -> Ground {
         lines: vec![vec![end(-1.0), end(1.0)]],
     }
 }
+
+pub(super) fn shifted(from: Place, distance_m: f64, angle: f64) -> Place {
+    let (north, east) = angle.sin_cos();
+    Place {
+        x_m: from.x_m + distance_m * east,
+        y_m: from.y_m + distance_m * north,
+    }
+}

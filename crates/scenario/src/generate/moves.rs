@@ -1,17 +1,11 @@
 //! Rovers that drive between runs.
 
-use std::f64::consts::TAU;
-
 use quiet_mesh_core::{Class, Ground, Place, Role, StationId};
-use rand::Rng;
-use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::{place, rng};
+use super::rng;
+use super::roaming::{self, TRIES, within};
 use crate::{Move, Scenario};
-
-/// The places that a rover considers before it stays where it is.
-pub(super) const TRIES: usize = 60;
 
 /// Before every run but the first, a fresh `share` of the rovers drive up to `reach_m`, and never
 /// get farther than that from where they started. Each stays as close to the floor as it began,
@@ -19,7 +13,7 @@ pub(super) const TRIES: usize = 60;
 /// With a fence and a floor, they drive anywhere on the floor within `reach_m`, which may be infinite.
 pub fn moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) -> Vec<Move> {
     if scenario.has_fence() && scenario.has_floor() {
-        return super::roaming::moves(scenario, share, reach_m, seed);
+        return roaming::moves(scenario, share, reach_m, seed);
     }
     let mesh = (scenario.class.clone(), scenario.range_m);
     drive(scenario, [mesh], share, reach_m, seed)
@@ -194,15 +188,4 @@ impl MovingMesh {
         }
         apart.is_empty()
     }
-}
-
-/// A place drawn evenly from a disc.
-pub(super) fn within(centre: Place, radius_m: f64, rng: &mut StdRng) -> Place {
-    let distance_m = radius_m * rng.random::<f64>().sqrt();
-    let (north, east) = rng.random_range(0.0..TAU).sin_cos();
-    let Place { x_m, y_m } = centre;
-    let drawn = place(x_m + distance_m * east, y_m + distance_m * north);
-    // Rounding can carry a place on the rim just outside.
-    let is_inside = drawn.distance(centre) <= radius_m;
-    if is_inside { drawn } else { centre }
 }

@@ -1,11 +1,15 @@
 //! Rovers anywhere on the floor, as a fence allows.
 
-use quiet_mesh_core::{Place, Run, StationId};
-use rand::seq::IndexedRandom;
+use std::f64::consts::TAU;
 
-use super::moves::{TRIES, within};
+use quiet_mesh_core::{Place, Run, StationId};
+use rand::prelude::*;
+
 use super::{place, rng};
 use crate::{Move, Scenario};
+
+/// The places that a rover considers before it stays where it is.
+pub(super) const TRIES: usize = 60;
 
 /// Puts the rovers that may drive anywhere on the floor, `camp` of them on each spot.
 pub fn scatter(scenario: &mut Scenario, camp: usize, seed: u64) {
@@ -43,4 +47,15 @@ pub(super) fn moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) ->
         })
     };
     drives.into_iter().zip(anywhere).filter_map(drive).collect()
+}
+
+/// A place drawn evenly from a disc.
+pub(super) fn within(centre: Place, radius_m: f64, rng: &mut StdRng) -> Place {
+    let distance_m = radius_m * rng.random::<f64>().sqrt();
+    let (north, east) = rng.random_range(0.0..TAU).sin_cos();
+    let Place { x_m, y_m } = centre;
+    let drawn = place(x_m + distance_m * east, y_m + distance_m * north);
+    // Rounding can carry a place on the rim just outside.
+    let is_inside = drawn.distance(centre) <= radius_m;
+    if is_inside { drawn } else { centre }
 }

@@ -8,7 +8,7 @@ use quiet_mesh_core::fenced::{Clerk, Gather, Relay, Text};
 use quiet_mesh_core::{Draws, Run, Slot};
 use rand::prelude::*;
 
-use super::season::Outset;
+use super::outset::Outset;
 use super::{Cells, Lives};
 
 /// Those that are played in one run.

@@ -7,6 +7,7 @@
 mod fixed;
 mod guests;
 mod lives;
+mod outset;
 mod probes;
 mod run;
 mod season;
@@ -22,7 +23,7 @@ use quiet_mesh_scenario::Scenario;
 
 use crate::features::{PARTS, Slots};
 use lives::Lives;
-pub(super) use probes::{prospects, shifted};
+pub(super) use probes::prospects;
 pub(crate) use run::{CellRun, Voice};
 pub(super) use season::Season;
 

@@ -15,8 +15,9 @@ use rand::prelude::*;
 use rayon::prelude::*;
 
 use super::CellRun;
-use crate::world::faults::fence_script;
 use crate::world::scouting::FAILING;
+use crate::world::script::fence_script;
+use crate::world::terrain::shifted;
 use crate::world::{Deployment, Prospect, Subject, draws};
 
 /// The most cells that are scouted, and the most moves of the fence.
@@ -227,12 +228,4 @@ fn crossings(((a, a_m), (b, b_m)): ((Place, f64), (Place, f64))) -> [Place; 2] {
     let (apart_m, towards) = (a.distance(b), (b.y_m - a.y_m).atan2(b.x_m - a.x_m));
     let aside = ((a_m * a_m + apart_m * apart_m - b_m * b_m) / (2.0 * a_m * apart_m)).acos();
     [aside, -aside].map(|it| shifted(a, a_m, towards + it))
-}
-
-pub(in crate::world) fn shifted(from: Place, distance_m: f64, angle: f64) -> Place {
-    let (north, east) = angle.sin_cos();
-    Place {
-        x_m: from.x_m + distance_m * east,
-        y_m: from.y_m + distance_m * north,
-    }
 }

@@ -12,7 +12,7 @@ use rand::prelude::*;
 
 use super::fixed::Fixed;
 use super::guests::Crowd;
-use super::season::Outset;
+use super::outset::Outset;
 use super::{Beats, Cells, Lives, Opening};
 use crate::features::Failure;
 use crate::world::{Control, Subject};

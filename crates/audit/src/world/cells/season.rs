@@ -3,16 +3,17 @@
 use std::f64::consts::TAU;
 use std::sync::Arc;
 
+use quiet_mesh_core::Run;
 use quiet_mesh_core::cells::Stage;
-use quiet_mesh_core::fence::{Gauges, Index, Step, range_ratio};
-use quiet_mesh_core::{FULL_RANGE, Run};
-use quiet_mesh_scenario::{RadioPath, Scenario};
+use quiet_mesh_core::fence::{Gauges, Index, range_ratio};
+use quiet_mesh_scenario::Scenario;
 use rand::prelude::*;
 
 use super::fixed::Fixed;
+use super::outset::Outset;
 use super::{Cells, Lives};
 use crate::world::draws;
-use crate::world::faults::fence_script;
+use crate::world::script::fence_script;
 
 /// The runs in which powers swing up and down once.
 const DAY: Run = 144;
@@ -21,17 +22,6 @@ const SETTLING: Run = 48;
 
 /// The fence as each run begins. After the last, the first comes again.
 pub(crate) struct Season(Vec<Arc<Outset>>);
-
-/// The fence as one run begins. All is by index.
-pub(super) struct Outset {
-    pub gauges: Vec<Gauges>,
-    /// The paths to the fixed stations that hear each at full power.
-    pub paths: Vec<Vec<RadioPath>>,
-    /// How far each step truly goes, in the units of [`RadioPath::needs`].
-    ranges: Vec<Vec<u16>>,
-    /// The same for the cover of each colour.
-    pub covers: Vec<Vec<u16>>,
-}
 
 impl Season {
     /// Each station's power swings by `swing_db` either way in a day, with its peak at an hour of its own.
@@ -87,41 +77,5 @@ impl Season {
 
     pub(super) fn outset(&self, run: Run) -> &Outset {
         &self.0[run as usize % self.0.len()]
-    }
-}
-
-impl Outset {
-    fn new(
-        cells: &Cells,
-        gauges: Vec<Gauges>,
-        all_paths: &[Vec<RadioPath>],
-        gains: impl Iterator<Item = f64>,
-    ) -> Self {
-        let (layout, design) = (&cells.layout, cells.layout.fence().design);
-        let ladder = design.ladder();
-        let steps = |gain: f64| {
-            let share = |step| gain * ladder.range_m(Step(step)) / design.reach_m;
-            let range = |step| (share(step) * f64::from(FULL_RANGE)).ceil() as u16;
-            Vec::from_iter((0..=ladder.top().0).map(range))
-        };
-        let ranges = Vec::from_iter(gains.map(steps));
-        let covers = gauges.iter().zip(&ranges).map(|(gauges, ranges)| {
-            let steps = (0..cells.colours()).map(|it| gauges.cover(layout.open(it), |_| 0));
-            Vec::from_iter(steps.map(|it| it.map_or(0, |it| ranges[usize::from(it.0)])))
-        });
-        let paths = layout.fence().stations.iter().map(|it| {
-            let paths = all_paths[usize::from(it.id)].iter().copied();
-            Vec::from_iter(paths.filter(|it| cells.index(it.station).is_some()))
-        });
-        Outset {
-            paths: paths.collect(),
-            covers: covers.collect(),
-            gauges,
-            ranges,
-        }
-    }
-
-    pub fn range(&self, station: Index, step: Step) -> u16 {
-        self.ranges[usize::from(station)][usize::from(step.0)]
     }
 }
