@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Block, Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Plan, Role, Run, Slot,
-    StationId, Store, StoreError, Time, Timing, Write, first_write,
+    Block, Boot, Decision, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Plan, Role, Run,
+    Slot, StationId, Store, StoreError, Time, Timing, Write, first_write,
 };
 
+use crate::RunAnswer;
 use crate::air::frame::Frame;
-use crate::player::RunAnswer;
 
 /// Whether a station's process runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +76,15 @@ pub struct Host<S = MemoryStore> {
     pub(crate) inbox: VecDeque<(Slot, Arc<Frame>)>,
     /// The plans that a fixed station's radio holds and has yet to play, by run and block.
     pub(crate) pledge: BTreeMap<(Run, u64), Plan>,
+}
+
+impl Host {
+    /// What it has committed of `run`, or None for an abort. It must have an outcome.
+    #[track_caller]
+    pub fn decision(&self, run: Run) -> Option<Decision> {
+        let outcome = self.outcome(run).expect("the store is sound");
+        outcome.expect("it has an outcome").decision
+    }
 }
 
 impl<S: Store> Host<S> {

@@ -6,11 +6,13 @@
 #![warn(missing_docs)]
 
 pub mod air;
+mod answer;
 mod host;
 pub mod player;
 mod probe;
 mod sim;
 
+use answer::RunAnswer;
 pub use host::{Disk, Host, Power, WriteFault};
 pub use probe::{Block, Probe, on_frames};
 pub use sim::{Setup, Sim};

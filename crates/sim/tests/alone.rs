@@ -56,14 +56,18 @@ fn fleet(mut scenario: Scenario, bulk: Bulk, seed: u64) -> Sim {
     Sim::new(&player::setup(&scenario, algorithm, seed).unwrap())
 }
 
-/// Plays a run, and returns how many rovers commit it as members.
+/// Plays a run, and returns the rovers that commit it as members.
+fn members_under(sim: &mut Sim, probe: &mut impl Probe) -> Vec<StationId> {
+    let (run, all) = (
+        sim.play_run(probe),
+        0..sim.fleet().roles().len() as StationId,
+    );
+    let is_member = |&id: &_| (sim[id].decision(run)).is_some_and(|it| !it.excluded.contains(&id));
+    all.filter(is_member).collect()
+}
+
 fn members(sim: &mut Sim) -> usize {
-    let run = sim.play_run(&mut ());
-    let decision = |id| sim.outcome(id, run).unwrap()?.decision;
-    let is_member = |&id: &StationId| decision(id).is_some_and(|it| !it.excluded.contains(&id));
-    (0..sim.fleet().class().stations as StationId)
-        .filter(is_member)
-        .count()
+    members_under(sim, &mut ()).len()
 }
 
 #[test]
@@ -73,11 +77,8 @@ fn everyone_is_counted_with_every_field_at_its_largest() {
         let (rovers, narrowest) = (rng.random_range(6..30), *[2, 24, 32].choose(rng).unwrap());
         let widths = (0..rng.random_range(11..=16)).map(|_| rng.random_range(narrowest..=32));
         let bulk = Bulk(widths.collect(), 0);
-        let mut sim = fleet(
-            canyon(rovers, SCHEDULES[seed as usize % 3], seed),
-            bulk,
-            seed,
-        );
+        let scenario = canyon(rovers, SCHEDULES[seed as usize % 3], seed);
+        let mut sim = fleet(scenario, bulk, seed);
         for field in sim.fleet().fields().to_vec() {
             for id in 0..rovers as StationId {
                 let value = rng.random_range(field.max() / 2..=field.max());
@@ -99,15 +100,11 @@ fn rovers_that_missed_a_run_fetch_the_largest_state_in_the_next() {
             away.sort_by(|&a, &b| east_m(a).total_cmp(&east_m(b)));
             away.truncate(rovers / 4);
             let mut sim = fleet(scenario, Bulk(vec![8], state_len), seed);
-            assert_eq!(members(&mut sim), rovers, "{schedule}, {rovers}");
-            sim.medium().set_cuts(&[away.clone()]);
-            assert_eq!(
-                members(&mut sim),
-                rovers - away.len(),
-                "{schedule}, {rovers}"
-            );
-            sim.medium().set_cuts(&[]);
-            assert_eq!(members(&mut sim), rovers, "{schedule}, {rovers}");
+            for cut_off in [vec![], away, vec![]] {
+                let joined = rovers - cut_off.len();
+                sim.medium().set_cuts(&[cut_off]);
+                assert_eq!(members(&mut sim), joined, "{schedule}, {rovers}");
+            }
         }
     }
 }
@@ -132,16 +129,11 @@ fn members_beside_a_stale_fix(error_m: f64) -> usize {
     let setup = player::setup(&scenario, Arc::new(Census), 1).unwrap();
     let id = scenario.west_to_east(Role::Rover)[30];
     let (class, site) = (setup.fleet.class(), setup.site.as_ref().unwrap());
-    let (planner, mut fix) = (
-        Planner::apertures(class, id, Role::Rover, site),
-        setup.mesh.fix(id, 0),
-    );
+    let planner = Planner::apertures(class, id, Role::Rover, site);
+    let mut fix = setup.mesh.fix(id, 0);
     fix.x_m -= error_m;
-    let mut sim = Sim::new(&setup);
-    let run = sim.play_run(&mut StaleFix(id, planner, fix));
-    let decision = |id| sim.outcome(id, run).unwrap()?.decision;
-    let is_member = |it| decision(it).is_some_and(|decision| !decision.excluded.contains(&it));
-    (0..60).filter(|&it| it != id && is_member(it)).count()
+    let members = members_under(&mut Sim::new(&setup), &mut StaleFix(id, planner, fix));
+    members.into_iter().filter(|&it| it != id).count()
 }
 
 #[test]

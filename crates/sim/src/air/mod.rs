@@ -10,6 +10,7 @@ mod reach;
 mod receptions;
 mod service;
 mod sinr;
+mod strengths;
 mod tap;
 
 pub use medium::Medium;

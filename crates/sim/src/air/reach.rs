@@ -1,7 +1,7 @@
 use quiet_mesh_core::StationId;
 use quiet_mesh_scenario::{Channel, Mesh, RadioPath};
 
-use super::sinr::Strengths;
+use super::strengths::Strengths;
 
 /// One end of a path, and the least range that spans it.
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +44,7 @@ impl Reach {
             posts,
             sources,
             strengths: (mesh.impairments.channel == Channel::Sinr)
-                .then(|| Strengths::of(mesh, cuts)),
+                .then(|| Strengths::of(mesh, cut(mesh.arrivals(), cuts))),
         }
     }
 }

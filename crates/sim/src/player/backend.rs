@@ -1,14 +1,13 @@
 //! What a scenario is played on.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use quiet_mesh_core::{
-    Ack, Decision, Fate, FleetUse, Input, Outcome, Place, Run, StationId, Time, Timing,
-};
+use quiet_mesh_core::{Ack, Fate, Fleet, FleetUse, Input, Place, Run, StationId, Time, Timing};
 use serde_json::{Map, Value};
 
-use super::epochs::Epoch;
+use crate::RunAnswer;
 
 /// A fleet and its air, with the clock standing before the first run.
 pub trait Backend {
@@ -81,6 +80,16 @@ pub trait Backend {
     fn finish(&mut self) -> Result<PlayTotals>;
 }
 
+/// One epoch, as a station's folder has it.
+pub struct Epoch {
+    pub fleet: Arc<Fleet>,
+    pub first_run: Run,
+    pub algorithms: Vec<String>,
+    pub plain_fields: Vec<String>,
+    /// The epoch in which each station's hardware joined, unless that was the first.
+    pub joined: BTreeMap<StationId, u32>,
+}
+
 /// Where [`Backend::play`] got to.
 pub struct Tick {
     pub now: Time,
@@ -99,37 +108,6 @@ pub enum InputReply {
     /// It cannot take the input yet, or did not answer.
     Later,
     Refused(String),
-}
-
-/// A station's answer about a run.
-#[derive(Debug)]
-pub enum RunAnswer {
-    Outcome(Outcome),
-    Pending,
-    NoRecord,
-    /// It aborted or has no record, and has since heard what was decided.
-    Learned(Option<Outcome>, Decision),
-    /// It did not answer, for this reason.
-    Silent(String),
-}
-
-impl RunAnswer {
-    /// The answer about a run that is over.
-    pub fn of(outcome: Option<Outcome>, learned: Option<Decision>) -> Self {
-        match learned {
-            Some(decision) => RunAnswer::Learned(outcome, decision),
-            None => outcome.map_or(RunAnswer::NoRecord, RunAnswer::Outcome),
-        }
-    }
-
-    /// The station's own outcome.
-    pub fn outcome(&self) -> Option<&Outcome> {
-        match self {
-            RunAnswer::Outcome(outcome) => Some(outcome),
-            RunAnswer::Learned(outcome, _) => outcome.as_ref(),
-            RunAnswer::Pending | RunAnswer::NoRecord | RunAnswer::Silent(_) => None,
-        }
-    }
 }
 
 /// What a backend measured.

@@ -6,8 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use crate::Power;
 use quiet_mesh_core::{Fleet, StationId, Time};
 
-use super::backend::RunAnswer;
-use super::report::RunSummary;
+use super::{RunAnswer, RunSummary};
 
 const RUNS_SHOWN: usize = 12;
 

@@ -6,19 +6,7 @@ use std::sync::Arc;
 use quiet_mesh_check::{RecordedEpoch, RecordedEvent, RecordedFault};
 use quiet_mesh_core::{Fleet, Role, Run, StationId};
 
-use super::Player;
-use super::backend::{Backend, RunAnswer};
-use super::experiment::Experiment;
-
-/// One epoch, as a station's folder has it.
-pub struct Epoch {
-    pub fleet: Arc<Fleet>,
-    pub first_run: Run,
-    pub algorithms: Vec<String>,
-    pub plain_fields: Vec<String>,
-    /// The epoch in which each station's hardware joined, unless that was the first.
-    pub joined: BTreeMap<StationId, u32>,
-}
+use super::{Backend, Epoch, Experiment, Player, RunAnswer};
 
 impl Epoch {
     pub(super) fn first(experiment: &Experiment) -> Arc<Self> {

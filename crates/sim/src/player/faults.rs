@@ -8,9 +8,7 @@ use quiet_mesh_check::RecordedFault;
 use quiet_mesh_core::{Role, StationId};
 use quiet_mesh_scenario::FaultKind;
 
-use super::Player;
-use super::backend::Backend;
-use super::epochs::Epoch;
+use super::{Backend, Epoch, Player};
 
 /// What has been done to one station.
 pub(super) struct Condition {

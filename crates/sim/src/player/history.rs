@@ -12,7 +12,7 @@ use quiet_mesh_check::{
 };
 use quiet_mesh_core::{Change, Decision, Fate, Input, Outcome, Run, StationId, Time};
 
-use super::backend::{InputReply, RunAnswer};
+use super::{InputReply, RunAnswer};
 
 const WRITING: &str = "writing the history";
 

@@ -6,9 +6,7 @@ use anyhow::Result;
 use quiet_mesh_core::Change;
 use quiet_mesh_scenario::ScriptedInput;
 
-use super::Player;
-use super::backend::{Backend, InputReply};
-use super::history::Offer;
+use super::{Backend, InputReply, Offer, Player};
 
 /// What one station has yet to take.
 #[derive(Default)]

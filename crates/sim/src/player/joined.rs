@@ -6,8 +6,7 @@ use quiet_mesh_check::{RecordedEvent, joined_to_quorum};
 use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::{Role, Run, ScheduleKind, Site, StationId};
 
-use super::Player;
-use super::backend::Backend;
+use super::{Backend, Player};
 use crate::air::{Piece, Service};
 
 /// The faults in force at one moment of a run.

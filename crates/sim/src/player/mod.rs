@@ -31,10 +31,10 @@ use quiet_mesh_check::RecordedEvent;
 use quiet_mesh_core::{Run, StationId, Time};
 use quiet_mesh_scenario::Station;
 
-pub use backend::{Backend, InputReply, PlayTotals, RunAnswer, Tick};
+pub use crate::answer::RunAnswer;
+pub use backend::{Backend, Epoch, InputReply, PlayTotals, Tick};
 pub use board::{Scoreboard, Scores};
 pub use chaos::Chaos;
-pub use epochs::Epoch;
 pub use experiment::{Experiment, setup};
 use faults::Condition;
 pub use history::{History, Offer};

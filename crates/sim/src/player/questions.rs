@@ -3,10 +3,7 @@
 use anyhow::Result;
 use quiet_mesh_core::{Run, StationId};
 
-use super::Player;
-use super::backend::{Backend, RunAnswer};
-use super::history::key;
-use super::report::RunSummary;
+use super::{Backend, Player, RunAnswer, RunSummary, history::key};
 
 impl<S: Backend> Player<'_, S> {
     pub(super) fn collect(&mut self, run: Run) -> Result<()> {

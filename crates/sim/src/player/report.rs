@@ -9,8 +9,7 @@ use quiet_mesh_core::{FleetUse, RadioUse, Role, Run, StationId};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
-use super::backend::{PlayTotals, RunAnswer};
-use super::experiment::Experiment;
+use super::{Experiment, PlayTotals, RunAnswer};
 
 /// How one run ended, as the rovers told it at its deadline. If none told of a commit then, as
 /// they told it once they were back.

@@ -4,17 +4,15 @@ use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use super::{History, Player};
+use super::{
+    Backend, Experiment, History, InputReply, PlayTotals, Player, ProcessUsage, RunAnswer, Tick,
+};
 use crate::air::{RadioUse, Reception, Tap, TapOptions};
 use crate::{Block, Host, Probe, Setup, Sim};
 use anyhow::Result;
 use quiet_mesh_core::{Event, Fate, Input, MemoryStore, Place, Run, StationId, Time};
 use quiet_mesh_scenario::Scenario;
 use serde_json::{Map, Value};
-
-use super::backend::{Backend, InputReply, PlayTotals, RunAnswer, Tick};
-use super::experiment::Experiment;
-use super::usage::ProcessUsage;
 
 /// Plays the runs, inputs, faults and moves of `scenario` as `simulate` does, under `probe`. It
 /// prints and writes nothing, and returns the fleet as it stands at the last deadline.

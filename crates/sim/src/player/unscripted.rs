@@ -4,9 +4,7 @@ use anyhow::Result;
 use quiet_mesh_core::{Role, Run, StationId};
 use quiet_mesh_scenario::{Fault, FaultKind};
 
-use super::Player;
-use super::backend::Backend;
-use super::script::Cue;
+use super::{Backend, Cue, Player};
 use serde::{Deserialize, Serialize};
 
 /// What an operator asks to be done to a running fleet.
