@@ -1,8 +1,9 @@
 //! The aperture schedule's geometry, and what listeners hear of it.
 
 use quiet_mesh_core::{
-    ApertureRules, ApertureTuning, Class, FULL_RANGE, FleetPlanner, Ground, GroundError,
-    GroundPoint, Place, Plan, Planner, Role, ScheduleKind, Site, SiteError, Timing, Unsuited,
+    ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, Class, FULL_RANGE, FleetPlanner,
+    Ground, GroundError, GroundPoint, Place, Plan, Planner, Role, ScheduleKind, Site, SiteError,
+    Timing, Unsuited,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -60,41 +61,39 @@ fn reaches(range: u16, from: Place, to: Place) -> bool {
     range > 0 && from.distance(to) <= f64::from(range) / f64::from(FULL_RANGE) * RANGE_M
 }
 
-/// For each post, whom it hears in each slot of the first `slots` of a run.
-fn tap(
-    rules: ApertureRules,
-    fleet: &[(Role, Place)],
-    posts: &[Place],
-    slots: u64,
-) -> Vec<Vec<Option<usize>>> {
-    let (class, roles): (_, Vec<Role>) =
-        (class(fleet.len()), fleet.iter().map(|it| it.0).collect());
+/// How many frames five posts hear of a fleet at `places`, in the first 50,000 slots of a run.
+fn frames_heard(rules: ApertureRules, places: &[Place]) -> usize {
+    let (class, roles) = (class(places.len()), vec![Role::Rover; places.len()]);
     let mut planner = FleetPlanner::with_rules(&class, &roles, rules);
-    let (mut plans, mut heard) = (
-        vec![Plan::default(); fleet.len()],
-        vec![Vec::new(); posts.len()],
-    );
+    let (mut plans, mut frames) = (vec![Plan::default(); places.len()], 0);
     planner.start_run(&[2; 32]);
-    for block in 0..slots / Timing::of(&class).block_slots {
-        planner.plan(block, |id| Some(fleet[usize::from(id)].1), &mut plans);
-        for (&post, heard) in posts.iter().zip(&mut heard) {
-            let near: Vec<usize> = (0..fleet.len())
-                .filter(|&id| reaches(FULL_RANGE, fleet[id].1, post))
-                .collect();
-            heard.extend((0..plans[0].ranges.len()).map(|slot| {
-                let mut on = near
-                    .iter()
-                    .filter(|&&id| reaches(plans[id].ranges[slot], fleet[id].1, post));
-                let alone = on.next().copied().filter(|_| on.next().is_none());
-                alone.filter(|&id| plans[id].speak.binary_search(&(slot as u32)).is_ok())
-            }));
+    for block in 0..50_000 / Timing::of(&class).block_slots {
+        planner.plan(block, |id| Some(places[usize::from(id)]), &mut plans);
+        for post in [0.5e3, 1e3, 1.5e3, 2e3, 2.5e3].map(|x_m| at(x_m, 10.0)) {
+            let mut near = Vec::from_iter(plans.iter().zip(places));
+            near.retain(|it| reaches(FULL_RANGE, *it.1, post));
+            for slot in 0..plans[0].ranges.len() {
+                let mut on = (near.iter()).filter(|it| reaches(it.0.ranges[slot], *it.1, post));
+                if let (Some((plan, _)), None) = (on.next(), on.next()) {
+                    frames += usize::from(plan.speak.contains(&(slot as u32)));
+                }
+            }
         }
     }
-    heard
+    frames
 }
 
-fn rovers(places: &[Place]) -> Vec<(Role, Place)> {
-    places.iter().map(|&place| (Role::Rover, place)).collect()
+fn duties(rules: &ApertureRules, run: &ApertureRun, place: Place) -> Vec<ApertureDuty> {
+    rules.duties(run, &rules.standpoint(Role::Rover, place).unwrap())
+}
+
+/// One station's planner on a straight floor, and its plan for a `block` of the run with this `key`.
+fn plan_alone(role: Role, fix: Option<Place>, key: [u8; 32], block: u64) -> (Planner, Plan) {
+    let mut planner = Planner::apertures(&class(9), 3, role, &straight(100.0));
+    let mut plan = Plan::default();
+    planner.start_run(&key);
+    planner.plan(block, fix, &mut plan);
+    (planner, plan)
 }
 
 #[test]
@@ -120,51 +119,29 @@ fn one_of_any_crowd_speaks_alone_equally_often() {
 
 #[test]
 fn posts_hear_as_many_frames_of_a_sparse_mesh_as_of_a_dense_one() {
-    let (site, posts) = (
-        straight(100.0),
-        [0.5e3, 1e3, 1.5e3, 2e3, 2.5e3].map(|x_m| at(x_m, 10.0)),
-    );
+    let site = straight(100.0);
     let frames = |tuning, count| {
         let rules = ApertureRules::tuned(&class(count), &site, tuning);
-        let heard = tap(
-            rules,
-            &rovers(&scatter(&site, count, 0.0, 5)),
-            &posts,
-            50_000,
-        );
-        heard.iter().flatten().flatten().count() as f64
+        frames_heard(rules, &scatter(&site, count, 0.0, 5)) as f64
     };
     let ratio = |tuning| (frames(tuning, 70) / frames(tuning, 200)).ln().abs();
-    let tuning = ApertureTuning::for_links(site.longest_link);
+    let mut tuning = ApertureTuning::for_links(site.longest_link);
     assert!(ratio(tuning) < 0.04);
-    let fixed_cover = Some(0.4);
-    assert!(
-        ratio(ApertureTuning {
-            fixed_cover,
-            ..tuning
-        }) > 0.04
-    );
+    tuning.fixed_cover = Some(0.4);
+    assert!(ratio(tuning) > 0.04);
 }
 
 #[test]
 fn no_cover_touches_a_listener_and_every_contender_reaches_it() {
     // Under a longer bound, a speaker may fall short of a far corner.
-    let site = Site {
-        longest_link: 0.8,
-        ..forked()
-    };
+    let mut site = forked();
+    site.longest_link = 0.8;
     let rules = ApertureRules::new(&class(300), &site);
     let (run, places) = (rules.run(&[3; 32]), scatter(&site, 300, 0.0, 7));
-    let duties = |&place| rules.duties(&run, &rules.standpoint(Role::Rover, place).unwrap());
-    let duties: Vec<_> = places.iter().map(duties).collect();
+    let duties = Vec::from_iter(places.iter().map(|&it| (it, duties(&rules, &run, it))));
     let (mut pairs, mut faults) = (0, 0);
     for packing in 0..rules.tuning().packings {
-        let all = || {
-            places
-                .iter()
-                .zip(&duties)
-                .map(|(&place, it)| (place, it[packing]))
-        };
+        let all = || duties.iter().map(|(place, it)| (*place, it[packing]));
         for (listener, own) in all().filter(|it| it.1.listens) {
             for (place, duty) in all().filter(|it| it.0.distance(listener) < 2.0 * RANGE_M) {
                 let in_range = reaches(FULL_RANGE, place, listener);
@@ -175,10 +152,8 @@ fn no_cover_touches_a_listener_and_every_contender_reaches_it() {
         }
     }
     // An aperture is only roughly the floor at the square corner.
-    assert!(
-        pairs > 100_000 && faults < pairs / 1_000,
-        "{faults} of {pairs}"
-    );
+    assert!(faults < pairs / 1_000, "{faults} of {pairs}");
+    assert!(pairs > 100_000);
 }
 
 #[test]
@@ -187,16 +162,11 @@ fn open_apertures_are_two_ranges_apart_and_none_starves() {
     let run = rules.run(&[4; 32]);
     let all = || run.apertures.iter().zip(&run.openings);
     for packing in 0..rules.tuning().packings as u16 {
-        let open: Vec<_> = all()
-            .filter(|it| it.1.contains(&packing))
-            .map(|it| it.0)
-            .collect();
+        let open = all().filter(|it| it.1.contains(&packing));
+        let open = Vec::from_iter(open.map(|it| it.0.corners()));
         assert!(open.len() >= 4);
-        for (index, a) in open.iter().enumerate() {
-            for (a, b) in open[..index]
-                .iter()
-                .flat_map(|b| a.corners().into_iter().zip(b.corners()))
-            {
+        for (index, corners) in open.iter().enumerate() {
+            for (a, &b) in open[..index].iter().flat_map(|it| corners.iter().zip(it)) {
                 assert!(a.distance(b) > 1.7 * RANGE_M);
             }
         }
@@ -207,9 +177,7 @@ fn open_apertures_are_two_ranges_apart_and_none_starves() {
 #[test]
 fn a_station_plans_alone_what_the_fleet_plans_as_it_drives() {
     let (site, class) = (forked(), class(40));
-    let roles: Vec<Role> = (0..40)
-        .map(|id| [Role::Rover, Role::Relay][id % 2])
-        .collect();
+    let roles = [Role::Rover, Role::Relay].repeat(20);
     let mut fleet = FleetPlanner::apertures(&class, &roles, &site);
     let planner = |(id, &role)| Planner::apertures(&class, id, role, &site);
     let mut planners: Vec<Planner> = (0..).zip(&roles).map(planner).collect();
@@ -219,11 +187,8 @@ fn a_station_plans_alone_what_the_fleet_plans_as_it_drives() {
         fleet.start_run(&key);
         planners.iter_mut().for_each(|it| it.start_run(&key));
         for (block, driven_m) in (0..).zip([0.0, 0.0, 10.0, 30.0, 400.0, 0.0]) {
-            let fix = |id: u16| {
-                starts
-                    .get(usize::from(id))
-                    .map(|it| at(it.x_m + driven_m, it.y_m))
-            };
+            let driven = |start: Place| at(start.x_m + driven_m, start.y_m);
+            let fix = |id: u16| Some(driven(starts[usize::from(id)]));
             fleet.plan(block, fix, &mut plans);
             for ((id, planner), expected) in (0..).zip(&mut planners).zip(&plans) {
                 planner.plan(block, fix(id), &mut plan);
@@ -236,70 +201,46 @@ fn a_station_plans_alone_what_the_fleet_plans_as_it_drives() {
 
 #[test]
 fn a_station_near_the_floor_takes_part_and_one_beyond_it_sleeps() {
-    let site = straight(100.0);
     let part = |role, fix| {
-        let (mut planner, mut plan) = (
-            Planner::apertures(&class(9), 3, role, &site),
-            Plan::default(),
-        );
-        planner.start_run(&[7; 32]);
-        planner.plan(0, fix, &mut plan);
-        let any = |mask: &[u64]| mask.iter().any(|&word| word != 0);
-        [
-            planner.is_on_ground(fix),
-            any(&plan.transmit),
-            !plan.speak.is_empty(),
-            any(&plan.listen),
-        ]
+        let (planner, plan) = plan_alone(role, fix, [7; 32], 0);
+        let [sends, listens] = [plan.transmit, plan.listen].map(|it| it.iter().any(|&it| it != 0));
+        let speaks = !plan.speak.is_empty();
+        [planner.is_on_ground(fix), sends, speaks, listens]
     };
-    for near in [
-        at(900.0, 0.0),
-        at(900.0, -549.0),
-        at(-540.0, 0.0),
-        at(3300.0, 300.0),
+    for (fix, is_near) in [
+        (Some(at(900.0, 0.0)), true),
+        (Some(at(900.0, -549.0)), true),
+        (Some(at(-540.0, 0.0)), true),
+        (Some(at(3300.0, 300.0)), true),
+        (None, false),
+        (Some(at(900.0, 551.0)), false),
+        (Some(at(f64::NAN, 0.0)), false),
+        (Some(at(0.0, f64::INFINITY)), false),
     ] {
-        assert_eq!(part(Role::Rover, Some(near)), [true; 4], "{near:?}");
+        assert_eq!(part(Role::Rover, fix), [is_near; 4], "{fix:?}");
     }
-    for lost in [
-        None,
-        Some(at(900.0, 551.0)),
-        Some(at(f64::NAN, 0.0)),
-        Some(at(0.0, f64::INFINITY)),
-    ] {
-        assert_eq!(part(Role::Rover, lost), [false; 4], "{lost:?}");
-    }
-    assert_eq!(
-        part(Role::Retired, Some(at(900.0, 0.0))),
-        [true, false, false, false]
-    );
+    let retired = part(Role::Retired, Some(at(900.0, 0.0)));
+    assert_eq!(retired, [true, false, false, false]);
 }
 
 #[test]
 fn a_bad_site_is_refused() {
-    let fault = |lines| site(lines).ground.validate().unwrap_err();
+    use GroundError::*;
     let good = || line(100.0, [at(0.0, 0.0), at(0.0, 0.0), at(9.0, 0.0)]);
     assert_eq!(site(vec![good()]).validate(), Ok(()));
-    assert_eq!(fault(vec![]), GroundError::Empty);
-    assert_eq!(fault(vec![good(), vec![]]), GroundError::Short(1));
-    assert_eq!(
-        fault(vec![line(9.0, [at(1.0, 1.0); 2])]),
-        GroundError::Short(0)
-    );
-    assert_eq!(
-        fault(vec![line(0.0, [at(1.0, 1.0)])]),
-        GroundError::Width(0, 0)
-    );
-    assert_eq!(
-        fault(vec![line(9.0, [at(f64::NAN, 1.0)])]),
-        GroundError::Place(0, 0)
-    );
+    for (lines, fault) in [
+        (vec![], Empty),
+        (vec![good(), vec![]], Short(1)),
+        (vec![line(9.0, [at(1.0, 1.0); 2])], Short(0)),
+        (vec![line(0.0, [at(1.0, 1.0)])], Width(0, 0)),
+        (vec![line(9.0, [at(f64::NAN, 1.0)])], Place(0, 0)),
+    ] {
+        assert_eq!(site(lines).ground.validate(), Err(fault));
+    }
     let refusal = |range_m, cover_backoff| {
-        Site {
-            range_m,
-            cover_backoff,
-            ..straight(9.0)
-        }
-        .validate()
+        let mut site = straight(9.0);
+        (site.range_m, site.cover_backoff) = (range_m, cover_backoff);
+        site.validate()
     };
     assert_eq!(refusal(0.0, 1.0), Err(SiteError::Range(0.0)));
     assert_eq!(refusal(250.0, 1.5), Err(SiteError::Backoff(1.5)));
@@ -310,16 +251,8 @@ fn a_bad_site_is_refused() {
 fn a_plan_follows_the_duty_of_each_slots_packing() {
     let (site, place, key) = (straight(100.0), at(700.0, 20.0), [8; 32]);
     let rules = ApertureRules::new(&class(9), &site);
-    let duties = rules.duties(
-        &rules.run(&key),
-        &rules.standpoint(Role::Rover, place).unwrap(),
-    );
-    let (mut planner, mut plan) = (
-        Planner::apertures(&class(9), 3, Role::Rover, &site),
-        Plan::default(),
-    );
-    planner.start_run(&key);
-    planner.plan(5, Some(place), &mut plan);
+    let duties = duties(&rules, &rules.run(&key), place);
+    let (_, plan) = plan_alone(Role::Rover, Some(place), key, 5);
     for (slot, &range) in plan.ranges.iter().enumerate() {
         let duty = duties[usize::from(rules.packing_at(&key, 5, slot))];
         let speaks = plan.speak.contains(&(slot as u32));
@@ -345,16 +278,13 @@ fn unserved_under(rules: ApertureRules, site: &Site, link_m: f64) -> f64 {
     let (mut links, mut unserved) = (0.0, 0.0);
     for key in 0..5 {
         let run = rules.run(&[key; 32]);
-        let duties = |place| rules.duties(&run, &rules.standpoint(Role::Rover, place).unwrap());
+        let duties = |place| duties(&rules, &run, place);
         for &listener in &places {
-            let angles =
-                std::iter::repeat_with(|| rng.random_range(0.0..6.3f64).sin_cos()).take(40);
+            let angles = (0..40).map(|_| rng.random_range(0.0..6.3f64).sin_cos());
             let around =
                 angles.map(|(y, x)| at(listener.x_m + link_m * x, listener.y_m + link_m * y));
-            for speaker in around
-                .filter(|&it| site.ground.distance_m(it) == 0.0)
-                .take(4)
-            {
+            let on_floor = around.filter(|&it| site.ground.distance_m(it) == 0.0);
+            for speaker in on_floor.take(4) {
                 let mut both = duties(speaker).into_iter().zip(duties(listener));
                 links += 1.0;
                 unserved += f64::from(!both.any(|it| it.0.contends.is_some() && it.1.listens));

@@ -37,19 +37,10 @@ fn pin_plans(name: &str, mut planner: FleetPlanner) {
 }
 
 #[test]
-fn one_speaker() {
-    pin_plans(
-        "plans-one-speaker",
-        FleetPlanner::new(&class(ScheduleKind::OneSpeaker)),
-    );
-}
-
-#[test]
-fn aloha() {
-    pin_plans(
-        "plans-aloha",
-        FleetPlanner::new(&class(ScheduleKind::Aloha)),
-    );
+fn one_speaker_and_aloha() {
+    for kind in [ScheduleKind::OneSpeaker, ScheduleKind::Aloha] {
+        pin_plans(&format!("plans-{kind}"), FleetPlanner::new(&class(kind)));
+    }
 }
 
 #[test]
@@ -75,8 +66,6 @@ fn apertures() {
         shortest_cover: 0.12,
     };
     let (class, roles) = (class(ScheduleKind::Apertures), [Role::Rover; STATIONS]);
-    pin_plans(
-        "plans-apertures",
-        FleetPlanner::apertures(&class, &roles, &site),
-    );
+    let planner = FleetPlanner::apertures(&class, &roles, &site);
+    pin_plans("plans-apertures", planner);
 }

@@ -88,23 +88,34 @@ impl Share {
     }
 
     pub fn write(&self, bits: &mut BitWriter) {
+        self.write_head(bits);
+        bits.put_bytes(&self.combination.bytes);
+    }
+
+    pub fn write_head(&self, bits: &mut BitWriter) {
         bits.put(self.is_whole.into(), 1);
         bits.put(self.count as u64 - 1, COUNT_BITS);
         bits.put(self.generation as u64, GENERATION_BITS);
         bits.put(self.combination.pieces.into(), GENERATION as u32);
-        bits.put_bytes(&self.combination.bytes);
     }
 
     pub fn read(bits: &mut BitReader, piece_len: usize) -> Option<Share> {
-        Some(Share {
+        let mut share = Share::read_head(bits);
+        share.combination.bytes = bits.take_bytes(piece_len)?.to_vec();
+        Some(share)
+    }
+
+    /// A [bare](Self::bare) share.
+    pub fn read_head(bits: &mut BitReader) -> Share {
+        Share {
             is_whole: bits.take_flag(),
             count: bits.take(COUNT_BITS) as usize + 1,
             generation: bits.take(GENERATION_BITS) as usize,
             combination: Combination {
                 pieces: bits.take(GENERATION as u32) as u32,
-                bytes: bits.take_bytes(piece_len)?.to_vec(),
+                bytes: Vec::new(),
             },
-        })
+        }
     }
 }
 

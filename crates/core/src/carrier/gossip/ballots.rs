@@ -2,7 +2,7 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use crate::basics::set::StationSet;
-use crate::carrier::gossip::frames::header::{Name, Proposal, Rank, Stage};
+use crate::carrier::gossip::frames::{Name, Proposal, Rank, Stage};
 use crate::carrier::gossip::spreading::Spreading;
 use crate::{Fleet, Slot};
 

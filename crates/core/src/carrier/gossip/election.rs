@@ -5,7 +5,7 @@
 //! mesh, so it is the first to have every entry, the nearest to every voter, and on the larger side
 //! of any one cut. Entries that come late hardly move it.
 
-use crate::carrier::gossip::frames::header::{MAX_RANK, Rank};
+use crate::carrier::gossip::frames::{MAX_RANK, Rank};
 use crate::{Fleet, Slot, Timing};
 
 #[derive(Clone, Debug, Default)]

@@ -1,5 +1,5 @@
 use crate::basics::set::StationSet;
-use crate::carrier::gossip::frames::layout::{Layout, PARTS};
+use crate::carrier::gossip::frames::{Layout, PARTS};
 use crate::wire::mix::mix;
 
 /// How many blocks back a set's latest members can be told.

@@ -5,14 +5,13 @@ use serde::Serialize;
 use crate::LEARNABLE_RUNS;
 use crate::book::Digest;
 use crate::wire::bits::{BitReader, BitWriter, width_of};
-use crate::wire::blob::{Combination, GENERATION, MAX_PIECES, Share};
+use crate::wire::blob::{MAX_PIECES, Share};
 use crate::{MAX_STATIONS, Run, StationId};
 
 const KIND_BITS: u32 = 2;
 const AGE_BITS: u32 = LEARNABLE_RUNS.ilog2();
 const TAG_BITS: u32 = width_of(MAX_STATIONS as u64);
 const INDEX_BITS: u32 = MAX_PIECES.ilog2();
-const GENERATION_BITS: u32 = (MAX_PIECES / GENERATION).ilog2();
 
 /// Names a blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -86,10 +85,7 @@ impl Message {
         bits.put(self.share.is_some().into(), 1);
         if let Some((topic, share)) = &self.share {
             topic.write(bits, self.run);
-            bits.put(share.is_whole.into(), 1);
-            bits.put(share.count as u64 - 1, INDEX_BITS);
-            bits.put(share.generation as u64, GENERATION_BITS);
-            bits.put(share.combination.pieces.into(), u32::BITS);
+            share.write_head(bits);
             for &byte in &share.combination.bytes {
                 bits.put(byte.into(), u8::BITS);
             }
@@ -103,21 +99,11 @@ impl Message {
             2 => Ask::Rest(Topic::read(bits, run)?, bits.take(INDEX_BITS) as usize),
             _ => return None,
         };
-        let share = match bits.take_flag() {
-            true => Some((
-                Topic::read(bits, run)?,
-                Share {
-                    is_whole: bits.take_flag(),
-                    count: bits.take(INDEX_BITS) as usize + 1,
-                    generation: bits.take(GENERATION_BITS) as usize,
-                    combination: Combination {
-                        pieces: bits.take(u32::BITS) as u32,
-                        bytes: (0..piece_len).map(|_| bits.take(u8::BITS) as u8).collect(),
-                    },
-                },
-            )),
-            false => None,
-        };
+        let mut share = None;
+        if bits.take_flag() {
+            let (_, it) = share.insert((Topic::read(bits, run)?, Share::read_head(bits)));
+            bits.take_unaligned(piece_len, &mut it.combination.bytes);
+        }
         (!bits.is_past_end()).then_some(Message { run, ask, share })
     }
 }
@@ -125,10 +111,9 @@ impl Message {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::carrier::gossip::frames::frame::{FrameReader, FrameWriter};
-    use crate::carrier::gossip::frames::header::{CallSign, Header, Name, Progress};
-    use crate::carrier::gossip::frames::layout::Layout;
+    use crate::carrier::gossip::frames::*;
     use crate::fleet::lengths::gossip::piece_len;
+    use crate::wire::blob::Combination;
     use crate::{Class, TAG_LEN, Timing};
 
     fn share(topic: Topic, bytes: Vec<u8>) -> Option<(Topic, Share)> {

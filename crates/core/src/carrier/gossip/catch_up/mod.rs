@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 pub(crate) use self::message::Topic;
 use self::message::{Ask, Message};
 use crate::book::decision::PackedDecision;
-use crate::carrier::gossip::frames::header::CallSign;
+use crate::carrier::gossip::frames::CallSign;
 use crate::carrier::gossip::urgency::Urgency;
 use crate::fleet::lengths::gossip::piece_len;
 use crate::wire::bits::BitReader;
@@ -33,7 +33,7 @@ struct Asker {
 }
 
 /// The blobs that a station holds or lacks, and who wants them.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct CatchUp {
     stations: usize,
     piece_len: usize,
@@ -70,15 +70,7 @@ impl CatchUp {
             stations: fleet.class().stations,
             piece_len: piece_len(fleet.timing().frame_len),
             patience: (fleet.class().max_degree as Slot + 8) * fleet.timing().lap_slots,
-            run: 0,
-            blobs: BTreeMap::new(),
-            lacking: 0,
-            needed: Vec::new(),
-            arrivals: 0,
-            news: None,
-            askers: Vec::new(),
-            learned: Vec::new(),
-            known: Vec::new(),
+            ..CatchUp::default()
         }
     }
 

@@ -1,15 +1,12 @@
 //! What is inside a frame's seal. `../README.md` has the layout.
 
+use super::{
+    CHECK_BITS, CallSign, Header, Layout, PARITY_COUNT_BITS, Parities, Parts, RowCode, RowReader,
+    Sample, Widths,
+};
 use crate::StationId;
 use crate::basics::set::StationSet;
-use crate::carrier::gossip::frames::header::{CallSign, Header};
-use crate::carrier::gossip::frames::layout::{Layout, PARITY_COUNT_BITS, Parts};
-use crate::carrier::gossip::frames::parity::{CHECK_BITS, Parities};
-use crate::carrier::gossip::frames::rows::{RowCode, RowReader};
-use crate::carrier::gossip::frames::sample::Sample;
-use crate::carrier::gossip::frames::widths::Widths;
-use crate::carrier::gossip::table::Table;
-use crate::carrier::gossip::table::row::Row;
+use crate::carrier::gossip::table::{Table, row::Row};
 use crate::wire::bits::{BitReader, BitWriter, width_of};
 
 pub(crate) struct FrameWriter<'a> {
@@ -221,8 +218,7 @@ impl<'a> FrameReader<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::carrier::gossip::frames::header::{Name, Proposal, Stage};
-    use crate::carrier::gossip::frames::layout::PARTS;
+    use crate::carrier::gossip::frames::{Name, PARTS, Proposal, Stage};
     use crate::{Class, MAX_STATIONS, TAG_LEN, Timing};
 
     /// What one frame of `body_len` bytes tells of `set`, if it starts with part `first`.

@@ -1,12 +1,9 @@
 //! The bytes of every kind of frame.
 
-use super::frame::{FrameReader, FrameWriter};
-use super::header::{CallSign, Header, Name, Progress, Proposal, Report, Stage, hint};
-use super::layout::Layout;
-use super::parity::Parities;
-use super::rows::RowCode;
-use super::sample::Sample;
-use super::widths::choose_widths;
+use super::{
+    CallSign, FrameReader, FrameWriter, Header, Layout, Name, Parities, Progress, Proposal, Report,
+    RowCode, Sample, Stage, choose_widths, hint,
+};
 use crate::algorithms::Values;
 use crate::basics::set::StationSet;
 use crate::book::Entry;

@@ -2,14 +2,13 @@
 
 use core::ops::Range;
 
+use super::{MAX_PARITIES, Widths};
 use crate::Field;
-use crate::carrier::gossip::frames::parity::MAX_PARITIES;
-use crate::carrier::gossip::frames::widths::Widths;
 use crate::carrier::gossip::table::row::{COLUMNS, FIRST_VALUE};
 use crate::wire::bits::{number_len, width_of};
 
 const MARK_BITS: u32 = 32;
-pub(super) const PARITY_COUNT_BITS: u32 = width_of(MAX_PARITIES as u64);
+pub(crate) const PARITY_COUNT_BITS: u32 = width_of(MAX_PARITIES as u64);
 
 /// A large set of stations is sent in parts, as many of which as fit go in one frame.
 pub(crate) const PARTS: usize = 32;

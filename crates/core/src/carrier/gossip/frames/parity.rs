@@ -6,12 +6,11 @@
 
 use alloc::vec::Vec;
 
+use super::Widths;
 use crate::StationId;
 use crate::basics::set::StationSet;
 use crate::book::Digest;
-use crate::carrier::gossip::frames::widths::Widths;
-use crate::carrier::gossip::table::Table;
-use crate::carrier::gossip::table::row::{COLUMNS, Row};
+use crate::carrier::gossip::table::{Table, row::COLUMNS, row::Row};
 use crate::wire::echelon::Equation;
 use crate::wire::mix::mix;
 

@@ -6,9 +6,8 @@
 //! After an abort most rows have one mark other than 0. The list then gives that *common mark*
 //! once, and each row's mark is XORed with it, so that aborts do not make the next run slower.
 
-use crate::carrier::gossip::frames::widths::Widths;
-use crate::carrier::gossip::table::Table;
-use crate::carrier::gossip::table::row::{COLUMNS, Row};
+use super::Widths;
+use crate::carrier::gossip::table::{Table, row::COLUMNS, row::Row};
 use crate::wire::bits::{BitReader, BitWriter, number_len, width_of};
 
 /// Holds any width, plus one.

@@ -1,6 +1,5 @@
 use crate::basics::set::StationSet;
-use crate::carrier::gossip::table::Table;
-use crate::carrier::gossip::table::row::COLUMNS;
+use crate::carrier::gossip::table::{Table, row::COLUMNS};
 
 /// How many bits of each column a usual row has. The few wider rows are written apart, so that one
 /// large tally does not make every entry long.

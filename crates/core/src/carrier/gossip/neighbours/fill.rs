@@ -4,8 +4,7 @@ use super::packer::Packer;
 use super::{Neighbour, Neighbours};
 use crate::Slot;
 use crate::basics::set::StationSet;
-use crate::carrier::gossip::frames::frame::FrameWriter;
-use crate::carrier::gossip::frames::header::hint;
+use crate::carrier::gossip::frames::{FrameWriter, hint};
 use crate::carrier::gossip::table::Table;
 use crate::wire::mix::mix;
 

@@ -6,8 +6,7 @@ mod packer;
 use alloc::vec::Vec;
 
 use crate::basics::set::StationSet;
-use crate::carrier::gossip::frames::header::{CallSign, hint};
-use crate::carrier::gossip::frames::sample::Sample;
+use crate::carrier::gossip::frames::{CallSign, Sample, hint};
 use crate::carrier::gossip::table::Table;
 use crate::{Fleet, Slot, StationId};
 

@@ -1,11 +1,9 @@
 use crate::StationId;
 use crate::basics::set::StationSet;
-use crate::carrier::gossip::frames::frame::FrameWriter;
-use crate::carrier::gossip::frames::layout::Layout;
-use crate::carrier::gossip::frames::parity::{CHECK_BITS, MAX_PARITIES, Parities};
-use crate::carrier::gossip::frames::rows::RowCode;
-use crate::carrier::gossip::frames::sample::Sample;
-use crate::carrier::gossip::frames::widths::{choose_widths, wide_rows};
+use crate::carrier::gossip::frames::{
+    CHECK_BITS, FrameWriter, Layout, MAX_PARITIES, Parities, RowCode, Sample, choose_widths,
+    wide_rows,
+};
 use crate::carrier::gossip::table::Table;
 use crate::wire::mix::mix;
 

@@ -3,8 +3,7 @@ use crate::basics::set::StationSet;
 use crate::book::Entry;
 use crate::carrier::gossip::ballots::Ballot;
 use crate::carrier::gossip::catch_up::CatchUp;
-use crate::carrier::gossip::frames::frame::FrameReader;
-use crate::carrier::gossip::frames::header::{Header, Name, Progress, Proposal, Stage, hint};
+use crate::carrier::gossip::frames::{FrameReader, Header, Name, Progress, Proposal, Stage, hint};
 use crate::carrier::gossip::table::row::Row;
 use crate::{Received, Slot, StationId};
 

@@ -3,9 +3,8 @@
 use super::Round;
 use crate::carrier::gossip::ballots::Ballot;
 use crate::carrier::gossip::catch_up::CatchUp;
-use crate::carrier::gossip::frames::frame::FrameWriter;
-use crate::carrier::gossip::frames::header::{
-    CallSign, Header, Progress, Proposal, Report, Stage, hint,
+use crate::carrier::gossip::frames::{
+    CallSign, FrameWriter, Header, Progress, Proposal, Report, Stage, hint,
 };
 use crate::carrier::gossip::urgency::{Urgency, choose};
 use crate::wire::mix::mix;
