@@ -1,5 +1,6 @@
 //! The fence's rule.
 
+mod duty;
 mod fence;
 mod gauge;
 mod hiding;

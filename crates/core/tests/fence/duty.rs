@@ -1,0 +1,159 @@
+//! A cell opens on what it has been promised, and a rover speaks only while that holds.
+
+use std::sync::Arc;
+
+use quiet_mesh_core::cells::{Act, Block, Duty, Guest, Layout, Order, Turns};
+use quiet_mesh_core::fence::{Design, Fence, Gauges, Index, Station, Step};
+use quiet_mesh_core::{Census, Class, Draws, Fleet, PhaseKind, PhaseKind::*, Place, Role};
+
+const RELAYS: Index = 20;
+const MIDDLE: usize = 10;
+
+/// A row with no guards, whose first cell opens only if its covers are raised.
+fn fleet() -> Arc<Fleet> {
+    let listener = |id| {
+        let (x_m, y_m) = (150.0 * f64::from(id), 0.0);
+        Station::new(id + 1, Place { x_m, y_m }, Some(id as u8 % 13))
+    };
+    let fence = Fence::new(Design::default(), (0..RELAYS).map(listener).collect());
+    let roles = [vec![Role::Rover], vec![Role::Relay; RELAYS.into()]].concat();
+    let class = Class::new(roles.len(), 1, 1, 1);
+    let layout = Layout::new(fence, class.radio.turnaround_slots);
+    Fleet::fenced(class, 0, roles, Arc::new(Census), layout.into()).unwrap()
+}
+
+/// Plays a run among the relays, in which no frame arrives in a block that `is_lost`.
+/// `watch` sees each block's duties and plans.
+fn play(
+    is_lost: impl Fn(&Block) -> bool,
+    mut watch: impl FnMut(&Block, &[Duty], &[Vec<Act<Step>>]),
+) {
+    let (fleet, draws) = (fleet(), Draws::new(&[0; 32]));
+    let (layout, timetable) = (fleet.fence().unwrap(), fleet.timetable().unwrap());
+    let ladder = layout.fence().design.ladder();
+    let duty = |it| Duty::new(layout.clone(), (it, 0), Gauges::new(layout.fence(), it));
+    let mut duties = Vec::from_iter((0..RELAYS).map(duty));
+    for block in timetable.blocks() {
+        duties.iter_mut().for_each(|it| it.begin(block));
+        let plans = Vec::from_iter(duties.iter().map(|it| it.plan(timetable, block, &draws)));
+        watch(block, &duties, &plans);
+        if is_lost(block) {
+            continue;
+        }
+        for ((from, speaker), plan) in (0..).zip(duties.clone()).zip(plans) {
+            for (offset, act) in plan.into_iter().enumerate() {
+                let Act::Frame(step) = act else { continue };
+                for (to, duty) in (0..).zip(&mut duties) {
+                    if from != to && layout.apart_m(from, to) <= ladder.range_m(step) {
+                        hear(duty, block, offset, [from, to], &speaker);
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn hear(duty: &mut Duty, block: &Block, offset: usize, [from, to]: [Index; 2], speaker: &Duty) {
+    match block.stage {
+        RollCall => {
+            let reply = speaker.roll_call().sending(offset).unwrap();
+            duty.roll_call_mut().hear(offset, from, reply);
+        }
+        Verdicts => duty.hear_raise(from, speaker.raise()),
+        Raises | Muster => duty.hear_added(from, speaker.added().iter().copied()),
+        Acknowledgements => duty.hear_acknowledgement(offset, from),
+        Orders => {
+            let callers = (1..).zip(speaker.opening().unwrap().callers());
+            for (nth, caller) in callers.filter(|it| it.1.station == to) {
+                duty.hear_order(Order {
+                    listener: from,
+                    salt: 0,
+                    nth,
+                    call: caller.call,
+                });
+            }
+        }
+        _ => {}
+    }
+}
+
+/// Whether the first listener invites rovers to enter, and to vote, if every block of a stage is `missed`.
+fn invites(missed: PhaseKind) -> [bool; 2] {
+    let mut invites = [false; 2];
+    play(
+        |it| it.stage == missed,
+        |block, _, plans| {
+            let speaks = plans[0].iter().any(|it| matches!(it, Act::Frame(_)));
+            invites[block.nth.min(1)] |= block.stage == Invitations && speaks;
+        },
+    );
+    invites
+}
+
+#[test]
+fn a_listener_invites_nobody_on_a_promise_that_it_has_not_heard() {
+    assert_eq!(invites(Silence), [true, true]);
+    assert_eq!(invites(Raises), [false, true]);
+    assert_eq!(invites(Acknowledgements), [false, false]);
+}
+
+#[test]
+fn an_answer_to_the_roll_call_promises_nothing_after_the_muster() {
+    for is_mustered in [true, false] {
+        let mut opens = false;
+        play(
+            |it| !is_mustered && matches!((it.stage, it.nth), (Muster, _) | (Raises, 2..)),
+            |_, duties, _| opens = duties[MIDDLE].opening().is_some(),
+        );
+        assert_eq!(opens, is_mustered);
+    }
+}
+
+#[test]
+fn a_cover_is_as_loud_as_its_answer_and_its_raise_have_promised() {
+    let (mut promised, mut raised) = ([None; RELAYS as usize], 0);
+    play(
+        |_| false,
+        |block, duties, plans| {
+            for (from, ((duty, plan), cover)) in
+                (0..).zip(duties.iter().zip(plans).zip(&mut promised))
+            {
+                if block.stage == RollCall {
+                    let mut first = duties[0].roll_call().clone();
+                    let answer = |at| {
+                        duty.roll_call()
+                            .sending(at)
+                            .filter(|&it| first.hear(at, from, it))
+                    };
+                    *cover = (0..block.slots).find_map(answer).and_then(|it| it.cover);
+                } else if let (Contest | Poll, Some(Act::Noise(step)), Some(cover)) =
+                    (block.stage, plan.first(), cover)
+                {
+                    assert_eq!(step.0, cover.0 + duty.added()[0]);
+                    raised += usize::from(duty.added()[0] > 0);
+                }
+            }
+        },
+    );
+    assert!(raised > 0);
+}
+
+#[test]
+fn an_invitation_lasts_for_two_contests_and_never_past_the_muster() {
+    let fleet = fleet();
+    let timetable = fleet.timetable().unwrap();
+    let mut blocks = timetable.blocks().iter();
+    let (mut guest, mut spoken) = (Guest::new(0, 0, 13), Vec::new());
+    guest.invite(blocks.find(|it| it.stage == Invitations).unwrap(), 0, 0, 0);
+    for block in blocks.filter(|it| matches!(it.stage, Contest | Poll)) {
+        let plan = |key| {
+            guest.plan(timetable, block, &Draws::new(&[key; 32]), |_, _| {
+                Some(Turns::Granted)
+            })
+        };
+        if (0..20).flat_map(plan).any(|it| it != Act::Sleep) {
+            spoken.push((block.stage, block.nth));
+        }
+    }
+    assert_eq!(spoken, [(Contest, 0), (Contest, 1)]);
+}
