@@ -71,13 +71,23 @@ fn untruth(
             Some("its addressee did not commit that run")
         }
         ToldOrder::Delivered { run, unconfirmed } if sent.to.is_none() => {
-            let (_, next) = facts.decisions.range(run + 1..).next()?;
-            let stayed = |&&id: &&StationId| next.counts(id) && facts.is_rover(id, run);
-            let rovers = facts.stations.keys().filter(stayed);
-            let unconfirmed = usize::from(unconfirmed);
-            (rovers.filter(|id| missed(id, run)).count() > unconfirmed
-                || 2 * unconfirmed >= facts.rovers_known(run))
-            .then_some("too many rovers lack it")
+            let (&last, next) = facts.decisions.range(run + 1..).next()?;
+            // The count is of the roster of the run that made it, which nobody may have told.
+            let may_have_made = |&it: &Run| it == last || facts.followed(last) >= Some(it);
+            let is_false_in = |later: Run| {
+                let stayed = |&&id: &&StationId| next.counts(id) && facts.is_rover(id, later);
+                let lacks_it = |id: &&StationId| missed(id, run) || !facts.is_rover(**id, run);
+                facts
+                    .stations
+                    .keys()
+                    .filter(stayed)
+                    .filter(lacks_it)
+                    .count()
+                    > unconfirmed.into()
+                    || 2 * usize::from(unconfirmed) >= facts.rovers_known(later)
+            };
+            let is_false = (run + 1..=last).filter(may_have_made).all(is_false_in);
+            is_false.then_some("too many rovers lack it")
         }
         ToldOrder::Expired if sent.last_run.is_none_or(|last| last as i64 > at.run) => {
             Some("its last run had not passed")

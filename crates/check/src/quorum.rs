@@ -1,6 +1,6 @@
 //! Who is owed progress.
 
-use crate::facts::Facts;
+use crate::facts::{Facts, StationFacts};
 use crate::{Run, StationId};
 
 /// The rovers among `up` that reach a quorum of the fleet's `rovers` over `links` between rovers
@@ -45,29 +45,24 @@ pub fn joined_to_quorum(
 /// every rover is there, or if one of them holds the run just before.
 pub(crate) fn can_commit(facts: &Facts, run: Run, joined: &[StationId]) -> bool {
     let rovers = facts.rovers_known(run);
-    let last_loss = |id| {
-        let losses = facts.stations.get(id)?.disk_losses.iter();
-        losses.map(|it| it.struck.run).rfind(|&it| it < run as i64)
-    };
-    let has_committed_since = |id, first: Run| {
-        let first = first.max(last_loss(id).map_or(0, |it| (it + 1) as Run));
-        (facts.stations.get(id)).is_some_and(|own| (first..run).rev().any(|it| own.committed(it)))
+    let has_committed_since = |own: &StationFacts, first: Run| {
+        let mut losses = own.disk_losses.iter().map(|it| it.struck.run + 1);
+        let has_disk_from = losses.rfind(|&it| it <= run as i64).unwrap_or(0);
+        (first.max(has_disk_from as Run)..run)
+            .rev()
+            .any(|it| own.committed(it))
     };
     // An older store may itself be one that was behind.
-    let may_have_noticed = |id| {
-        let mut losses = facts
-            .stations
-            .get(id)
-            .into_iter()
-            .flat_map(|it| &it.disk_losses);
-        losses.any(|it| it.may_be_noticed && it.struck.run < run as i64)
+    let is_behind = |own: &&StationFacts| {
+        (own.disk_losses.iter()).any(|it| it.may_be_noticed && it.struck.run < run as i64)
+            && !has_committed_since(own, 0)
     };
-    let is_behind = |id| may_have_noticed(id) && !has_committed_since(id, 0);
-    let behind = joined.iter().filter(|&id| is_behind(id)).count();
+    let known = || joined.iter().filter_map(|id| facts.stations.get(id));
+    let behind = known().filter(is_behind).count();
     behind == 0
         || joined.len() - behind >= quorum_of(rovers)
         || joined.len() == rovers
-        || (joined.iter()).any(|id| has_committed_since(id, run.saturating_sub(1)))
+        || known().any(|own| has_committed_since(own, run.saturating_sub(1)))
 }
 
 fn quorum_of(rovers: usize) -> usize {

@@ -20,7 +20,7 @@ fn from_ten(history: impl Fn(&mut World)) {
     assert_eq!(counted_in_next_run(&mut world), Some(10));
     world.act(Backup(X));
     history(&mut world);
-    assert_eq!(world.finish().failures(), [""; 0]);
+    world.assert_sound();
 }
 
 fn add(world: &mut World, amount: u32) {

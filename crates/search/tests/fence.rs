@@ -37,7 +37,7 @@ fn the_others_commit_while_any_one_station_is_dead_deaf_or_mute() {
                 world.heal();
             }
         }
-        assert_eq!(world.finish().failures(), [""; 0]);
+        world.assert_sound();
     }
 }
 
@@ -52,7 +52,7 @@ fn a_run_commits_whenever_its_root_dies() {
         world.heal();
         assert!(world.play_calm_run());
     }
-    assert_eq!(world.finish().failures(), [""; 0]);
+    world.assert_sound();
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn a_run_commits_whichever_relays_at_the_centre_have_lost_the_book() {
         }
         assert_eq!(aborting(&mut world), [0; 0], "{restarted:b}");
     }
-    assert_eq!(world.finish().failures(), [""; 0]);
+    world.assert_sound();
 }
 
 #[test]

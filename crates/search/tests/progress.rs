@@ -20,7 +20,7 @@ fn a_station_that_nobody_hears_still_learns_the_decided_table() {
     let run = world.play_run();
     let outcome = world.sim().outcome(UNHEARD, run).unwrap().unwrap();
     assert_eq!(outcome.decision.unwrap().excluded, [UNHEARD]);
-    assert_eq!(world.finish().failures(), [""; 0]);
+    world.assert_sound();
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn a_small_table_from_behind_a_cut_does_not_displace_the_rest() {
         let run = world.play_run();
         let outcome = world.sim().outcome(late.start, run).unwrap().unwrap();
         assert_eq!(outcome.decision.unwrap().excluded, [DOWN]);
-        assert_eq!(world.finish().failures(), [""; 0]);
+        world.assert_sound();
     }
 }
 

@@ -19,7 +19,7 @@ fn after_a_bare_quorum() -> World {
 
 fn next_run_at(world: &mut World, station: StationId) -> Option<Decision> {
     let run = world.play_run();
-    world.sim().outcome(station, run).unwrap().unwrap().decision
+    world.sim()[station].decision(run)
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn rovers_with_lost_stores_wait_for_one_that_holds_the_last_commit() {
     world.play_run();
     world.act(Jam(0.0));
     assert_eq!(next_run_at(&mut world, 4).unwrap().result["sum"], 100);
-    assert_eq!(world.finish().failures(), [""; 0]);
+    world.assert_sound();
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn one_sound_disk_is_enough_once_every_rover_is_heard() {
     world.act(Start(0));
     let result = next_run_at(&mut world, 4).unwrap().result;
     assert!(result["follows"] == 1 && result["season_sum"] == 100);
-    assert_eq!(world.finish().failures(), [""; 0]);
+    world.assert_sound();
 }
 
 #[test]

@@ -22,7 +22,7 @@ fn play(mut story: Story, rovers: &[StationId], excluded: &[StationId], sums: [u
     let mut result = season(&[], sums, run.checked_sub(1));
     result["count"] = members.clone().count().into();
     result["coordinator"] = members.next().map_or(Value::Null, |&it| it.into());
-    story.clock = ClockReading::at(run, DEADLINE);
+    story = story.at(run, DEADLINE);
     for &rover in rovers {
         story = story.outcome(commit(rover, run, excluded, result.clone()));
     }
@@ -97,4 +97,28 @@ fn only_an_untold_run_before_the_answer_can_have_counted_an_input_unseen() {
     let without_2 = || counted(play(begun().play(abort), &ALL, &[2], [10, 18]));
     play(without_2(), &ALL, &[], [18, 18]).breaks(&[]);
     play(without_2(), &ALL, &[], [15, 15]).breaks(&[Rule::Counted]);
+}
+
+/// Rover 2 aborts the run that carries an order to all, and rovers 3 and 4 have been added two runs later.
+#[test]
+fn an_order_to_all_is_confirmed_by_the_roster_of_a_run_that_may_have_counted_it() {
+    const FIVE: [StationId; 5] = [0, 1, 2, 3, 4];
+    for (follows, true_counts) in [(0, &[][..]), (1, &[1])] {
+        for unconfirmed in 0..4 {
+            let story = epoch(
+                Story::new().order(None, None).carry(None).play(abort),
+                &FIVE,
+                0,
+            );
+            let mut result = season(&[], [0, 0], Some(follows));
+            result["count"] = FIVE.len().into();
+            let story = story
+                .outcome(abort(3, 2))
+                .outcome(abort(4, 2))
+                .result(&[], result);
+            story
+                .delivered(0, unconfirmed)
+                .keeps_orders(true_counts.contains(&unconfirmed));
+        }
+    }
 }

@@ -10,25 +10,15 @@ fn a_fault_that_is_long_over_excuses_no_pending_run() {
     let restarted = || Story::new().run(&[], 0).run(&[], 0).fault(Crash, 0);
     restarted().event(pending(1)).breaks(&[]);
     restarted().event(pending(0)).breaks(&[Kept]);
-    let wiped = || {
-        Story::new()
-            .run(&[], 0)
-            .run(&[], 0)
-            .fault(Wipe, 0)
-            .run(&[], 0)
-    };
+    let wiped = || Story::new().runs(2, 0).fault(Wipe, 0).run(&[], 0);
     wiped().event(pending(0)).breaks(&[]);
     wiped().run(&[], 0).event(pending(0)).breaks(&[Ends]);
 }
 
 #[test]
 fn an_outcome_that_is_pending_at_its_deadline_is_no_plain_pass() {
-    let late = || {
-        let mut story = Story::new();
-        story.clock = ClockReading::at(0, DEADLINE);
-        story = story.event(RecordedEvent::Pending { station: 0, run: 0 });
-        story
-    };
+    let pending = RecordedEvent::Pending { station: 0, run: 0 };
+    let late = || Story::new().at(0, DEADLINE).event(pending.clone());
     let told = |story: Story| {
         (ALL.into_iter()).fold(story, |it, id| {
             it.outcome(commit(id, 0, &[], census(0, 3, 0)))
@@ -45,10 +35,7 @@ fn an_outcome_that_is_pending_at_its_deadline_is_no_plain_pass() {
 
 #[test]
 fn a_rover_that_is_up_owes_an_outcome_though_it_is_not_joined() {
-    let played = |story: Story| {
-        let told = |id| commit(id, 0, &[2], census(0, 2, 0));
-        story.outcome(told(0)).outcome(told(1)).joined(0, &[0, 1])
-    };
+    let played = |story: Story| story.without_2(census(0, 2, 0)).joined(0, &[0, 1]);
     played(Story::new().strike(Cut, 2)).breaks(&[Ends]);
     played(Story::new().strike(Cut, 2).outcome(abort(2, 0))).breaks(&[]);
     played(Story::new().strike(Crash, 2)).breaks(&[]);
@@ -66,19 +53,13 @@ fn a_run_that_was_not_played_is_a_breach_however_large_its_number() {
 
 #[test]
 fn a_rover_that_has_slept_is_owed_its_next_whole_run() {
-    let mut story = Story::new().run(&[], 0).strike(Pause, 2);
-    story.clock = ClockReading::at(3, 0);
+    let story = Story::new().run(&[], 0).strike(Pause, 2).at(3, 0);
     assert!(!story.heal(Pause, 2).run(&[2], 0).report().passed);
 }
 
 #[test]
 fn a_rover_that_finds_no_clock_answers_only_for_the_runs_that_it_was_up_for() {
-    let without_2 = |mut story: Story| {
-        let run = story.next_run();
-        story.clock = ClockReading::at(run, DEADLINE);
-        let told = |id| commit(id, run, &[2], census(0, 2, 0));
-        story.outcome(told(0)).outcome(told(1))
-    };
+    let without_2 = |story: Story| story.without_2(census(0, 2, 0));
     let back = || {
         let down = without_2(without_2(Story::new().strike(Crash, 2)));
         (0..3).fold(down.heal(Crash, 2), |story, _| without_2(story))
@@ -120,47 +101,35 @@ fn an_input_is_not_put_off_by_one_run_while_the_clock_stands() {
 #[test]
 fn every_fate_that_is_told_is_judged() {
     use ToldFate::{Counted, Unknown, Waiting};
-    let counted = || Story::new().add(1, 5).run(&[], 5).run(&[], 5);
-    counted().fate(0, Waiting).breaks(&[]);
-    counted().run(&[], 5).fate(0, Waiting).breaks(&[Reported]);
-    counted()
-        .run(&[], 5)
-        .fault(Crash, 1)
-        .fate(0, Waiting)
-        .breaks(&[]);
-    counted()
-        .fate(0, Counted)
-        .fate(0, Unknown)
-        .breaks(&[Reported]);
-    counted()
-        .fate(0, Unknown)
-        .fate(0, Counted)
-        .breaks(&[Reported]);
-    let wiped_later = counted().fate(0, Unknown).run(&[], 5).fault(Wipe, 1);
+    let counted = |runs| Story::new().add(1, 5).runs(runs, 5);
+    counted(2).fate(0, Waiting).breaks(&[]);
+    counted(3).fate(0, Waiting).breaks(&[Reported]);
+    counted(3).fault(Crash, 1).fate(0, Waiting).breaks(&[]);
+    for [first, later] in [[Counted, Unknown], [Unknown, Counted]] {
+        counted(2).fate(0, first).fate(0, later).breaks(&[Reported]);
+    }
+    let wiped_later = counted(2).fate(0, Unknown).run(&[], 5).fault(Wipe, 1);
     wiped_later.breaks(&[Reported]);
-    counted().fault(Wipe, 1).fate(0, Unknown).breaks(&[]);
+    counted(2).fault(Wipe, 1).fate(0, Unknown).breaks(&[]);
 }
 
 #[test]
 fn each_run_is_held_to_the_deadline_of_its_own_epoch() {
-    let told = |mut story: Story, run, end_slots: [u64; 3]| {
-        story.clock = ClockReading::at(run, end_slots[0]);
+    let ended = |station, run, end_slot| OutcomeLine {
+        end_slot,
+        ..commit(station, run, &[], census(0, 3, 0))
+    };
+    let told = |story: Story, run, end_slots: [u64; 3]| {
+        let mut story = story.at(run, end_slots[0]);
         for (station, end_slot) in ALL.into_iter().zip(end_slots) {
-            let outcome = commit(station, run, &[], census(0, 3, 0));
-            story = (story.outcome(OutcomeLine {
-                end_slot,
-                ..outcome
-            }))
-            .event(RecordedEvent::Seen { station, run });
+            let seen = RecordedEvent::Seen { station, run };
+            story = story.outcome(ended(station, run, end_slot)).event(seen);
         }
         story.joined(run, &ALL)
     };
     for new in [60, 150] {
-        let retimed = |run, slot| {
-            let mut story = Story::new().run(&[], 0);
-            story.clock = ClockReading::at(run, slot);
-            story.event(RecordedEvent::Retimed { slots_per_run: new })
-        };
+        let change = || RecordedEvent::Retimed { slots_per_run: new };
+        let retimed = |run, slot| Story::new().run(&[], 0).at(run, slot).event(change());
         for (run, slot) in [(0, new), (1, 10), (1, new)] {
             told(told(retimed(run, slot), 1, [new; 3]), 2, [new; 3]).breaks(&[]);
         }
@@ -173,11 +142,6 @@ fn each_run_is_held_to_the_deadline_of_its_own_epoch() {
         told(retimed(0, new), 1, [DEADLINE; 3]).breaks(&[OnTime]);
         told(retimed(1, 10), 1, [DEADLINE; 3]).breaks(&[OnTime]);
         told(retimed(1, new), 1, [DEADLINE, new, new]).breaks(&[OnTime]);
-        let outcome = commit(0, 0, &[], census(0, 3, 0));
-        let again = OutcomeLine {
-            end_slot: new,
-            ..outcome
-        };
-        retimed(0, new).outcome(again).breaks(&[OnTime]);
+        retimed(0, new).outcome(ended(0, 0, new)).breaks(&[OnTime]);
     }
 }

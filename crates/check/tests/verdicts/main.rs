@@ -123,10 +123,7 @@ fn a_client_is_told_the_truth_about_a_loss() {
     let silent = back(10).run(&[], 10).fate(1, ToldFate::Waiting);
     silent.breaks(&[Counted]);
     let restarted_at = |slot| {
-        let mut story = recovered();
-        story.clock = ClockReading::at(2, slot);
-        story = story.fault(Crash, 1);
-        story.clock = ClockReading::at(1, DEADLINE);
+        let story = recovered().at(2, slot).fault(Crash, 1).at(1, DEADLINE);
         story.run(&[], 10).run(&[1], 0).fate(1, ToldFate::Waiting)
     };
     restarted_at(DEADLINE / 2).breaks(&[]);
@@ -214,33 +211,7 @@ fn corrections_and_clears_count_as_other_inputs_do() {
 #[test]
 fn a_sender_is_told_the_truth_about_its_order() {
     use ToldOrder::*;
-    let (station, text) = (0, || "go".to_owned());
-    let sent = |to, last_run| {
-        let text = text();
-        Story::new().event(RecordedEvent::Order {
-            station,
-            text,
-            to,
-            last_run,
-        })
-    };
-    // Rover 2 aborts the run that carries it.
-    let carry = |story: Story, to: Option<StationId>| {
-        let mut result = census(0, 3, 0);
-        result["orders"] = json!([{ "from": station, "to": to, "text": text() }]);
-        story.play(|id, run| match id {
-            2 => abort(id, run),
-            _ => commit(id, run, &[], result.clone()),
-        })
-    };
-    let tell = |story: Story, told| {
-        let text = text();
-        story.event(RecordedEvent::OrderFate {
-            station,
-            text,
-            told,
-        })
-    };
+    let sent = |to| Story::new().order(to, None);
     let delivered = |run, unconfirmed| Delivered { run, unconfirmed };
     for (to, told, is_true) in [
         (Some(1), delivered(0, 0), true),
@@ -253,40 +224,36 @@ fn a_sender_is_told_the_truth_about_its_order() {
         (None, Unknown, false),
         (None, Withdrawn, true),
     ] {
-        let story = tell(carry(sent(to, None), to).run(&[], 0), told);
-        story.breaks(if is_true { &[] } else { &[Orders] });
+        let story = sent(to).carry(to).run(&[], 0);
+        story.tell(told).keeps_orders(is_true);
     }
     // Rover 2 is down through the run that carries it, and tells nothing.
-    let carry_without_2 = |to: Option<StationId>| {
-        let mut story = sent(to, None).strike(Crash, 2);
-        let mut result = census(0, 2, 0);
-        result["orders"] = json!([{ "from": station, "to": to, "text": text() }]);
-        story.clock = ClockReading::at(0, DEADLINE);
-        let told = |story: Story, id| story.outcome(commit(id, 0, &[2], result.clone()));
-        [0, 1].into_iter().fold(story, told).joined(0, &[0, 1])
+    let missed = |to| {
+        let (story, result) = (sent(to).strike(Crash, 2), with_order(census(0, 2, 0), to));
+        story.without_2(result).joined(0, &[0, 1])
     };
-    for (to, is_back, is_true) in [(1, false, true), (2, false, false), (2, true, false)] {
-        let mut story = carry_without_2(Some(to));
-        if is_back {
-            story = (story.heal(Crash, 2)).event(RecordedEvent::NoRecord { station: 2, run: 0 });
-        }
-        tell(story, delivered(0, 0)).breaks(if is_true { &[] } else { &[Orders] });
+    let no_record = RecordedEvent::NoRecord { station: 2, run: 0 };
+    let back = |to| missed(to).heal(Crash, 2).event(no_record.clone());
+    let too_soon = sent(None).tell(Unknown).run(&[], 0);
+    let expired = Story::new().order(None, Some(0)).run(&[], 0);
+    let bad_disk = || sent(None).fault(Disk, 0);
+    for (story, is_true) in [
+        (missed(Some(1)).delivered(0, 0), true),
+        (missed(Some(2)).delivered(0, 0), false),
+        (back(Some(2)).delivered(0, 0), false),
+        // It is back for the next run, in which an order to all is confirmed.
+        (back(None).run(&[], 0).delivered(0, 1), true),
+        (back(None).run(&[], 0).delivered(0, 0), false),
+        (sent(None).fault(Rollback, 0).tell(Unknown), true),
+        (bad_disk().fault(Crash, 0).tell(Unknown), true),
+        (bad_disk().tell(Unknown), false),
+        (too_soon.fault(Rollback, 0), false),
+        (sent(Some(1)).carry(None), false),
+        (expired.carry(None), false),
+        (sent(None).tell(Withdrawn).carry(None), false),
+    ] {
+        story.keeps_orders(is_true);
     }
-    // It is back for the next run, in which an order to all is confirmed.
-    for (unconfirmed, is_true) in [(1, true), (0, false)] {
-        let mut story = carry_without_2(None);
-        story = (story.heal(Crash, 2)).event(RecordedEvent::NoRecord { station: 2, run: 0 });
-        let story = tell(story.run(&[], 0), delivered(0, unconfirmed));
-        story.breaks(if is_true { &[] } else { &[Orders] });
-    }
-    tell(sent(None, None).fault(Rollback, 0), Unknown).breaks(&[]);
-    tell(sent(None, None).fault(Disk, 0).fault(Crash, 0), Unknown).breaks(&[]);
-    tell(sent(None, None).fault(Disk, 0), Unknown).breaks(&[Orders]);
-    let too_soon = tell(sent(None, None), Unknown).run(&[], 0);
-    too_soon.fault(Rollback, 0).breaks(&[Orders]);
-    carry(sent(Some(1), None), None).breaks(&[Orders]);
-    carry(sent(None, Some(0)).run(&[], 0), None).breaks(&[Orders]);
-    carry(tell(sent(None, None), Withdrawn), None).breaks(&[Orders]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ pub const ALL: [StationId; 3] = [0, 1, 2];
 /// A fleet of three, told run by run.
 pub struct Story {
     pub judge: Judge,
-    pub clock: ClockReading,
+    clock: ClockReading,
     offers: u64,
 }
 
@@ -52,6 +52,11 @@ pub fn census(coordinator: StationId, count: usize, sum: u64) -> Value {
 pub fn season(excluded: &[StationId], [sum, season_sum]: [u64; 2], follows: Option<Run>) -> Value {
     let mut result = census(0, ALL.len() - excluded.len(), sum);
     (result["season_sum"], result["follows"]) = (season_sum.into(), follows.into());
+    result
+}
+
+pub fn with_order(mut result: Value, to: Option<StationId>) -> Value {
+    result["orders"] = json!([{ "from": 0, "to": to, "text": "go" }]);
     result
 }
 
@@ -165,8 +170,62 @@ impl Story {
         self.result(excluded, census(0, ALL.len() - excluded.len(), sum))
     }
 
+    /// Plays so many `runs` that count everyone.
+    pub fn runs(self, runs: u64, sum: u64) -> Self {
+        (0..runs).fold(self, |story, _| story.run(&[], sum))
+    }
+
     pub fn season(self, excluded: &[StationId], sums: [u64; 2], follows: Option<Run>) -> Self {
         self.result(excluded, season(excluded, sums, follows))
+    }
+
+    /// Rover 0 sends an order.
+    pub fn order(self, to: Option<StationId>, last_run: Option<Run>) -> Self {
+        let (station, text) = (0, "go".to_owned());
+        self.event(RecordedEvent::Order {
+            station,
+            text,
+            to,
+            last_run,
+        })
+    }
+
+    /// Plays a run that carries it, and that rover 2 aborts.
+    pub fn carry(self, to: Option<StationId>) -> Self {
+        self.play(|id, run| match id {
+            2 => abort(id, run),
+            _ => commit(id, run, &[], with_order(census(0, 3, 0), to)),
+        })
+    }
+
+    pub fn tell(self, told: ToldOrder) -> Self {
+        let (station, text) = (0, "go".to_owned());
+        self.event(RecordedEvent::OrderFate {
+            station,
+            text,
+            told,
+        })
+    }
+
+    pub fn delivered(self, run: Run, unconfirmed: u16) -> Self {
+        self.tell(ToldOrder::Delivered { run, unconfirmed })
+    }
+
+    #[track_caller]
+    pub fn keeps_orders(self, is_true: bool) {
+        self.breaks(if is_true { &[] } else { &[Rule::Orders] });
+    }
+
+    /// Plays a run that only rovers 0 and 1 tell.
+    pub fn without_2(self, result: Value) -> Self {
+        let run = self.next_run();
+        let told = |id| commit(id, run, &[2], result.clone());
+        self.at(run, DEADLINE).outcome(told(0)).outcome(told(1))
+    }
+
+    pub fn at(mut self, run: Run, slot: u64) -> Self {
+        self.clock = ClockReading::at(run, slot);
+        self
     }
 
     pub fn report(self) -> Report {

@@ -1,6 +1,6 @@
 //! Passes what the stations say to the clients and the judge.
 
-use quiet_mesh_core::{Decision, Event, Fate, Outcome, Role, Run, StationId};
+use quiet_mesh_core::{Decision, Event, Fate, Outcome, Run, StationId};
 use quiet_mesh_sim::player::RunAnswer;
 
 use super::errands::FIRST_TICKET;
@@ -76,9 +76,9 @@ impl<D: Drive> World<D> {
                 }
                 Event::Learned(run) => {
                     let host = &self.sim[station];
-                    if let Ok(Some(mut decision)) = host.node.learned(run, &host.store) {
+                    if let Ok(Some(decision)) = host.node.learned(run, &host.store) {
                         self.witness.count("results learned later", true);
-                        self.take_decision(run, &mut decision);
+                        self.take_decision(run, &decision);
                         self.witness.learned(station, run, decision);
                     }
                 }
@@ -106,18 +106,18 @@ impl<D: Drive> World<D> {
         }
     }
 
-    fn tell(&mut self, station: StationId, run: Run, mut answer: RunAnswer) -> bool {
-        if let RunAnswer::Learned(_, decision) = &mut answer {
+    fn tell(&mut self, station: StationId, run: Run, answer: RunAnswer) -> bool {
+        if let RunAnswer::Learned(_, decision) = &answer {
             self.take_decision(run, decision);
         }
-        if let RunAnswer::Outcome(it) | RunAnswer::Learned(Some(it), _) = &mut answer {
+        if let RunAnswer::Outcome(it) | RunAnswer::Learned(Some(it), _) = &answer {
             self.take_outcome(it);
         }
         self.witness.told(station, run, self.sim.time(), &answer);
         answer.outcome().is_some()
     }
 
-    fn take_outcome(&mut self, Outcome { run, decision, .. }: &mut Outcome) {
+    fn take_outcome(&mut self, Outcome { run, decision, .. }: &Outcome) {
         let Some(decision) = decision else {
             self.aborted.insert(*run);
             return;
@@ -135,15 +135,19 @@ impl<D: Drive> World<D> {
         }
     }
 
-    /// The judge knows one roster, so to it a retired rover is an excluded one.
-    fn take_decision(&mut self, run: Run, decision: &mut Decision) {
-        if let Some((_, fleet)) = self.epochs[1..].iter().rfind(|it| it.0 <= run) {
-            let retired = (0..).zip(fleet.roles()).filter(|it| *it.1 == Role::Retired);
+    fn take_decision(&mut self, run: Run, decision: &Decision) {
+        self.decisions.entry(run).or_insert_with(|| {
+            // The judge of marks knows no roster, so to it a retired rover is an excluded one.
+            let (_, fleet) = self
+                .epochs
+                .iter()
+                .rfind(|it| it.0 <= run)
+                .expect("one is first");
+            let mut decision = decision.clone();
             decision
                 .excluded
-                .extend(retired.map(|it: (StationId, _)| it.0));
-            decision.excluded.sort_unstable();
-        }
-        (self.decisions.entry(run)).or_insert_with(|| decision.clone());
+                .extend(self.marked.filter(|&id| !fleet.is_rover(id)));
+            decision
+        });
     }
 }

@@ -131,16 +131,13 @@ impl<D: Drive> World<D> {
             self.witness.count("new seasons", true);
             self.seasons.push(first_run);
             self.witness.season_from = first_run;
-            self.witness.event(RecordedEvent::Epoch(RecordedEpoch {
-                run: first_run,
-                rovers: self
-                    .stations()
-                    .filter(|&id| self.epochs[0].1.is_rover(id))
-                    .collect(),
-                season,
-                ..RecordedEpoch::default()
-            }));
         }
+        self.witness.event(RecordedEvent::Epoch(RecordedEpoch {
+            run: first_run,
+            rovers: self.rovers.iter().copied().collect(),
+            season,
+            ..RecordedEpoch::default()
+        }));
         self.sim.begin_epoch(new);
         if let Some((id, Heir::New)) = heir {
             self.sim[id] = self.new_host(&self.sim.fleet().clone(), id);

@@ -1,178 +1,148 @@
 //! Two stations started from one copied folder.
 
-use quiet_mesh_core::{Event, Fate, Input};
+use quiet_mesh_core::{Decision, Event, Fate, Input};
 use quiet_mesh_search::clique;
-use quiet_mesh_sim::{Disk, Host, Setup, WriteFault};
+use quiet_mesh_sim::{Disk, Host, WriteFault};
 
-use crate::turns::{COPY, Turns, X, Y};
+use crate::turns::{AT_TEN, COPY, Turns, X, Y};
 use crate::{at, frame, play_run, restarted, start};
 
-const ROVERS: u16 = 5;
+const ROVERS: usize = 5;
 
-/// Only station 0 has a tally.
-fn fleet(tally: u32) -> (Setup, Vec<Host>) {
-    let setup = clique(ROVERS.into());
-    let station = |id| start(&setup, id, 1, if id == 0 { tally } else { 0 });
-    let stations = (0..ROVERS).map(station).collect();
-    (setup, stations)
-}
-
-fn is_reported(stations: &[Host]) -> bool {
-    let mut events = stations.iter().flat_map(|station| &station.events);
+fn is_reported(turns: &Turns) -> bool {
+    let up = (0..=COPY).filter(|&it| turns.is_up(it));
+    let mut events = up.flat_map(|it| &turns.stations[it].events);
     events.any(|event| matches!(event, Event::CloneHeard(_)))
 }
 
-/// Plays `runs`, and checks that each commit counts station 0 once at most, at one of `tallies`.
-fn play(setup: &Setup, stations: &mut [Host], runs: std::ops::Range<u64>, tallies: &[u64]) {
-    for run in runs {
-        play_run(setup, stations, run);
-        let decision = stations[1].outcome(run).unwrap().unwrap().decision.unwrap();
+fn is_recovering(turns: &Turns) -> bool {
+    turns.stations[X].node.status().recovering
+}
+
+fn is_first_counted(turns: &Turns, place: usize) -> bool {
+    let Host { node, store, .. } = &turns.stations[place];
+    let fate = node.fate(0, Some("first"), store).unwrap();
+    matches!(fate, Fate::Counted { .. })
+}
+
+/// Plays so many `runs`, which must each commit with X at one of `tallies`, or without X alone.
+/// Returns the last one's decision.
+#[track_caller]
+fn commit(turns: &mut Turns, cut_off: &[usize], runs: usize, tallies: &[u64]) -> Decision {
+    let play = |_| {
+        let (tally, run) = (turns.play(cut_off), turns.next_run - 1);
+        let decision = turns.stations[Y].decision(run).unwrap();
         let (count, sum) = (&decision.result["count"], &decision.result["sum"]);
         match &decision.excluded[..] {
-            [] => assert!(*count == ROVERS && tallies.iter().any(|&tally| *sum == tally)),
+            [] => assert!(*count == ROVERS && tallies.contains(&tally.unwrap())),
             excluded => assert!(excluded == [0] && *sum == 0),
         }
-    }
+        decision
+    };
+    Vec::from_iter((0..runs).map(play)).pop().unwrap()
+}
+
+/// The copy takes over, finds that X has been counted at 100, and keeps that.
+#[track_caller]
+fn takes_over_at_a_hundred(mut turns: Turns) {
+    turns.take_over();
+    commit(&mut turns, &[], 4, &[100]);
+    assert!(is_reported(&turns) && !is_recovering(&turns));
 }
 
 #[test]
 fn copies_of_a_new_folder_are_reported_and_counted_once() {
-    let (setup, mut stations) = fleet(10);
-    stations.push(start(&setup, 0, 2, 3));
-    play(&setup, &mut stations, 0..4, &[10, 3]);
-    assert!(is_reported(&stations));
-    let Host { node, store, .. } = stations.last().unwrap();
-    let fate = node.fate(0, Some("first"), store).unwrap();
-    assert!(!matches!(fate, Fate::Counted { .. }), "none counted the 3");
+    let turns = &mut Turns::new(ROVERS, 10).with_a_new_copy(3);
+    commit(turns, &[], 4, &[10, 3]);
+    assert!(is_reported(turns) && !is_first_counted(turns, COPY));
+
+    let turns = &mut Turns::new(ROVERS, 100).with_a_new_copy(100);
+    commit(turns, &[], 3, &[100]);
+    assert!(!is_first_counted(turns, X) || !is_first_counted(turns, COPY));
+    assert!(is_reported(turns));
 }
 
 #[test]
 fn a_new_folder_that_was_out_of_reach_keeps_what_its_copy_has_had_counted() {
     for own_tally in [0, 150] {
-        let (setup, mut stations) = fleet(100);
-        let mut original = [start(&setup, 0, 2, own_tally)];
-        for run in 0..2 {
-            play(&setup, &mut stations, run..run + 1, &[100]);
-            play_run(&setup, &mut original, run);
-        }
-        [stations[0]] = original;
-        play(&setup, &mut stations, 2..6, &[100]);
-        assert!(is_reported(&stations) && !stations[0].node.status().recovering);
+        let mut turns = Turns::new(ROVERS, 100).with_a_new_copy(own_tally);
+        commit(&mut turns, &[COPY], 2, &[100]);
+        takes_over_at_a_hundred(turns);
     }
 }
 
-/// The original takes 100 before run 0, out of reach, and `more` before run 1, which counts its copy's 100.
-fn count_a_copy_at_the_originals_first_tally(more: u32) {
-    let (setup, mut stations) = fleet(0);
-    let mut original = [start(&setup, 0, 2, 100)];
-    play(&setup, &mut stations, 0..1, &[0]);
-    play_run(&setup, &mut original, 0);
-    stations[0].submit(0, &Input::add(100));
-    original[0].submit(0, &Input::add(more));
-    play(&setup, &mut stations, 1..2, &[100]);
-    play_run(&setup, &mut original, 1);
-    [stations[0]] = original;
-    play(&setup, &mut stations, 2..6, &[100]);
-    assert!(is_reported(&stations), "no clone is reported");
-    assert!(!stations[0].node.status().recovering);
-}
-
 #[test]
-fn a_new_folder_that_once_entered_the_same_tally_keeps_what_its_copy_has_had_counted() {
-    count_a_copy_at_the_originals_first_tally(5);
-}
-
-#[test]
-fn copies_of_a_new_folder_that_enter_one_tally_in_one_run_are_told_apart() {
-    count_a_copy_at_the_originals_first_tally(0);
-}
-
-fn first_fate(station: &Host) -> Fate {
-    (station.node.fate(0, Some("first"), &station.store)).unwrap()
-}
-
-#[test]
-fn of_two_new_copies_with_equal_inputs_that_both_hear_the_commit_at_most_one_is_counted() {
-    let (setup, mut stations) = fleet(100);
-    stations.push(start(&setup, 0, 2, 100));
-    play(&setup, &mut stations, 0..3, &[100]);
-    let is_counted = |&at: &usize| matches!(first_fate(&stations[at]), Fate::Counted { .. });
-    assert!([0, 5].into_iter().filter(is_counted).count() <= 1);
-    assert!(is_reported(&stations));
+fn copies_of_a_new_folder_that_enter_one_tally_in_one_run_or_in_two_are_told_apart() {
+    for more in [0, 5] {
+        let mut turns = Turns::new(ROVERS, 0).with_a_new_copy(100);
+        commit(&mut turns, &[COPY], 1, &[0]);
+        turns.stations[X].submit(0, &Input::add(100));
+        turns.stations[COPY].submit(0, &Input::add(more));
+        commit(&mut turns, &[COPY], 1, &[100]);
+        takes_over_at_a_hundred(turns);
+    }
 }
 
 #[test]
 fn a_new_folder_that_has_seen_its_row_empty_keeps_what_its_copy_has_had_counted_since() {
-    let (setup, mut stations) = fleet(100);
-    let mut copy = [stations[0].clone()];
-    stations[0] = start(&setup, 0, 2, 0);
+    let mut turns = Turns::new(ROVERS, 100).with_a_new_copy(0);
+    turns.stations.swap(X, COPY);
     // Its entry cannot be saved in run 0, so it only listens.
-    stations[0].disk = Disk::new(0, Some(WriteFault::Lost));
-    play(&setup, &mut stations, 0..1, &[]);
-    stations[0].disk = Disk::default();
-    play_run(&setup, &mut copy, 0);
-    std::mem::swap(&mut stations[0], &mut copy[0]);
-    play(&setup, &mut stations, 1..2, &[100]);
-    play_run(&setup, &mut copy, 1);
-    [stations[0]] = copy;
-    play(&setup, &mut stations, 2..6, &[100]);
-    assert!(is_reported(&stations) && !stations[0].node.status().recovering);
+    turns.stations[X].disk = Disk::new(0, Some(WriteFault::Lost));
+    commit(&mut turns, &[COPY], 1, &[]);
+    turns.stations[X].disk = Disk::default();
+    turns.stations.swap(X, COPY);
+    commit(&mut turns, &[COPY], 1, &[100]);
+    takes_over_at_a_hundred(turns);
 }
 
 #[test]
 fn a_new_folder_that_was_off_while_its_copy_ran_does_not_call_its_own_input_counted() {
     for runs_off in [1, 3] {
-        let (setup, mut stations) = fleet(100);
-        let original = start(&setup, 0, 2, 7);
-        let receipt = original.events.iter().find_map(|it| match it {
-            Event::Answer { answer, .. } => Some(answer.clone().unwrap().receipt),
-            _ => None,
-        });
-        play(&setup, &mut stations, 0..runs_off, &[100]);
-        stations[0] = restarted(&setup, &original, 3);
-        stations[0].advance(at(runs_off - 1, setup.fleet.timing().slots_per_run));
-        play(&setup, &mut stations, runs_off..runs_off + 4, &[100]);
-        let Host { node, store, .. } = &stations[0];
-        let tracked = node.inquiry(None).track(receipt.unwrap(), None, store);
+        let turns = &mut Turns::new(ROVERS, 100).with_a_new_copy(7);
+        let receipt = turns.last_receipt(COPY);
+        turns.stop(COPY);
+        commit(turns, &[], runs_off, &[100]);
+        turns.take_over();
+        turns.restart(X);
+        commit(turns, &[], 4, &[100]);
+        let Host { node, store, .. } = &turns.stations[X];
+        let tracked = node.inquiry(None).track(receipt, None, store);
         assert!(matches!(tracked.unwrap().fate, Fate::Unknown { .. }));
     }
 }
 
 #[test]
 fn a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally() {
-    [0, 7].into_iter().for_each(restart_before_the_first_book);
-}
-
-fn restart_before_the_first_book(own_tally: u32) {
-    let (setup, mut stations) = fleet(100);
-    let mut original = [start(&setup, 0, 2, own_tally)];
-    play(&setup, &mut stations, 0..1, &[100]);
-    play_run(&setup, &mut stations[1..], 1);
-    (0..2).for_each(|run| play_run(&setup, &mut original, run));
-    stations[0] = restarted(&setup, &original[0], 3);
-    stations[0].advance(at(1, setup.fleet.timing().slots_per_run));
-    (2..5).for_each(|run| play_run(&setup, &mut stations, run));
-    let decision = stations[1].outcome(4).unwrap().unwrap().decision.unwrap();
-    assert_eq!(
-        decision.result["season_sum"], 100,
-        "the copy's tally is gone"
-    );
-    assert!(decision.excluded.is_empty() && is_reported(&stations));
+    for own_tally in [0, 7] {
+        let turns = &mut Turns::new(ROVERS, 100).with_a_new_copy(own_tally);
+        commit(turns, &[COPY], 1, &[100]);
+        turns.stop(X);
+        turns.play(&[COPY]);
+        turns.take_over();
+        turns.restart(X);
+        (2..5).for_each(|_| _ = turns.play(&[]));
+        let decision = turns.stations[Y].decision(4).unwrap();
+        assert_eq!(decision.result["season_sum"], 100);
+        assert!(decision.excluded.is_empty() && is_reported(turns));
+    }
 }
 
 #[test]
-fn a_new_rover_that_was_counted_and_restarts_before_its_first_book_takes_itself_for_no_copy() {
-    let (setup, mut stations) = fleet(100);
-    let mut alone = [stations[0].clone()];
-    play(&setup, &mut stations, 0..1, &[100]);
-    play_run(&setup, &mut stations[1..], 1);
-    play_run(&setup, &mut alone, 0);
-    alone[0].submit(0, &Input::add(5));
-    play_run(&setup, &mut alone, 1);
-    stations[0] = restarted(&setup, &alone[0], 3);
-    stations[0].advance(at(1, setup.fleet.timing().slots_per_run));
-    play(&setup, &mut stations, 2..4, &[105]);
-    assert!(!is_reported(&stations) && !stations[0].node.status().recovering);
+fn a_new_rover_that_was_counted_and_missed_the_motion_takes_itself_for_no_copy() {
+    for restarts in [false, true] {
+        let turns = &mut Turns::new(ROVERS, 100);
+        turns.fork();
+        commit(turns, &[COPY], 1, &[100]);
+        turns.take_over();
+        turns.stations[X].submit(0, &Input::add(5));
+        if restarts {
+            turns.play(&[X]);
+            turns.restart(X);
+        }
+        assert!(commit(turns, &[], 2, &[105]).excluded.is_empty());
+        assert!(!is_reported(turns) && !is_recovering(turns));
+    }
 }
 
 #[test]
@@ -188,7 +158,7 @@ fn known_issue_images_of_whole_disks_on_both_sides_of_a_cut_give_one_result() {
             station.advance(at(0, setup.fleet.timing().slots_per_run));
         }
         play_run(&setup, &mut side, 1);
-        side[0].outcome(1).unwrap().unwrap().decision
+        side[0].decision(1)
     });
     assert!(
         results.contains(&None) || results[0] == results[1],
@@ -197,70 +167,53 @@ fn known_issue_images_of_whole_disks_on_both_sides_of_a_cut_give_one_result() {
 }
 
 #[test]
-fn a_new_rover_that_was_counted_and_missed_the_motion_takes_itself_for_no_copy() {
-    let (setup, mut stations) = fleet(100);
-    let mut alone = [stations[0].clone()];
-    play(&setup, &mut stations, 0..1, &[100]);
-    play_run(&setup, &mut alone, 0);
-    [stations[0]] = alone;
-    stations[0].submit(0, &Input::add(5));
-    play(&setup, &mut stations, 1..3, &[105]);
-    let decision = stations[1].outcome(2).unwrap().unwrap().decision.unwrap();
-    assert!(decision.excluded.is_empty() && !is_reported(&stations));
-}
-
-#[test]
 fn a_copy_of_a_running_station_is_reported_and_counted_once() {
-    let (setup, mut stations) = fleet(10);
-    play(&setup, &mut stations, 0..2, &[10]);
-    assert!(!is_reported(&stations));
-    let mut copy = restarted(&setup, &stations[0], 2);
-    let slot = setup.fleet.timing().slots_per_run;
-    copy.advance(at(1, slot));
-    stations.push(copy);
-    play(&setup, &mut stations, 2..6, &[10]);
-    assert!(is_reported(&stations));
+    let turns = &mut Turns::new(ROVERS, 10);
+    commit(turns, &[], 2, &[10]);
+    assert!(!is_reported(turns));
+    turns.copy(X);
+    commit(turns, &[], 4, &[10]);
+    assert!(is_reported(turns));
 }
 
 #[test]
 fn a_station_that_wakes_after_its_copy_was_counted_keeps_the_copys_tally() {
-    let blocks = fleet(0).0.fleet.timing().blocks_per_run();
+    let timing = clique(ROVERS).fleet.timing().clone();
+    let blocks = timing.blocks_per_run();
     for wakes_in in [1, blocks / 2, blocks] {
-        let (setup, mut stations) = fleet(10);
-        let timing = setup.fleet.timing();
-        play(&setup, &mut stations, 0..1, &[10]);
-        let mut copy = restarted(&setup, &stations[0], 2);
-        let slot = timing.slots_per_run;
-        copy.advance(at(0, slot));
-        copy.submit(0, &Input::add(5));
-        let mut sleeper = std::mem::replace(&mut stations[0], copy);
-        play(&setup, &mut stations, 1..3, &[15]);
-
-        for slot in [wakes_in * timing.block_slots, slot] {
+        let turns = &mut Turns::new(ROVERS, 10);
+        commit(turns, &[], 1, &[10]);
+        let mut sleeper = turns.stations[X].clone();
+        turns.restart(X);
+        turns.add(X, 5);
+        commit(turns, &[], 2, &[15]);
+        for slot in [wakes_in * timing.block_slots, timing.slots_per_run] {
             sleeper.advance(at(2, slot));
         }
-        stations[0] = sleeper;
-        play(&setup, &mut stations, 3..5, &[15]);
-        assert!(!stations[0].node.status().recovering);
+        turns.stations[X] = sleeper;
+        commit(turns, &[], 2, &[15]);
+        assert!(!is_recovering(turns));
     }
 }
 
 #[test]
 fn a_snapshot_of_a_machine_that_is_resumed_two_runs_later_keeps_what_was_counted_since() {
-    let (setup, mut stations) = fleet(10);
-    play(&setup, &mut stations, 0..1, &[10]);
-    let snapshot = stations[0].clone();
-    stations[0].submit(0, &Input::add(5));
-    play(&setup, &mut stations, 1..2, &[15]);
-    play_run(&setup, &mut stations[1..], 2);
-    stations[0] = snapshot;
-    play(&setup, &mut stations, 3..5, &[15]);
-    assert!(!stations[0].node.status().recovering);
+    let turns = &mut Turns::new(ROVERS, 10);
+    commit(turns, &[], 1, &[10]);
+    turns.fork();
+    turns.stop(COPY);
+    turns.add(X, 5);
+    commit(turns, &[], 1, &[15]);
+    turns.stop(X);
+    turns.play(&[]);
+    turns.take_over();
+    commit(turns, &[], 2, &[15]);
+    assert!(!is_recovering(turns));
 }
 
 #[test]
 fn copies_in_the_same_state_send_different_frames() {
-    let (setup, _) = fleet(0);
+    let setup = clique(ROVERS);
     let sent = |salt| {
         let mut station = start(&setup, 0, salt, 10);
         station.advance(at(0, 0));
@@ -316,7 +269,7 @@ fn inputs_taken_during_the_cut_give_way_to_the_copys_and_are_not_called_counted(
     let mut turns = Turns::from_ten();
     let early = turns.add(X, 100);
     turns.play(&[X]);
-    turns.copy_as_of_ten();
+    turns.copy(AT_TEN);
     turns.add(COPY, 5);
     turns.play(&[X]);
     let meanwhile = turns.add(X, 200);

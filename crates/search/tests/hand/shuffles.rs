@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 
-use crate::turns::{COPY, ROVERS, Taken, Turns, X};
+use crate::turns::{AT_TEN, COPY, ROVERS, Taken, Turns, X};
 
 const RUNS: usize = 14;
 
@@ -44,10 +44,7 @@ fn play(seed: u64) -> (Seen, Vec<Fate>) {
     let (mut away, mut companion) = (X, X);
     for run in 0..RUNS {
         if run == copied_in {
-            match rng.random() {
-                true => turns.copy(X),
-                false => turns.copy_as_of_ten(),
-            }
+            turns.copy(if rng.random() { X } else { AT_TEN });
             away = X;
         }
         let places = if run < copied_in {

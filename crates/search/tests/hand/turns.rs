@@ -16,6 +16,9 @@ pub const X: usize = 0;
 pub const Y: usize = 1;
 pub const COPY: usize = ROVERS;
 
+/// X's folder as it was after run 0.
+pub const AT_TEN: usize = COPY + 1;
+
 /// An acknowledged input. Its amount and first run make its key.
 #[derive(Clone, Copy, Debug)]
 pub struct Taken {
@@ -26,13 +29,12 @@ pub struct Taken {
 
 /// The fleet, between two runs.
 pub struct Turns {
-    setup: Setup,
-    stations: Vec<Host>,
+    pub setup: Setup,
+    pub stations: Vec<Host>,
     stopped: Vec<usize>,
-    at_ten: Host,
     backup: MemoryStore,
     receipts: HashMap<String, Receipt>,
-    next_run: Run,
+    pub next_run: Run,
     starts: u64,
 }
 
@@ -43,34 +45,55 @@ impl Taken {
 }
 
 impl Turns {
-    /// Run 0 has counted X at 10, and there is no copy yet.
-    pub fn from_ten() -> Self {
-        let setup = clique(ROVERS);
-        let station = |id| start(&setup, id, 1, if id == 0 { 10 } else { 0 });
-        let mut stations: Vec<_> = (0..ROVERS as u16).map(station).collect();
-        play_run(&setup, &mut stations, 0);
-        let at_ten = stations[X].clone();
-        stations.push(at_ten.clone());
+    /// So many new rovers, of which X has taken `tally` under the key "first".
+    pub fn new(rovers: usize, tally: u32) -> Self {
+        let setup = clique(rovers);
+        let station = |id| start(&setup, id, 1, if id == 0 { tally } else { 0 });
+        let mut stations: Vec<_> = (0..rovers as u16).map(station).collect();
+        stations.resize(AT_TEN + 1, stations[X].clone());
         Turns {
             setup,
             stations,
-            stopped: vec![COPY],
-            at_ten,
+            stopped: (rovers..=COPY).collect(),
             backup: MemoryStore::default(),
             receipts: HashMap::new(),
-            next_run: 1,
+            next_run: 0,
             starts: 1,
         }
+    }
+
+    /// Run 0 has counted X at 10, and there is no copy yet.
+    pub fn from_ten() -> Self {
+        let mut turns = Turns::new(ROVERS, 10);
+        turns.play(&[]);
+        turns.stations[AT_TEN] = turns.stations[X].clone();
+        turns
+    }
+
+    /// Starts the copy from X's folder as it was provisioned, and has it take `tally`.
+    pub fn with_a_new_copy(mut self, tally: u32) -> Self {
+        self.starts += 1;
+        self.stations[COPY] = start(&self.setup, 0, self.starts, tally);
+        self.stopped.retain(|&it| it != COPY);
+        self
+    }
+
+    /// Makes the copy the same process as X, as a snapshot of its machine is.
+    pub fn fork(&mut self) {
+        self.stations[COPY] = self.stations[X].clone();
+        self.stopped.retain(|&it| it != COPY);
+    }
+
+    /// The copy goes on in X's place, and X is gone.
+    pub fn take_over(&mut self) {
+        self.stations.swap(X, COPY);
+        self.stopped.retain(|&it| it != X);
+        self.stop(COPY);
     }
 
     /// Starts the copy from a station's folder as it is now.
     pub fn copy(&mut self, from: usize) {
         self.stations[COPY] = self.stations[from].clone();
-        self.restart(COPY);
-    }
-
-    pub fn copy_as_of_ten(&mut self) {
-        self.stations[COPY] = self.at_ten.clone();
         self.restart(COPY);
     }
 
@@ -120,11 +143,16 @@ impl Turns {
         };
         let input = Input::add(amount).key(taken.key());
         self.stations[place].submit(0, &input);
-        let Some(Event::Answer { answer, .. }) = self.stations[place].events.pop() else {
-            panic!("no answer");
-        };
-        self.receipts.insert(taken.key(), answer.unwrap().receipt);
+        let receipt = self.last_receipt(place);
+        self.receipts.insert(taken.key(), receipt);
         taken
+    }
+
+    pub fn last_receipt(&mut self, place: usize) -> Receipt {
+        match self.stations[place].events.pop() {
+            Some(Event::Answer { answer, .. }) => answer.unwrap().receipt,
+            _ => panic!("no answer"),
+        }
     }
 
     /// Plays a run in which `cut_off` hear only each other. Returns X's tally, if it was counted.
@@ -139,8 +167,9 @@ impl Turns {
                 play_run(&self.setup, &mut side, run);
             }
             for (place, station) in places.into_iter().zip(side) {
-                let outcome = station.outcome(run).unwrap().unwrap();
-                let counting = outcome.decision.filter(|it| !it.excluded.contains(&0));
+                let has_outcome = station.disk.fault.is_none();
+                let decision = has_outcome.then(|| station.decision(run)).flatten();
+                let counting = decision.filter(|it| !it.excluded.contains(&0));
                 tally = tally.or(counting.and_then(|it| it.result["sum"].as_u64()));
                 self.stations[place] = station;
             }

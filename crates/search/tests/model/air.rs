@@ -3,6 +3,7 @@
 //! A rover speaks with or without a seat, so this allows all that a real fence does, and more.
 
 use quiet_mesh_core::{Block, FULL_RANGE, Fleet, PhaseKind, Plan, StationId};
+use quiet_mesh_sim::Host;
 
 /// A set of stations, a bit for each.
 pub type Group = u32;
@@ -19,7 +20,33 @@ pub enum Air {
 }
 
 impl Air {
-    pub fn carries(self, speaker: usize, listener: usize) -> bool {
+    /// Plays `block` among `stations`, of which those that are `asleep` hear nothing.
+    pub fn play(self, fleet: &Fleet, block: &Block, mut stations: Vec<&mut Host>, asleep: Group) {
+        let plan = |it: &&mut Host| (it.id, it.node.plan(block.index).unwrap_or_default());
+        let plans = Vec::from_iter(stations.iter().map(plan));
+        let (mut speeches, mut frame) = (Vec::new(), vec![0; block.frame_len]);
+        for (speaker, (id, plan)) in plans.iter().enumerate() {
+            let offsets = turns(fleet, *id, block, plan).into_iter();
+            speeches.extend(offsets.map(|it| (it, speaker)));
+        }
+        speeches.sort_unstable();
+        for (offset, speaker) in speeches {
+            let (slot, (from, plan)) = (block.first_slot + u64::from(offset), &plans[speaker]);
+            stations[speaker].node.frame(slot, &mut frame);
+            for (listener, (to, Plan { listen, .. })) in plans.iter().enumerate() {
+                let word = listen.get(offset as usize / 64).unwrap_or(&0);
+                if word >> (offset % 64) & 1 == 1
+                    && self.carries(speaker, listener)
+                    && asleep >> listener & 1 == 0
+                    && reaches(fleet, [*from, *to], plan, offset)
+                {
+                    stations[listener].node.hear(slot, &frame);
+                }
+            }
+        }
+    }
+
+    fn carries(self, speaker: usize, listener: usize) -> bool {
         let has = |group: Group, place: usize| group >> place & 1 == 1;
         match self {
             _ if speaker == listener => false,
@@ -42,7 +69,7 @@ pub fn is_played(fleet: &Fleet, block: &Block) -> bool {
 }
 
 /// The offsets in `block` at which station `id` speaks.
-pub fn turns(fleet: &Fleet, id: StationId, block: &Block, plan: &Plan) -> Vec<u32> {
+fn turns(fleet: &Fleet, id: StationId, block: &Block, plan: &Plan) -> Vec<u32> {
     let colours = fleet.fence().unwrap().shape().colours as u32;
     match (block.kind, fleet.index_of(id)) {
         (PhaseKind::Contest | PhaseKind::Poll, None) => (0..colours).collect(),
@@ -57,7 +84,7 @@ pub fn turns(fleet: &Fleet, id: StationId, block: &Block, plan: &Plan) -> Vec<u3
 }
 
 /// Fixed stations measure how far they reach, so among them distance counts.
-pub fn reaches(fleet: &Fleet, ends: [StationId; 2], plan: &Plan, offset: u32) -> bool {
+fn reaches(fleet: &Fleet, ends: [StationId; 2], plan: &Plan, offset: u32) -> bool {
     let ([Some(a), Some(b)], layout) = (ends.map(|it| fleet.index_of(it)), fleet.fence().unwrap())
     else {
         return true;

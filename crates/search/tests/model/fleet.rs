@@ -224,7 +224,7 @@ impl State {
             for a in self.ids(speakers) {
                 let others = self.ids(listeners);
                 for b in others.filter(|&b| a < b || a > b && !is_mutual) {
-                    let after = self.known.talk(self.host(a), self.host(b), is_mutual);
+                    let after = self.known.talk([self.host(a), self.host(b)], is_mutual);
                     for (id, after) in [a, b].into_iter().zip(after) {
                         self.replace(id, after);
                     }

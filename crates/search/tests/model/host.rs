@@ -3,19 +3,18 @@
 //! Millions of a fleet's states are made of a few thousand of these, so each step of a host is
 //! played once and remembered.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use dashmap::DashMap;
 use quiet_mesh_core::{
     Block, Boot, Event, Fleet, Input, Keys, MemoryStore, Node, Order, OrderFate, OrderId, Outcome,
-    Plan, Record, Run, Slot, StationId, Time, insecure_secret,
+    Record, Run, Slot, StationId, Time, insecure_secret,
 };
 use quiet_mesh_search::next_epoch;
 use quiet_mesh_sim::{Disk, WriteFault};
 
-use crate::air::{Air, Group, is_played, reaches, turns};
+use crate::air::{Air, Group, is_played};
 use crate::history::ORDER;
 
 /// Enough frames for a speaker to come to each of its topics.
@@ -93,10 +92,8 @@ pub struct After {
 /// The hosts that one search has met, and the steps that it has played.
 pub struct Hosts {
     pub fleet: Arc<Fleet>,
-    blocks: DashMap<u64, Box<[After]>>,
-    known: DashMap<u64, Arc<Host>>,
-    steps: DashMap<(u64, u64), After>,
-    talks: DashMap<(u64, u64, bool), [After; 2]>,
+    known: Mutex<HashMap<u64, Arc<Host>>>,
+    steps: Mutex<HashMap<u64, Box<[After]>>>,
 }
 
 pub fn hash_of(value: impl Hash) -> u64 {
@@ -105,14 +102,29 @@ pub fn hash_of(value: impl Hash) -> u64 {
 
 impl Hosts {
     pub fn new(fleet: Arc<Fleet>) -> Self {
-        let (blocks, known, steps, talks) = Default::default();
+        let (known, steps) = Default::default();
         Hosts {
             fleet,
-            blocks,
             known,
             steps,
-            talks,
         }
+    }
+
+    /// What `play` makes of `hosts`. It is played only the first time that they meet this `step`.
+    fn recall(
+        &self,
+        hosts: &[&Host],
+        step: impl Hash,
+        play: impl FnOnce(&mut [Host]),
+    ) -> Box<[After]> {
+        let key = hash_of((Vec::from_iter(hosts.iter().map(|it| it.hash)), step));
+        let mut steps = self.steps.lock().unwrap();
+        let after = steps.entry(key).or_insert_with(|| {
+            let mut hosts = Vec::from_iter(hosts.iter().copied().cloned());
+            play(&mut hosts);
+            hosts.into_iter().map(|host| self.finish(host)).collect()
+        });
+        after.clone()
     }
 
     pub fn boot(&self, id: StationId, salt: u64) -> Arc<Host> {
@@ -135,84 +147,39 @@ impl Hosts {
     }
 
     pub fn step(&self, host: &Host, what: Befall) -> After {
-        let key = (host.hash, hash_of(&what));
-        if let Some(known) = self.steps.get(&key) {
-            return known.clone();
-        }
-        let mut host = host.clone();
-        host.undergo(what);
-        let after = self.finish(host);
-        self.steps.entry(key).or_insert(after).clone()
+        self.recall(&[host], &what, |hosts| hosts[0].undergo(&what))[0].clone()
     }
 
-    /// Has `listener` hear `speaker`, and the other way too if `is_mutual`, until there is no news.
-    pub fn talk(&self, speaker: &Host, listener: &Host, is_mutual: bool) -> [After; 2] {
-        let key = (speaker.hash, listener.hash, is_mutual);
-        if let Some(known) = self.talks.get(&key) {
-            return known.clone();
-        }
-        let (mut speaker, mut listener) = (speaker.clone(), listener.clone());
-        let (mut quiet_turns, mut seen) = (0, HashSet::new());
-        while quiet_turns < QUIET_TURNS {
-            seen.insert(hash_of((&speaker.station.node, &listener.station.node)));
-            listener.hear(&speaker, quiet_turns);
-            if is_mutual {
-                speaker.hear(&listener, quiet_turns);
+    /// Has the second of a `pair` hear the first, and the other way too if `is_mutual`, until there is no news.
+    pub fn talk(&self, pair: [&Host; 2], is_mutual: bool) -> Box<[After]> {
+        self.recall(&pair, is_mutual, |pair| {
+            let [speaker, listener] = pair.as_mut_array().unwrap();
+            let both = |a: &Host, b: &Host| hash_of((&a.station.node, &b.station.node));
+            let (mut quiet_turns, mut seen) = (0, HashSet::from([both(speaker, listener)]));
+            while quiet_turns < QUIET_TURNS {
+                listener.hear(speaker, quiet_turns);
+                if is_mutual {
+                    speaker.hear(listener, quiet_turns);
+                }
+                let is_news = seen.insert(both(speaker, listener));
+                quiet_turns = if is_news { 0 } else { quiet_turns + 1 };
             }
-            let is_quiet = seen.contains(&hash_of((&speaker.station.node, &listener.station.node)));
-            quiet_turns = if is_quiet { quiet_turns + 1 } else { 0 };
-        }
-        let after = [speaker, listener].map(|host| self.finish(host));
-        self.talks.entry(key).or_insert(after).clone()
+        })
     }
 
     /// Plays the block of the fence that `hosts` have advanced to.
     pub fn play_block(&self, hosts: &[Arc<Host>], air: Air, asleep: Group) -> Box<[After]> {
-        let key = hash_of((Vec::from_iter(hosts.iter().map(|it| it.hash)), air, asleep));
-        if let Some(known) = self.blocks.get(&key) {
-            return known.clone();
-        }
-        let mut hosts = Vec::from_iter(hosts.iter().map(|it| Host::clone(it)));
-        let block = hosts[0].block().unwrap();
-        let mut frame = vec![0; block.frame_len];
-        let plan = |it: &Host| {
-            (
-                it.station.id,
-                it.station.node.plan(block.index).unwrap_or_default(),
-            )
-        };
-        let plans = Vec::from_iter(hosts.iter().map(plan));
-        let mut speeches = Vec::new();
-        for (speaker, (id, plan)) in plans.iter().enumerate() {
-            speeches.extend(
-                turns(&self.fleet, *id, &block, plan)
-                    .iter()
-                    .map(|&it| (it, speaker)),
-            );
-        }
-        speeches.sort_unstable();
-        for (offset, speaker) in speeches {
-            let (slot, (from, plan)) = (block.first_slot + u64::from(offset), &plans[speaker]);
-            hosts[speaker].station.node.frame(slot, &mut frame);
-            for (listener, (to, Plan { listen, .. })) in plans.iter().enumerate() {
-                if listen
-                    .get(offset as usize / 64)
-                    .is_some_and(|it| it >> (offset % 64) & 1 == 1)
-                    && air.carries(speaker, listener)
-                    && asleep >> listener & 1 == 0
-                    && reaches(&self.fleet, [*from, *to], plan, offset)
-                {
-                    hosts[listener].station.node.hear(slot, &frame);
-                }
+        let hosts = Vec::from_iter(hosts.iter().map(Arc::as_ref));
+        self.recall(&hosts, (air, asleep), |hosts| {
+            let (run, block) = (hosts[0].run(), hosts[0].block().unwrap());
+            let stations = hosts.iter_mut().map(|it| &mut it.station);
+            air.play(&self.fleet, &block, stations.collect(), asleep);
+            let slot = self.slot_after(&block);
+            for host in hosts {
+                host.time = Time::At { run, slot };
+                host.advance();
             }
-        }
-        let (run, slot) = (hosts[0].run(), self.slot_after(&block));
-        for host in &mut hosts {
-            host.time = Time::At { run, slot };
-            host.advance();
-        }
-        let after = Box::from_iter(hosts.into_iter().map(|host| self.finish(host)));
-        self.blocks.entry(key).or_insert(after).clone()
+        })
     }
 
     /// Where the next block that is played begins.
@@ -249,17 +216,12 @@ impl Hosts {
                 _ => None,
             },
         };
-        let disk = (
-            host.stalled,
-            host.kept_disk,
-            host.saved,
-            self.fleet
-                .index_of(host.station.id)
-                .is_none()
-                .then(|| host.store_hash()),
-        );
+        let is_rover = self.fleet.index_of(host.station.id).is_none();
+        let store = is_rover.then(|| host.store_hash());
+        let disk = (host.stalled, host.kept_disk, host.saved, store);
         host.hash = hash_of((node, host.salt, host.fleet.epoch(), disk));
-        let known = self.known.entry(host.hash);
+        let mut known = self.known.lock().unwrap();
+        let known = known.entry(host.hash);
         After {
             host: known.or_insert_with(|| Arc::new(host)).clone(),
             acks,
@@ -299,17 +261,17 @@ impl Host {
         self.station.restart(&self.fleet, self.salt + 1).unwrap();
     }
 
-    fn undergo(&mut self, what: Befall) {
-        match what {
+    fn undergo(&mut self, what: &Befall) {
+        match *what {
             Befall::Clock(until) => {
                 while self.time < until {
                     self.tick();
                 }
             }
             Befall::Add(amount) => _ = self.station.submit(amount.into(), &Input::add(amount)),
-            Befall::Restart(older) => {
+            Befall::Restart(ref older) => {
                 if let Some(Backup(older, _)) = older {
-                    (self.station.store, self.kept_disk) = ((*older).clone(), false);
+                    (self.station.store, self.kept_disk) = (MemoryStore::clone(older), false);
                 }
                 self.reboot();
                 self.advance();
