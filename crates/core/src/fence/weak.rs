@@ -79,8 +79,12 @@ impl Witnesses {
     /// The points under at most `k` of the covers `up`, or nothing if weak ground meets the ring.
     pub fn weak(&self, up: u32, k: u8) -> Option<impl Iterator<Item = Vector>> {
         let is_weak = move |over: &u32| (over & up).count_ones() <= k.into();
-        let points = self.points.iter().zip(&self.covers).skip(self.on_ring);
         let is_closed = !self.covers[..self.on_ring].iter().any(is_weak);
+        // Few points are weak. A test with no branch takes several at once.
+        let has_any = move |covers: &[u32]| covers.iter().fold(false, |any, it| any | is_weak(it));
+        let points = self.points[self.on_ring..].chunks(16);
+        let batches = points.zip(self.covers[self.on_ring..].chunks(16));
+        let points = (batches.filter(move |it| has_any(it.1))).flat_map(|it| it.0.iter().zip(it.1));
         is_closed.then(|| points.filter(move |it| is_weak(it.1)).map(|it| *it.0))
     }
 }
