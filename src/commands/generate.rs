@@ -39,7 +39,7 @@ pub struct Generate {
     posts: u16,
     /// How the posts are laid out
     #[arg(long, value_name = "LAYOUT", default_value = "spaced")]
-    post_layout: PostPattern,
+    post_layout: PostLayout,
     /// The distance within a pair, along a chain, or from a cluster's centre [default: 100, 300, 200]
     #[arg(long, value_name = "METRES", value_parser = metres)]
     post_gap: Option<f64>,
@@ -173,44 +173,6 @@ enum Shape {
     Cliques,
 }
 
-/// A [`PostLayout`] by name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-enum PostPattern {
-    /// Over two ranges apart, so that none share a station
-    Spaced,
-    /// Anywhere among the stations
-    Random,
-    /// In close pairs
-    Pairs,
-    /// In groups of five
-    Clusters,
-    /// In an even row whose ranges overlap
-    Chain,
-}
-
-impl PostPattern {
-    /// The layout whose posts are `gap_m` apart, or its usual distance.
-    fn layout(self, gap_m: Option<f64>) -> Result<PostLayout> {
-        Ok(match (self, gap_m) {
-            (Self::Spaced, None) => PostLayout::Spaced,
-            (Self::Random, None) => PostLayout::Random,
-            (Self::Spaced | Self::Random, Some(_)) => {
-                bail!("--post-gap: only pairs, clusters and a chain of posts have a gap")
-            }
-            (Self::Pairs, _) => PostLayout::Pairs {
-                gap_m: gap_m.unwrap_or(100.0),
-            },
-            (Self::Clusters, _) => PostLayout::Clusters {
-                size: 5,
-                radius_m: gap_m.unwrap_or(200.0),
-            },
-            (Self::Chain, _) => PostLayout::Chain {
-                spacing_m: gap_m.unwrap_or(300.0),
-            },
-        })
-    }
-}
-
 impl Generate {
     pub fn run(self) -> Result<ExitCode> {
         let (scenario, chokepoints) = metered("Generating", |_| self.scenario())?;
@@ -249,12 +211,15 @@ impl Generate {
             rows <= MAX_ROWS,
             "--stations times --runs is {rows}, and the limit is {MAX_ROWS}"
         );
-        let layout = self.post_layout.layout(self.post_gap)?;
+        let (layout, gap_m) = (self.post_layout, self.post_gap);
+        if gap_m.is_some() && matches!(layout, PostLayout::Spaced | PostLayout::Random) {
+            bail!("--post-gap: only pairs, clusters and a chain of posts have a gap");
+        }
         let (mut scenario, chokepoints) = self.mesh()?;
         let seed = self.seed;
         scenario.runs = self.runs;
         let posts_seed = (scenario.ground.as_ref()).map_or(seed, |_| scenario.ground_seed);
-        scenario.posts = generate::posts(&scenario, layout, self.posts.into(), posts_seed);
+        scenario.posts = generate::posts(&scenario, layout, gap_m, self.posts.into(), posts_seed);
         scenario.inputs = generate::inputs(&scenario, seed);
         scenario.faults = generate::faults(&scenario, self.faults, 1..self.runs, seed);
         let fenced = scenario.has_fence();
@@ -262,10 +227,13 @@ impl Generate {
             true => generate::reliable_moves,
             false => generate::moves,
         };
-        let reach_m = self
-            .move_reach
-            .unwrap_or(if fenced { f64::INFINITY } else { 25.0 });
-        scenario.moves = moves(&scenario, self.moves, reach_m, seed);
+        let usual_m = if fenced { f64::INFINITY } else { 25.0 };
+        scenario.moves = moves(
+            &scenario,
+            self.moves,
+            self.move_reach.unwrap_or(usual_m),
+            seed,
+        );
         Ok((scenario, chokepoints))
     }
 

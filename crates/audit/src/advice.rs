@@ -10,19 +10,15 @@ use crate::world::{Receiver, Subject};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Cause {
-    /// A control planted the leak.
     Planted,
     /// On the scenario's channel powers add, so no cover hides a rover.
     PowersAdd,
-    /// The posts' receiver is not the rovers'.
     BetterReceiver,
     /// Paths are longer or shorter than they look.
     Shadowing,
     /// There is a fence, and the schedule is not `cells`.
     OtherSchedule,
-    /// Rovers alone cannot keep the promise.
     NoFence,
-    /// Two meshes have different fences.
     OtherFence,
     /// Fixed stations are moved, or their powers drift.
     UnsteadyFence,
@@ -56,7 +52,6 @@ impl Cause {
         })
     }
 
-    /// What to do, in words.
     pub(crate) fn advice(self) -> &'static str {
         match self {
             Cause::Planted => "A control planted this leak.",

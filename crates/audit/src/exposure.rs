@@ -46,15 +46,12 @@ pub struct Effort {
 pub struct Exposure {
     /// [`Finding::Leak`] if any posts tell it from a rival mesh, or name chokepoints.
     pub verdict: Finding,
-    /// The mesh's schedule.
     pub schedule: ScheduleKind,
     /// The stations of its fence.
     pub relays: usize,
     /// What was done to its runs.
     pub conditions: String,
-    /// [`LIMIT`].
     pub limit: f64,
-    /// The work that was done.
     #[serde(flatten)]
     pub effort: Effort,
     /// How well each deployment told the mesh from its rivals, the best first.
@@ -87,9 +84,7 @@ pub struct Hotspot {
 /// What a fence leaves of a leak.
 #[derive(Clone, Debug, Serialize)]
 pub struct Remedy {
-    /// The relays in it.
     pub relays: usize,
-    /// The verdict on the mesh inside it.
     pub verdict: Finding,
     /// How well each deployment then tells the mesh from its rivals, the best first.
     pub deployments: Vec<DeploymentScore>,
@@ -100,7 +95,6 @@ pub struct Remedy {
 pub struct Glance {
     /// For posts that share no station.
     pub spaced: f64,
-    /// For posts at random.
     pub random: f64,
 }
 

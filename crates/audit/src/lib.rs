@@ -10,8 +10,6 @@
 //! - an [`Exposure`] does both for one mesh;
 //! - [`Thefts`] ask what a stolen relay adds to the posts.
 
-#![warn(missing_docs)]
-
 mod advice;
 mod exposure;
 mod features;

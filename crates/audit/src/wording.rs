@@ -5,32 +5,28 @@ use std::iter::zip;
 use itertools::Itertools;
 use serde::Serialize;
 
+use crate::thief::beats_chance;
 use crate::{
     Attempt, Cause, Clue, Comparison, DeploymentScore, Diagnosis, Exposure, Finding, Hotspot,
-    LIMIT, Located, Obstacle, PoolScore, PooledScore, Remedy, RunCounts, Score,
+    LIMIT, Located, Obstacle, PoolScore, PooledScore, Question, Remedy, RunCounts, Score, Thefts,
 };
 
 /// A report in words.
 #[derive(Clone, Debug, Serialize)]
 pub struct Explanation {
-    /// The verdict.
     pub verdict: Finding,
     /// What follows it: the figure beside chance, the schedule and the top clue.
     pub conclusion: String,
     /// Shell commands that close a leak.
     pub commands: Vec<String>,
-    /// The details.
     pub listings: Vec<Listing>,
 }
 
 /// A table of text.
 #[derive(Clone, Debug, Serialize)]
 pub struct Listing {
-    /// What it shows.
     pub title: String,
-    /// Each column's name.
     pub header: Vec<&'static str>,
-    /// The rows.
     pub rows: Vec<Vec<String>>,
 }
 
@@ -189,12 +185,8 @@ impl Comparison {
             ("Accuracy", &|it| percent(it.1.accuracy)),
         ];
         let most = |it: &Clue| {
-            format!(
-                "{} at {} (z = {:.1})",
-                it.statistic,
-                posts(&it.strongest),
-                it.z
-            )
+            let (statistic, posts) = (it.statistic, posts(&it.strongest));
+            format!("{statistic} at {posts} (z = {:.1})", it.z)
         };
         let clue: [Column<Clue>; _] = [
             ("Feature", &|it| it.feature.into()),
@@ -273,6 +265,7 @@ impl Exposure {
     }
 
     fn listings(&self) -> Vec<Listing> {
+        let places = "Where the best-placed posts learn most";
         let hotspots = (1..).zip(&self.hotspots).collect_vec();
         let hotspot: [Column<(usize, &Hotspot)>; _] = [
             ("Mark", &|it| it.0.to_string()),
@@ -291,13 +284,32 @@ impl Exposure {
             Listing::of_conditions(self.effort.runs, &[("Each", &self.conditions)]),
             Listing::of_deployments(&self.deployments),
             Listing::of_pools(&self.pooled),
-            Listing::new(
-                "Where the best-placed posts learn most",
-                &hotspots,
-                &hotspot,
-            ),
+            Listing::new(places, &hotspots, &hotspot),
             Listing::new(fenced, self.remedy.as_slice(), &remedy),
         ]
+    }
+}
+
+impl Thefts {
+    /// The report in words.
+    pub fn explain(&self) -> (Listing, String) {
+        let (relay, stretch_m) = (self.relay, self.stretch_m);
+        let title = format!(
+            "Right guesses with the keys of relay {relay}, whose stretch reaches {stretch_m:.0} m each way, and of a rover (chance is 50%)"
+        );
+        let columns: [Column<Question>; _] = [
+            ("Question", &|it| it.text.into()),
+            ("Relay", &|it| percent(it.relay.accuracy)),
+            ("Rover", &|it| percent(it.rover.accuracy)),
+            ("Guesses", &|it| it.relay.trials.to_string()),
+        ];
+        let leaks = self.questions.iter().filter(|it| beats_chance(it.relay));
+        let conclusion = match &*leaks.map(|it| it.name).join(", ") {
+            "" if self.is_blind() => "The relay is blind: its thief does no better than chance.".into(),
+            "" => "Nothing is shown, since even a rover's thief does not beat chance. Play more thefts.".into(),
+            leaks => format!("The relay's thief beats chance on: {leaks}."),
+        };
+        (Listing::new(&title, &self.questions, &columns), conclusion)
     }
 }
 
@@ -328,10 +340,8 @@ fn percent(share: f64) -> String {
 
 fn posts<'a>(ids: impl IntoIterator<Item = &'a u32> + Copy) -> String {
     const NAMED: usize = 5;
-    let (count, named) = (
-        ids.into_iter().count(),
-        ids.into_iter().take(NAMED).join(", "),
-    );
+    let count = ids.into_iter().count();
+    let named = ids.into_iter().take(NAMED).join(", ");
     match count {
         0 => "all posts together".to_owned(),
         1 => format!("post {named}"),

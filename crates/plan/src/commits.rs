@@ -1,17 +1,15 @@
 //! How often the real protocol commits in this scenario while stations are down.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use quiet_mesh_core::{Algorithm, Change, FieldKind, Role, Run, StationId, Timing};
+use quiet_mesh_core::{Change, Field, FieldKind, Role, Run, StationId, Timing};
 use quiet_mesh_scenario::{Fault, FaultKind, Scenario, ScriptedInput};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::player::{rehearse_mid_season, setup};
 use quiet_mesh_sim::{Block, Probe};
-use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use rand::prelude::*;
 use serde::Serialize;
 
 use crate::PlanQuestions;
@@ -87,25 +85,20 @@ impl Trial {
     pub fn play(scenario: &Scenario, asked: &PlanQuestions, nth: u64) -> Result<Self> {
         let seed = asked.seed ^ nth.rotate_right(20);
         let rng = &mut StdRng::seed_from_u64(seed);
-        let mut one = one_run(
-            scenario,
-            scenario.runs - 1 - nth * scenario.runs / asked.runs,
-        );
+        let run = scenario.runs - 1 - nth * scenario.runs / asked.runs;
+        let mut one = one_run(scenario, run);
         if scenario.inputs.is_empty() {
-            one.inputs = late_tallies(scenario, asked.algorithm.as_ref(), rng);
+            add_late_tallies(&mut one, &asked.algorithm.fields(), rng);
         }
         let [up, _] =
             [Role::Rover, Role::Relay].map(|role| strike(&mut one, role, asked.down_share, rng));
         let setup = setup(&one, asked.algorithm.clone(), seed)?;
-        let mut meter = Meter {
-            timing: setup.fleet.timing().clone(),
-            duties: vec![Duty::default(); if nth == 0 { one.stations.len() } else { 0 }],
-            progress: &asked.progress,
-        };
+        let counted = if nth == 0 { one.stations.len() } else { 0 };
+        let mut meter = Meter(Metered::new(&setup, counted), &asked.progress);
         let sim = rehearse_mid_season(one, setup, &mut meter)?;
         let mut trial = Trial {
             up: up.len(),
-            duties: meter.duties,
+            duties: meter.0.duties,
             ..Trial::default()
         };
         for id in up {
@@ -134,34 +127,27 @@ pub(crate) fn metered(scenario: &Scenario, asked: &PlanQuestions) -> Result<Opti
         let rovers = first.stations.iter_mut().filter(|it| it.is_free_rover());
         rovers.rev().skip(1).for_each(|it| it.role = Role::Retired);
     }
+    let hidden = ProgressBar::hidden();
     let setup = setup(&first, asked.algorithm.clone(), asked.seed)?;
-    let mut meter = Meter {
-        timing: setup.fleet.timing().clone(),
-        duties: vec![Duty::default(); first.stations.len()],
-        progress: &ProgressBar::hidden(),
-    };
+    let mut meter = Meter(Metered::new(&setup, first.stations.len()), &hidden);
     rehearse_mid_season(first, setup, &mut meter)?;
-    let all = meter.duties.iter_mut().zip(&scenario.stations);
+    let all = meter.0.duties.iter_mut().zip(&scenario.stations);
     (all.filter(|it| is_large && it.1.is_free_rover())).for_each(|it| *it.0 = Duty::default());
-    let Meter { timing, duties, .. } = meter;
-    Ok(Some(Metered { timing, duties }))
+    Ok(Some(meter.0))
 }
 
 /// Counts the plans of the stations that are up.
-struct Meter<'a> {
-    timing: Timing,
-    duties: Vec<Duty>,
-    progress: &'a ProgressBar,
-}
+struct Meter<'a>(Metered, &'a ProgressBar);
 
 impl Probe for Meter<'_> {
     fn plans(&mut self, block: Block<'_>) {
-        let stations = self.duties.iter_mut().zip(&*block.plans).zip(block.nodes);
+        let Meter(Metered { timing, duties }, progress) = self;
+        let stations = duties.iter_mut().zip(&*block.plans).zip(block.nodes);
         for ((duty, plan), _) in stations.filter(|it| it.1.is_some()) {
-            duty.count(plan, &block.layout, &self.timing);
+            duty.count(plan, &block.layout, timing);
         }
-        let step = |slot| RUN_STEPS * slot / self.timing.slots_per_run;
-        (self.progress).inc(step(block.layout.end_slot()) - step(block.first_slot));
+        let step = |slot| RUN_STEPS * slot / timing.slots_per_run;
+        progress.inc(step(block.layout.end_slot()) - step(block.first_slot));
     }
 
     fn needs(&self, _: Reception<'_>) -> bool {
@@ -171,68 +157,28 @@ impl Probe for Meter<'_> {
 
 /// A scenario whose only run has the positions, inputs and faults that this one has in `run`.
 fn one_run(scenario: &Scenario, run: Run) -> Scenario {
-    let mut one = Scenario {
-        runs: 1,
-        posts: Vec::new(),
-        moves: Vec::new(),
-        ..scenario.clone()
-    };
+    let mut one = scenario.clone();
+    (one.runs, one.posts, one.moves) = (1, Vec::new(), Vec::new());
     for (station, place) in one.stations.iter_mut().zip(scenario.mesh_at(run).stations) {
         station.place = place;
     }
-    let mut totals = BTreeMap::new();
-    for input in scenario.inputs.iter().filter(|it| it.run <= run) {
-        let total = totals
-            .entry((input.station, &input.field))
-            .or_insert(Change::Add(0));
-        *total = match (*total, input.change) {
-            (Change::Add(before), Change::Add(more)) => Change::Add(before.saturating_add(more)),
-            (_, latest) => latest,
-        };
-    }
-    let input = |((station, field), change): ((_, &String), _)| ScriptedInput {
-        run: 0,
-        station,
-        field: field.clone(),
-        change,
-    };
-    one.inputs = totals.into_iter().map(input).collect();
-    let start = run as f64;
-    one.faults
-        .retain(|it| it.at < start + 1.0 && it.until.is_none_or(|until| until > start));
-    for fault in &mut one.faults {
-        fault.at = (fault.at - start).max(0.0);
-        let until = fault.until.map(|until| until - start);
-        fault.until = until.filter(|&until| until <= 1.0);
-    }
+    let totals = ScriptedInput::totals(&scenario.inputs, run).into_iter();
+    one.inputs =
+        Vec::from_iter(totals.map(|((id, field), it)| ScriptedInput::new(0, id, field, it)));
+    one.faults = Vec::from_iter(scenario.faults.iter().filter_map(|it| it.during(run)));
     one
 }
 
-fn late_tallies(
-    scenario: &Scenario,
-    algorithm: &dyn Algorithm,
-    rng: &mut StdRng,
-) -> Vec<ScriptedInput> {
-    let mut inputs = Vec::new();
-    let fields = algorithm.fields();
-    for field in fields.iter().filter(|it| it.kind == FieldKind::Tally) {
-        inputs.extend(scenario.rovers().into_iter().map(|station| ScriptedInput {
-            run: 0,
-            station,
-            field: field.name.clone(),
-            change: Change::Add(rng.random_range(1..=field.max().min(SEASON_TALLY))),
-        }));
+fn add_late_tallies(one: &mut Scenario, fields: &[Field], rng: &mut StdRng) {
+    let tallies = fields.iter().filter(|it| it.kind == FieldKind::Tally);
+    for (field, id) in itertools::iproduct!(tallies, one.rovers()) {
+        let add = Change::Add(rng.random_range(1..=field.max().min(SEASON_TALLY)));
+        one.inputs.push(ScriptedInput::new(0, id, &field.name, add));
     }
-    inputs
 }
 
 fn crash(id: StationId, at: f64) -> Fault {
-    Fault {
-        at,
-        until: None,
-        kind: FaultKind::Crash,
-        stations: vec![id],
-    }
+    Fault::in_run([at, 1.0], FaultKind::Crash, vec![id])
 }
 
 /// The stations that a fault of their own has struck `by` this time.
@@ -288,12 +234,8 @@ mod tests {
         for own in [0, 4, 10] {
             let mut one = generate::ladder(200, 0);
             one.stations.iter_mut().for_each(|it| it.role = Role::Relay);
-            one.faults = Vec::from_iter((0..own).map(|id| Fault {
-                at: 0.5,
-                until: Some(0.6),
-                kind: FaultKind::Pause,
-                stations: vec![id],
-            }));
+            let pause = |id| Fault::in_run([0.5, 0.6], FaultKind::Pause, vec![id]);
+            one.faults = (0..own).map(pause).collect();
             let up = strike(&mut one, Role::Relay, 0.05, &mut StdRng::seed_from_u64(0));
             let early = one.faults.iter().filter(|it| it.at == 0.0).count();
             assert_eq!((up.len(), early), (190, 5), "{own} of its own");

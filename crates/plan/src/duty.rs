@@ -40,6 +40,13 @@ pub(crate) struct Metered {
 }
 
 impl Metered {
+    /// Before the first block, for so many `stations`.
+    pub fn new(setup: &Setup, stations: usize) -> Self {
+        let (timing, duty) = (setup.fleet.timing().clone(), Duty::default());
+        let duties = vec![duty; stations];
+        Metered { timing, duties }
+    }
+
     /// The duties on another radio, on which each station uses the same share of each phase.
     pub fn on(&self, other: &Timing) -> Vec<Duty> {
         let phases = [&self.timing, other].map(|it| Vec::from_iter(it.phases()));

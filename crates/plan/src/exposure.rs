@@ -1,5 +1,6 @@
 //! What a fleet's schedule does not hide, and from which of a scenario's posts.
 
+use itertools::Itertools;
 use quiet_mesh_core::{Role, ScheduleKind, StationId};
 use quiet_mesh_scenario::Scenario;
 use serde::Serialize;
@@ -29,57 +30,52 @@ pub struct ExposedPosts {
 
 impl ExposedPosts {
     pub(crate) fn of(scenario: &Scenario) -> Self {
-        if scenario.has_fence() {
-            return ExposedPosts {
-                posts: scenario.posts.len(),
-                stray_stations: scenario.strays(),
-                ..ExposedPosts::default()
-            };
-        }
-        let roles = scenario.roles();
-        let mut earshots = scenario.mesh().earshots();
-        let mut posts_hearing = vec![0; roles.len()];
-        for earshot in &mut earshots {
-            earshot.retain(|&id| roles[usize::from(id)] != Role::Retired);
-            earshot
-                .iter()
-                .for_each(|&id| posts_hearing[usize::from(id)] += 1);
-        }
-        let posts_whose = |test: &dyn Fn(&[u16]) -> bool| {
-            let posts = scenario.posts.iter().zip(&earshots);
-            let found = posts.filter(|(_, earshot)| test(earshot));
-            found.map(|(post, _)| post.id).collect()
-        };
-        let schedule = scenario.class.schedule;
-        let (site, rim_m) = (scenario.site_in_use(), RIM * scenario.range_m);
-        let is_beside = |place| site.iter().any(|it| it.ground.distance_m(place) > rim_m);
-        let posts = scenario.posts.iter().zip(&earshots);
-        let beside = posts.filter(|(post, earshot)| !earshot.is_empty() && is_beside(post.place));
-        ExposedPosts {
+        let mut it = ExposedPosts {
             posts: scenario.posts.len(),
             stray_stations: scenario.strays(),
-            counting_posts: posts_whose(&|earshot| {
-                schedule == ScheduleKind::Aloha && !earshot.is_empty()
-            }),
-            beside_posts: beside.map(|(post, _)| post.id).collect(),
-            silent_posts: posts_whose(&|earshot| earshot.is_empty()),
-            fragile_posts: posts_whose(&|earshot| (1..ENOUGH_ROVERS).contains(&earshot.len())),
-            overlapping_posts: posts_whose(&|earshot| {
-                site.is_none() && earshot.iter().any(|&id| posts_hearing[usize::from(id)] > 1)
-            }),
+            ..ExposedPosts::default()
+        };
+        if scenario.has_fence() {
+            return it;
         }
+        let mut earshots = scenario.mesh().earshots();
+        for earshot in &mut earshots {
+            earshot.retain(|&id| scenario.station(id).role != Role::Retired);
+        }
+        let posts_hearing = earshots.iter().flatten().counts();
+        let is_aloha = scenario.class.schedule == ScheduleKind::Aloha;
+        let (site, rim_m) = (scenario.site_in_use(), RIM * scenario.range_m);
+        for (post, heard) in scenario.posts.iter().zip(&earshots) {
+            let list = |posts: &mut Vec<u32>, is_so: bool| posts.extend(is_so.then_some(post.id));
+            if heard.is_empty() {
+                it.silent_posts.push(post.id);
+                continue;
+            }
+            let shares = heard.iter().any(|id| posts_hearing[id] > 1);
+            let off_m = site.as_ref().map(|it| it.ground.distance_m(post.place));
+            list(&mut it.fragile_posts, heard.len() < ENOUGH_ROVERS);
+            list(&mut it.overlapping_posts, site.is_none() && shares);
+            list(&mut it.counting_posts, is_aloha);
+            list(&mut it.beside_posts, off_m > Some(rim_m));
+        }
+        it
     }
 
-    /// Whether a post is in any of the lists.
-    pub(crate) fn includes(&self, post: u32) -> bool {
+    /// Each list of posts, with what they do.
+    pub fn findings(&self) -> [(&[u32], &str); 5] {
+        let silent = "hear no station, and learn that the mesh is not there";
+        let fragile = "hear few rovers, and would notice those fail";
+        let beside = "stand beside the floor, where only a fence hides the rovers";
         [
-            &self.silent_posts,
-            &self.fragile_posts,
-            &self.overlapping_posts,
-            &self.counting_posts,
-            &self.beside_posts,
+            (&self.silent_posts, silent),
+            (&self.fragile_posts, fragile),
+            (&self.overlapping_posts, "share stations with another post"),
+            (&self.counting_posts, "count the stations in their range"),
+            (&self.beside_posts, beside),
         ]
-        .iter()
-        .any(|list| list.contains(&post))
+    }
+
+    pub(crate) fn includes(&self, post: u32) -> bool {
+        self.findings().iter().any(|it| it.0.contains(&post))
     }
 }

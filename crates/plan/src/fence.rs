@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use quiet_mesh_core::fence::{Design, Fence};
-use quiet_mesh_core::{Role, StationId};
+use quiet_mesh_core::{Place, Role, StationId};
 use quiet_mesh_scenario::placer::{Trial, Verdict};
-use quiet_mesh_scenario::{FenceDuty, FenceRule, Located, Scenario, Station};
+use quiet_mesh_scenario::{FenceDuty, FenceRule, Located, Scenario, Station, Stop};
 use serde::Serialize;
 
 use crate::Price;
@@ -53,6 +53,8 @@ impl FenceSummary {
         let corners = unserved.outlines().flatten();
         let places = one_for_each_neighbourhood(corners, |&it| it, scenario.range_m);
         let walk = scenario.walking_order();
+        let leg_m = |[from, to]: &[(_, Stop); 2]| from.1.place.distance(to.1.place);
+        let down_shares = DOWN_SHARES.into_iter().filter(|_| has_floor);
         let relays = scenario.ids_of(Role::Relay).len();
         let resilience = |down_share| Resilience {
             down_share,
@@ -69,18 +71,11 @@ impl FenceSummary {
             survey_error_m: fence.design.survey_m,
             tolerance_m: scenario.tolerance_m(),
             is_sounded: scenario.soundings != Default::default(),
-            walk_m: walk
-                .windows(2)
-                .map(|it| it[0].1.place.distance(it[1].1.place))
-                .sum(),
+            walk_m: walk.array_windows().map(leg_m).sum(),
             served_share: has_floor
                 .then(|| (1.0 - unserved.area_m2() / scenario.floor_m2().max(1.0)).max(0.0)),
             unserved: places.into_iter().map(|it| scenario.locate(it)).collect(),
-            with_relays_down: DOWN_SHARES
-                .into_iter()
-                .filter(|_| has_floor)
-                .map(resilience)
-                .collect(),
+            with_relays_down: down_shares.map(resilience).collect(),
             prices,
         }
     }
@@ -109,6 +104,15 @@ pub struct Errand {
     pub to: Located,
 }
 
+impl Errand {
+    /// For the station `id` of a scenario.
+    fn of(scenario: &Scenario, id: usize, to: Place) -> Self {
+        let (duty, to) = (scenario.stations[id].duty, scenario.locate(to));
+        let id = Some(id as StationId);
+        Errand { id, duty, to }
+    }
+}
+
 impl CrewWork {
     /// What turns the fence of the roster `before` into that of `after`.
     pub fn between(before: &[Station], after: &Scenario) -> Self {
@@ -116,16 +120,12 @@ impl CrewWork {
             is_planned: true,
             ..CrewWork::default()
         };
-        for (id, station) in (0..).zip(&after.stations) {
-            let errand = Errand {
-                id: Some(id),
-                duty: station.duty,
-                to: after.locate(station.place),
-            };
-            match before.get(usize::from(id)) {
+        for (id, station) in after.stations.iter().enumerate() {
+            let errand = Errand::of(after, id, station.place);
+            match before.get(id) {
                 None => work.additions.push(errand),
                 Some(old) if old.place != station.place => work.moves.push(errand),
-                Some(old) if old.role != station.role => work.retired.push(id),
+                Some(old) if old.role != station.role => work.retired.push(id as StationId),
                 Some(_) => {}
             }
         }
@@ -153,17 +153,10 @@ impl CrewWork {
             Vec::from_iter(0..astray.len()).partition_point(|&it| shortfall(it) > 1.1 * least);
         let count = count.max(astray.partition_point(|it| off_m(it) > built.range_m));
         let (mut mended, mut work) = (sent_back(count), CrewWork::default());
-        work.moves.extend(astray[..count].iter().map(|&id| Errand {
-            id: Some(id as StationId),
-            duty: built.stations[id].duty,
-            to: built.locate(planned[id].place),
-        }));
-        let enrolled = (0..).zip(&built.stations).skip(planned.len());
-        work.enrolled.extend(enrolled.map(|(id, it)| Errand {
-            id: Some(id),
-            duty: it.duty,
-            to: built.locate(it.place),
-        }));
+        let back = |&id: &usize| Errand::of(built, id, planned[id].place);
+        work.moves = astray[..count].iter().map(back).collect();
+        let enrol = |id: usize| Errand::of(built, id, built.stations[id].place);
+        work.enrolled = (planned.len()..built.stations.len()).map(enrol).collect();
         // The next survey names no colours, so the fence is judged again as that will have it.
         for _ in 0..3 {
             let missing = mended.missing_relays()?;

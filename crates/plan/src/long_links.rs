@@ -3,6 +3,7 @@
 use petgraph::unionfind::UnionFind;
 use quiet_mesh_core::{Place, Role, ScheduleKind, StationId};
 use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::geometry::midpoint;
 use serde::Serialize;
 
 /// What a mesh on apertures loses if its long links carry nothing.
@@ -57,14 +58,9 @@ impl LongLinks {
         let without = largest(&parts);
         let links = links.into_iter().map(|(a, b, share)| {
             parts.union(a, b);
-            let (from, to) = (place(a), place(b));
-            let middle = Place {
-                x_m: from.x_m.midpoint(to.x_m),
-                y_m: from.y_m.midpoint(to.y_m),
-            };
             LongLink {
                 ends: (a, b),
-                middle,
+                middle: midpoint(place(a), place(b)),
                 share,
             }
         });

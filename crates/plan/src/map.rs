@@ -30,7 +30,7 @@ impl PlanReport {
         mark("weak spot", weak_spots.map(|it| it.place).collect());
         mark("link too long", long_links.map(|it| it.middle).collect());
         let unserved = self.fence.iter().flat_map(|it| &it.unserved);
-        mark("not served", unserved.map(|it| it.place()).collect());
+        mark("not served", unserved.map(|it| it.place).collect());
         let mut alerts = Vec::new();
         let exposed = map.posts.iter_mut().zip(&scenario.posts);
         for (pin, _) in exposed.filter(|(_, post)| self.exposure.includes(post.id)) {

@@ -24,20 +24,16 @@ pub(crate) fn prices(scenario: &Scenario) -> Vec<Price> {
     let sturdy = with(&|it| it.bears = None);
     let usual = Design::default();
     let reach_m = (usual.reach_m / usual.range_m * scenario.range_m).max(own.0.reach_m);
+    let longer = (Design { reach_m, ..own.0 }, own.1.clone());
+    let european = with(&|it| it.region = it.region.or(Some(Region::Europe)));
     let mut choices = vec![
-        (
-            format!("a reach of {reach_m:.0} m"),
-            (Design { reach_m, ..own.0 }, own.1.clone()),
-        ),
+        (format!("a reach of {reach_m:.0} m"), longer),
         ("--rule muffled".into(), with(&|it| it.rule = None)),
         (format!("--k {}", usual.k), with(&|it| it.k = None)),
         (format!("--bears {}", sturdy.1.down_share), sturdy),
         ("the usual colours".into(), with(&|it| it.colours = None)),
         (format!("--deaf-posts {}", deaf.0.deaf_db), deaf),
-        (
-            "--region europe".into(),
-            with(&|it| it.region = it.region.or(Some(Region::Europe))),
-        ),
+        ("--region europe".into(), european),
     ];
     choices.retain(|it| it.1 != own);
     let price = |(choice, (design, aim))| {

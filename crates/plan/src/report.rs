@@ -77,7 +77,9 @@ impl PlanReport {
         if !scenario.has_floor() {
             grounded.ground = scenario.proposed_ground();
         }
-        let is_audited = !scenario.has_fence() && grounded.ground.is_some() && asked.runs > 0;
+        // Where powers add no schedule hides, so an audit has nothing to choose between.
+        let can_hide = scenario.impairments.channel != Channel::Sinr && grounded.ground.is_some();
+        let is_audited = !scenario.has_fence() && can_hide && asked.runs > 0;
         let summary = |it| FenceSummary::of(scenario, &it, prices(scenario));
         let played = || rayon::join(|| trials(scenario, asked), || metered(scenario, asked));
         let fences = || options::fences(scenario, is_audited, asked);

@@ -3,9 +3,7 @@
 use petgraph::unionfind::UnionFind;
 use quiet_mesh_core::{Place, StationId};
 use quiet_mesh_scenario::Scenario;
-use rand::SeedableRng;
-use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::prelude::*;
 use serde::Serialize;
 
 use crate::long_links::{largest_part, reliable_links};
@@ -127,10 +125,8 @@ mod tests {
         let [spot] = &splits.weak_spots[..] else {
             panic!("one weak spot")
         };
-        assert_eq!(
-            scenario.mesh().hearers()[usize::from(spot.station)].len(),
-            18
-        );
+        let hearers = scenario.mesh().hearers();
+        assert_eq!(hearers[usize::from(spot.station)].len(), 18);
 
         let even = Splits::measure(&generate::ladder(400, 1), 20, 211, 1);
         assert!(even.whole_share < 0.7 && even.weak_spots.is_empty());

@@ -40,6 +40,10 @@ impl Channel {
 
     /// What a share of the range, in a plan's units, does to a strength.
     pub fn gain(range: u16) -> f32 {
-        (f32::from(range) / f32::from(FULL_RANGE)).powf(PATH_LOSS_EXPONENT as f32)
+        match range {
+            // Rovers with no fence send little else, and a power costs more than adding it up.
+            FULL_RANGE => 1.0,
+            _ => (f32::from(range) / f32::from(FULL_RANGE)).powf(PATH_LOSS_EXPONENT as f32),
+        }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use itertools::Itertools;
 use quiet_mesh_core::{Algorithm, Catalog, Change, Field, FieldKind};
 
 use crate::{Scenario, ScriptedInput};
@@ -32,11 +33,12 @@ pub(crate) fn check(inputs: &[ScriptedInput], fields: &[Field]) -> Result<(), Mi
         let misfit = |column, why| Err((index, column, why));
         let name = &input.field;
         let Some(field) = open().find(|field| field.name == *name) else {
-            let names: Vec<&str> = open().map(|field| field.name.as_str()).collect();
-            let names = names.join(", ");
+            let names = open().map(|field| &field.name).join(", ");
             let why = format!("the algorithms have no field {name:?}, only {names}");
             return misfit("field", why);
         };
+        let takes =
+            |right, wrong| misfit(wrong, format!("{name:?} takes `{right}`, not `{wrong}`"));
         let (column, value) = match (input.change, field.kind) {
             (Change::Add(add), FieldKind::Tally) => {
                 let total = totals.entry((input.station, name)).or_insert(0);
@@ -44,12 +46,8 @@ pub(crate) fn check(inputs: &[ScriptedInput], fields: &[Field]) -> Result<(), Mi
                 ("add", *total)
             }
             (Change::Set(value), FieldKind::Reading) => ("set", u64::from(value)),
-            (Change::Add(_), _) => {
-                return misfit("add", format!("{name:?} takes `set`, not `add`"));
-            }
-            (Change::Set(_), _) => {
-                return misfit("set", format!("{name:?} takes `add`, not `set`"));
-            }
+            (Change::Add(_), _) => return takes("set", "add"),
+            (Change::Set(_), _) => return takes("add", "set"),
             _ => return misfit("add", "a scenario only adds and sets".into()),
         };
         if value > u64::from(field.max()) {

@@ -1,22 +1,12 @@
 //! A ground's centre lines, measured along their length.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
-use geo::{Coord, Polygon, Vector2DOps};
+use geo::Vector2DOps;
+use itertools::Itertools;
 use quiet_mesh_core::{Ground, GroundPoint, Place};
 
-pub(crate) fn coord(place: Place) -> Coord {
-    Coord::from([place.x_m, place.y_m])
-}
-
-pub(crate) fn place(Coord { x, y }: Coord) -> Place {
-    Place { x_m: x, y_m: y }
-}
-
-pub(crate) fn polygon(corners: &[Place]) -> Polygon {
-    Polygon::new(corners.iter().copied().map(coord).collect(), Vec::new())
-}
+use crate::geometry::{coord, place};
 
 /// A ground's lines laid end to end, so that one distance names any cross-section of the floor.
 #[derive(Clone, Debug)]
@@ -76,12 +66,8 @@ impl Floor {
 /// Makes one line of pieces wherever exactly two ends meet, in whatever order and direction.
 pub(crate) fn joined(mut pieces: Vec<Vec<GroundPoint>>) -> Vec<Vec<GroundPoint>> {
     let spot = |it: &GroundPoint| [it.place.x_m, it.place.y_m].map(|it| it.round() as i64);
-    let mut ends: HashMap<_, Vec<usize>> = HashMap::new();
-    for (index, piece) in pieces.iter().enumerate() {
-        for end in [&piece[0], &piece[piece.len() - 1]] {
-            ends.entry(spot(end)).or_default().push(index);
-        }
-    }
+    let ends = |(index, it): (usize, &Vec<_>)| [0, it.len() - 1].map(|end| (spot(&it[end]), index));
+    let ends = pieces.iter().enumerate().flat_map(ends).into_group_map();
     for index in 0..pieces.len() {
         let mut line = std::mem::take(&mut pieces[index]);
         for _each_end in 0..2 {

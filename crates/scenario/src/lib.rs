@@ -4,14 +4,13 @@
 //! of files or from the seeded generators in [`generate`]. [`Measures`] says how its mesh compares
 //! with its class, and [`Map`] draws it.
 
-#![warn(missing_docs)]
-
 mod channel;
 mod fence;
 mod fields;
 mod files;
 mod floor;
 pub mod generate;
+pub mod geometry;
 mod graph;
 mod impairments;
 mod located;
@@ -24,6 +23,7 @@ pub mod placer;
 mod proposal;
 mod radios;
 mod scenario;
+mod script;
 mod shadows;
 mod soundings;
 mod suitability;
@@ -39,6 +39,7 @@ pub use map::Map;
 pub use measures::Measures;
 pub use mesh::{Link, Mesh, RadioPath};
 pub use radios::{Band, PowerDraw, RadioProfile, UsableRadio};
-pub use scenario::{Fault, FaultKind, Move, Post, Scenario, ScriptedInput, Station};
+pub use scenario::{Post, Scenario, Station};
+pub use script::{Fault, FaultKind, Move, ScriptedInput};
 pub use shadows::Shadows;
 pub use soundings::Soundings;

@@ -17,14 +17,10 @@ pub fn degrees(origin: Origin, Place { x_m, y_m }: Place) -> (f64, f64) {
 /// A place as a report gives it: in degrees too, if the scenario has an origin.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Located {
-    /// Metres east.
-    pub x_m: f64,
-    /// Metres north.
-    pub y_m: f64,
-    /// Degrees north.
+    #[serde(flatten)]
+    pub place: Place,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lat: Option<f64>,
-    /// Degrees east.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lon: Option<f64>,
 }
@@ -33,20 +29,7 @@ impl Located {
     /// A place on the plane that touches the Earth at `origin`.
     pub fn new(place: Place, origin: Option<Origin>) -> Self {
         let (lat, lon) = origin.map(|it| degrees(it, place)).unzip();
-        Located {
-            x_m: place.x_m,
-            y_m: place.y_m,
-            lat,
-            lon,
-        }
-    }
-
-    /// In metres alone.
-    pub fn place(self) -> Place {
-        Place {
-            x_m: self.x_m,
-            y_m: self.y_m,
-        }
+        Located { place, lat, lon }
     }
 }
 
@@ -54,7 +37,7 @@ impl fmt::Display for Located {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self.lat.zip(self.lon) {
             Some((lat, lon)) => write!(f, "(lat {lat:.5}, lon {lon:.5})"),
-            None => write!(f, "({:.0}, {:.0})", self.x_m, self.y_m),
+            None => write!(f, "({:.0}, {:.0})", self.place.x_m, self.place.y_m),
         }
     }
 }

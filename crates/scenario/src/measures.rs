@@ -1,5 +1,6 @@
 use std::fmt;
 
+use itertools::Itertools;
 use quiet_mesh_core::{Class, Role, Run, ScheduleKind, StationId};
 use serde::Serialize;
 
@@ -14,7 +15,6 @@ const MOVES_CHECKED: usize = 8;
 /// A one-way link counts in its direction, and a link that loses most frames does not count.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Measures {
-    /// How many stations are rovers.
     pub rovers: usize,
     /// The fewest rovers that one rover hears, or is heard by.
     pub min_degree: usize,
@@ -66,8 +66,7 @@ impl Measures {
         let id_in_largest = |node: u16| rovers[usize::from(parts[0][usize::from(node)])];
         let cut = largest.narrowest_cut(Self::WIDE_CUT);
         let outside = parts[1..].iter().flatten();
-        let mut stranded = Vec::from_iter(outside.map(|&node| rovers[usize::from(node)]));
-        stranded.sort_unstable();
+        let stranded = outside.map(|&node| rovers[usize::from(node)]).sorted();
         Measures {
             rovers: rovers.len(),
             min_degree,
@@ -76,7 +75,7 @@ impl Measures {
             max_degree,
             densest,
             parts: parts.len(),
-            stranded,
+            stranded: stranded.collect(),
             diameter: largest.diameter(),
             min_cut: match &cut {
                 Some(cut) => cut.len(),
@@ -166,36 +165,31 @@ impl Scenario {
     /// On `cells` the only bounds are `max_degree` and the floor that is served.
     pub fn class_warnings(&self) -> Vec<String> {
         let on_cells = self.class.schedule == ScheduleKind::Cells;
-        let moved = self.moves.iter().map(|step| step.run);
-        let mut runs: Vec<Run> = moved
-            .filter(|&run| run > 0 && run < self.runs && self.links.is_none())
-            .collect();
-        runs.dedup();
-        let sampled = runs
+        let moved = self.moves.iter().map(|step| step.run).dedup();
+        let runs = moved.filter(|run| (1..self.runs).contains(run) && self.links.is_none());
+        let runs = Vec::from_iter(runs);
+        let stride = runs.len().div_ceil(MOVES_CHECKED).max(1);
+        let broken = [0]
             .iter()
-            .step_by(runs.len().div_ceil(MOVES_CHECKED).max(1));
-        let roles = self.roles();
-        let (mut keys, mut warnings) = (Vec::new(), Vec::new());
-        if on_cells {
-            warnings.extend(self.unserved_rovers().first().map(|(run, id)| {
-                format!("in run {run}, station {id} is where the fence serves no rover, so it stays silent")
-            }));
+            .chain(runs.iter().step_by(stride))
+            .flat_map(|&run| {
+                let broken = match on_cells {
+                    true => Vec::from_iter(self.crowding(run)),
+                    false => Measures::of_mesh(self.mesh_at(run), &self.roles())
+                        .broken_bounds(&self.class),
+                };
+                broken.into_iter().map(move |(key, how)| match run {
+                    0 => (key, how),
+                    _ => (key, format!("in run {run}, {how}")),
+                })
+            });
+        let mut warnings = Vec::new();
+        if on_cells && let Some((run, id)) = self.unserved_rovers().first() {
+            warnings.push(format!(
+                "in run {run}, station {id} is where the fence serves no rover, so it stays silent"
+            ));
         }
-        for &run in [0].iter().chain(sampled) {
-            let broken = match on_cells {
-                true => Vec::from_iter(self.crowding(run)),
-                false => Measures::of_mesh(self.mesh_at(run), &roles).broken_bounds(&self.class),
-            };
-            for (key, how) in broken {
-                if !keys.contains(&key) {
-                    keys.push(key);
-                    warnings.push(match run {
-                        0 => how,
-                        _ => format!("in run {run}, {how}"),
-                    });
-                }
-            }
-        }
+        warnings.extend(broken.unique_by(|it| it.0).map(|it| it.1));
         warnings
     }
 
@@ -220,9 +214,8 @@ impl Scenario {
             let unserved = self.unserved_rovers().into_iter();
             return unserved.filter(|it| it.0 == 0).map(|it| it.1).collect();
         }
-        let (site, mut rovers) = (self.site_in_use(), self.rovers());
+        let site = self.site_in_use();
         let is_off = |place| site.iter().any(|it| !it.is_on_ground(place));
-        rovers.retain(|&id| is_off(self.station(id).place));
-        rovers
+        self.ids(|it| it.role == Role::Rover && is_off(it.place))
     }
 }

@@ -11,9 +11,7 @@ const FAINTEST_RANGES: f64 = 8.0;
 /// A radio link between two stations.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Link {
-    /// One end.
     pub a: StationId,
-    /// The other end.
     pub b: StationId,
     /// The share of clean frames lost, from 0 to 1. A lost frame still collides with others.
     pub loss: f64,
@@ -58,7 +56,6 @@ pub struct Mesh {
     /// Measured paths between relays, which replace the shadowing of those.
     #[serde(default)]
     pub soundings: crate::Soundings,
-    /// The radio's faults.
     pub impairments: Impairments,
     /// The source of the shadowing and of the fixes' errors.
     pub seed: u64,

@@ -13,7 +13,7 @@ use rand::distr::weighted::WeightedIndex;
 use rstar::RTree;
 
 use crate::Scenario;
-use crate::floor::{coord, place, polygon};
+use crate::geometry::{coord, place, polygon};
 
 /// A disc becomes the polygon of this many sides that holds it.
 const DISC_SIDES: usize = 24;

@@ -6,9 +6,9 @@
 use geo::{ConvexHull, MultiPoint, Vector2DOps};
 use quiet_mesh_core::{Ground, GroundPoint, Place};
 
-use crate::floor::{coord, place};
+use crate::geometry::{coord, place, rounded};
 use crate::graph::Graph;
-use crate::{Floor, Mesh, Scenario, generate};
+use crate::{Floor, Mesh, Scenario};
 
 /// Between a line's points.
 const STEP: f64 = 0.4;
@@ -76,7 +76,7 @@ impl Scenario {
 
 fn ground(lines: &[Vec<Place>], width_m: f64) -> Ground {
     let point = |it: &Place| GroundPoint {
-        place: generate::place(it.x_m, it.y_m),
+        place: rounded(*it),
         width_m,
     };
     let line = |places: &Vec<Place>| places.iter().map(point).collect();
@@ -103,11 +103,7 @@ fn centred(path: &[Place], rovers: &[Place], range_m: f64, starts_dead: bool) ->
     let mut beside_m = BESIDE * range_m;
     for round in 0..ROUNDS {
         let floor = Floor::of(&ground(&[line], 0.0));
-        let spare_m = if round == ROUNDS / 2 {
-            WINDOW * range_m
-        } else {
-            0.0
-        };
+        let spare_m = f64::from(round == ROUNDS / 2) * WINDOW * range_m;
         let start_m = if starts_dead { -spare_m } else { 0.0 };
         let length_m = floor.length_m() + spare_m - start_m;
         let steps = (length_m / (STEP * range_m)).ceil();

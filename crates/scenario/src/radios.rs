@@ -11,11 +11,9 @@ pub struct RadioProfile {
     pub name: &'static str,
     /// Its timing and its longest frame. No other profile has the same.
     pub radio: RadioRate,
-    /// Its band.
     pub band: Band,
     /// Its greatest output.
     pub output_dbm: f64,
-    /// Its least output.
     pub lowest_dbm: f64,
     /// From one level of output to the next.
     pub power_step_db: f64,
@@ -53,7 +51,6 @@ pub struct UsableRadio {
 pub struct PowerDraw {
     /// Speaking or covering, at full power.
     pub transmit_mw: f64,
-    /// With the receiver on.
     pub listen_mw: f64,
     /// Through a slot of a run that it has no use for, which is too short for deep sleep.
     pub idle_mw: f64,

@@ -3,15 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quiet_mesh_core::{
-    Change, Class, Ground, HOPS_PER_RANGE, LINK_BOUNDS, MAX_STATIONS, Origin, Place, Role, Run,
+    Class, Ground, HOPS_PER_RANGE, LINK_BOUNDS, MAX_STATIONS, Origin, Place, Role, Run,
     ScheduleKind, Site, StationId, insecure_secret,
 };
-use serde::{Deserialize, Serialize};
 
+use crate::script::{Fault, Move, ScriptedInput};
 use crate::{FenceDuty, Impairments, Link, Located, Mesh, RadioProfile, RelaySettings, Soundings};
-
-/// The field that an input changes unless it names another.
-pub(crate) const DEFAULT_FIELD: &str = "tally";
 
 /// A mesh, its listening posts, and what happens to it.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,7 +17,6 @@ pub struct Scenario {
     pub class: Class,
     /// The greatest distance at which a radio is heard.
     pub range_m: f64,
-    /// How many runs to play.
     pub runs: Run,
     /// The names of the algorithms that every run computes.
     pub algorithms: Vec<String>,
@@ -66,7 +62,6 @@ pub struct Scenario {
 pub struct Station {
     /// Where it starts.
     pub place: Place,
-    /// What it is for.
     pub role: Role,
     /// What its operator calls it.
     pub name: Option<String>,
@@ -112,7 +107,6 @@ impl Station {
 pub struct Post {
     /// Its number in the tap.
     pub id: u32,
-    /// Where it stands.
     pub place: Place,
 }
 
@@ -122,62 +116,6 @@ impl Post {
         let post = |(id, place)| Post { id, place };
         (0..).zip(places).map(post).collect()
     }
-}
-
-/// What a client enters at one station before a run starts.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ScriptedInput {
-    /// The first run that can count it.
-    pub run: Run,
-    /// Where it is entered.
-    pub station: StationId,
-    /// The algorithm's field that it changes.
-    pub field: String,
-    /// How it changes that field.
-    pub change: Change,
-}
-
-/// Something that goes wrong. Times are in runs: 2.25 is a quarter of the way from run 2's first
-/// slot to its deadline.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Fault {
-    /// When it starts.
-    pub at: f64,
-    /// When it ends, if ever. Not before `at`.
-    pub until: Option<f64>,
-    /// What happens.
-    pub kind: FaultKind,
-    /// Whom it happens to.
-    pub stations: Vec<StationId>,
-}
-
-/// What a [`Fault`] does to its stations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum FaultKind {
-    /// Killed, and restarted at the end.
-    Crash,
-    /// Killed with its radio, which plays nothing out, and restarted at the end.
-    Outage,
-    /// Stopped, and continued at the end.
-    Pause,
-    /// Killed, and back with its identity but an empty store.
-    Wipe,
-    /// Killed, and back with an older store.
-    Rollback,
-    /// No links between these and the rest.
-    Cut,
-}
-
-/// A station's position from one run on.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Move {
-    /// The first run at the new position.
-    pub run: Run,
-    /// Who moves.
-    pub station: StationId,
-    /// Where to.
-    pub place: Place,
 }
 
 impl Scenario {
@@ -304,7 +242,6 @@ impl Scenario {
         self.stations.iter().map(|station| station.place).collect()
     }
 
-    /// Each station's role, by id.
     pub fn roles(&self) -> Vec<Role> {
         self.stations.iter().map(|station| station.role).collect()
     }
@@ -314,10 +251,18 @@ impl Scenario {
         self.ids_of(Role::Rover)
     }
 
+    /// The ids of the rovers that may drive, in ascending order.
+    pub fn free_rovers(&self) -> Vec<StationId> {
+        self.ids(Station::is_free_rover)
+    }
+
     /// The ids of the stations that have `role`, in ascending order.
     pub fn ids_of(&self, role: Role) -> Vec<StationId> {
-        let stations = (0..).zip(&self.stations).filter(|it| it.1.role == role);
-        stations.map(|(id, _)| id).collect()
+        self.ids(|it| it.role == role)
+    }
+
+    pub(crate) fn ids(&self, wanted: impl Fn(&Station) -> bool) -> Vec<StationId> {
+        self.names(wanted).into_iter().map(|it| it.0).collect()
     }
 
     /// The id and name of each station that is `wanted`, for [`quiet_mesh_core::find_station`].

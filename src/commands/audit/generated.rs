@@ -7,12 +7,11 @@ use quiet_mesh_audit::{Arena, Conditions, Deployment, Listing, Pooling, Populati
 use quiet_mesh_core::{Catalog, ScheduleKind, advised_cover_backoff};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{Impairments, Scenario, Shadows};
-use serde::Serialize;
 
-use super::output::{recording, show};
+use super::output::{recording, report};
 use super::{Playing, Runs, count};
 use crate::commands::arguments::{DesignChoices, FenceChoice, metres, schedule_parser, share};
-use crate::commands::terminal::{open_scenario, print};
+use crate::commands::terminal::open_scenario;
 
 /// The generated grounds that the meshes stand on, each in turn.
 const GROUNDS: u64 = 10;
@@ -106,13 +105,12 @@ fn shadows(name: &str) -> serde_json::Result<Shadows> {
 
 impl Pairs {
     pub(super) fn run(self, catalog: &Catalog) -> Result<bool> {
-        let (templates, runs) = (
-            self.canyons.templates(self.pairs, catalog)?,
-            self.runs.counts(false),
-        );
+        let templates = self.canyons.templates(self.pairs, catalog)?;
+        let runs = self.runs.counts(false);
         let arena = self.canyons.arena(&templates)?;
         let played = recording(catalog, |it| arena.tournament(self.pairs, runs, it))?;
-        (self.canyons).report(&played.scores, &Listing::of_deployments(&played.scores))?;
+        let listing = Listing::of_deployments(&played.scores);
+        report(&played.scores, &listing, self.canyons.playing.json)?;
         Ok(played.verdict.keeps_promise())
     }
 }
@@ -128,7 +126,8 @@ impl Pooled {
         let templates = self.canyons.templates(pooling.grounds(), catalog)?;
         let arena = self.canyons.arena(&templates)?;
         let scores = recording(catalog, |recorder| pooling.play(&arena, recorder))?;
-        self.canyons.report(&scores, &Listing::of_pools(&scores))?;
+        let listing = Listing::of_pools(&scores);
+        report(&scores, &listing, self.canyons.playing.json)?;
         let guesses = scores.iter().flat_map(|it| [it.chokepoint, it.crash]);
         Ok(!guesses.flatten().any(|it| it.is_learned()))
     }
@@ -177,12 +176,5 @@ impl Canyons {
             conditions: Conditions::parse(&settings)?,
             ..Arena::new(templates, &self.posts, self.playing.seed)
         })
-    }
-
-    fn report(&self, scores: &impl Serialize, listing: &Listing) -> Result<()> {
-        match self.playing.json {
-            true => Ok(print(serde_json::to_string_pretty(scores)?)?),
-            false => show(listing),
-        }
     }
 }

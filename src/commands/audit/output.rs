@@ -87,7 +87,15 @@ impl Output {
     }
 }
 
-pub fn show(listing: &Listing) -> Result<()> {
+/// Prints scores as JSON, or else their listing.
+pub fn report(scores: &impl Serialize, listing: &Listing, json: bool) -> Result<()> {
+    match json {
+        true => Ok(print(serde_json::to_string_pretty(scores)?)?),
+        false => show(listing),
+    }
+}
+
+fn show(listing: &Listing) -> Result<()> {
     let mut table = Table::new();
     table.load_preset(presets::NOTHING);
     table.set_header(&listing.header).add_rows(&listing.rows);

@@ -1,6 +1,5 @@
 //! The audit of a stolen relay.
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -8,8 +7,9 @@ use quiet_mesh_audit::Thefts;
 use quiet_mesh_core::{Catalog, StationId};
 
 use super::count;
+use super::output::report;
 use crate::commands::meter::metered;
-use crate::commands::terminal::open_scenario;
+use crate::commands::terminal::{open_scenario, print};
 
 #[derive(Debug, clap::Args)]
 pub struct Thief {
@@ -35,11 +35,11 @@ impl Thief {
         let thefts = metered("Playing thefts", |_| {
             Thefts::of(&scenario, self.relay, self.thefts, self.seed, catalog)
         })?;
-        let text = match self.json {
-            true => serde_json::to_string_pretty(&thefts)?,
-            false => thefts.to_string(),
-        };
-        writeln!(std::io::stdout(), "{text}")?;
+        let (listing, conclusion) = thefts.explain();
+        report(&thefts, &listing, self.json)?;
+        if !self.json {
+            print(conclusion)?;
+        }
         Ok(thefts.is_blind())
     }
 }

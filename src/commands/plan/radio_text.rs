@@ -7,32 +7,39 @@ use quiet_mesh_scenario::placer::Region;
 use super::figures::{self, duration, figure};
 
 pub(super) fn lines(report: &PlanReport) -> Vec<String> {
-    let mut costs = report.radios.iter().filter_map(|it| it.cost.as_ref());
     let own = &report.run;
-    let best = costs.find(|it| it.name == report.recommended_radio);
-    let mut lines = vec![match best {
-        Some(cost) => format!(
-            "Recommended: {}, with a run of {}. It takes the least energy of those that fit{}.",
-            cost.name.unwrap_or_default(),
-            duration(cost.air_seconds),
-            match (cost.keeps_limits(), report.region, &report.fence) {
-                (_, Some(Region::UnitedStates), _) | (_, None, Some(_)) => "",
-                (true, ..) => " and keep Europe's limits",
-                (false, ..) => ", none of which keeps Europe's limits",
-            }
-        ),
-        None => format!(
+    let name = own.name.unwrap_or("one of its own");
+    let mut lines = vec![format!("The fleet's radio is {name}.")];
+    lines.extend(reach(own, report));
+    lines.push(match own.rover {
+        Some(it) => station_line("rover", it),
+        None => "A rover's use of it is counted only if --runs is 1 or more.".to_owned(),
+    });
+    lines.extend(own.relay.map(|it| station_line("relay", it)));
+    lines
+}
+
+/// The radio to choose, and where it is legal.
+pub(super) fn advice(report: &PlanReport) -> String {
+    let mut costs = report.radios.iter().filter_map(|it| it.cost.as_ref());
+    let Some(cost) = costs.find(|it| it.name == report.recommended_radio) else {
+        return format!(
             "No radio that can be bought fits the period and reaches {} m between antennas {} m up (--antenna), and as far as is asked of a relay.",
             report.range_m, report.antenna_m
-        ),
-    }];
-    if let Some(other) = best.filter(|it| it.name != own.name) {
-        lines.extend(radio_lines(other, report));
-        let name = own.name.unwrap_or("another");
-        lines.push(format!("The fleet's radio is {name}."));
-    }
-    lines.extend(radio_lines(own, report));
-    lines
+        );
+    };
+    let legal = match (cost.keeps_limits(), report.region, &report.fence) {
+        (true, ..) => "It keeps Europe's limits.",
+        (_, Some(Region::UnitedStates), _) => "It keeps the limits of the United States.",
+        (_, None, Some(_)) => {
+            "It keeps the limits of the United States. For Europe's, plan with --region europe."
+        }
+        _ => "It keeps the limits of the United States, and none of them keeps Europe's.",
+    };
+    let (name, air) = (cost.name.unwrap_or_default(), duration(cost.air_seconds));
+    format!(
+        "Recommended: --radio {name}, with a run of {air}. It takes the least energy of those that fit. {legal}"
+    )
 }
 
 /// What gives the relays their reach, where that is legal, and what to buy.
@@ -82,17 +89,6 @@ pub(super) fn energy_lines(report: &PlanReport) -> Vec<String> {
             most.1
         )
     }))
-}
-
-fn radio_lines(cost: &RunCost, report: &PlanReport) -> impl Iterator<Item = String> {
-    let rover = match cost.rover {
-        Some(it) => station_line("rover", it),
-        None => "A rover's use of it is counted only if --runs is 1 or more.".to_owned(),
-    };
-    let relay = cost.relay.map(|it| station_line("relay", it));
-    [reach(cost, report), Some(rover), relay]
-        .into_iter()
-        .flatten()
 }
 
 fn station_line(role: &str, cost: StationCost) -> String {

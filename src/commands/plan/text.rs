@@ -23,6 +23,7 @@ pub(super) fn of(report: &PlanReport) -> String {
         ("Run", run_lines(report)),
         ("Schedule", schedule_lines(report)),
         ("Radio", radio_text::lines(report)),
+        ("Choice", vec![radio_text::advice(report)]),
         ("Parts", radio_text::part_lines(report)),
         ("Energy", radio_text::energy_lines(report)),
         ("Commits", commit_lines(report)),
@@ -104,9 +105,10 @@ fn schedule_lines(report: &PlanReport) -> Vec<String> {
 fn class_lines(report: &PlanReport) -> Vec<String> {
     let (class, suited, broken) = (&report.class, &report.covering_class, &report.outside_class);
     if let Some(fence) = &report.fence {
+        let (most, cell_m) = (class.max_degree, report.range_m * fence.design.hearing(0));
         let mut lines = vec![format!(
-            "{} stations, with cells sized for a degree of {}. The fence has {} colours.",
-            class.stations, class.max_degree, fence.colours
+            "{} stations. Up to {most} other rovers may stand within {cell_m:.0} m of one. For a larger camp, raise max_degree in scenario.toml, which lengthens a run.",
+            class.stations
         )];
         lines.extend((broken.iter()).map(|how| format!("Rovers may be left out: {how}.")));
         if suited.max_degree > class.max_degree {
@@ -133,24 +135,17 @@ fn class_lines(report: &PlanReport) -> Vec<String> {
 
 fn run_lines(report: &PlanReport) -> Vec<String> {
     let (cost, period) = (&report.run, report.class.period_s);
-    let length = format!(
-        "{} on the {} radio ({} kbit/s, {} µs a slot): {} slots of up to {} bytes, {}.",
-        duration(cost.air_seconds),
-        cost.name.unwrap_or("given"),
-        cost.radio.bits_per_s as f64 / 1e3,
-        cost.radio.overhead_us,
-        cost.slots_per_run,
-        cost.frame_len,
-        name(cost.schedule),
-    );
+    let (air, radio) = (duration(cost.air_seconds), cost.name.unwrap_or("given"));
     let fit = match cost.fits_period {
-        true => format!("It fits the period of {period} s."),
+        true => format!("fits the period of {period} s (--period)"),
         false => format!(
-            "It does not fit the period of {period} s, so runs start every {}.",
+            "does not fit the period of {period} s, so runs start every {}. Take a faster --radio or a longer --period",
             duration(cost.cycle_seconds)
         ),
     };
-    vec![length, fit]
+    vec![format!(
+        "A run {fit}. It is on the air for {air} on the {radio} radio."
+    )]
 }
 
 fn commit_lines(report: &PlanReport) -> Vec<String> {
@@ -203,29 +198,16 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
             ];
     }
     let exposure = &report.exposure;
-    let findings = [
-        (
-            &exposure.silent_posts,
-            "hear no station, and learn that the mesh is not there",
-        ),
-        (
-            &exposure.fragile_posts,
-            "hear few rovers, and would notice those fail",
-        ),
-        (
-            &exposure.overlapping_posts,
-            "share stations with another post",
-        ),
-        (
-            &exposure.beside_posts,
-            "stand beside the floor, where only a fence hides the rovers",
-        ),
-    ];
-    let found = findings.iter().filter(|(posts, _)| !posts.is_empty());
-    let mut lines = Vec::from_iter(found.map(|(posts, what)| {
-        let (count, ids) = (posts.len(), list(posts.iter()));
-        format!("{count} of {} posts {what}: {ids}.", exposure.posts)
-    }));
+
+    let mut lines = Vec::new();
+    for (posts, what) in exposure
+        .findings()
+        .into_iter()
+        .filter(|it| !it.0.is_empty())
+    {
+        let (count, all, ids) = (posts.len(), exposure.posts, list(posts.iter()));
+        lines.push(format!("{count} of {all} posts {what}: {ids}."));
+    }
     let powers_add = report.channel == Channel::Sinr;
     if lines.is_empty()
         && !powers_add

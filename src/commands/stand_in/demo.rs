@@ -114,7 +114,7 @@ impl DemoOptions {
             scenario.lay_fence()?;
         }
         scenario.runs = self.runs;
-        scenario.posts = generate::posts(&scenario, PostLayout::Random, POSTS, self.seed);
+        scenario.posts = generate::posts(&scenario, PostLayout::Random, None, POSTS, self.seed);
         scenario.inputs = generate::inputs(&scenario, self.seed);
         scenario.faults = generate::faults(&scenario, STRUCK_SHARE, 0..self.runs, self.seed);
         scenario.moves = match self.fence {

@@ -116,7 +116,6 @@ impl Counts {
         }
     }
 
-    /// The frames that a post heard.
     pub fn frames(&self, post: usize) -> u32 {
         self.all[post].iter().sum()
     }

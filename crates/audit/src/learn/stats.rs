@@ -7,11 +7,8 @@ use statrs::statistics::{Data, OrderStatistics, Statistics};
 /// How many independent guesses were right.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Score {
-    /// The right guesses.
     pub right: usize,
-    /// All the guesses.
     pub trials: usize,
-    /// The share that were right.
     pub accuracy: f64,
     /// The one-sided lower 95% bound on the true share (Clopper-Pearson).
     pub lower: f64,
@@ -47,15 +44,13 @@ pub fn chance_interval(chance: f64, trials: usize) -> [f64; 2] {
 
 /// The mean. The library's divides once for every value.
 pub fn mean(values: impl IntoIterator<Item: Borrow<f64>>) -> f64 {
-    let add = |(sum, count), it: f64| (sum + it, count + 1.0);
-    let (sum, count) = values
-        .into_iter()
-        .map(|it| *it.borrow())
-        .fold((0.0, 0.0), add);
+    let (mut sum, mut count) = (0.0, 0.0);
+    for it in values {
+        (sum, count) = (sum + it.borrow(), count + 1.0);
+    }
     sum / count
 }
 
-/// The population variance.
 pub fn variance(values: &[f64]) -> f64 {
     values.population_variance()
 }
@@ -84,7 +79,6 @@ pub fn paired_z(values: &[f64]) -> f64 {
     differences().sum::<f64>() / (squares + 1e-18).sqrt()
 }
 
-/// The median.
 pub fn median(values: &[f64]) -> f64 {
     OrderStatistics::median(&mut Data::new(values.to_vec()))
 }

@@ -35,17 +35,11 @@ impl Comparison {
         let secret = charts::by_post("stations", &self.posts, earshots)?;
         let tap = charts::by_post("frames", &self.posts, frames)?;
         let pooled = "Pooled runs. Blind guesses land in the grey band 95% of the time";
+        let ranges = "The secret: stations in range of each post";
+        let rates = "The tap: frames a run at each post, in the slots that rovers may use";
         let charts = [
-            figure(
-                "The secret: stations in range of each post",
-                secret,
-                &["A", "B"],
-            ),
-            figure(
-                "The tap: frames a run at each post, in the slots that rovers may use",
-                tap,
-                &["A", "B"],
-            ),
+            figure(ranges, secret, &["A", "B"]),
+            figure(rates, tap, &["A", "B"]),
             figure(pooled, charts::pooling(&self.classifiers)?, &classifiers),
         ];
         let words = self.explain(meshes.map(|it| it.0));
@@ -65,7 +59,7 @@ impl Exposure {
         scenario.posts = Post::numbered(places.copied());
         let mut map = Map::of(&scenario);
         for (mark, it) in (1..).zip(&self.hotspots) {
-            map.marks.push((it.place.place(), format!("leak {mark}")));
+            map.marks.push((it.place.place, format!("leak {mark}")));
         }
         let caption = format!("{name}, with the best-placed posts against the first rival mesh");
         let question = "What do the best-placed posts learn of this mesh?";

@@ -4,7 +4,7 @@ use anyhow::Result;
 use itertools::{Itertools, izip};
 use quiet_mesh_core::Place;
 use quiet_mesh_core::cells::Stage;
-use quiet_mesh_scenario::{FaultKind, Measures, Mesh};
+use quiet_mesh_scenario::{Fault, FaultKind, Measures, Mesh};
 use rand::prelude::*;
 
 use super::moments::Moments;
@@ -12,7 +12,7 @@ use crate::features::PARTS;
 use crate::features::readings::MEANINGS;
 use crate::learn::mean;
 use crate::record::Posts;
-use crate::world::{Population, Subject, fault, nearest_rovers};
+use crate::world::{Population, Subject, nearest_rovers};
 
 /// A place is found when the guess is within this many ranges of it.
 const NEAR: f64 = 2.0;
@@ -72,7 +72,8 @@ impl World {
             nearest_rovers(&scenario, crash),
         );
         crashed.truncate(CRASHED);
-        (scenario.runs, scenario.faults) = (1, vec![fault(span, FaultKind::Crash, crashed)]);
+        scenario.runs = 1;
+        scenario.faults = vec![Fault::in_run(span, FaultKind::Crash, crashed)];
         let mut world = World {
             hops: (kind == Population::Depths).then(|| Measures::of(&scenario).diameter as f64),
             subject: like.peer(scenario, number as u64)?,

@@ -22,10 +22,8 @@ pub(super) fn listen(
     for colour in 0..run.cells.colours() {
         ears.clear();
         let (mut rows, mut voice_rows, mut sounds) = (Vec::new(), HashMap::new(), Vec::new());
-        for &post in order
-            .iter()
-            .filter(|&&it| !run.is_covered(&earshots[it], colour))
-        {
+        let is_bare = |post: &usize| !run.is_covered(&earshots[*post], colour);
+        for post in order.iter().copied().filter(is_bare) {
             let reaching = || run.reaching(&earshots[post], colour);
             for (voice, path) in reaching() {
                 let row = *voice_rows.entry(voice.beats.as_ptr()).or_insert(rows.len());
@@ -77,21 +75,11 @@ impl<'a> Sound<'a> {
         let called = union(run, callers.iter().map(|it| run.on_air(it)));
         let uncalled = Vec::from_iter(called.into_iter().map(|it| !it));
         let law = |it: &&Voice| (it.phase, it.cell);
-        let stations = |it: &Sound| {
-            it.speakers
-                .iter()
-                .map(|it| it.station)
-                .dedup()
-                .collect_vec()
-        };
+        let stations = |it: &Sound| Vec::from_iter(it.speakers.iter().map(|it| it.station).dedup());
+        let own_law = law(&self.speakers[0]);
         let differs = |other: &Sound| {
-            other
-                .speakers
-                .iter()
-                .map(law)
-                .contains(&law(&self.speakers[0]))
-                && meet(&heard, &other.bare)
-                && stations(other) != stations(self)
+            let is_in_cell = other.speakers.iter().map(law).contains(&own_law);
+            is_in_cell && meet(&heard, &other.bare) && stations(other) != stations(self)
         };
         let is_mixed = !self.speakers.iter().map(law).all_equal();
         meet(&heard, &heard) && (is_mixed || meet(&heard, &uncalled) || all.iter().any(differs))

@@ -55,7 +55,6 @@ impl Planted {
         }
     }
 
-    /// Rewrites the plans of a block.
     pub fn rewrite(&mut self, block: &mut Block) {
         let (first, plans) = (block.first_slot, &mut *block.plans);
         match self.control {

@@ -90,9 +90,10 @@ fn play(
         run.play_to(&trial.mesh, &all);
         return Vec::from_iter(earshots.map(|it| cells::listen(&run, it.0, it.1, subject)));
     }
-    let mut run = PackedRun::new(subject, &trial, run, RunKey::of(subject, run, key));
+    let key = RunKey::of(subject, run, key);
+    let mut run = PackedRun::new(subject, &trial, run, key, &all);
     let listen = |(groups, earshots)| Heard {
-        counts: run.listen(&trial.mesh, groups, earshots),
+        counts: run.listen(groups, earshots),
         details: Vec::new(),
         failures: Vec::new(),
         is_bared: None,
@@ -105,7 +106,6 @@ fn play(
 pub enum Progress {
     /// So many more runs are to be played.
     Planned(usize),
-    /// One was.
     Played,
 }
 

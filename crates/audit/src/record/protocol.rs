@@ -1,9 +1,7 @@
 //! One run of the real protocol in the simulator, with real frames.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Catalog, Change, Field, FieldKind, Place, Run, StationId};
+use quiet_mesh_core::{Catalog, Change, Field, FieldKind, Place, Run};
 use quiet_mesh_scenario::{Move, Post, Scenario, ScriptedInput};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::player::{rehearse, setup};
@@ -39,11 +37,7 @@ pub(crate) fn staged(
         if !it.is_in_fence() {
             it.place = place;
         } else if it.place != place {
-            scenario.moves.push(Move {
-                run: 0,
-                station,
-                place,
-            });
+            scenario.moves.push(Move::new(0, station, place));
         }
     }
     let algorithm = scenario.algorithm(catalog)?;
@@ -55,12 +49,8 @@ pub(crate) fn staged(
 
 pub(super) fn play(subject: &Subject, posts: &Posts, run: Run, catalog: &Catalog) -> Result<Heard> {
     let (scenario, setup) = staged(subject, &posts.places, run, catalog)?;
-    let failures = failures(
-        subject,
-        0,
-        &scenario.faults,
-        &scenario.mesh_at(0).post_paths(),
-    );
+    let earshots = scenario.mesh_at(0).post_paths();
+    let failures = failures(subject, 0, &scenario.faults, &earshots);
     let (top, rng) = (subject.conditions.top, subject.draws("control", run));
     let plant = |control| Planted::new(control, top, &scenario, rng);
     let mut rival = Rival {
@@ -100,17 +90,7 @@ impl Probe for Rival<'_> {
 /// What the script has entered by its own run, and a fresh draw on top.
 fn inputs(subject: &Subject, fields: &[Field], run: Run) -> Vec<ScriptedInput> {
     let (rng, conditions) = (&mut subject.draws("inputs", run), &subject.conditions);
-    let mut entered: BTreeMap<(StationId, &str), u32> = BTreeMap::new();
-    let script = subject.scenario.inputs.iter();
-    for input in script.filter(|it| it.run <= subject.scripted(run)) {
-        let value = entered.entry((input.station, &input.field)).or_default();
-        *value = match input.change {
-            Change::Add(more) => value.saturating_add(more),
-            Change::Subtract(less) => value.saturating_sub(less),
-            Change::Set(new) => new,
-            Change::Clear => 0,
-        };
-    }
+    let entered = ScriptedInput::totals(&subject.scenario.inputs, subject.scripted(run));
     let mut inputs = Vec::new();
     let is_entered = |it: &&Field| matches!(it.kind, FieldKind::Tally | FieldKind::Reading);
     for field in fields.iter().filter(is_entered) {
@@ -125,20 +105,16 @@ fn inputs(subject: &Subject, fields: &[Field], run: Run) -> Vec<ScriptedInput> {
                 Inputs::Huge => rng.random_range(field.max() / 2..=field.max()),
             };
             let value = match entered.get(&(station, field.name.as_str())) {
-                Some(total) if is_tally => total.saturating_add(fresh),
-                scripted => scripted.copied().unwrap_or(fresh),
+                Some(&Change::Add(total)) => total.saturating_add(fresh),
+                Some(&Change::Set(reading)) => reading,
+                _ => fresh,
             };
             let value = match conditions.top {
                 Some(top) if top == station => field.max(),
                 top => value.min(field.max() - u32::from(top.is_some())),
             };
             let change = if is_tally { Change::Add } else { Change::Set }(value);
-            inputs.push(ScriptedInput {
-                run: 0,
-                station,
-                field: field.name.clone(),
-                change,
-            });
+            inputs.push(ScriptedInput::new(0, station, &field.name, change));
         }
     }
     inputs

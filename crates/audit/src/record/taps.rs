@@ -13,7 +13,7 @@ use serde::Deserialize;
 use super::failures;
 use crate::features::details::Details;
 use crate::features::{Counts, Failure, Groups, Heard, PARTS, Slots};
-use crate::world::{Subject, scripted_faults};
+use crate::world::Subject;
 
 /// Makes a [`Heard`] of a tap, frame by frame.
 pub(super) struct TapReader<'a> {
@@ -153,7 +153,7 @@ fn read(path: &Path, run: Run, subject: &Subject, groups: &Groups) -> Result<Hea
         let heard = tap.hear_line(record.deserialize(Some(&header))?, &scenario.posts);
         heard.with_context(|| format!("line {line}"))?;
     }
-    let faults: Vec<_> = scripted_faults(scenario, run).collect();
+    let faults = Vec::from_iter(scenario.faults.iter().filter_map(|it| it.during(run)));
     let earshots = scenario.mesh().post_paths();
     Ok(tap.finish(failures(subject, run, &faults, &earshots)))
 }

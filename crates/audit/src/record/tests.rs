@@ -26,17 +26,24 @@ fn canyon(schedule: ScheduleKind) -> Scenario {
     scenario
 }
 
+fn subject(scenario: &Scenario, settings: &[&str], seed: u64) -> Subject {
+    let conditions = Conditions::parse(settings).unwrap();
+    Subject::new(scenario.clone(), conditions, seed, 0).unwrap()
+}
+
 /// The most deviations by which any count differs, over some keys, when the schedule alone is
 /// played with `flaw`.
 fn largest_difference(scenario: &Scenario, flaw: &[&str]) -> f64 {
-    let subject = Subject::new(scenario.clone(), Conditions::default(), 0, 0).unwrap();
+    let usual = subject(scenario, &[], 0);
     let places = [Deployment::Random, Deployment::Rims, Deployment::Far];
-    let places = places.map(|it| it.places(&[&subject], 6, None, 1)).concat();
+    let places = places.map(|it| it.places(&[&usual], 6, None, 1)).concat();
     let totals = |settings: &[&str]| {
-        let conditions = Conditions::parse(&[&["drift=50", "down=10"], settings].concat()).unwrap();
+        let settings = [&["drift=50", "down=10"], settings].concat();
         let play = |seed| {
-            let subject = Subject::new(scenario.clone(), conditions.clone(), seed, 0).unwrap();
-            let Counts { all, linked, .. } = &record(&subject, &places, 1)[0].counts;
+            let subject = subject(scenario, &settings, seed);
+            let posts = [Posts::new(places.clone(), &subject)];
+            let heard = Recorder::default().record(&[(&subject, &posts)], 0..1);
+            let Counts { all, linked, .. } = &heard.unwrap()[0][0].counts;
             let total = |parts: &[u32; PARTS]| f64::from(parts.iter().sum::<u32>());
             Vec::from_iter(all.iter().chain(linked).map(total))
         };
@@ -46,19 +53,8 @@ fn largest_difference(scenario: &Scenario, flaw: &[&str]) -> f64 {
     };
     let (simulated, scheduled) = (totals(&["protocol=on"]), totals(flaw));
     assert!(simulated.iter().filter(|&&count| count > 1000.0).count() > 40);
-    deviations(&simulated, &scheduled)
-}
-
-/// The most by which any two counts differ.
-fn deviations(a: &[f64], b: &[f64]) -> f64 {
-    let deviations = zip(a, b).map(|(a, b)| (a - b).abs() / (a + b + 1.0).sqrt());
+    let deviations = zip(simulated, scheduled).map(|(a, b)| (a - b).abs() / (a + b + 1.0).sqrt());
     deviations.fold(0.0, f64::max)
-}
-
-fn record(subject: &Subject, places: &[Place], runs: usize) -> Vec<Heard> {
-    let posts = [Posts::new(places.to_vec(), subject)];
-    let heard = Recorder::default().record(&[(subject, &posts)], 0..runs);
-    heard.unwrap().remove(0)
 }
 
 #[test]
@@ -91,10 +87,8 @@ fn so_is_a_channel_in_which_powers_add() {
         let control = largest_difference(&scenario, &["receiver=capture"]);
         scenario.impairments.channel = quiet_mesh_scenario::Channel::Sinr;
         let difference = largest_difference(&scenario, &[]);
-        assert!(
-            difference < LUCK && control > 2.0 * LUCK,
-            "{difference}, {control}"
-        );
+        assert!(difference < LUCK, "{difference}");
+        assert!(control > 2.0 * LUCK, "{control}");
     }
 }
 
@@ -130,15 +124,7 @@ impl Probe for InCells {
 fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
     let mut scenario = fenced_canyon(200, 7_500.0, 1);
     move_a_listener(&mut scenario, 2);
-    let subject = |settings: [&str; 2]| {
-        Subject::new(
-            scenario.clone(),
-            Conditions::parse(&settings).unwrap(),
-            1,
-            0,
-        )
-        .unwrap()
-    };
+    let subject = |settings: [&str; 2]| subject(&scenario, &settings, 1);
     let modelled = |subject: &Subject, run| {
         let trial = subject.trial(run);
         let mut played = CellRun::new(subject, &trial.faults, run);
@@ -152,11 +138,8 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
     let fixed =
         |all: &BTreeSet<Transmission>| BTreeSet::from_iter(all.iter().filter(is_fixed).copied());
     let guests = |all: &BTreeSet<Transmission>| {
-        BTreeSet::from_iter(
-            all.iter()
-                .filter(|it| !is_fixed(it))
-                .map(|it| (it.0, it.2, it.3)),
-        )
+        let guests = all.iter().filter(|it| !is_fixed(it));
+        BTreeSet::from_iter(guests.map(|it| (it.0, it.2, it.3)))
     };
     let cases = [
         ["failing=whole", "down=10"],
@@ -169,19 +152,12 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
         let mut simulated = InCells(sound.cells().colours(), BTreeSet::new());
         rehearse(scenario, setup, &mut simulated).unwrap();
         let (simulated, model) = (simulated.1, modelled(&sound, run));
-        assert_eq!(
-            &fixed(&simulated) ^ &fixed(&model),
-            BTreeSet::new(),
-            "{settings:?}"
-        );
+        let unlike = &fixed(&simulated) ^ &fixed(&model);
+        assert_eq!(unlike, BTreeSet::new(), "{settings:?}");
         let (real, most) = (guests(&simulated), guests(&model));
         assert_eq!(&real - &most, BTreeSet::new(), "{settings:?}");
-        assert!(
-            real.len() > 200 && 4 * real.len() > 3 * most.len(),
-            "{} of {}",
-            real.len(),
-            most.len()
-        );
+        let (real, most) = (real.len(), most.len());
+        assert!(real > 200 && 4 * real > 3 * most, "{real} of {most}");
         let flawed = modelled(&subject([settings[0], "control=short-covers"]), run);
         assert_ne!(fixed(&simulated), fixed(&flawed));
     }
@@ -194,11 +170,7 @@ fn move_a_listener(scenario: &mut Scenario, run: Run) -> StationId {
     let middle = listeners[listeners.len() / 2];
     let (station, mut place) = (middle.id, middle.place());
     place.x_m += 100.0;
-    scenario.moves = vec![Move {
-        run,
-        station,
-        place,
-    }];
+    scenario.moves = vec![Move::new(run, station, place)];
     station
 }
 
@@ -206,8 +178,7 @@ fn move_a_listener(scenario: &mut Scenario, run: Run) -> StationId {
 fn a_listener_that_is_moved_comes_to_keep_its_cell_shut_and_drift_shuts_few() {
     let mut scenario = fenced_canyon(200, 7_500.0, 1);
     let open = |scenario: &Scenario, settings: &[&str], run| {
-        let conditions = Conditions::parse(settings).unwrap();
-        let subject = Subject::new(scenario.clone(), conditions, 1, 0).unwrap();
+        let subject = subject(scenario, settings, 1);
         let mut played = CellRun::new(&subject, &[], run);
         played.play(&subject.trial(run).mesh, &|_, _| true);
         let guests = played.voices().filter(|it| played.is_rover(it));

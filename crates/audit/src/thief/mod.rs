@@ -5,8 +5,6 @@
 
 mod theft;
 
-use std::fmt;
-
 use anyhow::Result;
 use quiet_mesh_core::{Catalog, StationId};
 use quiet_mesh_scenario::Scenario;
@@ -29,7 +27,6 @@ const TREES: TreeShape = TreeShape {
 /// What thefts from one fleet show.
 #[derive(Debug, Serialize)]
 pub struct Thefts {
-    /// The relay that is stolen.
     pub relay: StationId,
     /// How far its stretch is taken to reach.
     pub stretch_m: f64,
@@ -40,9 +37,7 @@ pub struct Thefts {
 /// How well the thief answers one question.
 #[derive(Debug, Serialize)]
 pub struct Question {
-    /// Its short name.
     pub name: &'static str,
-    /// What is asked.
     pub text: &'static str,
     /// With the relay's keys.
     pub relay: Score,
@@ -93,7 +88,7 @@ impl Thefts {
     }
 }
 
-fn beats_chance(score: Score) -> bool {
+pub(crate) fn beats_chance(score: Score) -> bool {
     (2.0 * score.accuracy - 1.0) * (score.trials as f64).sqrt()
         > z_threshold(2.0 * RISK, QUESTIONS.len())
 }
@@ -118,46 +113,6 @@ fn score([train, test]: [Vec<&Choice>; 2]) -> Result<Option<Score>> {
     Ok(Some(Score::of(odds.chunks(2).map(guess))))
 }
 
-impl fmt::Display for Thefts {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let relay = format!("relay {}", self.relay);
-        writeln!(
-            f,
-            "{:62} {relay:>10} {:>10} {:>8}",
-            "Right guesses, with the keys of", "a rover", "guesses"
-        )?;
-        for it in &self.questions {
-            let [relay, rover] = [it.relay, it.rover].map(|it| 100.0 * it.accuracy);
-            writeln!(
-                f,
-                "{:62} {relay:9.1}% {rover:9.1}% {:8}",
-                it.text, it.relay.trials
-            )?;
-        }
-        writeln!(
-            f,
-            "Chance is 50%. The relay's stretch reaches {:.0} m each way.",
-            self.stretch_m
-        )?;
-        let leaks = self.questions.iter().filter(|it| beats_chance(it.relay));
-        match &Vec::from_iter(leaks.map(|it| it.name))[..] {
-            [] if self.is_blind() => write!(
-                f,
-                "The relay is blind: its thief does no better than chance."
-            ),
-            [] => write!(
-                f,
-                "Nothing is shown, since even a rover's thief does not beat chance. Play more thefts."
-            ),
-            leaks => write!(
-                f,
-                "The relay's thief beats chance on: {}.",
-                leaks.join(", ")
-            ),
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -166,7 +121,7 @@ mod tests {
     fn a_stolen_relay_answers_no_question_and_a_stolen_rover_every_one() {
         let scenario = quiet_mesh_scenario::generate::fenced_canyon(60, 15_000.0, 1);
         let thefts = Thefts::of(&scenario, None, 72, 1, &Catalog::default()).unwrap();
-        println!("{thefts}");
-        assert!(thefts.questions.len() == QUESTIONS.len() && thefts.is_blind());
+        assert_eq!(thefts.questions.len(), QUESTIONS.len());
+        assert!(thefts.is_blind(), "{thefts:?}");
     }
 }

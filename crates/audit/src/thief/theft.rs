@@ -13,15 +13,13 @@ use rand::prelude::*;
 
 use crate::POSTS;
 
+const NEARER: &str = "Which of two rovers on one side, beyond the stretch, is nearer?";
 pub(super) const QUESTIONS: [(&str, &str); 5] = [
     ("tally", "Which of two rovers has found more?"),
     ("sum", "Which of two fleets has found more?"),
     ("coordinator", "Which of two rovers is the coordinator?"),
     ("order", "Which of two fleets was told to advance?"),
-    (
-        "place",
-        "Which of two rovers on one side, beyond the stretch, is nearer?",
-    ),
+    ("place", NEARER),
 ];
 
 /// In reaches. A relay's squares end within 1.7, and a listener's reports carry half a reach further.
@@ -79,11 +77,8 @@ impl Target {
         let stations = (0..).zip(&layout.fence().stations);
         let relays =
             stations.filter(|it| !fleet.is_rover(it.1.id) && relay.is_none_or(|id| id == it.1.id));
-        let relay = relays
-            .min_by_key(|it| layout.rank(it.0))
-            .context("there is no such relay")?
-            .1
-            .id;
+        let central = relays.min_by_key(|it| layout.rank(it.0));
+        let relay = central.context("there is no such relay")?.1.id;
         let stretch_m = STRETCH * layout.fence().design.reach_m;
         Ok(Target {
             scenario,
@@ -171,38 +166,25 @@ impl Target {
         let numbers =
             |ids: [StationId; 2]| ids.map(|id| names.number_of(id).expect("it is a rover"));
         let pairs = |ids: &[StationId], worth: &dyn Fn(StationId) -> f64| {
-            let unequal = ids
-                .as_chunks()
-                .0
-                .iter()
-                .filter(|[a, b]| worth(*a) != worth(*b));
-            let best_first =
-                unequal.map(|&[a, b]| if worth(a) > worth(b) { [a, b] } else { [b, a] });
-            Vec::from_iter(best_first.take(PAIRS).map(numbers))
+            let best_first = |&[a, b]: &[StationId; 2]| match worth(a) > worth(b) {
+                true => Some([a, b]),
+                false => (worth(a) < worth(b)).then_some([b, a]),
+            };
+            let unequal = ids.as_chunks().0.iter().filter_map(best_first);
+            Vec::from_iter(unequal.take(PAIRS).map(numbers))
         };
-        let mut far = Vec::from_iter(
-            rovers
-                .iter()
-                .copied()
-                .filter(|&id| place(id).distance(home) > self.stretch_m),
-        );
+        let mut far = rovers.clone();
+        far.retain(|&id| place(id).distance(home) > self.stretch_m);
         if let Some(&first) = far.first() {
             far.retain(|&id| is_same_side(home, place(first), place(id)));
         }
-        let result = &rovers_loot
-            .motion
-            .decision
-            .as_ref()
-            .context("the census failed")?
-            .result;
+        let decision = rovers_loot.motion.decision.as_ref();
+        let result = &decision.context("the census failed")?.result;
         let coordinator = result["coordinator"].as_u64().context("no coordinator")? as StationId;
-        let other = *rovers
-            .iter()
-            .rfind(|&&it| it != coordinator)
-            .expect("there are two");
+        let other = rovers.iter().rfind(|&&it| it != coordinator);
         Ok(Some(Theft {
             richer: pairs(&rovers, &|id| tallies[usize::from(id)].into()),
-            coordinator: numbers([coordinator, other]),
+            coordinator: numbers([coordinator, *other.expect("there are two")]),
             nearer: pairs(&far, &|id| -place(id).distance(home)),
             loot: [relays, rovers_loot],
         }))
@@ -220,10 +202,8 @@ impl Probe for Recording {
 
     fn frame(&mut self, _: Run, it: Reception<'_>, frame: &mut [u8]) {
         if self.needs(it) {
-            let apart_m = it
-                .posts
-                .first()
-                .map_or(0.0, |&post| self.posts_m[usize::from(post)]);
+            let post = it.posts.first();
+            let apart_m = post.map_or(0.0, |&it| self.posts_m[usize::from(it)]);
             self.frames.push((it.slot, apart_m, frame.to_vec()));
         }
     }
@@ -269,46 +249,28 @@ impl Recording {
 impl Theft {
     /// Those to the rover with this `number`.
     fn clues(&self, keys: usize, number: usize) -> Vec<f32> {
-        let Loot {
-            motion, arrivals, ..
-        } = &self.loot[keys];
-        let words = &motion.values[number][..2];
-        let bits = words
-            .iter()
-            .flat_map(|word| (0..u32::BITS).map(move |bit| word >> bit & 1));
+        let loot = &self.loot[keys];
+        let words = &loot.motion.values[number][..2];
+        let bits = |word: u32| (0..u32::BITS).map(move |bit| word >> bit & 1);
         // A result that opens names the coordinator.
-        let is_named = motion.decision.is_some() && number == self.coordinator[0];
-        let numbers = [number as u32, is_named.into()]
-            .into_iter()
-            .chain(words.iter().copied())
-            .chain(bits);
-        numbers
-            .map(|it| it as f32)
-            .chain(arrivals[number])
-            .collect()
+        let is_named = loot.motion.decision.is_some() && number == self.coordinator[0];
+        let mut numbers = [&[number as u32, is_named.into()], words].concat();
+        numbers.extend(words.iter().copied().flat_map(bits));
+        let numbers = numbers.into_iter().map(|it| it as f32);
+        numbers.chain(loot.arrivals[number]).collect()
     }
 }
 
 impl Loot {
     fn of_fleet(&self) -> Vec<f32> {
-        let Overheard {
-            bytes,
-            values,
-            decision,
-        } = &self.motion;
-        let result = decision
-            .as_ref()
-            .map(|it| it.result.to_string())
-            .unwrap_or_default();
+        let (bytes, decision) = (&self.motion.bytes, self.motion.decision.as_ref());
+        let result = decision.map_or(String::new(), |it| it.result.to_string());
         let all = [&self.bodies, bytes, result.as_bytes()].concat();
         let found = |text: &str| all.windows(text.len()).any(|it| it == text.as_bytes());
-        let sum = values.iter().map(|it| it[0] as f32).sum();
+        let sum = self.motion.values.iter().map(|it| it[0] as f32).sum();
         let rows_len = self.arrivals.iter().map(|it| it[0]).sum();
         let zeros = bytes.iter().filter(|&&it| it == 0).count();
         let numbers = [sum, rows_len, bytes.len() as f32, zeros as f32];
-        numbers
-            .into_iter()
-            .chain(ORDERS.map(|it| found(it).into()))
-            .collect()
+        [&numbers[..], &ORDERS.map(|it| found(it).into())].concat()
     }
 }

@@ -55,11 +55,8 @@ pub(crate) fn guess(features: &[Feature], tables: [&Table; 2]) -> Result<Guesses
     let fit =
         |(_, columns): (_, &Vec<usize>)| log_odds(bases(features, columns, [training, unseen]));
     let (held_out, fresh): (Vec<_>, Vec<_>) = models.par_iter().map(fit).unzip();
-    let evidence = zip(
-        models.into_keys(),
-        held_out.iter().map(|it| shift(it) / 2.0),
-    )
-    .collect();
+    let shifts = held_out.iter().map(|it| shift(it) / 2.0);
+    let evidence = zip(models.into_keys(), shifts).collect();
     let clusters = [held_out, fresh].map(|odds| from_columns(&odds));
     let summed = (clusters.each_ref()).map(|odds| Vec::from(odds.column_sum().data));
     let (stack, _) = Linear::fit_paired(&clusters[0], |_| PENALTY);

@@ -25,17 +25,14 @@ const OTHER_SECRETS_RUNS: usize = 1000;
 /// What an audit of two meshes found.
 #[derive(Clone, Debug, Serialize)]
 pub struct Comparison {
-    /// The verdict.
     pub verdict: Finding,
     /// Mesh A's schedule.
     pub schedule: ScheduleKind,
     /// Whether the runs had real frames, and not only the schedule's transmissions.
     pub real_frames: bool,
-    /// [`LIMIT`].
     pub limit: f64,
     /// The name of the classifier with the highest bound.
     pub best_classifier: &'static str,
-    /// Its score.
     pub best: Score,
     /// On apertures, the best score when each run has a fresh ground secret.
     pub fresh_secrets: Option<Score>,
@@ -43,12 +40,10 @@ pub struct Comparison {
     pub own_secrets: Option<Score>,
     /// The posts' ids.
     pub posts: Vec<u32>,
-    /// The runs of each mesh.
     #[serde(flatten)]
     pub runs: RunCounts,
     /// The truth about A and B.
     pub meshes: [MeshSummary; 2],
-    /// Every classifier.
     pub classifiers: Vec<Attempt>,
     /// What differs, strongest first.
     pub clues: Vec<Clue>,
@@ -63,11 +58,9 @@ pub struct Comparison {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Obstacle {
-    /// Their runs keep different times.
     OtherTimes,
     /// The relays' turns were not played, and may sound different.
     UnplayedTurns,
-    /// No post heard a frame.
     NothingHeard,
 }
 
@@ -149,13 +142,8 @@ impl<'a> Recordings<'a> {
         let read = |mesh: usize| taps::read_all(folders[mesh], subjects[mesh], &groups);
         let heard = vec![read(0)?, read(1)?];
         // A few posts in cells may count alike in two runs, but not also time their frames alike.
-        let details = |run: &Heard| {
-            run.details
-                .concat()
-                .iter()
-                .map(|it| it.to_bits())
-                .collect_vec()
-        };
+        let details =
+            |it: &Heard| Vec::from_iter(it.details.iter().flatten().map(|it| it.to_bits()));
         let runs = heard.iter().flatten().filter(|it| it.has_luck());
         ensure!(
             runs.map(|run| (&run.counts, details(run))).all_unique(),
@@ -194,10 +182,8 @@ impl<'a> Recordings<'a> {
         let schedule = scenario.class.schedule;
         let bounds = [best.score.lower, best.score.upper];
         let obstacle = self.obstacle();
-        let verdict = match (
-            Finding::of(schedule, differs, bounds, self.runs.train),
-            obstacle,
-        ) {
+        let scored = Finding::of(schedule, differs, bounds, self.runs.train);
+        let verdict = match (scored, obstacle) {
             (Finding::Leak, _) | (_, Some(Obstacle::OtherTimes)) => Finding::Leak,
             (_, Some(_)) => Finding::Inconclusive,
             (verdict, None) => verdict,
@@ -245,10 +231,7 @@ impl<'a> Recordings<'a> {
     /// protocol, are played again under the other kinds.
     pub fn compare_under_all_secrets(&self, recorder: Recorder) -> Result<Comparison> {
         let mut comparison = self.compare()?;
-        let shared = self
-            .subjects
-            .iter()
-            .all(|it| it.conditions.secret == Secret::Shared);
+        let shared = self.subjects.map(|it| it.conditions.secret) == [Secret::Shared; 2];
         if shared && comparison.schedule == ScheduleKind::Apertures && !comparison.real_frames {
             let runs = RunCounts::new(self.runs.train, self.runs.test.min(OTHER_SECRETS_RUNS));
             let best = |secret| -> Result<_> {

@@ -20,16 +20,13 @@ const LEAST_POOLS: usize = 10;
 /// How many runs of each mesh the rival is given.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct RunCounts {
-    /// To train on.
     #[serde(rename = "train_runs_each")]
     pub train: usize,
-    /// To be scored on.
     #[serde(rename = "test_runs_each")]
     pub test: usize,
 }
 
 impl RunCounts {
-    /// So many to train on, and to be scored on.
     pub fn new(train: usize, test: usize) -> Self {
         RunCounts { train, test }
     }
@@ -38,7 +35,6 @@ impl RunCounts {
 /// One classifier on the unseen runs.
 #[derive(Clone, Debug, Serialize)]
 pub struct Attempt {
-    /// Its name.
     pub classifier: &'static str,
     /// On single runs.
     #[serde(flatten)]
@@ -54,9 +50,7 @@ pub struct Attempt {
 /// One classifier on pools of unseen runs.
 #[derive(Clone, Debug, Serialize)]
 pub struct PoolScore {
-    /// The runs in a pool.
     pub runs: usize,
-    /// Its score.
     #[serde(flatten)]
     pub score: Score,
     /// Where blind guesses on as many pools land 95% of the time.
@@ -140,11 +134,7 @@ fn pool(odds: &[f64]) -> Vec<PoolScore> {
         }
     };
     let is_filled = |&runs: &usize| runs == 1 || runs * LEAST_POOLS <= meshes[0].len();
-    POOL_SIZES
-        .into_iter()
-        .filter(is_filled)
-        .map(pooled)
-        .collect()
+    Vec::from_iter(POOL_SIZES.into_iter().filter(is_filled).map(pooled))
 }
 
 fn clues(features: &[Feature], ids: &[u32], sets: [&Samples; 2]) -> Vec<Clue> {
@@ -152,10 +142,8 @@ fn clues(features: &[Feature], ids: &[u32], sets: [&Samples; 2]) -> Vec<Clue> {
     let mut clues: BTreeMap<&str, Clue> = BTreeMap::new();
     for (at, feature) in features.iter().enumerate() {
         let [[a, b], [more_a, more_b]] = sets.map(|set| halves(column(set, at)));
-        let mut tests = zip(
-            ["mean", "spread"],
-            differences(&[a, more_a, b, more_b].concat()),
-        );
+        let differences = differences(&[a, more_a, b, more_b].concat());
+        let mut tests = zip(["mean", "spread"], differences);
         let Some((statistic, z)) = tests.find(|test| test.1 > threshold) else {
             continue;
         };

@@ -25,7 +25,6 @@ const FIRST_SEARCH_RUN: usize = 250_000;
 /// Promise 4's test on pairs of meshes, each with a ground secret and posts of its own.
 #[derive(Clone, Debug)]
 pub struct Tournament {
-    /// What the scores show.
     pub verdict: Finding,
     /// One for each deployment, in order.
     pub scores: Vec<DeploymentScore>,
@@ -34,7 +33,6 @@ pub struct Tournament {
 /// How well one deployment told the pairs apart.
 #[derive(Clone, Debug, Serialize)]
 pub struct DeploymentScore {
-    /// Where the posts stood.
     pub deployment: Deployment,
     /// The classifier that did best over all the pairs. Choosing one for each would flatter it.
     pub classifier: &'static str,
@@ -42,7 +40,6 @@ pub struct DeploymentScore {
     pub median: f64,
     /// Its highest accuracy.
     pub worst: f64,
-    /// Its accuracy on each pair.
     pub accuracies: Vec<f64>,
     /// Its score on all the pairs together, and on the worst.
     pub together: Score,
@@ -69,7 +66,6 @@ struct Bout {
 }
 
 impl Arena<'_> {
-    /// Plays so many `pairs`.
     pub fn tournament(
         &self,
         pairs: usize,
@@ -77,42 +73,31 @@ impl Arena<'_> {
         recorder: Recorder,
     ) -> Result<Tournament> {
         let rounds = 1 + usize::from(self.deployments.iter().any(|it| it.is_searched()));
-        (recorder.progress)(Progress::Planned(
-            2 * pairs * rounds * (runs.train + runs.test),
-        ));
+        let planned = 2 * pairs * rounds * (runs.train + runs.test);
+        (recorder.progress)(Progress::Planned(planned));
         let pair = |pair| self.pair(pair, runs, recorder);
-        let pairs: Vec<Vec<Bout>> = (0..pairs)
-            .into_par_iter()
-            .map(pair)
-            .collect::<Result<_>>()?;
+        let pairs: Result<Vec<_>> = (0..pairs).into_par_iter().map(pair).collect();
+        let pairs = pairs?;
         let score = |&deployment: &Deployment| {
-            let own = |bouts| <[Bout]>::iter(bouts).find(|it| it.deployment == deployment);
-            score(
-                deployment,
-                &pairs.iter().filter_map(|it| own(it)).collect_vec(),
-            )
+            let is_own = |it: &&Bout| it.deployment == deployment;
+            let bouts = pairs.iter().filter_map(|it| it.iter().find(is_own));
+            score(deployment, &bouts.collect_vec())
         };
         let scores = self.deployments.iter().map(score).collect_vec();
         let most = |of: fn(&DeploymentScore) -> f64| scores.iter().map(of).fold(0.0, f64::max);
         let lower = most(|it| it.together.lower.max(it.on_worst.lower));
         let differs = most(|it| it.z) > LUCK || lower > LIMIT;
         let bounds = [lower, most(|it| it.together.upper)];
-        let verdict = Finding::of(
-            self.templates[0].class.schedule,
-            differs,
-            bounds,
-            runs.train,
-        );
+        let schedule = self.templates[0].class.schedule;
+        let verdict = Finding::of(schedule, differs, bounds, runs.train);
         Ok(Tournament { verdict, scores })
     }
 
     fn pair(&self, pair: usize, runs: RunCounts, recorder: Recorder) -> Result<Vec<Bout>> {
         let (own, mut rng) = self.ground("pair", pair)?;
         let mut rival = |number| {
-            own.peer(
-                self.population.mesh(&own, number, &mut rng).0,
-                number as u64,
-            )
+            let mesh = self.population.mesh(&own, number, &mut rng).0;
+            own.peer(mesh, number as u64)
         };
         let a = if self.own_mesh {
             own.clone()

@@ -10,17 +10,13 @@ use super::{Conditions, Deployment, POSTS, Population, Subject, draws};
 pub struct Arena<'a> {
     /// The scenarios whose ground, class, fence and radio the meshes have, each in turn.
     pub templates: &'a [Scenario],
-    /// What the meshes are like.
     pub population: Population,
     /// Whether the first mesh of each pair is the template's own.
     pub own_mesh: bool,
-    /// Where the posts stand.
     pub deployments: Vec<Deployment>,
     /// The distance between neighbouring posts, if not each deployment's own.
     pub gap_m: Option<f64>,
-    /// The conditions of every mesh.
     pub conditions: Conditions,
-    /// The source of every draw.
     pub seed: u64,
 }
 

@@ -3,6 +3,8 @@ use quiet_mesh_core::fence::{Design, range_ratio};
 use quiet_mesh_core::{FULL_RANGE, ScheduleKind};
 use serde::{Deserialize, Serialize};
 
+use self::Control::*;
+
 /// A flaw that is planted to show that the audit catches it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -53,7 +55,6 @@ pub(crate) enum Control {
 impl Control {
     /// Whether it has any effect on a schedule.
     pub fn suits(self, schedule: ScheduleKind) -> bool {
-        use Control::*;
         match self {
             FixedCover | NoMasks => schedule == ScheduleKind::Apertures,
             SharedLevel => matches!(schedule, ScheduleKind::Apertures | ScheduleKind::Cells),
@@ -65,30 +66,27 @@ impl Control {
 
     /// Whether it is planted in the protocol, and not in the schedule alone.
     pub fn needs_protocol(self) -> bool {
-        use Control::*;
-        matches!(
-            self,
-            Mixture | Turns | Late | Bias | Quiet | ClearByte | Reacts
-        )
+        [Mixture, Turns, Late, Bias, Quiet, ClearByte, Reacts].contains(&self)
+    }
+
+    /// Whether it can be planted in the protocol at all.
+    pub fn suits_protocol(self) -> bool {
+        matches!(self, Aloha | ShortCovers | TooQuiet) || self.needs_protocol()
     }
 
     /// What it does to the covers of a fence. No post hears a muffled cell, however flawed, so a flaw
     /// there also takes back the steps by which covers pass the listener.
     pub fn cover_share(self, design: &Design) -> f64 {
-        let is_in_cells = !self.needs_protocol() && self != Control::Aloha;
+        let is_in_cells = !self.needs_protocol() && self != Aloha;
         let steps = design.muffle.saturating_sub(design.backoff) * u8::from(is_in_cells);
-        let short = if self == Control::ShortCovers {
-            0.8
-        } else {
-            1.0
-        };
+        let short = if self == ShortCovers { 0.8 } else { 1.0 };
         short * range_ratio(-f64::from(steps) * design.step_db)
     }
 
     /// How far a rover on a fence is heard.
     pub fn rover_range(self) -> u16 {
         match self {
-            Control::TooQuiet => FULL_RANGE / 5 * 4,
+            TooQuiet => FULL_RANGE / 5 * 4,
             _ => FULL_RANGE,
         }
     }
@@ -99,11 +97,8 @@ impl Control {
         let values = all.filter(|it| it.needs_protocol() == needs_protocol);
         let line = |it: &Self| {
             let value = it.to_possible_value()?;
-            Some(format!(
-                "\n    {:16}{}",
-                value.get_name(),
-                value.get_help()?
-            ))
+            let (name, help) = (value.get_name(), value.get_help()?);
+            Some(format!("\n    {name:16}{help}"))
         };
         values.filter_map(line).collect()
     }

@@ -3,9 +3,10 @@ use quiet_mesh_core::ScheduleKind;
 use quiet_mesh_scenario::Scenario;
 use serde::Serialize;
 
+use self::Deployment::*;
+
 /// The posts that promise 4 allows the rival.
 pub const POSTS: usize = 50;
-/// The most posts in an audit.
 pub const MAX_POSTS: usize = 128;
 
 /// Where the rival plants its posts. The usual gaps are for a range of 250 m, and scale with it.
@@ -49,28 +50,19 @@ pub enum Deployment {
 impl Deployment {
     /// Whether its posts are sure to stand on the floor.
     pub fn is_on_floor(self) -> bool {
-        use Deployment::{Chain, Clusters, Pairs, Random, Rims, SearchedFloor, Spaced};
-        matches!(
-            self,
-            Spaced | Random | Pairs | Clusters | Chain | Rims | SearchedFloor
-        )
+        [Spaced, Random, Pairs, Clusters, Chain, Rims, SearchedFloor].contains(&self)
     }
 
     /// Whether it finds its places from the meshes, which takes a while.
     pub(crate) fn is_scouted(self) -> bool {
-        matches!(
-            self,
-            Self::Thin | Self::Holes | Self::Corners | Self::Slivers
-        )
+        matches!(self, Thin | Holes | Corners | Slivers)
     }
 
     /// Whether it has any places in a scenario.
     pub fn suits(self, scenario: &Scenario) -> bool {
         match self {
-            Self::Own => !scenario.posts.is_empty(),
-            Self::Holes | Self::Corners | Self::Slivers => {
-                scenario.class.schedule == ScheduleKind::Cells
-            }
+            Own => !scenario.posts.is_empty(),
+            Holes | Corners | Slivers => scenario.class.schedule == ScheduleKind::Cells,
             _ => true,
         }
     }
@@ -87,28 +79,28 @@ impl Deployment {
 
     /// Whether it is made from what other deployments heard, and so has no places beforehand.
     pub fn is_searched(self) -> bool {
-        matches!(self, Self::Searched | Self::SearchedFloor)
+        matches!(self, Searched | SearchedFloor)
     }
 
     /// Where its posts stand, in words that follow "posts".
     pub fn meaning(self) -> &'static str {
         match self {
-            Self::Spaced => "evenly spaced, sharing no station",
-            Self::Random => "at random on the floor",
-            Self::Pairs => "in close pairs",
-            Self::Clusters => "in clusters of five",
-            Self::Chain => "in one close row",
-            Self::Rims => "in pairs from rim to rim",
-            Self::Beside => "just beside the floor",
-            Self::Far => "well beside the floor",
-            Self::Beyond => "beyond the ground's ends",
-            Self::Thin => "where the fewest relays reach",
-            Self::Holes => "beside listeners",
-            Self::Corners => "in the thinnest pairs near listeners",
-            Self::Slivers => "in the thinnest pairs anywhere",
-            Self::Own => "where posts.csv has them",
-            Self::Searched => "at the best places found",
-            Self::SearchedFloor => "at the best places found on the floor",
+            Spaced => "evenly spaced, sharing no station",
+            Random => "at random on the floor",
+            Pairs => "in close pairs",
+            Clusters => "in clusters of five",
+            Chain => "in one close row",
+            Rims => "in pairs from rim to rim",
+            Beside => "just beside the floor",
+            Far => "well beside the floor",
+            Beyond => "beyond the ground's ends",
+            Thin => "where the fewest relays reach",
+            Holes => "beside listeners",
+            Corners => "in the thinnest pairs near listeners",
+            Slivers => "in the thinnest pairs anywhere",
+            Own => "where posts.csv has them",
+            Searched => "at the best places found",
+            SearchedFloor => "at the best places found on the floor",
         }
     }
 }

@@ -16,10 +16,8 @@ impl Deployment {
         gap_m: Option<f64>,
         seed: u64,
     ) -> Vec<Place> {
-        let (terrain, rng) = (
-            &meshes[0].terrain,
-            &mut draws("posts", &[seed, self as u64]),
-        );
+        let terrain = &meshes[0].terrain;
+        let rng = &mut draws("posts", &[seed, self as u64]);
         let (length_m, range_m) = (terrain.length_m(), terrain.range_m);
         let gap = |usual: f64| gap_m.unwrap_or(usual * range_m);
         let mut draw = || rng.random_range(-1.0..1.0);

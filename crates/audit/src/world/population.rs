@@ -2,12 +2,12 @@ use std::f64::consts::TAU;
 use std::ops::Range;
 
 use quiet_mesh_core::{Place, Role};
+use quiet_mesh_scenario::geometry::shifted;
 use quiet_mesh_scenario::{Scenario, Station};
 use rand::prelude::*;
 
 use super::Subject;
 use super::script::fence_script;
-use super::terrain::shifted;
 
 /// Densities are set for cells of this many ranges.
 const CELL: f64 = 0.04;

@@ -27,12 +27,9 @@ pub(super) fn thin_places(meshes: &[&Subject], rng: &mut SmallRng) -> Vec<Prospe
     }
     // For each mesh and place, the relays and the rovers in range.
     let count = |subject: &&Subject| {
+        let scenario = &subject.scenario;
         let count = |earshot: Vec<RadioPath>| {
-            let stations = || {
-                earshot
-                    .iter()
-                    .map(|it| &subject.scenario.stations[usize::from(it.station)])
-            };
+            let stations = || earshot.iter().map(|it| scenario.station(it.station));
             [Station::is_in_fence, Station::is_free_rover]
                 .map(|is| stations().filter(|it| is(it)).count() as f64)
         };

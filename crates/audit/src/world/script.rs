@@ -1,29 +1,7 @@
 //! The faults and moves that a scenario scripts.
 
-use quiet_mesh_core::{Place, Run, StationId};
-use quiet_mesh_scenario::{Fault, FaultKind, Move, Scenario};
-
-pub(crate) fn fault([at, until]: [f64; 2], kind: FaultKind, stations: Vec<StationId>) -> Fault {
-    Fault {
-        at,
-        until: (until < 1.0).then_some(until),
-        kind,
-        stations,
-    }
-}
-
-/// The scenario's faults that are under way in its `run`, in shares of that run.
-pub(crate) fn scripted_faults(scenario: &Scenario, run: Run) -> impl Iterator<Item = Fault> {
-    let start = run as f64;
-    let under_way = move |it: &&Fault| {
-        it.at < start + 1.0 && (it.at >= start || it.until.is_none_or(|end| end > start))
-    };
-    scenario.faults.iter().filter(under_way).map(move |it| {
-        let span = [it.at, it.until.unwrap_or(f64::INFINITY)];
-        let span = span.map(|time| (time - start).max(0.0));
-        fault(span, it.kind, it.stations.clone())
-    })
-}
+use quiet_mesh_core::{Place, StationId};
+use quiet_mesh_scenario::{Fault, Move, Scenario};
 
 /// Gives two meshes inside one fence the faults and moves of the fence that either has. Posts can
 /// hear which relays are down, and that says nothing of the rovers.
@@ -54,8 +32,7 @@ pub(super) fn fence_script(scenario: &Scenario) -> (Vec<Fault>, Vec<Move>) {
 /// The rovers that drive, nearest to `place` first.
 pub(crate) fn nearest_rovers(scenario: &Scenario, place: Place) -> Vec<StationId> {
     let distance = |&id: &StationId| scenario.stations[usize::from(id)].place.distance(place);
-    let mut rovers = scenario.rovers();
-    rovers.retain(|&id| scenario.stations[usize::from(id)].is_free_rover());
+    let mut rovers = scenario.free_rovers();
     rovers.sort_by(|a, b| distance(a).total_cmp(&distance(b)));
     rovers
 }

@@ -6,12 +6,13 @@ use itertools::Itertools;
 use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::fence::decibels;
 use quiet_mesh_core::{ApertureTuning, Place, Run, ScheduleKind, Site};
+use quiet_mesh_scenario::geometry::shifted;
 use quiet_mesh_scenario::{Channel, Mesh, RadioPath, RadioProfile, Scenario};
 use rand::prelude::*;
 
 use super::cells::{Cells, Season};
 use super::conditions::Failing;
-use super::terrain::{Section, shifted};
+use super::terrain::Section;
 use super::{Conditions, Control, Receiver, Secret, Terrain, derive, draws};
 
 /// A rover with no fence sets its power by its fix. These are the usual errors of both.
@@ -47,32 +48,32 @@ impl Subject {
         number: u64,
     ) -> Result<Self> {
         scenario.impairments.deaf_db -= decibels(conditions.reach);
-        let (layout, terrain) = (scenario.layout()?, Terrain::of(&scenario).into());
-        Self::inside(
-            (layout, None),
-            terrain,
+        let layout = scenario.layout()?;
+        let subject = Subject {
+            terrain: Terrain::of(&scenario).into(),
+            apertures: None,
+            sections: Vec::new(),
+            fenced: None,
             scenario,
             conditions,
-            [seed, number],
-        )
+            seed,
+            number,
+        };
+        subject.prepared(layout, None)
     }
 
     /// Another mesh inside the same fence, under the same conditions and seed.
     pub(crate) fn peer(&self, scenario: Scenario, number: u64) -> Result<Self> {
-        let (cells, season) = self.fenced.clone().unzip();
+        let mut peer = self.clone();
+        let (cells, season) = peer.fenced.take().unzip();
         let season = season.filter(|it| it.is_steady() || scenario.runs == self.scenario.runs);
-        let fence = (cells.map(|it| it.layout.clone()), season);
-        let (terrain, conditions) = (self.terrain.clone(), self.conditions.clone());
-        Self::inside(fence, terrain, scenario, conditions, [self.seed, number])
+        (peer.scenario, peer.number) = (scenario, number);
+        peer.prepared(cells.map(|it| it.layout.clone()), season)
     }
 
-    fn inside(
-        (layout, season): (Option<Arc<Layout>>, Option<Arc<Season>>),
-        terrain: Arc<Terrain>,
-        mut scenario: Scenario,
-        conditions: Conditions,
-        [seed, number]: [u64; 2],
-    ) -> Result<Self> {
+    /// Applies the conditions to the scenario, and works out all that follows from the two.
+    fn prepared(mut self, fence: Option<Arc<Layout>>, season: Option<Arc<Season>>) -> Result<Self> {
+        let (scenario, conditions) = (&mut self.scenario, &self.conditions);
         let stranger = conditions.top.filter(|it| !scenario.rovers().contains(it));
         ensure!(stranger.is_none(), "`top`: there is no such rover");
         if !conditions.script {
@@ -81,39 +82,27 @@ impl Subject {
         if conditions.control == Some(Control::Aloha) {
             scenario.class.schedule = ScheduleKind::Aloha;
         }
-        let mut apertures = None;
         if scenario.class.schedule == ScheduleKind::Apertures {
             let site = scenario.site();
             let site = site.context("apertures need a ground; `quiet-mesh plan` proposes one")?;
-            apertures = Some((site.clone(), conditions.tuning(site.longest_link)?));
+            self.apertures = Some((site.clone(), conditions.tuning(site.longest_link)?));
         }
-        let mut fenced = None;
-        match layout.filter(|_| scenario.class.schedule == ScheduleKind::Cells) {
+        match fence.filter(|_| scenario.class.schedule == ScheduleKind::Cells) {
             Some(layout) => {
-                let cells = Cells::new(layout, &scenario)?;
-                let measured = || Season::of(&cells, &scenario, conditions.swing).into();
+                let cells = Cells::new(layout, scenario)?;
+                let measured = || Season::of(&cells, scenario, conditions.swing).into();
                 let season = season.unwrap_or_else(measured);
-                fenced = Some((cells.into(), season));
+                self.fenced = Some((cells.into(), season));
             }
-            None if !conditions.ideal => impair(&mut scenario),
+            None if !conditions.ideal => impair(scenario),
             None => {}
         }
-        let mut sections = Vec::new();
         if scenario.ground.is_some() && conditions.drift > 0.0 {
-            sections.extend(scenario.stations.iter().map(|it| terrain.nearest(it.place)));
+            let places = scenario.positions().into_iter();
+            self.sections = places.map(|it| self.terrain.nearest(it)).collect();
         }
-        let subject = Subject {
-            fenced,
-            scenario,
-            conditions,
-            apertures,
-            terrain,
-            sections,
-            seed,
-            number,
-        };
-        subject.check()?;
-        Ok(subject)
+        self.check()?;
+        Ok(self)
     }
 
     pub(crate) fn cells(&self) -> &Cells {
@@ -204,12 +193,8 @@ impl Subject {
                 paths.retain(|path| scenario.stations[usize::from(path.station)].is_in_fence());
             }
             let conditions = (it.down, it.failing, it.sudden, it.receiver, it.swing);
-            (
-                scenario.fence(),
-                paths,
-                (scenario.impairments.shadowing, subject.powers_add()),
-                conditions,
-            )
+            let channel = (scenario.impairments.shadowing, subject.powers_add());
+            (scenario.fence(), paths, channel, conditions)
         };
         turns(self) == turns(other)
     }
@@ -254,17 +239,11 @@ impl Subject {
             && (conditions.sudden && !is_at_a_phase && conditions.swing == 0.0
                 || schedule == ScheduleKind::Cells);
         ensure!(suits, "that condition has no effect on `{schedule}`");
-        let is_in_plans = |it: Control| {
-            matches!(
-                it,
-                Control::Aloha | Control::ShortCovers | Control::TooQuiet
-            ) || it.needs_protocol()
-        };
+        let is_in_plans = control.is_none_or(Control::suits_protocol);
         let usual_posts = conditions.receiver == Receiver::Packet;
         let usual_stations = conditions.tuning.is_empty() && conditions.swing == 0.0;
         ensure!(
-            !conditions.plays_protocol()
-                || (usual_posts && usual_stations && control.is_none_or(is_in_plans)),
+            !conditions.plays_protocol() || (usual_posts && usual_stations && is_in_plans),
             "the protocol is played only with the stations' own tuning, rule and receiver, and with steady powers"
         );
         Ok(())
@@ -274,17 +253,11 @@ impl Subject {
 /// Where a scenario states no power step or error, gives it those that its radio is planned with.
 fn impair(scenario: &mut Scenario) {
     let radio = RadioProfile::of(scenario.class.radio);
-    let step_db = radio.map_or(POWER_STEP_DB, |it| it.power_step_db);
     let stated = &mut scenario.impairments;
-    for (stated, planned) in [
-        (&mut stated.power_step_db, step_db),
-        (
-            &mut stated.position_error_m,
-            FIX_ERROR_RANGES * scenario.range_m,
-        ),
-    ] {
-        if *stated == 0.0 {
-            *stated = planned;
-        }
+    if stated.power_step_db == 0.0 {
+        stated.power_step_db = radio.map_or(POWER_STEP_DB, |it| it.power_step_db);
+    }
+    if stated.position_error_m == 0.0 {
+        stated.position_error_m = FIX_ERROR_RANGES * scenario.range_m;
     }
 }

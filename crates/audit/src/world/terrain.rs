@@ -1,4 +1,5 @@
 use quiet_mesh_core::{Ground, GroundPoint, Place};
+use quiet_mesh_scenario::geometry::{Coord, Vector2DOps, bounds, coord, place};
 use quiet_mesh_scenario::{Floor, Scenario};
 
 /// Where the rival expects a scenario's rovers: on its ground, or failing that on the one that
@@ -14,42 +15,28 @@ pub(crate) struct Terrain {
 #[derive(Clone, Copy)]
 pub(crate) struct Section {
     pub centre: Place,
-    /// The way ahead, east and north, with a length of 1.
-    heading: [f64; 2],
+    /// The way ahead, with a length of 1.
+    heading: Coord,
     pub half_width_m: f64,
 }
 
 impl Section {
     /// The place that lies so far ahead of the centre, and so far to the left.
     pub fn at(&self, ahead_m: f64, left_m: f64) -> Place {
-        let [east, north] = self.heading;
-        Place {
-            x_m: self.centre.x_m + ahead_m * east - left_m * north,
-            y_m: self.centre.y_m + ahead_m * north + left_m * east,
-        }
+        place(coord(self.centre) + self.heading * ahead_m + self.heading.left() * left_m)
     }
 
     /// The reverse of [`Self::at`].
     pub fn offsets(&self, place: Place) -> [f64; 2] {
-        let [east, north] = self.heading;
-        let (x_m, y_m) = (place.x_m - self.centre.x_m, place.y_m - self.centre.y_m);
-        [x_m * east + y_m * north, y_m * east - x_m * north]
-    }
-
-    fn reversed(self) -> Self {
-        Section {
-            heading: self.heading.map(|it| -it),
-            ..self
-        }
+        let way = coord(place) - coord(self.centre);
+        [self.heading, self.heading.left()].map(|it| way.dot_product(it))
     }
 }
 
 impl Terrain {
     pub fn of(scenario: &Scenario) -> Self {
-        let ground = scenario
-            .ground
-            .clone()
-            .or_else(|| scenario.proposed_ground());
+        let proposed = || scenario.proposed_ground();
+        let ground = scenario.ground.clone().or_else(proposed);
         let mut terrain = Terrain {
             range_m: scenario.range_m,
             floor: Floor::of(&ground.unwrap_or_else(|| rectangle(scenario))),
@@ -71,7 +58,7 @@ impl Terrain {
         let [centre, left] = [0.0, 1.0].map(|left_m| self.floor.place(along_m, left_m));
         Section {
             centre,
-            heading: [left.y_m - centre.y_m, centre.x_m - left.x_m],
+            heading: (coord(left) - coord(centre)).right(),
             half_width_m: self.floor.width_m(along_m) / 2.0,
         }
     }
@@ -85,10 +72,9 @@ impl Terrain {
     /// The cross-section at each end of each line, facing outwards.
     pub fn ends(&self) -> Vec<Section> {
         let ends = |line: &std::ops::Range<f64>| {
-            [
-                self.section(line.start).reversed(),
-                self.section(line.end.next_down()),
-            ]
+            let mut start = self.section(line.start);
+            start.heading = -start.heading;
+            [start, self.section(line.end.next_down())]
         };
         self.floor.lines().iter().flat_map(ends).collect()
     }
@@ -97,42 +83,20 @@ impl Terrain {
     pub fn nearest(&self, place: Place) -> Section {
         let squared = |it: &Section| it.offsets(place).map(|it| it * it).iter().sum::<f64>();
         let sections = self.sections.iter().map(|it| (squared(it), it));
-        *sections
-            .min_by(|a, b| a.0.total_cmp(&b.0))
-            .expect("a floor has a length")
-            .1
+        let nearest = sections.min_by(|a, b| a.0.total_cmp(&b.0));
+        *nearest.expect("a floor has a length").1
     }
 }
 
 /// The longer axis of the rectangle that holds the stations.
 fn rectangle(scenario: &Scenario) -> Ground {
-    let places = scenario.positions();
-    let [(x_m, east_m), (y_m, north_m)] = [|it: &Place| it.x_m, |it: &Place| it.y_m].map(|axis| {
-        let low = places.iter().map(axis).fold(f64::INFINITY, f64::min);
-        let high = places.iter().map(axis).fold(low, f64::max);
-        (low.midpoint(high), (high - low).max(1.0))
-    });
-    let half = if east_m >= north_m {
-        [east_m / 2.0, 0.0]
-    } else {
-        [0.0, north_m / 2.0]
+    let bounds = bounds(scenario.positions());
+    let [east_m, north_m] = [bounds.width(), bounds.height()].map(|it| it.max(1.0));
+    let (axis, width_m) = match east_m >= north_m {
+        true => (Coord::from([east_m, 0.0]), north_m),
+        false => (Coord::from([0.0, north_m]), east_m),
     };
-    let end = |way: f64| GroundPoint {
-        place: Place {
-            x_m: x_m + way * half[0],
-            y_m: y_m + way * half[1],
-        },
-        width_m: east_m.min(north_m),
-    };
-    Ground {
-        lines: vec![vec![end(-1.0), end(1.0)]],
-    }
-}
-
-pub(super) fn shifted(from: Place, distance_m: f64, angle: f64) -> Place {
-    let (north, east) = angle.sin_cos();
-    Place {
-        x_m: from.x_m + distance_m * east,
-        y_m: from.y_m + distance_m * north,
-    }
+    let ends = [-0.5, 0.5].map(|way| place(bounds.center() + axis * way));
+    let lines = vec![ends.map(|place| GroundPoint { place, width_m }).into()];
+    Ground { lines }
 }

@@ -2,11 +2,12 @@
 
 use quiet_mesh_core::cells::Stage;
 use quiet_mesh_core::{Run, StationId};
-use quiet_mesh_scenario::{Fault, FaultKind, Mesh};
+use quiet_mesh_scenario::FaultKind::{Crash, Cut, Outage, Pause};
+use quiet_mesh_scenario::{Fault, Mesh};
 use rand::prelude::*;
 
 use super::conditions::Failing;
-use super::script::{fault, nearest_rovers, scripted_faults};
+use super::script::nearest_rovers;
 use super::{Subject, draws};
 use crate::features::PARTS;
 
@@ -31,18 +32,19 @@ impl Subject {
     /// The faults of the audit's `run`, in shares of it and in order of start.
     fn faults(&self, run: Run, mesh: &Mesh) -> Vec<Fault> {
         let (mut faults, places) = (self.random_faults(run), &mesh.stations);
-        faults.extend(scripted_faults(&self.scenario, self.scripted(run)));
+        let script = self.scenario.faults.iter();
+        faults.extend(script.filter_map(|it| it.during(self.scripted(run))));
         let (scenario, rockfall) = (&self.scenario, self.conditions.rockfall);
         if self.conditions.split {
             let from = |id: StationId| nearest_rovers(scenario, places[usize::from(id)]);
             let rovers = from(from(0).pop().unwrap_or(0));
             let thirds = rovers.chunks(rovers.len().div_ceil(3).max(1));
-            faults.extend(thirds.map(|third| fault([0.0, 1.0], FaultKind::Cut, third.to_vec())));
+            faults.extend(thirds.map(|third| Fault::in_run([0.0, 1.0], Cut, third.to_vec())));
         }
         if let (Some(post), 1..) = (scenario.posts.get(scenario.posts.len() / 2), rockfall) {
             let mut buried = nearest_rovers(scenario, post.place);
             buried.truncate(rockfall);
-            faults.push(fault([0.5, 1.0], FaultKind::Crash, buried));
+            faults.push(Fault::in_run([0.5, 1.0], Crash, buried));
         }
         faults.sort_by(|a, b| a.at.total_cmp(&b.at));
         faults
@@ -74,13 +76,10 @@ impl Subject {
             } else {
                 continue;
             };
-            let kind = [FaultKind::Crash, FaultKind::Pause][rng.random_range(0..2)];
+            let kind = [Crash, Pause][rng.random_range(0..2)];
             let is_outage = self.conditions.sudden && self.fenced.is_some();
-            faults.push(fault(
-                span,
-                if is_outage { FaultKind::Outage } else { kind },
-                vec![id],
-            ));
+            let kind = if is_outage { Outage } else { kind };
+            faults.push(Fault::in_run(span, kind, vec![id]));
         }
         faults
     }

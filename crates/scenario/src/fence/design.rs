@@ -5,7 +5,7 @@ use std::f64::consts::PI;
 use quiet_mesh_core::fence::Design;
 use quiet_mesh_core::{Place, ROVER_SPEED_M_S};
 
-use crate::floor::place;
+use crate::geometry::place;
 use crate::placer::{Aim, Kit, Region, TOLERANCE};
 use crate::{Channel, FenceRule, RadioProfile, Scenario};
 

@@ -9,7 +9,7 @@ use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
 use super::{FenceDuty, Stop, parted};
-use crate::floor::coord;
+use crate::geometry::coord;
 use crate::placer::{Aim, Trial};
 use crate::{Scenario, Station};
 

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 pub use self::choices::{FenceDuty, FenceRule, RelaySettings};
 pub use self::design::USUAL_ANTENNA_M;
-use crate::floor::coord;
+use crate::geometry::{coord, rounded};
 use crate::graph::Graph;
 use crate::outline::{Outline, polygons};
 use crate::placer::{Terrain, apart_m, colours, invitations, within};
@@ -26,7 +26,6 @@ const LISTENING_MARGIN: f64 = 0.25;
 /// A place in a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Stop {
-    /// Where it is.
     pub place: Place,
     /// The colour of the listener there. A guard has none.
     pub colour: Option<u8>,
@@ -34,21 +33,16 @@ pub struct Stop {
 
 impl Stop {
     fn of(station: &fence::Station) -> Self {
-        let Place { x_m, y_m } = station.place();
-        Stop {
-            place: crate::generate::place(x_m, y_m),
-            colour: station.colour,
-        }
+        let (place, colour) = (rounded(station.place()), station.colour);
+        Stop { place, colour }
     }
 
-    /// What the relay there does.
     pub fn duty(&self) -> FenceDuty {
         (self.colour).map_or(FenceDuty::Guard, |_| FenceDuty::Listener)
     }
 }
 
 impl Scenario {
-    /// Whether any station stands in a fence.
     pub fn has_fence(&self) -> bool {
         self.stations.iter().any(|it| it.is_in_fence())
     }
@@ -171,8 +165,7 @@ impl Scenario {
     /// The stations of the fence that stand in a polygon to keep out of.
     pub fn trespassers(&self) -> Vec<StationId> {
         let keep_out = Outline::new(polygons(None, &self.keep_out, 0.0));
-        let found = self.names(|it| it.is_in_fence() && keep_out.contains(it.place));
-        found.into_iter().map(|it| it.0).collect()
+        self.ids(|it| it.is_in_fence() && keep_out.contains(it.place))
     }
 
     /// Each rover, with a run, that stands or drives where no listener invites it on flat ground.

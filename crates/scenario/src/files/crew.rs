@@ -34,15 +34,15 @@ impl Scenario {
     /// `relays.gpx` and `relays.geojson` too.
     pub fn save_for_crew(&self, folder: &Path) -> Result<()> {
         let visit = |(order, (id, stop)): (usize, (StationId, Stop))| {
-            let Located { x_m, y_m, lat, lon } = self.locate(stop.place);
+            let Located { place, lat, lon } = self.locate(stop.place);
             let tolerance_m = (self.tolerance_m() * 10.0).round() / 10.0;
             Visit {
                 order,
                 id,
                 fence: stop.duty(),
                 tolerance_m,
-                x_m,
-                y_m,
+                x_m: place.x_m,
+                y_m: place.y_m,
                 lat,
                 lon,
             }

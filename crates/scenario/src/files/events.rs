@@ -1,13 +1,14 @@
 //! The tables of what happens: inputs, faults and moves.
 
 use anyhow::{Result, bail};
+use itertools::Itertools;
 use quiet_mesh_core::{Change, Field, MAX_FIELDS, Role, StationId};
 
 use super::formats;
 use super::roster::Roster;
 use super::table::{Column, Row, Schema};
 use super::text::{Source, quote};
-use crate::scenario::DEFAULT_FIELD;
+use crate::script::DEFAULT_FIELD;
 use crate::{Fault, FaultKind, Move, ScriptedInput, fields};
 
 const RUN: Column = Column::plain("run");
@@ -66,12 +67,8 @@ fn input(row: Row, roster: &Roster) -> Result<ScriptedInput> {
         Some(_) => return Err(row.error(SET, "a row fills `add` or `set`, not both")),
     };
     let field = Some(row.text(FIELD)).filter(|it| !it.is_empty());
-    Ok(ScriptedInput {
-        run,
-        station,
-        field: field.unwrap_or(DEFAULT_FIELD).to_owned(),
-        change,
-    })
+    let field = field.unwrap_or(DEFAULT_FIELD);
+    Ok(ScriptedInput::new(run, station, field, change))
 }
 
 /// The fields that `inputs` name, each of the kind that its first input implies.
@@ -122,10 +119,8 @@ fn station_list(row: Row, roster: &Roster) -> Result<Vec<StationId>> {
             stations.push(roster.find(word).map_err(unknown)?);
         }
     }
-    let mut sorted = stations.clone();
-    sorted.sort_unstable();
-    match sorted.windows(2).find(|pair| pair[0] == pair[1]) {
-        Some(pair) => Err(row.error(STATIONS, format!("station {} is a duplicate", pair[0]))),
+    match stations.iter().duplicates().min() {
+        Some(id) => Err(row.error(STATIONS, format!("station {id} is a duplicate"))),
         None if stations.is_empty() => Err(row.error(STATIONS, "the list is empty")),
         None => Ok(stations),
     }
@@ -143,11 +138,7 @@ pub fn moves(file: &Source, roster: &Roster) -> Result<Vec<Move>> {
             let message = format!("a duplicate of line {first}, which moves it in the same run");
             return Err(row.error(STATION, message));
         }
-        moves.push(Move {
-            run,
-            station,
-            place,
-        });
+        moves.push(Move::new(run, station, place));
     }
     moves.sort_by_key(|step| step.run);
     Ok(moves)

@@ -1,7 +1,7 @@
 //! The table of a ground's centre lines.
 
 use anyhow::{Result, anyhow, bail, ensure};
-use geo::{BoundingRect, Distance, Euclidean, MultiPoint, Point};
+use geo::{Distance, Euclidean, Point};
 use quiet_mesh_core::{Ground, GroundPoint, Origin, Role};
 
 use super::formats::{self, Shapes};
@@ -11,7 +11,8 @@ use super::places::runs::{self, LONG_STEP};
 use super::table::columns::LINE;
 use super::table::{Column, Row, Schema, Table};
 use super::text::Source;
-use crate::floor::{coord, joined, place, polygon};
+use crate::floor::joined;
+use crate::geometry::{bounds, coord, midpoint, polygon};
 use crate::{Scenario, Station};
 
 const WIDTH: Column = Column::decimal("width_m").or("floor_width_m floor_width width");
@@ -124,8 +125,7 @@ fn lines(
     width_m: Option<f64>,
 ) -> Result<Vec<Vec<GroundPoint>>> {
     let width_m = |row: Row| width_m.map_or_else(|| row.number(WIDTH, 1.0, MAX_WIDTH_M), Ok);
-    let fleet = MultiPoint::from_iter(stations.iter().map(|it| coord(it.place)));
-    let fleet = fleet.bounding_rect().expect("a roster has a station");
+    let fleet = bounds(stations.iter().map(|it| it.place));
     let mut lines = Vec::new();
     let mut all = runs::of(table, frame.places(table)?, LINE, 2)?;
     for rows in &mut all {
@@ -198,7 +198,7 @@ fn halve_far_ends(line: &mut Vec<GroundPoint>, stations: &[Station], range_m: f6
     let ends = runs::far_ends(&places, stations, range_m);
     for end in ends.into_iter().rev() {
         let [a, b] = end.map(|it| line[it]);
-        let place = place((coord(a.place) + coord(b.place)) / 2.0);
+        let place = midpoint(a.place, b.place);
         let width_m = a.width_m.midpoint(b.width_m);
         line.insert(end[0].max(end[1]), GroundPoint { place, width_m });
     }

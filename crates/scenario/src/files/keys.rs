@@ -5,15 +5,17 @@ use std::ops::RangeInclusive;
 use anyhow::{Result, anyhow};
 use quiet_mesh_core::fence::MAX_CALLERS;
 use quiet_mesh_core::{LINK_BOUNDS, Origin, RadioRate, Run, ScheduleKind};
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use toml::de::{DeTable, DeValue};
 
 use crate::{Impairments, RadioProfile, RelaySettings, Scenario};
 
 pub const VERSION: u32 = 1;
-/// Keys of `[relays]` that went with the fence of earlier releases.
-const DROPPED_KEYS: [&str; 3] = ["layout", "spares", "fix_error_m"];
+/// The keys of each table that went with the designs of earlier releases. So did `drift_m`.
+const DROPPED_KEYS: [(&str, &[&str]); 2] = [
+    ("class", &["agreement", "carrier"]),
+    ("relays", &["layout", "spares", "fix_error_m"]),
+];
 pub const RANGE_M: RangeInclusive<f64> = 0.001..=1e6;
 pub const RANGE_RULE: &str = "must be from 0.001 to 1000000 metres";
 
@@ -24,9 +26,6 @@ pub struct Keys {
     pub range_m: f64,
     pub runs: Run,
     pub algorithms: Option<Vec<String>>,
-    /// It went with planned places.
-    #[serde(default, skip_serializing, rename = "drift_m")]
-    _drift_m: IgnoredAny,
     pub ground_seed: Option<u64>,
     /// The kind of fence that decoys made.
     #[serde(skip_serializing)]
@@ -50,11 +49,6 @@ pub struct ClassKeys {
     pub min_cut: Option<usize>,
     pub period_s: Option<u64>,
     pub schedule: Option<ScheduleKind>,
-    /// These two chose between designs, of which one is left.
-    #[serde(default, skip_serializing, rename = "agreement")]
-    _agreement: IgnoredAny,
-    #[serde(default, skip_serializing, rename = "carrier")]
-    _carrier: IgnoredAny,
     pub laps: Option<u64>,
     pub save_ms: Option<u64>,
     pub radio: Option<RadioKeys>,
@@ -86,7 +80,6 @@ impl Keys {
             range_m: scenario.range_m,
             runs: scenario.runs,
             algorithms: Some(scenario.algorithms.clone()),
-            _drift_m: IgnoredAny,
             ground_seed: Some(scenario.ground_seed).filter(|&it| it != 0),
             fence: None,
             cover_backoff: Some(scenario.cover_backoff).filter(|&it| it != 1.0),
@@ -104,8 +97,6 @@ impl Keys {
                 period_s: Some(class.period_s),
                 // Left out, it follows a ground or a radio that is edited later.
                 schedule: Some(class.schedule).filter(|&it| it != scenario.default_schedule()),
-                _agreement: IgnoredAny,
-                _carrier: IgnoredAny,
                 laps: class.laps,
                 save_ms: Some(class.save_ms),
                 radio: Some(radio),
@@ -115,9 +106,12 @@ impl Keys {
 
     pub fn parse(text: &str) -> Result<Self, toml::de::Error> {
         let mut document = DeTable::parse(text)?;
-        let relays = document.get_mut().get_mut("relays");
-        if let Some(DeValue::Table(relays)) = relays.map(|it| it.get_mut()) {
-            DROPPED_KEYS.iter().for_each(|&key| _ = relays.remove(key));
+        document.get_mut().remove("drift_m");
+        for (name, keys) in DROPPED_KEYS {
+            let table = document.get_mut().get_mut(name);
+            if let Some(DeValue::Table(table)) = table.map(|it| it.get_mut()) {
+                keys.iter().for_each(|&key| _ = table.remove(key));
+            }
         }
         Keys::deserialize(toml::Deserializer::from(document))
     }

@@ -5,10 +5,7 @@ use std::collections::HashSet;
 use anyhow::{Result, bail, ensure};
 use geo::line_intersection::LineIntersection;
 use geo::sweep::Intersections;
-use geo::{
-    Area, BooleanOps, BoundingRect, Distance, Euclidean, MultiPoint, MultiPolygon, Polygon,
-    Validation,
-};
+use geo::{Area, BooleanOps, Distance, Euclidean, MultiPoint, MultiPolygon, Polygon, Validation};
 use quiet_mesh_core::Place;
 use rayon::prelude::*;
 
@@ -21,7 +18,7 @@ use super::table::{Column, Schema, Table};
 use super::text::Source;
 use super::text::numbers::label;
 use crate::Scenario;
-use crate::floor::{coord, place, polygon};
+use crate::geometry::{bounds, coord, place, polygon};
 
 const SCHEMA: Schema = Schema::of_places(&[ID, NAME, LINE], 10_000, "corners");
 /// An outline that is walked or clicked shut may have loops up to this many square ranges, and up
@@ -148,7 +145,7 @@ fn outline(run: &Run, frame: Frame, scenario: &Scenario) -> Result<Vec<Place>> {
         runs::check_spikes(&ring, &scenario.stations, frame)?;
     }
     let drawn = polygon(&corners);
-    let bounds = drawn.bounding_rect().expect("it has corners");
+    let bounds = bounds(corners.iter().copied());
     if bounds.width().max(bounds.height()) < LEAST_SPAN * frame.range_m {
         bail!(
             "{first}: as metres this polygon is a speck, so it looks like degrees or kilometres; \

@@ -6,6 +6,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use quiet_mesh_core::{Change, Place};
 
 use super::events::FAULT_KINDS;
@@ -13,7 +14,7 @@ use super::keys::Keys;
 use super::roster::{DUTIES, ROLES};
 use super::text::numbers::FORMULA_SIGNS;
 use crate::Scenario;
-use crate::scenario::DEFAULT_FIELD;
+use crate::script::DEFAULT_FIELD;
 
 /// Makes a row of cells from values that display.
 macro_rules! row {
@@ -80,17 +81,19 @@ impl Scenario {
         }
         if !self.faults.is_empty() {
             let faults = self.faults.iter().map(|it| {
-                let stations: Vec<String> = it.stations.iter().map(|id| id.to_string()).collect();
                 let kind = word(FAULT_KINDS, it.kind);
-                row![it.at, or_blank(it.until), kind, stations.join(" ")]
+                row![
+                    it.at,
+                    or_blank(it.until),
+                    kind,
+                    it.stations.iter().join(" ")
+                ]
             });
             write(folder, "faults", "at,until,kind,stations", faults)?;
         }
         if !self.moves.is_empty() {
-            let moves = self
-                .moves
-                .iter()
-                .map(|it| row![it.run, it.station, it.place.x_m, it.place.y_m]);
+            let moves = self.moves.iter();
+            let moves = moves.map(|it| row![it.run, it.station, it.place.x_m, it.place.y_m]);
             write(folder, "moves", "run,station,x_m,y_m", moves)?;
         }
         // Last, so that a folder left half written does not load.

@@ -76,40 +76,30 @@ impl Settings {
         scenario.class.schedule = keys.class.schedule.unwrap_or(scenario.class.schedule);
         let (stated, listed) = (keys.class.stations, roster.stations.len());
         let (schedule, has_fence) = (scenario.class.schedule, scenario.has_fence());
-        let mismatch = format!("is {stated}, but {stations} lists {listed}");
-        let (key, rule) = if scenario.algorithms.is_empty() {
-            ("algorithms", "must name at least one")
+        let refuse = |key, rule: &str| Err(self.error(key, rule));
+        if scenario.algorithms.is_empty() {
+            refuse("algorithms", "must name at least one")
         } else if stated != listed {
-            ("stations", &*mismatch)
+            let rule = format!("is {stated}, but {stations} lists {listed}");
+            refuse("stations", &rule)
         } else if keys.fence.as_ref().is_some_and(|it| it != "none") && !has_fence {
-            (
-                "fence",
-                "went with the decoys; remove this line, and `quiet-mesh plan --out` lays a fence of relays",
-            )
+            let advice = "remove this line, and `quiet-mesh plan --out` lays a fence of relays";
+            refuse("fence", &format!("went with the decoys; {advice}"))
         } else if has_fence && schedule != ScheduleKind::Cells && !roster.has_old_duties {
-            (
-                "schedule",
-                "a scenario with relays plays `cells`; remove this line",
-            )
+            let rule = "a scenario with relays plays `cells`; remove this line";
+            refuse("schedule", rule)
         } else if schedule == ScheduleKind::Apertures && scenario.ground.is_none() {
-            (
-                "schedule",
-                "needs a ground.csv; `quiet-mesh plan` proposes one",
-            )
+            let rule = "needs a ground.csv; `quiet-mesh plan` proposes one";
+            refuse("schedule", rule)
         } else {
-            return Ok(scenario);
-        };
-        Err(self.error(key, rule))
+            Ok(scenario)
+        }
     }
 
     fn class(&self, roster: &Roster) -> Result<Class> {
         let keys = &self.keys.class;
-        let mut class = Class::new(
-            keys.stations,
-            keys.max_diameter,
-            keys.min_degree,
-            keys.max_degree,
-        );
+        let (hops, least, most) = (keys.max_diameter, keys.min_degree, keys.max_degree);
+        let mut class = Class::new(keys.stations, hops, least, most);
         class.min_cut = keys.min_cut.unwrap_or(class.min_cut);
         class.period_s = keys.period_s.unwrap_or(class.period_s);
         class.laps = keys.laps;

@@ -11,6 +11,7 @@ use super::ground::{self, Width};
 use super::ids::Ids;
 use super::keys::{RANGE_M, RANGE_RULE};
 use super::places::frame::Frame;
+use super::polygons::PolygonUse::{Area, KeepOut};
 use super::polygons::{self, PolygonUse};
 use super::roster::{self, Roster};
 use super::settings::Settings;
@@ -21,7 +22,6 @@ use crate::{Measures, Scenario};
 /// A scenario as it was read, with what its files say beyond it.
 #[derive(Clone, Debug)]
 pub struct Survey {
-    /// The scenario.
     pub scenario: Scenario,
     pub(super) frame: Frame,
     ground_file: Option<PathBuf>,
@@ -96,10 +96,7 @@ impl Survey {
         };
         let ground = floor.map(|it| ground::read(it, &roster.stations, roster.frame, width));
         let mut scenario = settings.scenario(&roster, &stations, ground.transpose()?)?;
-        for (stem, purpose) in [
-            ("areas", PolygonUse::Area),
-            ("keep-out", PolygonUse::KeepOut),
-        ] {
+        for (stem, purpose) in [("areas", Area), ("keep-out", KeepOut)] {
             if let Some(file) = folder.find(stem, PLACES)? {
                 polygons::add(&file, roster.frame, &mut scenario, purpose)?;
             }

@@ -1,13 +1,13 @@
 use std::ops::Range;
 
 use quiet_mesh_core::{Change, Role, Run, StationId};
-use rand::Rng;
-use rand::seq::IndexedRandom;
-use rand_distr::{Distribution, LogNormal};
+use rand::prelude::*;
+use rand_distr::LogNormal;
 
 use super::rng;
-use crate::scenario::DEFAULT_FIELD;
-use crate::{Fault, FaultKind, Scenario, ScriptedInput};
+use crate::FaultKind::{Crash, Pause};
+use crate::script::DEFAULT_FIELD;
+use crate::{Fault, Scenario, ScriptedInput};
 
 /// Additions to the tallies for every run. They are heavy-tailed: most rovers find a few samples
 /// or none, and a few find hundreds, run after run.
@@ -22,12 +22,8 @@ pub fn inputs(scenario: &Scenario, seed: u64) -> Vec<ScriptedInput> {
             // The cap keeps a tally within 32 bits however many runs there are.
             let most = u64::from(u32::MAX) / scenario.runs;
             let found = ((usual * spread(0.8).sample(rng)) as u64).min(most) as u32;
-            inputs.extend((found > 0).then(|| ScriptedInput {
-                run,
-                station,
-                field: DEFAULT_FIELD.to_owned(),
-                change: Change::Add(found),
-            }));
+            let input = || ScriptedInput::new(run, station, DEFAULT_FIELD, Change::Add(found));
+            inputs.extend((found > 0).then(input));
         }
     }
     inputs
@@ -46,15 +42,11 @@ pub fn faults(scenario: &Scenario, share: f64, runs: Range<Run>, seed: u64) -> V
             .flat_map(|it| it.choose_multiple(rng, count(it)));
         for station in struck.copied().collect::<Vec<_>>() {
             let start = rng.random_range(1..9_000);
-            let crashes = rng.random_bool(0.5);
+            let kind = if rng.random_bool(0.5) { Crash } else { Pause };
             faults.push(Fault {
                 at: time(start),
                 until: Some(time(rng.random_range(start + 1..10_000))),
-                kind: if crashes {
-                    FaultKind::Crash
-                } else {
-                    FaultKind::Pause
-                },
+                kind,
                 stations: vec![station],
             });
         }

@@ -9,7 +9,7 @@
 //! let recipe = CanyonRecipe { winding: true, ..CanyonRecipe::new(800) };
 //! let mut scenario = recipe.generate(1).unwrap().scenario;
 //! scenario.runs = 4;
-//! scenario.posts = generate::posts(&scenario, PostLayout::Spaced, 50, 1);
+//! scenario.posts = generate::posts(&scenario, PostLayout::Spaced, None, 50, 1);
 //! scenario.inputs = generate::inputs(&scenario, 1);
 //! scenario.faults = generate::faults(&scenario, 0.05, 1..4, 1);
 //! assert_eq!(scenario.posts.len(), 50);
@@ -22,11 +22,9 @@ mod posts;
 mod roaming;
 mod shapes;
 
-use crate::Link;
+use itertools::Itertools;
 use quiet_mesh_core::{Class, Place, StationId};
-use rand::SeedableRng;
-use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
+use rand::prelude::*;
 
 pub use canyon::{Canyon, CanyonRecipe, canyon, fenced_canyon};
 pub use events::{faults, inputs};
@@ -35,7 +33,7 @@ pub use posts::{PostLayout, posts};
 pub use roaming::scatter;
 pub use shapes::{Joint, basin, cliques, ladder};
 
-use crate::Scenario;
+use crate::{Link, Scenario};
 
 /// The range of every generated mesh.
 pub const RANGE_M: f64 = 250.0;
@@ -58,18 +56,6 @@ fn rng(purpose: &str, seed: u64) -> StdRng {
     StdRng::from_seed(key)
 }
 
-/// To the nearest decimetre, which keeps saved files short.
-fn decimetres(metres: f64) -> f64 {
-    (metres * 10.0).round() / 10.0 + 0.0
-}
-
-pub(crate) fn place(x_m: f64, y_m: f64) -> Place {
-    Place {
-        x_m: decimetres(x_m),
-        y_m: decimetres(y_m),
-    }
-}
-
 /// A scenario whose ids say nothing of position. `links` are by index into `positions`.
 fn shuffled(positions: &[Place], links: Option<Vec<(usize, usize)>>, rng: &mut StdRng) -> Scenario {
     let mut ids: Vec<StationId> = (0..).take(positions.len()).collect();
@@ -79,19 +65,20 @@ fn shuffled(positions: &[Place], links: Option<Vec<(usize, usize)>>, rng: &mut S
         by_id[usize::from(id)] = position;
     }
     let mut scenario = Scenario::new(class(positions.len()), RANGE_M, by_id);
-    scenario.links = links.map(|pairs| {
-        let mut links: Vec<Link> = pairs
-            .into_iter()
-            .map(|(a, b)| Link {
-                a: ids[a].min(ids[b]),
-                b: ids[a].max(ids[b]),
-                loss: 0.0,
-                one_way: false,
-            })
-            .collect();
-        links.sort_by_key(|link| (link.a, link.b));
-        links.dedup();
-        links
+    let ends = |(a, b): (usize, usize)| (ids[a].min(ids[b]), ids[a].max(ids[b]));
+    let link = |(a, b)| Link {
+        a,
+        b,
+        loss: 0.0,
+        one_way: false,
+    };
+    scenario.links = links.map(|it| {
+        it.into_iter()
+            .map(ends)
+            .sorted()
+            .dedup()
+            .map(link)
+            .collect()
     });
     scenario
 }

@@ -15,39 +15,30 @@ pub fn moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) -> Vec<Mo
     if scenario.has_fence() && scenario.has_floor() {
         return roaming::moves(scenario, share, reach_m, seed);
     }
-    let mesh = (scenario.class.clone(), scenario.range_m);
-    drive(scenario, [mesh], share, reach_m, seed)
+    drive(scenario, false, share, reach_m, seed)
 }
 
 /// As [`moves`], and the links that apertures can rely on keep the class's cut by themselves.
 pub fn reliable_moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) -> Vec<Move> {
-    let (class, range_m) = (scenario.class.clone(), scenario.range_m);
-    let cut_alone = Class {
-        min_degree: 0,
-        ..class.clone()
-    };
-    let meshes = [
-        (class, range_m),
-        (cut_alone, scenario.longest_link * range_m),
-    ];
-    drive(scenario, meshes, share, reach_m, seed)
+    drive(scenario, true, share, reach_m, seed)
 }
 
-/// Each of `meshes` is a class to keep, over the links up to a range.
-fn drive<const N: usize>(
-    scenario: &Scenario,
-    meshes: [(Class, f64); N],
-    share: f64,
-    reach_m: f64,
-    seed: u64,
-) -> Vec<Move> {
+fn drive(scenario: &Scenario, is_reliable: bool, share: f64, reach_m: f64, seed: u64) -> Vec<Move> {
     let rng = &mut rng("moves", seed);
     let rovers = scenario.rovers();
     let count = (share * rovers.len() as f64).round() as usize;
     if count == 0 {
         return Vec::new();
     }
-    let mut meshes = meshes.map(|it| MovingMesh::new(scenario, it.0, it.1, reach_m));
+    let mesh =
+        |range_share: f64| MovingMesh::new(scenario, range_share * scenario.range_m, reach_m);
+    let mut meshes = vec![mesh(1.0)];
+    if is_reliable {
+        meshes
+            .push_mut(mesh(scenario.longest_link))
+            .class
+            .min_degree = 0;
+    }
     let homes = scenario.positions();
     let floors: Vec<Option<(Ground, f64)>> = (homes.iter())
         .map(|&home| Some(floor_near(scenario.ground.as_ref()?, home, reach_m)))
@@ -65,11 +56,7 @@ fn drive<const N: usize>(
                 .find(|&to| meshes.iter_mut().all(|mesh| mesh.bears(station, to)));
             if let Some(place) = place {
                 meshes.iter_mut().for_each(|mesh| mesh.put(station, place));
-                moves.push(Move {
-                    run,
-                    station,
-                    place,
-                });
+                moves.push(Move::new(run, station, place));
             }
         }
     }
@@ -101,7 +88,7 @@ struct MovingMesh {
 }
 
 impl MovingMesh {
-    fn new(scenario: &Scenario, class: Class, range_m: f64, reach_m: f64) -> Self {
+    fn new(scenario: &Scenario, range_m: f64, reach_m: f64) -> Self {
         let rovers_within = |range_m| {
             let mut mesh = scenario.mesh();
             mesh.range_m = range_m;
@@ -112,7 +99,7 @@ impl MovingMesh {
             rows
         };
         MovingMesh {
-            class,
+            class: scenario.class.clone(),
             range_m,
             has_listed_links: scenario.links.is_some(),
             places: scenario.positions(),
@@ -175,11 +162,8 @@ impl MovingMesh {
     /// mover's old neighbours, and two rovers have a path through each neighbour that they share.
     fn hold_together(&self, rovers: &[StationId]) -> bool {
         let tied = |a: StationId, b: StationId| {
-            let paths = self
-                .of(a)
-                .iter()
-                .filter(|&&it| it == b || self.of(b).binary_search(&it).is_ok());
-            paths.count() >= self.class.min_cut
+            let leads_to_b = |it: &&StationId| **it == b || self.of(b).binary_search(it).is_ok();
+            self.of(a).iter().filter(leads_to_b).count() >= self.class.min_cut
         };
         let mut apart = rovers.to_vec();
         let mut reached: Vec<StationId> = apart.pop().into_iter().collect();

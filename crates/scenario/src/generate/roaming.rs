@@ -5,7 +5,8 @@ use std::f64::consts::TAU;
 use quiet_mesh_core::{Place, Run, StationId};
 use rand::prelude::*;
 
-use super::{place, rng};
+use super::rng;
+use crate::geometry::{rounded, shifted};
 use crate::{Move, Scenario};
 
 /// The places that a rover considers before it stays where it is.
@@ -14,19 +15,16 @@ pub(super) const TRIES: usize = 60;
 /// Puts the rovers that may drive anywhere on the floor, `camp` of them on each spot.
 pub fn scatter(scenario: &mut Scenario, camp: usize, seed: u64) {
     let spots = scenario.draw_from_floor(scenario.stations.len(), &mut rng("scatter", seed));
-    let spots = spots
-        .iter()
-        .flat_map(|it| std::iter::repeat_n(it, camp.max(1)));
+
     let rovers = scenario.stations.iter_mut().filter(|it| it.is_free_rover());
-    for (rover, spot) in rovers.zip(spots) {
-        rover.place = place(spot.x_m, spot.y_m);
+    for (nth, rover) in rovers.enumerate() {
+        rover.place = rounded(spots[nth / camp.max(1)]);
     }
 }
 
 pub(super) fn moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) -> Vec<Move> {
     let rng = &mut rng("moves", seed);
-    let mut rovers = scenario.rovers();
-    rovers.retain(|&id| scenario.station(id).is_free_rover());
+    let rovers = scenario.free_rovers();
     let count = (share * rovers.len() as f64).round() as usize;
     let drives = |run: Run| rovers.choose_multiple(rng, count).map(move |&it| (run, it));
     let drives: Vec<_> = (1..scenario.runs).flat_map(drives).collect();
@@ -35,16 +33,12 @@ pub(super) fn moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) ->
     let drive = |((run, station), drawn): ((Run, StationId), Place)| {
         let home = scenario.station(station).place;
         let place = match reach_m {
-            f64::INFINITY => place(drawn.x_m, drawn.y_m),
+            f64::INFINITY => rounded(drawn),
             _ => (0..TRIES)
                 .map(|_| within(home, reach_m, rng))
                 .find(|&it| floor.contains(it))?,
         };
-        Some(Move {
-            run,
-            station,
-            place,
-        })
+        Some(Move::new(run, station, place))
     };
     drives.into_iter().zip(anywhere).filter_map(drive).collect()
 }
@@ -52,9 +46,7 @@ pub(super) fn moves(scenario: &Scenario, share: f64, reach_m: f64, seed: u64) ->
 /// A place drawn evenly from a disc.
 pub(super) fn within(centre: Place, radius_m: f64, rng: &mut StdRng) -> Place {
     let distance_m = radius_m * rng.random::<f64>().sqrt();
-    let (north, east) = rng.random_range(0.0..TAU).sin_cos();
-    let Place { x_m, y_m } = centre;
-    let drawn = place(x_m + distance_m * east, y_m + distance_m * north);
+    let drawn = rounded(shifted(centre, distance_m, rng.random_range(0.0..TAU)));
     // Rounding can carry a place on the rim just outside.
     let is_inside = drawn.distance(centre) <= radius_m;
     if is_inside { drawn } else { centre }

@@ -3,8 +3,9 @@ use std::ops::Range;
 use quiet_mesh_core::Place;
 use rand::Rng;
 
-use super::{METRES_PER_STATION, place, rng, shuffled};
+use super::{METRES_PER_STATION, rng, shuffled};
 use crate::Scenario;
+use crate::geometry::{place, rounded};
 
 /// How each clique of a chain is joined to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,9 +34,8 @@ pub fn basin(stations: usize, seed: u64) -> Scenario {
     let rng = &mut rng("basin", seed);
     let columns = (stations as f64).sqrt().ceil() as usize;
     let mut near = |step: usize| step as f64 * 90.0 + rng.random_range(-17.0..17.0);
-    let positions: Vec<Place> = (0..stations)
-        .map(|station| place(near(station % columns), near(station / columns)))
-        .collect();
+    let spot = |nth| rounded(place([near(nth % columns), near(nth / columns)]));
+    let positions = Vec::from_iter((0..stations).map(spot));
     shuffled(&positions, None, rng)
 }
 
@@ -75,7 +75,5 @@ pub fn cliques(stations: usize, size: usize, joint: Joint, seed: u64) -> Scenari
 }
 
 fn line(stations: usize) -> Vec<Place> {
-    (0..stations)
-        .map(|station| place(station as f64 * METRES_PER_STATION, 0.0))
-        .collect()
+    Vec::from_iter((0..stations).map(|nth| place([nth as f64 * METRES_PER_STATION, 0.0])))
 }

@@ -40,16 +40,10 @@ impl<'a> Labels<'a> {
     /// Takes the free spot in a ring's strip that is nearest to it, if there is one.
     pub(super) fn place(&mut self, (x, y): (f64, f64), label: &str) -> Option<Spot> {
         let (edge, width) = (self.strips.at(x) as f64 * PAGE_WIDTH, width(label));
-        let steps = |from: f64, to: f64| (from as usize..=to as usize).step_by(4);
-        let lefts = steps(
-            x - edge - width - REACH,
-            (x - edge + REACH).min(PAGE_WIDTH - width),
-        );
+        let steps = |from: f64, to: f64| (from as u32..=to as u32).step_by(4).map(f64::from);
+        let last_left = (x - edge + REACH).min(PAGE_WIDTH - width);
+        let lefts = steps(x - edge - width - REACH, last_left).map(|it| edge + it);
         let tops = steps(y - REACH, (y + REACH).min(self.strips.height - HEIGHT));
-        let corners = lefts.flat_map(|left| {
-            tops.clone()
-                .map(move |top| (edge + left as f64, top as f64))
-        });
         let nearest = |it: &Rect| {
             let (min, max) = (it.min(), it.max());
             (x.clamp(min.x, max.x), y.clamp(min.y, max.y))
@@ -59,7 +53,7 @@ impl<'a> Labels<'a> {
             (nearest(it).0 - x).hypot(it.center().y - y)
                 + (2.0 * HEIGHT - (it.center().y - y).abs()).max(0.0) * 2.0
         };
-        let spot = corners
+        let spot = itertools::iproduct!(lefts, tops)
             .map(|(left, top)| Rect::new((left, top), (left + width, top + HEIGHT)))
             .filter(|spot| !self.taken.iter().any(|it| it.intersects(spot)))
             .min_by(|a, b| cost(a).total_cmp(&cost(b)))?;

@@ -30,13 +30,11 @@ const KEEP_OUT: &str = "#c9ccd1";
 pub struct Map {
     scenario: Scenario,
     strips: Strips,
-    /// A line of text above the map.
     pub title: String,
     /// Each station's colour, by id.
     pub stations: Vec<&'static str>,
     /// Each post's, by index.
     pub posts: Vec<&'static str>,
-    /// Links to draw boldly.
     pub bold_links: Vec<(StationId, StationId)>,
     /// Places to ring and label.
     pub marks: Vec<(Place, String)>,

@@ -4,6 +4,8 @@ use std::ops::RangeInclusive;
 
 use quiet_mesh_core::Place;
 
+use crate::geometry::{bounds, place};
+
 pub(super) const PAGE_WIDTH: f64 = 1_000.0;
 const MAX_STRIP_HEIGHT: f64 = 640.0;
 
@@ -24,22 +26,15 @@ pub(super) struct Strips {
 impl Strips {
     /// Fits `places` with `margin_m` around them.
     pub(super) fn fit(places: &[Place], margin_m: f64) -> Self {
-        let north_up = Self::turned(places, margin_m, 0.0);
-        let flat = Self::turned(places, margin_m, long_axis(places));
-        if flat.count > north_up.count {
-            flat
-        } else {
-            north_up
-        }
+        let [flat, north_up] =
+            [long_axis(places), 0.0].map(|it| Self::turned(places, margin_m, it));
+        std::cmp::max_by_key(flat, north_up, |it| it.count)
     }
 
     fn turned(places: &[Place], margin_m: f64, turn: f64) -> Self {
-        let span = |axis: usize| {
-            let values = places.iter().map(|&place| rotate(place, turn)[axis]);
-            let low = values.clone().reduce(f64::min).unwrap_or(0.0);
-            (low - margin_m, values.fold(low, f64::max) + margin_m)
-        };
-        let ((left_m, right_m), (bottom_m, top_m)) = (span(0), span(1));
+        let taken = bounds(places.iter().map(|&it| rotate(it, turn)));
+        let (left_m, bottom_m) = (taken.min() - [margin_m; 2].into()).x_y();
+        let (right_m, top_m) = (taken.max() + [margin_m; 2].into()).x_y();
         let (length_m, height_m) = (right_m - left_m, top_m - bottom_m);
         let count = (length_m / height_m / 2.5).sqrt().round().clamp(1.0, 24.0);
         let pixels_per_m = (PAGE_WIDTH * count / length_m).min(MAX_STRIP_HEIGHT / height_m);
@@ -56,9 +51,9 @@ impl Strips {
 
     /// A place's pixels on all the strips laid end to end.
     pub(super) fn point(&self, place: Place) -> (f64, f64) {
-        let [along_m, across_m] = rotate(place, self.turn);
+        let Place { x_m, y_m } = rotate(place, self.turn);
         let pixels = |metres: f64| (metres * self.pixels_per_m * 10.0).round() / 10.0;
-        (pixels(along_m - self.left_m), pixels(self.top_m - across_m))
+        (pixels(x_m - self.left_m), pixels(self.top_m - y_m))
     }
 
     /// The strip that holds a pixel.
@@ -77,11 +72,8 @@ impl Strips {
     pub(super) fn ticks(&self) -> impl Iterator<Item = (f64, String)> {
         let wanted_m = 100.0 / self.pixels_per_m;
         let decade = 10_f64.powf(wanted_m.log10().floor());
-        let steps = [1.0, 2.0, 5.0].map(|times| times * decade);
-        let step_m = steps
-            .into_iter()
-            .find(|&it| it >= wanted_m)
-            .unwrap_or(10.0 * decade);
+        let mut steps = [1.0, 2.0, 5.0].into_iter().map(|times| times * decade);
+        let step_m = steps.find(|&it| it >= wanted_m).unwrap_or(10.0 * decade);
         let start_m = if self.turn == 0.0 { self.left_m } else { 0.0 };
         let first = (start_m / step_m).ceil() as i64;
         let tick = move |step: i64| {
@@ -98,12 +90,9 @@ impl Strips {
     }
 }
 
-fn rotate(place: Place, turn: f64) -> [f64; 2] {
+fn rotate(Place { x_m, y_m }: Place, turn: f64) -> Place {
     let (sin, cos) = turn.sin_cos();
-    [
-        place.x_m * cos + place.y_m * sin,
-        place.y_m * cos - place.x_m * sin,
-    ]
+    place([x_m * cos + y_m * sin, y_m * cos - x_m * sin])
 }
 
 /// The direction in which `places` spread the most.

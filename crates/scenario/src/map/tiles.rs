@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use quiet_mesh_core::Place;
 
 use crate::Scenario;
+use crate::geometry::place;
 
 impl Scenario {
     /// The middles of the squares of a grid that lie on the floor within range of the fence. With
@@ -23,10 +24,7 @@ impl Scenario {
             let Place { x_m, y_m } = station.place;
             squares.extend(near(x_m).flat_map(|x| near(y_m).map(move |y| (x, y))));
         }
-        let middle = |(x, y)| Place {
-            x_m: x as f64 * side_m,
-            y_m: y as f64 * side_m,
-        };
+        let middle = |(x, y)| place([x as f64 * side_m, y as f64 * side_m]);
         let floor = self.floor();
         let middles = squares.into_iter().map(middle);
         middles.filter(|&it| floor.contains(it)).collect()

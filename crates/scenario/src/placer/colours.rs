@@ -3,7 +3,7 @@
 use geo::Coord;
 
 use super::terrain::{apart_m, within};
-use crate::floor::place;
+use crate::geometry::place;
 use crate::walk::walking_order;
 
 /// How much a listener at `away_m` crowds one of its own colour.

@@ -68,9 +68,7 @@ pub struct Kit {
 /// A line of a parts list.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Part {
-    /// How many.
     pub count: usize,
-    /// What it is.
     pub name: String,
 }
 

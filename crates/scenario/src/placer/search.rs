@@ -20,7 +20,7 @@ use super::forecast::Forecast;
 use super::partings::Partings;
 use super::terrain::{Sample, Terrain, Tile, along, apart_m, offset, tiles, within};
 use super::{Aim, Laid, TOLERANCE, Trial, Verdict, colours};
-use crate::floor::{coord, place};
+use crate::geometry::{coord, place};
 use crate::walk::walking_order;
 
 /// From one sample of the floor to the next, in rovers' ranges.

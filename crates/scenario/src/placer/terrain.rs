@@ -7,7 +7,7 @@ use quiet_mesh_core::{Ground, Place};
 use rand::Rng;
 use wide::f32x8;
 
-use crate::floor::{coord, place};
+use crate::geometry::{coord, place};
 use crate::outline::{Outline, polygons};
 
 /// A station keeps this far from a keep-out area.

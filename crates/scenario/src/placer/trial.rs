@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::terrain::{Terrain, apart_m, inverted, offset, within};
-use crate::floor::{coord, place};
+use crate::geometry::{coord, place};
 
 /// The roll calls that are drawn for each fence as laid.
 const DRAWS: usize = 100;
@@ -54,7 +54,6 @@ pub struct Trial {
     pub laid_within_m: f64,
     /// The number of times that the fence is laid. Each is tried with 100 roll calls.
     pub layings: usize,
-    /// The source of all draws.
     pub seed: u64,
 }
 
@@ -221,12 +220,10 @@ pub(super) fn parts(links: &[Vec<usize>], up: &[bool]) -> Vec<usize> {
 pub struct Unserved(MultiPolygon);
 
 impl Unserved {
-    /// Their area.
     pub fn area_m2(&self) -> f64 {
         self.0.unsigned_area()
     }
 
-    /// Each one's outline.
     pub fn outlines(&self) -> impl Iterator<Item = Vec<Place>> {
         (self.0.iter()).map(|it| it.exterior().coords().copied().map(place).collect())
     }

@@ -31,14 +31,10 @@ fn a_saved_scenario_loads_the_same() {
         max_frame_len: 200,
     };
     scenario.class.save_ms = 750;
-    scenario.posts = generate::posts(&scenario, PostLayout::Random, 4, 1);
+    scenario.posts = generate::posts(&scenario, PostLayout::Random, None, 4, 1);
     scenario.inputs = generate::inputs(&scenario, 1);
-    scenario.inputs.push(ScriptedInput {
-        run: 2,
-        station: 1,
-        field: "battery".into(),
-        change: Change::Set(9),
-    });
+    let reading = ScriptedInput::new(2, 1, "battery", Change::Set(9));
+    scenario.inputs.push(reading);
     scenario.faults = generate::faults(&scenario, 0.1, 0..2, 1);
     scenario.faults.push(Fault {
         at: 2.5,

@@ -4,6 +4,7 @@ use std::f64::consts::TAU;
 
 use quiet_mesh_core::{Class, Ground, Role, Timing};
 use quiet_mesh_scenario::generate::{self, CanyonRecipe};
+use quiet_mesh_scenario::geometry::shifted;
 use quiet_mesh_scenario::placer::Trial;
 use quiet_mesh_scenario::{FenceRule, Scenario, Station};
 use rand::rngs::StdRng;
@@ -178,8 +179,7 @@ fn a_roster_with_only_roles_is_a_fence() {
 fn built(mut built: Scenario, seed: u64) -> Scenario {
     let (off_m, rng) = (built.tolerance_m(), &mut StdRng::seed_from_u64(seed));
     for Station { place, .. } in &mut built.stations {
-        let (north, east) = rng.random_range(0.0..TAU).sin_cos();
-        *place = at([place.x_m + off_m * east, place.y_m + off_m * north]);
+        *place = shifted(*place, off_m, rng.random_range(0.0..TAU));
     }
     built
 }

@@ -1,5 +1,6 @@
 //! Every generator keeps what its documentation says, at any size.
 
+use clap::ValueEnum;
 use quiet_mesh_core::{Change, Place};
 use quiet_mesh_scenario::generate::{self, Joint, PostLayout};
 use quiet_mesh_scenario::{Measures, Move, Scenario};
@@ -74,24 +75,14 @@ fn a_canyon_is_sparse_at_its_chokepoints_and_dense_at_its_camps() {
 
 #[test]
 fn only_spaced_posts_share_no_station() {
-    let layouts = [
-        PostLayout::Spaced,
-        PostLayout::Random,
-        PostLayout::Pairs { gap_m: 100.0 },
-        PostLayout::Clusters {
-            size: 5,
-            radius_m: 200.0,
-        },
-        PostLayout::Chain { spacing_m: 300.0 },
-    ];
     let forked = winding(900, |it| it.branches = 2);
     for (mut scenario, least) in [
         (generate::canyon(800, 1).scenario, 50),
         (forked.generate(1).unwrap().scenario, 45),
         (generate::basin(800, 1), 9),
     ] {
-        for layout in layouts {
-            scenario.posts = generate::posts(&scenario, layout, 50, 1);
+        for &layout in PostLayout::value_variants() {
+            scenario.posts = generate::posts(&scenario, layout, None, 50, 1);
             assert!((least..=50).contains(&scenario.posts.len()), "{layout:?}");
             let earshots = scenario.mesh().earshots();
             assert!(earshots.iter().all(|earshot| !earshot.is_empty()));
@@ -146,12 +137,7 @@ fn a_warning_names_each_broken_bound() {
 
     let mut canyon = generate::canyon(80, 1).scenario;
     canyon.runs = 3;
-    let place = Place { x_m: 0.0, y_m: 1e3 };
-    canyon.moves = vec![Move {
-        run: 1,
-        station: 0,
-        place,
-    }];
+    canyon.moves = vec![Move::new(1, 0, Place { x_m: 0.0, y_m: 1e3 })];
     let split = |warning: &String| warning.starts_with("in run 1, the mesh is split");
     assert!(canyon.class_warnings().iter().any(split));
 }

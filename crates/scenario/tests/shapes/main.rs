@@ -8,6 +8,7 @@ mod placer;
 
 use quiet_mesh_core::{Ground, GroundPoint, Place};
 use quiet_mesh_scenario::generate::CanyonRecipe;
+use quiet_mesh_scenario::geometry::place as at;
 
 /// A winding canyon, after a change.
 fn winding(stations: usize, change: impl FnOnce(&mut CanyonRecipe)) -> CanyonRecipe {
@@ -15,10 +16,6 @@ fn winding(stations: usize, change: impl FnOnce(&mut CanyonRecipe)) -> CanyonRec
     recipe.winding = true;
     change(&mut recipe);
     recipe
-}
-
-fn at([x_m, y_m]: [f64; 2]) -> Place {
-    Place { x_m, y_m }
 }
 
 fn rectangle([west, south]: [f64; 2], [east, north]: [f64; 2]) -> Vec<Place> {

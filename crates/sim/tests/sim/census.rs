@@ -123,7 +123,7 @@ fn the_widest_entry_fits_the_smallest_frame() {
 #[test]
 fn neither_inputs_nor_an_abort_change_what_the_posts_hear() {
     let mut scenario = generate::ladder(60, 1);
-    scenario.posts = generate::posts(&scenario, PostLayout::Random, 6, 1);
+    scenario.posts = generate::posts(&scenario, PostLayout::Random, None, 6, 1);
     let hear = |change: fn(&mut Sim)| {
         let mut sim = start(&scenario, Arc::new(Census));
         change(&mut sim);

@@ -11,13 +11,13 @@ use itertools::Itertools;
 use quiet_mesh_core::fence::Index;
 use quiet_mesh_core::{FULL_RANGE, Place, Run, StationId};
 use quiet_mesh_scenario::Mesh;
+use quiet_mesh_scenario::geometry::shifted;
 use rand::prelude::*;
 use rayon::prelude::*;
 
 use super::CellRun;
 use crate::world::scouting::FAILING;
 use crate::world::script::fence_script;
-use crate::world::terrain::shifted;
 use crate::world::{Deployment, Prospect, Subject, draws};
 
 /// The most cells that are scouted, and the most moves of the fence.

@@ -77,7 +77,7 @@ pub fn features(file: &Source, schema: Schema, in_metres: bool) -> Result<Vec<Fe
                 shape = converted(shape, crs)?;
             }
         }
-        features.push(Feature::new(line, shape, properties));
+        features.push((line, shape, properties));
     }
     Ok(features)
 }

@@ -33,11 +33,11 @@ pub fn features(file: &Source, schema: Schema, wanted: Shapes) -> Result<Vec<Fea
     }
     let waypoints = waypoints.into_iter().map(|(line, at, texts)| {
         let properties = texts.into_iter().map(|(tag, text)| (tag, text.into()));
-        Feature::new(line, Point(at).into(), properties.collect())
+        (line, Point(at).into(), properties.collect())
     });
     let ways = ways.into_iter().map(|(line, segments)| {
         let lines = MultiLineString::from_iter(segments);
-        Feature::new(line, lines.into(), Properties::new())
+        (line, lines.into(), Properties::new())
     });
     Ok(waypoints.chain(ways).collect())
 }

@@ -37,7 +37,6 @@ pub fn shapes(file: &Source, schema: Schema, wanted: Shapes, in_metres: bool) ->
     Table::new(file, schema, cells)
 }
 
-/// Reads CSV, an edge list or NetJSON.
 pub fn edges(file: &Source, schema: Schema, is_station: impl Fn(&str) -> bool) -> Result<Table> {
     let text = file.text(schema.max_rows)?;
     let cells = match file.extension().as_str() {

@@ -15,21 +15,8 @@ const STRAIGHT_SHARE: f64 = 0.8;
 /// A line keeps to some corners if it adds less than this share to the area that they span.
 const STRAY_SHARE: f64 = 0.1;
 
-pub struct Feature {
-    line: usize,
-    parts: Vec<Part>,
-    properties: Properties,
-}
-
-impl Feature {
-    pub fn new(line: usize, geometry: Geometry, properties: Properties) -> Self {
-        Feature {
-            line,
-            parts: parts(geometry),
-            properties,
-        }
-    }
-}
+/// Its line in the file, its shape and its properties.
+pub type Feature = (usize, Geometry, Properties);
 
 /// What a layer is to hold.
 #[derive(Clone, Copy, PartialEq)]
@@ -54,16 +41,14 @@ impl Shapes {
         } else {
             ("lon", "lat")
         };
+        let features = Vec::from_iter(features.into_iter().map(|it| (it.0, parts(it.1), it.2)));
         let kind = match self {
             Shapes::Points => Kind::Point,
             Shapes::Lines => Kind::Line,
-            Shapes::Outlines => {
-                outline_kind(&Vec::from_iter(features.iter().flat_map(|it| &it.parts)))
-            }
+            Shapes::Outlines => outline_kind(&Vec::from_iter(features.iter().flat_map(|it| &it.1))),
         };
         let (mut rows, mut lines, mut skipped, mut holed) = (Vec::new(), 0, Vec::new(), None);
-        for feature in features {
-            let (line, mut parts) = (feature.line, feature.parts);
+        for (line, mut parts, properties) in features {
             let others = parts.extract_if(.., |it| it.kind != kind).count();
             skipped.extend((others > 0 || parts.is_empty()).then_some(line));
             let is_open = |it: &Part| it.kind == Kind::Line && openness(&it.points) > OPEN_SHARE;
@@ -73,7 +58,7 @@ impl Shapes {
             } else if self == Shapes::Points && parts.len() > 1 {
                 bail!("{}: {}", file.line(line), self.rule());
             }
-            let mut properties = kept(feature.properties, schema, self, kind);
+            let mut properties = kept(properties, schema, self, kind);
             for part in parts {
                 holed = holed.or(part.has_holes.then_some(line));
                 if kind != Kind::Point {

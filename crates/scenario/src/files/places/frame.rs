@@ -11,6 +11,7 @@ use crate::files::table::columns::{LAT, X, Y};
 use crate::files::table::{Row, Table};
 use crate::files::text::feet::FOOT_M;
 use crate::files::text::numbers::median;
+use crate::geometry::place;
 use crate::graph::Graph;
 use crate::{Located, Mesh};
 
@@ -167,10 +168,7 @@ impl Frame {
 
 fn in_metres(row: Row) -> Result<Place> {
     let metres = |column| row.number(column, -MAX_COORDINATE_M, MAX_COORDINATE_M);
-    Ok(Place {
-        x_m: metres(X)?,
-        y_m: metres(Y)?,
-    })
+    Ok(place([metres(X)?, metres(Y)?]))
 }
 
 /// Beside an origin that is stated, a row with no degrees may give metres.
@@ -197,10 +195,7 @@ fn by_degrees(
 
 fn middle(places: &[Place]) -> Place {
     let along = |axis: fn(&Place) -> f64| median(places.iter().map(axis).collect());
-    Place {
-        x_m: along(|it| it.x_m),
-        y_m: along(|it| it.y_m),
-    }
+    place([along(|it| it.x_m), along(|it| it.y_m)])
 }
 
 /// Where a map's grid has its 0, 0 among places that are all far from there.

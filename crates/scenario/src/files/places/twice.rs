@@ -11,7 +11,7 @@ use crate::degrees;
 use crate::files::table::columns::{LAT, LON, NOTED_LAT, NOTED_LON, X, Y};
 use crate::files::table::{Column, Row, Table};
 use crate::files::text::numbers::median;
-use crate::floor::coord;
+use crate::geometry::coord;
 
 pub const DEGREE_M: f64 = 111_700.0;
 /// What two sources may differ by, beyond their last digits.

@@ -6,7 +6,8 @@ use quiet_mesh_core::{Ground, GroundPoint, Place};
 use rand::Rng;
 
 use super::CanyonRecipe;
-use crate::generate::{place, rng};
+use crate::generate::rng;
+use crate::geometry::{rounded, shifted};
 
 const STEP_M: f64 = 50.0;
 /// Long bends and short ones: how far each turns the heading in radians, and its wavelength.
@@ -46,21 +47,15 @@ impl CanyonRecipe {
 
     fn line(&self, mut at: Place, length_m: f64, heading: impl Fn(f64) -> f64) -> Vec<GroundPoint> {
         let straight = !self.winding && !self.hairpins && self.branches == 0;
-        let steps = if straight {
-            1.0
-        } else {
-            (length_m / STEP_M).ceil()
-        };
+        let steps = (length_m / if straight { length_m } else { STEP_M }).ceil();
         let step_m = length_m / steps;
         let mut points = Vec::new();
         for step in 0..=steps as usize {
             points.push(GroundPoint {
-                place: place(at.x_m, at.y_m),
+                place: rounded(at),
                 width_m: self.floor_m,
             });
-            let (north, east) = heading(step as f64 * step_m).sin_cos();
-            at.x_m += step_m * east;
-            at.y_m += step_m * north;
+            at = shifted(at, step_m, heading(step as f64 * step_m));
         }
         points
     }

@@ -17,7 +17,6 @@ use crate::{Floor, Measures, Scenario};
 /// A generated canyon, with the truth that a rival is after.
 #[derive(Clone, Debug)]
 pub struct Canyon {
-    /// The mesh.
     pub scenario: Scenario,
     /// The middle of each sparse stretch.
     pub chokepoints: Vec<Place>,
@@ -37,7 +36,6 @@ pub struct CanyonRecipe {
     pub length_m: f64,
     /// The floor's width.
     pub floor_m: f64,
-    /// Whether the centre lines bend.
     pub winding: bool,
     /// Whether the main line doubles back on itself all along, in bends of about 110 m radius.
     pub hairpins: bool,
@@ -110,13 +108,9 @@ impl CanyonRecipe {
         let floor = Floor::of(&ground);
         let worked = self.stretch.start * floor.length_m()..self.stretch.end * floor.length_m();
         let main_m = floor.lines()[0].end.min(worked.end) - worked.start;
-        let junctions_m = junctions_m(&floor);
+        let forks_m = junctions_m(&floor);
         let pass_m = self.pass.then(|| {
-            let clear = |at_m: &f64| {
-                junctions_m
-                    .iter()
-                    .all(|it| (it - at_m).abs() > 3.0 * RANGE_M)
-            };
+            let clear = |at_m: &f64| forks_m.iter().all(|it| (it - at_m).abs() > 3.0 * RANGE_M);
             let mut draws = (0..100).map(|_| worked.start + main_m * rng.random_range(0.25..0.75));
             let found = draws.find(clear).filter(|_| main_m >= 8.0 * RANGE_M);
             found.context("the main line has no room for a pass")
@@ -124,7 +118,7 @@ impl CanyonRecipe {
         let pass_m = pass_m.transpose()?;
         let features = match self.degree {
             Some(_) => Vec::new(),
-            None => density::features(&worked, &[&junctions_m, pass_m.as_slice()].concat(), rng),
+            None => density::features(&worked, &[&forks_m, pass_m.as_slice()].concat(), rng),
         };
         let spaced = |spacing_m| features.iter().filter(move |it| it.spacing_m == spacing_m);
 

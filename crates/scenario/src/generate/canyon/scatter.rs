@@ -8,7 +8,8 @@ use rand::rngs::StdRng;
 
 use super::density::{self, Stretch};
 use crate::Floor;
-use crate::generate::{RANGE_M, class, decimetres, place};
+use crate::generate::{RANGE_M, class};
+use crate::geometry::{decimetres, rounded};
 
 /// A thin spot is judged by this many rovers on either side.
 const REACH: usize = 24;
@@ -24,8 +25,7 @@ pub(super) struct Spot {
 
 impl Spot {
     pub(super) fn place(self, floor: &Floor) -> Place {
-        let exact = floor.place(self.along_m, self.left_m);
-        place(exact.x_m, exact.y_m)
+        rounded(floor.place(self.along_m, self.left_m))
     }
 }
 

@@ -1,26 +1,13 @@
 //! `generate` and `plan`, as an operator runs them.
 
-mod common;
-
-use common::{Scratch, json, printed};
 use serde_json::{Value, json};
 
-impl Scratch {
-    fn generated(line: &str) -> Self {
-        let folder = Scratch::new();
-        printed(&folder, &format!("generate {line}"));
-        folder
-    }
-
-    #[track_caller]
-    fn plan(&self, line: impl AsRef<str>) -> Value {
-        json(self, &format!("plan {}", line.as_ref()))
-    }
-}
+use crate::common::{self, Scratch, json};
+use crate::{items, number};
 
 #[test]
 fn a_sound_mesh_commits_and_one_without_a_quorum_does_not() {
-    let folder = &Scratch::generated("basin --stations 60 --out basin");
+    let folder = &Scratch::with(&["basin --stations 60 --out basin"]);
     let sound = folder.plan("basin --runs 4");
     assert_eq!(sound["down"], 3);
     assert_eq!(sound["commits"]["committed"], 4);
@@ -36,24 +23,22 @@ fn a_sound_mesh_commits_and_one_without_a_quorum_does_not() {
     let shattered = folder.plan("basin --runs 2 --range 40");
     assert_eq!(shattered["commits"]["committed"], 0);
     assert!(shattered["outside_class"].to_string().contains("min_cut"));
-    folder.says(
-        "plan basin --runs 0 --radio lora",
-        &["does not fit the period"],
-    );
+    let slow = "plan basin --runs 0 --radio lora";
+    folder.says(slow, &["does not fit the period"]);
 }
 
 #[test]
 fn posts_that_learn_something_are_named() {
-    let folder = &Scratch::generated("ladder --stations 60 --out line");
-    let hidden = folder.plan("line --runs 0");
+    let folder = &Scratch::with(&["ladder --stations 60 --out line"]);
+    let hidden = folder.plan("line");
     assert_eq!(hidden["exposure"]["overlapping_posts"], json!([]));
     let posts = "id,x_m,y_m\n1,-240,0\n2,500,0\n3,700,0\n4,1500,0\n5,1500,900";
     folder.write("line/posts.csv", posts);
     let expected = json!({"posts": 5, "silent_posts": [5], "fragile_posts": [1], "overlapping_posts": [2, 3],
         "counting_posts": [], "beside_posts": [],  "stray_stations": []});
-    assert_eq!(folder.plan("line --runs 0")["exposure"], expected);
+    assert_eq!(folder.plan("line")["exposure"], expected);
     let alerts = |schedule| {
-        folder.plan(format!("line --runs 0 --schedule {schedule} --map map.svg"));
+        folder.plan(format!("line --schedule {schedule} --map map.svg"));
         let map = folder.read("map.svg");
         map.lines()
             .filter(|it| it.contains("data-post") && it.contains("#d55e00"))
@@ -64,19 +49,19 @@ fn posts_that_learn_something_are_named() {
 
 #[test]
 fn nothing_of_the_user_s_is_overwritten() {
-    let folder = &Scratch::generated("canyon --stations 20 --out canyon");
+    let folder = &Scratch::with(&["canyon --stations 20 --out canyon"]);
     folder.refuses("generate basin --out canyon", "not empty");
     folder.refuses("plan canyon --out canyon", "not an empty folder");
     folder.refuses("plan canyon --map canyon/stations.csv", "is not a map");
     folder.refuses("plan canyon/stations.csv", "--range is needed");
     for _ in 0..2 {
-        folder.plan("canyon --runs 0 --map map.svg");
+        folder.plan("canyon --map map.svg");
     }
 }
 
 #[test]
 fn the_scenario_s_own_moves_and_faults_are_played() {
-    let folder = &Scratch::generated("basin --stations 20 --runs 2 --faults 0 --out basin");
+    let folder = &Scratch::with(&["basin --stations 20 --runs 2 --faults 0 --out basin"]);
     let committed = || folder.plan("basin --runs 4")["commits"]["committed"].clone();
     assert_eq!(committed(), 4);
     let scattered = (0..20).map(|id| format!("1,{id},{},0\n", id * 1_000));
@@ -90,24 +75,21 @@ fn the_scenario_s_own_moves_and_faults_are_played() {
 
 #[test]
 fn positions_alone_lead_to_a_ground_for_rovers_alone() {
-    let folder = &Scratch::generated("canyon --stations 100 --winding --fence none --out canyon");
-    let plan = folder.plan("canyon/stations.csv --range 250 --runs 0 --schedule apertures --shadowing 0.15 --out planned",
-    );
+    let folder = &Scratch::with(&["canyon --stations 100 --winding --fence none --out canyon"]);
+    let on = |rest| folder.plan(format!("canyon/stations.csv --range 250 --schedule {rest}"));
+    let plan = on("apertures --shadowing 0.15 --out planned");
     assert_eq!(plan["ground"]["proposed"], true);
     assert_eq!(plan["fence"], Value::Null);
-    let speaker = "plan canyon/stations.csv --range 250 --runs 0 --schedule one-speaker";
-    assert_eq!(
-        plan["fences"][2]["air_seconds"],
-        json(folder, speaker)["air_seconds"]
-    );
-    let again = folder.plan("planned --runs 0 --fence none");
+    let speaker = on("one-speaker");
+    assert_eq!(plan["fences"][2]["air_seconds"], speaker["air_seconds"]);
+    let again = folder.plan("planned --fence none");
     assert_eq!(again["class"]["schedule"], "apertures");
     assert_eq!(again["ground"]["length_m"], plan["ground"]["length_m"]);
-    assert!(again["ground"]["cover_backoff"].as_f64().unwrap() < 0.9);
+    assert!(number(&again["ground"]["cover_backoff"]) < 0.9);
     let map = folder.read("planned/map.svg");
     assert!(map.contains("class=\"floor\""));
 
-    let rough = folder.plan("canyon --runs 0 --shadowing 0.15 --fence none");
+    let rough = folder.plan("canyon --shadowing 0.15 --fence none");
     assert_eq!(rough["class"]["schedule"], "one-speaker");
     assert_eq!(rough["obstacle_to_apertures"], "shadowing is over 0.05");
 
@@ -128,13 +110,11 @@ fn a_link_that_apertures_cannot_carry_is_marked() {
         let rows = String::from_iter((0..39).map(|id| format!("{id},{},0\n", x_m(id))));
         // The same last rover, so that both get the same ground.
         folder.write("line.csv", &format!("id,x_m,y_m\n39,2140,0\n{rows}"));
-        folder.plan("line.csv --range 250 --runs 0 --schedule apertures --map map.svg")
+        folder.plan("line.csv --range 250 --schedule apertures --map map.svg")
     };
     let [near, far] = [150, 240].map(plan);
-    assert_eq!(
-        near["long_links"],
-        json!({"bound": 0.9, "rovers_beyond": 0, "links": []})
-    );
+    let none = json!({"bound": 0.9, "rovers_beyond": 0, "links": []});
+    assert_eq!(near["long_links"], none);
     assert_eq!(far["long_links"]["rovers_beyond"], 15);
     assert_eq!(far["long_links"]["links"][0]["ends"], json!([24, 25]));
     assert_eq!(near["class"], far["class"]);
@@ -146,8 +126,8 @@ fn a_link_that_apertures_cannot_carry_is_marked() {
 #[test]
 fn relays_take_no_room_for_state() {
     let room = |fence: &str| {
-        let folder = Scratch::generated(&format!("canyon --stations 20 --fence {fence} --out c"));
-        let plan = folder.plan("c --algorithms census,sites --runs 0");
+        let folder = Scratch::with(&[&format!("canyon --stations 20 --fence {fence} --out c")]);
+        let plan = folder.plan("c --algorithms census,sites");
         plan["class"]["state_bytes"].as_u64().unwrap()
     };
     let alone = room("none");
@@ -157,7 +137,7 @@ fn relays_take_no_room_for_state() {
 
 #[test]
 fn an_algorithm_keeps_the_commas_between_its_numbers() {
-    let folder = &Scratch::generated("basin --stations 20 --out basin");
+    let folder = &Scratch::with(&["basin --stations 20 --out basin"]);
     let names = ["census", "quantiles:50,90:depth", "histogram:10,20,50"];
     let options = format!("--runs 0 --algorithms {} --out planned", names.join(","));
     folder.plan(format!("basin {options}"));
@@ -167,14 +147,14 @@ fn an_algorithm_keeps_the_commas_between_its_numbers() {
 
 /// Plans a canyon, and holds each radio's row to what `simulate` makes of a fleet planned for it.
 fn assert_radios_as_simulated(canyon: &str, radios: &[&str]) {
-    let folder = &Scratch::generated(&format!("canyon {canyon} --out canyon"));
+    let folder = &Scratch::with(&[&format!("canyon {canyon} --out canyon")]);
     let options = match canyon.contains("--fence none") {
         true => "--runs 0 --fence none",
         false => "--runs 0",
     };
     let plan = folder.plan(format!("canyon {options}"));
     for radio in radios {
-        let mut rows = plan["radios"].as_array().unwrap().iter();
+        let mut rows = items(&plan["radios"]).iter();
         let row = &rows.find(|it| it["name"] == *radio).unwrap()["cost"];
         let own = format!("plan canyon {options} --radio {radio} --out {radio}");
         let own = &json(folder, &own)["run"];
@@ -206,16 +186,12 @@ fn each_radio_s_figures_are_those_of_a_fleet_on_that_radio() {
 
 #[test]
 fn the_recommended_radio_is_the_cheapest_that_reaches_and_keeps_the_limits() {
-    let folder = &Scratch::generated("canyon --stations 60 --out canyon");
-    let plan = |antenna_m| {
-        folder.plan(format!(
-            "canyon --runs 0 --region europe --antenna {antenna_m}"
-        ))
-    };
+    let folder = &Scratch::with(&["canyon --stations 60 --out canyon"]);
+    let plan = |antenna_m| folder.plan(format!("canyon --region europe --antenna {antenna_m}"));
     let plans = [2.0, 0.5, 0.2].map(plan);
-    let sent = |role: &str| plans[1]["run"][role]["transmit_seconds"].as_f64().unwrap();
+    let sent = |role: &str| number(&plans[1]["run"][role]["transmit_seconds"]);
     assert!(0.0 < sent("rover") && sent("rover") < sent("relay") / 4.0);
-    let chosen = &folder.plan("canyon --runs 0 --region europe --radio lr2021")["run"];
+    let chosen = &folder.plan("canyon --region europe --radio lr2021")["run"];
     assert_eq!(chosen["reach"]["attenuator_db"], 0.0);
     assert_eq!(chosen["relay"]["europe"]["is_kept"], true);
     let names = plans.map(|it| it["recommended_radio"].clone());
@@ -224,7 +200,7 @@ fn the_recommended_radio_is_the_cheapest_that_reaches_and_keeps_the_limits() {
 
 #[test]
 fn no_command_takes_a_class_whose_frames_its_radio_cannot_send() {
-    let folder = &Scratch::generated("canyon --stations 20 --out c");
+    let folder = &Scratch::with(&["canyon --stations 20 --out c"]);
     let text = folder.read("c/scenario.toml");
     let set = |most: usize, algorithms: &str| {
         let radio = format!("{{ bits_per_s = 250000, overhead_us = 350, max_frame_len = {most} }}");
@@ -248,12 +224,10 @@ fn no_command_takes_a_class_whose_frames_its_radio_cannot_send() {
 
 #[test]
 fn a_radio_that_falls_short_of_the_range_does_not_fit() {
-    let folder = &Scratch::generated("canyon --stations 20 --out canyon");
+    let folder = &Scratch::with(&["canyon --stations 20 --out canyon"]);
     let fits = |antenna_m| {
-        let line = format!(
-            "plan canyon --runs 0 --radio nrf54l15 --antenna {antenna_m} --out at-{antenna_m}"
-        );
-        json(folder, &line)["fits_radio"].clone()
+        let line = format!("canyon --radio nrf54l15 --antenna {antenna_m} --out at-{antenna_m}");
+        folder.plan(line)["fits_radio"].take()
     };
     assert_eq!([0.5, 2.0].map(fits), [false, true]);
     let is_warned = |antenna_m| {
@@ -267,9 +241,19 @@ fn a_radio_that_falls_short_of_the_range_does_not_fit() {
 
 #[test]
 fn plan_writes_no_folder_that_it_would_refuse() {
-    let folder = &Scratch::generated("canyon --stations 20 --reach 700 --out canyon");
+    let folder = &Scratch::with(&["canyon --stations 20 --reach 700 --out canyon"]);
     let wide = "plan canyon --runs 0 --fence none --range 800 --out wide";
     folder.refuses(wide, "`relay_range_m` must be from 800");
     let rough = "plan canyon --runs 0 --survey-error 30 --out rough";
     folder.refuses(rough, "`survey_error_m` must be from 0 to 25");
+}
+
+#[test]
+fn where_powers_add_no_schedule_is_audited() {
+    let folder = &Scratch::with(&["canyon --stations 40 --no-ground --out bare"]);
+    let is_audited = |channel| {
+        let plan = folder.plan(format!("bare --runs 1 --channel {channel}"));
+        (items(&plan["fences"]).iter()).any(|it| !it["told_apart"].is_null())
+    };
+    assert_eq!(["collisions", "sinr"].map(is_audited), [true, false]);
 }

@@ -1,53 +1,28 @@
 //! `audit`, as a customer runs it. The audit crate's tests have the other controls.
 
-mod common;
-
 use std::fs;
 
-use common::{assert_refused, printed, run};
-use quiet_mesh_core::Timing;
+use quiet_mesh_core::{Place, Timing};
 use quiet_mesh_scenario::Scenario;
 use rand::prelude::*;
 use serde_json::{Value, json};
-use tempfile::{TempDir, tempdir};
 
-struct Folder(TempDir);
+use crate::common::{Scratch, printed, run};
+use crate::{items, number};
 
-impl Folder {
-    /// One with the scenarios that these arguments generate.
-    fn with(scenarios: &[&str]) -> Self {
-        let folder = Folder(tempdir().unwrap());
-        for arguments in scenarios {
-            folder.run(&format!("generate {arguments}"));
-        }
-        folder
-    }
-
+impl Scratch {
     /// With `a` and `b`: two unlike meshes of one class on `one-speaker`, heard by three posts.
     fn with_two_meshes() -> Self {
         let a = "canyon --stations 48 --no-ground --out a";
-        let folder = Folder::with(&[a, "ladder --stations 48 --out b"]);
+        let folder = Scratch::with(&[a, "ladder --stations 48 --out b"]);
         folder.write("b/posts.csv", &folder.read("a/posts.csv"));
         folder
-    }
-
-    #[track_caller]
-    fn run(&self, line: &str) -> String {
-        printed(self.0.path(), line)
-    }
-
-    fn read(&self, file: &str) -> String {
-        fs::read_to_string(self.0.path().join(file)).unwrap()
-    }
-
-    fn write(&self, file: &str, text: &str) {
-        fs::write(self.0.path().join(file), text).unwrap();
     }
 
     /// What an audit reports, and whether it exited with 0.
     #[track_caller]
     fn report(&self, line: &str) -> (Value, bool) {
-        let output = run(self.0.path(), &format!("audit {line} --json"));
+        let output = run(self, &format!("audit {line} --json"));
         let report = serde_json::from_slice(&output.stdout)
             .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
         (report, output.status.success())
@@ -61,31 +36,21 @@ impl Folder {
         assert_eq!(kept, verdict == "pass");
         report
     }
-
-    #[track_caller]
-    fn refuses(&self, line: &str, message: &str) {
-        assert_refused(self.0.path(), &format!("audit {line}"), message);
-    }
-}
-
-#[track_caller]
-fn number(value: &Value) -> f64 {
-    value.as_f64().unwrap()
 }
 
 /// The posts at which the frames heard differ.
 fn telling_posts(report: &Value) -> &Value {
-    let mut clues = report["clues"].as_array().unwrap().iter();
+    let mut clues = items(&report["clues"]).iter();
     &clues.find(|it| it["feature"] == "frames heard").unwrap()["posts"]
 }
 
 #[test]
 fn aloha_fails_and_the_report_says_where() {
-    let folder = Folder::with_two_meshes();
-    fs::rename(folder.0.path().join("a"), folder.0.path().join("<b>")).unwrap();
+    let folder = &Scratch::with_two_meshes();
+    fs::rename(folder.join("a"), folder.join("<b>")).unwrap();
     let line = "<b> b --schedule aloha --train 30 --test 30 --out out --export";
     let report = folder.audit(line, "leak");
-    for classifier in report["classifiers"].as_array().unwrap() {
+    for classifier in items(&report["classifiers"]) {
         assert!(number(&classifier["accuracy"]) > 0.9, "{classifier}");
     }
     assert!(telling_posts(&report)[0].is_u64());
@@ -97,12 +62,12 @@ fn aloha_fails_and_the_report_says_where() {
 
 #[test]
 fn one_speaker_hides_only_from_packet_receivers_that_share_no_station() {
-    let folder = Folder::with_two_meshes();
+    let folder = &Scratch::with_two_meshes();
     let spaced = folder.audit("a b --test 1500 --out spaced", "pass");
     assert_eq!(folder.audit("a b --test 1500 --out again", "pass"), spaced);
     folder.audit("a b --train 10 --test 20 --out few", "inconclusive");
     folder.audit("a b --posts pairs --train 50 --test 50 --out pairs", "leak");
-    folder.refuses("a b --out few", "audit.json exists");
+    folder.refuses("audit a b --out few", "audit.json exists");
     for receiver in ["energy", "capture"] {
         let line = format!("a b --with receiver={receiver} --train 25 --test 25 --out {receiver}");
         folder.audit(&line, "leak");
@@ -111,7 +76,7 @@ fn one_speaker_hides_only_from_packet_receivers_that_share_no_station() {
 
 #[test]
 fn a_ground_secret_is_a_fingerprint() {
-    let folder = Folder::with(&["canyon --fence none --stations 100 --winding --out a"]);
+    let folder = &Scratch::with(&["canyon --fence none --stations 100 --winding --out a"]);
     let line = "a a --posts random --post-count 20 --train 200 --test 300 --out out";
     let (report, kept) = folder.report(line);
     assert_eq!(kept, report["verdict"] == "pass");
@@ -123,7 +88,7 @@ fn a_ground_secret_is_a_fingerprint() {
 
 #[test]
 fn one_mesh_gets_a_verdict_a_place_and_a_remedy() {
-    let folder = Folder::with_two_meshes();
+    let folder = &Scratch::with_two_meshes();
     let report = folder.audit("a --rivals 1 --train 60 --test 60 --out out", "leak");
     assert!(report["hotspots"][0]["x_m"].is_number());
     assert_eq!(report["cause"], "no-fence");
@@ -135,14 +100,12 @@ fn one_mesh_gets_a_verdict_a_place_and_a_remedy() {
 
 #[test]
 fn a_plain_leak_stops_an_audit_early_unless_its_runs_are_given() {
-    let folder = Folder::with_two_meshes();
+    let folder = &Scratch::with_two_meshes();
     let report = folder.audit("a --rivals 1 --out brief", "leak");
     assert_eq!(report["stops_early"], true);
     assert_eq!(report["train_runs_each"], 20);
-    assert_eq!(
-        report["remedy"]["deployments"][0]["together"]["trials"],
-        1000
-    );
+    let fenced = &report["remedy"]["deployments"][0];
+    assert_eq!(fenced["together"]["trials"], 1000);
     let report = folder.audit("a --rivals 1 --train 25 --test 25 --out asked", "leak");
     assert_eq!(report["stops_early"], false);
     assert_eq!(report["train_runs_each"], 25);
@@ -152,18 +115,21 @@ fn a_plain_leak_stops_an_audit_early_unless_its_runs_are_given() {
 fn the_commands_of_a_leak_close_it() {
     let bare = "canyon --stations 40 --fence none --out bare";
     let frail = "canyon --stations 40 --stretch 0 0.3 --rule plain --k 0 --out frail";
-    let folder = Folder::with(&[bare, frail]);
+    let folder = &Scratch::with(&[bare, frail]);
     for (mesh, failing) in [("bare", "mixed"), ("frail", "entries")] {
         let effort = "--rivals 1 --meshes 0 --train 100";
         let line =
             format!("audit {mesh} {effort} --with failing={failing} --test 400 --out {mesh}-audit");
-        let words = String::from_utf8(run(folder.0.path(), &line).stdout).unwrap();
+        let words = String::from_utf8(run(folder, &line).stdout).unwrap();
         assert!(words.contains("LEAK: "), "{words}");
         let [plan, again] = commands(&words)[..] else {
             panic!("{words}");
         };
-        folder.run(&format!("{plan} --runs 0"));
-        let words = folder.run(&format!("{again} {effort} --test 1500").replace('\'', ""));
+        printed(folder, &format!("{plan} --runs 0"));
+        let words = printed(
+            folder,
+            &format!("{again} {effort} --test 1500").replace('\'', ""),
+        );
         assert!(words.contains("PASS: "), "{words}");
     }
     let few = "bare-fenced --rivals 1 --meshes 0 --train 20 --test 1500 --out few";
@@ -177,56 +143,49 @@ fn commands(words: &str) -> Vec<&str> {
 
 #[test]
 fn the_advice_names_every_cause_and_keeps_the_posts_that_leaked() {
-    let folder = Folder::with_two_meshes();
+    let folder = &Scratch::with_two_meshes();
     let line = "audit a b --posts pairs --post-gap 30 --with down=2 --train 30 --test 30 --out out";
-    let words = String::from_utf8(run(folder.0.path(), line).stdout).unwrap();
-    let report: Value = serde_json::from_str(&folder.read("out/audit.json")).unwrap();
-    assert_eq!(report["posts"].as_array().unwrap().len(), 50);
+    let words = String::from_utf8(run(folder, line).stdout).unwrap();
+    let report = folder.parse("out/audit.json");
+    assert_eq!(items(&report["posts"]).len(), 50);
     assert!(folder.read("out/audit.html").contains("with 50 posts"));
     assert_eq!(report["cause"], "no-fence");
     assert_eq!(report["further_causes"], json!(["other-fence"]));
     let commands = commands(&words);
     assert!(commands[0].contains("--fence new"), "{words}");
-    assert!(
-        commands[2].contains("--posts pairs --post-gap 30 --seed 1 --with 'down=2'"),
-        "{words}"
-    );
+    let kept = "--posts pairs --post-gap 30 --seed 1 --with 'down=2'";
+    assert!(commands[2].contains(kept), "{words}");
 
-    folder.run("generate canyon --stations 40 --out fenced");
+    folder.generate("canyon --stations 40 --out fenced");
     let line = "fenced --schedule aloha --rivals 1 --meshes 0 --train 30 --test 30 --out aloha";
     assert_eq!(folder.audit(line, "leak")["cause"], "other-schedule");
 }
 
 #[test]
 fn meshes_whose_fences_differ_get_no_pass() {
-    let folder = Folder::with(&[
+    let folder = &Scratch::with(&[
         "canyon --stations 40 --length 2000 --faults 0 --out a",
         "canyon --stations 40 --length 2000 --faults 0 --out b",
     ]);
     let line = "a b --train 100 --test 1500";
     folder.audit(&format!("{line} --out same"), "pass");
-    let stations = folder.read("a/stations.csv");
+    let relays = 1 + 40..=folder.load("a").stations.len();
     let times = |mesh: &str| {
-        let scenario = Scenario::load(folder.0.path().join(mesh)).ok()?;
+        let scenario = Scenario::load(folder.join(mesh)).ok()?;
         Some(Timing::of(&scenario.class))
     };
     let usual = times("a").unwrap();
     // The first moves of one relay that keep the run's times, and that do not.
     for (keeps_length, verdict) in [(true, "inconclusive"), (false, "leak")] {
-        let mut rows = (1 + 40..stations.lines().count())
-            .flat_map(|row| [(row, 30.0), (row, -30.0), (row, 0.1)]);
-        let found = rows.any(|(row, east_m)| {
-            let mut rows = Vec::from_iter(
-                stations
-                    .lines()
-                    .map(|it| Vec::from_iter(it.split(',').map(String::from))),
-            );
-            let x = rows[0].iter().position(|it| it == "x_m").unwrap();
-            rows[row][x] = format!("{:.1}", rows[row][x].parse::<f64>().unwrap() + east_m);
-            folder.write(
-                "b/stations.csv",
-                &String::from_iter(rows.iter().map(|it| it.join(",") + "\n")),
-            );
+        let mut moves = relays
+            .clone()
+            .flat_map(|it| [(it, 30.0), (it, -30.0), (it, 0.1)]);
+        let found = moves.any(|(moved, east_m)| {
+            let x_m = |row, x_m: f64| match row == moved {
+                true => format!("{:.1}", x_m + east_m),
+                false => x_m.to_string(),
+            };
+            folder.edit(["a/stations.csv", "b/stations.csv"], "x_m", x_m);
             times("b").is_some_and(|it| (it == usual) == keeps_length)
         });
         assert!(found, "{verdict}");
@@ -237,29 +196,22 @@ fn meshes_whose_fences_differ_get_no_pass() {
 
 #[test]
 fn meshes_whose_posts_would_hear_other_turns_get_no_pass() {
-    let folder = Folder::with(&["canyon --stations 20 --length 1000 --faults 0 --out a"]);
+    let folder = &Scratch::with(&["canyon --stations 20 --length 1000 --faults 0 --out a"]);
     let (usual, posts) = (folder.read("a/scenario.toml"), "id,x_m,y_m\n0,500,-300\n");
+    let further = "id,x_m,y_m\n0,500,-340\n";
     folder.write("a/posts.csv", posts);
     for (name, impairment, posts, obstacle) in [
         ("same", "position_error_m = 4", posts, None),
         ("deaf", "deaf_db = 1", posts, Some("unplayed-turns")),
         ("shadows", "shadowing = 0.01", posts, Some("unplayed-turns")),
-        (
-            "posts",
-            "",
-            "id,x_m,y_m\n0,500,-340\n",
-            Some("unplayed-turns"),
-        ),
+        ("posts", "", further, Some("unplayed-turns")),
     ] {
         let write = |file: &str, text: &str| folder.write(&format!("{name}/{file}"), text);
-        std::fs::create_dir(folder.0.path().join(name)).unwrap();
         for file in ["stations.csv", "ground.csv"] {
             write(file, &folder.read(&format!("a/{file}")));
         }
-        write(
-            "scenario.toml",
-            &format!("{usual}\n[impairments]\n{impairment}\n"),
-        );
+        let settings = format!("{usual}\n[impairments]\n{impairment}\n");
+        write("scenario.toml", &settings);
         write("posts.csv", posts);
         let line = format!("a {name} --train 100 --test 1500 --out {name}-audit");
         let (report, kept) = folder.report(&line);
@@ -274,7 +226,7 @@ fn meshes_whose_posts_would_hear_other_turns_get_no_pass() {
 #[test]
 fn pooled_runs_give_away_chokepoints_and_crashes_only_where_they_should() {
     let line = "pooled --stations 200 --meshes 180 --repeats 1 --runs 5 --schedule one-speaker";
-    let (scores, kept) = Folder::with(&[]).report(&format!("{line} --posts random,spaced"));
+    let (scores, kept) = Scratch::new().report(&format!("{line} --posts random,spaced"));
     let [random, spaced] = [&scores[0], &scores[1]].map(|row| {
         let gain = |key: &str| number(&row[key]["accuracy"]) - number(&row[key]["chance"]);
         [gain("chokepoint"), gain("crash"), number(&row["density"])]
@@ -287,8 +239,7 @@ fn pooled_runs_give_away_chokepoints_and_crashes_only_where_they_should() {
 /// Two posts that hear one station each are the cheapest source of real frames.
 #[test]
 fn a_bias_of_one_percent_is_caught_and_its_absence_passes() {
-    let folder = Folder::with(&[]);
-    fs::create_dir(folder.0.path().join("far")).unwrap();
+    let folder = &Scratch::new();
     let class = "stations = 2\nmax_diameter = 1\nmin_degree = 1\nmax_degree = 1\nmin_cut = 1";
     let settings = format!("range_m = 250\nruns = 1\n[class]\n{class}\nlaps = 1000\n");
     folder.write("far/scenario.toml", &settings);
@@ -302,16 +253,22 @@ fn a_bias_of_one_percent_is_caught_and_its_absence_passes() {
 
 #[test]
 fn recorded_taps_are_scored() {
-    let folder = Folder::with_two_meshes();
-    folder.run("simulate a --runs 30 --seed 1 --tap csv --out a-taps");
-    folder.run("simulate b --runs 30 --seed 2 --tap csv --out b-taps");
+    let folder = &Scratch::with_two_meshes();
+    printed(
+        folder,
+        "simulate a --runs 30 --seed 1 --tap csv --out a-taps",
+    );
+    printed(
+        folder,
+        "simulate b --runs 30 --seed 2 --tap csv --out b-taps",
+    );
     let line = "taps a b --taps-a a-taps --taps-b";
     let report = folder.audit(&format!("{line} b-taps --out spaced"), "inconclusive");
     assert_eq!(report["test_runs_each"], 20);
     let rates = [0, 1].map(|mesh| number(&report["meshes"][mesh]["frames_per_run"][0]));
     assert!((0.9..1.1).contains(&(rates[0] / rates[1])), "{rates:?}");
 
-    folder.refuses(&format!("{line} a-taps --out same"), "same tap");
+    folder.refuses(&format!("audit {line} a-taps --out same"), "same tap");
     for file in (0..30).map(|run| format!("b-taps/tap/run-{run}.csv")) {
         let tap = folder.read(&file);
         let rows: Vec<&str> = tap.lines().collect();
@@ -320,47 +277,36 @@ fn recorded_taps_are_scored() {
     folder.audit(&format!("{line} b-taps --out cut"), "leak");
     folder.write("b-taps/tap/run-3.csv", "slot,post,len,frame\n5,77,1,00\n");
     let message = "run-3.csv: line 2: the scenario has no post 77";
-    folder.refuses(&format!("{line} b-taps --out bad"), message);
+    folder.refuses(&format!("audit {line} b-taps --out bad"), message);
 }
 
 #[test]
 fn taps_of_a_fence_count_as_heard_though_no_post_hears_a_cell() {
-    let folder = Folder::with(&["canyon --stations 20 --length 1000 --faults 0 --out a"]);
+    let folder = &Scratch::with(&["canyon --stations 20 --length 1000 --faults 0 --out a"]);
     for seed in [1, 2] {
-        folder.run(&format!(
-            "simulate a --runs 9 --seed {seed} --tap csv --out taps-{seed}"
-        ));
+        let line = format!("simulate a --runs 9 --seed {seed} --tap csv --out taps-{seed}");
+        printed(folder, &line);
     }
     let line = "taps a a --taps-a taps-1 --taps-b";
     let report = folder.audit(&format!("{line} taps-2 --out out"), "inconclusive");
     assert!(report["obstacle"].is_null(), "{report}");
-    folder.refuses(&format!("{line} taps-1 --out same"), "same tap");
+    folder.refuses(&format!("audit {line} taps-1 --out same"), "same tap");
 }
 
 #[test]
 fn the_order_of_a_tap_s_rows_is_read_and_empty_taps_get_no_pass() {
-    let folder = Folder::with(&["ladder --stations 6 --faults 0 --out a"]);
-    let stations = Scenario::load(folder.0.path().join("a")).unwrap().stations;
-    let place = format!("{},{}", stations[0].place.x_m, stations[0].place.y_m);
-    folder.write(
-        "a/posts.csv",
-        &format!("id,x_m,y_m\n0,{place}\n1,{place}\n"),
-    );
+    let folder = &Scratch::with(&["ladder --stations 6 --faults 0 --out a"]);
+    let Place { x_m, y_m } = folder.load("a").stations[0].place;
+    let posts = format!("id,x_m,y_m\n0,{x_m},{y_m}\n1,{x_m},{y_m}\n");
+    folder.write("a/posts.csv", &posts);
     let record = |name: &str, runs: std::ops::Range<u64>, posts: &[u8]| {
-        fs::create_dir(folder.0.path().join(name)).unwrap();
         for (run, seed) in runs.enumerate() {
             let mut rng = StdRng::seed_from_u64(seed);
             let mut tap = "slot,post,len,frame\n".to_owned();
-            for slot in (0..20)
-                .map(|it| 5 * it + rng.random_range(0..5))
-                .collect::<Vec<_>>()
-            {
+            for slot in Vec::from_iter((0..20).map(|it| 5 * it + rng.random_range(0..5))) {
                 let frame: u64 = rng.random();
-                tap.extend(
-                    posts
-                        .iter()
-                        .map(|post| format!("{slot},{post},8,{frame:016x}\n")),
-                );
+                let row = |post| format!("{slot},{post},8,{frame:016x}\n");
+                tap.extend(posts.iter().map(row));
             }
             folder.write(&format!("{name}/run-{run}.csv"), &tap);
         }
@@ -379,10 +325,10 @@ fn the_order_of_a_tap_s_rows_is_read_and_empty_taps_get_no_pass() {
 
 #[test]
 fn what_cannot_be_audited_is_refused() {
-    let folder = Folder::with_two_meshes();
-    folder.run("generate canyon --stations 60 --no-ground --out larger");
-    folder.run("generate canyon --stations 48 --no-ground --posts 1 --out one-post");
-    folder.run("generate canyon --stations 48 --no-ground --out deaf");
+    let folder = &Scratch::with_two_meshes();
+    folder.generate("canyon --stations 60 --no-ground --out larger");
+    folder.generate("canyon --stations 48 --no-ground --posts 1 --out one-post");
+    folder.generate("canyon --stations 48 --no-ground --out deaf");
     folder.write("deaf/posts.csv", "id,x_m,y_m\n0,450000,4100000\n");
     let refusals = [
         ("deaf deaf", "no post has a station in range"),
@@ -399,23 +345,21 @@ fn what_cannot_be_audited_is_refused() {
         ("a --schedule apertures", "need a ground"),
     ];
     for (line, message) in refusals {
-        folder.refuses(&format!("{line} --out out"), message);
+        folder.refuses(&format!("audit {line} --out out"), message);
     }
-    assert!(!folder.0.path().join("out").exists());
+    assert!(!folder.join("out").exists());
 }
 
 #[test]
 fn posts_are_searched_for_two_given_meshes() {
-    let folder = Folder::with(&[
+    let folder = &Scratch::with(&[
         "canyon --stations 48 --fence none --ground-seed 7 --seed 1 --out a",
         "canyon --stations 48 --fence none --ground-seed 7 --seed 2 --out b",
     ]);
     for posts in ["searched", "searched-floor"] {
         let options = format!("--posts {posts} --post-count 4 --train 40 --test 40");
-        folder.audit(
-            &format!("a b --schedule aloha {options} --out {posts}"),
-            "leak",
-        );
+        let line = format!("a b --schedule aloha {options} --out {posts}");
+        folder.audit(&line, "leak");
         let found = folder.read(&format!("{posts}/posts.csv")).lines().count() - 1;
         assert!((1..=4).contains(&found), "{found} posts");
     }

@@ -1,0 +1,291 @@
+//! The fence that `plan` lays, and the choices that shape it.
+
+use quiet_mesh_core::{Role, ScheduleKind};
+use serde_json::{Value, json};
+
+use crate::common::{self, Scratch, json, printed};
+use crate::{items, number};
+
+#[test]
+fn the_fence_is_the_default_and_does_not_follow_the_rovers() {
+    let folder = &Scratch::new();
+    let canyon = |options| folder.generate(format!("canyon --stations 60 --winding {options}"));
+    canyon("--moves 1 --fence none --out bare");
+    canyon("--moves 1 --camps 40 --seed 1 --fence none --out camped");
+    folder.plan("camped --refit --out camps");
+    let plan = json(folder, "plan bare --runs 4 --refit --out fenced");
+    assert_eq!(plan["fence"]["served_share"], 1.0);
+    assert_eq!(plan["commits"]["committed"], json!(4));
+    let relays = |nth: usize| plan["fences"][nth]["relays"].as_u64().unwrap();
+    assert!(relays(0) == plan["fence"]["relays"] && relays(0) > 0 && relays(1) == 0);
+
+    let [fenced, camps] = ["fenced", "camps"].map(|it| folder.load(it));
+    assert_eq!(fenced.class.schedule, ScheduleKind::Cells);
+    assert_eq!(fenced.fence(), camps.fence());
+    assert_eq!(fenced.class, camps.class);
+    assert!(camps.strays().is_empty() && !camps.moves.is_empty());
+
+    // `generate` lays the fence that `plan` does.
+    canyon("--moves 1 --camps 40 --seed 1 --out drawn");
+    let drawn = folder.load("drawn");
+    assert_eq!(fenced.fence(), drawn.fence());
+    assert_eq!(fenced.class, drawn.class);
+    assert!(drawn.strays().is_empty() && !drawn.moves.is_empty());
+    for name in ["ground", "posts", "inputs", "faults", "moves"] {
+        let [old, new] = ["bare", "fenced"].map(|it| folder.read(&format!("{it}/{name}.csv")));
+        assert_eq!(old, new);
+    }
+
+    let unfenced = "plan fenced --schedule apertures";
+    folder.refuses(unfenced, "--fence none gives it up");
+    let alone = "plan fenced --runs 0 --fence none --out alone";
+    folder.says(alone, &["posts can tell"]);
+    assert!(!folder.load("alone").has_fence());
+    printed(folder, "generate basin --stations 100 --out basin");
+    let basin = json(folder, "plan basin --fence new --runs 1 --down 0");
+    assert_eq!(basin["commits"]["member_share"], 1.0);
+}
+
+#[test]
+fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
+    let layers = Scratch::new();
+    let polygon = |option: &str, [w, s, e, n]: [f64; 4]| {
+        let ring = [[w, s], [e, s], [e, n], [w, n], [w, s]];
+        let shape = json!({"type": "Polygon", "coordinates": [ring]});
+        layers.write(&format!("{option}.geojson"), &shape.to_string());
+        format!("--{option} {}/{option}.geojson", layers.display())
+    };
+    let area = polygon("area", [6.995, 45.999, 7.001, 46.012]);
+    let cliff = polygon("keep-out", [6.9975, 46.003, 7.02, 46.009]);
+    let folder = &Scratch::planned(&format!("{area} {cliff} --park R7"));
+    let plan = folder.parse("planned/plan.json");
+    assert_eq!(plan["fence"]["parked_rovers"], json!(1));
+    assert_eq!(plan["ground"], Value::Null);
+    let planned = folder.load("planned");
+    assert!(planned.stations[7].is_in_fence() && planned.rovers().len() == 30);
+    for (_, stop) in planned.walking_order() {
+        let at = planned.locate(stop.place);
+        assert!(at.lon.unwrap() < 6.9975 || !(46.003..46.009).contains(&at.lat.unwrap()));
+    }
+    // No listener can stand near the floor's edge there, so that is left out, and named.
+    assert!((0.7..1.0).contains(&number(&plan["fence"]["served_share"])));
+    for place in items(&plan["fence"]["unserved"]) {
+        assert!((46.002..46.01).contains(&number(&place["lat"])));
+    }
+}
+
+#[test]
+fn decoys_are_refused_until_they_are_laid_as_relays() {
+    let folder = &Scratch::new();
+    let write = |name: &str, text: &str| folder.write(&format!("old/{name}"), text);
+    let class =
+        "stations = 3\nmax_diameter = 2\nmin_degree = 1\nmax_degree = 4\nschedule = \"apertures\"";
+    let settings = format!("range_m = 250\nruns = 1\nfence = \"floor\"\n[class]\n{class}");
+    write("scenario.toml", &settings);
+    let stations = "id,x_m,y_m,role\n0,0,0,rover\n1,90,0,rover\n2,50,0,decoy";
+    write("stations.csv", stations);
+    write("ground.csv", "x_m,y_m,width_m\n0,0,100\n500,0,100");
+    folder.refuses("simulate old --out played", "quiet-mesh plan old --out NEW");
+    let plan = folder.plan("old --out new");
+    assert_eq!(plan["crew"]["moves"][0]["id"], 2);
+    assert_eq!(folder.load("new").stations[2].role, Role::Relay);
+}
+
+#[test]
+fn a_rover_needs_no_fix() {
+    let folder = &Scratch::with(&["canyon --stations 20 --faults 0 --out a"]);
+    let settings = folder.read("a/scenario.toml") + "\n[impairments]\nposition_error_m = 900.0\n";
+    folder.write("a/scenario.toml", &settings);
+    folder.plan("a --fix-error 12 --out b");
+    assert_eq!(folder.load("a").fence(), folder.load("b").fence());
+    folder.says("simulate b --runs 1 --seed 1 --out played", &["count 20"]);
+}
+
+#[test]
+fn a_number_that_is_one_rover_s_id_and_another_s_name_parks_neither() {
+    let folder = &Scratch::new();
+    folder.write("fleet.csv", "name,x_m,y_m\n2,0,0\n7,150,0\n1,300,0");
+    folder.write("ground.csv", "x_m,y_m,width_m\n0,0,100\n400,0,100");
+    let park = |rest| format!("plan fleet.csv --range 250 --ground ground.csv --park {rest}");
+    folder.refuses(&park("2"), "could be station 0 or station 2");
+    folder.refuses(&park("7 --fence none"), "--fence none has none");
+    printed(folder, &park("name:2 --runs 0 --out planned"));
+    assert!(folder.load("planned").stations[0].is_in_fence());
+    folder.write("built.csv", "id,x_m,y_m,lat,lon\n3,0,0,46,7");
+    folder.refuses("plan planned --built built.csv", "degrees cannot be placed");
+}
+
+#[test]
+fn planning_a_folder_again_keeps_its_polygons_and_its_antennas() {
+    let folder = &Scratch::planned("--fence sides --radio lr2021 --antenna 0.6");
+    let square = |name: &str, [x, y]: [i32; 2]| {
+        let (east, north) = (x + 90, y + 90);
+        let corners = format!("x_m,y_m\n{x},{y}\n{east},{y}\n{east},{north}\n{x},{north}");
+        folder.write(name, &corners);
+    };
+    square("camp.csv", [20, 0]);
+    square("cliff.csv", [-200, 0]);
+    let polygons = "--runs 0 --area camp.csv --keep-out cliff.csv";
+    printed(folder, &format!("plan planned {polygons} --out first"));
+    square("camp.csv", [20, 300]);
+    printed(folder, &format!("plan first {polygons} --out second"));
+    folder.plan("second --built second/relays.gpx --out built");
+    let built = folder.load("built");
+    assert_eq!((built.areas.len(), built.keep_out.len()), (2, 1));
+    assert_eq!(built.antenna_m, Some(0.6));
+    assert_eq!(built.relays.power_span_db, Some(22.0));
+
+    let span_db = |options: &str, out: &str| {
+        folder.plan(format!("built {options} --out {out}"));
+        folder.load(out).relays.power_span_db
+    };
+    assert_eq!(span_db("--antenna 3", "high"), Some(6.0));
+    // As 0.3.0 wrote it.
+    let file = "built/scenario.toml";
+    folder.write(file, &folder.read(file).replace("antenna_m = 0.6\n", ""));
+    assert_eq!(span_db("--period 900", "old"), Some(22.0));
+    assert_eq!(folder.load("old").antenna_m, Some(0.6));
+}
+
+#[test]
+fn what_a_plan_cannot_keep_is_named() {
+    let folder = &Scratch::planned("--fence sides");
+    let warnings = |options: &str| {
+        let output = common::run(folder, &format!("plan planned --runs 0 {options}"));
+        String::from_utf8(output.stderr).unwrap()
+    };
+    folder.write("planned/moves.csv", "run,station,x_m,y_m\n1,7,0,0");
+    assert!(warnings("--park R7").contains("loses 1 move"));
+    folder.write("cliff.csv", "x_m,y_m\n90,-900\n2000,-900\n2000,900\n90,900");
+    let built = warnings("--keep-out cliff.csv --built planned/relays.csv");
+    assert!(built.contains("stand in a polygon"));
+    assert_eq!(warnings("--keep-out cliff.csv"), "");
+}
+
+#[test]
+fn a_fence_that_is_planned_and_built_with_the_defaults_is_sturdy() {
+    let folder = &Scratch::new();
+    let canyon = |options| folder.generate(format!("canyon --stations 60 --winding {options}"));
+    canyon("--fence none --out bare");
+    folder.plan("bare --out planned");
+    let built = folder.plan("planned --built planned/relays.csv");
+    let down = &built["fence"]["with_relays_down"][1];
+    assert!(number(&down["served_share"]) > 0.99, "{down}");
+    assert_eq!(built["crew"]["additions"], json!([]));
+
+    // A fence that stands keeps its places and its bound.
+    canyon("--out exact");
+    folder.plan("exact --out again");
+    assert_eq!(folder.load("again").fence(), folder.load("exact").fence());
+}
+
+#[test]
+fn each_choice_reaches_the_fence_and_gets_its_price() {
+    let folder = &Scratch::with(&["canyon --stations 100 --fence none --out mesh"]);
+    let fence = |options: &str| folder.plan(format!("mesh {options}"))["fence"].take();
+    let usual = fence("--fence sides");
+    assert_eq!(usual["prices"], json!([]));
+    for (options, key, value) in [
+        ("--rule plain", "muffle", json!(0)),
+        ("--deaf-posts 5.5", "deaf_db", json!(5.5)),
+        ("--spares 3", "k", json!(3)),
+        ("--relay-range 800", "reach_m", json!(800.0)),
+    ] {
+        let chosen = fence(&format!("{options} --out {key}"));
+        assert_eq!(json!(folder.load(key).fence().unwrap().design)[key], value);
+        let more = number(&chosen["relays"]) - number(&usual["relays"]);
+        assert!(more > 0.0, "{options}");
+        assert_eq!(chosen["prices"][0]["relays"], usual["relays"], "{options}");
+    }
+    folder.refuses("plan mesh --reach 400", "must reach 500 m");
+    let mastless = "plan mesh --radio lr2021 --region europe --mast 0";
+    folder.refuses(mastless, "a taller --mast");
+}
+
+#[test]
+fn a_crew_is_told_what_to_buy_and_where_that_is_legal() {
+    let folder = &Scratch::planned("--radio lr2021");
+    let plan = folder.parse("planned/plan.json");
+    let relays = &plan["fence"]["relays"];
+    let parts = folder.read("planned/parts.csv");
+    assert!(parts.contains(&format!("{relays},mast of 4.3 m")) && parts.contains("amplifier"));
+    let energy = folder.read("planned/energy.csv");
+    assert_eq!(energy.lines().count() - 1, *relays);
+    let joules = |it: &Value| number(&it["joules_a_run"]);
+    let each = Vec::from_iter(items(&plan["energy"]).iter().map(joules));
+    let mean = each.iter().sum::<f64>() / each.len() as f64;
+    assert!((mean - number(&plan["run"]["relay"]["joules"])).abs() < 0.002);
+    let says = |options: &str, words: &str| {
+        let text = printed(folder, &format!("plan planned --runs 0 {options}"));
+        let text = Vec::from_iter(text.split_whitespace()).join(" ");
+        assert!(text.contains(words), "{text}");
+    };
+    says(
+        "--fence new",
+        "1500 m from an antenna 4.3 m up at 16.1 dBm, of which an amplifier gives 4.1 dB. That is legal in the United States but not in Europe",
+    );
+    says(
+        "--region europe",
+        "974 m from an antenna 4.3 m up at 9.9 dBm, with no amplifier. That is legal in the United States and in Europe",
+    );
+}
+
+#[test]
+fn under_shadowing_no_fence_is_said_to_hide_from_all_posts() {
+    let folder = &Scratch::planned("--fence sides");
+    let hides = |options| {
+        printed(folder, &format!("plan planned --runs 0 {options}")).contains("posts anywhere")
+    };
+    assert!(hides("--shadowing 0") && !hides("--shadowing 0.15"));
+}
+
+#[test]
+fn a_fleet_for_adding_powers_counts_on_processes_and_is_provisioned_only_on_request() {
+    let folder = &Scratch::with(&["canyon --stations 40 --out usual"]);
+    let learned = ["packet", "software"];
+    let plan = "plan usual --channel sinr --shadowing 0.42 --runs 0 --out real";
+    folder.says(plan, &learned);
+    let settings = folder.read("real/scenario.toml");
+    assert!(settings.contains("channel = \"sinr\"") && settings.contains("shadowing = 0.42"));
+    let [simulated, played] = ["simulate", "cluster"].map(|it| {
+        let line = format!("{it} real --runs 2 --seed 1 --tap csv --out {it}");
+        printed(folder, &line);
+        printed(folder, &format!("check {it}"));
+        let history = folder.read(&format!("{it}/history.jsonl"));
+        assert!(history.contains("\"count\":40"));
+        folder.read(&format!("{it}/tap/run-1.csv")).lines().count()
+    });
+    assert!(simulated > 1_000 && played > 1_000);
+    let audit = common::run(folder, "audit real --json --out verdict");
+    let report: Value = serde_json::from_slice(&audit.stdout).unwrap();
+    assert!(audit.status.code() == Some(1) && report["cause"] == "powers-add");
+    assert_eq!(report["software_radio"]["verdict"], "leak");
+    folder.refuses("provision real --out fleet", "--unfenced");
+    printed(folder, "provision real --unfenced --out fleet");
+    printed(folder, "provision usual --out hidden");
+    let next = "provision real --after hidden --first-run 9 --out next";
+    folder.refuses(next, "--unfenced");
+}
+
+#[test]
+fn a_crew_s_soundings_reach_the_fence_and_the_stand_in() {
+    let folder = &Scratch::planned("--fence new");
+    let mut rough = folder.load("planned");
+    rough.impairments.shadowing = 0.15;
+    let (truth, mut rows) = (rough.fence().unwrap(), "a,b,margin_db\n".to_owned());
+    for (a, b) in (0..truth.stations.len() as u16).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        if let db @ 0.0.. = quiet_mesh_core::fence::decibels(1_500.0 / truth.path_m(a, b)) {
+            rows += &format!("{},{},{db}\n", a + 30, b + 30);
+        }
+    }
+    folder.write("planned/soundings.csv", &rows);
+    let plan = folder.plan("planned --built planned/relays.csv --runs 2 --down 0 --out sounded");
+    assert_eq!(plan["commits"]["committed"], 2);
+    let sounded = folder.load("sounded");
+    assert_eq!(sounded.fence().unwrap().soundings, truth.soundings);
+    rough.impairments.shadowing = 0.0;
+    assert_ne!(sounded.mesh().paths(), rough.mesh().paths());
+
+    folder.write("planned/soundings.csv", "a,b,margin_db\n3,31,9");
+    folder.refuses("plan planned", "two stations of the fence");
+}
