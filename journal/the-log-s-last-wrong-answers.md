@@ -37,3 +37,7 @@ In each, two histories leave the station the same log and the client the same qu
 Answering `unknown` to both twins would end the false answers, and take a true one from every fleet that has no copy and no spare. Release 0.7.0 made the same choice.
 
 One refusal also stays. A lost input's resend is `superseded` once the id has changed hands again, since the hardware that came back may have sent it, and only that log knows. Release 0.7.0 took it, and could count it twice.
+
+## The limits, read once more
+
+A later reading looked for a witness that each limit had overlooked, as the broker turned out to be [for a gateway's keys](bug-a-key-outlived-its-sender.md). That narrowed "a key alone", and nothing else. The two limits above are choices, and not impossible: `unknown` for both twins would end each, at the price of a promised answer in every ordinary fleet.

@@ -10,12 +10,15 @@ import json
 import math
 import os
 import socket
+import sqlite3
 import time
+import warnings
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from contextlib import closing
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 from threading import Lock
 from typing import Any
 from urllib.parse import urlencode
@@ -75,11 +78,16 @@ class Station(Sender):
 
     Call the same object again then: it knows what a rover forgets with its disk.
     `on_saved` gets each acknowledgement, whose receipt `quiet-mesh submit` can go on with.
+
+    Each key is first noted in the folder `state`, by default ~/.local/state/quiet-mesh. A later
+    process that repeats it then gets Unconfirmed if the rover has lost its log, and does not have
+    it counted twice. Put that folder on the disk that your keys come from.
     """
 
     folder: str | os.PathLike[str]
     timeout: float = math.inf
     on_saved: Callable[[Json], object] | None = None
+    state: str | os.PathLike[str] | None = None
 
     def result(self, run: int | str = "latest") -> Json:
         """A run's report."""
@@ -111,6 +119,7 @@ class Station(Sender):
         os.listdir(self.folder)
         # For each call: what to send, and what to ask for its fate with.
         self._calls: dict[str, tuple[Lock, Json, Json]] = {}
+        self._noted = set[int]()
 
     def _deliver(self, kind: str, body: Json) -> Json:
         lock, body, query = self._calls.setdefault(json.dumps(body), (Lock(), body, {}))
@@ -144,9 +153,14 @@ class Station(Sender):
         status = self.call("/v1/status")
         if (clock := status["clock"]) is None:
             return None
+        next_run = 0 if clock["run"] is None else clock["run"] + 1
+        if id(body) not in self._noted:
+            if (earlier := self._note(status, body["key"])) is not None:
+                body.update(unanswered=earlier, epoch=0)
+            self._noted.add(id(body))
         sent = dict(body)
         # Unless this attempt gets an answer, the station may have taken it.
-        body.setdefault("unanswered", 0 if clock["run"] is None else clock["run"] + 1)
+        body.setdefault("unanswered", next_run)
         body.setdefault("epoch", status["epoch"])
         try:
             ack = self.call("/v1/inputs", sent)
@@ -160,6 +174,26 @@ class Station(Sender):
         if self.on_saved:
             self.on_saved(ack)
         return ack
+
+    def _note(self, status: Json, key: str) -> int | None:
+        """Notes a key. If it came before, returns the earliest run that could have counted it."""
+        name = json.dumps([status["fleet"], status["station"], key])
+        # A rover that recovers may be on a clock that runs ahead.
+        run = 0 if status["recovering"] or status["last_run"] is None else status["last_run"] + 1
+        try:
+            home = os.environ.get("XDG_STATE_HOME") or "~/.local/state"
+            folder = Path(self.state or f"{home}/quiet-mesh").expanduser()
+            folder.mkdir(0o700, parents=True, exist_ok=True)
+            with closing(sqlite3.connect(folder / "keys.sqlite", timeout=60)) as keys, keys:
+                keys.execute("PRAGMA synchronous = EXTRA")
+                keys.execute("CREATE TABLE IF NOT EXISTS sent (key TEXT PRIMARY KEY, run INTEGER)")
+                if keys.execute("INSERT OR IGNORE INTO sent VALUES (?, ?)", (name, run)).rowcount:
+                    return None
+                (earlier,) = keys.execute("SELECT run FROM sent WHERE key = ?", (name,)).fetchone()
+                return int(earlier)
+        except (OSError, RuntimeError, sqlite3.Error) as error:
+            warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
+            return 0
 
     def _order(self, body: Json) -> Json | None:
         report = self.call("/v1/orders", body)

@@ -135,6 +135,7 @@ class Camp:
 def site(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Camp]:
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("QUIET_MESH_SCRATCH", str(tmp_path))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
     yield (camp := Camp())
     for it in camp.subscribers:
         it.client.disconnect()

@@ -8,16 +8,20 @@
 //! that hears an older run there says its own again.
 
 use std::collections::HashMap;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use quiet_mesh_client::{Run, RunReport, RunStatus, StationId};
 use rumqttc::{Publish, QoS};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::keys::Keys;
 use crate::link::{Broker, Link};
-use crate::request::Kind;
+use crate::request::{Kind, Request};
+use crate::store::Fatal;
 use crate::view::Part;
 use crate::{Gateway, archive};
 
@@ -73,6 +77,9 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         blake3::hash(format!("{fleet} {own}").as_bytes()).to_hex()
     );
     let mark = format!("result/{}:{}/{}", broker.host, broker.port, broker.prefix);
+    if broker.lock.get().is_none() {
+        _ = broker.lock.set(lock(&id, broker)?);
+    }
     let mut session = Session {
         gateway,
         link: Link::open(broker, &id, &format!("{own}/online"))?,
@@ -88,18 +95,35 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         view_edition: None,
     };
     let mut next_run = session.greet()?;
+    let mut keys = session.keys(fleet)?;
     gateway.view().report(Part::Broker, None);
     loop {
-        session.take_messages()?;
+        session.take_messages(&mut keys)?;
         session.publish_fates()?;
         let is_behind = session.publish_results()? | session.publish_runs(&mut next_run)?;
         session.publish_state()?;
+        let dropped = Some(session.link.dropped().join(", ")).filter(|it| !it.is_empty());
+        let advice = |it| format!("{it}. Mend its access list, and restart the gateway");
+        gateway.view().report(Part::Topics, dropped.map(advice));
         let wait = if is_behind { Duration::ZERO } else { IDLE };
         session.link.listen(wait, |it| !it.inbox.is_empty())?;
     }
 }
 
-impl Session<'_> {
+/// A broker gives the connection of an `id` to whoever comes last. A rover's gateways are all on its
+/// machine, so a socket's name there keeps the second away, and goes with its process.
+fn lock(id: &str, broker: &Broker) -> Result<UnixDatagram> {
+    let host = broker.host.replace("localhost", "127.0.0.1");
+    let name = blake3::hash(format!("{id} {host} {}", broker.port).as_bytes());
+    match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name.as_bytes())?) {
+        Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => bail!(Fatal(
+            "another gateway of this rover uses that broker: stop it, or give another --mqtt-prefix".into()
+        )),
+        bound => Ok(bound?),
+    }
+}
+
+impl<'a> Session<'a> {
     fn topic(&self, name: &str) -> String {
         format!("{}/{name}", self.own)
     }
@@ -110,15 +134,16 @@ impl Session<'_> {
             ["cursor", "online", "input", "order"].map(|it| self.topic(it));
         let link = &mut self.link;
         // At QoS 0, these do not queue behind inputs that are not yet acknowledged.
-        link.subscribe(&cursor, QoS::AtMostOnce)?;
-        link.subscribe(&online, QoS::AtMostOnce)?;
+        for name in ["cursor", "online", "fate", "alarms", "keys/+"] {
+            link.subscribe(&format!("{}/{name}", self.own), QoS::AtMostOnce)?;
+        }
         for name in ["result", "rows", "fence"] {
             link.subscribe(&format!("{}/{name}", self.fleet), QoS::AtMostOnce)?;
         }
         link.subscribe(&input, QoS::AtLeastOnce)?;
         link.subscribe(&order, QoS::AtLeastOnce)?;
         // A broker also acknowledges what its access list drops, so only the echo shows that it
-        // takes ours. Any retained cursor comes before that.
+        // takes ours. What it has retained comes before that.
         link.publish(&online, true, "true")?;
         let is_echo = |it: &Publish| it.topic == online && !it.retain && it.payload == "true";
         link.wait_until(
@@ -139,25 +164,58 @@ impl Session<'_> {
         })
     }
 
-    fn take_messages(&mut self) -> Result<()> {
+    /// The store's keys, with those that came with the greeting.
+    fn keys(&self, fleet: String) -> Result<Keys<'a>> {
+        let pages = self.link.inbox.iter().filter_map(|it| {
+            let number = it.topic.strip_prefix(&self.topic("keys/"))?.parse().ok()?;
+            Some((number, serde_json::from_slice(&it.payload).ok()?))
+        });
+        Keys::load(&self.gateway.store, fleet, pages.collect())
+    }
+
+    /// The broker has a key before the store has its request, and forgets the message only after that.
+    fn take_messages(&mut self, keys: &mut Keys) -> Result<()> {
         self.link
             .listen(Duration::ZERO, |it| it.inbox.len() >= BATCH)?;
-        for message in std::mem::take(&mut self.link.inbox) {
-            let kind = match message.topic.strip_prefix(&self.own) {
-                Some("/input") => Some(Kind::Input),
-                Some("/order") => Some(Kind::Order),
-                _ => None,
-            };
-            // An empty message is how a retained one is cleared.
-            if let Some(kind) = kind.filter(|_| !message.payload.is_empty())
-                && let Some(answer) = self.gateway.requests.take(kind, &message.payload)?
+        let messages = std::mem::take(&mut self.link.inbox);
+        let mut requests = Vec::from_iter(messages.iter().filter_map(|it| self.request(it)));
+        // No wrong clock can have put a committed run too late.
+        let run = self.results.newest.as_ref().map_or(0, |it| it.run + 1);
+        for request in requests.iter_mut().flatten() {
+            (keys.note(request, run)).inspect(|&since| request.resume(since));
+        }
+        for (number, page) in keys.save()? {
+            (self.link).retain_under(
+                &self.topic("keys"),
+                number.into(),
+                serde_json::to_vec(page)?,
+            )?;
+        }
+        if !requests.is_empty() {
+            self.link.flush()?;
+        }
+        for request in requests {
+            if let Some(answer) =
+                request.map_or_else(|it| Ok(Some(it)), |it| self.gateway.requests.take(it))?
             {
-                self.link.publish(&self.topic("fate"), false, answer)?;
+                (self.link).publish_watched(&self.topic("fate"), false, answer)?;
             }
+        }
+        for message in messages {
             self.compare(&message);
             self.link.acknowledge(&message)?;
         }
         Ok(())
+    }
+
+    fn request(&self, message: &Publish) -> Option<Result<Request, String>> {
+        let kind = match message.topic.strip_prefix(&self.own)? {
+            "/input" => Kind::Input,
+            "/order" => Kind::Order,
+            _ => return None,
+        };
+        // An empty message is how a retained one is cleared.
+        (!message.payload.is_empty()).then(|| Request::parse(kind, &message.payload))
     }
 
     /// Sees whether a message on a topic of the fleet is behind this gateway's.
@@ -189,7 +247,7 @@ impl Session<'_> {
         let (news, mut over) = (Vec::from_iter(news.cloned()), Vec::new());
         drop(open);
         for request in news {
-            (self.link).publish(&self.topic("fate"), false, request.answer())?;
+            (self.link).publish_watched(&self.topic("fate"), false, request.answer())?;
             over.extend(request.is_over.then_some(request.place));
             match request.is_over {
                 true => self.answered.remove(&request.place),
@@ -212,7 +270,7 @@ impl Session<'_> {
             let newest = self.results.newest.as_ref().map(|it| it.run);
             let is_newest = report.status == RunStatus::Committed && Some(report.run) >= newest;
             let retain = is_newest && self.later_run(report).is_none();
-            (self.link).publish(&topic, retain, serde_json::to_vec(report)?)?;
+            (self.link).publish_watched(&topic, retain, serde_json::to_vec(report)?)?;
             if is_newest {
                 (self.results.newest, self.has_retained) = (Some(report.clone()), retain);
             }
@@ -221,7 +279,7 @@ impl Session<'_> {
             && self.later_run(newest).is_none()
         {
             self.link
-                .publish(&topic, true, serde_json::to_vec(newest)?)?;
+                .publish_watched(&topic, true, serde_json::to_vec(newest)?)?;
             self.has_retained = true;
         }
         if !reports.is_empty() {
@@ -235,16 +293,17 @@ impl Session<'_> {
     /// Returns whether there may be more.
     fn publish_runs(&mut self, next: &mut usize) -> Result<bool> {
         let reports = archive::read(&self.gateway.store, *next, BATCH)?;
+        let runs = self.topic("runs");
         for report in &reports {
-            let topic = self.topic(&format!("runs/{}", report.run));
-            self.link
-                .publish(&topic, true, serde_json::to_vec(report)?)?;
+            (self.link).retain_under(&runs, report.run, serde_json::to_vec(report)?)?;
         }
         if let Some(last) = reports.last() {
             self.link.flush()?;
             *next += reports.len();
-            let cursor = json!([next, digest(last)]).to_string();
-            self.link.publish(&self.topic("cursor"), true, cursor)?;
+            let has_runs = !self.link.dropped().iter().any(|it| it.starts_with(&runs));
+            let cursor = json!([if has_runs { *next } else { 0 }, digest(last)]).to_string();
+            self.link
+                .publish_watched(&self.topic("cursor"), true, cursor)?;
         }
         Ok(!reports.is_empty())
     }
@@ -269,7 +328,7 @@ impl Session<'_> {
         for (topic, value) in state.into_iter().filter(|it| !it.1.is_null()) {
             let is_old = value["run"].as_u64().is_some_and(|it| Some(it) < later_run);
             if !is_old && self.said.get(&topic) != Some(&value) {
-                self.link.publish(&topic, true, value.to_string())?;
+                self.link.publish_watched(&topic, true, value.to_string())?;
                 self.said.insert(topic, value);
             }
         }

@@ -7,6 +7,7 @@
 
 mod archive;
 mod broker;
+mod keys;
 mod link;
 mod metrics;
 mod options;

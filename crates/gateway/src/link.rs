@@ -1,7 +1,9 @@
 //! One connection to the broker. A new one shares nothing with the last, so all that it sends
 //! follows from the gateway's store.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::os::unix::net::UnixDatagram;
+use std::sync::OnceLock;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
@@ -19,12 +21,17 @@ const MAX_PACKET_BYTES: usize = 1 << 28;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// How long after its acknowledgements a broker may take to send a message back.
+const ECHO_PATIENCE: Duration = Duration::from_secs(10);
+
 pub(crate) struct Broker {
     pub host: String,
     pub port: u16,
     pub prefix: String,
     pub login: Option<(String, String)>,
     pub transport: Transport,
+    /// Keeps the rover's other gateways from it.
+    pub lock: OnceLock<UnixDatagram>,
 }
 
 pub(crate) struct Link {
@@ -34,6 +41,8 @@ pub(crate) struct Link {
     /// Whether the broker had kept the gateway's subscriptions, once it has said.
     pub has_session: Option<bool>,
     pub inbox: VecDeque<Publish>,
+    /// The topics that it [watches](Self::publish_watched), and whether a message has come back on each.
+    echoes: BTreeMap<String, bool>,
 }
 
 impl Link {
@@ -69,6 +78,7 @@ impl Link {
             unacknowledged: 0,
             has_session: None,
             inbox: VecDeque::new(),
+            echoes: BTreeMap::new(),
         };
         link.wait_until("it does not answer", |it| it.has_session.is_some())?;
         Ok(link)
@@ -89,6 +99,38 @@ impl Link {
         Ok(self
             .client
             .publish(topic, QoS::AtLeastOnce, retain, payload)?)
+    }
+
+    /// Publishes on a topic that it has subscribed to. A broker also acknowledges what its access list
+    /// drops, so the first message there waits to come back.
+    pub fn publish_watched(
+        &mut self,
+        topic: &str,
+        retain: bool,
+        payload: impl Into<Vec<u8>>,
+    ) -> Result<()> {
+        self.publish(topic, retain, payload)?;
+        if !self.echoes.contains_key(topic) {
+            self.echoes.insert(topic.into(), false);
+            self.flush()?;
+            self.listen(ECHO_PATIENCE, |it| it.echoes[topic])?;
+        }
+        Ok(())
+    }
+
+    /// Retains one of the many topics under `family`. The first on this connection is watched for all.
+    pub fn retain_under(&mut self, family: &str, number: u64, payload: Vec<u8>) -> Result<()> {
+        let topic = format!("{family}/{number}");
+        if self.echoes.keys().any(|it| it.starts_with(family)) {
+            return self.publish(&topic, true, payload);
+        }
+        self.subscribe(&topic, QoS::AtMostOnce)?;
+        self.publish_watched(&topic, true, payload)
+    }
+
+    /// The watched topics on which nothing has come back.
+    pub fn dropped(&self) -> Vec<&str> {
+        Vec::from_iter(self.echoes.iter().filter(|it| !it.1).map(|it| &**it.0))
     }
 
     /// Returns once the broker has all that was published.
@@ -123,7 +165,11 @@ impl Link {
             match packet {
                 Packet::ConnAck(ack) => self.has_session = Some(ack.session_present),
                 Packet::PubAck(_) => self.unacknowledged -= 1,
-                Packet::Publish(message) => self.inbox.push_back(message),
+                Packet::Publish(message) => {
+                    (self.echoes.get_mut(&message.topic).into_iter())
+                        .for_each(|it| *it |= !message.retain);
+                    self.inbox.push_back(message)
+                }
                 Packet::SubAck(ack) if ack.return_codes.contains(&SubscribeReasonCode::Failure) => {
                     bail!("it refuses a subscription: see its access list")
                 }

@@ -1,7 +1,7 @@
 //! The command line, and the files that it names.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,7 +15,6 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::link::Broker;
-use crate::web::is_loopback;
 
 /// What `quiet-mesh gateway` takes.
 #[derive(Debug, clap::Args)]
@@ -114,6 +113,7 @@ impl Options {
         Ok(Some(Broker {
             host: host.to_owned(),
             port,
+            lock: Default::default(),
             prefix: prefix.to_owned(),
             login: self
                 .mqtt_user
@@ -161,6 +161,11 @@ impl Options {
             Arc::new(config.context("--tls-key does not suit --tls-cert")?).into(),
         ))
     }
+}
+
+pub(crate) fn is_loopback(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse();
+    host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|it: IpAddr| it.is_loopback())
 }
 
 /// `ring` has no post-quantum key exchange, but every station loads this program, and AWS-LC is far larger.

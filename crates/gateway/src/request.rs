@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quiet_mesh_client::{
-    Client, Delivery, Error, Fate, NewOrder, OrderId, OrderStatus, Submission,
+    Client, Delivery, Error, Fate, NewOrder, OrderId, OrderStatus, Run, Submission,
 };
 use quiet_mesh_core::Input;
 use serde::{Deserialize, Serialize};
@@ -100,6 +100,14 @@ impl Request {
             delivery: None,
             order: (None, None),
         })
+    }
+
+    /// An earlier gateway may have sent this input, for run `since` or a later one.
+    pub fn resume(&mut self, since: Run) {
+        if let Body::Input(mut submission) = self.body.clone() {
+            submission.unanswered = Some(since);
+            self.delivery = Some(Delivery::new(submission));
+        }
     }
 
     pub fn answer(&self) -> String {

@@ -12,7 +12,7 @@ use quiet_mesh_client::{Client, Error};
 use serde_json::{Value, json};
 
 use crate::Gateway;
-use crate::request::{Body, Kind, Request, answer, refusal};
+use crate::request::{Body, Request, answer, refusal};
 use crate::store::Store;
 use crate::view::Part;
 
@@ -47,14 +47,10 @@ impl Requests {
         self.open.lock().expect("a panic ends the gateway")
     }
 
-    /// Takes a message. If it opens no request, as a repeat does not, this returns its answer.
-    pub fn take(&self, kind: Kind, message: &[u8]) -> Result<Option<String>> {
-        let mut request = match Request::parse(kind, message) {
-            Ok(request) => request,
-            Err(refusal) => return Ok(Some(refusal)),
-        };
+    /// Opens a request. If it does not, as for a repeat, this returns the answer.
+    pub fn take(&self, mut request: Request) -> Result<Option<String>> {
         let mut open = self.lock();
-        let refuse = |news, is_final| answer(kind, json!(request.body), news, is_final);
+        let refuse = |news, is_final| answer(request.kind, json!(request.body), news, is_final);
         let find = |shelf| self.store.get::<Request>(&name(shelf, &request));
         Ok(Some(match find("open")?.or(find("closed")?) {
             Some(first) if first.body == request.body => first.answer(),
@@ -179,12 +175,16 @@ pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::request::Kind;
 
     #[test]
     fn a_key_opens_one_request_through_restarts_and_a_bad_message_none() {
         let folder = tempfile::tempdir().unwrap();
         let start = || Requests::open(Arc::new(Store::open(folder.path()).unwrap())).unwrap();
-        let take = |text: &str| start().take(Kind::Input, text.as_bytes()).unwrap();
+        let take = |text: &str| {
+            Request::parse(Kind::Input, text.as_bytes())
+                .map_or_else(Some, |it| start().take(it).unwrap())
+        };
         assert_eq!(take(r#"{"add": 5, "key": "a"}"#), None);
         for (message, words) in [
             (r#"{"key": "a", "field": "tally", "add": 5}"#, "queued"),

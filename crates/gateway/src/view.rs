@@ -25,6 +25,7 @@ const BATCH: usize = 1024;
 pub(crate) enum Part {
     Station,
     Broker,
+    Topics,
     Delivery,
 }
 
@@ -91,6 +92,7 @@ impl View {
         let (good, bad) = match part {
             Part::Station => ("the station answers", "the station is out of reach"),
             Part::Broker => ("the broker is connected", "the broker is out of reach"),
+            Part::Topics => ("the broker drops no topic", "the broker drops topics"),
             Part::Delivery => (
                 "no input or order is held up",
                 "inputs or orders are held up",

@@ -1,6 +1,6 @@
 //! Serves the page and the metrics. Nothing here changes the fleet.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::options::{self, Options};
+use crate::options::{self, Options, is_loopback};
 use crate::{Gateway, RETRY_PAUSE, metrics, page};
 
 const DEFAULT_PORT: u16 = 9883;
@@ -33,11 +33,6 @@ pub(crate) struct Site {
     tls: Option<TlsAcceptor>,
     /// Hashes compare in constant time.
     secret: Option<blake3::Hash>,
-}
-
-pub(crate) fn is_loopback(host: &str) -> bool {
-    let address = host.trim_matches(['[', ']']).parse();
-    host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|it: IpAddr| it.is_loopback())
 }
 
 impl Site {
