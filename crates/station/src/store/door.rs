@@ -90,7 +90,7 @@ impl DiskStore {
             }
             Ok(ControlFlow::<()>::Continue(()))
         })?;
-        self.view.write().expect(NO_PANIC).store = Tape::read(draft.finish()?.0, |_| true)?;
+        self.view.write().expect(NO_PANIC).store = Tape::read(draft.finish()?.0, |_| true)?.into();
         self.writer().store.tip = None;
         Ok(())
     }
@@ -134,12 +134,12 @@ impl DiskStore {
                 let whole = Tape::read(log.file.clone(), is_logged).map_err(of_log)?;
                 let listed = if of_copy.is_none_or(|copy| Lineage::prefers(&own, &copy)) {
                     (writer.store.tip, seat.tip) = (None, Some(log.tip));
-                    list_passed_over(view.log.insert(whole), &view.store)?
+                    list_passed_over(&**view.log.insert(whole.into()), &*view.store)?
                 } else {
-                    list_passed_over(&view.store, &whole)?
+                    list_passed_over(&*view.store, &whole)?
                 };
                 if !listed.is_empty() {
-                    view.log = Some(view.log_with(&listed)?);
+                    view.log = Some(view.log_with(&listed)?.into());
                     (writer.store.tip, seat.tip) = (None, None);
                 }
             }
@@ -173,7 +173,11 @@ impl DiskStore {
             outdated: Vec::new(),
         };
         Ok(DiskStore {
-            view: View { store, log: None }.into(),
+            view: View {
+                store: store.into(),
+                log: None,
+            }
+            .into(),
             writer: writer.into(),
             condemned: Default::default(),
             log_error: Default::default(),

@@ -15,7 +15,7 @@ mod volume;
 use std::borrow::Cow;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock};
 
 use quiet_mesh_core::{Record, Run, Store, StoreError, Write};
 
@@ -43,10 +43,11 @@ pub struct DiskStore {
 }
 
 /// What the last write that was synced left.
+#[derive(Clone)]
 struct View {
-    store: Tape,
+    store: Arc<Tape>,
     /// The log, until the store has taken it in the place of its own copy.
-    log: Option<Tape>,
+    log: Option<Arc<Tape>>,
 }
 
 struct Writer {
@@ -103,7 +104,7 @@ impl DiskStore {
             let (file, tip) = writer.store.append(&frame)?;
             // It tells damage from a torn write. The log does too, so it needs no sync of its own.
             let _ = file.write(0, &frame::head(tip.end));
-            self.view.write().expect(NO_PANIC).store.note(&frame, tip);
+            self.view().store.note(&frame, tip);
             Ok(())
         };
         append().inspect_err(|fault| self.report(fault))?;
@@ -168,7 +169,7 @@ impl DiskStore {
             let is_whole = tape.get(OWNER)?.is_some();
             (is_whole.then_some(tape)).ok_or(Fault::Disk("the disk has garbled a write".into()))
         };
-        let store = writer.store.rewrite(fill, check)?;
+        let store = writer.store.rewrite(fill, check)?.into();
         *self.view.write().expect(NO_PANIC) = View { store, log: None };
         Ok(())
     }
@@ -219,8 +220,8 @@ impl DiskStore {
         self.find(kind, from..=u64::MAX, |index, _| Some(index))
     }
 
-    fn view(&self) -> RwLockReadGuard<'_, View> {
-        self.view.read().expect(NO_PANIC)
+    fn view(&self) -> View {
+        self.view.read().expect(NO_PANIC).clone()
     }
 
     fn writer(&self) -> MutexGuard<'_, Writer> {

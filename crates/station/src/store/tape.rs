@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read};
-use std::ops::{ControlFlow, RangeInclusive};
-use std::sync::Arc;
+use std::ops::{Bound, ControlFlow, RangeInclusive};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::frame::{self, Frame, Key, PAGE, RECORD_HEAD, Sum};
-use super::{Bytes, Fault};
+use super::{Bytes, Fault, NO_PANIC};
 
 /// Holds the fleet's id. It is the greatest key, so a file without it is not whole.
 pub(super) const OWNER: Key = (u8::MAX, 0);
@@ -27,10 +27,16 @@ const SMALL_STORE: usize = 16 << 10;
 
 pub(super) struct Tape {
     pub file: Arc<dyn Bytes>,
+    /// As it was read.
     pub tip: Tip,
     /// Stretches of the records that are in order, by their first keys.
     sorted: Vec<(Key, Place)>,
     sorted_count: usize,
+    /// It is never held while the disk is read, so a write waits for no reader.
+    index: Mutex<Index>,
+}
+
+struct Index {
     recent: BTreeMap<Key, Place>,
     /// The bytes of each kind's records. One that is in order counts though a later one replaces it.
     live: [u64; 256],
@@ -97,8 +103,10 @@ impl Tape {
             // One allocation, since each that it outgrew would stay in the heap.
             sorted: Vec::with_capacity((file.len()? / PAGE) as usize),
             sorted_count: 0,
-            recent: BTreeMap::new(),
-            live: [0; 256],
+            index: Mutex::new(Index {
+                recent: BTreeMap::new(),
+                live: [0; 256],
+            }),
         };
         let (len, mut frame, mut is_sorted) = (file.len()?, Frame::default(), true);
         let mut rest = BufReader::with_capacity(stride(len) as usize, Stretch(&*file, PAGE..len));
@@ -111,7 +119,7 @@ impl Tape {
                     tape.note_sorted(key, place);
                     is_sorted = key != OWNER;
                 } else if wanted(key.0) {
-                    tape.note_recent(key, place);
+                    tape.index().note(key, place);
                 }
             }
             tape.tip = tape.tip.after(&frame, sum);
@@ -120,9 +128,13 @@ impl Tape {
     }
 
     /// Takes in the `frame` that has brought the file to `tip`.
-    pub fn note(&mut self, frame: &Frame, tip: Tip) {
-        places(frame, self.tip.end).for_each(|(key, place)| self.note_recent(key, place));
-        self.tip = tip;
+    pub fn note(&self, frame: &Frame, tip: Tip) {
+        let mut index = self.index();
+        places(frame, tip.last.0).for_each(|(key, place)| index.note(key, place));
+    }
+
+    fn index(&self) -> MutexGuard<'_, Index> {
+        self.index.lock().expect(NO_PANIC)
     }
 
     fn note_sorted(&mut self, key: Key, place: Place) {
@@ -135,13 +147,7 @@ impl Tape {
             _ => self.sorted.push((key, place)),
         }
         self.sorted_count += 1;
-        self.live[usize::from(key.0)] += place.len;
-    }
-
-    fn note_recent(&mut self, key: Key, place: Place) {
-        let replaced = self.recent.insert(key, place).map_or(0, |it| it.len);
-        let live = &mut self.live[usize::from(key.0)];
-        *live = *live + place.len - replaced;
+        self.index().live[usize::from(key.0)] += place.len;
     }
 
     pub fn get(&self, key: Key) -> Result<Option<Vec<u8>>, Fault> {
@@ -154,7 +160,12 @@ impl Tape {
         keys: RangeInclusive<Key>,
         mut visit: impl FnMut(Key, &[u8]) -> Result<ControlFlow<T>, Fault>,
     ) -> Result<Option<T>, Fault> {
-        let mut recent = self.recent.range(keys.clone()).peekable();
+        let next = |from| {
+            let (index, rest) = (self.index(), (from, Bound::Included(*keys.end())));
+            index.recent.range(rest).next().map(|it| (*it.0, *it.1))
+        };
+        let recent = next(Bound::Included(*keys.start()));
+        let mut recent = std::iter::successors(recent, |it| next(Bound::Excluded(it.0))).peekable();
         let (mut bytes, mut own) = (Vec::new(), Vec::new());
         // An empty value stands for a record that is erased.
         let mut visit = |key, value: &[u8]| match value {
@@ -176,7 +187,7 @@ impl Tape {
             let sorted = sorted.filter(|it| keys.contains(&it.0));
             let end = stretch.is_none().then_some((*keys.end(), &[][..]));
             for (key, mut value) in sorted.chain(end) {
-                while let Some((&recent_key, &place)) = recent.next_if(|it| *it.0 <= key) {
+                while let Some((recent_key, place)) = recent.next_if(|it| it.0 <= key) {
                     value = if recent_key == key { &[] } else { value };
                     if let Some(found) = visit(recent_key, self.records_at(place, &mut own)?[0].1)?
                     {
@@ -203,14 +214,22 @@ impl Tape {
 
     /// The bytes of the records whose kinds are `wanted`.
     pub fn live(&self, wanted: fn(u8) -> bool) -> u64 {
-        let kinds = (0..=u8::MAX).zip(self.live);
+        let kinds = (0..=u8::MAX).zip(self.index().live);
         kinds.filter(|it| wanted(it.0)).map(|it| it.1).sum()
     }
 
     /// Whether memory holds `times` too many places.
     pub fn is_crowded(&self, times: usize) -> bool {
-        self.recent.len()
+        self.index().recent.len()
             > times * (MOST_RECENT + self.sorted_count.saturating_sub(SMALL_STORE) / 8)
+    }
+}
+
+impl Index {
+    fn note(&mut self, key: Key, place: Place) {
+        let replaced = self.recent.insert(key, place).map_or(0, |it| it.len);
+        let live = &mut self.live[usize::from(key.0)];
+        *live = *live + place.len - replaced;
     }
 }
 

@@ -1,9 +1,11 @@
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
+use std::sync::{Arc, Mutex, RwLock, mpsc};
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use quiet_mesh_core::{Record, Store, StoreError};
-use quiet_mesh_station::{DiskStore, FileVolume};
+use quiet_mesh_station::{Bytes, DiskStore, FileVolume, Volume};
 use rand::prelude::*;
 use tempfile::TempDir;
 
@@ -122,6 +124,65 @@ fn a_store_that_is_written_afresh_has_the_last_value_of_each_record_and_no_more(
         }
     }
     assert!(longest < 5 << 19, "{longest}");
+}
+
+type Pause = Arc<Mutex<Option<Box<dyn FnOnce() + Send>>>>;
+
+/// A file whose next read lasts as long as the pause.
+#[derive(Clone)]
+struct Slow(Arc<dyn Bytes>, Pause);
+
+impl Bytes for Slow {
+    fn len(&self) -> io::Result<u64> {
+        self.0.len()
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        let pause = self.1.lock().unwrap().take();
+        pause.into_iter().for_each(|it| it());
+        self.0.read(offset, out)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.0.write(offset, data)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Volume for Slow {
+    fn open(&self) -> io::Result<Option<Arc<dyn Bytes>>> {
+        Ok(Some(Arc::new(self.clone())))
+    }
+
+    fn draft(&self) -> io::Result<Arc<dyn Bytes>> {
+        Ok(Arc::new(RwLock::new(Vec::new())))
+    }
+
+    fn install(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_read_that_waits_for_the_disk_holds_up_no_write() {
+    let dir = TempDir::new().unwrap();
+    let file = RwLock::new(image(&dir.path().join("store.redb")));
+    let slow = Slow(Arc::new(file), Pause::default());
+    let store = Arc::new(DiskStore::open(slow.clone(), "fleet").unwrap());
+    let (writer, (done, is_done)) = (store.clone(), mpsc::channel());
+    *slow.1.lock().unwrap() = Some(Box::new(move || {
+        thread::spawn(move || {
+            bloat(&writer);
+            writer.tidy(true);
+            done.send(())
+        });
+        (is_done.recv_timeout(Duration::from_secs(60))).expect("the write waits for the read");
+    }));
+    assert_eq!(store.get(Record::Outcome(7)).unwrap(), Some(value(7)));
+    assert!(slow.1.lock().unwrap().is_none());
 }
 
 #[test]
