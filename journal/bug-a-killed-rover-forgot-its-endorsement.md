@@ -25,4 +25,21 @@ It bars entries alone. It proves no clock, and so erases no key.
 ## What it costs
 
 A rover that was killed in mid-run on an old, shorter period sits out until the fleet's numbers pass that run, even if it was alone. That is as long as it was late, for a doubled period, or until the next epoch that skips those numbers.
-A quorum that shares one wrong clock, and is killed in its first run on it, still forgets that run.
+
+## A quorum on one wrong clock
+
+Forgetting a run whose time has yet to come was right only for a rover that had been alone. Five rovers play run 9 on a wrong clock, and are killed as the first saves its motion. Four go back, and commit run 1 with a sum of 57. The fifth cannot go back, and is silent until run 10, which builds on its motion. The sum falls to 50.
+
+| Option | Verdict |
+|---|---|
+| Never forget | Not built. The lone rover sits out a year |
+| Save "I heard others" before endorsing, on a clock that is not proven | Not built. On a fence the entry is the endorsement, so a sync would come between the roll call and the gather. And a quorum would sit out the year even if nobody had saved the motion |
+| Enter no first run after a leap | Not built. Every fleet that is off overnight would lose a run |
+| The holder gives its motion up when its clock goes back | Not built. It may be off until then |
+| **Such a rover counts toward a quorum only if every rover has entered** | Chosen. It is the rule for a copied folder, so no byte changes on the air or the disk |
+
+A motion is then drafted in two cases. Either a quorum of other rovers has entered: it meets any quorum of endorsers, and a rover that remembers endorsing is barred, so there was no such quorum. Or all have entered, and a holder could not have. Either way nobody holds a motion of that run, so a rover drops its note once it holds any motion. Going back no longer touches the notes.
+
+**Cost.** A lone rover that was killed in mid-run on a wrong clock is no member of its first run back. If a quorum was, runs abort with `too-few-disks` until the rovers that the alarm names are back or retired.
+
+**Test.** `a_motion_of_a_wrong_clock_undoes_no_run_though_its_endorsers_were_killed` gave the sums 57, 50, 50, 50 before.

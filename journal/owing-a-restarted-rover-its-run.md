@@ -17,3 +17,5 @@ The rest are second starts whose claim had no room or no commit to begin from, a
 A share of its own for restarted rovers would be sharper. It was left out: a short play has ten restarts, and one entry lost on the air would fail it by luck. `faults verify` prints the two numbers.
 
 **What it costs.** A record that 0.7.0 made with many restarts now fails on progress. And a claim that counts writes the row before any client has heard of a recovery, so two logs that are lost in a row can leave `unknown` where 0.7.0 knew.
+
+**The third start** now has `known_issue_a_third_start_with_no_commit_between_is_a_member_at_once`. Any earlier start that heard no motion may have written the row, and only its salt tells it from a copy. So a claim needs 16 bits for each, and any fixed room only moves the limit. Salts that follow from one another would be the same in a copy.

@@ -31,7 +31,7 @@ pub(crate) struct Account {
     pub book: Arc<Book>,
     /// What its entries say of its store, until it holds a motion.
     caveat: Option<Caveat>,
-    /// The runs that it has entered in a row, on one epoch's fence, while it was behind.
+    /// The runs that it has entered in a row, in one epoch, while it was behind.
     entered_behind: Range<Run>,
     /// Its folder's name, until it holds a motion there.
     new_home: Option<u64>,
@@ -159,8 +159,13 @@ impl Account {
     pub fn move_into(&mut self, home: u64) {
         self.new_home = Some(home);
         if self.saver.lineage.home.is_some_and(|it| it != home) {
-            self.caveat = Some(Caveat::Copied);
+            self.leave_quorums();
         }
+    }
+
+    /// Until it has held a motion, the rover counts toward a quorum only if every rover has entered.
+    pub fn leave_quorums(&mut self) {
+        self.caveat = Some(Caveat::Copied);
     }
 
     pub fn saved_at(&self) -> Option<Time> {
@@ -221,11 +226,10 @@ impl Account {
             caveat: self.caveat,
             values: core::array::from_fn(|field| input[field] | self.memos[field]),
         };
-        // In gossip a start may enter the run that it began in, where an earlier one may have voted.
-        if let (Some(Caveat::Behind(idle)), Some(_)) = (&mut entry.caveat, fleet.fence()) {
+        if let Some(Caveat::Behind(_)) = entry.caveat {
             let runs = &mut self.entered_behind;
             *runs = if runs.end == run { runs.start } else { run }..run + 1;
-            *idle = (run - runs.start).try_into().unwrap_or(u16::MAX);
+            entry.tell_idle_runs(fleet, run - runs.start);
         }
         let mut bundle = (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.book);
         let coin = mix(run, self.id.into()) & 1 == 1;

@@ -5,8 +5,8 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use super::claim::Salt;
-use super::sealed::{Enclosures, SealedEntry, SealedMotion, Standing};
-use super::{Book, Bundle, Edition, Entry, Motion, Papers, WhyNot};
+use super::sealed::{Enclosures, SealedEntry, SealedMotion, SealedState, Standing};
+use super::{Book, Bundle, Caveat, Edition, Entry, Motion, Papers, WhyNot};
 use crate::basics::set::StationSet;
 use crate::{Fleet, Run, StationId};
 
@@ -33,7 +33,7 @@ pub(crate) struct Desk {
 struct Copy {
     book: Book,
     handed: Option<Run>,
-    state: Option<Vec<u8>>,
+    state: SealedState,
 }
 
 impl Hash for Desk {
@@ -48,7 +48,7 @@ impl Desk {
         let whole = Copy {
             book: Book::clone(&fleet.shared(&[], || Arc::new(Book::new(&sealed)))),
             handed: None,
-            state: None,
+            state: SealedState::Missing,
         };
         Desk {
             fleet,
@@ -85,7 +85,7 @@ impl Desk {
     pub fn take_state(&mut self, edition: Edition, bytes: &[u8]) {
         let is_its = |it: &mut Copy| it.book.edition(&self.fleet) == Some(edition);
         if let Some(copy) = self.latest.take_if(is_its) {
-            let state = Some(bytes.to_vec());
+            let state = SealedState::Settled(bytes.to_vec());
             self.whole = Copy { state, ..copy };
         }
     }
@@ -95,21 +95,46 @@ impl Desk {
     pub fn follow(&mut self, motion: Option<&[u8]>, is_decided: bool) {
         self.is_decided = is_decided;
         let read = motion.and_then(|it| self.read(it));
-        if let Some(Enclosures {
-            base,
-            state: Some(state),
-            ..
-        }) = read.as_ref().map(|it| &it.enclosures)
+        if let Some(Enclosures { base, state, .. }) = read.as_ref().map(|it| &it.enclosures)
+            && *state != SealedState::Missing
             && let Some(copy) = self.latest.take_if(|it| it.book.page() == *base)
         {
-            let state = Some(state.clone());
+            let state = state.clone();
             self.whole = Copy { state, ..copy };
         }
         self.latest = read.map(|it| Copy {
             book: it.motion.book.clone(),
             handed: it.enclosures.handed,
-            state: it.enclosures.state.clone(),
+            state: self.state_after(&it),
         });
+    }
+
+    /// What rovers could work out the state of a motion's book from, if none of them held it.
+    fn state_after(&self, SealedMotion { motion, enclosures }: &SealedMotion) -> SealedState {
+        use SealedState::{Missing, Settled, Unsettled};
+        let (has_states, season) = (
+            !self.fleet.needs().states.is_empty(),
+            enclosures.base_season,
+        );
+        let (bytes, season, mut runs) = match enclosures.state.clone() {
+            Missing if has_states && enclosures.base.is_some() => return Missing,
+            Missing => (Vec::new(), season, Vec::new()),
+            Settled(bytes) => (bytes, season, Vec::new()),
+            Unsettled {
+                bytes,
+                season,
+                runs,
+            } => (bytes, season, runs),
+        };
+        runs.push(motion.run());
+        match has_states {
+            true => Unsettled {
+                bytes,
+                season,
+                runs,
+            },
+            false => Settled(bytes),
+        }
     }
 
     /// The motion of these `rows` and `bundles`, which are by alias and ascending, in at `most` so many bytes.
@@ -122,8 +147,12 @@ impl Desk {
         most: usize,
     ) -> Result<Vec<u8>, WhyNot> {
         let read = self.entries(run, rows);
-        let entries = Vec::from_iter(read.iter().map(|&(alias, it)| (alias, it.entry)));
+        let mut entries = Vec::from_iter(read.iter().map(|&(alias, it)| (alias, it.entry)));
         let (base, state) = self.base(run, &entries);
+        // Rovers need the rows as they are to catch up with the state, so this run has no members.
+        if let SealedState::Unsettled { .. } = state {
+            (entries.iter_mut()).for_each(|it| _ = it.1.caveat.get_or_insert(Caveat::Cramped));
+        }
         let papers = Papers {
             entries: &entries,
             base: &base.book,
@@ -144,7 +173,7 @@ impl Desk {
             base: base.book.page(),
             base_season: base.book.season(),
             handed: base.handed,
-            state: state.cloned(),
+            state: state.clone(),
             bundles: Bundle::winners(bids)
                 .into_iter()
                 .flat_map(|it| bundle(it.0))
@@ -162,24 +191,21 @@ impl Desk {
     }
 
     /// The book to build on, and its state. A motion that a quorum could not open would be of no use.
-    fn base(&self, run: Run, entries: &[(StationId, Entry)]) -> (&Copy, Option<&Vec<u8>>) {
+    fn base(&self, run: Run, entries: &[(StationId, Entry)]) -> (&Copy, &SealedState) {
         if let Some(latest) = &self.latest {
             let mut holders = entries.to_vec();
             holders.retain(|it| it.1.book == latest.book.edition(&self.fleet));
             if latest.book.admit(&self.sealed, run, &holders).is_ok() {
-                return (latest, None);
+                return (latest, &SealedState::Missing);
             }
-            // Every voter has lost a committed run. Its states are gone, but its tallies can be saved.
+            // Every voter has lost a committed run.
             let has_lost = self.is_decided && entries.iter().any(|it| it.1.caveat.is_some());
-            let has_state = latest.state.is_some() || self.whole.book.run().is_none();
+            let has_state = latest.state != SealedState::Missing;
             if holders.is_empty() && entries.len() == self.fleet.rovers() && has_lost && has_state {
-                return (
-                    latest,
-                    Some(latest.state.as_ref().unwrap_or(const { &Vec::new() })),
-                );
+                return (latest, &latest.state);
             }
         }
-        (&self.whole, self.whole.state.as_ref())
+        (&self.whole, &self.whole.state)
     }
 
     /// Shortens first salts, then puts off orders, then claims, and last of all leaves out the state.
@@ -220,8 +246,8 @@ impl Desk {
             } else if claims > 1 {
                 claims /= 2;
                 motion = lay(claims)?;
-            } else {
-                draft.enclosures.state.take().ok_or(WhyNot::TooLong)?;
+            } else if core::mem::take(&mut draft.enclosures.state) == SealedState::Missing {
+                return Err(WhyNot::TooLong);
             }
         }
     }
@@ -258,15 +284,4 @@ impl Desk {
         let read = |&(alias, row)| Some((alias, SealedEntry::from_bytes(&self.sealed, run, row)?));
         rows.filter_map(read).collect()
     }
-}
-
-/// A sealed `book` as [`Desk::take_book`] takes it.
-pub(super) fn book_bytes(
-    sealed: &Fleet,
-    book: &Book,
-    handed: Option<Run>,
-    state: Option<&[u8]>,
-) -> Vec<u8> {
-    let head = postcard::to_allocvec(&(handed, state)).expect("plain data");
-    [head, book.to_bytes(sealed)].concat()
 }

@@ -1,6 +1,6 @@
 //! What a rover brings to a run.
 
-use super::claim::Claim;
+use super::claim::{Basis, Claim, named};
 use super::orders::bid_field;
 use super::{Edition, count};
 use crate::algorithms::Values;
@@ -21,9 +21,10 @@ const CAVEATS: [Caveat; 3] = [Caveat::Behind(0), Caveat::Copied, Caveat::Cramped
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Caveat {
     /// The rover's store is gone or old, and it has held no motion since. This start has entered so many
-    /// runs just before this one, so the rover has voted in none of them. Only a fence carries that number.
+    /// runs just before this one, so the rover has voted in none of them.
     Behind(u16),
-    /// Its folder is a copy, and it has held no motion since. The original may be further, or voting.
+    /// Its folder is a copy, whose original may be further or voting, or it was killed in a run of a wrong
+    /// clock. So a motion of any run may rest on its id. It has held none since.
     Copied,
     /// Its values did not fit beside the lags of a very old book, so it has none and is no member.
     Cramped,
@@ -73,6 +74,30 @@ impl Entry {
                 .and_then(|it| CAVEATS.get(it as usize).copied()),
             values,
         })
+    }
+
+    /// Says that the rover is [behind](Caveat::Behind), and has been idle for so many `runs`. In gossip only
+    /// its claim has room for that, whose basis it has no other use for.
+    pub fn tell_idle_runs(&mut self, fleet: &Fleet, runs: Run) {
+        let in_claim = fleet.fence().map_or(named(runs), |_| 0);
+        if fleet.fence().is_some() {
+            self.caveat = Some(Caveat::Behind(runs.try_into().unwrap_or(u16::MAX)));
+        }
+        if let Some(claim) = &mut self.claim {
+            claim.basis = (in_claim > 0).then(|| Basis {
+                owned: in_claim,
+                ..Basis::default()
+            });
+        }
+    }
+
+    /// What it has [told](Self::tell_idle_runs), if it is behind.
+    pub fn idle_runs(&self) -> Option<u16> {
+        let in_claim = self.claim.and_then(|it| it.basis).map_or(0, |it| it.owned);
+        match self.caveat? {
+            Caveat::Behind(runs) => Some(runs.max(in_claim.into())),
+            _ => None,
+        }
     }
 
     /// What a row takes of its values. A bid has done its work by then, and would only lengthen a motion.

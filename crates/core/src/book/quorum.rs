@@ -108,9 +108,8 @@ fn entrant((id, entry): (StationId, Entry)) -> Entrant {
         book: entry.book,
         has_committed: entry.book.is_some_and(|it| Some(it.run) == entry.committed),
         disk: match entry.caveat {
-            Some(Caveat::Behind(runs)) => Disk::Behind(runs),
             Some(Caveat::Copied) => Disk::Copied,
-            Some(Caveat::Cramped) | None => Disk::Sound,
+            _ => entry.idle_runs().map_or(Disk::Sound, Disk::Behind),
         },
     }
 }

@@ -36,14 +36,29 @@ pub(super) struct Enclosures {
     pub base_season: u32,
     /// The rows up to this run came in a book, and the later ones in entries.
     pub handed: Option<Run>,
-    /// The base's states and dispatches, sealed. Without them only a holder of the base can open the motion.
-    pub state: Option<Vec<u8>>,
+    /// That of the base.
+    pub state: SealedState,
     /// Sealed, from the greatest bid down.
     pub bundles: Vec<Vec<u8>>,
     /// Whether all but the newest receipts are to be dropped, for room.
     pub is_brief: bool,
     /// A column of each entrant's [`Standing`].
     pub standings: Vec<u8>,
+}
+
+/// A book's states and dispatches. No bytes stand for the default ones.
+#[derive(Clone, Default, PartialEq, Hash, Serialize, Deserialize)]
+pub(super) enum SealedState {
+    /// Only a holder of the book can open a motion on it.
+    #[default]
+    Missing,
+    Settled(Vec<u8>),
+    /// It is of this `season`, and lacks the steps of these `runs`, whose members the book still has.
+    Unsettled {
+        bytes: Vec<u8>,
+        season: u32,
+        runs: Vec<Run>,
+    },
 }
 
 /// What an entry says that bears on receipts, and on the coordinator's term.

@@ -7,13 +7,31 @@ use serde_json::{Value, json};
 use super::orders::Dispatch;
 use super::{Book, Motion};
 use crate::algorithms::{RELAYS_DOWN, RunContext, TALLY_FIELD, contain, shown};
-use crate::{Decision, Fleet, Member, Role, ScheduleKind, StationId};
+use crate::{Decision, Fleet, Member, Role, Run, ScheduleKind, StationId};
+
+/// Names the list of the runs whose steps a motion's states lack. It lies among them, so it is saved with them.
+const UNSETTLED: &str = "\0unsettled";
 
 impl Motion {
+    /// Has the steps of these earlier `runs` taken first. Their members' rows must be as they left them.
+    pub(super) fn owe_steps(&mut self, runs: &[Run]) {
+        if !runs.is_empty() {
+            let runs = runs.iter().flat_map(|it| it.to_le_bytes());
+            self.book.states.insert(UNSETTLED.into(), runs.collect());
+        }
+    }
+
     /// The book that the motion leaves, and its decision. If the algorithm fails there is none: the
     /// rows stand, but no state changes and no order is carried.
     pub fn settle(&self, fleet: &Fleet) -> (Book, Option<Decision>) {
         let (mut book, run) = (self.book.clone(), self.run());
+        let unsettled = book.states.remove(UNSETTLED).unwrap_or_default();
+        for &run in unsettled.as_chunks().0 {
+            let mut context = RunContext::default();
+            if (book.evaluate(fleet, Some(Run::from_le_bytes(run)), &mut context)).is_some() {
+                book.states = context.states;
+            }
+        }
         let shown = self.letters.iter().map(|(from, it)| {
             let (id, to, text, given, last_run) = (it.id, it.to, &it.text, it.given.run, it.last_run);
             let mut order = json!({"id": id, "from": from, "to": to, "text": text, "given": given, "last_run": last_run});
@@ -27,7 +45,7 @@ impl Motion {
             orders: shown.collect(),
             ..RunContext::default()
         };
-        let Some(mut decision) = book.evaluate(fleet, &mut context) else {
+        let Some(mut decision) = book.evaluate(fleet, Some(run), &mut context) else {
             return (book, None);
         };
         if let Value::Object(result) = &mut decision.result
@@ -54,11 +72,16 @@ impl Book {
     /// Takes about as long as settling a motion, for a station that has none: the time that it
     /// spends must not show whether it commits.
     pub fn rehearse(&self, fleet: &Fleet) {
-        core::hint::black_box(self.evaluate(fleet, &mut RunContext::default()));
+        core::hint::black_box(self.evaluate(fleet, self.run(), &mut RunContext::default()));
     }
 
-    /// Runs the algorithm on the rows that this book's run wrote. It leaves its states in `context`.
-    fn evaluate(&self, fleet: &Fleet, context: &mut RunContext) -> Option<Decision> {
+    /// Runs the algorithm on the rows that `run` wrote. It leaves its states in `context`.
+    fn evaluate(
+        &self,
+        fleet: &Fleet,
+        run: Option<Run>,
+        context: &mut RunContext,
+    ) -> Option<Decision> {
         let fields = fleet.fields();
         let tally = fields.iter().position(|field| field.name == TALLY_FIELD);
         let (mut members, mut excluded) = (Vec::new(), Vec::new());
@@ -66,7 +89,7 @@ impl Book {
         for id in rovers(fleet).chain(self.rows.strays(fleet)) {
             let row = self.row(id);
             context.rovers += 1;
-            if row.name.run == self.run() {
+            if row.name.run == run {
                 members.push(id);
                 inputs.extend(shown(fields, row.values));
                 continue;

@@ -16,6 +16,7 @@ struct Table {
     run: Run,
     /// Each rover's last commit, and its term.
     rovers: Vec<(Option<Run>, u32)>,
+    has_lost_stores: bool,
     /// The longest motion.
     most: usize,
     /// Picks every value and order.
@@ -39,6 +40,7 @@ impl Table {
             run: 0,
             most: fleet.class().sealed_lengths().motion * 5 / 4,
             rovers: vec![(None, 0); rovers],
+            has_lost_stores: false,
             seen: Vec::new(),
             fleet,
             secret,
@@ -50,6 +52,9 @@ impl Table {
         let (draw, mut values) = (mix(mix(self.secret, run), id.into()), Values::default());
         let tally = draw as u32 >> (self.secret * 24);
         values[..3].copy_from_slice(&[tally, 64 + (draw >> 58) as u32, term]);
+        if let Some(site) = self.fleet.fields().iter().position(|it| it.name == "site") {
+            values[site] = 1 + draw as u32 % 9;
+        }
         let letter = Letter {
             id: OrderId::of_key(&format!("{draw}")),
             given: Default::default(),
@@ -79,7 +84,7 @@ impl Table {
                 claim,
                 committed,
                 book,
-                caveat: None,
+                caveat: (self.has_lost_stores && book.is_none()).then_some(Caveat::Behind(0)),
                 values,
             },
             bundle,
@@ -209,6 +214,27 @@ fn a_motion_that_no_rover_heard_is_passed_over() {
     table.desk.follow(Some(&unheard), false);
     table.run += 1;
     assert_eq!(table.play_any().1.result["follows"], 0);
+}
+
+#[test]
+fn a_run_that_every_voter_has_lost_keeps_its_states_however_often_that_happens() {
+    for runs in [1, 3] {
+        let mut table = Table::new(40, &["census", "sites"], 0);
+        let last = (0..runs).map(|_| table.play(|_| true).1.result).last();
+        // Rover 0 was a member, and did not hear the motion.
+        (table.has_lost_stores, table.rovers[0].0) = (true, Run::checked_sub(runs, 2));
+        table.rovers[1..].fill((None, 0));
+        for is_decided in [true, false, true, true] {
+            let bytes = table.draft(|_| true).unwrap().0;
+            let motion = table.veil.open_motion(&bytes, &Book::new(&table.fleet));
+            let result = motion.unwrap().settle(&table.fleet).1.unwrap().result;
+            for key in ["season_sum", "sites"] {
+                assert_eq!(result[key], last.as_ref().unwrap()[key]);
+            }
+            table.desk.follow(Some(&bytes), is_decided);
+            table.run += 1;
+        }
+    }
 }
 
 #[test]

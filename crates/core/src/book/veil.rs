@@ -9,9 +9,9 @@ use serde::de::DeserializeOwned;
 use super::decision::PackedDecision;
 use super::orders::{self, Dispatch, bid_field};
 use super::rows::{Row, Rows};
-use super::sealed::{SealedEntry, SealedMotion, Standing, voters, words};
+use super::sealed::{SealedEntry, SealedMotion, SealedState, Standing, voters, words};
 use super::settle::rovers;
-use super::{Book, Bundle, Entry, Motion, count, desk};
+use super::{Book, Bundle, Entry, Motion, count};
 use crate::algorithms::{Values, sealed_widths, term_field};
 use crate::crypto::rows::RowKey;
 use crate::fleet::lengths::sealed::{BUNDLE_STEP, RECEIPTS_STEP, STATE_HEAD_LEN};
@@ -92,12 +92,9 @@ impl Veil {
         self.shared(&book.to_bytes(&self.fleet), || {
             let seal = |id, row: Row| self.seal_values(tweak(id, book.run(), true), row.values);
             let sealed = translated(book, &self.sealed, |id| self.alias(id), seal);
-            desk::book_bytes(
-                &self.sealed,
-                &sealed,
-                book.run(),
-                Some(&self.seal_state(book)),
-            )
+            let head = (book.run(), SealedState::Settled(self.seal_state(book)));
+            let head = postcard::to_allocvec(&head).expect("plain data");
+            [head, sealed.to_bytes(&self.sealed)].concat()
         })
     }
 
@@ -124,7 +121,16 @@ impl Veil {
         let opened = self.shared(bytes, || self.open_rows(&read).map(Arc::new))?;
         let (mut motion, standings) = (opened.0.clone(), &opened.1);
         let names = || fleet.needs().states.iter().cloned();
-        let (mut states, dispatches) = match (enclosed.state.as_deref(), enclosed.base) {
+        let (state, season, unsettled) = match &enclosed.state {
+            SealedState::Missing => (None, enclosed.base_season, &[][..]),
+            SealedState::Settled(bytes) => (Some(&bytes[..]), enclosed.base_season, &[][..]),
+            SealedState::Unsettled {
+                bytes,
+                season,
+                runs,
+            } => (Some(&bytes[..]), *season, &runs[..]),
+        };
+        let (mut states, dispatches) = match (state, enclosed.base) {
             (Some([]), _) | (_, None) => Default::default(),
             (Some(state), _) => {
                 let (_, (states, dispatches)): (Option<Run>, State) =
@@ -134,9 +140,10 @@ impl Veil {
             (None, base) if own.page() == base => (own.states.clone(), own.dispatches.clone()),
             (None, _) => return None,
         };
-        states.retain(|_, _| motion.book.season() == enclosed.base_season);
+        states.retain(|_, _| motion.book.season() == season);
         let state = |name| states.remove_entry(&name).unwrap_or((name, Vec::new()));
         (motion.book.states, motion.book.dispatches) = (names().map(state).collect(), dispatches);
+        motion.owe_steps(unsettled);
         orders::confirm(fleet, &mut motion.book.dispatches, standings);
         for bytes in &enclosed.bundles {
             let opened: Option<(Run, StationId, Bundle)> = self.open(Kind::Bundle, bytes);

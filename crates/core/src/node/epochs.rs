@@ -167,7 +167,6 @@ impl Node {
             worked,
             ended_before_boot,
             unpublished,
-            endorsed,
             // These are as good as new.
             keys: _,
             salt: _,
@@ -175,6 +174,8 @@ impl Node {
             carrier: _,
             held_off_until: _,
             playing: _,
+            // It has the time of each run, and keeps those of a wrong clock.
+            endorsed: _,
             // No clock moves these.
             id: _,
             unproven: _,
@@ -184,7 +185,6 @@ impl Node {
             events: _,
         } = self;
         account.go_back(time);
-        endorsed.go_back(time.next_run(), &fleet.link().start, &mut account.saver);
         let first = fleet.timing().first_open_run(time);
         unpublished.retain(|it| it.run < first);
         ended_before_boot.take_if(|&mut run| run >= first);

@@ -54,8 +54,12 @@ impl Node {
         let Some((carrier, run)) = self.carrier.as_mut().zip(playing) else {
             return;
         };
+        let calendar = &self.fleet.link().start;
+        if self.endorsed.has_any_ahead_of(run, calendar) {
+            self.account.leave_quorums();
+        }
         if carrier.takes_own_entry()
-            && (self.endorsed).try_open(run, &self.fleet.link().start, &mut self.account.saver)
+            && (self.endorsed).try_open(run, calendar, &mut self.account.saver)
             && let Some((entry, bundle)) = self.account.enter(run)
         {
             carrier.enter(entry, bundle);
@@ -89,6 +93,7 @@ impl Node {
         let (book, decision) = settled.map(|it| (Arc::new(it.book), it.decision)).unzip();
         let decision = decision.flatten();
         if let Some(book) = &book {
+            (self.endorsed).hold_motion(run, &self.fleet.link().start, &mut self.account.saver);
             carrier.hold_book(book.clone());
             self.account.take_book(book.clone());
         }

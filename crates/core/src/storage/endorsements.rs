@@ -1,7 +1,7 @@
 //! The runs whose motion a rover may have endorsed, though it never held one.
 //!
 //! Another rover may have saved such a motion. After an epoch with a longer period the run numbers may be
-//! lower, and that motion would then outrank whatever they commit.
+//! lower, as they are after a wrong clock, and that motion would then outrank whatever they commit.
 
 use alloc::vec::Vec;
 
@@ -12,7 +12,7 @@ use crate::storage::saver::Saver;
 use crate::storage::store::{encode, load};
 use crate::{Record, Run, Store, StoreError};
 
-/// Only the last matters, unless a wrong clock has left it.
+/// Only the greatest run matters, and the greatest whose time has come.
 const MOST_INTERRUPTED: usize = 16;
 
 /// [`Record::Endorsed`]. It rides with the writes of a run's entry and of its outcome.
@@ -31,19 +31,35 @@ impl Endorsements {
         let mut all: Self = load(store, Record::Endorsed)?.unwrap_or_default();
         all.interrupted.extend(all.open.take());
         if all.interrupted.len() > MOST_INTERRUPTED {
-            all.interrupted.remove(0);
+            // Of the two oldest, the greater stays.
+            let lesser = usize::from(all.interrupted[1] < all.interrupted[0]);
+            all.interrupted.remove(lesser);
         }
         Ok(all)
     }
 
     /// Notes that the rover is about to enter `run`, unless it may not.
     pub fn try_open(&mut self, run: Run, calendar: &Start, saver: &mut Saver) -> bool {
-        let may_enter = may_enter(run, self.last.max(self.interrupted.last().map(|it| it.0)));
+        let past = (self.interrupted.iter()).filter(|it| !is_ahead(it, run, calendar));
+        let may_enter = may_enter(run, past.map(|it| it.0).max().max(self.last));
         if may_enter && self.open.is_none() {
             self.open = Some((run, calendar.ns_of(run)));
             saver.save_record(encode(Record::Endorsed, self));
         }
         may_enter
+    }
+
+    /// Whether a wrong clock has left an interrupted run. A quorum may have shared that clock.
+    pub fn has_any_ahead_of(&self, run: Run, calendar: &Start) -> bool {
+        (self.interrupted.iter()).any(|it| is_ahead(it, run, calendar))
+    }
+
+    /// Takes a motion of `run`, which shows that nobody holds one of a run that is ahead.
+    pub fn hold_motion(&mut self, run: Run, calendar: &Start, saver: &mut Saver) {
+        if self.has_any_ahead_of(run, calendar) {
+            (self.interrupted).retain(|it| !is_ahead(it, run, calendar));
+            saver.save_record(encode(Record::Endorsed, self));
+        }
     }
 
     /// Ends the run under way, which is `endorsed` if it is such a run.
@@ -53,13 +69,9 @@ impl Endorsements {
             saver.save_record(encode(Record::Endorsed, self));
         }
     }
+}
 
-    /// Forgets the interrupted runs whose time has yet to come: a wrong clock has left them.
-    pub fn go_back(&mut self, next_run: Run, calendar: &Start, saver: &mut Saver) {
-        if !self.interrupted.is_empty() {
-            // A run may lie late in its period, so that of the next may be under way.
-            (self.interrupted).retain(|it| it.1 < calendar.ns_of(next_run + 1));
-            saver.save_record(encode(Record::Endorsed, self));
-        }
-    }
+/// Whether an interrupted run would outrank `run`, and its time comes only after the period of that.
+fn is_ahead(&(number, start_ns): &(Run, i128), run: Run, calendar: &Start) -> bool {
+    number >= run && start_ns >= calendar.ns_of(run + 1)
 }

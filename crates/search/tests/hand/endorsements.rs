@@ -31,15 +31,13 @@ fn sum(setup: &Setup, stations: &mut [Host], run: Run) -> Option<u64> {
     Some(decision.result["season_sum"].as_u64().unwrap())
 }
 
-/// The sums that a new calendar commits, after a run of the old one in which all were killed as the first
-/// saved its motion. In the control, they have `forgotten` that run.
-fn sums_after_a_longer_period(forgotten: bool) -> Vec<u64> {
-    let mut setup = clique(5);
+/// Five rovers commit run 0, and play `run` until one has saved its motion. That one comes last.
+fn killed_as_the_last_saves_a_motion_of(run: Run) -> (Setup, Vec<Host>) {
+    let setup = clique(5);
     let mut stations = Vec::from_iter((0..5).map(|id| start(&setup, id, 1, 10)));
     assert_eq!(sum(&setup, &mut stations, 0), Some(50));
-    // The fleet is late for a longer period, and reaches run 3 in the time of the new run 1.
     let holder = (0..setup.fleet.timing().guard_slot).find_map(|slot| {
-        play_slot(&setup, &mut stations, 3, slot);
+        play_slot(&setup, &mut stations, run, slot);
         (stations.iter())
             .position(|it| it.node.motion_digest().is_some())
             .map(|holder| (holder, slot))
@@ -47,10 +45,30 @@ fn sums_after_a_longer_period(forgotten: bool) -> Vec<u64> {
     let (holder, slot) = holder.unwrap();
     stations.swap(holder, 4);
     stations[4].advance(at(
-        3,
+        run,
         (slot + 1).next_multiple_of(setup.fleet.timing().block_slots),
     ));
+    (setup, stations)
+}
 
+/// The sums that are committed in the `next` run, which has a new input, and after that of the `saved` motion.
+fn sums_around(setup: &Setup, stations: &mut [Host], next: Run, saved: Run) -> Vec<u64> {
+    stations[0].submit(1, &Input::add(7).key("second"));
+    let mut sums = Vec::from_iter(sum(setup, stations, next));
+    // Only the book can now have that input.
+    stations[0].store = MemoryStore::default();
+    stations[0] = restarted(setup, &stations[0], 4);
+    let deadline = at(saved, setup.fleet.timing().slots_per_run);
+    assert!(stations.iter_mut().all(|it| it.advance(deadline)));
+    sums.extend((saved + 1..saved + 4).map(|run| sum(setup, stations, run).unwrap()));
+    sums
+}
+
+/// The sums that a new calendar commits, after a run of the old one in which all were killed as the first
+/// saved its motion. In the control, they have `forgotten` that run.
+fn sums_after_a_longer_period(forgotten: bool) -> Vec<u64> {
+    // The fleet is late for a longer period, and reaches run 3 in the time of the new run 1.
+    let (mut setup, mut stations) = killed_as_the_last_saves_a_motion_of(3);
     let old = setup.fleet.clone();
     let (mut class, mut link) = (old.class().clone(), old.link().clone());
     class.period_s *= 2;
@@ -67,15 +85,7 @@ fn sums_after_a_longer_period(forgotten: bool) -> Vec<u64> {
         *station = restarted(&setup, station, 3);
         station.advance(at(1, setup.fleet.timing().slots_per_run));
     }
-    stations[0].submit(1, &Input::add(7).key("second"));
-    let mut sums = Vec::from_iter(sum(&setup, &mut stations, 2));
-    // Only the book can now have that input.
-    stations[0].store = MemoryStore::default();
-    stations[0] = restarted(&setup, &stations[0], 4);
-    let deadline = at(3, setup.fleet.timing().slots_per_run);
-    assert!(stations.iter_mut().all(|it| it.advance(deadline)));
-    sums.extend((4..7).map(|run| sum(&setup, &mut stations, run).unwrap()));
-    sums
+    sums_around(&setup, &mut stations, 2, 3)
 }
 
 #[test]
@@ -95,4 +105,16 @@ fn a_rover_that_was_killed_on_a_wrong_clock_is_back_in_the_next_run() {
     stations[0] = restarted(&setup, &stations[0], 3);
     assert!(stations[0].advance(at(0, setup.fleet.timing().slots_per_run)));
     assert_eq!(sum(&setup, &mut stations, 1), Some(30));
+}
+
+#[test]
+fn a_motion_of_a_wrong_clock_undoes_no_run_though_its_endorsers_were_killed() {
+    let (setup, mut stations) = killed_as_the_last_saves_a_motion_of(9);
+    for (place, station) in stations.iter_mut().enumerate() {
+        *station = restarted(&setup, station, 2);
+        assert_eq!(go_back(&setup, station, 0), place < 4);
+        *station = restarted(&setup, station, 3);
+        station.advance(at(0, setup.fleet.timing().slots_per_run));
+    }
+    assert_eq!(sums_around(&setup, &mut stations, 1, 9), [50; 3]);
 }

@@ -1,0 +1,161 @@
+//! Inputs and corrections around a new season.
+
+use crate::*;
+
+#[test]
+fn a_correction_waits_for_the_new_season_and_is_checked_against_that() {
+    let mut fleet = Fleet::new();
+    fleet.new_season();
+    assert_eq!(fleet.offer(by(-40)), Err(Refusal::Busy));
+    fleet.add(30);
+    assert_eq!(fleet.play(2), 30);
+    let (field, total) = ("tally".into(), 30);
+    assert_eq!(
+        fleet.offer(by(-40)),
+        Err(Refusal::Underflow { field, total })
+    );
+}
+
+#[test]
+fn a_correction_that_its_season_never_counted_takes_nothing_from_the_next() {
+    for runs_between in [0, 1] {
+        let mut fleet = Fleet::new();
+        fleet.cut_off(true);
+        let (correction, sample) = (fleet.add(-40), fleet.add(50));
+        (0..runs_between).for_each(|_| _ = fleet.play(1));
+        fleet.new_season();
+        fleet.cut_off(false);
+        assert_eq!(fleet.play(3), 50);
+        assert!(fleet.is_lost(&correction) && fleet.is_counted(&sample));
+        let resent = fleet.offer(again(by(-40), &correction));
+        assert_eq!(resent, Err(Refusal::SeasonClosed));
+    }
+}
+
+#[test]
+fn a_disk_that_fails_for_hundreds_of_runs_keeps_the_fates_of_a_closed_season() {
+    let (mut fleet, correction) = Fleet::with_a_void_correction();
+    while !fleet.0[X].node.status().decided {
+        fleet.0.step(&mut ());
+    }
+    fleet.0[X].disk = Disk::new(0, Some(WriteFault::Lost));
+    fleet.play(260);
+    fleet.0[X].disk = Disk::default();
+    assert_eq!(fleet.play(4), 0);
+    assert_eq!(fleet.fate(&correction), Fate::Lost { run: 2 });
+}
+
+#[test]
+fn a_correction_goes_into_the_next_season_with_the_input_that_it_corrects() {
+    let mut fleet = Fleet::new();
+    fleet.cut_off(true);
+    fleet.add(4005);
+    fleet.play(1);
+    let correction = fleet.add(-4000);
+    fleet.new_season();
+    fleet.cut_off(false);
+    assert_eq!(fleet.play(3), 5);
+    assert!(fleet.is_counted(&correction));
+}
+
+#[test]
+fn an_input_is_called_counted_in_a_run_of_the_season_that_has_it() {
+    let mut fleet = Fleet::new();
+    let sample = fleet.add(7);
+    fleet.enter_and_crash();
+    assert_eq!(fleet.play(1), 107);
+    fleet.0.restart(X).unwrap();
+    fleet.new_season();
+    assert_eq!(fleet.play(3), 0);
+    assert_eq!(fleet.fate(&sample), Fate::Counted { run: 1 });
+}
+
+#[test]
+fn a_rover_that_has_lost_every_file_names_no_run_of_another_season() {
+    for seasons in 0..3 {
+        let mut fleet = Fleet::new();
+        let mut sample = fleet.add(7);
+        fleet.play(1);
+        for season in 0..seasons {
+            fleet.new_season();
+            // The last of two seasons has no row of its own yet.
+            fleet.cut_off(season == 1);
+            fleet.play(2);
+        }
+        fleet.cut_off(false);
+        for own_entry in [Lost, Kept] {
+            fleet.wipe(own_entry);
+            fleet.play(2);
+            match fleet.track(&mut sample) {
+                Fate::Counted { run } => assert_eq!(fleet.season_sum(run), 107),
+                fate => assert!(seasons > 0 && matches!(fate, Fate::Unknown { .. })),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lost_store_leaves_a_void_correction_lost_and_every_other_input_counted() {
+    for is_void_first in [true, false] {
+        let mut fleet = Fleet::new();
+        let earlier = fleet.add(3);
+        fleet.play(1);
+        fleet.cut_off(true);
+        let (correction, sample) = (fleet.add(-40), fleet.add(50));
+        fleet.play(1);
+        fleet.new_season();
+        fleet.cut_off(!is_void_first);
+        fleet.play(2);
+        fleet.cut_off(false);
+        for _ in 0..2 {
+            fleet.wipe(Kept);
+            assert_eq!(fleet.play(2), 50);
+            assert_eq!(fleet.fate(&earlier), Fate::Counted { run: 1 });
+            assert!(fleet.is_lost(&correction) && fleet.is_counted(&sample));
+        }
+    }
+}
+
+#[test]
+fn a_correction_whose_season_closes_while_its_rover_is_away_is_lost_and_listed() {
+    let (mut fleet, correction) = Fleet::with_a_void_correction();
+    fleet.play(3);
+    assert!(fleet.is_lost(&correction));
+    assert_eq!(fleet.dropped(), [Change::Subtract(40)]);
+}
+
+#[test]
+fn restarts_around_a_new_season_do_not_make_a_sound_disk_old() {
+    let mut fleet = Fleet::new();
+    fleet.enter_and_crash();
+    fleet.play(1);
+    fleet.0.restart(X).unwrap();
+    fleet.new_season();
+    for _ in 0..2 {
+        assert!(!fleet.recover().disk_was_old);
+        fleet.restart(X);
+    }
+}
+
+#[test]
+fn stores_from_before_a_season_take_nothing_from_it() {
+    let mut fleet = Fleet::new();
+    let backups = fleet.back_up_all();
+    fleet.new_season();
+    let sample = fleet.add(30);
+    assert_eq!(fleet.play(2), 30);
+    fleet.put_back_all(&backups);
+    assert_eq!(fleet.play(3), 30);
+    assert!(fleet.is_counted(&sample));
+}
+
+#[test]
+fn stores_from_early_in_a_season_bring_none_of_it_into_the_next() {
+    let mut fleet = Fleet::new();
+    let backups = fleet.back_up_all();
+    fleet.add(50);
+    assert_eq!(fleet.play(1), 150);
+    fleet.new_season();
+    fleet.put_back_all(&backups);
+    assert_eq!(fleet.play(3), 0);
+}

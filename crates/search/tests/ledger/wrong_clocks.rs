@@ -1,0 +1,100 @@
+//! Inputs and orders that X takes on a clock that is far ahead.
+
+use crate::*;
+
+#[test]
+fn an_input_from_a_wrong_time_is_still_counted_once_its_store_is_lost() {
+    let (mut fleet, input) = (Fleet::new(), by(7).key("k"));
+    let receipt = fleet.mislead(|it| it.offer(input.clone())).unwrap().receipt;
+    assert_eq!(fleet.play(2), 107);
+    fleet.wipe(Kept);
+    fleet.play(2);
+    assert!(fleet.is_counted(&receipt) && fleet.offer(input).unwrap().repeat);
+}
+
+#[test]
+fn an_input_whose_store_is_lost_on_a_wrong_clock_is_counted() {
+    let mut fleet = Fleet::new();
+    let sample = fleet.mislead(|it| {
+        let sample = it.add(7);
+        it.0[X].store = it.0[X].store.log();
+        sample
+    });
+    assert_eq!(fleet.play(2), 107);
+    assert!(fleet.is_counted(&sample));
+}
+
+#[test]
+fn an_own_entry_from_a_wrong_time_does_not_call_an_input_lost_that_a_later_store_had_counted() {
+    let mut fleet = Fleet::new();
+    let (sample, backup) = fleet.mislead(|it| (it.add(7), it.0[X].store.log()));
+    assert_eq!(fleet.play(2), 107);
+    fleet.put_back(X, &backup, Lost);
+    for _ in 0..2 {
+        assert_eq!(fleet.play(2), 107);
+        assert!(!fleet.is_lost(&sample));
+        fleet.wipe(Kept);
+    }
+}
+
+#[test]
+fn a_store_from_a_wrong_time_leaves_a_log_that_was_begun_since() {
+    let mut fleet = Fleet::new();
+    let backup = fleet.mislead(|it| (it.add(0), it.0[X].store.clone()).1);
+    fleet.wipe(Lost);
+    fleet.play(2);
+    fleet.add(7);
+    fleet.put_back(X, &backup, Kept);
+    assert_eq!(fleet.play(2), 107, "the later log is gone");
+}
+
+#[test]
+fn a_wrong_clock_after_a_lost_store_leaves_counted_inputs_counted() {
+    let mut fleet = Fleet::new();
+    fleet.play(2);
+    let sample = fleet.add(7);
+    fleet.play(1);
+    fleet.wipe(Kept);
+    fleet.0[X].call(|node, _| node.save_orders());
+    fleet.mislead(|it| it.0[X].call(|node, _| node.save_orders()));
+    assert_eq!(fleet.play(2), 107);
+    assert!(fleet.is_counted(&sample));
+}
+
+#[test]
+fn a_rover_with_no_files_keeps_an_input_from_a_wrong_time_and_counts_it_once() {
+    let mut fleet = Fleet::new();
+    fleet.play(3);
+    fleet.wipe(Lost);
+    let backup = fleet.mislead(|it| (it.add(7), it.0[X].store.clone()).1);
+    assert_eq!(fleet.play(2), 107);
+    fleet.put_back(X, &backup, Lost);
+    assert_eq!(fleet.play(2), 107);
+}
+
+#[test]
+fn a_wrong_clock_expires_no_order() {
+    for is_sent_again in [false, true] {
+        let mut fleet = Fleet::new();
+        let order = Order {
+            last_run: Some(100),
+            given: Some(1),
+            ..order("go")
+        };
+        if !is_sent_again {
+            fleet.0.order(X, order.clone()).unwrap();
+        }
+        fleet.mislead(|it| {
+            it.0[X].call(|node, _| node.order(order.clone()).unwrap());
+            for slot in [0, it.0.fleet().timing().slots_per_run] {
+                assert!(it.0[X].advance(Time::At { run: 901, slot }));
+            }
+        });
+        fleet.play(4);
+        let fate = fleet.0[X].node.order_fate(order.id);
+        assert!(
+            matches!(fate, Some(OrderFate::Delivered { .. })),
+            "{fate:?}"
+        );
+    }
+}

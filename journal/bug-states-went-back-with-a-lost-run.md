@@ -1,0 +1,20 @@
+# States went back when every voter lost a committed run
+
+**Found by** reading. The promises assume that some voter keeps its disk. If none does, the relays still have the run's motion, and built on it to save the tallies. But a motion has the states from *before* its run, and only rovers can take the step. So the next result said that it followed the lost run, and lacked that run's step. In the test, nine sites that a committed run had given out were free again.
+
+Reading showed two more of the kind. A state from before a new season came back in it, and a relay that had never been given a state took the default one.
+
+| Option | Verdict |
+|---|---|
+| Do not build on that run | Not built. It is consistent, but undoes a committed run that the fence could have kept |
+| Send the lost motion again, beside the new one | Not built. A run has room for one and a quarter |
+| Rovers take the missing step as they open the motion | Not built. An algorithm may take any time, and a vote must not wait for it |
+| **The motion names the runs that its state lacks, and writes no row** | Chosen |
+
+The members of such a run are the rows that it wrote, and they are still there. So a rover takes the missing steps as it settles the motion, and then the run's own. If that run is lost too, the list grows. The list is saved among the motion's states, so no record changes. On the air it is a third case beside "no state" and "a state", whose bytes stay, and an older build cannot read it.
+
+**Cost.** In a fleet whose algorithms have states, that one run has no members. It had only the few that had not voted. The step is taken with memo fields at 0, which is all that a `Stateful` algorithm can enter in its own.
+
+**What is left.** If the lost motion came with no state, since none had reached the root in time, nothing has the state any more. The run is then passed over whole, and `follows` says so.
+
+**Test.** `a_run_that_every_voter_has_lost_keeps_its_states_however_often_that_happens`.
