@@ -86,7 +86,7 @@ def test_a_broker_that_drops_some_topics_raises_an_alarm_and_gets_them_later(cam
     camp.broker("allow_anonymous true\nacl_file list\npersistence true")
     heard = camp.subscribe()
     camp.play()
-    camp.gateway()
+    camp.gateway(f"--mqtt {HOST}:{PORT} --mqtt-user crew")
     alarm = f"the broker drops topics: {', '.join(dropped)}. Mend"
     until(lambda: any(alarm in it for it in heard.texts(f"{OWN}/alarms")))
     camp.processes["broker"].terminate()

@@ -7,7 +7,7 @@ use core::hash::{Hash, Hasher};
 use core::ops::Range;
 
 use crate::algorithms::{Values, places, rearranged};
-use crate::book::orders::bid_field;
+use crate::book::entry::bid_field;
 use crate::book::{Book, Bundle, Caveat, Entry, Motion, count};
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::follow::Sight;

@@ -7,8 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::claim::Salt;
-use super::rows::{RUN_COLUMNS, RowSalt, Rows};
-use super::settle::rovers;
+use super::rows::{RUN_COLUMNS, RowSalt, Rows, rovers};
 use super::{Book, Entry, Head, Motion, Page, count};
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::column;

@@ -5,7 +5,8 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use super::claim::Salt;
-use super::sealed::{Enclosures, SealedEntry, SealedMotion, SealedState, Standing};
+use super::entry::Standing;
+use super::sealed::{Enclosures, SealedEntry, SealedMotion, SealedState};
 use super::{Book, Bundle, Caveat, Edition, Entry, Motion, Papers, WhyNot};
 use crate::basics::set::StationSet;
 use crate::{Fleet, Run, StationId};

@@ -1,9 +1,8 @@
 //! What a rover brings to a run.
 
 use super::claim::{Basis, Claim, named};
-use super::orders::bid_field;
 use super::{Edition, count};
-use crate::algorithms::Values;
+use crate::algorithms::{BID_FIELD, Values};
 use crate::fleet::lengths::room::{COMMIT_LAG_BITS, entry_room};
 use crate::wire::bits::{BitReader, BitWriter, number_len};
 use crate::{Field, FieldKind, Fleet, Run};
@@ -184,4 +183,31 @@ pub(super) fn has_values(claim: Option<Claim>) -> bool {
 pub(crate) fn clear(values: &mut Values, fields: &[Field], kind: FieldKind) {
     let pairs = values.iter_mut().zip(fields);
     (pairs.filter(|(_, field)| field.kind == kind)).for_each(|(value, _)| *value = 0);
+}
+
+/// The field in which a rover enters its bundle's bid.
+pub(crate) fn bid_field(fleet: &Fleet) -> Option<usize> {
+    let mut fields = fleet.fields().iter();
+    (fleet.needs().order_bytes > 0).then(|| fields.position(|it| it.name == BID_FIELD))?
+}
+
+/// What an entry says that bears on receipts, and on the coordinator's term.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    /// The [`count`] of its last commit, as short as a row has it.
+    pub commits: u32,
+    pub is_owner: bool,
+}
+
+impl Standing {
+    pub fn of(entry: &Entry) -> Standing {
+        Standing {
+            commits: count(entry.committed) as u32,
+            is_owner: entry.claim.is_none(),
+        }
+    }
+
+    pub fn committed(self) -> Option<Run> {
+        Run::from(self.commits).checked_sub(1)
+    }
 }

@@ -5,11 +5,10 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::claim::{Claim, Salt};
-use super::entry::clear;
+use super::entry::{Standing, bid_field, clear};
 use super::handovers;
-use super::orders::{self, Letter, bid_field};
-use super::rows::{Name, Row, RowSalt};
-use super::sealed::Standing;
+use super::orders::{self, Letter};
+use super::rows::{Name, Row, RowSalt, rovers};
 use super::{Book, Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, count, is_current};
 use crate::basics::set::StationSet;
 use crate::wire::mix::mix;
@@ -104,7 +103,7 @@ impl Motion {
     /// How many rovers it counts or grants a claim.
     pub fn entrants(&self, fleet: &Fleet) -> usize {
         let is_member = |&id: &StationId| self.book.rows.run(id) == self.book.run();
-        super::settle::rovers(fleet).filter(is_member).count() + self.claims.len()
+        rovers(fleet).filter(is_member).count() + self.claims.len()
     }
 
     /// Whether it carries no order, though no receipts took their room.

@@ -6,9 +6,9 @@ use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::sealed::Standing;
+use super::entry::{Standing, bid_field};
 use super::{Book, Digest, Entry, hash};
-use crate::algorithms::{BID_BITS, BID_FIELD};
+use crate::algorithms::BID_BITS;
 use crate::fleet::lengths::room::{MAX_SENDERS, ORDER_OVERHEAD};
 use crate::{Fleet, OrderId, Run, StationId};
 
@@ -188,12 +188,6 @@ impl Bundle {
 pub(super) fn with_lot(bid: u32, lot: u8) -> u32 {
     let mask = ((1 << HASH_BITS) - 1) << SIZE_BITS;
     bid & !mask | u32::from(lot) & mask
-}
-
-/// The field in which a rover enters its bundle's bid.
-pub(crate) fn bid_field(fleet: &Fleet) -> Option<usize> {
-    let mut fields = fleet.fields().iter();
-    (fleet.needs().order_bytes > 0).then(|| fields.position(|it| it.name == BID_FIELD))?
 }
 
 /// Keeps the dispatches that `entries` show to have arrived, until their senders have seen that. A

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::claim::Salt;
 use super::count;
 use super::grid::Grid;
-use super::settle::rovers;
 use crate::algorithms::{Values, places, rearranged};
 use crate::{Field, Fleet, Role, Run, StationId};
 
@@ -150,4 +149,10 @@ impl Rows {
             grid.set(id.into(), column, number);
         }
     }
+}
+
+/// The stations that have rows: the rovers, retired ones too.
+pub(super) fn rovers(fleet: &Fleet) -> impl Iterator<Item = StationId> {
+    let roster = (0..).zip(fleet.roles());
+    roster.filter_map(|(id, role)| matches!(role, Role::Rover | Role::Retired).then_some(id))
 }

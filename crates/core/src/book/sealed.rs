@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::has_values;
+use super::entry::{Standing, has_values};
 use super::{Caveat, Entry, Motion, Page};
 use crate::algorithms::{BID_BITS, Values};
 use crate::fleet::lengths::sealed::OPEN_BITS;
@@ -61,26 +61,7 @@ pub(super) enum SealedState {
     },
 }
 
-/// What an entry says that bears on receipts, and on the coordinator's term.
-#[derive(Clone, Copy)]
-pub(super) struct Standing {
-    /// The [`count`](super::count) of its last commit, as short as a row has it.
-    pub commits: u32,
-    pub is_owner: bool,
-}
-
 impl Standing {
-    pub fn of(entry: &Entry) -> Standing {
-        Standing {
-            commits: super::count(entry.committed) as u32,
-            is_owner: entry.claim.is_none(),
-        }
-    }
-
-    pub fn committed(self) -> Option<Run> {
-        Run::from(self.commits).checked_sub(1)
-    }
-
     pub fn pack(fleet: &Fleet, run: Run, entries: &[(StationId, Entry)]) -> Vec<u8> {
         let mut numbers = vec![0; fleet.class().stations];
         for (id, entry) in entries {

@@ -5,9 +5,10 @@ use alloc::vec::Vec;
 use serde_json::{Value, json};
 
 use super::orders::Dispatch;
+use super::rows::rovers;
 use super::{Book, Motion};
 use crate::algorithms::{RELAYS_DOWN, RunContext, TALLY_FIELD, contain, shown};
-use crate::{Decision, Fleet, Member, Role, Run, ScheduleKind, StationId};
+use crate::{Decision, Fleet, Member, Run, ScheduleKind};
 
 /// Names the list of the runs whose steps a motion's states lack. It lies among them, so it is saved with them.
 const UNSETTLED: &str = "\0unsettled";
@@ -105,10 +106,4 @@ impl Book {
         let result = contain(|| fleet.algorithm().evaluate_in(&members, context))?;
         Some(Decision { excluded, result }).filter(|it| !context.has_failed && it.is_storable())
     }
-}
-
-/// The stations that have rows: the rovers, retired ones too.
-pub(super) fn rovers(fleet: &Fleet) -> impl Iterator<Item = StationId> {
-    let roster = (0..).zip(fleet.roles());
-    roster.filter_map(|(id, role)| matches!(role, Role::Rover | Role::Retired).then_some(id))
 }

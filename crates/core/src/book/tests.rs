@@ -139,7 +139,7 @@ fn two_orders_with_one_bid_make_motions_with_different_digests() {
     let bid = bundle(0).bid(&fleet, 0);
     let twin = (1..).map(bundle).find(|it| it.bid(&fleet, 0) == bid);
     let mut entries = Vec::from_iter((0..ROVERS).map(|id| (id, entry(&base, 1, 0))));
-    entries[7].1.values[orders::bid_field(&fleet).unwrap()] = bid;
+    entries[7].1.values[entry::bid_field(&fleet).unwrap()] = bid;
     let [first, second] = [bundle(0), twin.unwrap()].map(|bundle| {
         let papers = Papers {
             bundles: &[(7, bundle)],

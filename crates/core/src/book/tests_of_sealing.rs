@@ -1,7 +1,8 @@
 use alloc::sync::Arc;
 
 use super::claim::{Basis, Claim};
-use super::orders::{Dispatch, Letter, bid_field};
+use super::entry::bid_field;
+use super::orders::{Dispatch, Letter};
 use super::*;
 use crate::algorithms::Values;
 use crate::wire::mix::mix;

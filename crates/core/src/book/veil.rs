@@ -7,10 +7,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::decision::PackedDecision;
-use super::orders::{self, Dispatch, bid_field};
-use super::rows::{Row, Rows};
-use super::sealed::{SealedEntry, SealedMotion, SealedState, Standing, voters, words};
-use super::settle::rovers;
+use super::entry::{Standing, bid_field, clear};
+use super::orders::{self, Dispatch};
+use super::rows::{Row, Rows, rovers};
+use super::sealed::{SealedEntry, SealedMotion, SealedState, voters, words};
 use super::{Book, Bundle, Entry, Motion, count};
 use crate::algorithms::{Values, sealed_widths, term_field};
 use crate::crypto::rows::RowKey;
@@ -173,7 +173,7 @@ impl Veil {
                 row.values,
             );
             if written != Some(run) {
-                super::entry::clear(&mut values, fleet.fields(), FieldKind::Memo);
+                clear(&mut values, fleet.fields(), FieldKind::Memo);
             } else if let Some(term) = term.filter(|&it| values[it] != 0) {
                 let own = standings.iter().find(|it| it.0 == id);
                 values[term] = own.map_or(0, |it| it.1.commits);

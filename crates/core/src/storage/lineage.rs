@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 use crate::book::count;
 use crate::book::orders::Moment;
 use crate::storage::log::Log;
-use crate::storage::log::passed_over::list_passed_over;
-use crate::storage::outbox::MAX_WAITING;
-use crate::storage::store::load;
-use crate::{MemoryStore, OrderId, Record, Run, StationId, Time};
+use crate::{OrderId, Run, StationId, Time};
 
-/// The value of [`Record::Head`].
+/// The most orders that wait at one station.
+pub(crate) const MAX_WAITING: usize = 64;
+
+/// The value of [`Record::Head`](crate::Record).
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Head {
     /// Whether the store has a book.
@@ -35,7 +35,7 @@ pub struct LogVersion {
     pub writes: u64,
 }
 
-/// The first part of [`Record::Log`].
+/// The first part of [`Record::Log`](crate::Record).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lineage {
     /// Whose log it is.
@@ -115,31 +115,4 @@ impl Lineage {
         let excess = self.moments.len().saturating_sub(MAX_WAITING);
         self.moments.drain(..excess);
     }
-}
-
-impl MemoryStore {
-    /// The copy of its log that a station keeps beside its identity.
-    pub fn log(&self) -> MemoryStore {
-        let mut copy = self.clone();
-        copy.0.retain(|&record, _| is_of_log(record));
-        copy
-    }
-
-    /// Takes the log in `other` whole if a start [prefers](Lineage::prefers) that, and lists what it
-    /// [passes over](list_passed_over).
-    pub fn take_log(&mut self, other: &MemoryStore) {
-        let head = |it: &MemoryStore| load(it, Record::Log).ok().flatten();
-        let mut passed_over = other.log();
-        if head(other).is_some_and(|own| head(self).is_none_or(|it| Lineage::prefers(&own, &it))) {
-            let taken = core::mem::replace(&mut passed_over, self.log());
-            self.0.retain(|&record, _| !is_of_log(record));
-            self.0.extend(taken.0);
-        }
-        let listed = list_passed_over(self, &passed_over);
-        self.0.extend(listed.unwrap_or_default());
-    }
-}
-
-fn is_of_log(record: Record) -> bool {
-    record.is_log() || matches!(record, Record::Key(_))
 }

@@ -8,12 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::book::orders::{Dispatch, Letter};
 use crate::book::{Book, Bundle};
-use crate::storage::lineage::Lineage;
+use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::storage::store::load;
 use crate::{Fleet, OrderId, Record, Run, StationId, Store, StoreError};
-
-/// The most orders that wait at one station.
-pub(crate) const MAX_WAITING: usize = 64;
 
 /// The most orders whose fate a station remembers once they no longer wait.
 const MAX_ENDED: usize = 1024;

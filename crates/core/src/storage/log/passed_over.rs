@@ -6,7 +6,7 @@ use super::records::{Logged, Session, State};
 use super::{Gap, Log, Stamp};
 use crate::storage::lineage::Lineage;
 use crate::storage::store::{encode, load};
-use crate::{Record, Store, StoreError, Time, Write, index_of};
+use crate::{MemoryStore, Record, Store, StoreError, Time, Write, index_of};
 
 /// The records by which the `taken` log lists the uncounted inputs that only the `other` has. They are
 /// dropped, and not entered, since the taken log may have called them lost.
@@ -86,4 +86,31 @@ impl Log {
         }
         Ok(unknown)
     }
+}
+
+impl MemoryStore {
+    /// The copy of its log that a station keeps beside its identity.
+    pub fn log(&self) -> MemoryStore {
+        let mut copy = self.clone();
+        copy.0.retain(|&record, _| is_of_log(record));
+        copy
+    }
+
+    /// Takes the log in `other` whole if a start [prefers](Lineage::prefers) that, and lists what it
+    /// [passes over](list_passed_over).
+    pub fn take_log(&mut self, other: &MemoryStore) {
+        let head = |it: &MemoryStore| load(it, Record::Log).ok().flatten();
+        let mut passed_over = other.log();
+        if head(other).is_some_and(|own| head(self).is_none_or(|it| Lineage::prefers(&own, &it))) {
+            let taken = core::mem::replace(&mut passed_over, self.log());
+            self.0.retain(|&record, _| !is_of_log(record));
+            self.0.extend(taken.0);
+        }
+        let listed = list_passed_over(self, &passed_over);
+        self.0.extend(listed.unwrap_or_default());
+    }
+}
+
+fn is_of_log(record: Record) -> bool {
+    record.is_log() || matches!(record, Record::Key(_))
 }

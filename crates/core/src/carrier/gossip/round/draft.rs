@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 
 use super::Round;
 use crate::StationId;
-use crate::book::orders::bid_field;
+use crate::book::entry::bid_field;
 use crate::book::{Book, Bundle, Digest, Entry, Motion, Papers, WhyNot};
 use crate::carrier::gossip::catch_up::{CatchUp, Topic};
 use crate::carrier::gossip::table::row::FIRST_VALUE;
