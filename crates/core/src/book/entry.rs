@@ -83,6 +83,8 @@ impl Entry {
             self.caveat = Some(Caveat::Behind(runs.try_into().unwrap_or(u16::MAX)));
         }
         if let Some(claim) = &mut self.claim {
+            // They cannot count, and wide ones would crowd the basis out.
+            self.values = Values::default();
             claim.basis = (in_claim > 0).then(|| Basis {
                 owned: in_claim,
                 ..Basis::default()
