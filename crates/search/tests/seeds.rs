@@ -103,6 +103,8 @@ fn the_seeds_that_once_failed_pass() {
         ("", 910_462),
         // A new rover's store is put back before it has committed as a member.
         ("", 1292),
+        // A rover that is let back in stays away, so 11 of the other 20 are still a quorum.
+        ("--cells --orders --epochs", 5_101_591),
     ] {
         passes(options, seed..seed + 1, &[]);
     }

@@ -6,17 +6,17 @@ use quiet_mesh_core::cells::{Act, Block, Duty, Guest, Layout, Order, Turns};
 use quiet_mesh_core::fence::{Design, Fence, Gauges, Index, Station, Step};
 use quiet_mesh_core::{Census, Class, Draws, Fleet, PhaseKind, PhaseKind::*, Place, Role};
 
-const RELAYS: Index = 20;
-const MIDDLE: usize = 10;
-
 /// A row with no guards, whose first cell opens only if its covers are raised.
-fn fleet() -> Arc<Fleet> {
+pub fn bare_row() -> Fence {
     let listener = |id| {
         let (x_m, y_m) = (150.0 * f64::from(id), 0.0);
-        Station::new(id + 1, Place { x_m, y_m }, Some(id as u8 % 13))
+        Station::new(id, Place { x_m, y_m }, Some(id as u8 % 13))
     };
-    let fence = Fence::new(Design::default(), (0..RELAYS).map(listener).collect());
-    let roles = [vec![Role::Rover], vec![Role::Relay; RELAYS.into()]].concat();
+    Fence::new(Design::default(), (0..20).map(listener).collect())
+}
+
+fn fleet(fence: Fence) -> Arc<Fleet> {
+    let roles = [vec![Role::Relay; fence.stations.len()], vec![Role::Rover]].concat();
     let class = Class::new(roles.len(), 1, 1, 1);
     let layout = Layout::new(fence, class.radio.turnaround_slots);
     Fleet::fenced(class, 0, roles, Arc::new(Census), layout.into()).unwrap()
@@ -25,14 +25,16 @@ fn fleet() -> Arc<Fleet> {
 /// Plays a run among the relays, in which no frame arrives in a block that `is_lost`.
 /// `watch` sees each block's duties and plans.
 fn play(
+    fence: Fence,
     is_lost: impl Fn(&Block) -> bool,
     mut watch: impl FnMut(&Block, &[Duty], &[Vec<Act<Step>>]),
 ) {
-    let (fleet, draws) = (fleet(), Draws::new(&[0; 32]));
+    let relays = fence.stations.len() as Index;
+    let (fleet, draws) = (fleet(fence), Draws::new(&[0; 32]));
     let (layout, timetable) = (fleet.fence().unwrap(), fleet.timetable().unwrap());
     let ladder = layout.fence().design.ladder();
     let duty = |it| Duty::new(layout.clone(), (it, 0), Gauges::new(layout.fence(), it));
-    let mut duties = Vec::from_iter((0..RELAYS).map(duty));
+    let mut duties = Vec::from_iter((0..relays).map(duty));
     for block in timetable.blocks() {
         duties.iter_mut().for_each(|it| it.begin(block));
         let plans = Vec::from_iter(duties.iter().map(|it| it.plan(timetable, block, &draws)));
@@ -81,6 +83,7 @@ fn hear(duty: &mut Duty, block: &Block, offset: usize, [from, to]: [Index; 2], s
 fn invites(missed: PhaseKind) -> [bool; 2] {
     let mut invites = [false; 2];
     play(
+        bare_row(),
         |it| it.stage == missed,
         |block, _, plans| {
             let speaks = plans[0].iter().any(|it| matches!(it, Act::Frame(_)));
@@ -102,8 +105,9 @@ fn an_answer_to_the_roll_call_promises_nothing_after_the_muster() {
     for is_mustered in [true, false] {
         let mut opens = false;
         play(
+            super::rows(Design::default(), 12, 490.0, 0.0),
             |it| !is_mustered && matches!((it.stage, it.nth), (Muster, _) | (Raises, 2..)),
-            |_, duties, _| opens = duties[MIDDLE].opening().is_some(),
+            |_, duties, _| opens = duties[14].opening().is_some(),
         );
         assert_eq!(opens, is_mustered);
     }
@@ -111,8 +115,9 @@ fn an_answer_to_the_roll_call_promises_nothing_after_the_muster() {
 
 #[test]
 fn a_cover_is_as_loud_as_its_answer_and_its_raise_have_promised() {
-    let (mut promised, mut raised) = ([None; RELAYS as usize], 0);
+    let (mut promised, mut raised) = ([None; 20], 0);
     play(
+        bare_row(),
         |_| false,
         |block, duties, plans| {
             for (from, ((duty, plan), cover)) in
@@ -140,7 +145,7 @@ fn a_cover_is_as_loud_as_its_answer_and_its_raise_have_promised() {
 
 #[test]
 fn an_invitation_lasts_for_two_contests_and_never_past_the_muster() {
-    let fleet = fleet();
+    let fleet = fleet(bare_row());
     let timetable = fleet.timetable().unwrap();
     let mut blocks = timetable.blocks().iter();
     let (mut guest, mut spoken) = (Guest::new(0, 0, 13), Vec::new());

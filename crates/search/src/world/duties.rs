@@ -47,8 +47,22 @@ impl<D: Drive> World<D> {
                 }
             }
         }
-        if let Some(id) = decided_at.filter(|_| duties.voters.len() < fleet.quorum()) {
+        if let Some(id) = decided_at.filter(|_| !self.has_a_quorum_voted()) {
             self.witness.flaw(id, "decided on too few votes");
         }
+    }
+
+    /// Added rovers may still be in their crates, so a smaller roster may keep the vote until a run has counted them all.
+    fn has_a_quorum_voted(&self) -> bool {
+        for (first_run, fleet) in self.epochs.iter().rev() {
+            let voters = self.duties.voters.iter().filter(|&&id| fleet.is_rover(id));
+            if voters.count() >= fleet.quorum() {
+                return true;
+            }
+            if (self.decisions.range(first_run..)).any(|it| it.1.excluded.is_empty()) {
+                break;
+            }
+        }
+        false
     }
 }

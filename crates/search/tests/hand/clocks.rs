@@ -52,6 +52,30 @@ fn an_old_disk_under_an_old_clock_repeats_no_frame() {
     assert_ne!(sent(2), sent(3));
 }
 
+fn lengthen_the_run(setup: &mut Setup) {
+    let (mut class, roles) = (setup.fleet.class().clone(), setup.fleet.roles().to_vec());
+    class.laps = Some(2_000);
+    setup.fleet = Fleet::new(class, 0, roles, Arc::new(Census)).unwrap();
+}
+
+#[test]
+fn an_abort_stands_though_an_upgrade_lets_the_station_hear_the_rest_of_the_run() {
+    let mut setup = clique(5);
+    let mut stations = Vec::from_iter((0..5).map(|id| start(&setup, id, 1, 10)));
+    play_run(&setup, &mut stations, 0);
+    play_run(&setup, &mut stations[..1], 1);
+    lengthen_the_run(&mut setup);
+    for station in &mut stations {
+        *station = restarted(&setup, station, 2);
+    }
+    for other in &mut stations[1..] {
+        other.advance(at(0, setup.fleet.timing().slots_per_run));
+    }
+    play_run(&setup, &mut stations, 1);
+    assert!(stations[1].decision(1).is_some());
+    assert_eq!(stations[0].decision(1), None);
+}
+
 #[test]
 fn a_saved_outcome_stands_though_an_upgrade_has_made_its_run_longer() {
     let mut setup = clique(5);
@@ -59,9 +83,7 @@ fn a_saved_outcome_stands_though_an_upgrade_has_made_its_run_longer() {
     play_run(&setup, &mut stations, 0);
     let (committed, old) = (stations[0].outcome(0).unwrap(), setup.fleet.clone());
     assert!(committed.as_ref().unwrap().decision.is_some());
-    let mut class = old.class().clone();
-    class.laps = Some(2_000);
-    setup.fleet = Fleet::new(class, 0, old.roles().to_vec(), Arc::new(Census)).unwrap();
+    lengthen_the_run(&mut setup);
     let [old, new] = [old.timing(), setup.fleet.timing()];
     assert!(old.slots_per_run < new.guard_slot);
     let told = |station: &Host| {

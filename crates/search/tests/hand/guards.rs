@@ -1,6 +1,7 @@
 //! The fence's guards that only mixed, replayed or missing frames test, which whole fleets seldom meet.
 
 use std::collections::BTreeSet;
+use std::iter::repeat;
 
 use quiet_mesh_core::fence::Gauges;
 use quiet_mesh_core::fenced::{Clerk, Gather, Relay, Rover, Text};
@@ -65,25 +66,31 @@ fn two_motions(setup: &Setup) -> [(Tape, Option<u64>); 2] {
 }
 
 #[test]
-fn of_two_motions_in_any_order_a_rover_keeps_the_first_that_is_whole_and_only_its_quorum() {
+fn of_two_motions_in_any_order_a_station_keeps_the_first_that_is_whole_and_only_its_quorum() {
     let (setup, mut held) = (setup(), BTreeSet::new());
-    let (played, fresh) = (two_motions(&setup), Sim::new(&setup)[0].clone());
-    for seed in 0..60 {
-        let (mut host, rng) = (fresh.clone(), &mut SmallRng::seed_from_u64(seed));
+    let (played, fresh) = (two_motions(&setup), Sim::new(&setup));
+    let last_relay = setup.fleet.class().stations as StationId - 1;
+    for (id, seed) in repeat(0).zip(0..60).chain(repeat(last_relay).zip(0..4)) {
+        let (mut host, rng) = (fresh[id].clone(), &mut SmallRng::seed_from_u64(seed));
         let (first, is_mixed, counted) = (seed as usize % 2, seed >= 4, seed as usize / 2 % 2);
         for block in blocks(&setup) {
             let mut heard = match block.kind {
-                PhaseKind::Spread => [first, 1 - first]
-                    .map(|it| frames(&played[it].0, 0, &block))
+                PhaseKind::Launch | PhaseKind::Spread => [first, 1 - first]
+                    .map(|it| frames(&played[it].0, id, &block))
                     .concat(),
-                _ => frames(&played[counted].0, 0, &block),
+                _ => frames(&played[counted].0, id, &block),
             };
             if is_mixed {
                 heard.shuffle(rng);
             }
             replay(&mut host, &block, &heard);
         }
-        let motion = host.node.motion_digest();
+        // A relay cannot open a motion, so only the quorum that it takes shows which it holds.
+        let motion = if id == last_relay {
+            played[first].1
+        } else {
+            host.node.motion_digest()
+        };
         assert!(
             is_mixed || motion == played[first].1,
             "guard: a second motion"
