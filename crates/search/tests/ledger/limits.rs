@@ -1,5 +1,5 @@
 //! Pairs of histories that leave X the same log and its client the same question. The promises fix the
-//! answer in the first, so it is false in the second.
+//! answer in the first, so it is false or vague in the second.
 
 use quiet_mesh_core::{Fate, Receipt};
 
@@ -66,4 +66,35 @@ fn known_issue_a_spare_s_input_is_not_called_lost_by_its_first_run() {
         !matches!(told, (Fate::Lost { .. }, 600)),
         "it counts after all"
     );
+}
+
+/// A backup brings back an input that the row lacks, and drops it. That log writes the row, and is lost.
+/// An operator may have sent the input again in between.
+fn dropped_by_a_lost_log(is_resent: bool) -> (Fate, u64) {
+    let mut fleet = Fleet::new();
+    let mut receipt = fleet.offer(by(500).key("k")).unwrap().receipt;
+    let backup = fleet.0[X].store.clone();
+    for (store, resends) in [(Default::default(), false), (backup, is_resent)] {
+        fleet.put_back(X, &store, Lost);
+        fleet.play(1);
+        fleet.track(&mut receipt);
+        resends.then(|| fleet.resend_dropped());
+        fleet.play(1);
+    }
+    fleet.wipe(Lost);
+    let sum = fleet.play(2);
+    (fleet.fate(&receipt), sum)
+}
+
+#[test]
+fn a_dropped_input_that_an_operator_resent_is_not_called_lost_after_a_lost_log() {
+    let told = dropped_by_a_lost_log(true);
+    assert!(matches!(told, (Fate::Unknown { .. }, 600)), "{told:?}");
+}
+
+#[test]
+#[should_panic(expected = "Unknown")]
+fn known_issue_one_that_nobody_resent_is_called_lost() {
+    let told = dropped_by_a_lost_log(false);
+    assert!(matches!(told, (Fate::Lost { .. }, 100)), "{told:?}");
 }
