@@ -291,6 +291,8 @@ impl Cell {
         let mut has_hole = false;
         // How far each caller must be heard, and how far it must not.
         let mut calls_m = [(0.0, f64::INFINITY); MAX_CALLERS];
+        let mut speakers = [ORIGIN; 1 + MAX_CALLERS];
+        (speakers[1..].iter_mut().zip(callers.clone())).for_each(|(at, it)| *at = it.at);
         for threat in threats {
             let weak = threat.witnesses.weak(up, threat.k).ok_or(Shut::Unclosed)?;
             // Squares of distances, to the hole's furthest point and to the nearest beyond.
@@ -304,7 +306,6 @@ impl Cell {
                 if is_hole && threat.k > count {
                     return Err(Shut::TooFewCallers);
                 }
-                let speakers = [ORIGIN].into_iter().chain(callers.clone().map(|it| it.at));
                 for ((far, near), speaker) in spans.iter_mut().zip(speakers) {
                     let squared = (point - speaker).dot(point - speaker);
                     match is_hole {

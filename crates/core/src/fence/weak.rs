@@ -80,12 +80,19 @@ impl Witnesses {
     pub fn weak(&self, up: u32, k: u8) -> Option<impl Iterator<Item = Vector>> {
         let is_weak = move |over: &u32| (over & up).count_ones() <= k.into();
         let is_closed = !self.covers[..self.on_ring].iter().any(is_weak);
-        // Few points are weak. A test with no branch takes several at once.
-        let has_any = move |covers: &[u32]| covers.iter().fold(false, |any, it| any | is_weak(it));
-        let points = self.points[self.on_ring..].chunks(16);
-        let batches = points.zip(self.covers[self.on_ring..].chunks(16));
-        let points = (batches.filter(move |it| has_any(it.1))).flat_map(|it| it.0.iter().zip(it.1));
-        is_closed.then(|| points.filter(move |it| is_weak(it.1)).map(|it| *it.0))
+        let points = self.points[self.on_ring..].chunks(64);
+        let batches = points.zip(self.covers[self.on_ring..].chunks(64));
+        // A branch for each point would be guessed wrong so often that it took most of the time.
+        let weak = batches.flat_map(move |(points, covers)| {
+            let mark = |marks: u64, over| marks << 1 | u64::from(is_weak(over));
+            let mut marks = covers.iter().rfold(0, mark);
+            core::iter::from_fn(move || {
+                let point = points.get(marks.trailing_zeros() as usize)?;
+                marks &= marks - 1;
+                Some(*point)
+            })
+        });
+        is_closed.then_some(weak)
     }
 }
 

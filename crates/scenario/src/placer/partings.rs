@@ -3,7 +3,7 @@
 //! A fence that only serves its floor has so few guards that a flood often leaves none in reach of
 //! both sides.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use geo::Coord;
 
@@ -25,8 +25,9 @@ struct Node {
     foot: Coord,
 }
 
+#[derive(Clone)]
 pub(super) struct Partings {
-    terrain: Rc<Terrain>,
+    terrain: Arc<Terrain>,
     setting: Setting,
     nodes: Vec<Node>,
     sites: Vec<(Disaster, Coord)>,
@@ -40,7 +41,7 @@ pub(super) struct Partings {
 
 impl Partings {
     pub(super) fn new(
-        terrain: Rc<Terrain>,
+        terrain: Arc<Terrain>,
         setting: Setting,
         spots: &[Spot],
         sites: Vec<(Disaster, Coord)>,
