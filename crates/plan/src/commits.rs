@@ -69,7 +69,7 @@ pub(crate) struct Trial {
     up: usize,
     committed: usize,
     members: usize,
-    /// By station, and only for the first trial.
+    /// By station, and only for the first trial behind a fence.
     pub duties: Vec<Duty>,
 }
 
@@ -93,7 +93,7 @@ impl Trial {
         let [up, _] =
             [Role::Rover, Role::Relay].map(|role| strike(&mut one, role, asked.down_share, rng));
         let setup = setup(&one, asked.algorithm.clone(), seed)?;
-        let counted = if nth == 0 { one.stations.len() } else { 0 };
+        let counted = one.stations.len() * usize::from(nth == 0 && one.has_fence());
         let mut meter = Meter(Metered::new(&setup, counted), &asked.progress);
         let sim = rehearse_mid_season(one, setup, &mut meter)?;
         let mut trial = Trial {

@@ -116,8 +116,9 @@ impl Medium {
             .get_or_insert_with(|| Reach::of(&self.mesh, &self.cuts));
         self.receptions.clear();
         if let Some(mut sum) = Sum::new(reach, plans) {
-            let mut receivers = Vec::new();
-            for (offset, speaker) in speeches(plans) {
+            let (mut receivers, mut all) = (Vec::new(), speeches(plans).into_iter().peekable());
+            while let Some((offset, speaker)) = all.next() {
+                let is_last = all.peek().is_none_or(|next| next.0 != offset);
                 let (slot, from) = (first_slot + Slot::from(offset), usize::from(speaker));
                 let loses = |hearer: StationId| {
                     let position = [run, slot, speaker.into(), hearer.into()];
@@ -125,7 +126,8 @@ impl Medium {
                         link_draw(&self.loss_key, position) < reach.lossy[from][it].1
                     })
                 };
-                let listeners = sum.receivers((offset as usize, from), loses, &mut receivers);
+                let listeners =
+                    sum.receivers((offset as usize, from), is_last, loses, &mut receivers);
                 if !receivers.is_empty() || kept(speaker) {
                     self.receptions.push(slot, speaker, &receivers, listeners);
                 }

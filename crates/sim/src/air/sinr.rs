@@ -1,5 +1,7 @@
 //! Adds up the powers that arrive in a slot, and finds the frames that stand out.
 
+use std::ops::Range;
+
 use quiet_mesh_core::{FULL_RANGE, Plan, StationId};
 use quiet_mesh_scenario::Channel;
 
@@ -13,9 +15,19 @@ pub(super) struct Sum<'a> {
     plans: &'a [Option<&'a Plan>],
     offset: Option<usize>,
     /// The stations that are on the air in the slot's word.
-    senders: Vec<(usize, &'a Plan)>,
+    senders: Vec<Sender<'a>>,
+    /// Room for those that count in one slot.
+    counted: Vec<usize>,
     /// By rank.
     totals: Vec<f32>,
+}
+
+struct Sender<'a> {
+    plan: &'a Plan,
+    word: u64,
+    /// The first rank that it reaches, and its strength at each from there on.
+    first: usize,
+    band: &'a [f32],
 }
 
 impl<'a> Sum<'a> {
@@ -25,6 +37,7 @@ impl<'a> Sum<'a> {
         Some(Sum {
             totals: vec![0.0; strengths.ranks.len()],
             senders: Vec::new(),
+            counted: vec![0; plans.len()],
             offset: None,
             strengths,
             reach,
@@ -32,20 +45,49 @@ impl<'a> Sum<'a> {
         })
     }
 
-    fn turn_to(&mut self, offset: usize) {
+    /// Adds up what arrives at the `ranks` in a slot.
+    fn turn_to(&mut self, offset: usize, ranks: Range<usize>) {
         if self.offset.replace(offset).map(|it| it / 64) != Some(offset / 64) {
-            let plans = (0..)
-                .zip(self.plans)
-                .filter_map(|it| Some((it.0, (*it.1)?)));
-            let sends = |plan: &Plan| plan.transmit.get(offset / 64).is_some_and(|&it| it != 0);
-            self.senders = plans.filter(|it| sends(it.1)).collect();
+            self.senders.clear();
+            for (&plan, &(first, ref band)) in self.plans.iter().zip(&self.strengths.bands) {
+                if let Some(plan) = plan
+                    && let Some(&word @ 1..) = plan.transmit.get(offset / 64)
+                {
+                    self.senders.push(Sender {
+                        plan,
+                        word,
+                        first,
+                        band,
+                    });
+                }
+            }
         }
-        self.totals.fill(0.0);
-        for &(id, plan) in self.senders.iter().filter(|it| bit(&it.1.transmit, offset)) {
-            let (first, band) = &self.strengths.bands[id];
-            let power = self.strengths.radio.power(range(plan, offset));
-            add(&mut self.totals[*first..], power, band);
+        // Who transmits is a toss of a coin, so this takes no branch.
+        let mut count = 0;
+        for (nth, it) in self.senders.iter().enumerate() {
+            let reaches = (it.first < ranks.end) & (ranks.start < it.first + it.band.len());
+            self.counted[count] = nth;
+            count += usize::from(reaches & (it.word >> (offset % 64) & 1 == 1));
         }
+        self.totals[ranks.clone()].fill(0.0);
+        for it in self.counted[..count].iter().map(|&it| &self.senders[it]) {
+            let from = it.first.max(ranks.start);
+            let power = self.strengths.radio.power(range(it.plan, offset));
+            let band = &it.band[from - it.first..];
+            add(&mut self.totals[from..ranks.end], power, band);
+        }
+    }
+
+    /// The ranks that hold all who may decode a speaker.
+    fn audience(&self, speaker: usize) -> Range<usize> {
+        let (stations, posts) = self.strengths.ranks.split_at(self.plans.len());
+        let (mut start, mut end) = (usize::MAX, 0);
+        for (hops, ranks) in [(&self.reach.hearers, stations), (&self.reach.posts, posts)] {
+            for rank in hops[speaker].iter().map(|it| ranks[usize::from(it.end)]) {
+                (start, end) = (start.min(rank), end.max(rank + 1));
+            }
+        }
+        start.min(end)..end
     }
 
     /// Makes `chosen` the stations and then the posts that decode a frame, and counts the stations.
@@ -53,11 +95,15 @@ impl<'a> Sum<'a> {
     pub fn receivers(
         &mut self,
         (offset, speaker): (usize, usize),
+        is_last_in_slot: bool,
         loses: impl Fn(StationId) -> bool,
         chosen: &mut Vec<u16>,
     ) -> usize {
         if self.offset != Some(offset) {
-            self.turn_to(offset);
+            match is_last_in_slot {
+                true => self.turn_to(offset, self.audience(speaker)),
+                false => self.turn_to(offset, 0..self.totals.len()),
+            }
         }
         let range = self.plans[speaker].map_or(0, |it| range(it, offset));
         let power = self.strengths.radio.power(range);
