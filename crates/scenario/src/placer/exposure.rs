@@ -115,26 +115,18 @@ fn thinnest(fence: &Fence, listener: Index, rovers: &[Coord], hearing: f64) -> O
         heard.take(most).count()
     };
     let side = (2.0 / PITCH) as i32;
-    let steps = Vec::from_iter((-side..=side).map(|it| f64::from(it) * PITCH * range_m));
+    let steps = || (-side..=side).map(|it| f64::from(it) * PITCH * range_m);
+    let offsets = steps().flat_map(|x| steps().map(move |y| Coord { x, y }));
     let earshot_m = opening.invitation_m + hearing * range_m;
     let (mut failures, mut best) = ([usize::from(u8::MAX); 2], middle);
-    for &x in &steps {
-        let column = steps.iter().map(|&y| Coord { x, y });
-        let column = column.filter(|it| it.magnitude_squared() <= earshot_m * earshot_m);
-        let posts = Vec::from_iter(column.map(|it| middle + it));
-        // A disc that is over both ends of a column is over all of it, and few columns need more.
-        let ends = || posts.first().into_iter().chain(posts.last());
-        let (whole, partial): (Vec<_>, Vec<_>) =
-            (covers.iter()).partition(|&&it| ends().all(|&end| over(&[it], end, 1) > 0));
-        for &post in &posts {
-            let sure = whole.len().min(failures[1]);
-            let covers = sure + over(&partial, post, failures[1] - sure);
-            let calls = over(&calls, post, failures[1] - covers);
-            let fewer = [covers.min(failures[0]), covers + calls];
-            if fewer != failures && over(&invited, post, 1) > 0 {
-                best = if covers < failures[0] { post } else { best };
-                failures = fewer;
-            }
+    for offset in offsets.filter(|it| it.magnitude_squared() <= earshot_m * earshot_m) {
+        let post = middle + offset;
+        let covers = over(&covers, post, failures[1]);
+        let calls = over(&calls, post, failures[1] - covers);
+        let fewer = [covers.min(failures[0]), covers + calls];
+        if fewer != failures && over(&invited, post, 1) > 0 {
+            best = if covers < failures[0] { post } else { best };
+            failures = fewer;
         }
     }
     Some(Thinnest {

@@ -1,6 +1,6 @@
 //! The floor that a draft is expected to lose, kept up to date as single stations change.
 
-use std::sync::Arc;
+use std::rc::Rc;
 
 use geo::Coord;
 use quiet_mesh_core::fence::{Design, REMOTE, ROLL, SPARE_CALLERS};
@@ -15,7 +15,6 @@ use super::terrain::{Tile, apart_m, inverted, within};
 /// How far a listener and a guard may move before the forecast must be made anew, in rovers' ranges.
 const LEASHES: [f64; 2] = [0.2, 0.8];
 
-#[derive(Clone)]
 pub(super) struct Forecast {
     design: Design,
     down_share: f32,
@@ -30,7 +29,7 @@ pub(super) struct Forecast {
     /// By station and colour: the distances to the two nearest open listeners, or the reach.
     limits_m: Vec<[f32; 2]>,
     cells: Vec<Misses>,
-    tiles: Arc<[Tile]>,
+    tiles: Rc<[Tile]>,
     /// The listeners that may serve each tile, and the reverse.
     servers: Vec<Vec<usize>>,
     served: Vec<Vec<usize>>,
@@ -45,7 +44,7 @@ pub(super) struct Forecast {
 }
 
 /// What the last change overwrote.
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Undo {
     spot: Option<(usize, Spot)>,
     limits_m: Vec<(usize, [f32; 2])>,
@@ -58,7 +57,7 @@ struct Undo {
 }
 
 impl Forecast {
-    pub(super) fn new(setting: Setting, spots: Vec<Spot>, tiles: Arc<[Tile]>) -> Self {
+    pub(super) fn new(setting: Setting, spots: Vec<Spot>, tiles: Rc<[Tile]>) -> Self {
         let (design, colours, hole_m) = (setting.design, setting.colours, setting.hole_m);
         let odds = Odds::new(&design, setting.down_share);
         let anchors = Vec::from_iter(spots.iter().map(|it| it.at));
@@ -363,7 +362,7 @@ mod tests {
     #[test]
     fn a_forecast_that_was_kept_up_is_the_one_made_anew() {
         let terrain = Terrain::new(Some(&CanyonRecipe::new(160).ground()), &[], &[]);
-        let tiles: Arc<[Tile]> = super::super::terrain::tiles(&mut terrain.samples(50.0, 0)).into();
+        let tiles: Rc<[Tile]> = super::super::terrain::tiles(&mut terrain.samples(50.0, 0)).into();
         let listeners = (0..28).map(|it| ([220.0 * it as f64, 0.0], Some(it % 8)));
         let guards =
             (-3..36).map(|it| ([190.0 * it as f64, [700.0, -700.0][it as usize % 2]], None));

@@ -3,7 +3,7 @@
 //! A fence that only serves its floor has so few guards that a flood often leaves none in reach of
 //! both sides.
 
-use std::sync::Arc;
+use std::rc::Rc;
 
 use geo::Coord;
 
@@ -25,9 +25,8 @@ struct Node {
     foot: Coord,
 }
 
-#[derive(Clone)]
 pub(super) struct Partings {
-    terrain: Arc<Terrain>,
+    terrain: Rc<Terrain>,
     setting: Setting,
     nodes: Vec<Node>,
     sites: Vec<(Disaster, Coord)>,
@@ -41,7 +40,7 @@ pub(super) struct Partings {
 
 impl Partings {
     pub(super) fn new(
-        terrain: Arc<Terrain>,
+        terrain: Rc<Terrain>,
         setting: Setting,
         spots: &[Spot],
         sites: Vec<(Disaster, Coord)>,

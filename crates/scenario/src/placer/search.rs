@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::iter::zip;
 use std::ops::Range;
-use std::sync::Arc;
+use std::rc::Rc;
 
 use anyhow::{Result, ensure};
 use geo::{Coord, MultiPolygon};
@@ -13,7 +13,6 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use rayon::prelude::*;
 use rstar::RTree;
 
 use super::draft::{Setting, Spot};
@@ -49,12 +48,12 @@ pub(super) struct Search<'a> {
     terrain: &'a Terrain,
     aim: &'a Aim,
     /// The terrain, less the floor that no listener can get near.
-    servable: Arc<Terrain>,
+    servable: Rc<Terrain>,
     setting: Setting,
     /// The stations that stand already. They are the first of `spots`, and never change.
     standing: &'a [Station],
     spots: Vec<Spot>,
-    samples: Vec<(Vec<Sample>, Arc<[Tile]>)>,
+    samples: Vec<(Vec<Sample>, Rc<[Tile]>)>,
     /// The share of the floor that the rule may find to be lost.
     allowed_share: f64,
     /// The floor that the forecast may expect to be lost.
@@ -71,7 +70,7 @@ impl<'a> Search<'a> {
         aim: &'a Aim,
         standing: &'a [Station],
     ) -> Self {
-        let servable = Arc::new(terrain.within_reach(design.range_m));
+        let servable = Rc::new(terrain.within_reach(design.range_m));
         let samples = |turn| tiled(servable.samples(PITCH * design.range_m, turn));
         let spot = |it: &Station| Spot::new(coord(it.place()), it.colour.map(usize::from));
         let spots = Vec::from_iter(standing.iter().map(spot));
@@ -200,7 +199,7 @@ impl<'a> Search<'a> {
 
     /// The share of the floor that the forecast expects to be lost.
     fn lost_share(&self) -> f64 {
-        let of = |it: &(Vec<Sample>, Arc<[Tile]>)| {
+        let of = |it: &(Vec<Sample>, Rc<[Tile]>)| {
             Forecast::new(self.setting, self.spots.clone(), it.1.clone())
         };
         let lost_m2: f64 = self.samples.iter().map(|it| of(it).lost_m2()).sum();
@@ -486,7 +485,7 @@ impl<'a> Search<'a> {
         let mut forecast = self.wary_forecast(spots);
         let mut over_m2 = forecast.lost_m2() - self.allowed_m2;
         let most = count.div_ceil(10).max(4);
-        for (price_m2, station) in cheapest(&forecast, candidates, most) {
+        for (price_m2, station) in cheapest(&mut forecast, candidates, most) {
             let gain_m2 = -toggle(&mut forecast, station);
             // In a good fence the last station wins about eight shares.
             let worth = if over_m2 > 0.0 { 1.0 } else { 12.0 };
@@ -506,20 +505,17 @@ fn toggle(forecast: &mut Forecast, station: usize) -> f64 {
 }
 
 /// The `most` of `stations` that cost least to toggle alone, with those costs.
-fn cheapest(forecast: &Forecast, stations: Range<usize>, most: usize) -> Vec<(f64, usize)> {
-    let price = |own: &mut Forecast, station| {
-        let price_m2 = toggle(own, station);
-        own.undo();
+fn cheapest(forecast: &mut Forecast, stations: Range<usize>, most: usize) -> Vec<(f64, usize)> {
+    let mut prices = Vec::from_iter(stations.map(|station| {
+        let price_m2 = toggle(forecast, station);
+        forecast.undo();
         (price_m2, station)
-    };
-    // Fewer would not pay for a copy of the forecast.
-    let stations = stations.into_par_iter().with_min_len(24);
-    let mut prices: Vec<_> = stations.map_init(|| forecast.clone(), price).collect();
+    }));
     prices.sort_by(|a, b| a.0.total_cmp(&b.0));
     prices.truncate(most);
     prices
 }
 
-fn tiled(mut samples: Vec<Sample>) -> (Vec<Sample>, Arc<[Tile]>) {
+fn tiled(mut samples: Vec<Sample>) -> (Vec<Sample>, Rc<[Tile]>) {
     (samples.clone(), tiles(&mut samples).into())
 }
