@@ -174,7 +174,7 @@ impl Scenario {
     }
 
     /// The fence's links that go by distance: those of its stations that no listed link names, and those
-    /// beyond a rover's range if the list was made at a rover's power.
+    /// beyond a rover's range if the list has no long ones. A survey of two-way links has none to a rover.
     fn unlisted_links(&self, listed: &[Link], by_distance: &Mesh) -> Vec<Link> {
         let is_fixed = |id: StationId| self.station(id).is_in_fence();
         let place = |id: StationId| by_distance.stations[usize::from(id)];
@@ -190,11 +190,17 @@ impl Scenario {
             let ways = [(it.a, it.b), (it.b, it.a)];
             pairs.extend(ways.into_iter().filter(|it| is_fixed(it.0)));
         }
-        let is_short = !pairs.is_empty() && pairs.iter().all(|it| ranges(it.0, it.1) < 2.0);
+        let long = Vec::from_iter(pairs.iter().filter(|it| ranges(it.0, it.1) >= 2.0));
+        let reaches_rovers = long.iter().any(|it| !is_fixed(it.1));
+        let is_short = |hearer| match is_fixed(hearer) {
+            _ if pairs.is_empty() => false,
+            true => long.is_empty(),
+            false => !reaches_rovers,
+        };
         let link = |a, b| {
             let loss = |id, way: usize| best.get(&id).map_or(0.0, |it| it[way]);
-            let loss = if is_short && ranges(a, b) > 1.0 && is_fixed(a) && !pairs.contains(&(a, b))
-            {
+            let is_beyond = is_fixed(a) && is_short(b) && ranges(a, b) > 1.0;
+            let loss = if is_beyond && !pairs.contains(&(a, b)) {
                 // A bad antenna is no better on a longer path.
                 Some(loss(a, 0).max(loss(b, 1))).filter(|&it| it < 1.0)?
             } else {

@@ -6,7 +6,7 @@ use quiet_mesh_core::{Class, Ground, Role, Timing};
 use quiet_mesh_scenario::generate::{self, CanyonRecipe};
 use quiet_mesh_scenario::geometry::shifted;
 use quiet_mesh_scenario::placer::Trial;
-use quiet_mesh_scenario::{FenceRule, Scenario, Station};
+use quiet_mesh_scenario::{FenceRule, Link, Scenario, Station};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -173,6 +173,27 @@ fn a_roster_with_only_roles_is_a_fence() {
     assert!(loaded.links.is_some() && hearers[40..].iter().all(|it| it.len() >= 2));
     let has_relay = |row: &Vec<u16>| row.iter().any(|&it| it >= 40);
     assert!(hearers[..40].iter().all(has_relay));
+}
+
+#[test]
+fn a_list_of_two_way_links_leaves_relays_their_longer_paths_to_rovers() {
+    let mut scenario = generate::fenced_canyon(40, 3_000.0, 0);
+    let (loss, one_way, by_distance) = (0.0, false, scenario.mesh());
+    let link = |(a, b, _)| Link {
+        a,
+        b,
+        loss,
+        one_way,
+    };
+    scenario.links = Some(by_distance.two_way_links().into_iter().map(link).collect());
+    assert!(scenario.mesh().hearers() == by_distance.hearers());
+
+    // A list that has one such path is taken to have them all.
+    let apart_m = |id: u16| scenario.station(id).place.distance(by_distance.stations[0]);
+    let relay = (40..).find(|&id| apart_m(id) > 500.0).unwrap();
+    scenario.links.as_mut().unwrap().push(link((relay, 0, 0.0)));
+    let paths = |hearers: Vec<Vec<u16>>| hearers.concat().len();
+    assert!(paths(scenario.mesh().hearers()) < paths(by_distance.hearers()));
 }
 
 /// A fence with each relay at the edge of its tolerance.
