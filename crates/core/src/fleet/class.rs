@@ -3,8 +3,7 @@ use core::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::cells::{Layout, Shape};
-use super::lengths::room::entry_room;
-use super::lengths::sealed::TERM_BITS;
+use super::lengths::room::{TERM_BITS, entry_room};
 use crate::algorithms::sealed_widths;
 use crate::{Algorithm, Census, Role};
 
@@ -180,12 +179,9 @@ impl Class {
     /// On a fence every memo travels at its full width.
     pub(super) fn widen_for_sealing(&mut self, algorithm: &dyn Algorithm) {
         if self.fence.is_some() {
-            let bits: u32 = sealed_widths(&algorithm.fields(), &algorithm.needs())
-                .iter()
-                .sum();
-            self.input_bits = self
-                .input_bits
-                .max((bits as usize).saturating_sub(TERM_BITS));
+            let widths = sealed_widths(&algorithm.fields(), &algorithm.needs());
+            let bits = widths.iter().sum::<u32>() as usize;
+            self.input_bits = self.input_bits.max(bits.saturating_sub(TERM_BITS));
         }
     }
 

@@ -1,6 +1,7 @@
 //! The limits of a class.
 
-use crate::{Class, MAX_STATIONS, ScheduleKind, Timing};
+use crate::algorithms::MAX_ORDER_BYTES;
+use crate::{Class, MAX_FIELDS, MAX_STATIONS, ScheduleKind, Timing};
 
 /// A class that no fleet can have.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,42 +23,25 @@ enum KeyFault {
 impl Class {
     /// Checks that every key is within its limits, and that the radio can send the frames.
     pub fn validate(&self) -> Result<(), ClassError> {
-        let roster = MAX_STATIONS as u64;
+        let (roster, degree) = (MAX_STATIONS as u64, self.max_degree as u64);
+        let (orders, widest) = (MAX_ORDER_BYTES.into(), 32 * MAX_FIELDS as u64);
+        let relays = self.fence.map_or(0, |fence| fence.shape.stations as u64);
+        let has_cells = self.schedule == ScheduleKind::Cells;
         let limits = [
             ("stations", self.stations as u64, 1, roster),
             ("max_diameter", self.max_diameter as u64, 1, roster),
             ("max_degree", self.max_degree as u64, 1, roster),
-            (
-                "min_degree",
-                self.min_degree as u64,
-                0,
-                self.max_degree as u64,
-            ),
-            ("min_cut", self.min_cut as u64, 1, self.max_degree as u64),
+            ("min_degree", self.min_degree as u64, 0, degree),
+            ("min_cut", self.min_cut as u64, 1, degree),
             ("laps", self.laps.unwrap_or(64), 64, 1_000_000),
-            (
-                "order_bytes",
-                self.order_bytes as u64,
-                0,
-                crate::algorithms::MAX_ORDER_BYTES.into(),
-            ),
+            ("order_bytes", self.order_bytes as u64, 0, orders),
             ("period_s", self.period_s, 1, 31 * 86_400),
             ("bits_per_s", self.radio.bits_per_s, 100, 10_000_000_000),
             ("overhead_us", self.radio.overhead_us, 0, 1_000_000),
             ("turnaround_slots", self.radio.turnaround_slots, 1, 64),
             ("save_ms", self.save_ms, 1, 600_000),
-            (
-                "relays",
-                self.fence.map_or(0, |fence| fence.shape.stations as u64),
-                (self.schedule == ScheduleKind::Cells).into(),
-                roster,
-            ),
-            (
-                "input_bits",
-                self.input_bits as u64,
-                1,
-                32 * crate::MAX_FIELDS as u64,
-            ),
+            ("relays", relays, has_cells.into(), roster),
+            ("input_bits", self.input_bits as u64, 1, widest),
         ];
         for (key, value, least, most) in limits {
             if !(least..=most).contains(&value) {

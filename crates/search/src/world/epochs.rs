@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quiet_mesh_check::{RecordedEpoch, RecordedEvent};
 use quiet_mesh_core::chain::Holder;
-use quiet_mesh_core::{Fleet, Role, StationId};
+use quiet_mesh_core::{Fleet, Role, Run, StationId};
 use quiet_mesh_sim::Power;
 
 use super::{Heir, World};
@@ -17,6 +17,12 @@ impl<D: Drive> World<D> {
         let is_retired =
             |&id: &StationId| self.sim.fleet().roles()[usize::from(id)] == Role::Retired;
         self.stations().filter(is_retired).collect()
+    }
+
+    /// The first run of each epoch that has changed this `aspect` of the fleet.
+    pub(super) fn changes<T: PartialEq>(&self, aspect: impl Fn(&Fleet) -> T) -> Vec<Run> {
+        let alike = self.epochs.chunk_by(|a, b| aspect(&a.1) == aspect(&b.1));
+        alike.skip(1).map(|it| it[0].0).collect()
     }
 
     /// Whether every rover has been counted since the last disk was lost. Only then is each tally
@@ -52,17 +58,11 @@ impl<D: Drive> World<D> {
     /// Whether each roster that may have the vote keeps a quorum without the rovers that are `gone`, as
     /// `provision` demands.
     pub(super) fn can_spare_votes_of(&self, gone: &[StationId]) -> bool {
-        let commits = self
-            .stations()
-            .filter_map(|it| self.sim.node(it)?.last_commit());
-        let voters = commits
-            .max()
-            .map_or(0, |it| it.joining.unwrap_or(it.voters).epoch);
-        let mut rosters = self
-            .epochs
-            .iter()
-            .map(|it| &it.1)
-            .filter(|it| it.epoch() >= voters);
+        let nodes = self.stations().filter_map(|it| self.sim.node(it));
+        let latest = nodes.filter_map(|it| it.last_commit()).max();
+        let voters = latest.map_or(0, |it| it.joining.unwrap_or(it.voters).epoch);
+        let played = self.epochs.iter().map(|it| &it.1);
+        let mut rosters = played.filter(|it| it.epoch() >= voters);
         let left = self.stations().filter(|id| !gone.contains(id));
         let (now, left) = (self.sim.fleet().link(), Vec::from_iter(left));
         rosters.all(|it| now.margin(it.link().electorate(), left.iter().copied()) >= 0)
@@ -124,12 +124,10 @@ impl<D: Drive> World<D> {
         let (first_run, has_new_roster) = (self.sim.time().next_run(), new.roles() != old.roles());
         self.witness.count("changes of epoch", true);
         self.witness.count("changes of roster", has_new_roster);
-        self.roster_from = (self.roster_from).max(has_new_roster.then_some(first_run as i64));
         self.rovers = self.stations().filter(|&id| new.is_rover(id)).collect();
         self.epochs.push((first_run, new.clone()));
         if is_season {
             self.witness.count("new seasons", true);
-            self.seasons.push(first_run);
             self.witness.season_from = first_run;
         }
         self.witness.event(RecordedEvent::Epoch(RecordedEpoch {

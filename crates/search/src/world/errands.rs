@@ -105,15 +105,9 @@ impl<D: Drive> World<D> {
             let is_spares = self.stories[mark].sendings.iter().any(|it| it.1 == SPARE);
             return self.ask_after(mark, machine, visit == Visit::ByKey && !is_spares);
         } else {
-            errand.delivery.sending(Stamp {
-                epoch,
-                run: next_run,
-            });
-            input = errand
-                .delivery
-                .submission()
-                .try_into()
-                .expect("it is whole");
+            let (delivery, run) = (&mut errand.delivery, next_run);
+            delivery.sending(Stamp { epoch, run });
+            input = delivery.submission().try_into().expect("it is whole");
             match next_run == self.sim.time().next_run() {
                 true => self.role(machine),
                 false => "a wrong clock",
@@ -232,12 +226,12 @@ impl<D: Drive> World<D> {
     }
 
     /// What is wrong with the marks.
-    pub(super) fn judge_marks(&self) -> Vec<String> {
+    pub(super) fn judge_marks(&self, seasons: &[Run]) -> Vec<String> {
         let judge = |station| MarkJudge {
             station,
             stories: &self.stories,
             decisions: &self.decisions,
-            seasons: &self.seasons,
+            seasons,
         };
         (self.marked).map_or(Vec::new(), |station| judge(station).wrongs())
     }
@@ -287,11 +281,8 @@ impl<D: Drive> World<D> {
         };
         let must_know = is_first_log || was_sent_once && has_it && is_listed == Some(false);
         if matches!(fate, Fate::Unknown { .. }) && must_know {
-            let station = self.marked.expect("it has marks");
-            (self.witness).flaw(
-                station,
-                format!("could not tell the fate of mark {digit} on its sound disk"),
-            );
+            let what = format!("could not tell the fate of mark {digit} on its sound disk");
+            (self.witness).flaw(self.marked.expect("it has marks"), what);
         }
         self.witness.count(what, true);
         story.told.push((now, fate, who));

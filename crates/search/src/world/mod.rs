@@ -64,16 +64,12 @@ pub struct World<D: Drive = MemoryStore> {
     relays: Vec<StationId>,
     /// Each epoch so far, with its first run.
     epochs: Vec<(Run, Arc<Fleet>)>,
-    /// The first run of the present roster, if an epoch has changed it.
-    roster_from: Option<i64>,
     dossiers: Vec<Dossier<D::Image>>,
     /// The runs that some station committed, and that some station aborted.
     committed: BTreeSet<Run>,
     aborted: BTreeSet<Run>,
     /// Each run's decision, as it was first told.
     decisions: BTreeMap<Run, Decision>,
-    /// The first run of each season but the first.
-    seasons: Vec<Run>,
     /// Every epoch that was made, though only a spare be given it.
     chain: Vec<Arc<Fleet>>,
     /// The id that gets marks and no other inputs, and the machines out of reach that have it.
@@ -112,12 +108,10 @@ impl<D: Drive> World<D> {
             rovers: stations.clone().filter(|&id| fleet.is_rover(id)).collect(),
             relays: fleet.fence().map(|it| by_rank(it)).unwrap_or_default(),
             epochs: vec![(0, fleet.clone())],
-            roster_from: None,
             dossiers: stations.map(|_| Dossier::default()).collect(),
             committed: BTreeSet::new(),
             aborted: BTreeSet::new(),
             decisions: BTreeMap::new(),
-            seasons: Vec::new(),
             chain: vec![fleet.clone()],
             marked: None,
             away: Vec::new(),
@@ -177,8 +171,9 @@ impl<D: Drive> World<D> {
         let is_lost = |&&id: &&StationId| {
             id == station || self.dossiers[usize::from(id)].lost_disk_in >= since
         };
+        let roster_from = self.changes(|it| it.roles().to_vec()).pop();
         self.rovers.contains(&station)
-            && since >= self.roster_from
+            && since >= roster_from.map(|it| it as i64)
             && self.rovers.iter().filter(is_lost).count() <= disks_tolerated(self.rovers.len())
     }
 

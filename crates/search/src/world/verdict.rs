@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quiet_mesh_check::{MIN_PROGRESS, Report};
-use quiet_mesh_core::{Decision, Fate};
+use quiet_mesh_core::{Decision, Fate, Fleet};
 
 use super::clients::Client;
 use crate::{Coverage, Drive, World, keeps_state};
@@ -53,12 +53,13 @@ impl<D: Drive> World<D> {
         let split = self.committed.intersection(&self.aborted).count() as u64;
         let followed = (self.decisions.values()).filter_map(|it| it.result["follows"].as_u64());
         let adopted = followed.filter(|run| !self.committed.contains(run)).count() as u64;
-        let marks = self.judge_marks();
+        let seasons = self.changes(Fleet::season);
+        let marks = self.judge_marks(&seasons);
         let mut witness = self.witness;
         let (mut season, mut results) = (0, BTreeMap::new());
         for (run, Decision { mut result, .. }) in self.decisions {
             // A season's first run starts from no state.
-            let first = *self.seasons.iter().rfind(|&&it| it <= run).unwrap_or(&0);
+            let first = *seasons.iter().rfind(|&&it| it <= run).unwrap_or(&0);
             if std::mem::replace(&mut season, first) != first {
                 results.clear();
             }

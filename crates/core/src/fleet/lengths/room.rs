@@ -5,6 +5,9 @@ use crate::{Field, FieldKind};
 
 pub(crate) const COMMIT_LAG_BITS: u32 = 8;
 
+/// What the census's term takes, beyond a class's `input_bits`.
+pub(crate) const TERM_BITS: usize = 1;
+
 /// Tells two starts of a rover apart.
 pub(crate) type Salt = u16;
 

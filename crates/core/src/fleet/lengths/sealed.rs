@@ -1,14 +1,11 @@
 //! The room that a run on a fence gives to what rovers seal.
 
-use super::room::{MAX_SENDERS, bundle_room};
+use super::room::{MAX_SENDERS, TERM_BITS, bundle_room};
 use crate::algorithms::BID_BITS;
 use crate::{Class, MAX_FIELDS, TAG_LEN};
 
 /// The room in an entry for its lags and its claim, beside its values.
 pub(crate) const OPEN_BITS: usize = 64;
-
-/// What the census's term takes, beyond a class's `input_bits`.
-pub(crate) const TERM_BITS: usize = 1;
 
 /// The cipher of rows needs 20 bits.
 const LEAST_VALUES_LEN: usize = 3;
