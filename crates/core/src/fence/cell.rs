@@ -6,7 +6,7 @@ use once_cell::race::OnceBox;
 
 use super::luck::luck;
 use super::weak::{ORIGIN, Witnesses, surely_covered};
-use super::{Design, Fence, Index, Ladder, MAX_CALLERS, Step, decibels, range_ratio};
+use super::{Answer, Design, Fence, Index, Ladder, MAX_CALLERS, Step, decibels, range_ratio};
 use crate::basics::vector::Vector;
 
 /// A caller's power may be this much more than it was measured at, or than is stated until then.
@@ -14,20 +14,6 @@ const DRIFT_DB: f64 = 1.0;
 
 /// What a listener that is short of covers may add to its muffle, so that they go as much further.
 pub const RAISES_DB: [f64; 8] = [0.0, 0.5, 1.0, 1.75, 2.75, 4.0, 5.5, 7.5];
-
-/// A station's answer to a roll call.
-///
-/// That it was heard proves that `sent_at` spans the path. The cover's size follows from that, so
-/// the listener trusts no earlier measurement, and no radio's stated power but its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Answer {
-    /// The step at which this answer was sent.
-    pub sent_at: Step,
-    /// The step at which the station covers until the block ends, unless it is asked to call.
-    pub cover: Step,
-    /// The steps by which that may be raised, and jam no other listener.
-    pub headroom: u8,
-}
 
 /// A station that calls beside the listener. It does not cover.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -13,12 +13,12 @@ mod gauge;
 mod ladder;
 mod luck;
 mod roll;
-mod soundings;
+mod stations;
 mod weak;
 
-pub use cell::{Answer, Caller, Cell, Opening, RAISES_DB, Shut};
-pub use design::{Design, Fence, FenceError, Index, MAX_CALLERS, Station};
+pub use cell::{Caller, Cell, Opening, RAISES_DB, Shut};
+pub use design::{Answer, Design, MAX_CALLERS};
 pub use gauge::Gauges;
 pub use ladder::{Ladder, PATH_LOSS_EXPONENT, Step, decibels, range_ratio};
 pub use roll::{REMOTE, ROLL, SPARE_CALLERS};
-pub use soundings::Soundings;
+pub use stations::{Fence, FenceError, Index, Soundings, Station};
