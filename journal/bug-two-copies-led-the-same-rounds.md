@@ -1,10 +1,10 @@
 # Two copies of one rover change a post's rate
 
-**Found by** reasoning, when [the law with a leader](a-leader-in-each-contest.md#what-it-costs) was made. It is still open.
+**Found by** reasoning, when [the law with a leader](a-leader-in-each-contest.md#what-it-costs) was made. It is now limited to the run in which the copies meet.
 
 **Cause.** That law gives each id a number, and a draw names the number that leads. Two copies have one number, so they lead together and collide. While both contend in one cell, a post there hears 1.4% fewer frames in a fleet of 800.
 
-**Test.** `known_issue_two_copies_of_one_rover_in_one_cell_change_its_rate`.
+**Test.** `known_issue_two_copies_of_one_rover_that_have_not_met_…`.
 
 ## The attempt
 
@@ -25,3 +25,10 @@ But `everyone_is_counted_with_every_field_order_and_camp_at_its_largest` then fa
 A cure needs entries that are about a quarter longer, and more in small fleets. A fleet whose period has no room for that would have to keep today's law beside the new one. Two copies whose call signs match would still share a seat.
 
 **Not taken.** A number for each start, and not for each id, would let two different rovers draw the same one, which is worse.
+
+## Taking turns
+
+A start that has heard its copy seated now contends only in every other contest of the next run, and the order of their call signs says which. The law is exact for any crowd with one of them, so the leak no longer adds up while they stay together.
+It costs other rovers nothing. `two_copies_that_have_met_never_contend_together` holds it.
+
+The run in which they meet is as before, and so are three copies. No law with a leader can mend that: two copies sound like two rovers only if every rover has the same chance to speak in every round.

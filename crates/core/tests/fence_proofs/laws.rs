@@ -180,6 +180,17 @@ fn a_slot_sounds_alike_from_an_empty_cell_to_a_depot_of_800() {
     }
 }
 
+/// They take turns from the run after one has heard the other seated.
+#[test]
+#[should_panic(expected = "copies show")]
+fn known_issue_two_copies_of_one_rover_that_have_not_met_leave_a_post_s_rate_alone() {
+    let law = Law::contest(6, 3, 0.4);
+    let each =
+        (rounds(&law, 0).into_iter()).map(|it| it.1 * heard(&law, it.0, [2, 2].into_iter(), 1));
+    let off = each.sum::<f64>() - 1.0 / law.slots_a_frame();
+    assert!(off.abs() < ROUNDING, "copies show: {off}");
+}
+
 const SLOTS: usize = 3;
 const ROVERS: u32 = 3;
 const ALL: u8 = 0b111;

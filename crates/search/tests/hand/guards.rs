@@ -193,6 +193,36 @@ fn a_relay_that_misses_the_roll_call_is_down_and_blames_no_other() {
     );
 }
 
+/// Each copy hears the other seated and is never heard itself, so it contends all it may.
+#[test]
+fn two_copies_that_have_met_never_contend_together() {
+    let (setup, mut contests) = (setup(), Vec::new());
+    for salts in [[1, 2], [2, 1]] {
+        let mut sim = Sim::new(&setup);
+        let [other, mut copy] = salts.map(|it| restarted(&setup, &sim[0], it));
+        sim[0] = other;
+        let mut speaks = BTreeSet::new();
+        for run in 0..3 {
+            let tape = play(&mut sim, |_, _| false);
+            sim.play_run(&mut ());
+            for block in blocks(&setup) {
+                copy.advance(at(run, block.first_slot));
+                let plan = copy.node.plan(block.index).unwrap_or_default();
+                if run == 2 && block.kind == PhaseKind::Contest && !plan.speak.is_empty() {
+                    speaks.insert(block.index);
+                }
+                (frames(&tape, 0, &block).iter()).for_each(|it| copy.node.hear(it.0, &it.1));
+            }
+        }
+        contests.push(speaks);
+    }
+    assert!(contests.iter().all(|it| it.len() > 2), "{contests:?}");
+    assert!(
+        contests[0].is_disjoint(&contests[1]),
+        "guard: copies lead together"
+    );
+}
+
 struct Agreeable;
 
 impl Clerk for Agreeable {

@@ -46,7 +46,9 @@ pub struct Rover {
     /// The best of the run's first invitations. It cannot change once the rover may have spoken.
     name: Option<Name>,
     cells: BTreeMap<Index, Cell>,
-    has_heard_clone: bool,
+    /// Another start under its number: one that an earlier run has seated near it, and one that this has.
+    pub(super) known_clone: Option<Sign>,
+    heard_clone: Option<Sign>,
     spread: Spread,
     has_voted: bool,
     is_decided: bool,
@@ -91,7 +93,8 @@ impl Rover {
             parcels: BTreeMap::new(),
             name: None,
             cells: BTreeMap::new(),
-            has_heard_clone: false,
+            known_clone: None,
+            heard_clone: None,
             spread: Spread::default(),
             has_voted: false,
             is_decided: false,
@@ -166,7 +169,10 @@ impl Rover {
         // A second seat saves its vote if the first listener fails, and doubles its parcels.
         let seeks_another = (cell.has_room || self.is_pressed) && cell.seat.is_none();
         let contends = self.entry.is_some() && (seeks_another || !self.cells.values().any(is_kept));
-        (contends && Some(cell.name) == self.name).then_some(Turns::Contending)
+        // Two copies would lead the same rounds, which a post on bare ground can tell. So they take turns.
+        let has_turn = (self.known_clone)
+            .is_none_or(|it| (it < self.sign) == self.block.nth.is_multiple_of(2));
+        (contends && has_turn && Some(cell.name) == self.name).then_some(Turns::Contending)
     }
 
     /// Those that have invited it.
@@ -292,7 +298,7 @@ impl Rover {
                     if named == self.sign {
                         cell.seat = Some(seat);
                     } else if named.number(rovers) == self.sign.number(rovers) {
-                        self.has_heard_clone = true;
+                        self.heard_clone = Some(named);
                     }
                 }
             }
@@ -324,14 +330,20 @@ impl Rover {
 
     /// Whether a listener has seated another start under its number.
     pub fn has_heard_clone(&self) -> bool {
-        self.has_heard_clone
+        self.heard_clone.is_some()
+    }
+
+    /// The clone that may be near in the next run. After a restart, the other start was its own last.
+    pub(super) fn next_clone(&self) -> Option<Sign> {
+        let was_seated = self.cells.values().any(|it| it.seat.is_some());
+        (self.heard_clone.filter(|_| !self.is_barred)).or(self.known_clone.filter(|_| !was_seated))
     }
 }
 
 /// All that bears on entries, motions and votes.
 impl Hash for Rover {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.is_barred, self.name, &self.entry).hash(state);
+        (self.is_barred, self.name, &self.entry, self.known_clone).hash(state);
         (self.cells.iter())
             .for_each(|(listener, it)| (listener, it.name, it.seat, it.granted).hash(state));
         (self.spread.digest(), self.text().is_some(), self.is_decided).hash(state);

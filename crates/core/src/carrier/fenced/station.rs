@@ -11,7 +11,7 @@ use super::clerk::{Office, Preface, rovers};
 use super::freight::{Freight, Kind, Label};
 use super::member::Member;
 use super::voices::{Address, Voices};
-use super::{Relay, Rover, Text, batteries};
+use super::{Relay, Rover, Sign, Text, batteries};
 use crate::book::decision::PackedDecision;
 use crate::book::{Book, Bundle, Entry, Motion, hash};
 use crate::carrier::{Carrier, Progress};
@@ -30,8 +30,9 @@ pub(crate) struct Fenced {
     salt: u64,
     office: Option<Office>,
     member: Option<Member>,
-    /// Between runs. In one, the player has it.
+    /// Between runs. In one, the player has them.
     freight: Freight,
+    known_clone: Option<Sign>,
     /// Those that it passes on, and those that have arrived.
     announced: Vec<(Label, Vec<u8>)>,
     announcements: Vec<Vec<u8>>,
@@ -87,6 +88,7 @@ impl Fenced {
             office: Office::new(fleet, id),
             member: Member::new(fleet, id),
             freight: Freight::new(timetable),
+            known_clone: None,
             announced: Vec::new(),
             announcements: Vec::new(),
             round: None,
@@ -116,7 +118,7 @@ impl Fenced {
         let tag = self.announced.first().map_or(0, |it| tag_of(&it.1));
         match &mut player {
             Player::Relay(it) => it.holdings.announcement = tag,
-            Player::Rover(it) => it.announcement = tag,
+            Player::Rover(it) => (it.announcement, it.known_clone) = (tag, self.known_clone),
         }
         self.freight.start_run();
         either!(&mut player, it => it.freight = core::mem::take(&mut self.freight));
@@ -273,6 +275,9 @@ impl Carrier for Fenced {
         };
         if let (Some(office), Player::Relay(relay)) = (&mut self.office, &round.player) {
             office.end_run(relay);
+        }
+        if let Player::Rover(rover) = &round.player {
+            self.known_clone = rover.next_clone();
         }
         self.freight = either!(round.player, it => it.freight);
         self.last_preface = round.preface.unwrap_or_default();
