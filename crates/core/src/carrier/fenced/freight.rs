@@ -194,6 +194,12 @@ impl Freight {
         let pieces = among.iter().map(|it| it.1.blob.rank() as u64).sum();
         let mut each = (among.iter()).flat_map(|it| core::iter::repeat_n(it, it.1.blob.rank()));
         let (label, it) = each.nth(mix(draw, 2).checked_rem(pieces)? as usize)?;
+        // What nobody has heard is news every way, and a far guard has no turn to waste.
+        let way = if it.has_news(label, Way::Around) {
+            Way::Around
+        } else {
+            way
+        };
         Some((**label, it.blob.share_beyond(&it.sent[way as usize], draw)?))
     }
 
