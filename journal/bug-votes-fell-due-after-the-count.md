@@ -17,3 +17,13 @@ We mended the first alone, and read the aborts that were left as more of the sam
 
 These are from the example `phases`, with `--turnaround`: 4 runs of 800 rovers, 5% down and a tenth of the frames lost. No run was lost. From 30 slots on, the pool's 25 slots cannot hold a question and its answer, which is
 our untested guess at the rest.
+
+## The rest
+
+That guess was wrong: at 30 slots, a pool eight times as long took 92.9% to 93.5%. A gather with 600 more slots gave 97.2%, and with 1,200 more 99.7%. Our reading is that a relay cannot know for a whole turnaround what its neighbours have sent, so each sends the same again.
+We lengthened the gather alone, and the new test then showed the spread failing too. So every crossing now has half a slot more a frame for each slot of turnaround over 12.
+
+| Turnaround, slots | 12 | 20 | 30 | 64 |
+|---|---|---|---|---|
+| Members in 8 runs on new seeds, % | 99.3 | 99.7 | 99.8 | 99.8 |
+| Air on `nrf52840`, s | 3.6 | 5.3 | 7.3 | 14.3 |

@@ -104,6 +104,8 @@ struct Cover {
     at: Vector,
     share: f64,
     headroom: u8,
+    /// The steps that are left to full power.
+    unused: u8,
 }
 
 impl Fence {
@@ -144,6 +146,7 @@ impl Fence {
                 at,
                 share,
                 headroom,
+                unused: ladder.top().0.saturating_sub(cover.0),
             });
             losses_db.push(decibels(ladder.range_m(sent_at) / at.length()));
             if may_call.contains(&station) {
@@ -203,6 +206,21 @@ impl Cell {
     pub fn best_raise(&self, deaf: u32) -> u8 {
         let best = self.widest(|_, raise| self.open_at(raise, deaf));
         best.map_or(0, |it| it.raise)
+    }
+
+    /// The raise that would open a shut cell, if the listeners of its colour muffled as much and so left its
+    /// covers room. That shrinks their cells, so only a listener with no live neighbour pleads for it.
+    pub fn plea(mut self, deaf: u32) -> Option<u8> {
+        let range_m = self.design.range_m;
+        let is_alone = self.standby.iter().all(|it| it.at.length() > range_m);
+        let best = |cell: &Cell| cell.widest(|_, raise| cell.open_at(raise, deaf)).ok();
+        if !is_alone || best(&self).is_some() {
+            return None;
+        }
+        self.covers
+            .iter_mut()
+            .for_each(|it| it.headroom = it.unused);
+        Some(best(&self)?.raise)
     }
 
     /// Decides, once each answer's headroom is what its station has promised of this `raise`.

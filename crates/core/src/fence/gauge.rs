@@ -11,6 +11,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use super::moves::{Change, are_scattered, fit_another_place, usual};
 use super::{Answer, Design, Fence, Index, Step};
 
 /// A step is clear once so many probes in a row were not heard, while every answer was.
@@ -18,8 +19,20 @@ use super::{Answer, Design, Fence, Index, Step};
 /// is seldom wrong, and then mostly by less than the back-off. The next probe that is heard undoes it.
 const MISSES: u8 = 3;
 
-/// Listeners' hearing may drift apart by this much before a station takes itself to have moved.
-const STILL_DB: f64 = 0.5;
+/// The most steps by which a station tells a listener that their path has changed.
+pub const MOST_CHANGE: i16 = 7;
+
+/// A station, in its fence.
+type Own<'a> = (&'a Fence, Index);
+
+/// What a path is compared with.
+#[derive(Clone, Copy)]
+enum Since {
+    /// The soundings or the survey. Only they show an early move.
+    Stated,
+    /// The station's first measurement. Only that holds on rough ground that was not sounded.
+    Laid,
+}
 
 /// The path to one listener. Steps go from -1, under the lowest, to one over the highest.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,20 +104,21 @@ pub struct Gauges {
     top: Step,
     /// For each other listener, in order.
     gauges: Vec<(Index, Gauge)>,
-    /// In its last run it heard no verdict; and other stations found that it has moved.
+    /// In its last run it heard no verdict; and it is not where it was surveyed.
     pub(crate) is_deaf: bool,
-    pub(crate) is_doubted: bool,
+    has_moved: bool,
+    /// The listeners that then heard it and said so. Its other gauges have not followed the drift.
+    #[serde(skip)]
+    fresh: Vec<Index>,
 }
 
 impl Gauges {
     /// A station that has just been laid. It starts from the soundings, or else from the survey.
     pub fn new(fence: &Fence, station: Index) -> Gauges {
-        let ladder = fence.design.ladder();
         let stations = (0..).zip(&fence.stations);
         let listeners = stations.filter(|(index, it)| it.colour.is_some() && *index != station);
         let gauge = |listener| {
-            let clear = ladder.short_of(fence.path_m(station, listener));
-            let clear = clear.map_or(-1, |it| it.0.into());
+            let clear = stated_clear((fence, station), listener);
             Gauge {
                 clear,
                 reaching: clear + 1,
@@ -117,9 +131,10 @@ impl Gauges {
         };
         Gauges {
             design: fence.design,
-            top: ladder.top(),
+            top: fence.design.ladder().top(),
             is_deaf: false,
-            is_doubted: false,
+            has_moved: false,
+            fresh: Vec::new(),
             gauges: listeners.map(|(it, _)| (it, gauge(it))).collect(),
         }
     }
@@ -173,50 +188,79 @@ impl Gauges {
             (self.design).answer(self.step(gauge.reaching)?, self.clear(listener), others)?;
         let sent_at = self.step(gauge.reaching + 1).unwrap_or(first.sent_at);
         let answers = [first, Answer { sent_at, ..first }];
-        ((is_known || self.design.callers == 0) && !self.has_moved()).then_some(answers)
+        ((is_known || self.design.callers == 0) && !self.has_moved).then_some(answers)
     }
 
-    /// Whether its paths have changed in unlike ways since it was laid. Drift changes all alike, and
-    /// a listener that moves changes one. A listener that has moved must keep its cell shut.
+    /// Whether it is not where it was surveyed. Such a listener must keep its cell shut.
     pub fn has_moved(&self) -> bool {
-        let (least, most) = self.middling_change(4);
-        self.is_doubted || self.is_beyond_drift(least - most)
+        self.has_moved
     }
 
-    /// The listeners whose paths have changed unlike its others. One that has moved across the floor
-    /// cannot see that in its own paths, which run along it.
-    pub fn doubts(&self) -> Vec<Index> {
-        let (usual_least, usual_most) = self.middling_change(2);
-        let has_moved = self.has_moved();
-        let odd = self.changes().filter(|&(_, (least, most))| {
-            !has_moved && self.is_beyond_drift((least - usual_most).max(usual_least - most))
-        });
-        odd.map(|it| it.0).collect()
+    /// Decides that from its paths to the listeners whose word is `fresh`, and from what it was `told`.
+    /// The ground `is_known` if most of those [find their own paths as stated](Self::is_as_stated).
+    pub fn judge(&mut self, own: Own, fresh: &[Index], is_known: bool, told: &[(Index, i16)]) {
+        self.fresh = fresh.to_vec();
+        let (design, had_moved) = (&self.design, self.has_moved);
+        let shows = |since| {
+            let it = self.changes(own, since);
+            are_scattered(design, &it, it.len() / 4) || fit_another_place(design, &it, had_moved)
+        };
+        let change = |other, least, most| {
+            let to = own.0.offset(other, own.1);
+            Change {
+                other,
+                to,
+                least,
+                most,
+            }
+        };
+        // Lost frames make a path seem longer, but never shorter.
+        let sure = Vec::from_iter(told.iter().map(|it| change(it.0, it.1.min(0), it.1)));
+        let mut exact = Vec::from_iter(told.iter().map(|it| change(it.0, it.1, it.1)));
+        let is_still_away = had_moved && are_scattered(design, &exact, 2);
+        exact.retain(|it| it.most.abs() < MOST_CHANGE);
+        // First measurements are not made at one time, so drift sets them apart.
+        self.has_moved = !self.is_as_stated(own) && shows(Since::Laid)
+            || is_known && shows(Since::Stated)
+            || are_scattered(design, &sure, 2)
+            || is_still_away
+            || fit_another_place(design, &exact, had_moved);
     }
 
-    /// The least and the most steps by which each path has changed.
-    fn changes(&self) -> impl Iterator<Item = (Index, (i16, i16))> {
-        self.gauges.iter().filter_map(|&(listener, it)| {
-            let laid = (it.laid).filter(|&laid| laid.max(it.clear) < self.top.0.into())?;
-            Some((
-                listener,
-                (it.clear - laid, it.reaching + it.rise - 1 - laid),
-            ))
-        })
+    /// Whether most of its paths are as the fence states them.
+    pub fn is_as_stated(&self, own: Own) -> bool {
+        usual(&self.design, &self.changes(own, Since::Stated)).is_some()
     }
 
-    /// One path in `parts` has changed by at least the first, and as many by at most the second.
-    fn middling_change(&self, parts: usize) -> (i16, i16) {
-        let (mut least, mut most): (Vec<_>, Vec<_>) = self.changes().map(|it| it.1).unzip();
-        least.sort_unstable_by_key(|it| -it);
-        most.sort_unstable();
-        let nth = least.len() / parts;
-        least.get(nth).map_or((0, 0), |&it| (it, most[nth]))
+    /// What it tells its `listeners`: by how many steps each path has grown beyond its others. One that
+    /// has moved across the floor cannot see that in its own paths, which run along it.
+    pub fn to_tell(&self, own: Own) -> Vec<(Index, i16)> {
+        let told = |&since| {
+            let changes = self.changes(own, since);
+            let usual = usual(&self.design, &changes).filter(|_| !self.has_moved)?;
+            let beyond =
+                |it: &Change| (it.other, (it.most - usual).clamp(-MOST_CHANGE, MOST_CHANGE));
+            Some(changes.iter().map(beyond).collect())
+        };
+        ([Since::Stated, Since::Laid].iter().find_map(told)).unwrap_or_default()
     }
 
-    /// Rounding accounts for one step.
-    fn is_beyond_drift(&self, steps: i16) -> bool {
-        f64::from(steps - 1) * self.design.step_db > STILL_DB
+    fn changes(&self, own: Own, since: Since) -> Vec<Change> {
+        let change = |&other: &Index| {
+            let it = self.gauge(other)?;
+            let was = match since {
+                Since::Stated => stated_clear(own, other),
+                Since::Laid => it.laid?,
+            };
+            (was.max(it.clear) < self.top.0.into()).then(|| Change {
+                other,
+                to: own.0.offset(other, own.1),
+                least: it.clear - was,
+                // One missed answer has more likely been lost.
+                most: it.reaching + it.rise.max(1) - 2 - was,
+            })
+        };
+        self.fresh.iter().filter_map(change).collect()
     }
 
     fn clear(&self, listener: Index) -> Option<Step> {
@@ -231,4 +275,10 @@ impl Gauges {
     fn step(&self, step: i16) -> Option<Step> {
         Some(Step(step.try_into().ok()?)).filter(|&it| it <= self.top)
     }
+}
+
+/// The highest step that is clear of `listener` by the soundings, or else by the survey.
+fn stated_clear((fence, station): Own, listener: Index) -> i16 {
+    let clear = (fence.design.ladder()).short_of(fence.path_m(station, listener));
+    clear.map_or(-1, |it| it.0.into())
 }

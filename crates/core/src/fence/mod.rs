@@ -12,13 +12,14 @@ mod design;
 mod gauge;
 mod ladder;
 mod luck;
+mod moves;
 mod roll;
 mod stations;
 mod weak;
 
 pub use cell::{Caller, Cell, Opening, RAISES_DB, Shut};
 pub use design::{Answer, Design, MAX_CALLERS};
-pub use gauge::Gauges;
+pub use gauge::{Gauges, MOST_CHANGE};
 pub use ladder::{Ladder, PATH_LOSS_EXPONENT, Step, decibels, range_ratio};
 pub use roll::{REMOTE, ROLL, SPARE_CALLERS};
 pub use stations::{Fence, FenceError, Index, Soundings, Station};

@@ -61,6 +61,9 @@ impl Station {
                 }
             }
         }
+        let listeners = (0..28).filter(|&it| self.reaches(it, Step(224)));
+        let listeners = Vec::from_iter(listeners);
+        (self.gauges).judge((&self.fence, self.index), &listeners, false, &[]);
     }
 
     /// Whether the cover is the highest step that is clear of the listener.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use clap::{Parser, ValueEnum};
-use quiet_mesh_core::{Census, Timing};
+use quiet_mesh_core::{Census, PhaseKind, Timing};
 use quiet_mesh_scenario::generate::CanyonRecipe;
 use quiet_mesh_scenario::{RadioProfile, Scenario};
 use rayon::prelude::*;
@@ -55,6 +55,9 @@ struct Options {
     /// They fail at any moment of the air time, not before the run. So does a rockfall or a flood.
     #[arg(long)]
     mid_run: bool,
+    /// With `--mid-run`, they all fail as a block of this phase begins, such as `gather`.
+    #[arg(long, value_parser = |it: &str| serde_json::from_value::<PhaseKind>(it.into()))]
+    at: Option<PhaseKind>,
     /// The root fails in every run, at any such moment.
     #[arg(long)]
     root: bool,

@@ -176,7 +176,8 @@ fn failures(sim: &Sim, mesh: &Mesh, options: &Options, rng: &mut StdRng) -> Vec<
     let moment = |is_mid_run: bool, rng: &mut StdRng| {
         let end_ns = |it: &quiet_mesh_core::Block| timing.ns_at(it.end_slot());
         let block = blocks.choose_weighted(rng, |it| {
-            (end_ns(it) - timing.ns_at(it.first_slot)) * u64::from(it.kind != PhaseKind::Silence)
+            let is_meant = (options.at).map_or(it.kind != PhaseKind::Silence, |at| it.kind == at);
+            (end_ns(it) - timing.ns_at(it.first_slot)) * u64::from(is_meant)
         });
         block.expect("a run has air").index * u64::from(is_mid_run)
     };

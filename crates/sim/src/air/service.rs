@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use petgraph::unionfind::UnionFind;
-use quiet_mesh_core::fence::{Fence, Index, Opening};
+use quiet_mesh_core::fence::{Cell, Fence, Index};
 use quiet_mesh_core::{FULL_RANGE, StationId};
 use quiet_mesh_scenario::{Mesh, RadioPath};
 
@@ -59,8 +59,24 @@ impl<'a> Service<'a> {
         }
         let design = self.fence.design;
         let mut served: BTreeMap<StationId, BTreeSet<StationId>> = BTreeMap::new();
-        for (index, &id) in (0..).zip(&ids).filter(|it| relays.contains(it.1)) {
-            let opening = self.opening(index, &linked(id, &relays));
+        let live = || {
+            (0..)
+                .zip(&self.fence.stations)
+                .filter(|it| relays.contains(&it.1.id))
+        };
+        let cell = |index, id| self.cell(index, &linked(id, &relays));
+        let pleas =
+            Vec::from_iter(live().filter_map(|(nth, it)| Some((it, cell(nth, it.id)?.plea(0)?))));
+        for (index, station) in live() {
+            let id = station.id;
+            // A plea shrinks the cells that follow it. It may fail, so nothing is owed for it.
+            let pleas = (pleas.iter())
+                .filter(|it| it.0.colour == station.colour && self.path_m(it.0.id, id).is_finite());
+            let opening = cell(index, id).and_then(|cell| {
+                let own = cell.open(u32::MAX).ok()?;
+                let raise = pleas.map(|it| it.1.max(own.raise)).max();
+                raise.map_or(Some(own), |it| cell.open_at(it, 0).ok())
+            });
             let is_invited = |&it: &StationId| {
                 opening.is_some_and(|open| {
                     self.path_m(id, it) <= open.invitation_m
@@ -78,8 +94,8 @@ impl<'a> Service<'a> {
         })
     }
 
-    /// How a listener opens, if the stations that are `answering` have all measured rightly.
-    fn opening(&self, listener: Index, answering: &[StationId]) -> Option<Opening> {
+    /// A listener's cell, if the stations that are `answering` have all measured rightly.
+    fn cell(&self, listener: Index, answering: &[StationId]) -> Option<Cell> {
         let station = |it: Index| self.fence.stations[usize::from(it)];
         let (design, open) = (
             self.fence.design,
@@ -93,7 +109,7 @@ impl<'a> Service<'a> {
             let others = open.iter().filter(|&&it| it != listener).map(clear);
             design.answer(ladder.reaching(path_m(listener))?, clear(&listener), others)
         };
-        self.fence.cell(listener, &open, answer).open(u32::MAX).ok()
+        Some(self.fence.cell(listener, &open, answer))
     }
 
     /// The range that it takes, which is infinite if the sender has none so long.

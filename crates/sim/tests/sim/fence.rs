@@ -96,6 +96,18 @@ fn a_long_fence_counts_everyone_however_long_its_radio_takes_to_turn_round() {
 }
 
 #[test]
+fn so_it_does_if_their_rows_fill_many_frames_and_some_are_lost() {
+    let mut scenario = canyon(400, 15_000.0, 1);
+    scenario.class.radio = RadioProfile::named("nrf52840").unwrap().radio;
+    for turnaround in [30, 64] {
+        scenario.class.radio.turnaround_slots = turnaround;
+        scenario.fit_fence().unwrap();
+        let share = crate::terrain::share_counted(&scenario, 1, turnaround);
+        assert!(share >= 0.99, "{turnaround}: {share}");
+    }
+}
+
+#[test]
 fn a_fence_is_refused_on_a_radio_so_slow_that_an_invited_rover_could_leave_its_covers() {
     let fleet = fleet(&canyon(40, 1_000.0, 1)).fleet().clone();
     let mut class = fleet.class().clone();
@@ -183,19 +195,20 @@ fn a_rover_is_counted_although_its_listener_dies_after_the_echo() {
 #[test]
 fn a_relay_that_was_moved_is_named() {
     let scenario = canyon(20, 2_000.0, 1);
-    // Across the floor, where a listener's own paths hardly change.
-    for &moved in &relays(&scenario)[12..14] {
-        let (mut sim, mut place) = (
-            fleet(&scenario),
-            scenario.stations[usize::from(moved)].place,
-        );
-        place.y_m += 100.0;
-        // It has no fix, so it needs runs to measure its paths, and more to find that they have changed.
-        (0..5).for_each(|_| _ = sim.play_run(&mut ()));
-        sim.medium().move_station(moved, place);
-        (0..20).for_each(|_| _ = sim.play_run(&mut ()));
-        let down = &counted(&mut sim, &scenario.rovers()).result["relays_down"];
-        assert_eq!(*down, json!([moved]));
+    for (first_runs, moved_m) in [(5, 100.0), (0, 100.0), (0, 40.0), (5, 30.0)] {
+        for &moved in &relays(&scenario)[12..14] {
+            let (mut sim, mut place) = (
+                fleet(&scenario),
+                scenario.stations[usize::from(moved)].place,
+            );
+            // Across the floor, where a listener's own paths hardly change.
+            place.y_m += moved_m;
+            (0..first_runs).for_each(|_| _ = sim.play_run(&mut ()));
+            sim.medium().move_station(moved, place);
+            (0..12).for_each(|_| _ = sim.play_run(&mut ()));
+            let down = &counted(&mut sim, &scenario.rovers()).result["relays_down"];
+            assert_eq!(*down, json!([moved]), "{moved_m} m after {first_runs} runs");
+        }
     }
 }
 
@@ -315,5 +328,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "3fc766130ce8a5a9");
+    assert_eq!(&frames.finalize().to_hex()[..16], "1410d81dbe47c760");
 }

@@ -117,10 +117,9 @@ fn rovers_beside_a_gap_are_counted_under_the_covers_from_beyond_it() {
     counted_beside_a_gap(Some(15));
 }
 
-/// A short floor's listeners stand so close that eleven colours come round just beyond the gap.
+/// A short floor's listeners stand so close that eleven colours come round just beyond the gap, so this takes a plea.
 #[test]
-#[should_panic(expected = "left: (Number(16)")]
-fn known_issue_so_they_are_with_the_default_colours() {
+fn so_they_are_with_the_default_colours() {
     counted_beside_a_gap(None);
 }
 

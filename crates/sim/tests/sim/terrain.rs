@@ -1,6 +1,6 @@
 //! The share that a fence counts, with stations down, frames lost, floods and shadows.
 
-use quiet_mesh_core::{PhaseKind, StationId};
+use quiet_mesh_core::{PhaseKind, StationId, Timing};
 use quiet_mesh_scenario::{FenceDuty, FenceRule, Scenario, Shadows, generate};
 use quiet_mesh_sim::air::Service;
 use rand::rngs::{SmallRng, StdRng};
@@ -22,6 +22,11 @@ fn members(scenario: &Scenario, failing: &[(StationId, u64)]) -> Vec<StationId> 
     rovers.retain(|id| failing.iter().all(|it| it.0 != *id));
     rovers.retain(|&id| decision(&sim, id, 0).is_some_and(|it| !it.excluded.contains(&id)));
     rovers
+}
+
+fn first_block(scenario: &Scenario, phase: PhaseKind) -> u64 {
+    let timing = Timing::of(&scenario.class);
+    timing.phases().position(|it| it.kind == phase).unwrap() as u64
 }
 
 /// Of the rovers that are up, if one station in twenty fails in one of the first `blocks`.
@@ -58,6 +63,36 @@ fn rovers_are_counted_with_stations_down_or_dying_and_frames_lost() {
         (0..120).for_each(|it| scenario.stations[it].place = spots[it / 40]);
         assert!(members(&scenario, &[]).len() >= 114);
     }
+}
+
+/// Under the plain rule each relay in turn dies before `phase`. That must cost no rover that is served without it.
+fn callers_die_before(phase: PhaseKind) {
+    let mut scenario = canyon(40, 2_000.0, 1);
+    scenario.relays.rule = Some(FenceRule::Plain);
+    scenario.lay_fence().unwrap();
+    for id in relays(&scenario) {
+        let mut sim = fleet(&scenario);
+        play_until(&mut sim, phase);
+        sim.cut_power(id);
+        sim.play_run(&mut ());
+        let is_member = |id| decision(&sim, id, 0).is_some_and(|it| !it.excluded.contains(&id));
+        assert!(
+            served(&scenario, &[id]).into_iter().all(is_member),
+            "relay {id} has shut a cell"
+        );
+    }
+}
+
+#[test]
+fn a_caller_that_dies_just_after_the_roll_call_shuts_no_cell() {
+    callers_die_before(PhaseKind::Verdicts);
+}
+
+/// Its order cannot go to another, since only its acknowledgement may be lost, and both would then call as one.
+#[test]
+#[should_panic(expected = "has shut a cell")]
+fn known_issue_nor_does_one_that_dies_as_it_is_ordered() {
+    callers_die_before(PhaseKind::Orders);
 }
 
 #[test]
@@ -101,16 +136,30 @@ fn a_fence_that_was_sounded_serves_rough_ground_from_its_first_run() {
 /// The motion of so many rovers needs a quarter of the slots at a flood's guard.
 #[test]
 fn a_flood_costs_no_rover_that_a_cell_still_serves() {
-    floods_before(0);
+    floods_before(PhaseKind::Silence);
 }
 
 #[test]
 fn nor_does_a_flood_in_mid_run() {
-    floods_before(8);
+    floods_before(PhaseKind::Invitations);
 }
 
-fn floods_before(block: u64) {
+/// A detour needs a watch, and a second would cost 14 ms.
+#[test]
+#[should_panic(expected = "the flood has cost rovers")]
+fn known_issue_nor_does_one_in_the_gather() {
+    floods_before(PhaseKind::Gather);
+}
+
+#[test]
+#[should_panic(expected = "the flood has cost rovers")]
+fn known_issue_nor_does_one_in_the_spread() {
+    floods_before(PhaseKind::Spread);
+}
+
+fn floods_before(phase: PhaseKind) {
     let scenario = canyon(600, 7_500.0, 1);
+    let block = first_block(&scenario, phase);
     let station = |id: StationId| &scenario.stations[usize::from(id)];
     let mut listeners = relays(&scenario);
     listeners.retain(|&id| station(id).duty == Some(FenceDuty::Listener));

@@ -59,6 +59,13 @@ impl Season {
                     fixed.begin(block);
                     fixed.confer(block, &lives, 0, rng);
                 }
+                // Each judges its place as the raises begin.
+                let mut blocks = cells.timetable.blocks().iter();
+                fixed.begin(
+                    blocks
+                        .find(|it| it.stage == Stage::Raises)
+                        .expect("a stage of every run"),
+                );
                 gauges = fixed.gauges();
             }
             outsets.push(outset.into());

@@ -57,6 +57,13 @@ pub(super) struct Hearsay {
 }
 
 impl Hearsay {
+    pub fn of(station: Index) -> Hearsay {
+        Hearsay {
+            hearers: vec![station],
+            ..Hearsay::default()
+        }
+    }
+
     /// That of `speaker` in what `hearer` has heard. It is 0 if they are out of reach.
     pub fn bit(layout: &Layout, hearer: Index, speaker: Index) -> u64 {
         let place = layout.links(hearer).iter().position(|&it| it == speaker);

@@ -101,10 +101,7 @@ impl Relay {
             battery: 0,
             other_books: Vec::new(),
             freight: Freight::new(&timetable),
-            hearsay: Hearsay {
-                hearers: vec![station],
-                ..Hearsay::default()
-            },
+            hearsay: Hearsay::of(station),
             naming: None,
             seating: Seating::new(timetable.seats()),
             entries: Gather::of_entries(timetable.load().rovers, layout.shape().stations),
@@ -154,8 +151,7 @@ impl Relay {
             }
             Stage::Naming => self.duty.take_turns(None),
             Stage::Invitations => {
-                self.hearsay = Hearsay::default();
-                self.hearsay.hearers.push(self.station);
+                self.hearsay = Hearsay::of(self.station);
                 self.mark_own_row();
             }
             Stage::Watch if block.nth == 1 => {
@@ -165,7 +161,7 @@ impl Relay {
             Stage::Gather => {
                 let (naming, stations) = (self.naming.as_ref(), self.layout.shape().stations);
                 (self.duty).take_turns(naming.and_then(|it| it.deputies[0].number(stations)));
-                self.hearsay = Hearsay::default();
+                self.hearsay = Hearsay::of(self.station);
             }
             Stage::Echoes if block.nth + GRANTING_ECHOES >= self.timetable.contests() => {
                 self.seating.grant();
@@ -266,19 +262,15 @@ impl Relay {
         self.sign.write(bits);
         match self.block.stage {
             Stage::RollCall => {
-                let reply = self.duty.roll_call().sending(offset)?;
-                bits.put(reply.sent_at.0.into(), STEP);
-                bits.put(reply.cover.map_or(0, |it| u64::from(it.0) + 1), STEP + 1);
-                bits.put(reply.headroom.into(), STEP);
-                for flag in [reply.is_deaf, reply.doubts, reply.has_moved] {
-                    bits.put(flag.into(), 1);
-                }
+                self.duty.roll_call().sending(offset)?.write(bits);
                 bits.put(mark(self.holdings.book) * u64::from(self.is_senior), MARK);
                 bits.put(self.battery.into(), LEVEL);
             }
             Stage::Verdicts => {
                 let verdict = self.duty.roll_call().verdict()?;
                 bits.put(self.duty.raise().into(), STEP);
+                bits.put(self.duty.pleads.into(), 1);
+                bits.put(self.duty.roll_call().is_as_stated.into(), 1);
                 verdict
                     .into_iter()
                     .for_each(|it| bits.put(it.into(), VERDICT));
@@ -389,14 +381,7 @@ impl Relay {
             Stage::Parcels => self.freight.read(None, false, bits)?,
             Stage::Poll => self.votes.add(rover?, &[]),
             Stage::RollCall => {
-                let reply = Reply {
-                    sent_at: Step(bits.take(STEP) as u8),
-                    cover: bits.take(STEP + 1).checked_sub(1).map(|it| Step(it as u8)),
-                    headroom: bits.take(STEP) as u8,
-                    is_deaf: bits.take_flag(),
-                    doubts: bits.take_flag(),
-                    has_moved: bits.take_flag(),
-                };
+                let reply = Reply::read(bits);
                 if self.duty.roll_call_mut().hear(offset, from?, reply) {
                     self.answered.insert(from?, sign);
                     // One that has moved is named as down.
@@ -416,7 +401,12 @@ impl Relay {
                 }
             }
             Stage::Verdicts => {
-                self.duty.hear_raise(from?, bits.take(STEP) as u8);
+                let raise = bits.take(STEP) as u8;
+                self.duty.hear_raise(from?, raise);
+                if bits.take_flag() {
+                    self.duty.hear_plea(from?, raise);
+                }
+                let is_as_stated = bits.take_flag();
                 let mut roll = self.layout.roll(from?).iter();
                 let heard = || {
                     let passes = bits.take(VERDICT) as u8;
@@ -426,7 +416,8 @@ impl Relay {
                     }
                     passes
                 };
-                (self.duty.roll_call_mut()).hear_verdict(from?, heard, &mut self.gauges);
+                let roll_call = self.duty.roll_call_mut();
+                roll_call.hear_verdict(from?, is_as_stated, heard, &mut self.gauges);
                 self.hearsay.verdicts.push((from?, sign, bits.take(HEARD)));
             }
             Stage::Watch if self.block.nth == 0 => {

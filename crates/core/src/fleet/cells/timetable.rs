@@ -44,6 +44,9 @@ const SPARE_SLOTS: usize = 24;
 const DUE_SLOTS_A_HOP: f64 = 3.0;
 const DUE_SLOTS_A_FRAME: usize = 3;
 
+/// With a longer turnaround, relays send much again before they can know that a neighbour has sent it.
+const QUICK_SLOTS: usize = 12;
+
 /// The root misses about one row in a hundred. The pool has five rounds for so many frames of them.
 const FRAMES_A_POOL: usize = 128;
 
@@ -64,6 +67,10 @@ pub(crate) mod widths {
     /// A sender's number, and a hash of its start's salt in the rest.
     pub const SIGN: u32 = 24;
     pub const STEP: u32 = 8;
+    /// In a roll call: the steps that a cover may rise, and those by which a path has changed.
+    pub const HEADROOM: u32 = 5;
+    pub const CHANGE: u32 = 4;
+    pub const REPLY: u32 = 2 * STEP + HEADROOM + CHANGE + 3;
     pub const INDEX: u32 = 16;
     pub const WORD: u32 = 64;
     /// In tens of metres.
@@ -365,12 +372,12 @@ impl Timetable {
         it.push(
             Stage::RollCall,
             PASSES * shape.answer_slots,
-            SIGN + 3 * STEP + 4 + MARK + widths::LEVEL,
+            SIGN + widths::REPLY + MARK + widths::LEVEL,
         );
         it.push(
             Stage::Verdicts,
             shape.verdict_slots,
-            SIGN + widths::HEARD + STEP + ROLL as u32 * VERDICT,
+            SIGN + widths::HEARD + STEP + 2 + ROLL as u32 * VERDICT,
         );
         let (most, width) = widths::down(shape.stations);
         let name = name + most as u32 * width;
@@ -512,13 +519,19 @@ impl Timetable {
         // On rough ground waves jam each other, and miss more hops.
         let slots = 2.1 * CYCLE as f64 / self.shape.pace as f64;
         let slots = slots.clamp(SLOTS_A_FRAME, 2.0 * SLOTS_A_FRAME);
-        SLOTS_A_HOP * self.shape.crossing + (slots * frames as f64) as usize + SPARE_SLOTS
+        SLOTS_A_HOP * self.shape.crossing + (slots * frames as f64) as usize + self.spare(frames)
     }
 
     /// The same toward the root. The last row must [fall due](Self::rows_due) there with time to spare.
     fn inward(&self, frames: usize) -> usize {
         let due = DUE_SLOTS_A_HOP as usize * self.shape.crossing + DUE_SLOTS_A_FRAME * frames;
-        self.shape.first_turns() + self.crossing(frames).max(due + SPARE_SLOTS)
+        self.shape.first_turns() + self.crossing(frames).max(due + self.spare(frames))
+    }
+
+    /// The slots that a crossing of so many frames has beyond its need.
+    fn spare(&self, frames: usize) -> usize {
+        let lag = (self.load.radio.turnaround_slots as usize).saturating_sub(QUICK_SLOTS);
+        SPARE_SLOTS + lag / 2 * frames
     }
 
     fn silence(&mut self) {

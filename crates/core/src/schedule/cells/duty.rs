@@ -39,6 +39,8 @@ pub struct Duty {
     added: Vec<u8>,
     /// The raises that listeners have asked for, its own too. None falls in a run.
     asked: BTreeMap<Index, u8>,
+    /// Whether it [pleads](Cell::plea) for its own.
+    pub(crate) pleads: bool,
     roll_call: RollCall,
     pledges: Pledges,
     /// Its turns in a cycle of the waves, as bits.
@@ -70,6 +72,7 @@ impl Duty {
             covers: (0..layout.shape().colours).map(cover).collect(),
             added: vec![0; layout.shape().colours],
             asked: BTreeMap::new(),
+            pleads: false,
             roll_call: RollCall::missed(layout.clone(), station),
             pledges: Pledges::default(),
             turns: layout.turns(station),
@@ -116,9 +119,12 @@ impl Duty {
             (Stage::Verdicts, _) | (Stage::Raises, 2)
         ) {
             let is_up = |it| block.nth == 0 || self.pledges.added.contains_key(&it);
-            let cell = self.cell(|it, answer| is_up(it).then_some(answer));
-            let raise = cell.map(|(cell, deaf)| cell.best_raise(deaf).max(self.raise()));
-            self.asked.extend(raise.map(|it| (station, it)));
+            if let Some((cell, deaf)) = self.cell(|it, answer| is_up(it).then_some(answer)) {
+                let raise = cell.best_raise(deaf).max(self.raise());
+                let plea = (block.nth == 0).then(|| cell.plea(deaf)).flatten();
+                self.pleads = plea.is_some();
+                self.asked.insert(station, plea.unwrap_or(raise));
+            }
         } else if block.stage == deciding {
             // After the muster, only those that were heard in it have promised anything.
             let cell = self.cell(|station, answer| {
@@ -126,7 +132,12 @@ impl Duty {
                 let headroom = added.or((block.nth == 0).then_some(0))?;
                 Some(Answer { headroom, ..answer })
             });
-            self.pledges.opening = cell.and_then(|(it, deaf)| it.open_at(self.raise(), deaf).ok());
+            self.pledges.opening = cell.and_then(|(cell, deaf)| {
+                // One that was silent in the raises has likely died, so it is the last to be asked to call.
+                let silent = bits(cell.roll(), |it| !self.pledges.added.contains_key(&it));
+                let open = |last| cell.open_at(self.raise(), last).ok();
+                open(deaf | silent).or_else(|| open(deaf))
+            });
         }
     }
 
@@ -146,8 +157,7 @@ impl Duty {
             self.layout.open(colour),
             answer,
         );
-        let is_deaf = cell.roll().iter().map(|&it| self.roll_call.is_deaf(it));
-        let deaf = is_deaf.rfold(0, |bits, it| bits << 1 | u32::from(it));
+        let deaf = bits(cell.roll(), |it| self.roll_call.is_deaf(it));
         Some((cell, deaf))
     }
 
@@ -161,6 +171,13 @@ impl Duty {
         if raise > 0 && listener != self.station {
             let asked = self.asked.entry(listener).or_default();
             *asked = raise.max(*asked);
+        }
+    }
+
+    /// It asks for the `raise` too, if it has the colour of the `listener` that pleads for it.
+    pub fn hear_plea(&mut self, listener: Index, raise: u8) {
+        if self.layout.colour(listener) == self.layout.colour(self.station) {
+            self.asked.insert(self.station, raise.max(self.raise()));
         }
     }
 
@@ -337,4 +354,9 @@ impl Duty {
         };
         (0..block.slots).map(act).collect()
     }
+}
+
+/// One for each station of a `roll` that `is_meant`.
+fn bits(roll: &[Index], is_meant: impl Fn(Index) -> bool) -> u32 {
+    (roll.iter()).rfold(0, |bits, &it| bits << 1 | u32::from(is_meant(it)))
 }

@@ -9,16 +9,15 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::Layout;
-use crate::fence::{Answer, Gauges, Index, Step};
+use super::widths::{CHANGE, HEADROOM, STEP};
+use crate::fence::{Answer, Gauges, Index, MOST_CHANGE, Step};
 use crate::fleet::cells::PASSES;
+use crate::wire::bits::{BitReader, BitWriter};
 
 /// The passes of a roll call, in their order.
 const ANSWER: usize = 0;
 const LOUDER: usize = 1;
 const PROBE: usize = 2;
-
-/// A listener takes itself to have moved once so many stations doubt it.
-const DOUBTERS: usize = 3;
 
 /// So many verdicts must miss a station before others are told. One may only have lost its answers.
 const SURELY_DOWN: u8 = 2;
@@ -28,6 +27,9 @@ const EARSHOT: f64 = 0.8;
 
 /// Fewer that fall silent in mid-run leave no gap, and have more likely lost a frame.
 const FEWEST_FLOODED: usize = 4;
+
+/// The most headroom that a reply can state. It stands for enough, since a raise is promised anew.
+const AMPLE: u8 = (1 << HEADROOM) - 1;
 
 /// One roll call at one station.
 #[derive(Clone)]
@@ -44,6 +46,11 @@ pub struct RollCall {
     /// The verdicts that have a station down, or 0 if any has it up.
     absences: BTreeMap<Index, u8>,
     verdicts: usize,
+    /// The listeners whose verdicts have this one up, and how many of them find their paths as stated.
+    hearers: Vec<Index>,
+    as_stated: usize,
+    /// Whether it does so itself.
+    pub(crate) is_as_stated: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -64,10 +71,38 @@ pub struct Reply {
     pub headroom: u8,
     /// It heard no verdict in its last run, so it may hear no order.
     pub is_deaf: bool,
-    /// Its path to this listener has changed unlike its others.
-    pub doubts: bool,
+    /// The steps by which its path to this listener has grown beyond its others.
+    pub change: Option<i16>,
     /// It is not where it was surveyed.
     pub has_moved: bool,
+}
+
+impl Reply {
+    pub(crate) fn write(&self, bits: &mut BitWriter) {
+        bits.put(self.sent_at.0.into(), STEP);
+        bits.put(self.cover.map_or(0, |it| u64::from(it.0) + 1), STEP + 1);
+        bits.put(self.headroom.min(AMPLE).into(), HEADROOM);
+        bits.put(
+            self.change.map_or(0, |it| it + MOST_CHANGE + 1) as u64,
+            CHANGE,
+        );
+        bits.put(self.is_deaf.into(), 1);
+        bits.put(self.has_moved.into(), 1);
+    }
+
+    pub(crate) fn read(bits: &mut BitReader) -> Reply {
+        Reply {
+            sent_at: Step(bits.take(STEP) as u8),
+            cover: bits.take(STEP + 1).checked_sub(1).map(|it| Step(it as u8)),
+            headroom: match bits.take(HEADROOM) as u8 {
+                AMPLE => u8::MAX,
+                steps => steps,
+            },
+            change: (bits.take(CHANGE).checked_sub(1)).map(|it| it as i16 - MOST_CHANGE),
+            is_deaf: bits.take_flag(),
+            has_moved: bits.take_flag(),
+        }
+    }
 }
 
 impl RollCall {
@@ -82,6 +117,9 @@ impl RollCall {
             replies: BTreeMap::new(),
             absences: BTreeMap::new(),
             verdicts: 0,
+            hearers: Vec::new(),
+            as_stated: 0,
+            is_as_stated: false,
         }
     }
 
@@ -89,7 +127,8 @@ impl RollCall {
         let mut it = RollCall::missed(layout.clone(), station);
         let offset =
             |pass: usize, slot: u16| pass * layout.shape().answer_slots + usize::from(slot);
-        let (doubted, has_moved) = (gauges.doubts(), gauges.has_moved());
+        let changes = gauges.to_tell((layout.fence(), station));
+        it.is_as_stated = gauges.is_as_stated((layout.fence(), station));
         let design = layout.fence().design;
         let full_power = design.powers_add.then(|| design.ladder().top());
         for (listener, slot) in layout.answers(station) {
@@ -105,8 +144,8 @@ impl RollCall {
                     cover: answers.map(|[it, _]| it.cover),
                     headroom: answers.map_or(0, |[it, _]| it.headroom),
                     is_deaf: gauges.is_deaf,
-                    doubts: doubted.contains(&listener),
-                    has_moved,
+                    change: changes.iter().find(|it| it.0 == listener).map(|it| it.1),
+                    has_moved: gauges.has_moved(),
                 };
                 it.sends.insert(
                     offset(pass, slot),
@@ -167,7 +206,14 @@ impl RollCall {
     /// Notes what it has learned of itself, once the verdicts are over.
     pub fn conclude(&self, gauges: &mut Gauges) {
         gauges.is_deaf = self.absences.is_empty();
-        gauges.is_doubted = self.replies.values().filter(|it| it.doubts).count() >= DOUBTERS;
+        let told = (self.replies.iter()).filter_map(|it| Some((*it.0, it.1.change?)));
+        // A few paths that happen to agree do not clear it.
+        let has_most = 2 * self.hearers.len() > self.layout.answers(self.station).count();
+        if has_most || !gauges.has_moved() {
+            let own = (self.layout.fence(), self.station);
+            let is_known = 2 * self.as_stated > self.hearers.len();
+            gauges.judge(own, &self.hearers, is_known, &Vec::from_iter(told));
+        }
     }
 
     /// For each station of its roll, a bit for each pass that it heard. None if it heard nobody, since
@@ -182,6 +228,7 @@ impl RollCall {
     pub fn hear_verdict(
         &mut self,
         listener: Index,
+        is_as_stated: bool,
         mut heard: impl FnMut() -> u8,
         gauges: &mut Gauges,
     ) {
@@ -195,6 +242,10 @@ impl RollCall {
                 Some(0) => {}
                 Some(absences) => *absences = SURELY_DOWN,
                 None => _ = self.absences.insert(station, 1),
+            }
+            if station == self.station && heard != 0 {
+                self.hearers.push(listener);
+                self.as_stated += usize::from(is_as_stated);
             }
             let own = self.sends.values().take_while(|_| station == self.station);
             let mut own = Vec::from_iter(own.filter(|it| it.listener == listener));
