@@ -410,4 +410,16 @@ fn a_radio_that_cannot_be_bought_and_a_fence_that_was_never_surveyed_are_named()
     assert_eq!(warns("real", "c"), [false, true]);
     printed(dir, "plan real --built real/relays.csv --out surveyed");
     assert_eq!(warns("surveyed", "d"), [false, false]);
+
+    // A survey in two days, of which the first leaves out one relay.
+    let sheet = dir.read("real/relays.csv");
+    let (most, last) = sheet.trim_end().rsplit_once('\n').unwrap();
+    let heading = sheet.lines().next().unwrap();
+    dir.write("most.csv", most);
+    dir.write("last.csv", &format!("{heading}\n{last}"));
+    let said = printed(dir, "plan real --built most.csv --out begun");
+    let id = last.split(',').nth(1).unwrap();
+    assert!(said.contains(&format!("has listed: {id}.")), "{said}");
+    let said = printed(dir, "plan begun --built last.csv --out ended");
+    assert!(said.contains("Every relay has been surveyed"), "{said}");
 }

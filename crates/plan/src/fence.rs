@@ -91,6 +91,8 @@ pub struct CrewWork {
     pub retired: Vec<StationId>,
     /// The relays that a survey calls `new`, with the ids that they get.
     pub enrolled: Vec<Errand>,
+    /// The relays that no survey has listed at their present places.
+    pub unsurveyed: Vec<StationId>,
     /// Whether the scenario as planned has the work done already. A fence as built does not.
     pub is_planned: bool,
 }

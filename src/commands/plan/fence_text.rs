@@ -64,11 +64,14 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
         let prices = (fence.prices.iter()).map(|it| format!("{} with {}", it.relays, it.choice));
         lines.push(format!("A new fence would have {}.", list(prices)));
     }
-    lines.push(format!(
-        "The crew walks {} km, puts each relay within {:.0} m of its place, and surveys it there.{survey}",
-        figure(fence.walk_m / 1e3),
-        fence.tolerance_m,
-    ));
+    lines.push(match report.crew.unsurveyed.is_empty() {
+        true => format!("Every relay has been surveyed. No surveyed place may be over {} m out (--survey-error).", fence.survey_error_m),
+        false => format!(
+            "The crew walks {} km, puts each relay within {:.0} m of its place, and surveys it there.{survey}",
+            figure(fence.walk_m / 1e3),
+            fence.tolerance_m,
+        ),
+    });
     lines
 }
 
@@ -101,6 +104,11 @@ pub(crate) fn crew_lines(work: &CrewWork) -> Vec<String> {
                 "Then give --built the new survey, with each added relay called `new`.".to_owned()
             }
         });
+    }
+    if !work.is_planned && !work.unsurveyed.is_empty() {
+        let count = counted(work.unsurveyed.len(), "relay");
+        let ids = list(work.unsurveyed.iter());
+        lines.push(format!("Survey {count} that no survey has listed: {ids}."));
     }
     if !work.enrolled.is_empty() {
         let all = work.enrolled.iter();

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{ClassError, Place, Role, ScheduleKind, find_station};
+use quiet_mesh_core::{ClassError, Place, Role, ScheduleKind, StationId, find_station};
 use quiet_mesh_plan::CrewWork;
 use quiet_mesh_scenario::placer::Region;
 use quiet_mesh_scenario::{PolygonUse, Scenario, Station, Survey};
@@ -113,7 +113,9 @@ impl Fencing {
         moves
     }
 
-    pub(super) fn read_files(&self, survey: &mut Survey) -> Result<()> {
+    /// Returns the relays that no survey has listed: neither `--built`, nor one that made `folder`.
+    pub(super) fn read_files(&self, survey: &mut Survey, folder: &Path) -> Result<Vec<StationId>> {
+        let mut unsurveyed = output::unsurveyed(folder, &survey.scenario);
         if let Some(path) = &self.area {
             survey.add_polygons(path, PolygonUse::Area)?;
         }
@@ -130,9 +132,10 @@ impl Fencing {
                 survey.scenario.has_fence(),
                 "--built goes with the folder that `plan --out` wrote for the crew"
             );
-            survey.take_built(path, self.survey_error)?;
+            let left_out = survey.take_built(path, self.survey_error)?;
+            unsurveyed.retain(|id| left_out.contains(id));
         }
-        Ok(())
+        Ok(unsurveyed)
     }
 
     /// Gives the scenario its fence and its schedule. Its roster was [meant](Self::meant) to be `before`.

@@ -97,7 +97,7 @@ impl PlanOptions {
         let mut survey = self.survey(catalog)?;
         let (had_ground, has_old_fence) = (survey.scenario.ground.is_some(), survey.has_old_fence);
         let before = self.fencing.meant(&survey.scenario, &self.scenario);
-        self.fencing.read_files(&mut survey)?;
+        let unsurveyed = self.fencing.read_files(&mut survey, &self.scenario)?;
         let mut given = warned(survey);
         given.antenna_m = (given.antenna_m).or_else(|| output::antenna_m(&self.scenario));
         // A span that `plan` did not work out is the user's own.
@@ -151,6 +151,12 @@ impl PlanOptions {
             PlanReport::of(&scenario, &questions)
         })?;
         report.crew = crew;
+        for (id, _) in scenario.names(|it| it.is_in_fence()) {
+            let place = |it: &Scenario| Some(it.stations.get(usize::from(id))?.place);
+            if unsurveyed.contains(&id) || place(&given) != place(&scenario) {
+                report.crew.unsurveyed.push(id);
+            }
+        }
         if let Some(ground) = &mut report.ground {
             ground.proposed = !had_ground;
         }

@@ -5,9 +5,9 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use quiet_mesh_core::Place;
+use quiet_mesh_core::{Place, StationId};
 use quiet_mesh_plan::PlanReport;
-use quiet_mesh_scenario::{Map, Scenario, USUAL_ANTENNA_M, create_private, save_table};
+use quiet_mesh_scenario::{Map, Scenario, Station, USUAL_ANTENNA_M, create_private, save_table};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -89,6 +89,17 @@ pub(crate) fn asked_moves(folder: &Path) -> Vec<(usize, Place)> {
     let earlier = report["earlier_moves"].as_array();
     let moves = earlier.into_iter().chain(surveyed).flatten();
     moves.filter_map(asked).collect()
+}
+
+/// The relays of a folder's scenario that no survey has listed.
+pub(crate) fn unsurveyed(folder: &Path, scenario: &Scenario) -> Vec<StationId> {
+    let crew = &report(folder).unwrap_or_default()["crew"];
+    match serde_json::from_value(crew["unsurveyed"].clone()) {
+        Ok(ids) => ids,
+        // A report with no list says only whether there was a survey.
+        Err(_) if crew["is_planned"] == false => Vec::new(),
+        Err(_) => Vec::from_iter(scenario.names(Station::is_in_fence).iter().map(|it| it.0)),
+    }
 }
 
 fn report(folder: &Path) -> Option<Value> {

@@ -29,7 +29,8 @@ impl Survey {
     /// Moves the fence's stations to the positions in a CSV, GeoJSON or GPX file. Each goes by its
     /// id or name there, and one that is called `new`, with or without a number, joins the roster.
     /// The positions must be fine enough for `error_m`, or else for the scenario's bound or the usual one.
-    pub fn take_built(&mut self, path: &Path, error_m: Option<f64>) -> Result<()> {
+    /// Returns those that the file leaves out.
+    pub fn take_built(&mut self, path: &Path, error_m: Option<f64>) -> Result<Vec<StationId>> {
         let file = &Source::new(path);
         let mut table = formats::points(file, SCHEMA)?;
         let is_in_degrees =
@@ -102,7 +103,7 @@ impl Survey {
             ));
         }
         self.warnings.extend(file.take_warnings());
-        Ok(())
+        Ok(unseen.iter().map(|it| it.0).collect())
     }
 }
 
