@@ -406,27 +406,18 @@ impl Timetable {
         it.push(Stage::Watch, shape.muster_slots, SIGN + widths::HEARD);
         let lists = SIGN + widths::HEARD + most as u32 * width;
         it.push(Stage::Watch, 2 * shape.muster_slots, lists);
-        it.push(Stage::Naming, flood, name);
         it.push(Stage::Gather, haul.gather, rows);
         it.push(Stage::Pool, haul.pool, rows);
         it.push(Stage::Offers, 2 * DEPUTIES, SIGN + COUNT + WORD);
         it.push(Stage::Locks, 2 * DEPUTIES, SIGN + COUNT + WORD);
         it.spread()?;
-        let (count, votes) = it.shortest(|len| Some(it.inward(it.frames_of_rows(len, 0, 0)?)))?;
-        it.vote_frames = it.frames_of_rows(votes, 0, 0)?;
-        it.push(
-            Stage::Invitations,
-            REPEATS * shape.echo_slots,
-            SIGN + 2 * WORD,
-        );
-        it.push(Stage::Poll, poll, SIGN);
-        it.push(Stage::Count, count, 8 * votes as u32);
-        it.push(Stage::Decision, flood, SIGN);
         it.silence();
         it.push(Stage::Muster, 2 * shape.muster_slots, raises);
         (0..2).for_each(|_| it.push(Stage::Raises, shape.muster_slots, raises));
         it.open_cells();
         it.push(Stage::Poll, poll, SIGN);
+        let (count, votes) = it.shortest(|len| Some(it.inward(it.frames_of_rows(len, 0, 0)?)))?;
+        it.vote_frames = it.frames_of_rows(votes, 0, 0)?;
         it.push(Stage::Count, count, 8 * votes as u32);
         it.push(Stage::Decision, flood, SIGN);
         it.push(Stage::Delivery, haul.delivery, rows);
