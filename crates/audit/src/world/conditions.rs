@@ -20,7 +20,6 @@ pub struct Conditions {
     pub(crate) receiver: Receiver,
     pub(crate) reach: f64,
     pub(crate) swing: f64,
-    pub(crate) window: f64,
     pub(crate) rockfall: usize,
     pub(crate) protocol: bool,
     pub(crate) inputs: Inputs,
@@ -100,7 +99,6 @@ Conditions, for --with:
   ideal=on          Where the scenario states none, play no power steps and no error in fixes
   receiver=KIND     The posts have a `packet` [default], `energy` or `capture` receiver
   reach=FACTOR      The posts hear this many times as far as the stations do
-  window=SECONDS    Each run begins at a secret moment of so long, and failures aim at its middle
   swing=DB          On cells, each fixed station's power drifts this far up and down in 144 runs
   tuning.NAME=VALUE Change one number of the aperture schedule
   control=KIND      Plant a leak:{schedule}
@@ -186,7 +184,6 @@ These play the protocol, with real frames, and take far longer:
         within(self.down, 0.0, 100.0)?;
         within(self.moving, 0.0, 100.0)?;
         within(self.drift, 0.0, 100_000.0)?;
-        within(self.window, 0.0, 86_400.0)?;
         within(self.swing, 0.0, 10.0)?;
         within(self.reach, 0.1, 10.0)
     }
@@ -206,7 +203,6 @@ impl Default for Conditions {
             receiver: Receiver::Packet,
             reach: 1.0,
             swing: 0.0,
-            window: 0.0,
             rockfall: 0,
             protocol: false,
             inputs: Inputs::Random,

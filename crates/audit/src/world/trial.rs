@@ -1,7 +1,7 @@
 //! What fails in a run: a share of all stations at random, and what the scenario scripts.
 
 use quiet_mesh_core::cells::Stage;
-use quiet_mesh_core::{Keys, Run, StationId};
+use quiet_mesh_core::{Run, StationId};
 use quiet_mesh_scenario::FaultKind::{Crash, Cut, Outage, Pause};
 use quiet_mesh_scenario::{Fault, Mesh};
 use rand::prelude::*;
@@ -60,7 +60,6 @@ impl Subject {
             Failing::ForGood => [0.0, 0.0, 1.0],
         }
         .map(|share| share * self.conditions.down / 100.0);
-        let lateness = self.lateness(run);
         let mut lasting = draws("lasting faults", &[self.seed]);
         let mut rngs = [
             self.draws("faults", run),
@@ -73,13 +72,7 @@ impl Subject {
             let span = if lasting.random_bool(for_good) || luck < whole {
                 [0.0, 1.0]
             } else if luck < whole + parts {
-                let [at, until] = self.random_span(rng);
-                // One that strikes before the run is still down in it.
-                match at - lateness {
-                    1.0.. => continue,
-                    ..0.0 => [0.0, 1.0],
-                    at => [at, until - lateness],
-                }
+                self.random_span(rng)
             } else {
                 continue;
             };
@@ -89,14 +82,6 @@ impl Subject {
             faults.push(Fault::in_run(span, kind, vec![id]));
         }
         faults
-    }
-
-    /// By how many of its own lengths a run begins after the middle of its window.
-    fn lateness(&self, run: Run) -> f64 {
-        let window_ns = self.conditions.window * 1e9;
-        let keys = Keys::new(&draws("moment", &[self.seed, run]).random(), run);
-        let late_s = (keys.moment_ns(window_ns as u64) as f64 - window_ns / 2.0) / 1e9;
-        (self.fenced.as_ref()).map_or(0.0, |it| late_s / it.0.timing.deadline_seconds())
     }
 
     fn random_span(&self, rng: &mut SmallRng) -> [f64; 2] {

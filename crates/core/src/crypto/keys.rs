@@ -179,12 +179,6 @@ impl Keys {
         Some(self.draws_key().derive(&self.square_key(square)?.0).0)
     }
 
-    /// How long after the start of a public window this run begins. Every station draws the same.
-    pub fn moment_ns(&self, window_ns: u64) -> u64 {
-        let draw = u128::from_le_bytes(*self.schedule.derive(b"moment").short());
-        draw.checked_rem(window_ns.into()).unwrap_or(0) as u64
-    }
-
     /// Whoever can make a station's filler can tell its noise from a rover's. So another relay can only if
     /// it holds this one's whole stretch.
     pub(crate) fn filler_key(&self) -> Key {
