@@ -144,12 +144,7 @@ fn nor_does_a_flood_in_mid_run() {
     floods_before(PhaseKind::Invitations);
 }
 
-#[test]
-fn nor_does_one_after_the_gather() {
-    floods_before(PhaseKind::Launch);
-}
-
-/// A detour needs a watch, which costs 14 ms. Rows and pieces that are under way have none.
+/// A detour needs a watch, and a second would cost 14 ms.
 #[test]
 #[should_panic(expected = "the flood has cost rovers")]
 fn known_issue_nor_does_one_in_the_gather() {

@@ -154,11 +154,11 @@ impl Relay {
                 self.hearsay = Hearsay::of(self.station);
                 self.mark_own_row();
             }
-            Stage::Watch if block.nth % 2 == 1 => {
+            Stage::Watch if block.nth == 1 => {
                 let heard = self.hearsay.heard.count_ones() as usize;
                 (self.duty.roll_call_mut()).miss_the_flooded(&self.hearsay.heard_of, heard);
             }
-            Stage::Gather | Stage::Spread => {
+            Stage::Gather => {
                 let (naming, stations) = (self.naming.as_ref(), self.layout.shape().stations);
                 (self.duty).take_turns(naming.and_then(|it| it.deputies[0].number(stations)));
                 self.hearsay = Hearsay::of(self.station);
@@ -276,7 +276,7 @@ impl Relay {
                     .for_each(|it| bits.put(it.into(), VERDICT));
                 bits.put(self.hearsay.heard, HEARD);
             }
-            Stage::Watch if self.block.nth.is_multiple_of(2) => bits.put(self.hearsay.heard, HEARD),
+            Stage::Watch if self.block.nth == 0 => bits.put(self.hearsay.heard, HEARD),
             Stage::Naming | Stage::Watch => self.write_naming(bits),
             Stage::Orders => {
                 bits.put(self.salt, WORD);
@@ -420,7 +420,7 @@ impl Relay {
                 roll_call.hear_verdict(from?, is_as_stated, heard, &mut self.gauges);
                 self.hearsay.verdicts.push((from?, sign, bits.take(HEARD)));
             }
-            Stage::Watch if self.block.nth.is_multiple_of(2) => {
+            Stage::Watch if self.block.nth == 0 => {
                 let (from, heard) = (from?, bits.take(HEARD));
                 let is_heard = |&it: &Index| heard & Hearsay::bit(&self.layout, from, it) != 0;
                 (self.hearsay.hearers).extend(is_heard(&self.station).then_some(from));

@@ -253,8 +253,7 @@ pub enum Stage {
     Reports,
     /// Seated rovers hand over what is too long for an entry.
     Parcels,
-    /// Fixed stations find out which of them have failed since the roll call, and tell each other: before
-    /// the gather, and before the spread.
+    /// Fixed stations find out which of them have failed since the roll call, and tell each other.
     Watch,
     /// The entries travel to the deputies.
     Gather,
@@ -404,7 +403,9 @@ impl Timetable {
             );
         }
         it.push(Stage::Parcels, haul.parcels, rows);
-        it.watch();
+        it.push(Stage::Watch, shape.muster_slots, SIGN + widths::HEARD);
+        let lists = SIGN + widths::HEARD + most as u32 * width;
+        it.push(Stage::Watch, 2 * shape.muster_slots, lists);
         it.push(Stage::Gather, haul.gather, rows);
         it.push(Stage::Pool, haul.pool, rows);
         it.push(Stage::Offers, 2 * DEPUTIES, SIGN + COUNT + WORD);
@@ -537,13 +538,6 @@ impl Timetable {
         self.push(Stage::Silence, 0, 0);
     }
 
-    fn watch(&mut self) {
-        let (slots, head) = (self.shape.muster_slots, widths::SIGN + widths::HEARD);
-        let (most, width) = widths::down(self.shape.stations);
-        self.push(Stage::Watch, slots, head);
-        self.push(Stage::Watch, 2 * slots, head + most as u32 * width);
-    }
-
     fn open_cells(&mut self) {
         use widths::{INDEX, KEY, SIGN, STEP, WORD};
         let (shape, others) = (self.shape, self.shape.callers - 1);
@@ -633,7 +627,6 @@ impl Timetable {
         let (slots, len) = self.shortest(|len| Some(launch(len)? + spread(len)?))?;
         let launch = launch(len)?;
         self.push(Stage::Launch, launch, 8 * len as u32);
-        self.watch();
         self.push(Stage::Spread, slots - launch, 8 * len as u32);
         Some(())
     }
