@@ -19,6 +19,7 @@ mod aim;
 mod bridges;
 pub(crate) mod colours;
 mod draft;
+mod ends;
 mod exposure;
 mod forecast;
 mod kit;
