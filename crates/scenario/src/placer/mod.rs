@@ -19,7 +19,6 @@ mod aim;
 mod bridges;
 pub(crate) mod colours;
 mod draft;
-mod ends;
 mod exposure;
 mod forecast;
 mod kit;

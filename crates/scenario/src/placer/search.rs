@@ -358,13 +358,9 @@ impl<'a> Search<'a> {
     }
 
     /// A muffled listener asks for no more covers than `k` needs, so lost power would add up over a
-    /// season in a few cells. Adds guards there and at a new fence's ends, and returns whether it did.
+    /// season in a few cells. Adds guards there, and returns whether it did.
     fn shield(&mut self) -> bool {
         let before = self.spots.len();
-        if self.standing.is_empty() && self.setting.design.muffle > 0 {
-            let guards = self.servable.braces(&self.fence());
-            (self.spots).extend(guards.into_iter().map(|at| Spot::new(at, None)));
-        }
         for _ in 0..4 {
             let guards = self.servable.shields(&self.fence());
             if guards.is_empty() {
