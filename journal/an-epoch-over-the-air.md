@@ -1,7 +1,7 @@
 # An epoch over the air
 
 A captured rover holds the fleet's keys, and shutting it out meant visiting the other 799. The aim is
-that the operator visits one station.
+that the operator visits one station. The key tree has [changed since](a-theft-in-three-runs.md).
 
 ## The design
 

@@ -1,6 +1,7 @@
 # One chain of epochs
 
 The rules are in `crates/core/src/chain`, and `crates/search/tests/chain` checks that very code. Stations follow them since 0589c6cd.
+[A theft in three runs](a-theft-in-three-runs.md) has since cured the long announcements and the lone station below.
 
 ## The problem
 

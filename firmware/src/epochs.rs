@@ -6,8 +6,8 @@ use alloc::vec::Vec;
 use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::chain::{Epoch, is_wanted};
 use quiet_mesh_core::{
-    ANNOUNCEMENT_LAYOUT, Catalog, Charter, Enclosure, Fleet, Keys, Outfit, Recipient, Serial,
-    StationId, Terrain, serial_of,
+    Catalog, Charter, Enclosure, Fleet, Keys, Outfit, Recipient, Serial, StationId, Terrain,
+    serial_of, unabridge,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,7 @@ pub fn provision(flash: impl Nor, outfit: Outfit, catalog: &Catalog) -> Result<(
     let papers = Papers {
         charter: outfit.charter,
         terrain: Some(outfit.terrain),
-        announcement: Vec::new(),
+        announcement: outfit.announcement,
     };
     let held = vec![papers.save(&store, Some(outfit.keys), outfit.recipient)?];
     papers.fleet(outfit.id, catalog)?;
@@ -80,6 +80,10 @@ impl Papers {
         })
     }
 
+    pub fn common_text(self) -> Vec<u8> {
+        self.charter.common_text(&self.announcement)
+    }
+
     pub fn fleet(self, id: StationId, catalog: &Catalog) -> Result<Arc<Fleet>, Error> {
         const ONLY: &str = "the firmware plays only a rover that roams inside a fence";
         let (it, fence) = (self.charter, self.terrain.and_then(|it| it.fence));
@@ -100,17 +104,16 @@ impl Held {
 }
 
 impl Identity {
-    /// Holds the epoch of an `announcement` from now on, if the operator has signed it and it is news.
+    /// Holds the epoch of an announcement that was `heard`, if the operator has signed it and it is news.
     pub fn take(
         &mut self,
-        announcement: Vec<u8>,
+        heard: Vec<u8>,
         store: &FlashStore<impl Nor>,
         catalog: &Catalog,
     ) -> Option<()> {
         let mut recipient = self.held[0].recipient.clone();
-        let signed = recipient.verify(&announcement)?;
-        let (charter, enclosure): (Charter, Enclosure) =
-            postcard::from_bytes(signed.strip_prefix(&[ANNOUNCEMENT_LAYOUT])?).ok()?;
+        let announcement = unabridge(&heard, &self.held[0].papers(store).ok()?.common_text())?;
+        let (charter, enclosure) = Enclosure::read(recipient.verify(&announcement)?)?;
         let place = (self.held).binary_search_by_key(&charter.epoch, |it| it.link.number);
         // One whose terrain follows from an epoch that was missed is tried again.
         let places = match place {

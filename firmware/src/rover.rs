@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use quiet_mesh_core::chain::in_force;
 use quiet_mesh_core::{
     Boot, Catalog, Courier, Fix, Fleet, Host, Node, Pieces, Plan, Planning, Run, Slot, Store,
-    SyncWords, Time, Timing, erasing_stack, first_write,
+    SyncWords, Time, Timing, abridge, erasing_stack, first_write,
 };
 
 use crate::epochs::Identity;
@@ -80,7 +80,8 @@ impl<F: Nor> Rover<F> {
         let later = &self.identity.held[1..];
         self.courier.expect(later.iter().map(|it| it.serial));
         if let Some(next) = later.first() {
-            let bytes = next.papers(&self.store)?.announcement;
+            let known = self.identity.held[0].papers(&self.store)?.common_text();
+            let bytes = abridge(&next.papers(&self.store)?.announcement, &known);
             self.node.announce(&[(next.serial, &bytes)]);
         }
         Ok(())

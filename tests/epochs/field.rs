@@ -22,18 +22,23 @@ fn in_the_field() -> Fleet {
 }
 
 impl Fleet {
-    fn change(&self, line: &str) -> Value {
+    pub fn change(&self, line: &str) -> Value {
         crate::common::json(self.dir(), &format!("fleet {line} {VIA}"))
     }
 
-    fn see_through(&mut self, next_run: u64, change: &Value) -> u64 {
-        self.see_through_within(3, next_run, change)
+    fn announcement_len(&self, change: &Value) -> u64 {
+        let out = self.dir().join(change["out"].as_str().unwrap());
+        out.join("announcement").metadata().unwrap().len()
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.dir().join(name), text).unwrap();
     }
 
     /// Plays from `next_run` through the first run of a `change`, and sees that every run commits.
-    fn see_through_within(&mut self, runs: u64, next_run: u64, change: &Value) -> u64 {
+    pub fn see_through(&mut self, next_run: u64, change: &Value) -> u64 {
         let first_run = change["first_run"].as_u64().unwrap();
-        assert!(first_run < next_run + runs, "{change}");
+        assert!(first_run < next_run + 3, "{change}");
         for run in next_run..=first_run {
             if run == first_run {
                 self.field_new_hardware(change);
@@ -83,6 +88,99 @@ fn a_theft_and_a_replacement_are_in_force_within_three_runs_and_lose_none() {
 }
 
 #[test]
+fn a_theft_takes_three_runs_after_a_hundred_others_and_a_rover_that_missed_them_catches_up() {
+    let mut fleet = in_the_field();
+    let first = fleet.stations.len();
+    fleet.stations.remove(&7);
+    let rows = String::from_iter((0..300).map(|it| format!("{},0\n", 2 * it)));
+    fleet.write("new.csv", &format!("x_m,y_m\n{rows}"));
+    fleet.change("add fleet new.csv");
+    fleet.play(2..=4);
+    let ids = Vec::from_iter((0..100).map(|it| (first + 3 * it).to_string())).join(",");
+    let after = "--after fleet/epoch-1 --out fleet/epoch-2 --first-run 13";
+    fleet.run(&format!(
+        "provision fleet/epoch-1/scenario {after} {AIR} --retire {ids}"
+    ));
+    fleet.give([0], "fleet/epoch-2");
+    fleet.play(5..=13);
+    let theft = fleet.change("stolen fleet 3");
+    assert!(fleet.announcement_len(&theft) > 3_000);
+    let run = fleet.see_through(14, &theft);
+    assert_eq!(fleet.result(0, run)["sum"], 127 - 8);
+    fleet.switch_on(7);
+    fleet.play_until(run + 1..run + 40, |run| {
+        fleet.result(0, run)["sum"] == 255 - 8
+    });
+}
+
+#[test]
+fn a_theft_takes_three_runs_though_another_change_came_a_run_before() {
+    let mut fleet = in_the_field();
+    let replacement = fleet.change("replace fleet 5");
+    fleet.play_through(2);
+    let theft = fleet.change("stolen fleet 3");
+    assert_eq!(theft["first_run"], 5);
+    fleet.see_through(3, &replacement);
+    fleet.see_through(5, &theft);
+    fleet.play_through(6);
+    assert_eq!(fleet.result(5, 6)["sum"], 255 - 8);
+}
+
+#[test]
+fn a_theft_in_every_run_takes_three_runs_each_time_through_any_rover() {
+    let fleet = in_the_field();
+    for (run, count) in (2..).zip([8, 8, 7, 6, 5]) {
+        if run < 5 {
+            fleet.run(&format!(
+                "fleet stolen fleet {} --via fleet/station-{run}",
+                run + 3
+            ));
+        }
+        fleet.play_through(run);
+        assert_eq!(fleet.result(0, run)["count"], count);
+        (2..5).for_each(|id| fleet.await_epoch(id, 3.min(run as u32 - 2)));
+    }
+}
+
+#[test]
+fn a_theft_overtakes_a_long_move_which_then_follows_it() {
+    let mut fleet = in_the_field();
+    fleet.write("ground.csv", "x_m,y_m\n0,0\n7000,0\n");
+    let first_run = fleet.change("move fleet --ground ground.csv")["first_run"].take();
+    assert!(first_run.as_u64() > Some(4));
+    let run = fleet.see_through(2, &fleet.change("stolen fleet 3"));
+    assert_eq!(fleet.result(0, run)["sum"], 255 - 8);
+    assert_eq!(fleet.status(0)["next_epoch"]["epoch"], 3);
+    let [moved, again] = ["fleet/epoch-1", "fleet/epoch-3"].map(|it| fleet.roster(it));
+    assert_eq!((again.fence, again.retired), (moved.fence, vec![3]));
+}
+
+#[test]
+fn the_old_ground_keeps_its_relays_until_a_move_is_repeated() {
+    let mut fleet = in_the_field();
+    fleet.write("far.csv", "x_m,y_m\n2000,0\n2600,0\n");
+    let change = fleet.change("move fleet --ground far.csv");
+    let crew = change["crew"].to_string();
+    assert!(
+        crew.contains("repeat this") && !crew.contains("Move relay"),
+        "{crew}"
+    );
+    let first_run = change["first_run"].as_u64().unwrap();
+    for run in 2..first_run + 3 {
+        fleet.play_through(run);
+        assert_eq!(
+            fleet.result(0, run)["sum"],
+            255,
+            "no new relay is up in run {run}"
+        );
+    }
+    fleet.change("move fleet --ground far.csv");
+    fleet.stations.clear();
+    let ground = fs::read_to_string(fleet.dir().join("fleet/epoch-2/scenario/ground.csv"));
+    assert_eq!(ground.unwrap().lines().count(), 3);
+}
+
+#[test]
 fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
     let mut fleet = in_the_field();
     let (dir, new) = (fleet.dir().to_owned(), fleet.stations.len());
@@ -96,8 +194,7 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
 
     fs::write(dir.join("ground.csv"), "x_m,y_m\n0,0\n700,0\n1400,0\n").unwrap();
     let change = fleet.change("move fleet --ground ground.csv");
-    // Seventeen more relays and their keys take the announcement past the 1,500 bytes that cross in two runs.
-    let run = fleet.see_through_within(5, run + 3, &change);
+    let run = fleet.see_through(run + 3, &change);
     fleet.play_through(run + 2);
     assert_eq!(fleet.result(0, run + 2)["sum"], 1255);
 
@@ -122,25 +219,29 @@ fn a_move_is_repeated_in_announcements_until_every_station_has_followed() {
     fs::write(ground, "x_m,y_m\n0,0\n700,0\n1400,0\n").unwrap();
     fleet.stations.remove(&7);
     let change = fleet.change("move fleet --ground ground.csv");
-    let run = fleet.see_through_within(5, 2, &change);
-    let run = fleet.see_through_within(5, run + 1, &fleet.change("stolen fleet 3"));
+    let run = fleet.see_through(2, &change);
+    let long = fleet.change("stolen fleet 3");
+    let run = fleet.see_through(run + 1, &long);
     fleet.switch_on(7);
     let is_back = |run| fleet.result(0, run)["count"] == ROVERS - 1;
     let run = fleet.play_until(run + 1..run + 20, is_back);
-    fleet.see_through(run + 1, &fleet.change("stolen fleet 4"));
+    let short = fleet.change("stolen fleet 4");
+    assert!(fleet.announcement_len(&short) + 300 < fleet.announcement_len(&long));
+    fleet.see_through(run + 1, &short);
 }
 
 #[test]
 fn a_fleet_can_be_changed_after_its_floor_has_left_the_rovers_first_places() {
     let fleet = in_the_field();
     fs::write(fleet.dir().join("on.csv"), "x_m,y_m\n650,0\n700,0\n").unwrap();
-    fleet.change("move fleet --ground on.csv");
+    // The first keeps the old ground.
+    (0..2).for_each(|_| _ = fleet.change("move fleet --ground on.csv"));
     let theft = fleet.change("stolen fleet 3");
     assert_eq!(theft["changes"]["retired"], json!([3]));
 
-    let next = "provision fleet/epoch-2/scenario --out next --first-run 50 --after";
+    let next = "provision fleet/epoch-3/scenario --out next --first-run 50 --after";
     fleet.refuses(&format!("{next} fleet"), "out of range of this floor");
-    fleet.run(&format!("{next} fleet/epoch-2"));
+    fleet.run(&format!("{next} fleet/epoch-3"));
 }
 
 #[test]
@@ -157,6 +258,24 @@ fn a_theft_does_not_bring_a_planned_season_forward() {
     assert_eq!(fleet.result(0, 11)["sum"], 255 - 8);
     let result = fleet.result(0, 13);
     assert_eq!([&result["count"], &result["season_sum"]], [ROVERS - 1, 0]);
+}
+
+#[test]
+fn a_relay_that_is_stolen_while_a_season_waits_is_replaced_in_both_epochs() {
+    let mut fleet = in_the_field();
+    fleet.make("season", "fleet", 9, &format!("{AIR} --new-season"));
+    fleet.give([0], "season");
+    fleet.copy(&format!("fleet/station-{ROVERS}"), "loot");
+    let run = fleet.see_through(2, &fleet.change(&format!("stolen fleet {ROVERS}")));
+    fleet.play(run + 1..=10);
+    fleet.await_epoch(ROVERS, 3);
+    for run in [run, 10] {
+        assert_eq!(fleet.result(0, run)["relays_down"], json!([]));
+    }
+    fleet.refuses(
+        "rekey loot --from fleet/epoch-3/announcement --catch-up",
+        "retired or replaced",
+    );
 }
 
 #[test]
@@ -196,44 +315,93 @@ fn a_theft_while_an_epoch_by_hand_waits_is_refused_with_advice_that_works() {
     assert_eq!(fleet.result(0, 5)["sum"], 255 - 8);
 }
 
-/// Rover 5 is given the theft of rover 3, and is cut off until the first run of that epoch.
-fn after_a_theft_that_reached_one_rover() -> Fleet {
+/// Station `via` is given the theft of rover 3, and is then cut off until after the first run of that epoch.
+fn after_a_theft_that_reached_only(via: usize) -> (Fleet, Process) {
     let fleet = in_the_field();
-    let line = "fleet stolen fleet 3 --via fleet/station-5 --wait";
-    let mut command = Process::start(fleet.dir(), line, "theft.log");
-    wait_until(|| !fleet.status(5)["next_epoch"].is_null());
-    fleet.run("steer air cut 5");
-    fleet.play(2..=3);
-    fleet.run("steer air heal");
-    fleet.play(4..=10);
-    assert_eq!(command.0.wait().unwrap().code(), Some(2));
-    fleet
+    wait_until(|| fleet.status(via)["last_run"] == 1);
+    let line = format!("fleet stolen fleet 3 --via fleet/station-{via} --wait");
+    let command = Process::start(fleet.dir(), &line, "theft.log");
+    wait_until(|| !fleet.status(via)["next_epoch"].is_null());
+    fleet.run(&format!("steer air cut {via}"));
+    fleet.play(2..=4);
+    (fleet, command)
 }
 
 #[test]
-#[should_panic(expected = "it is still counted")]
-fn known_issue_a_theft_takes_force_once_the_only_rover_that_has_it_is_back() {
-    let fleet = after_a_theft_that_reached_one_rover();
-    assert!(fleet.result(0, 10)["sum"] == 255 - 8, "it is still counted");
+fn a_theft_takes_force_once_the_only_station_that_has_it_is_back() {
+    for via in [5, ROVERS] {
+        let (fleet, mut command) = after_a_theft_that_reached_only(via);
+        fleet.run("steer air heal");
+        fleet.play(5..=7);
+        assert_eq!(fleet.result(0, 5)["follows"], 4);
+        for run in [6, 7] {
+            let result = fleet.result(0, run);
+            assert_eq!(result["sum"], 255 - 8, "via {via}");
+            assert_eq!(result["relays_down"], json!([]));
+        }
+        assert!(command.0.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn a_theft_takes_force_though_the_fleet_has_begun_the_epoch_that_it_was_to_cancel() {
+    let fleet = in_the_field();
+    fleet.change("stolen fleet 3");
+    fleet.run("fleet stolen fleet 4 --via fleet/station-5");
+    fleet.run("steer air cut 5");
+    fleet.play(2..=5);
+    assert_eq!(fleet.result(0, 5)["sum"], 255 - 8 - 32);
+    fleet.run("steer air heal");
+    fleet.play_until(6..20, |run| fleet.result(0, run)["sum"] == 255 - 8 - 16);
 }
 
 #[test]
 fn a_theft_that_reached_one_rover_is_repeated_through_a_station_that_is_not_cut_off() {
-    let fleet = after_a_theft_that_reached_one_rover();
+    let (fleet, mut command) = after_a_theft_that_reached_only(5);
+    fleet.play(5..=10);
+    assert_eq!(command.0.wait().unwrap().code(), Some(2));
     let is_alone = |id| fleet.status(id)["alarms"].to_string().contains("only one");
     assert_eq!([5, 0].map(is_alone), [true, false]);
-    fleet.run(&format!("steer air cut {ROVERS}"));
+    fleet.run(&format!("steer air cut 5 {ROVERS}"));
     fleet.play_through(11);
     wait_until(|| fleet.status(ROVERS)["last_run"] == 11);
     let line = format!("fleet stolen fleet 3 --via fleet/station-{ROVERS}");
     fleet.refuses(&line, "cut off");
-    fleet.run("steer air heal");
+    fleet.run("steer air cut 5");
     fleet.play_through(12);
     wait_until(|| fleet.status(ROVERS)["last_run"] == 12);
     let mut command = Process::start(fleet.dir(), &format!("{line} --wait"), "theft.log");
     wait_until(|| !fleet.status(ROVERS)["next_epoch"].is_null());
-    fleet.play_until(13..30, |run| fleet.result(0, run)["sum"] == 255 - 8);
+    fleet.play_until(13..30, |run| fleet.result(0, run)["sum"] == 255 - 8 - 32);
     assert!(command.0.wait().unwrap().success());
+}
+
+#[test]
+#[should_panic(expected = "two epochs share the air")]
+fn known_issue_the_small_side_of_a_broken_fence_waits_with_its_change_for_the_rest() {
+    let fleet = in_the_field();
+    fleet.run("fleet stolen fleet 3 --via fleet/station-8");
+    fleet.run("steer air cut 8 9 10 11 12");
+    fleet.play(2..=5);
+    let [small, large] = [9, 0].map(|id| fleet.status(id)["epoch"].take());
+    assert!(small == large, "two epochs share the air");
+}
+
+#[test]
+#[should_panic(expected = "two epochs share the air")]
+fn known_issue_hardware_that_has_left_with_a_cancelled_epoch_does_not_begin_that() {
+    let mut fleet = in_the_field();
+    fleet.change(&format!("replace fleet {ROVERS}"));
+    fleet.field_hardware(ROVERS, "fleet/epoch-1");
+    fleet.switch_on(ROVERS);
+    let theft = fleet.change("stolen fleet 3");
+    assert!(theft["crew"].to_string().contains("--catch-up"));
+    fleet.play(2..=3);
+    fleet.await_epoch(0, 2);
+    assert!(
+        fleet.status(ROVERS)["epoch"] == 2,
+        "two epochs share the air"
+    );
 }
 
 #[test]

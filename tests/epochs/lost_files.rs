@@ -76,3 +76,22 @@ fn a_running_station_does_not_begin_the_epoch_that_mended_it_if_a_later_one_supe
     }
     assert_eq!(fleet.status(3)["epoch"], 2);
 }
+
+#[test]
+fn a_stopped_relay_that_has_lost_its_card_takes_no_other_station_s_folder() {
+    let fleet = Fleet::fenced(&["census"]);
+    let relay = format!("fleet/station-{ROVERS}");
+    fs::remove_file(
+        fleet
+            .dir()
+            .join(&relay)
+            .join("identity/epoch-0/station.json"),
+    )
+    .unwrap();
+    fleet.make("next", "fleet", 4, "");
+    for other in [0, ROVERS + 1] {
+        let line = format!("rekey {relay} --from next/station-{other}");
+        fleet.refuses(&line, &format!("this is station {ROVERS}"));
+    }
+    fleet.give([ROVERS], &format!("next/station-{ROVERS}"));
+}

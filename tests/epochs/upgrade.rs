@@ -126,3 +126,33 @@ fn a_take_back_that_0_8_0_left_half_done_goes_on_and_loses_no_run() {
         }
     }
 }
+
+/// After run 12. Rover 7 and relay 21 have been off since before a move and the theft of rover 3. The
+/// theft of rover 4 is on its way, for run 16.
+#[test]
+fn a_fenced_fleet_of_0_9_0_goes_on_in_mid_chain_and_those_that_were_away_catch_up() {
+    let mut fleet = Fleet::unpacked("fenced-fleet-of-0.9.0");
+    fleet.start_channel_of("fleet/epoch-3/scenario", "virtual");
+    // The folders are copies, which commit only once every rover is there.
+    (0..21).for_each(|id| fleet.switch_on(id));
+    (0..21)
+        .filter(|id| ![3, 7].contains(id))
+        .for_each(|id| fleet.await_epoch(id, 2));
+    fleet.play(13..=15);
+    let run = fleet.play_until(16..60, |run| fleet.result(0, run)["sum"] == 255 - 8 - 16);
+    // The first announcement of this release renews every key of the tree.
+    let first = fleet.change("replace fleet 30")["first_run"]
+        .as_u64()
+        .unwrap();
+    fleet.play(run + 1..=first);
+    let run = fleet.see_through(first + 1, &fleet.change("stolen fleet 8"));
+    fleet.switch_on(21);
+    fleet.play_until(run + 1..run + 40, |run| {
+        let result = fleet.result(0, run);
+        result["sum"] == 255 - 8 - 16
+            && !result["relays_down"]
+                .as_array()
+                .unwrap()
+                .contains(&21.into())
+    });
+}

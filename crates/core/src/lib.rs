@@ -42,12 +42,13 @@ pub use book::order_id::OrderId;
 pub use carrier::fenced;
 pub use carrier::report::{RunReport, Stall};
 pub use chain::quorum_of;
-pub use crypto::broadcast::{Broadcast, KeyTree, LEAVES, Leaf, PathKeys};
+pub use crypto::broadcast::{Broadcast, Fork, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{
     Keys, MAX_RUN_JUMP, erase_stack, erasing_stack, insecure_secret, operator_secret,
 };
+pub use crypto::readers::Readers;
 pub use crypto::seal::Seal;
-pub use crypto::secrets::{Readers, Secrets};
+pub use crypto::secrets::Secrets;
 pub use crypto::square::Square;
 pub use fleet::calendar::Calendar;
 pub use fleet::charter::Charter;
@@ -72,7 +73,7 @@ pub use rekey::announcement::{
 };
 pub use rekey::terrain::{Terrain, TerrainPatch};
 pub use rekey::{
-    Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, least_runs_to_spread, runs_to_spread,
+    Allowance, Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, abridge, unabridge,
 };
 pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, Ground, GroundError,

@@ -1,26 +1,27 @@
 //! `fleet`: one command for each change of a fleet that is in the field.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Status;
-use quiet_mesh_core::chain::{Chain, in_force, is_wanted};
-use quiet_mesh_core::{Catalog, Role, Run, Site, StationId, runs_to_spread};
+use quiet_mesh_core::chain::{Chain, Epoch, in_force, is_wanted};
+use quiet_mesh_core::{Allowance, Catalog, Ground, Role, Run, Site, StationId};
 use quiet_mesh_plan::CrewWork;
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::{
-    Folder, OperatorFolder, Roster, RosterChanges, Secret, TooSoon, announce, announcement_len,
-    check_time_to_spread, epochs_held, fleet_of, install_announcement, random_secret,
+    Folder, OperatorFolder, Roster, RosterChanges, Secret, TooSoon, announce, check_time_to_spread,
+    epochs_held, fleet_of, hand_announcement, install_announcement, random_secret,
+    trial_announcement,
 };
 use quiet_mesh_testbed::roster_of;
 use serde_json::json;
 
 use super::changes::EpochDifference;
 use super::provision::{SCENARIO, keep, site_of};
-use super::rekey::{has_most_relays, next_run_of};
+use super::via::{has_most_relays, have_all_followed, lost_quorum, next_run_of};
 use super::warnings::warnings;
 use crate::commands::arguments::metres;
 use crate::commands::plan::fence_text::crew_lines;
@@ -31,9 +32,6 @@ const TRIES: u32 = 8;
 
 /// `--wait` gives up so many runs after the first.
 const RUNS_AWAITED: Run = 6;
-
-/// A station that is up is in one of so many runs.
-const RUNS_RECALLED: Run = 20;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Change {
@@ -102,6 +100,15 @@ struct Edit<'a> {
     warnings: Vec<String>,
 }
 
+/// The running station that a change is handed to.
+struct Via<'a> {
+    folder: Folder,
+    status: Status,
+    /// The fleet's first folder, which gets each new one.
+    home: &'a OperatorFolder,
+    catalog: &'a Catalog,
+}
+
 impl Change {
     fn target(&self) -> &Target {
         let (Change::Add { fleet, .. }
@@ -112,37 +119,51 @@ impl Change {
     }
 
     pub(super) fn run(self, catalog: &Catalog) -> Result<()> {
-        let (target, via) = (self.target(), Folder::new(&self.target().via));
-        let first = OperatorFolder::open(&target.fleet)?;
-        let held = epochs_held(&via, catalog)?;
-        let (all, status) = (first.all(&held)?, via.client().status()?);
-        let latest = all.last().unwrap_or(&first);
-        let chain = Chain::new(all.iter().map(|it| it.roster.link()).collect());
-        let mut edit = self.edit(latest, &status, catalog)?;
-        check_can_pass_on(&via, &status, &edit)?;
-        let earliest = |edit: &Edit, slack| edit.earliest_run(&chain, &via, slack, catalog);
-        let mut first_run = earliest(&edit, 0)?;
+        let (target, folder) = (self.target(), Folder::new(&self.target().via));
+        let home = &OperatorFolder::open(&target.fleet)?;
+        let held = epochs_held(&folder, catalog)?;
+        let (all, status) = (home.all(&held)?, folder.client().status()?);
+        let via = &Via {
+            folder,
+            status,
+            home,
+            catalog,
+        };
+        let (latest, status) = (all.last().unwrap_or(home), &via.status);
+        let mut links = Vec::from_iter(all.iter().map(|it| it.roster.link()));
+        let mut edit = self.edit(latest, status, catalog)?;
+        via.check_can_pass_on(&edit)?;
+        let soonest = via.earliest_run(&edit, &links, 0)?;
+        let mut first_run = soonest;
 
-        // An epoch that starts later would be cancelled, and its changes brought forward.
-        let is_planned =
-            |it: &&OperatorFolder| is_wanted(&it.roster.link(), chain.epochs(), i128::MIN);
-        let (later, sooner): (Vec<_>, Vec<_>) = all
-            .iter()
-            .filter(is_planned)
-            .partition(|it| it.roster.first_run > first_run);
-        if let Some(Roster {
-            epoch, first_run, ..
-        }) = later.first().map(|it| &it.roster)
-        {
-            let (Change::Stolen { .. }, Some(last)) = (&self, sooner.last()) else {
-                bail!(
-                    "epoch {epoch} waits for run {first_run}: try again once it has begun, or add to it with `provision --after`"
-                );
+        let is_planned = |it: &&OperatorFolder| is_wanted(&it.roster.link(), &links, i128::MIN);
+        let mut sooner = Vec::from_iter(all.iter().filter(is_planned));
+        if let Change::Stolen { id, .. } = &self {
+            // It overtakes any epoch that would hold it up, and brings no other change forward.
+            first_run = first_run.max(latest.roster.first_run);
+            let waits = |it: &&[&OperatorFolder]| {
+                it[1].roster.epoch > status.epoch && Some(it[1].roster.first_run) > status.last_run
             };
-            edit = self.edit(last, &status, catalog)?;
-            // No later epoch knows of its new hardware.
-            edit.changes.retire.append(&mut edit.changes.replace);
+            for pair in sooner.windows(2).rev().take_while(waits) {
+                let other = (self.edit(pair[0], status, catalog))
+                    .and_then(|it| Ok((via.earliest_run(&it, &links, 0)?, it)));
+                let (run, other) = match other {
+                    Err(_) if first_run <= soonest || pair[0].roster.find(id).is_err() => break,
+                    other => other?,
+                };
+                if run < first_run && run <= pair[1].roster.first_run {
+                    (edit, first_run) = (other, run);
+                }
+            }
+        } else if let Some(waiting) = sooner.iter().find(|it| it.roster.first_run > first_run) {
+            bail!(
+                "epoch {} waits for run {}: try again once it has begun, or add to it with `provision --after`",
+                waiting.roster.epoch,
+                waiting.roster.first_run
+            );
         }
+        let later =
+            Vec::from_iter(sooner.extract_if(.., |it| it.roster.epoch > edit.last.roster.epoch));
         // The station must have the operator key that is to sign.
         let is_unmet =
             |it: &&&OperatorFolder| it.announcement().is_none() && it.roster.epoch > status.epoch;
@@ -171,53 +192,66 @@ impl Change {
             edit.last.path().display()
         );
         let taken_back = latest.successors()?;
-        let mut made = edit.write(edit.last, first_run, &first.path(), catalog)?;
-        let (out, roster) = (made.path(), made.roster.clone());
-        for tries in 1.. {
-            match check_time_to_spread(&via, &announcement(&made)?, next_run_of(&via), catalog) {
-                Err(error) if error.is::<TooSoon>() && tries < TRIES => {
-                    first_run = earliest(&edit, 1 << tries >> 2)?
-                }
-                Err(error) => return Err(error),
-                Ok(()) => break,
-            }
-            edit.changes = RosterChanges {
-                committed: status.last_commit,
-                ..Default::default()
-            };
-            made = edit.write(&made, first_run, &first.path(), catalog)?;
-        }
-        hand_over(&made, &via, catalog)?;
-        // New hardware that has not left yet need not wait to hear it.
-        for (id, earlier) in roster
-            .ids()
-            .flat_map(|id| [edit.last.path(), out.clone()].map(|it| (id, it)))
+        let [made, given] = via.issue(&edit, first_run, &links)?;
+        links.push(given.roster.link());
+        let cancelled = |it: &&OperatorFolder| it.roster.first_run >= given.roster.first_run;
+        for epoch in all
+            .iter()
+            .filter(cancelled)
+            .filter(|it| it.announcement().is_some())
         {
-            if roster.joined.get(&id) > Some(&status.epoch) {
-                drop(install_announcement(
-                    &Folder::of(&earlier, id),
-                    &announcement(&made)?,
-                    catalog,
-                ));
-            }
+            let has_left = |it: (&StationId, &u32)| {
+                *it.1 == epoch.roster.epoch && !Folder::of(&epoch.path(), *it.0).path().exists()
+            };
+            edit.crew.extend(epoch.roster.joined.iter().any(has_left).then(|| {
+                format!(
+                    "Hardware that has left with a folder of epoch {} hears of this only after its first run. Give it the latest epoch with `rekey --catch-up`: many such relays would cost runs.",
+                    epoch.roster.epoch
+                )
+            }));
         }
         for planned in later {
-            let (mut again, was) = (self.edit(planned, &status, catalog)?, &planned.roster);
-            again.changes.retire.append(&mut again.changes.replace);
-            edit.crew.push(match planned.announcement() {
-                Some(_) => {
-                    let again = again.write(planned, was.first_run, &first.path(), catalog)?;
-                    format!(
-                        "This cancels epoch {}, so it is made again without that station: quiet-mesh rekey {} --from {}",
-                        was.epoch, target.via.display(), again.path().display()
+            let (mut again, was) = (self.edit(planned, status, catalog)?, planned.roster.epoch);
+            again.changes.keep_relay =
+                (again.changes.replace.pop()).map(|id| (id, made.roster.clone()));
+            if planned.announcement().is_none() {
+                edit.crew.push(format!(
+                    "This cancels epoch {was}, which goes by hand: make it again."
+                ));
+                continue;
+            }
+            let run = via
+                .earliest_run(&again, &links, 0)?
+                .max(planned.roster.first_run);
+            let (again, step) = match is_held(&planned) {
+                true => {
+                    let [_, again] = via.issue(&again, run, &links)?;
+                    (again, "The station has it.".into())
+                }
+                false => {
+                    let again = via.write(&again, planned, &again.changes, run)?;
+                    let (via, from) = (target.via.display(), again.path());
+                    (
+                        again,
+                        format!(
+                            "To hand it over: quiet-mesh rekey {via} --from {}",
+                            from.display()
+                        ),
                     )
                 }
-                None => format!("This cancels epoch {}, which goes by hand: make it again.", was.epoch),
-            });
+            };
+            let Roster {
+                epoch, first_run, ..
+            } = again.roster;
+            links.push(again.roster.link());
+            edit.crew.push(format!(
+                "This cancels epoch {was}, so it is made again without that station, as epoch-{epoch} from run {first_run}. {step}"
+            ));
         }
-        edit.warnings.extend(lost_quorum(&via, &status, &roster));
-        target.report(&edit, (known, &taken_back), &roster, &out, &made.roster)?;
-        target.await_commit(&made.roster)
+        edit.warnings
+            .extend(lost_quorum(&via.folder, status, &made.roster));
+        target.report(&edit, (known, &taken_back), &made, &given.roster)?;
+        target.await_commit(&given.roster)
     }
 
     fn edit<'a>(
@@ -238,6 +272,7 @@ impl Change {
         let (mut crew, before) = (Vec::new(), survey.scenario.stations.clone());
         let mut changes = RosterChanges {
             committed: status.last_commit,
+            aired: status.epoch,
             have_all_followed: have_all_followed(&last.roster, &self.target().via),
             ..Default::default()
         };
@@ -269,21 +304,11 @@ impl Change {
                     crew = crew_lines(&CrewWork::to_mend(&before, &survey.scenario)?);
                 }
                 if let Some(path) = ground {
+                    let old = survey.scenario.ground.clone().unwrap_or_default();
                     survey.take_ground(path, *floor_width)?;
-                }
-                if ground.is_some() && survey.scenario.has_fence() {
-                    survey.scenario.extend_fence()?;
-                    let CrewWork {
-                        moves, additions, ..
-                    } = CrewWork::between(&before, &survey.scenario);
-                    crew.extend(
-                        moves
-                            .iter()
-                            .filter_map(|it| Some(format!("Move relay {} to {}.", it.id?, it.to))),
-                    );
-                    crew.extend((moves.len() + additions.len() > 0).then(|| {
-                        "The fence hides rovers only if each relay stands where the fleet believes. Survey those that are new or moved, and give that to `fleet move --built`.".into()
-                    }));
+                    if survey.scenario.has_fence() {
+                        crew = extend_fence(&mut survey.scenario, old)?;
+                    }
                 }
             }
         }
@@ -311,70 +336,160 @@ impl Change {
     }
 }
 
-impl Edit<'_> {
-    fn roster(&self, last: &OperatorFolder, first_run: Run, catalog: &Catalog) -> Result<Roster> {
-        let mut roster = roster_of(&self.scenario)?;
-        roster.first_run = first_run;
-        last.followed_by(roster, &self.changes, catalog)
+/// Extends the fence over a new ground, and returns the crew's steps. The rovers are still on the `old`
+/// one, so that keeps its relays until the new has its own.
+fn extend_fence(scenario: &mut Scenario, mut old: Ground) -> Result<Vec<String>> {
+    let (before, mut both, mut crew) = (scenario.stations.clone(), scenario.clone(), Vec::new());
+    scenario.extend_fence()?;
+    let work = CrewWork::between(&before, scenario);
+    let mut new = both.ground.take().map_or_else(Vec::new, |it| it.lines);
+    new.retain(|it| !old.lines.contains(it));
+    if work.moves.len() + work.retired.len() > 0 && !new.is_empty() {
+        old.lines.extend(new);
+        both.ground = Some(old);
+        both.extend_fence()?;
+        if both.stations.len() > before.len() {
+            *scenario = both;
+            crew.push("The old ground keeps its fence for now. Once the new relays are up and the rovers are among them, repeat this command.".into());
+        }
     }
+    let work = CrewWork::between(&before, scenario);
+    crew.extend(
+        (work.moves.iter()).filter_map(|it| Some(format!("Move relay {} to {}.", it.id?, it.to))),
+    );
+    if work.moves.len() + work.additions.len() > 0 {
+        crew.push("The fence hides rovers only if each relay stands where the fleet believes. Survey those that are new or moved, and give that to `fleet move --built`.".into());
+    }
+    Ok(crew)
+}
 
-    /// The first run by which it can have spread from the station `via`, with so many runs of `slack`.
-    fn earliest_run(
-        &self,
-        chain: &Chain,
-        via: &Folder,
-        slack: Run,
-        catalog: &Catalog,
-    ) -> Result<Run> {
-        let trial = self.roster(self.last, self.last.roster.first_run + 1, catalog)?;
-        let len = announcement_len(self.last, &trial, self.site.as_ref(), &self.changes)?;
-        let (fleet, _) = fleet_of(via, catalog)?;
+impl Via<'_> {
+    /// The first run by which `edit` can have spread from here, with so many runs of `slack`.
+    fn earliest_run(&self, edit: &Edit, links: &[Epoch], slack: Run) -> Result<Run> {
+        let (mut trial, chain) = (roster_of(&edit.scenario)?, Chain::new(links.into()));
+        trial.first_run = edit.last.roster.first_run + 1;
+        let trial = edit.last.followed_by(trial, &edit.changes, self.catalog)?;
+        let trial = trial_announcement(edit.last, &trial, edit.site.as_ref(), &edit.changes)?;
+        let ((fleet, _), all) = (fleet_of(&self.folder, self.catalog)?, self.home.all(&[])?);
+        let needs = |during: &Epoch| {
+            let known = all.iter().find(|it| it.roster.epoch == during.number);
+            let len = known.map_or(trial.len(), |it| it.abridged_len(&trial));
+            let mut needs = Allowance::of(&fleet, len as u16);
+            (needs.runs, needs.alone) = (needs.runs + slack, needs.alone + slack);
+            needs
+        };
         let next_run =
-            next_run_of(via).context("that station lacks the time: give --via another")?;
+            next_run_of(&self.folder).context("that station lacks the time: give --via another")?;
         let start = fleet.link().start;
-        let start_ns =
-            chain.earliest_start_ns(start.ns_of(next_run), runs_to_spread(&fleet, len) + slack);
-        Ok(in_force(chain.epochs(), start_ns - 1)
-            .map_or(start, |it| it.start)
-            .next_run(start_ns))
+        let start_ns = chain.earliest_start_ns(start.ns_of(next_run), needs);
+        let before = in_force(links, start_ns - 1).map_or(start, |it| it.start);
+        Ok(before.next_run(start_ns))
     }
 
     fn write(
         &self,
+        edit: &Edit,
         last: &OperatorFolder,
+        changes: &RosterChanges,
         first_run: Run,
-        home: &Path,
-        catalog: &Catalog,
     ) -> Result<OperatorFolder> {
-        let roster = self.roster(last, first_run, catalog)?;
-        let out = home.join(format!("epoch-{}", roster.epoch));
-        announce(
-            &out,
-            last,
-            &roster,
-            self.site.as_ref(),
-            Secret::Random,
-            &self.changes,
-        )?;
+        let (mut roster, site) = (roster_of(&edit.scenario)?, edit.site.as_ref());
+        roster.first_run = first_run;
+        let roster = last.followed_by(roster, changes, self.catalog)?;
+        let out = self.home.path().join(format!("epoch-{}", roster.epoch));
+        announce(&out, last, &roster, site, Secret::Random, changes)?;
         if roster.fence != last.roster.fence {
-            self.scenario.save_for_crew(&out)?;
+            edit.scenario.save_for_crew(&out)?;
         }
-        keep(&self.scenario, &out)?;
+        keep(&edit.scenario, &out)?;
         OperatorFolder::open(&out)
+    }
+
+    /// Writes the epoch of `edit` and hands it over. Returns it, and the one that was given: a later, if it came too late.
+    fn issue(&self, edit: &Edit, first_run: Run, links: &[Epoch]) -> Result<[OperatorFolder; 2]> {
+        let (via, catalog) = (&self.folder, self.catalog);
+        let made = self.write(edit, edit.last, &edit.changes, first_run)?;
+        let (mut given, mut no_change) = (
+            OperatorFolder::open(&made.path())?,
+            RosterChanges::default(),
+        );
+        (no_change.committed, no_change.aired) = (self.status.last_commit, self.status.epoch);
+        for tries in 1.. {
+            match check_time_to_spread(via, &announcement(&given)?, next_run_of(via), catalog) {
+                Err(error) if error.is::<TooSoon>() && tries < TRIES => {
+                    let first_run = self.earliest_run(edit, links, 1 << tries >> 2)?;
+                    given = self.write(edit, &given, &no_change, first_run)?;
+                }
+                Err(error) => return Err(error),
+                Ok(()) => break,
+            }
+        }
+        let bytes = &announcement(&given)?;
+        let hand_over = || {
+            hand_announcement(via, bytes, catalog)?;
+            via.client().reload()?;
+            anyhow::Ok(via.take_names(&given.path())?)
+        };
+        hand_over().with_context(|| {
+            format!(
+                "the epoch is made, but has not reached the fleet: `rekey` a station --from {}",
+                given.path().display()
+            )
+        })?;
+        // New hardware that has not left yet need not wait to hear it.
+        for home in self.home.all(&[])? {
+            let epoch = home.roster.epoch;
+            let came_with_it = |it: &(_, &u32)| *it.1 == epoch && epoch > self.status.epoch;
+            for (&id, _) in given.roster.joined.iter().filter(came_with_it) {
+                drop(install_announcement(
+                    &Folder::of(&home.path(), id),
+                    bytes,
+                    catalog,
+                ));
+            }
+        }
+        Ok([made, given])
+    }
+
+    fn check_can_pass_on(&self, edit: &Edit) -> Result<()> {
+        let (status, latest, changes) = (&self.status, &edit.last.roster, &edit.changes);
+        ensure!(
+            latest.fleet_id.as_ref() == Some(&status.fleet),
+            "--via names a station of another fleet"
+        );
+        ensure!(
+            (status.next_epoch.as_ref()).map_or(status.epoch, |it| it.epoch) <= latest.epoch,
+            "that station has an epoch that these folders do not know of: use the copy of them that made it"
+        );
+        let shut_out = [&changes.retire, &changes.replace, &latest.retired];
+        ensure!(
+            !shut_out.iter().any(|it| it.contains(&status.station)),
+            "that station is to be shut out: give --via another"
+        );
+        let is_cut_off = |run| {
+            status.role == Role::Relay
+                && latest.fence.is_some()
+                && !has_most_relays(&self.folder.client(), run)
+        };
+        ensure!(
+            !status.silent && !status.last_run.is_some_and(is_cut_off),
+            "that station is silent or cut off: give --via one that took part in the last run"
+        );
+        Ok(())
     }
 }
 
 impl Target {
-    /// The change made `roster` in `out`, and takes effect with the epoch that was `given`. It is told against
+    /// The change has `made` one epoch, and takes effect with the epoch that was `given`. It is told against
     /// the `last` epoch that the station held.
     fn report(
         &self,
         edit: &Edit,
         (last, taken_back): (&Roster, &[Roster]),
-        roster: &Roster,
-        out: &Path,
+        made: &OperatorFolder,
         given: &Roster,
     ) -> Result<()> {
+        let (roster, out) = (&made.roster, made.path());
         for warning in edit
             .warnings
             .iter()
@@ -439,7 +554,7 @@ impl Target {
             }
             ensure!(
                 status.last_run < Some(given.first_run + RUNS_AWAITED),
-                "that station has seen no run commit in epoch {}. If it was cut off, the fleet may never have heard of the change: repeat it --via another station",
+                "that station has seen no run commit in epoch {}. If it is cut off, the fleet has not heard of the change: repeat it --via another station",
                 given.epoch
             );
             sleep(Duration::from_millis(200));
@@ -447,90 +562,8 @@ impl Target {
     }
 }
 
-/// Whether each station of `roster` has been in one of the last runs that the rover `via` committed in that epoch.
-pub(super) fn have_all_followed(roster: &Roster, via: &Path) -> bool {
-    let client = Folder::new(via).client();
-    let last = client.status().ok().and_then(|it| it.last_commit);
-    let Some(last) = last.filter(|it| it.epoch == roster.epoch) else {
-        return false;
-    };
-    let from = last.run.saturating_sub(RUNS_RECALLED).max(roster.first_run);
-    let mut unseen = Vec::from_iter(roster.ids().filter(|&id| roster.role(id) != Role::Retired));
-    for run in client.runs(from).unwrap_or_default() {
-        if let Some((excluded, result)) = run.excluded.zip(run.result) {
-            let down = result["relays_down"].as_array();
-            let is_down = |id| down.is_some_and(|it| it.contains(&json!(id)));
-            unseen.retain(|&id| excluded.contains(&id) || is_down(id));
-        }
-    }
-    unseen.is_empty()
-}
-
-/// A warning, if `next` keeps no quorum of the members of the last run that the rover `via` committed.
-fn lost_quorum(via: &Folder, status: &Status, next: &Roster) -> Option<String> {
-    let last = status.last_commit?;
-    let (excluded, link) = (via.client().run(last.run).ok()?.excluded?, next.link());
-    let members = link.ids().filter(|id| !excluded.contains(id));
-    let lacking = -link.margin(last.joining.unwrap_or(last.voters), members);
-    (lacking > 0).then(|| {
-        format!(
-            "every run from {} on will abort until {lacking} of the rovers that were not in run {} are on the air: {excluded:?}",
-            next.first_run, last.run
-        )
-    })
-}
-
-fn check_can_pass_on(via: &Folder, status: &Status, edit: &Edit) -> Result<()> {
-    let (
-        latest,
-        RosterChanges {
-            retire, replace, ..
-        },
-    ) = (&edit.last.roster, &edit.changes);
-    ensure!(
-        latest.fleet_id.as_ref() == Some(&status.fleet),
-        "--via names a station of another fleet"
-    );
-    ensure!(
-        status
-            .next_epoch
-            .as_ref()
-            .map_or(status.epoch, |it| it.epoch)
-            <= latest.epoch,
-        "that station has an epoch that these folders do not know of: use the copy of them that made it"
-    );
-    ensure!(
-        ![retire, replace, &latest.retired]
-            .iter()
-            .any(|it| it.contains(&status.station)),
-        "that station is to be shut out: give --via another"
-    );
-    let is_cut_off = |run| {
-        status.role == Role::Relay && latest.fence.is_some() && !has_most_relays(&via.client(), run)
-    };
-    ensure!(
-        !status.silent && !status.last_run.is_some_and(is_cut_off),
-        "that station is silent or cut off: give --via one that took part in the last run"
-    );
-    Ok(())
-}
-
 fn announcement(epoch: &OperatorFolder) -> Result<Vec<u8>> {
     Ok(fs::read(
         epoch.announcement().context("its announcement is gone")?,
     )?)
-}
-
-fn hand_over(epoch: &OperatorFolder, via: &Folder, catalog: &Catalog) -> Result<()> {
-    let hand_over = || {
-        install_announcement(via, &announcement(epoch)?, catalog)?;
-        via.client().reload()?;
-        anyhow::Ok(via.take_names(&epoch.path())?)
-    };
-    hand_over().with_context(|| {
-        format!(
-            "the epoch is made, but has not reached the fleet: `rekey` a station --from {}",
-            epoch.path().display()
-        )
-    })
 }

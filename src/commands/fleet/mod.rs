@@ -4,6 +4,7 @@ mod changes;
 mod field;
 mod provision;
 mod rekey;
+mod via;
 mod warnings;
 
 use std::process::ExitCode;

@@ -14,7 +14,7 @@ use quiet_mesh_testbed::roster_of;
 use serde_json::json;
 
 use super::changes::EpochDifference;
-use super::field::have_all_followed;
+use super::via::have_all_followed;
 use super::warnings::{field_warnings, warnings};
 use crate::commands::meter::metered;
 use crate::commands::terminal::{counted, print};
@@ -240,6 +240,7 @@ impl Provision {
                 .taken_back_has_begun
                 .max(self.has_committed.then_some(last.epoch)),
             have_all_followed: (self.via.iter()).any(|via| have_all_followed(last, via)),
+            ..Default::default()
         })
     }
 

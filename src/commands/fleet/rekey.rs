@@ -1,17 +1,16 @@
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::thread::sleep;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_client::{Client, Error, FenceReport, RunStatus};
-use quiet_mesh_core::{Catalog, Role, Run};
+use quiet_mesh_client::Error;
+use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{
     Folder, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread,
-    install_announcement, install_epoch, is_replaced_in, replace_lost_epochs, station_of,
+    hand_announcement, install_epoch, is_replaced_in, replace_lost_epochs, station_of,
 };
 use serde_json::json;
 
+use super::via::{last_run_with_fleet, next_run_of};
 use crate::commands::terminal::print;
 
 #[derive(Debug, clap::Args)]
@@ -86,7 +85,7 @@ impl Rekey {
                 !(folder.client().status()).is_ok_and(|it| it.silent && it.last_run.is_some()),
                 "this station is silent, so the announcement may reach no other: give it to one that took part in the last run. If the other stations have this epoch already, say --catch-up"
             );
-            install_announcement(folder, &bytes, catalog).map(|it| (it, Spreading::PassedOn))
+            hand_announcement(folder, &bytes, catalog).map(|it| (it, Spreading::PassedOn))
         };
         // A station that it shuts out must learn that too.
         installed.inspect_err(|_| drop(folder.client().reload()))
@@ -116,36 +115,6 @@ impl Rekey {
             _ => own.path().into(),
         })
     }
-}
-
-/// The next run to start, if the station is running and has the time. It lacks that for a moment when
-/// it starts or changes over.
-pub(super) fn next_run_of(folder: &Folder) -> Option<Run> {
-    for _ in 0..20 {
-        match folder.client().status().ok()?.clock {
-            Some(clock) => return Some(clock.run.map_or(0, |run| run + 1)),
-            None => sleep(Duration::from_millis(100)),
-        }
-    }
-    None
-}
-
-/// The last run, if a rover has committed it, or a relay has heard of most of the fence in it.
-fn last_run_with_fleet(folder: &Folder) -> Option<Run> {
-    let client = folder.client();
-    let status = client.status().ok()?;
-    status.last_run.filter(|&run| match status.role {
-        Role::Rover => (client.run(run)).is_ok_and(|it| it.status == RunStatus::Committed),
-        _ => has_most_relays(&client, run),
-    })
-}
-
-/// Whether the station has heard of most of a fence in `last_run`, or in one that has ended since.
-pub(super) fn has_most_relays(client: &Client, last_run: Run) -> bool {
-    let report = client.fence().ok().flatten();
-    report.is_some_and(|FenceReport { run, upkeep }| {
-        run >= last_run && 2 * (upkeep.down.len() + upkeep.cut_off.len()) < upkeep.relays
-    })
 }
 
 fn tell_station(folder: &Folder, next: &Installed) -> Result<()> {

@@ -113,6 +113,10 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// See [`Node::announce`](crate::Node::announce).
     fn announce(&mut self, _announcements: &[(crate::Serial, &[u8])]) {}
 
+    fn was_delivered(&self, _: crate::Serial, _announcement: &[u8]) -> bool {
+        false
+    }
+
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {
         Vec::new()
     }

@@ -3,6 +3,7 @@
 use alloc::vec::Vec;
 
 use super::{Electorate, Epoch, Heading, Start, Tenure, in_force, is_wanted};
+use crate::Allowance;
 
 /// Every epoch that was ever made for a fleet, in the order of their numbers. Any may begin somewhere.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -65,14 +66,15 @@ impl Chain {
         self.0.iter().fold(0, |most, it| most.max(it.season)) + 1
     }
 
-    /// The earliest start of an epoch that is handed over at `now_ns`, and takes `runs` to spread. It
-    /// waits its turn behind any that starts sooner, and cancels the others.
-    pub fn earliest_start_ns(&self, now_ns: i128, runs: u64) -> i128 {
-        let after = |ns| (in_force(&self.0, ns).unwrap_or(self.last()).start).after(ns, runs);
+    /// The earliest start of an epoch that is handed over at `now_ns`, and `needs` so long to spread while
+    /// a given one is in force. It waits its turn behind any that starts sooner, and cancels the others.
+    pub fn earliest_start_ns(&self, now_ns: i128, needs: impl Fn(&Epoch) -> Allowance) -> i128 {
+        let current = in_force(&self.0, now_ns).unwrap_or(self.last());
         let waiting =
             (self.0.iter()).filter(|it| it.start.ns > now_ns && is_wanted(it, &self.0, now_ns));
-        waiting.fold(after(now_ns), |start_ns, it| match it.start.ns < start_ns {
-            true => after(it.start.ns),
+        let soonest_ns = current.start.after(now_ns, needs(current).runs);
+        waiting.fold(soonest_ns, |start_ns, it| match it.start.ns < start_ns {
+            true => it.start.after(it.start.ns, needs(it).alone),
             false => start_ns,
         })
     }

@@ -1,13 +1,15 @@
-//! Broadcast encryption by the complete subtree method of Naor, Naor and Lotspiech.
+//! Broadcast encryption by a logical key hierarchy, whose whole state is public.
 //!
 //! Every node of a binary tree has a key. A station stands at a leaf, and holds the keys from there
-//! to the root. A message's key is encrypted for the largest subtrees that have no revoked leaf.
+//! to the root. Above a leaf that is revoked, each node with readers on both sides is a [`Fork`], and gets
+//! a new key from its two branches. Any station can work up through the current forks, whichever it has missed.
 //!
 //! Node keys are hashed forward at each epoch, so a captured station opens no earlier message.
 
 use alloc::boxed::Box;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use aes::Aes128;
 use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
@@ -28,7 +30,7 @@ const NEXT_EPOCH: &[u8] = b"next epoch";
 pub const LEAVES: Leaf = 1 << DEPTH;
 
 /// The root is 1, and the children of `n` are `2n` and `2n + 1`.
-type TreeNode = u16;
+pub(super) type TreeNode = u16;
 
 /// Every key of a tree, as the sender holds them.
 pub struct KeyTree(Key);
@@ -50,46 +52,96 @@ pub struct Broadcast {
     body: Vec<u8>,
 }
 
+/// A node, and its key in an epoch.
+pub(super) struct Subtree {
+    node: TreeNode,
+    epoch: u32,
+    key: Key,
+}
+
+/// The new key of the node where two branches meet. The left one derives it, and the right one decrypts it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fork {
+    /// The last in which a leaf under it changed hands.
+    pub(super) epoch: u32,
+    branches: [TreeNode; 2],
+    /// Follows from who is under it, in case two copies of the operator's folder give one number twice.
+    salt: [u8; 2],
+    wrapped: [u8; 16],
+}
+
+impl Subtree {
+    fn key_in(&self, epoch: u32) -> Key {
+        let mut key = self.key.clone();
+        key.advance(NEXT_EPOCH, epoch.strict_sub(self.epoch).into());
+        key
+    }
+}
+
+impl Fork {
+    /// Joins two `branches` at `node`.
+    pub(super) fn new(
+        node: TreeNode,
+        epoch: u32,
+        salt: [u8; 2],
+        [left, right]: [Subtree; 2],
+    ) -> (Fork, Subtree) {
+        let mut fork = Fork {
+            epoch,
+            branches: [left.node, right.node],
+            salt,
+            wrapped: [0; 16],
+        };
+        let seed = fork.seed(&left.key_in(epoch));
+        fork.wrapped = wrap(&right.key_in(epoch), seed.short());
+        let key = fork_key(seed.short());
+        (fork, Subtree { node, epoch, key })
+    }
+
+    fn seed(&self, left: &Key) -> Key {
+        left.derive(b"fork").derive(&self.salt)
+    }
+}
+
 impl KeyTree {
     /// The tree that follows from `secret`.
     pub fn new(secret: &[u8; 32]) -> Self {
         KeyTree(Key(*secret))
     }
 
-    /// The keys of `leaf`, which is below [`LEAVES`], for the messages of `epoch` and later.
-    pub fn path_keys(&self, leaf: Leaf, epoch: u32) -> PathKeys {
-        let keys = Box::new(path(leaf).map(|node| self.key(node, epoch)));
-        PathKeys { leaf, epoch, keys }
+    /// The keys of `leaf`, which is below [`LEAVES`] and under these `forks`, for the messages of `epoch` and later.
+    pub fn path_keys(&self, leaf: Leaf, forks: &[Fork], epoch: u32) -> PathKeys {
+        let mut it = PathKeys {
+            leaf,
+            epoch: 0,
+            keys: Box::new(path(leaf).map(|node| self.subtree(node).key)),
+        };
+        it.climb(forks, epoch);
+        it
     }
 
-    /// Encrypts the message of `epoch` so that all `readers` can open it, and none of the `revoked`.
-    /// Any other leaf may or may not.
-    pub fn encrypt(
+    /// Encrypts the message of `epoch` for those who hold the key of one of the `subtrees`.
+    pub(super) fn encrypt(
         &self,
         epoch: u32,
-        readers: &[Leaf],
-        revoked: &[Leaf],
+        subtrees: impl IntoIterator<Item = Subtree>,
         message: &[u8],
     ) -> Broadcast {
         // The messages are keys, so a key that follows from one is as fresh as it is.
         let seed = self.0.derive(b"body").derive(message);
-        let wrap = |node| {
-            let mut block = (*seed.short()).into();
-            wrapper(&self.key(node, epoch)).encrypt_block(&mut block);
-            (node, block.into())
-        };
+        let entry = |it: Subtree| (it.node, wrap(&it.key_in(epoch), seed.short()));
         let mut body = [message, &[0; TAG_LEN]].concat();
         body_cipher(seed.short()).seal(epoch.into(), &mut body);
         Broadcast {
-            header: cover(readers, revoked).into_iter().map(wrap).collect(),
+            header: subtrees.into_iter().map(entry).collect(),
             body,
         }
     }
 
-    fn key(&self, node: TreeNode, epoch: u32) -> Key {
-        let mut key = self.0.derive(b"nodes").derive(&node.to_le_bytes());
-        key.advance(NEXT_EPOCH, epoch.into());
-        key
+    /// `node` with the key that it has until it is a fork.
+    pub(super) fn subtree(&self, node: TreeNode) -> Subtree {
+        let (epoch, key) = (0, self.0.derive(b"nodes").derive(&node.to_le_bytes()));
+        Subtree { node, epoch, key }
     }
 }
 
@@ -106,17 +158,38 @@ impl PathKeys {
         self.epoch += steps;
     }
 
+    /// Takes the key of each of the `forks` above it that it has not passed, and goes on to `epoch`.
+    pub(super) fn climb(&mut self, forks: &[Fork], epoch: u32) {
+        let own = path(self.leaf);
+        for fork in forks {
+            let side = fork.branches.iter().position(|it| own.contains(it));
+            let Some(side) = side.filter(|_| (self.epoch..=epoch).contains(&fork.epoch)) else {
+                continue;
+            };
+            self.advance_to(fork.epoch);
+            let (branch, other) = (fork.branches[side], fork.branches[1 - side]);
+            let below = &self.keys[branch.ilog2() as usize];
+            let key = match side {
+                0 => fork_key(fork.seed(below).short()),
+                _ => fork_key(&unwrap(below, &fork.wrapped)),
+            };
+            let node = (1..=DEPTH)
+                .map(|up| other >> up)
+                .find(|it| own.contains(it));
+            self.keys[node.map_or(0, u16::ilog2) as usize] = key;
+        }
+        self.advance_to(epoch);
+    }
+
     /// The message, if it is for this leaf and for the epoch that the keys are at.
-    pub fn decrypt(&self, broadcast: &Broadcast) -> Option<Zeroizing<Vec<u8>>> {
+    pub(super) fn decrypt(&self, broadcast: &Broadcast) -> Option<Zeroizing<Vec<u8>>> {
         let mut own = path(self.leaf).into_iter().zip(self.keys.iter());
-        let (key, wrapped) = own.find_map(|(node, key)| {
+        let seed = own.find_map(|(node, key)| {
             let (_, wrapped) = broadcast.header.iter().find(|it| it.0 == node)?;
-            Some((key, *wrapped))
+            Some(unwrap(key, wrapped))
         })?;
-        let mut seed = wrapped.into();
-        without_traces(|| wrapper(key).decrypt_block(&mut seed));
         let mut body = Zeroizing::new(broadcast.body.clone());
-        let len = (body_cipher(&seed.into()).open(self.epoch.into(), &mut body)?).len();
+        let len = (body_cipher(&seed).open(self.epoch.into(), &mut body)?).len();
         body.truncate(len);
         Some(body)
     }
@@ -125,6 +198,22 @@ impl PathKeys {
 /// A node's own key only feeds the hash, which moves it forward too.
 fn wrapper(node: &Key) -> Aes128 {
     Aes128::new(node.derive(b"wrap").short().into())
+}
+
+fn wrap(node: &Key, seed: &[u8; 16]) -> [u8; 16] {
+    let mut block = (*seed).into();
+    wrapper(node).encrypt_block(&mut block);
+    block.into()
+}
+
+fn unwrap(node: &Key, wrapped: &[u8; 16]) -> Zeroizing<[u8; 16]> {
+    let mut seed = Zeroizing::new(*wrapped);
+    without_traces(|| wrapper(node).decrypt_block((&mut *seed).into()));
+    seed
+}
+
+fn fork_key(seed: &[u8; 16]) -> Key {
+    without_traces(|| Key(blake3::derive_key("quiet-mesh fork", seed)))
 }
 
 fn body_cipher(seed: &[u8; 16]) -> Cipher {
@@ -136,62 +225,123 @@ fn path(leaf: Leaf) -> [TreeNode; DEPTH + 1] {
     core::array::from_fn(|level| (LEAVES | leaf) >> (DEPTH - level))
 }
 
-/// For each reader, the largest subtree around it that has no revoked leaf.
-fn cover(readers: &[Leaf], revoked: &[Leaf]) -> BTreeSet<TreeNode> {
-    let known: BTreeSet<_> = revoked.iter().flat_map(|&leaf| path(leaf)).collect();
-    let subtree = |&leaf| path(leaf).into_iter().find(|node| !known.contains(node));
+pub(super) fn leaves_under(node: TreeNode) -> Range<usize> {
+    let height = DEPTH - node.ilog2() as usize;
+    let first = usize::from((node << height) - LEAVES);
+    first..first + (1 << height)
+}
+
+/// For each reader, the largest subtree around it that has no other leaf which is `barred`.
+pub(super) fn cover(readers: &[Leaf], barred: &[Leaf]) -> BTreeSet<TreeNode> {
+    let known: BTreeSet<_> = barred.iter().flat_map(|&leaf| path(leaf)).collect();
+    let is_free = |node: &TreeNode| *node >= LEAVES || !known.contains(node);
+    let subtree = |&leaf| path(leaf).into_iter().find(is_free);
     readers.iter().filter_map(subtree).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use rand::rngs::StdRng;
-    use rand::{Rng, SeedableRng};
+    use rand::prelude::*;
 
     use super::*;
+    use crate::{Readers, Role};
 
     const MESSAGE: &[u8] = b"the next epoch's keys";
+    const EPOCHS: u32 = 12;
 
-    fn opens(keys: &PathKeys, broadcast: &Broadcast) -> bool {
-        keys.decrypt(broadcast).is_some_and(|it| *it == MESSAGE)
-    }
-
-    #[test]
-    fn every_reader_opens_the_message_and_no_revoked_key_is_used() {
-        let (tree, mut rng) = (KeyTree::new(&[1; 32]), StdRng::seed_from_u64(1));
-        for (leaves, share) in [(1, 0.0), (2, 0.5), (300, 0.0), (300, 0.05), (300, 0.9)] {
-            let all = (0..leaves).chain([LEAVES - 1]);
-            let (revoked, readers): (Vec<_>, Vec<_>) = all.partition(|_| rng.random_bool(share));
-            let broadcast = tree.encrypt(3, &readers, &revoked, MESSAGE);
-            for &leaf in &readers {
-                assert!(opens(&tree.path_keys(leaf, 3), &broadcast));
-            }
-            // So the revoked learn nothing even if they pool their keys.
-            let pooled: BTreeSet<_> = revoked.iter().flat_map(|&leaf| path(leaf)).collect();
-            assert!(broadcast.header.iter().all(|it| !pooled.contains(&it.0)));
-            for &leaf in &revoked {
-                assert!(!opens(&tree.path_keys(leaf, 3), &broadcast));
+    /// Whether `top` follows from the pooled keys of `thieves`, and from all `forks` that were ever sent.
+    /// They try each key on each fork, whichever node it came from, and are told which results are `real` keys.
+    fn gives_away(
+        top: &Subtree,
+        thieves: &[&PathKeys],
+        forks: &[Fork],
+        real: &BTreeSet<[u8; 32]>,
+    ) -> bool {
+        let mut pool = BTreeSet::new();
+        for epoch in 1..=EPOCHS + 1 {
+            pool = BTreeSet::from_iter(pool.iter().map(|&it| Key(it).derive(NEXT_EPOCH).0));
+            let stolen = thieves.iter().filter(|it| it.epoch == epoch);
+            pool.extend(stolen.flat_map(|it| it.keys.iter().map(|it| it.0)));
+            for fork in forks.iter().filter(|it| it.epoch == epoch) {
+                let both = |it: &Key| [*fork.seed(it).short(), *unwrap(it, &fork.wrapped)];
+                let seeds = pool.iter().flat_map(|&it| both(&Key(it)));
+                let found = Vec::from_iter(seeds.map(|it| fork_key(&it).0));
+                pool.extend(found.into_iter().filter(|it| real.contains(it)));
             }
         }
+        pool.contains(&top.key_in(EPOCHS + 1).0)
     }
 
     #[test]
-    fn one_revoked_leaf_costs_a_subtree_for_each_level_in_use() {
-        let readers: Vec<_> = (1..1024).collect();
-        assert_eq!(cover(&readers, &[0]).len(), 10);
-        assert_eq!(cover(&readers, &[]).len(), 1);
-    }
+    fn readers_follow_whatever_they_miss_and_all_the_others_together_learn_no_key() {
+        for seed in 0..12 {
+            let (tree, mut rng) = (
+                KeyTree::new(&[seed; 32]),
+                StdRng::seed_from_u64(seed.into()),
+            );
+            let (mut readers, mut sent, mut real) =
+                (Readers::default(), Vec::new(), BTreeSet::new());
+            // Each piece of hardware, with every state that its keys have had.
+            let (mut roles, mut hardware) = (Vec::new(), Vec::<(Role, Vec<PathKeys>)>::new());
+            for epoch in 0..=EPOCHS {
+                for (role, (own, _)) in roles.iter_mut().zip(&hardware) {
+                    if rng.random_bool(0.08) {
+                        *role = if role == own { Role::Retired } else { *own };
+                    }
+                }
+                for role in [Role::Rover, Role::Relay] {
+                    roles.extend(vec![
+                        role;
+                        rng.random_range(0..if epoch == 0 { 20 } else { 2 })
+                    ]);
+                }
+                readers.lease(epoch, &roles);
+                for (leaf, &role) in (0..).zip(&roles).skip(hardware.len()) {
+                    let keys = tree.path_keys(leaf, &readers.forks(&tree, role), epoch + 1);
+                    hardware.push((role, vec![keys]));
+                }
+                for role in [Role::Rover, Role::Relay] {
+                    let (mut forks, Some(top)) = readers.join(&tree, role) else {
+                        continue;
+                    };
+                    for leaf in (0..).zip(&roles).filter(|it| *it.1 == role) {
+                        real.extend(
+                            tree.path_keys(leaf.0, &forks, epoch)
+                                .keys
+                                .iter()
+                                .map(|it| it.0),
+                        );
+                    }
+                    forks.retain(|it| it.epoch > 0);
+                    sent.extend(forks.iter().filter(|it| it.epoch == epoch).cloned());
+                    let keys_of = |are_in| {
+                        let some = hardware
+                            .iter()
+                            .zip(&roles)
+                            .filter(|it| (*it.1 == role) == are_in);
+                        Vec::from_iter(some.flat_map(|it| &it.0.1))
+                    };
+                    assert!(!gives_away(&top, &keys_of(false), &sent, &real));
+                    assert!(gives_away(&top, &keys_of(true)[..1], &sent, &real));
 
-    #[test]
-    fn keys_that_have_moved_on_open_no_earlier_message() {
-        let tree = KeyTree::new(&[1; 32]);
-        let [second, fifth] = [2, 5].map(|epoch| tree.encrypt(epoch, &[7], &[], MESSAGE));
-        let mut keys = tree.path_keys(7, 1);
-        keys.advance_to(2);
-        assert!(opens(&keys, &second));
-        keys.advance_to(5);
-        assert!(opens(&keys, &fifth));
-        keys.epoch = 2;
-        assert!(!opens(&keys, &second));
+                    let broadcast = tree.encrypt(epoch, [top], MESSAGE);
+                    for ((_, states), _) in
+                        hardware.iter_mut().zip(&roles).filter(|it| *it.1 == role)
+                    {
+                        let mut keys = states.last().unwrap().clone();
+                        if keys.epoch <= epoch {
+                            keys.climb(&forks, epoch);
+                            assert_eq!(*keys.decrypt(&broadcast).unwrap(), MESSAGE);
+                        }
+                        keys.advance_to(epoch + 1);
+                        states.extend(rng.random_bool(0.4).then(|| keys.clone()));
+                        // Keys that have moved on open no earlier message.
+                        keys.epoch = epoch;
+                        keys.climb(&forks, epoch);
+                        assert_eq!(keys.decrypt(&broadcast), None);
+                    }
+                }
+            }
+        }
     }
 }

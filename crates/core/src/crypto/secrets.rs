@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::keys::Key;
-use crate::{Broadcast, KeyTree, Keys, Leaf, PathKeys, Square};
+use super::readers::Grant;
+use crate::{Broadcast, Fork, KeyTree, Keys, PathKeys, Readers, Role, Square};
 
 /// The encrypted part of an announcement.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,25 +15,21 @@ pub struct Secrets {
     rovers: Broadcast,
     /// The keys of the runs, and those of some squares. A relay keeps its other squares from its last epoch.
     relays: Option<(Broadcast, Vec<Broadcast>)>,
-}
-
-/// Whom an announcement is for.
-#[derive(Default)]
-pub struct Readers {
-    /// The rovers' leaves.
-    pub rovers: Vec<Leaf>,
-    /// The relays', each with the squares of its stretch.
-    pub relays: Vec<(Leaf, Vec<Square>)>,
-    /// Those that were given to any other hardware.
-    pub revoked: Vec<Leaf>,
-    /// The squares that some relay may lack.
-    pub new_squares: Vec<Square>,
+    /// The rovers' and the relays', less those that every station was handed.
+    forks: [Vec<Fork>; 2],
+    /// The epoch for whose keys each square's is encrypted. Any that is left out is this one.
+    granted_in: Vec<u32>,
 }
 
 impl From<Broadcast> for Secrets {
     fn from(rovers: Broadcast) -> Self {
-        let relays = None;
-        Secrets { rovers, relays }
+        let (relays, forks, granted_in) = Default::default();
+        Secrets {
+            rovers,
+            relays,
+            forks,
+            granted_in,
+        }
     }
 }
 
@@ -45,44 +42,54 @@ impl Secrets {
         keys: &Keys,
         ground: Option<&[u8; 32]>,
     ) -> Secrets {
-        let relays = |is_wanted: &dyn Fn(&[Square]) -> bool| {
-            Vec::from_iter(
-                readers
-                    .relays
-                    .iter()
-                    .filter(|it| is_wanted(&it.1))
-                    .map(|it| it.0),
-            )
+        let grant = |it: &Grant| {
+            let (key, mut message) = (keys.square_key(it.square)?, Zeroizing::new([0; 64]));
+            let message = postcard::to_slice(&(it.square, key), &mut *message).ok()?;
+            let subtrees = it.nodes.iter().map(|&node| tree.subtree(node));
+            Some((tree.encrypt(it.epoch, subtrees, message), it.epoch))
         };
-        let encrypt = |leaves: &[Leaf], barred: &[Leaf], message: &[u8]| {
-            tree.encrypt(epoch, leaves, &[&readers.revoked, barred].concat(), message)
-        };
-        let grant = |square: &Square| {
-            let [holders, others] =
-                [true, false].map(|has| relays(&|it| it.contains(square) == has));
-            let mut message = Zeroizing::new([0; 64]);
-            let message = postcard::to_slice(&(square, keys.square_key(*square)?), &mut *message);
-            Some(encrypt(&holders, &others, message.ok()?))
-        };
-        let all = relays(&|_| true);
+        let (grants, granted_in) = readers.grants.iter().filter_map(grant).unzip();
+        let [rovers, relays] = [Role::Rover, Role::Relay].map(|role| {
+            let (mut forks, top) = readers.join(tree, role);
+            forks.retain(|it| it.epoch > 0);
+            (forks, top)
+        });
+        let runs = |top| tree.encrypt(epoch, [top], &keys.of_relay(&[]).to_message(None));
         Secrets {
-            rovers: encrypt(&readers.rovers, &all, &keys.to_message(ground)),
-            relays: (!all.is_empty()).then(|| {
-                let runs = encrypt(&all, &[], &keys.of_relay(&[]).to_message(None));
-                (runs, readers.new_squares.iter().filter_map(grant).collect())
-            }),
+            rovers: tree.encrypt(epoch, rovers.1, &keys.to_message(ground)),
+            relays: relays.1.map(|top| (runs(top), grants)),
+            forks: [rovers.0, relays.0],
+            granted_in,
         }
     }
 
-    /// The keys and the ground's secret that `path` opens. A relay adds the squares of its `earlier` keys.
-    pub fn open(&self, path: &PathKeys, earlier: &[Keys]) -> Option<(Keys, Option<[u8; 32]>)> {
-        if let Some(message) = path.decrypt(&self.rovers) {
+    /// The keys of `epoch` and the ground's secret, if `path` opens them. It then moves on to that epoch.
+    /// A relay adds the squares of its `earlier` keys.
+    pub fn open(
+        &self,
+        epoch: u32,
+        path: &mut PathKeys,
+        earlier: &[Keys],
+    ) -> Option<(Keys, Option<[u8; 32]>)> {
+        let before = path.clone();
+        let open = |forks: &[Fork], epoch, broadcast| {
+            let mut path = before.clone();
+            path.climb(forks, epoch);
+            Some((path.decrypt(broadcast)?, path))
+        };
+        if let Some((message, climbed)) = open(&self.forks[0], epoch, &self.rovers) {
+            *path = climbed;
             return Keys::from_message(&message);
         }
         let (runs, grants) = self.relays.as_ref()?;
-        let (mut keys, _) = Keys::from_message(&path.decrypt(runs)?)?;
-        let open = |it| postcard::from_bytes::<(Square, Key)>(&path.decrypt(it)?).ok();
-        (grants.iter().filter_map(open)).for_each(|it| keys.add_square(it.0, &it.1));
+        let (message, climbed) = open(&self.forks[1], epoch, runs)?;
+        *path = climbed;
+        let (mut keys, _) = Keys::from_message(&message)?;
+        let square = |(nth, grant)| {
+            let (message, _) = open(&[], *self.granted_in.get(nth).unwrap_or(&epoch), grant)?;
+            postcard::from_bytes::<(Square, Key)>(&message).ok()
+        };
+        (grants.iter().enumerate().filter_map(square)).for_each(|it| keys.add_square(it.0, &it.1));
         (earlier.iter().flat_map(Keys::squares)).for_each(|it| keys.add_square(it.0, &it.1));
         Some((keys, None))
     }
@@ -91,14 +98,15 @@ impl Secrets {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Place;
     use crate::fence::{Design, Fence, Station};
+    use crate::{Leaf, Place};
 
     const ROVERS: Leaf = 800;
     const RELAYS: Leaf = 200;
     const STOLEN: Leaf = 917;
 
-    fn readers() -> Readers {
+    #[test]
+    fn a_relay_gets_its_own_squares_and_no_row_key_and_a_stolen_one_nothing() {
         let place = |nth| Place {
             x_m: 150.0 * f64::from(nth),
             y_m: 0.0,
@@ -106,28 +114,34 @@ mod tests {
         let stations = (0..RELAYS).map(|nth| Station::new(ROVERS + nth, place(nth), None));
         let fence = Fence::new(Design::default(), stations.collect());
         let relays = (0..RELAYS).map(|nth| (ROVERS + nth, Square::around(&fence, nth)));
-        Readers {
-            rovers: (0..ROVERS).collect(),
-            relays: relays.filter(|it| it.0 != STOLEN).collect(),
-            revoked: vec![STOLEN],
-            new_squares: Vec::new(),
-        }
-    }
-
-    #[test]
-    fn a_relay_gets_its_own_squares_and_no_row_key_and_a_stolen_one_nothing() {
-        let (tree, keys, mut readers) = (KeyTree::new(&[1; 32]), Keys::new(&[2; 32], 9), readers());
+        let relays = Vec::from_iter(relays.filter(|it| it.0 != STOLEN));
+        let (tree, keys) = (KeyTree::new(&[1; 32]), Keys::new(&[2; 32], 9));
+        let mut roles = [
+            vec![Role::Rover; ROVERS.into()],
+            vec![Role::Relay; RELAYS.into()],
+        ]
+        .concat();
+        let mut readers = Readers::default();
+        readers.lease(0, &roles);
+        let forks = [Role::Rover, Role::Relay].map(|it| readers.forks(&tree, it));
+        roles[usize::from(STOLEN)] = Role::Retired;
+        readers.lease(1, &roles);
         for has_moved in [false, true] {
-            if has_moved {
-                readers.new_squares = readers.relays.iter().map(|it| it.1[0]).collect();
-                readers.new_squares.dedup();
+            let mut new = Vec::from_iter(relays.iter().filter(|_| has_moved).map(|it| it.1[0]));
+            new.dedup();
+            for square in new {
+                let holders = relays.iter().filter(|it| it.1.contains(&square));
+                let holders = Vec::from_iter(holders.map(|it| it.0));
+                readers.grant(1, square, &holders, &holders);
             }
-            let secrets = Secrets::new(&tree, 1, &readers, &keys, None);
-            let open =
-                |leaf, earlier: &[_]| Some(secrets.open(&tree.path_keys(leaf, 1), earlier)?.0);
+            let secrets = Secrets::new(&tree, 2, &readers, &keys, None);
+            let open = |leaf, earlier: &[_]| {
+                let mut path = tree.path_keys(leaf, &forks[usize::from(leaf >= ROVERS)], 1);
+                Some(secrets.open(2, &mut path, earlier)?.0)
+            };
             assert_eq!(open(799, &[]), Some(keys.clone()));
             assert_eq!(open(STOLEN, &[]), None);
-            for (leaf, squares) in &readers.relays {
+            for (leaf, squares) in &relays {
                 let own = keys.of_relay(squares);
                 let opened =
                     open(*leaf, &Vec::from_iter((!has_moved).then(|| own.clone()))).unwrap();
@@ -135,8 +149,7 @@ mod tests {
                 assert_eq!(opened.of_relay(squares), own);
             }
             let len = postcard::to_allocvec(&secrets).unwrap().len();
-            println!("{len} bytes");
-            assert!(len < if has_moved { 6_000 } else { 500 });
+            assert!(len < if has_moved { 6_200 } else { 600 }, "{len} bytes");
         }
     }
 }

@@ -245,6 +245,11 @@ impl Node {
         (self.carrier.as_mut()).map_or(vec![], |it| it.take_announcements())
     }
 
+    /// Between runs, whether a relay has been heard to deliver the whole of this announcement.
+    pub fn was_delivered(&self, serial: crate::Serial, bytes: &[u8]) -> bool {
+        (self.carrier.as_ref()).is_some_and(|it| it.was_delivered(serial, bytes))
+    }
+
     /// The stations that the last run on a fence heard to hold an `announcement`. A relay knows of no rover.
     pub fn holders(&self, announcement: &[u8]) -> alloc::vec::Vec<StationId> {
         (self.carrier.as_ref()).map_or(vec![], |it| it.holders(announcement))

@@ -1,6 +1,7 @@
 //! Checks and opens an announcement: its layout, a [`Charter`], an [`Enclosure`] and the operator's signature.
 
 use alloc::string::String;
+use alloc::vec::Vec;
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Charter, Keys, PathKeys, Secrets, Serial, StationId, Terrain, TerrainPatch};
 
 /// The version of an announcement's layout, which includes those of a class and a [`Terrain`].
-pub const ANNOUNCEMENT_LAYOUT: u8 = 5;
+pub const ANNOUNCEMENT_LAYOUT: u8 = 6;
 
 /// The bits of a [`Serial`] that hold the time at which its epoch was made. The rest hold its number.
 const ISSUED_BITS: u32 = 44;
@@ -53,9 +54,30 @@ pub struct Outfit {
     pub terrain: Terrain,
     pub keys: Keys,
     pub recipient: Recipient,
+    /// Empty if the epoch went by hand.
+    pub announcement: Vec<u8>,
+}
+
+impl Charter {
+    /// What announcements are [abridged](crate::abridge) by while its epoch is in force, which has this
+    /// `announcement` unless it went by hand.
+    pub fn common_text(&self, announcement: &[u8]) -> Vec<u8> {
+        match announcement {
+            [] => postcard::to_allocvec(self).expect("plain data"),
+            _ => announcement.into(),
+        }
+    }
 }
 
 impl Enclosure {
+    /// Parses the `signed` part of an announcement. The layout before ends where three lists would be empty.
+    pub fn read(signed: &[u8]) -> Option<(Charter, Enclosure)> {
+        let [5..=ANNOUNCEMENT_LAYOUT, content @ ..] = signed else {
+            return None;
+        };
+        postcard::from_bytes(&[content, &[0; 3]].concat()).ok()
+    }
+
     /// The announced terrain, if it follows from the `known` one.
     pub fn terrain(&self, known: &Terrain) -> Option<Terrain> {
         let patch = self.terrain_patch.as_ref();
@@ -85,8 +107,7 @@ impl Recipient {
         enclosure: &Enclosure,
         earlier: &[Keys],
     ) -> Option<(Keys, Option<[u8; 32]>)> {
-        self.path.advance_to(epoch);
-        let secrets = enclosure.secrets.open(&self.path, earlier);
+        let secrets = enclosure.secrets.open(epoch, &mut self.path, earlier);
         self.path.advance_to(epoch + 1);
         secrets
     }

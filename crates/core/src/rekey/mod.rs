@@ -1,11 +1,12 @@
 //! Carries the announcement of an epoch through the mesh, inside frames that are sent anyway.
 //!
-//! Until the epoch begins, its announcement goes in the frames that a run can spare, under a key of
+//! Until the epoch begins, its announcement goes [abridged](abridge()) in the frames that a run can spare, under a key of
 //! that run, and so does the roll of the stations that have it. A fence's carrier takes it as a parcel
 //! instead. From then on it goes in a few public slots, under a key that outlives epochs, for the
 //! stations that were away. A retired rover holds that key, so nothing that a station hears or decides
 //! bears on the frames that it seals.
 
+mod abridge;
 pub(crate) mod announcement;
 mod fountain;
 mod header;
@@ -14,8 +15,9 @@ mod pace;
 mod roll;
 pub(crate) mod terrain;
 
+pub use abridge::{abridge, unabridge};
 pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
-pub use pace::{least_runs_to_spread, runs_to_spread};
+pub use pace::Allowance;
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -26,6 +28,7 @@ use self::inbox::Inbox;
 use self::roll::Roll;
 use crate::crypto::keys::Key;
 use crate::crypto::seal::{Cipher, fill};
+use crate::fleet::cells::ANNOUNCEMENT_LEN;
 use crate::{Keys, PhaseKind, Run, Slot, StationId, TAG_LEN, Timing};
 
 /// Of the frames that go to the next epoch, one in this many carries the roll.
@@ -64,6 +67,8 @@ struct Next {
     roll: Roll,
     /// The runs for which it has yet to have the air to itself.
     runs_owed: Run,
+    /// Whether a relay has been heard to deliver it, or another station to be in its epoch.
+    is_spread: bool,
 }
 
 /// What a slot can do for an announcement.
@@ -135,14 +140,19 @@ impl Courier {
     pub fn pass_on(&mut self, fountain: Fountain, runs: Run) {
         self.held.insert(fountain.serial);
         self.inbox.forget(&self.held);
-        if let Err(place) = self.place_of(fountain.serial) {
-            let next = Next {
-                fountain,
-                roll: Roll::new(self.timing.stations),
-                runs_owed: runs + 1,
-            };
-            self.waiting.insert(place, next);
-            self.choose_turn();
+        match self.place_of(fountain.serial) {
+            // It may be abridged by another one now.
+            Ok(place) => self.waiting[place].fountain = fountain,
+            Err(place) => {
+                let next = Next {
+                    fountain,
+                    roll: Roll::new(self.timing.stations),
+                    runs_owed: runs + 1,
+                    is_spread: false,
+                };
+                self.waiting.insert(place, next);
+                self.choose_turn();
+            }
         }
     }
 
@@ -166,10 +176,22 @@ impl Courier {
             .binary_search_by_key(&serial, |it| it.fountain.serial)
     }
 
-    /// The announcement whose turn it is, for [`Node::announce`](crate::Node::announce).
-    pub fn parcel(&self) -> Option<(Serial, &[u8])> {
-        let fountain = &self.waiting.get(self.turn)?.fountain;
-        Some((fountain.serial, &fountain.bytes))
+    /// The announcement whose turn it is, for [`Node::announce`](crate::Node::announce). While that is only
+    /// repeated for latecomers, a short one that has not spread goes with it.
+    pub fn parcels(&self) -> Vec<(Serial, &[u8])> {
+        let turn = self.waiting.get(self.turn);
+        let next = (self.waiting.iter().find(|it| !it.is_spread)).filter(|it| {
+            turn.is_some_and(|it| it.is_spread) && it.fountain.bytes.len() <= ANNOUNCEMENT_LEN
+        });
+        let both = turn.into_iter().chain(next).map(|it| &it.fountain);
+        both.map(|it| (it.serial, &it.bytes[..])).collect()
+    }
+
+    /// Notes each announcement that [`was_delivered`](crate::Node::was_delivered).
+    pub fn note_deliveries(&mut self, was_delivered: impl Fn(Serial, &[u8]) -> bool) {
+        for it in self.waiting.iter_mut().filter(|it| !it.is_spread) {
+            it.is_spread = was_delivered(it.fountain.serial, &it.fountain.bytes);
+        }
     }
 
     /// Adds each announcement's [`holders`](crate::Node::holders) to its roll.
@@ -182,6 +204,11 @@ impl Courier {
     /// Whether the station has had that announcement.
     pub fn knows(&self, serial: Serial) -> bool {
         serial <= self.serial || self.held.contains(&serial) || self.declined.contains(&serial)
+    }
+
+    /// Whether the fleet has been heard to have this waiting epoch.
+    pub fn is_spread(&self, serial: Serial) -> bool {
+        (self.place_of(serial)).is_ok_and(|it| self.waiting[it].is_spread)
     }
 
     /// The latest epoch that the station holds.
@@ -283,7 +310,9 @@ impl Courier {
         else {
             return false;
         };
-        if !self.knows(serial) {
+        if let Ok(place) = self.place_of(serial) {
+            self.waiting[place].is_spread = true;
+        } else if !self.knows(serial) {
             self.inbox.add_first_hand(serial, len, &payload, true);
         }
         !self.knows(serial)
@@ -352,7 +381,7 @@ fn pieces_in(frame_len: usize) -> usize {
 mod tests {
     use super::*;
     use crate::crypto::golden::pin;
-    use crate::{Class, KeyTree};
+    use crate::{Class, KeyTree, Readers, Role, Secrets};
 
     #[test]
     fn the_bytes_of_a_piece_of_a_roll_and_of_a_broadcast_are_pinned() {
@@ -362,8 +391,10 @@ mod tests {
             slots_per_run: 800,
             ..Timing::of(&Class::new(30, 1, 2, 3))
         };
-        let broadcast = KeyTree::new(&[1; 32]).encrypt(2, &[0, 1, 5], &[4], b"keys");
-        let bytes = postcard::to_allocvec(&broadcast).unwrap();
+        let (tree, mut readers) = (KeyTree::new(&[1; 32]), Readers::default());
+        readers.lease(2, &[Role::Rover, Role::Retired, Role::Rover]);
+        let secrets = Secrets::new(&tree, 2, &readers, &Keys::new(&[2; 32], 9), None);
+        let bytes = postcard::to_allocvec(&secrets).unwrap();
         pin("epoch-keys", &bytes);
         let mut courier = Courier::new(timing, 5, 6, &[3; 32], 2, Fountain::new(2, &bytes));
         courier.pass_on(Fountain::new(3, &bytes).unwrap(), 1);

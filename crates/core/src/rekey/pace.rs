@@ -8,23 +8,44 @@ use crate::{Fleet, Run, ScheduleKind};
 /// The laps in which one frame of pieces gets through a mesh's narrowest place.
 const LAPS_A_FRAME: u64 = 24;
 
-/// The whole runs to allow between handing a station of `fleet` an announcement of `len` bytes and that
-/// epoch's first run.
-pub fn runs_to_spread(fleet: &Fleet, len: u16) -> Run {
-    if let Some(timetable) = fleet.timetable() {
-        return timetable.runs_to_deliver(len.into());
-    }
-    let timing = fleet.timing();
-    let frames = needed_pieces(len).div_ceil(pieces_in(timing.frame_len).max(1)) as u64;
-    runs_to_cross(fleet) + (frames * LAPS_A_FRAME).div_ceil(timing.slots_per_run / timing.lap_slots)
+/// The whole runs between handing a station an announcement and that epoch's first run.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    /// Those to allow.
+    pub runs: Run,
+    /// Those of them for which it must have the air to itself.
+    pub alone: Run,
+    /// The fewest with which a station passes on one that was forced on it.
+    pub forced: Run,
+    /// Whether all stations get it in the same run, so that it splits no fleet even if it is late.
+    pub arrives_at_once: bool,
 }
 
-/// The fewest with which it is still likely to reach every station. Apertures spare many frames
-/// however deep the mesh is, and one run has been enough in trials.
-pub fn least_runs_to_spread(fleet: &Fleet, len: u16) -> Run {
-    match fleet.class().schedule {
-        ScheduleKind::Apertures => runs_to_spread(fleet, len) - runs_to_cross(fleet),
-        _ => runs_to_spread(fleet, len),
+impl Allowance {
+    /// For `len` bytes on the air of `fleet`.
+    pub fn of(fleet: &Fleet, len: u16) -> Self {
+        if let Some(timetable) = fleet.timetable() {
+            let least = timetable.runs_to_deliver(len.into());
+            let runs = least.next_multiple_of(2);
+            return Allowance {
+                runs,
+                alone: if least == 1 { 1 } else { runs },
+                forced: runs,
+                arrives_at_once: runs == 2,
+            };
+        }
+        let timing = fleet.timing();
+        let frames = needed_pieces(len).div_ceil(pieces_in(timing.frame_len).max(1)) as u64;
+        let to_send = (frames * LAPS_A_FRAME).div_ceil(timing.slots_per_run / timing.lap_slots);
+        let runs = runs_to_cross(fleet) + to_send;
+        // Apertures spare many frames however deep the mesh is, and one run has been enough in trials.
+        let is_roomy = fleet.class().schedule == ScheduleKind::Apertures;
+        Allowance {
+            runs,
+            alone: runs,
+            forced: if is_roomy { to_send } else { runs },
+            arrives_at_once: false,
+        }
     }
 }
 

@@ -87,8 +87,11 @@ cases! {
         VotersMoveAtOnce => RunLost,
         VotersMoveAtABareQuorum => RunLost
     ]
-    no_run_is_lost_to_changes_in_a_row: CALM ["abcde", "abcdE", "abcdE*+", "abcE$"] { ticks: 14 } [
-        NoTurnsToSpread => RunLost,
+    no_run_is_lost_to_changes_in_a_row: CALM ["abcde", "abcdE", "abcdE*+", "abcE"] { ticks: 14 } [
+        NoTurnsToSpread => RunLost
+    ]
+    a_theft_waits_for_no_change: CALM ["abcde", "abcdE", "abcdE*+", "abcE$"] { ticks: 14 } [
+        TheftsAreLong => ThiefStillIn,
         LaterEpochSupersedes => RunLost
     ]
     a_theft_overtakes_a_planned_season: CALM ["abcde", "abcde*>", "abcd$", "abcd*>"] { ticks: 12 } [

@@ -1,5 +1,6 @@
 //! Every history within a story's bounds.
 
+use quiet_mesh_core::Allowance;
 use quiet_mesh_core::chain::{Chain, Disk, in_force, is_wanted};
 use stateright::{Checker, HasDiscoveries, Model, Path, Property};
 
@@ -80,13 +81,24 @@ impl Bounds {
 }
 
 impl Story {
+    /// A theft's announcement is short enough for one run.
+    fn runs_alone(&self, epoch: usize) -> u64 {
+        RUNS_TO_SPREAD - u64::from(self.is_marked(epoch, '$') && !self.breaks(TheftsAreLong))
+    }
+
     fn operator_moves(&self, Point { fleet, .. }: &Point, moves: &mut Vec<Move>) {
         let chain = || Chain::new(fleet.epochs.to_vec());
+        let needs = |_: &_| Allowance {
+            runs: RUNS_TO_SPREAD,
+            alone: self.runs_alone(fleet.epochs.len()),
+            forced: RUNS_TO_SPREAD,
+            arrives_at_once: true,
+        };
         let starts = match self.bounds.calm {
             _ if fleet.epochs.len() == self.rosters.len() => return,
             _ if self.is_marked(fleet.epochs.len(), '>') => vec![fleet.now + FAR],
             Some(_) if self.breaks(NoTurnsToSpread) => vec![fleet.now + i128::from(RUNS_TO_SPREAD)],
-            Some(_) => vec![chain().earliest_start_ns(fleet.now, RUNS_TO_SPREAD)],
+            Some(_) => vec![chain().earliest_start_ns(fleet.now, needs)],
             None => self.bounds.leads.iter().map(|it| fleet.now + it).collect(),
         };
         for start in starts {
@@ -164,8 +176,8 @@ impl Story {
             let is_open = |it: usize| self.rosters[it] & stolen != 0;
             let mut others = members(has_stayed & !stolen);
             let is_shut_out = others.all(|it| !fleet.in_force(self, it).is_some_and(is_open));
-            fleet.judge(*runs < 3 || is_shut_out, Breach::ThiefStillIn);
-            *runs = 3.min(*runs + 1);
+            fleet.judge(*runs < 2 || is_shut_out, Breach::ThiefStillIn);
+            *runs = 2.min(*runs + 1);
         }
         fleet.hear_notices(self);
         let committers = fleet.play_calmly(self);
@@ -178,7 +190,10 @@ impl Story {
                 .map_or(1, |it| it.1 + 1)
         };
         point.spreading = carried.map(|it| (it, runs(it)));
-        if let Some((epoch, _)) = point.spreading.take_if(|it| it.1 == RUNS_TO_SPREAD.into()) {
+        if let Some((epoch, _)) = point
+            .spreading
+            .take_if(|it| it.1 == self.runs_alone(it.0).into())
+        {
             members(on & !stolen).for_each(|it| fleet.give(self, it, epoch));
             point.spread |= 1 << epoch;
         }

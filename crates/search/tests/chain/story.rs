@@ -62,6 +62,7 @@ pub enum Broken {
     LatestStartWins,
     LaterEpochSupersedes,
     NoTurnsToSpread,
+    TheftsAreLong,
     NoticeKeepsTheEpochsCalendar,
     NoticeNonceIsTheRun,
     NumberGivenTwice,

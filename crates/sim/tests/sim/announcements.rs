@@ -66,6 +66,18 @@ fn an_announcement_reaches_the_main_job_s_fleet() {
     );
 }
 
+#[test]
+fn a_theft_s_announcement_takes_one_run_and_a_longer_one_reaches_all_or_none_in_it() {
+    let scenario = canyon(12, 3_000.0, 1);
+    let (mut sim, all) = (fleet(&scenario), scenario.stations.len());
+    impair(&mut sim, &scenario, |_, _| 0.1);
+    for id in (0..all as StationId).step_by(3) {
+        let [short, long] =
+            [750, 1_500].map(|len| announce(&mut sim, id, &noise(id, len), &mut ())[0]);
+        assert!(short == 0 && [0, all - 1].contains(&long), "from {id}");
+    }
+}
+
 /// All pass on two earlier ones by turns, as their drivers do. A second rover gets another a run later.
 #[test]
 fn an_announcement_takes_two_runs_although_others_are_under_way() {

@@ -88,6 +88,13 @@ fn lone_relay(state: &State) -> Option<String> {
 }
 
 fn lone_epoch(state: &State) -> Option<String> {
+    if let Some(late) = (state.unspread.iter()).find(|it| Some(it.first_run()) <= state.last_run) {
+        return Some(format!(
+            "this station may be the only one that has epoch {}, which then takes force only after \
+             it hears its fleet again. If that cannot wait, repeat the change --via another",
+            late.fleet.epoch()
+        ));
+    }
     let played = (state.last_run? + 1).checked_sub(state.identity.first_run())?;
     let epoch = state.identity.fleet.epoch();
     (epoch > 0 && played > 1 && state.runs_lost > played).then(|| {

@@ -28,7 +28,7 @@ pub(super) fn of(state: &State) -> Status {
         role: fleet.roles()[usize::from(identity.id())],
         silent: state.silence().is_some(),
         epoch: fleet.epoch(),
-        next_epoch: state.next.as_ref().map(|next| next_epoch(state, next)),
+        next_epoch: state.next_held().map(|next| next_epoch(state, next)),
         last_commit: state.node.last_commit(),
         season: fleet.season(),
         algorithm: fleet.algorithm().name(),
@@ -83,7 +83,7 @@ fn next_run(state: &State, run: Run) -> NextRun {
     let period = Duration::from_nanos(state.identity.fleet.timing().period_ns);
     // Another epoch may have another period, or keep to another part of it.
     let air = |it: &Identity| (it.fleet.timing().clone(), it.card.roster.shift_ns);
-    let next = state.next.as_ref().filter(|next| next.first_run() <= run);
+    let next = state.next_held().filter(|next| next.first_run() <= run);
     let keeps_pace = !state.clock_waits && next.is_none_or(|it| air(it) == air(&state.identity));
     let is_in_pace = |timed| keeps_pace && timed >= state.identity.first_run();
     let starts_at = (state.run_start).filter(|it| it.is_timed && is_in_pace(it.run));

@@ -1,9 +1,10 @@
 //! What the disk's thread does about epochs: it takes announcements, and changes over.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{Fountain, Recent, Run, Time, erase_stack};
+use quiet_mesh_core::{Recent, Run, Time, erase_stack, unabridge};
 
 use super::disk::{Disk, report};
 use super::draws::Draws;
@@ -15,21 +16,31 @@ use crate::fleet::{Identity, Offer, Outlook, ShutOut, Unwanted, epochs, signed_s
 use crate::{Folder, install_announcement};
 
 impl Disk {
-    pub(super) fn take_announcement(&self, shared: &Shared, bytes: &[u8]) -> Result<()> {
+    pub(super) fn take_announcement(&self, shared: &Shared, heard: &[u8]) -> Result<()> {
         let held = Vec::from_iter(shared.gate().later_epochs().cloned());
         let current = shared.lock().identity.clone();
+        let restore = |by: &Arc<Identity>| {
+            let whole = unabridge(heard, &by.common_text().unwrap_or_default())?;
+            Some((
+                signed_serial(&whole, held.last().unwrap_or(&current)),
+                whole,
+            ))
+        };
+        let mut restored = held.iter().filter_map(restore);
+        let restored = restored
+            .find(|it| it.0.is_some())
+            .or_else(|| restore(&current));
+        let (serial, ref bytes) = restored.unwrap_or_default();
         // It is passed on before it is saved, or every hop would wait for a card.
-        let serial = signed_serial(bytes, held.last().unwrap_or(&current));
         if (shared.lock().courier.as_ref().zip(serial)).is_some_and(|(it, serial)| it.knows(serial))
         {
             return Ok(());
         }
-        if let Some(fountain) = serial.and_then(|it| Fountain::new(it, bytes))
+        if let Some(offer) = serial.and_then(|it| Offer::new(it, bytes, &current, &[]))
             && let Some(courier) =
-                (shared.lock().courier.as_mut()).filter(|it| it.latest() < fountain.serial)
+                (shared.lock().courier.as_mut()).filter(|it| it.latest() < offer.fountain.serial)
         {
-            let offer = Offer::new(fountain, &current);
-            courier.pass_on(offer.fountain, offer.runs);
+            courier.pass_on(offer.fountain, offer.allowance.runs);
         }
         let installed = install_announcement(&self.folder, bytes, &self.catalog);
         self.find_next_epoch(shared)?;
@@ -51,6 +62,13 @@ impl Disk {
             }
             Err(Err(error)) => Err(error).context("cannot install the announcement that was heard"),
         }
+    }
+
+    /// Lets the station begin an `epoch` that it was handed.
+    pub(super) fn note_spread(&self, shared: &Shared, epoch: &Identity) -> Result<()> {
+        epochs::note_spread(&self.folder, epoch, &self.catalog)
+            .context("cannot note that the fleet has the next epoch")?;
+        self.find_next_epoch(shared)
     }
 
     pub(super) fn find_next_epoch(&self, shared: &Shared) -> Result<()> {
@@ -90,7 +108,10 @@ impl Disk {
         })?;
         (self.key_file, self.keys) = (key_file, keys);
         report(shared, Duty::EraseKeys, erased);
-        self.find_next_epoch(shared)
+        let found = self.find_next_epoch(shared);
+        shared.update(State::settled_in);
+        shared.wake_air();
+        found
     }
 
     /// Plays on from that time as a new start would, with the keys on the disk.
@@ -165,6 +186,7 @@ fn follow(outlook: Outlook, next: Option<Draws>, state: &mut State, gate: &mut G
         courier.expect(outlook.serials);
     }
     state.offers = outlook.offers;
+    state.unspread = outlook.unspread.into_iter().map(Arc::new).collect();
     gate.after_next = outlook.waiting.into_iter().map(Arc::new).collect();
     state.next = next.as_ref().map(|it| it.identity.clone());
     state.shut_out = outlook.shut_out;
@@ -190,11 +212,23 @@ impl State {
             .extract_if(.., |it| next_run.is_some() || it.until == Run::MAX);
         for offer in decided.filter(|it| next_run <= Some(it.until)) {
             let serial = offer.fountain.serial;
-            courier.pass_on(offer.fountain, offer.runs);
+            courier.pass_on(offer.fountain, offer.allowance.runs);
             if offer.is_joined {
                 courier.answer_roll(serial);
             }
         }
+    }
+
+    /// The first epoch to come, whether or not the fleet has it yet.
+    pub fn next_held(&self) -> Option<&Arc<Identity>> {
+        (self.next.iter().chain(&self.unspread))
+            .min_by_key(|it| (it.fleet.link().start.ns, Reverse(it.serial())))
+    }
+
+    /// One of the epochs that only this station had, once it has heard that the fence has it.
+    pub(super) fn newly_spread(&self) -> Option<&Arc<Identity>> {
+        let courier = self.courier.as_ref()?;
+        (self.unspread.iter()).find(|it| courier.is_spread(it.serial()))
     }
 
     /// Why no run would count an input that the station took now.

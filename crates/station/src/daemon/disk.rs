@@ -51,13 +51,14 @@ impl Disk {
                     let found = self.find_next_epoch(shared).map_err(|it| format!("{it:#}"));
                     shared.update(|state| state.tell(Notice::Reloaded(ticket, found)));
                 }
-                Chore::TakeAnnouncement((pieces, mut whole)) => {
+                Chore::TakeAnnouncement((pieces, mut whole, spread)) => {
                     // Pieces that give nothing are no fault: others follow.
                     whole.extend(pieces.and_then(|it| it.decode()));
                     let taken = whole
                         .iter()
                         .map(|it| self.take_announcement(shared, it).err());
-                    let error = taken.fold(None, Option::or);
+                    let unnoted = spread.and_then(|it| self.note_spread(shared, &it).err());
+                    let error = taken.fold(unnoted, Option::or);
                     shared.update(|state| {
                         state.announcement_taken(error.map(|it| format!("{it:#}")))
                     });

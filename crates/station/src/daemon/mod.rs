@@ -118,6 +118,7 @@ impl Daemon {
         state.courier = identity.open_courier(random_salt()?)?;
         let epoch = identity.fleet.epoch();
         identity.mark_entered();
+        identity.note_owner(folder.path());
         let draws = Draws::new(identity, &keys, salt);
         let mut gate = Gate::open(draws, state.latest_known(), state.proven_run());
         gate.former = state.former_epochs().to_vec();

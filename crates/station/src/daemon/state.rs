@@ -38,6 +38,8 @@ pub(crate) struct State {
     pub announcement_error: Option<String>,
     pub identity: Arc<Identity>,
     pub next: Option<Arc<Identity>>,
+    /// [`Outlook::unspread`](crate::fleet::Outlook::unspread).
+    pub unspread: Vec<Arc<Identity>>,
     pub(super) former: Option<Former>,
     pub shut_out: Option<ShutOut>,
     /// The runs in a row in which it has not heard most of its fleet.
@@ -103,6 +105,8 @@ struct Chores {
     reloads: Vec<u64>,
     announcement: Option<Heard>,
     is_taking_announcement: bool,
+    /// Whether the epoch has just begun, and the station has yet to see which others it holds.
+    is_settling_in: bool,
     /// A reading that shows that the later ones were wrong.
     back_to: Option<StepBack>,
     /// The reading that the station last failed to go back to. It tries again at each deadline, which
@@ -110,8 +114,8 @@ struct Chores {
     failed_back_to: Option<Time>,
 }
 
-/// Announcements that nobody has checked: one in pieces, and any that came whole.
-pub(super) type Heard = (Option<Pieces>, Vec<Vec<u8>>);
+/// Announcements that nobody has checked: one in pieces, and any that came whole. Then an epoch that has spread.
+pub(super) type Heard = (Option<Pieces>, Vec<Vec<u8>>, Option<Arc<Identity>>);
 
 /// One job for the disk's thread.
 pub(super) enum Chore {
@@ -152,6 +156,7 @@ impl State {
             announcement_error: None,
             identity,
             next: None,
+            unspread: Vec::new(),
             former,
             shut_out: None,
             runs_lost: 0,
@@ -228,7 +233,8 @@ impl State {
             courier.advance_to(self.node.keys().run());
             let has_fleet = |it: RunReport| self.identity.has_most_of_the_fleet(&it);
             courier.release(|| self.node.status().last_run.is_some_and(has_fleet));
-            self.node.announce(courier.parcel().as_slice());
+            courier.note_deliveries(|serial, bytes| self.node.was_delivered(serial, bytes));
+            self.node.announce(&courier.parcels());
         }
         if let Time::At { slot, .. } = now {
             self.take_announcements(slot);
@@ -236,18 +242,21 @@ impl State {
     }
 
     fn take_announcements(&mut self, slot: Slot) {
+        let spread = self.newly_spread().cloned();
         if let Some(courier) =
             (self.courier.as_mut()).filter(|_| !self.chores.is_taking_announcement)
         {
             let (pieces, whole) = (courier.take_pieces(slot), self.node.take_announcements());
-            self.chores.announcement =
-                (pieces.is_some() || !whole.is_empty()).then_some((pieces, whole));
+            self.chores.announcement = (pieces.is_some() || !whole.is_empty() || spread.is_some())
+                .then_some((pieces, whole, spread));
             self.chores.is_taking_announcement = self.chores.announcement.is_some();
         }
     }
 
     pub(super) fn overhear(&mut self, frame: &[u8]) {
-        if self.courier.as_mut().is_some_and(|it| it.overhear(frame)) {
+        if self.courier.as_mut().is_some_and(|it| it.overhear(frame))
+            || self.newly_spread().is_some()
+        {
             self.runs_lost = 0;
             self.take_announcements(Slot::MAX);
         }
@@ -371,6 +380,10 @@ impl State {
         self.tell(Notice::Changed);
     }
 
+    pub(super) fn settled_in(&mut self) {
+        self.chores.is_settling_in = false;
+    }
+
     pub(super) fn begin_epoch(
         &mut self,
         secrets: (Keys, u64),
@@ -383,6 +396,7 @@ impl State {
         (self.former, self.keys_from, self.salt) = (former, keys_from, salt);
         (self.courier, self.announcement_error) = (courier, None);
         (self.identity, self.next) = (identity, None);
+        self.chores.is_settling_in = true;
         (self.is_uninvited, self.runs_shut) = (false, 0);
         self.lose_time();
         self.tell(Notice::Changed);
@@ -443,6 +457,7 @@ impl State {
             // The folder is read again for these.
             offers: _,
             next: _,
+            unspread: _,
             shut_out: _,
             // The radio's thread renews these.
             silence: _,
@@ -555,6 +570,7 @@ impl State {
     /// Whether the next epoch has begun or may have, and nothing but the disk's work stands in its way.
     pub(super) fn is_changing_epoch(&self) -> bool {
         self.chores.is_taking_announcement
+            || self.chores.is_settling_in
             || self.chores.back_to.is_some()
             || self.epoch_to_begin().is_some()
     }

@@ -4,8 +4,8 @@
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{Signer, SigningKey};
 use quiet_mesh_core::{
-    ANNOUNCEMENT_LAYOUT as LAYOUT, Charter, Enclosure, KeyTree, Keys, Leaf, MAX_ANNOUNCEMENT_LEN,
-    Recipient, Secrets, Terrain,
+    ANNOUNCEMENT_LAYOUT as LAYOUT, Charter, Enclosure, Fork, KeyTree, Keys, Leaf,
+    MAX_ANNOUNCEMENT_LEN, Recipient, Secrets, Terrain,
 };
 use quiet_mesh_upgrade::convert_announcement;
 use serde::Deserialize;
@@ -23,12 +23,12 @@ pub(super) struct Announcement {
 }
 
 impl OperatorKey {
-    /// What the station at `leaf` is given during `epoch`.
-    pub fn recipient(&self, leaf: Leaf, epoch: u32) -> Recipient {
+    /// What the station at `leaf`, under these `forks`, is given during `epoch`.
+    pub fn recipient(&self, leaf: Leaf, forks: &[Fork], epoch: u32) -> Recipient {
         Recipient {
             operator: self.signing_key().verifying_key().to_bytes(),
             courier_key: self.derive("quiet-mesh relay"),
-            path: self.tree().path_keys(leaf, epoch + 1),
+            path: self.tree().path_keys(leaf, forks, epoch + 1),
         }
     }
 
@@ -40,13 +40,8 @@ impl OperatorKey {
         key_id: &str,
         (keys, ground_secret): (&Keys, Option<&[u8; 32]>),
     ) -> Result<Vec<u8>> {
-        let secrets = Secrets::new(
-            &self.tree(),
-            roster.epoch,
-            &roster.readers(),
-            keys,
-            ground_secret,
-        );
+        let readers = roster.readers();
+        let secrets = Secrets::new(&self.tree(), roster.epoch, &readers, keys, ground_secret);
         let enclosure = Enclosure {
             key_id: key_id.into(),
             terrain_id: terrain.id(),
@@ -68,7 +63,7 @@ impl OperatorKey {
         SigningKey::from_bytes(&self.derive("quiet-mesh operator's signature"))
     }
 
-    fn tree(&self) -> KeyTree {
+    pub fn tree(&self) -> KeyTree {
         KeyTree::new(&self.derive("quiet-mesh rovers' tree"))
     }
 
@@ -126,8 +121,7 @@ impl Announcement {
         let signed = recipient.verify(bytes).context(
             "it is damaged, or was not signed with the operator key of this station's epoch",
         )?;
-        if let [LAYOUT, content @ ..] = signed {
-            let (charter, enclosure) = postcard::from_bytes(content)?;
+        if let Some((charter, enclosure)) = Enclosure::read(signed) {
             let roster = Roster::of_charter(charter);
             return Ok(Announcement { roster, enclosure });
         }
@@ -171,6 +165,6 @@ mod tests {
             (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (5, "90b02d39ceee3a26"));
+        assert_eq!((LAYOUT, &digest[..16]), (6, "12ab2d23d49c9781"));
     }
 }

@@ -1,7 +1,7 @@
 //! Sets up the courier of announcements from a station's identity.
 
 use anyhow::Result;
-use quiet_mesh_core::{Courier, Fountain, Run, RunReport, least_runs_to_spread};
+use quiet_mesh_core::{Allowance, Courier, Fountain, RunReport, abridge};
 
 use super::Identity;
 use super::identity::ANNOUNCEMENT;
@@ -9,10 +9,14 @@ use super::identity::ANNOUNCEMENT;
 /// Marks an epoch that the station was only told the others have.
 pub(super) const CAUGHT_UP: &str = "caught-up";
 
+/// Marks an epoch that the station was handed, until it has heard that the fence has it.
+pub(super) const UNSPREAD: &str = "unspread";
+
 impl Identity {
     /// The station's courier during this epoch. An identity of format 1 has none.
     pub fn open_courier(&self, salt: u64) -> Result<Option<Courier>> {
-        let (timing, current) = (self.fleet.timing().clone(), self.fountain()?);
+        let timing = self.fleet.timing().clone();
+        let current = Fountain::new(self.serial(), &self.announcement()?);
         let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
         let mut courier = self.open_recipient()?.map(|it| open(it.courier_key));
         // New hardware has its epoch whether or not the fleet was ever given that.
@@ -23,14 +27,24 @@ impl Identity {
         Ok(courier)
     }
 
+    /// Whether the fleet may never get this epoch, which therefore cancels none yet.
+    pub(super) fn is_unspread(&self) -> bool {
+        self.path.join(UNSPREAD).exists() && !self.is_entered()
+    }
+
+    /// Whether the air has carried this epoch to every station, or is doing so.
+    pub(super) fn is_delivered(&self) -> bool {
+        self.files().any(|it| it == ANNOUNCEMENT) && !self.is_unspread() && !self.is_caught_up()
+    }
+
     pub(super) fn is_caught_up(&self) -> bool {
         self.path.join(CAUGHT_UP).exists()
     }
 
-    /// The latest run in which this station can start to pass on an announcement of `len` bytes, for
-    /// every other to have it by `first_run`.
-    pub(super) fn last_run_to_spread(&self, len: u16, first_run: Run) -> Option<Run> {
-        first_run.checked_sub(least_runs_to_spread(&self.fleet, len))
+    /// The time that a `whole` announcement needs to spread during this epoch.
+    pub(super) fn allowance(&self, whole: &[u8]) -> Result<Allowance> {
+        let len = abridge(whole, &self.common_text()?).len();
+        Ok(Allowance::of(&self.fleet, len.try_into()?))
     }
 
     /// Whether a run shows that most rovers or most relays are in this epoch. The others may be needed
@@ -42,9 +56,13 @@ impl Identity {
         report.run >= self.first_run() && (report.stall.is_none() || has_rovers || has_relays)
     }
 
-    /// Any announcement of this epoch, ready to be passed on.
-    pub fn fountain(&self) -> Result<Option<Fountain>> {
-        let bytes = self.read(ANNOUNCEMENT)?;
-        Ok(bytes.and_then(|bytes| Fountain::new(self.serial(), &bytes)))
+    /// Empty if the epoch went by hand.
+    pub fn announcement(&self) -> Result<Vec<u8>> {
+        Ok(self.read(ANNOUNCEMENT)?.unwrap_or_default().to_vec())
+    }
+
+    /// What announcements are abridged by during this epoch.
+    pub fn common_text(&self) -> Result<Vec<u8>> {
+        Ok((self.card.roster.charter()).common_text(&self.announcement()?))
     }
 }

@@ -10,6 +10,7 @@ use quiet_mesh_core::chain::is_wanted;
 use quiet_mesh_core::{Catalog, Fleet, Outfit, StationId};
 use quiet_mesh_radio::PublicFleet;
 
+use super::courier::UNSPREAD;
 use super::identity::{BY_HAND, Card, ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
 use super::{Identity, Roster};
@@ -95,6 +96,7 @@ pub fn outfit_of(folder: &Folder, catalog: &Catalog) -> Result<(Outfit, PublicFl
         terrain: identity.card.roster.terrain(identity.site.as_ref()),
         keys: identity.open_keys()?.1,
         recipient: identity.recipient()?,
+        announcement: identity.announcement()?,
     };
     Ok((outfit, identity.radio_fleet()))
 }
@@ -160,7 +162,8 @@ impl<'a> Epochs<'a> {
             .iter()
             .map(|it| &it.roster)
             .filter(|it| !self.stays_in(it));
-        let held = self.all().map(|it| &it.card.roster).chain(retirements);
+        let spread = self.all().filter(|it| !it.is_unspread());
+        let held = spread.map(|it| &it.card.roster).chain(retirements);
         let held = held.filter(|it| !roster.displaces(it));
         is_wanted(
             &roster.link(),
@@ -204,9 +207,10 @@ impl<'a> Epochs<'a> {
         let roster = &new.card.roster;
         let is_displaced = |it: &Roster| roster.displaces(it) && it.serial() != roster.serial();
         self.discard_if(is_displaced)?;
+        let is_sure = !new.is_unspread();
         put(self.folder, new)?;
-        Ok(self
-            .discard_if(|it| !is_displaced(it) && (roster.cancels(it) || roster.displaces(it)))?)
+        let is_void = |it: &Roster| is_sure && roster.cancels(it) || roster.displaces(it);
+        Ok(self.discard_if(|it| !is_displaced(it) && is_void(it))?)
     }
 }
 
@@ -311,6 +315,13 @@ fn put(folder: &Folder, new: &Identity) -> io::Result<()> {
 
 fn cannot_write(folder: &Folder) -> String {
     format!("cannot write to {}", folder.identity().display())
+}
+
+/// Notes that the fleet has an `epoch` which the station was handed, and erases those that it cancels.
+pub(crate) fn note_spread(folder: &Folder, epoch: &Identity, catalog: &Catalog) -> Result<()> {
+    let epochs = Epochs::lock(folder, catalog)?;
+    absent_is_fine(fs::remove_file(epoch.path.join(UNSPREAD)))?;
+    Ok(epochs.discard_if(|it| epoch.card.roster.cancels(it))?)
 }
 
 /// Keeps `epoch` from being cancelled while the handle is open. None if it has been already.

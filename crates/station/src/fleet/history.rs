@@ -54,6 +54,8 @@ pub(super) struct History {
     records: BTreeMap<Rank, Record>,
     /// The operator's folders that are still there.
     folders: BTreeMap<PathBuf, Rank>,
+    /// Every folder repeats every line, so each is parsed only once.
+    lines: BTreeMap<String, Rank>,
 }
 
 /// Where a folder that has no history may hide epochs.
@@ -73,18 +75,28 @@ impl Roster {
 
 impl Record {
     fn of(roster: &Roster, place: &Path) -> Self {
+        let mut readers = roster.readers.clone();
+        readers.iter_mut().for_each(|it| it.grants.clear());
         Record {
             calendar: roster.calendar(),
             roster: Roster {
                 names: Vec::new(),
                 leaves: Vec::new(),
                 leaves_given: roster.unused_leaf(),
+                readers,
                 ..roster.clone()
             },
             place: place.to_string_lossy().into(),
             is_by_hand: roster.leaves.is_empty(),
             unrecorded_successors: None,
         }
+    }
+
+    /// A line is torn only if its epoch was never made.
+    fn parse(line: &str) -> Option<Self> {
+        let mut record = Value::Object(serde_json::from_str(line).ok()?);
+        record["roster"] = serde_json::json!(parse_roster(record["roster"].take()).ok()?);
+        Record::deserialize(record).ok()
     }
 
     fn line(&self) -> String {
@@ -145,9 +157,14 @@ impl History {
 
     /// Takes in one folder, and returns the places that it names.
     fn read(&mut self, place: &Path) -> Result<Vec<PathBuf>> {
-        let [own, linked] = [HISTORY, HISTORY_LINK].map(|it| records_in(&place.join(it)));
+        let [own, linked] = [HISTORY, HISTORY_LINK].map(|it| text_of(&place.join(it)));
         let mut places = Vec::new();
-        for record in own?.into_iter().chain(linked?) {
+        for line in own?.lines().chain(linked?.lines()) {
+            let new = Some(line).filter(|&it| !self.lines.contains_key(it));
+            let Some(record) = new.and_then(Record::parse) else {
+                continue;
+            };
+            self.lines.insert(line.into(), record.roster.rank());
             places.push(PathBuf::from(&record.place));
             let known = self.records.get(&record.roster.rank());
             if known.is_none() || record.unrecorded_successors.is_none() {
@@ -298,23 +315,17 @@ impl History {
 
     /// Adds the records that the file at `path` lacks.
     fn append_to(&self, path: &Path) -> io::Result<()> {
-        let held = BTreeSet::from_iter(records_in(path)?.iter().map(|it| it.roster.rank()));
+        let rank = |line| {
+            (self.lines.get(line).copied()).or_else(|| Some(Record::parse(line)?.roster.rank()))
+        };
+        let text = text_of(path)?;
+        let held = BTreeSet::from_iter(text.lines().filter_map(rank));
         let mut file = (File::options().create(true).append(true).mode(0o600)).open(path)?;
         for (_, record) in self.records.iter().filter(|it| !held.contains(it.0)) {
             file.write_all(format!("\n{}", record.line()).as_bytes())?;
         }
         file.sync_all()
     }
-}
-
-/// A line is torn only if its epoch was never made.
-fn records_in(file: &Path) -> io::Result<Vec<Record>> {
-    let record = |line| {
-        let mut record = Value::Object(serde_json::from_str(line).ok()?);
-        record["roster"] = serde_json::json!(parse_roster(record["roster"].take()).ok()?);
-        Record::deserialize(record).ok()
-    };
-    Ok(text_of(file)?.lines().filter_map(record).collect())
 }
 
 fn near(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
@@ -342,6 +353,7 @@ fn fleet_at(place: &Path) -> Option<Option<String>> {
 fn text_of(file: &Path) -> io::Result<String> {
     match fs::read(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
-        read => Ok(String::from_utf8_lossy(&read?).into()),
+        read => Ok(String::from_utf8(read?)
+            .unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into())),
     }
 }

@@ -18,7 +18,7 @@ use zeroize::Zeroizing;
 
 use super::roster::FORMAT;
 use super::{KeyFile, Roster};
-use crate::folder::{create_private_file, create_private_folder, sync};
+use crate::folder::{create_private_file, create_private_folder, replace_file, sync};
 
 const CARD: &str = "station.json";
 pub(super) const KEYS: &str = "keys";
@@ -30,6 +30,9 @@ pub(super) const SITE: &str = "site.json";
 pub(super) const FENCE: &str = "fence.json";
 /// A station makes it when it enters the epoch. Formats 1 to 5 kept a note in it, which is not read.
 pub(super) const ENTERED: &str = "used-slots";
+
+/// Says whose a folder is, in case it loses its epochs. A relay has no store to tell.
+pub(super) const OWNER: &str = "owner";
 
 /// The cure for a station that has lost its epoch.
 pub(crate) const BY_HAND: &str =
@@ -54,6 +57,12 @@ pub(crate) struct Card {
 }
 
 impl Card {
+    /// The text of [`OWNER`].
+    pub fn owner(&self) -> String {
+        let fleet = self.roster.fleet_id.as_deref().unwrap_or_default();
+        format!("station {} of fleet {fleet}\n", self.station)
+    }
+
     /// The card in an epoch's folder, and its text.
     pub fn load(epoch: &Path, catalog: &Catalog) -> Result<(Self, Vec<u8>)> {
         let path = epoch.join(CARD);
@@ -174,6 +183,14 @@ impl Identity {
     /// Has every start from now on be in this epoch. A disk that cannot take the mark takes no epoch either.
     pub fn mark_entered(&self) {
         drop(create_private_file(&self.path.join(ENTERED), &[]));
+    }
+
+    /// Notes that `folder` is this station's, if the disk allows.
+    pub fn note_owner(&self, folder: &Path) {
+        let (file, owner) = (folder.join(OWNER), self.card.owner());
+        if fs::read_to_string(&file).ok().as_ref() != Some(&owner) {
+            drop(replace_file(&file, owner.as_bytes()));
+        }
     }
 
     pub fn is_entered(&self) -> bool {

@@ -11,7 +11,7 @@ use quiet_mesh_core::{
 
 use super::announcement::Announcement;
 use super::epochs::{self, Epochs};
-use super::identity::{self, ANNOUNCEMENT, Card, Extras, RECIPIENT};
+use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::roster::FORMAT;
 use super::{Identity, Roster};
@@ -84,20 +84,28 @@ pub fn replace_lost_epochs(
     epochs::replace_lost(folder, &new, catalog, check)
 }
 
-/// Fails if the stopped station's store is not one that `new` could start from. It writes nothing.
+/// Fails if the stopped station's folder is not one that `new` could start from. It writes nothing.
 fn check_store_is_for(folder: &Folder, new: &Identity) -> Result<()> {
-    let store = DiskStore::open_in(FileVolume(folder.store()), folder, new);
-    match store.and_then(|it| taken_back_from(new.fleet.clone(), new.id(), &it)) {
-        Err(error @ StoreError::Foreign(_)) => {
-            bail!(
-                "{} is for station {}, but {error}",
-                new.path.display(),
-                new.id()
-            )
-        }
-        // One that is damaged says nothing, and must not bar the mend.
-        _ => Ok(()),
+    let (store, path) = (
+        DiskStore::open_in(FileVolume(folder.store()), folder, new),
+        new.path.display(),
+    );
+    // A store or a note that is damaged says nothing, and must not bar the mend.
+    let loaded = store.and_then(|it| taken_back_from(new.fleet.clone(), new.id(), &it));
+    if let Err(error @ StoreError::Foreign(_)) = loaded {
+        bail!("{path} is for station {}, but {error}", new.id());
     }
+    let noted = fs::read_to_string(folder.path().join(OWNER)).unwrap_or_default();
+    if let Some(owner) = noted
+        .strip_suffix('\n')
+        .filter(|_| noted != new.card.owner())
+    {
+        bail!(
+            "{path} is for {}, but this is {owner}",
+            new.card.owner().trim_end()
+        );
+    }
+    Ok(())
 }
 
 /// Installs the epoch of an announcement in the place of any that it cancels, if the operator
@@ -139,6 +147,10 @@ pub(super) fn install_marked(
         .filter(|it| it.card.roster.lineage == roster.lineage);
     let earlier = Vec::from_iter(kin.filter_map(|it| Some(it.open_keys().ok()?.1)));
     let secrets = erasing_stack(|| recipient.open(roster.epoch, &announced.enclosure, &earlier));
+    ensure!(
+        secrets.is_some() || !epochs.stays_in(&roster),
+        "this station cannot open it, so it was made from a copy of the operator's folders that lacks an epoch: use the latest copy, or carry an epoch by hand"
+    );
     let (keys, ground_secret) =
         secrets.ok_or_else(|| shut_out(&roster, "it is retired or replaced".into()))?;
     let known = |it: &Identity| it.card.roster.terrain(it.site.as_ref());

@@ -28,8 +28,8 @@ pub use operator::OperatorFolder;
 pub(crate) use outlook::{Offer, Outlook};
 pub(crate) use provision::SEEDED;
 pub use provision::{
-    Secret, announce, announcement_len, provision, provision_after, random_secret,
+    Secret, announce, provision, provision_after, random_secret, trial_announcement,
 };
 pub use roster::Roster;
 pub use succession::RosterChanges;
-pub use timeliness::{Spreading, TooSoon, catch_up, check_time_to_spread};
+pub use timeliness::{Spreading, TooSoon, catch_up, check_time_to_spread, hand_announcement};

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{ScheduleKind, Site};
+use quiet_mesh_core::{ScheduleKind, Site, abridge};
 use zeroize::Zeroizing;
 
 use super::Roster;
@@ -67,6 +67,12 @@ impl OperatorFolder {
     /// The announcement's file, unless the epoch is carried by hand.
     pub fn announcement(&self) -> Option<PathBuf> {
         Some(self.path.join(ANNOUNCEMENT)).filter(|file| file.exists())
+    }
+
+    /// The bytes that the air carries of a `whole` announcement, while this epoch is in force.
+    pub fn abridged_len(&self, whole: &[u8]) -> usize {
+        let own = fs::read(self.path.join(ANNOUNCEMENT)).unwrap_or_default();
+        abridge(whole, &self.roster.charter().common_text(&own)).len()
     }
 
     /// Where it is.

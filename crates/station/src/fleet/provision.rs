@@ -6,14 +6,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
-    Keys, LEAVES, Role, ScheduleKind, Site, StationId, insecure_secret, operator_secret,
+    Fork, Keys, LEAVES, Role, ScheduleKind, Site, StationId, insecure_secret, operator_secret,
 };
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::announcement::OperatorKey;
 use super::history::{Gap, History};
-use super::identity::{self, ANNOUNCEMENT, Card, Extras, RECIPIENT};
+use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::operator::OPERATOR_KEY;
 use super::roster::FORMAT;
@@ -87,18 +87,14 @@ pub fn announce(
     draft.write(out, Some(last), new.clone()).map(|()| new)
 }
 
-/// The length of the announcement that [`announce`] would make. It writes nothing.
-pub fn announcement_len(
+/// An announcement like the one that [`announce`] would make. It writes nothing.
+pub fn trial_announcement(
     last: &OperatorFolder,
     roster: &Roster,
     site: Option<&Site>,
     changes: &RosterChanges,
-) -> Result<u16> {
-    Ok(
-        announced(last, roster, site, Secret::Random, changes)?.shared[ANNOUNCEMENT]
-            .len()
-            .try_into()?,
-    )
+) -> Result<Vec<u8>> {
+    Ok(announced(last, roster, site, Secret::Random, changes)?.shared[ANNOUNCEMENT].clone())
 }
 
 fn announced(
@@ -130,25 +126,29 @@ fn announced(
     let last_terrain = last.roster.terrain(last.site()?.as_ref());
     let last = &last.roster;
     let may_lag = !changes.have_all_followed && changes.reached < Some(last.epoch);
-    draft.roster.moved = last.moved.clone().filter(|_| may_lag);
-    if terrain != last_terrain {
-        let moved = draft.roster.moved.get_or_insert_default();
-        moved.extend(terrain.moved_since(&last_terrain));
-    }
-    for moved in history.since(last).flat_map(|it| &it.roster.moved) {
-        draft.roster.moved.get_or_insert_default().extend(moved);
-    }
+    let own = (terrain != last_terrain).then(|| terrain.moved_since(&last_terrain).collect());
+    let undone = history
+        .since(last)
+        .filter_map(|it| it.roster.own_moves().clone());
+    let just_moved = undone.chain(own).reduce(|a, b| &a | &b);
+    let earlier = last.moved.iter().filter(|_| may_lag);
+    draft.roster.moved = earlier.chain(&just_moved).cloned().reduce(|a, b| &a | &b);
+    draft.roster.just_moved = just_moved;
     let is_new = |id: &StationId| roster.joined.get(id) == Some(&roster.epoch);
     // Whatever hardware had a leaf may be in a rival's hands, so no leaf is given twice.
     draft.roster.leaves_given = roster.leaves_given;
     let mut unused = roster.leaves_given..LEAVES;
-    let leaf = |id| match last.ids().contains(&id) && !is_new(&id) {
-        true => Some(last.leaf(id)),
-        false => unused.next(),
+    let leaf = |id| match &changes.keep_relay {
+        Some((kept, other)) if *kept == id => Some(other.leaf(id)),
+        _ if last.has(id) && !is_new(&id) => Some(last.leaf(id)),
+        _ => unused.next(),
     };
     let leaves: Option<_> = roster.ids().map(leaf).collect();
     draft.roster.leaves = leaves.context("the key tree is full: carry this epoch by hand")?;
     draft.roster.lineage.clone_from(&last.lineage);
+    draft
+        .roster
+        .take_readers(&history, last, may_lag, changes.aired);
     let secrets = (&draft.keys, site.map(|site| &site.secret));
     let announcement =
         (draft.operator).announce(&draft.roster, &terrain, &draft.key_id, secrets)?;
@@ -174,6 +174,8 @@ impl Draft {
         roster.fleet_id.get_or_insert_with(|| key_id.clone());
         (roster.format, roster.lineage) = (FORMAT, Some(key_id.clone()));
         (roster.leaves, roster.leaves_given, roster.moved) = Default::default();
+        (roster.just_moved, roster.readers) = (None, None);
+        roster.readers = Some(roster.readers());
         // A station follows the clock from the deadline before its first run, to take inputs.
         let keys = Keys::new(&secret, roster.first_run.saturating_sub(1));
         Ok(Draft {
@@ -221,16 +223,19 @@ impl Draft {
                 |it| first_run::known(&it.path(), Some(&it.roster)),
             );
             first_run::note_in_new(out, began)?;
+            let (readers, tree) = (self.roster.readers(), self.operator.tree());
+            let [rovers, relays] = [Role::Rover, Role::Relay].map(|it| readers.forks(&tree, it));
             stations.into_par_iter().try_for_each(|id| {
                 let folder = Folder::of(out, id);
-                self.write_station(&folder, id, &for_stations)?;
-                if self.roster.role(id) == Role::Rover {
-                    write_names(folder.path())?;
+                match self.roster.role(id) {
+                    Role::Retired => return Ok(()),
+                    Role::Relay => self.write_station(&folder, id, &relays, &for_stations)?,
+                    Role::Rover => {
+                        self.write_station(&folder, id, &rovers, &for_stations)?;
+                        write_names(folder.path())?;
+                    }
                 }
-                if self.roster.role(id) != Role::Retired {
-                    first_run::note_in_new(folder.path(), began)?;
-                }
-                anyhow::Ok(())
+                anyhow::Ok(first_run::note_in_new(folder.path(), began)?)
             })?;
             for (name, content) in &self.shared {
                 create_private_file(&out.join(name), content)?;
@@ -246,11 +251,14 @@ impl Draft {
         write().with_context(|| format!("cannot write to {}", out.display()))
     }
 
-    fn write_station(&self, folder: &Folder, id: StationId, for_stations: &Roster) -> Result<()> {
+    fn write_station(
+        &self,
+        folder: &Folder,
+        id: StationId,
+        forks: &[Fork],
+        for_stations: &Roster,
+    ) -> Result<()> {
         let roster = &self.roster;
-        if roster.role(id) == Role::Retired {
-            return Ok(());
-        }
         let card = Card {
             format: FORMAT,
             station: id,
@@ -258,7 +266,9 @@ impl Draft {
             key_id: self.key_id.clone(),
             roster: for_stations.clone(),
         };
-        let recipient = self.operator.recipient(roster.leaf(id), roster.epoch);
+        let recipient = self
+            .operator
+            .recipient(roster.leaf(id), forks, roster.epoch);
         let recipient = secret_bytes(&recipient);
         let files = (self.shared.iter()).map(|(name, content)| (*name, &content[..]));
         let files = files.chain([(RECIPIENT, &recipient[..])]).collect();
@@ -268,6 +278,7 @@ impl Draft {
             &files,
             &roster.keys_of(id, &self.keys),
         )?;
+        create_private_file(&folder.path().join(OWNER), card.owner().as_bytes())?;
         if roster.epoch == 0 {
             let mark = if self.is_seeded { SEEDED } else { "" };
             create_private_file(&folder.never_started(), mark.as_bytes())?;

@@ -7,8 +7,8 @@ use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::chain::{Electorate, Epoch, Start, Tenure};
 use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::{
-    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Role, Run, Serial, Site,
-    StationId, Terrain, Timing, find_station, serial_of,
+    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Readers, Role, Run, Serial,
+    Site, StationId, Terrain, Timing, find_station, serial_of,
 };
 use quiet_mesh_upgrade::LostCover;
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,12 @@ pub struct Roster {
     /// If a station may lack this terrain, the ids whose places in the fence it may lack.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) moved: Option<BTreeSet<StationId>>,
+    /// The same for a station that is in the epoch before, or in one that this takes back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) just_moved: Option<BTreeSet<StationId>>,
+    /// The record of its key tree. Without one, the next announcement renews every fork and grant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) readers: Option<Readers>,
     /// The operator takes the fleet to have left every epoch before this one. No result depends on that.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reached: u32,
@@ -141,6 +147,8 @@ impl Roster {
             has_unknown_past: false,
             leaves_given: 0,
             moved: None,
+            just_moved: None,
+            readers: None,
             reached: 0,
             guessed_votes: 0,
             is_unlinked: false,
@@ -303,6 +311,8 @@ impl Roster {
             replaced: Vec::new(),
             replaced_before_retiring: BTreeMap::new(),
             moved: None,
+            just_moved: None,
+            readers: None,
             reached: 0,
             guessed_votes: 0,
             operator_key_id: None,
@@ -318,14 +328,6 @@ impl Roster {
     pub(super) fn unused_leaf(&self) -> Leaf {
         let after = |id| self.leaf(id) + 1;
         self.ids().map(after).fold(self.leaves_given, Leaf::max)
-    }
-
-    /// The leaves that were given to hardware which is no longer a station.
-    pub(super) fn revoked_leaves(&self) -> Vec<Leaf> {
-        let active = self.ids().filter(|&id| self.role(id) != Role::Retired);
-        let held: BTreeSet<_> = active.map(|id| self.leaf(id)).collect();
-        let given = 0..self.unused_leaf();
-        given.filter(|leaf| !held.contains(leaf)).collect()
     }
 }
 

@@ -18,6 +18,8 @@ pub struct RosterChanges {
     pub reinstate: Vec<StationId>,
     /// Stations whose id and tally pass to new hardware, perhaps under a new name.
     pub replace: Vec<StationId>,
+    /// A relay whose place stays with the hardware that this other epoch gave it.
+    pub keep_relay: Option<(StationId, Roster)>,
     /// Whether the fleet may change to a schedule that can hide it less well.
     pub change_schedule: bool,
     /// That of any run which a station of the fleet has committed. A later one lets more be changed.
@@ -25,6 +27,8 @@ pub struct RosterChanges {
     /// An epoch that the fleet is said to have begun. If it has not, it may have to wait, but no result
     /// depends on that.
     pub reached: Option<u32>,
+    /// An epoch that a station has begun, so that a thief may have recorded its announcement.
+    pub aired: u32,
     /// Whether every station has been seen in the last epoch, so that none needs its moves repeated.
     pub have_all_followed: bool,
     /// Whether the epoch may commit with no quorum of any earlier roster. It can then undo runs.
@@ -160,6 +164,13 @@ impl Roster {
         };
         let active = self.ids().filter(|&id| self.role(id) != Role::Retired);
         self.joined = active.filter_map(joined).collect();
+        if let Some((id, other)) = changes
+            .keep_relay
+            .as_ref()
+            .filter(|it| self.relays.contains(&it.0))
+        {
+            self.joined.insert(*id, other.tenure(*id).since);
+        }
         let (retired, earlier): (Vec<_>, Vec<_>) =
             (last.replaced.iter()).partition(|&&id| self.role(id) == Role::Retired);
         let retired = (retired.iter()).filter_map(|id| Some((*id, *last.joined.get(id)?)));

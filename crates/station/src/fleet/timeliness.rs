@@ -1,11 +1,11 @@
 //! Whether an epoch that is given to one station can reach the others before its first run.
 
 use anyhow::{Result, bail, ensure};
-use quiet_mesh_core::{Catalog, Run, runs_to_spread};
+use quiet_mesh_core::{Catalog, Run};
 
 use super::Installed;
-use super::courier::CAUGHT_UP;
-use super::epochs::Epochs;
+use super::courier::{CAUGHT_UP, UNSPREAD};
+use super::epochs::{Epochs, current};
 use super::install::install_marked;
 use crate::Folder;
 
@@ -57,15 +57,20 @@ pub fn check_time_to_spread(
             new.first_run
         );
     };
-    let runs = runs_to_spread(&in_force.fleet, bytes.len().try_into()?);
-    let start = in_force.fleet.link().start;
-    // It waits its turn behind any that starts sooner.
-    let mut turn = next_run;
+    let (runs, start) = (in_force.allowance(bytes)?.runs, in_force.fleet.link().start);
+    // It waits its turn behind any that starts sooner, and is abridged by that once it has begun.
+    let (mut turn, mut earliest, first_run) = (next_run, next_run + runs, new.first_run);
     for sooner in (epochs.waiting.iter()).filter(|it| it.fleet.link().start.ns < new.start().ns) {
-        let runs = (sooner.fountain()?).map(|it| runs_to_spread(&in_force.fleet, it.len));
-        turn = (turn + runs.unwrap_or(0)).min(in_force.run_at_start_of(sooner).max(turn));
+        let (begins, other) = (in_force.run_at_start_of(sooner), sooner.announcement()?);
+        if !other.is_empty() {
+            turn = (turn + in_force.allowance(&other)?.runs).min(begins.max(turn));
+        }
+        let behind = sooner.allowance(bytes)?;
+        earliest = (begins + behind.alone).max(next_run + behind.runs);
+        if turn < begins {
+            earliest = earliest.min(turn + runs);
+        }
     }
-    let (earliest, first_run) = (turn + runs, new.first_run);
     ensure!(
         start.run_at(&new.start()) >= earliest || turn > next_run && first_run >= earliest,
         TooSoon {
@@ -75,6 +80,17 @@ pub fn check_time_to_spread(
         }
     );
     Ok(())
+}
+
+/// Installs an announcement that enters the mesh at this station.
+pub fn hand_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
+    let in_force = current(folder, catalog)?;
+    let (own, announced) = (&in_force.card.roster, in_force.verify(bytes));
+    // A fleet that is late for a longer period waits for its run numbers.
+    let may_be_late = announced
+        .is_some_and(|it| it.roster(own).start().period_ns <= own.start().period_ns)
+        && in_force.allowance(bytes)?.arrives_at_once;
+    install_marked(folder, bytes, may_be_late.then_some(UNSPREAD), catalog)
 }
 
 /// Installs an announcement that the other stations are said to have. `next_run` is as above. A station
@@ -96,7 +112,7 @@ pub fn catch_up(
         "the other stations do not have this epoch: this one has just played a run with them in epoch {}, and has not heard of it. Make an epoch --after it with a later --first-run, and give it without --catch-up",
         in_force.fleet.epoch()
     );
-    let until = in_force.last_run_to_spread(bytes.len().try_into()?, first_run);
+    let until = first_run.checked_sub(in_force.allowance(bytes)?.forced);
     let mark = is_new.then_some(CAUGHT_UP);
     let spreading = match next_run {
         _ if !is_new && !epochs.last().is_caught_up() => Spreading::PassedOn,

@@ -150,6 +150,11 @@ impl Freight {
         (self.parcels.iter()).any(|(label, it)| label.kind == kind && it.is_own && it.delivered[0])
     }
 
+    /// Whether another relay has ever delivered the whole of this parcel.
+    pub fn was_delivered(&self, label: Label) -> bool {
+        (self.parcels.get(&label)).is_some_and(|it| it.delivered.contains(&true))
+    }
+
     /// The greatest key of a `kind` of which it has any part.
     pub fn first(&self, kind: Kind) -> Option<u64> {
         Some(self.live(Way::Around).rfind(|it| it.0.kind == kind)?.0.key)

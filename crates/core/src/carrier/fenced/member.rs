@@ -163,13 +163,18 @@ impl Member {
     }
 
     /// How much it wants its cell's parcels, if its most urgent has this `label`.
-    pub fn urgency(&self, label: Label, has_waited: bool) -> u8 {
+    pub fn urgency(&self, label: Label, freight: &Freight) -> u8 {
+        let has_waited = freight.has_waited(label);
         let most = (1 << self.timetable.load().entry_head()[1]) - 1;
         let age = self.run.saturating_sub((label.key as u32).into());
         let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
         (match label.kind {
             Kind::Book if self.has_many_cells() => 1 + u64::from(age == 0),
-            Kind::Book => most - age.min(BOOK_GRADES - 1),
+            // The newest book is the same from any rover, so one that also has an announcement brings it.
+            Kind::Book if age == 0 && freight.lacked().any(|it| it.kind == Kind::Announcement) => {
+                most
+            }
+            Kind::Book => most - 1 - age.min(BOOK_GRADES - 1),
             Kind::Announcement => most - BOOK_GRADES - u64::from(!has_waited),
             _ if self.lacks_state && !self.has_many_cells() => 0,
             Kind::Orders => (3 + wait).min(most - BOOK_GRADES - 2),

@@ -168,7 +168,7 @@ impl Fenced {
                 let urgency = rover
                     .freight
                     .lacked()
-                    .map(|it| member.urgency(it, rover.freight.has_waited(it)))
+                    .map(|it| member.urgency(it, &rover.freight))
                     .max();
                 (rover.urgency, rover.ask) = (urgency.unwrap_or(0), ask);
                 rover.is_pressed = (rover.freight.lacked()).any(|it| it.kind == Kind::Announcement);
@@ -494,14 +494,12 @@ impl Carrier for Fenced {
     }
 
     fn announce(&mut self, announcements: &[(crate::Serial, &[u8])]) {
-        // A serial begins with 20 bits of its epoch's number. The earlier is due sooner.
-        let label =
-            |serial: u64, bytes| Kind::Announcement.label(!serial >> 44 << 20 | hash(&bytes) >> 44);
-        self.announced = Vec::from_iter(
-            announcements
-                .iter()
-                .map(|it| (label(it.0, it.1), it.1.to_vec())),
-        );
+        let labelled = |&(serial, bytes): &(_, &[u8])| (label_of(serial, bytes), bytes.into());
+        self.announced = announcements.iter().map(labelled).collect();
+    }
+
+    fn was_delivered(&self, serial: crate::Serial, announcement: &[u8]) -> bool {
+        self.freight.was_delivered(label_of(serial, announcement))
     }
 
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {
@@ -537,6 +535,11 @@ impl Carrier for Fenced {
         let desk = self.office.as_ref().map(|it| &it.desk);
         (own, desk, self.player(), self.progress().voted).hash(&mut state);
     }
+}
+
+/// A serial begins with 20 bits of its epoch's number. The earlier is due sooner.
+fn label_of(serial: crate::Serial, announcement: &[u8]) -> Label {
+    Kind::Announcement.label(!serial >> 44 << 20 | hash(&announcement) >> 44)
 }
 
 /// It is never 0.

@@ -7,8 +7,8 @@ mod waves;
 
 pub use law::*;
 pub use layout::*;
-pub(crate) use timetable::POOLERS;
 pub use timetable::*;
+pub(crate) use timetable::{ANNOUNCEMENT_LEN, POOLERS};
 pub(crate) use waves::CYCLE;
 
 /// The passes of a roll call.

@@ -54,7 +54,7 @@ const FRAMES_A_POOL: usize = 128;
 const SLOTS_A_TURN: usize = 32;
 
 /// An announcement of so many bytes goes from a relay to every station in one run, and from a rover in two.
-const ANNOUNCEMENT_LEN: usize = 1_500;
+pub(crate) const ANNOUNCEMENT_LEN: usize = 1_500;
 
 /// The body of a notice's frame.
 const NOTICE_LEN: usize = 112;
@@ -448,9 +448,9 @@ impl Timetable {
         self.contests
     }
 
-    /// The runs in which an announcement of `len` bytes goes from any station to all.
+    /// The fewest runs in which an announcement of `len` bytes goes from any station to all.
     pub fn runs_to_deliver(&self, len: usize) -> Run {
-        2 * len.div_ceil(ANNOUNCEMENT_LEN) as Run
+        len.div_ceil(ANNOUNCEMENT_LEN / 2) as Run
     }
 
     /// The index of the last block of a `stage`.

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use quiet_mesh_core::chain::is_wanted;
-use quiet_mesh_core::{Catalog, Fountain, Run, Serial, runs_to_spread};
+use quiet_mesh_core::{Allowance, Catalog, Fountain, Run, Serial, abridge};
 
-use super::epochs::{Epochs, holds_only, refused_in};
+use super::epochs::{Epochs, Refused, holds_only, refused_in};
 use super::{Identity, Roster, ShutOut, Unwanted, install_announcement};
 use crate::Folder;
 
@@ -16,9 +16,11 @@ use crate::Folder;
 pub(crate) struct Outlook {
     /// The epochs that it will play, in order.
     pub waiting: Vec<Identity>,
+    /// Those that it may be alone in having. It stays with its fleet, and offers them until that has them.
+    pub unspread: Vec<Identity>,
     /// The first that it will be silent in.
     pub shut_out: Option<ShutOut>,
-    /// Those of all its epochs, with keys or without.
+    /// Those of its epochs, with keys or without, that no other is meant to cancel.
     pub serials: Vec<Serial>,
     pub offers: Vec<Offer>,
 }
@@ -26,8 +28,7 @@ pub(crate) struct Outlook {
 /// An announcement for the courier.
 pub(crate) struct Offer {
     pub fountain: Fountain,
-    /// The runs that it takes to spread.
-    pub runs: Run,
+    pub allowance: Allowance,
     /// The station starts to pass it on only while its next run is at most this one.
     pub until: Run,
     /// Whether the station has that epoch's keys.
@@ -35,13 +36,26 @@ pub(crate) struct Offer {
 }
 
 impl Offer {
-    pub fn new(fountain: Fountain, running: &Identity) -> Self {
-        Offer {
-            runs: runs_to_spread(&running.fleet, fountain.len),
+    /// None if `whole` is empty. A fence has also delivered the `waiting` epochs, so one of those may abridge it.
+    pub fn new(
+        serial: Serial,
+        whole: &[u8],
+        running: &Identity,
+        waiting: &[&Identity],
+    ) -> Option<Self> {
+        let is_delivered = |it: &&Identity| running.fleet.fence().is_some() && it.is_delivered();
+        let before =
+            (waiting.iter().copied().filter(is_delivered)).rfind(|it| it.serial() < serial);
+        // A station that has lost its epoch's files can still send the whole.
+        let short = |by: &Identity| abridge(whole, &by.common_text().unwrap_or_default());
+        let forms = [running].into_iter().chain(before).map(short);
+        let fountain = Fountain::new(serial, &forms.min_by_key(Vec::len)?)?;
+        Some(Offer {
+            allowance: Allowance::of(&running.fleet, fountain.len),
             fountain,
             until: Run::MAX,
             is_joined: false,
-        }
+        })
     }
 }
 
@@ -63,12 +77,26 @@ impl Outlook {
         };
         let errors = Vec::from_iter(refused_in(folder).filter_map(retry));
         let epochs = Epochs::lock(folder, catalog)?;
-        let held = Vec::from_iter(epochs.rosters().map(Roster::link));
+        let unspread = Vec::from_iter(
+            epochs
+                .waiting
+                .iter()
+                .filter(|it| it.is_unspread())
+                .map(Identity::serial),
+        );
+        let is_sure = |it: &Roster| !unspread.contains(&it.serial());
+        let all = Vec::from_iter(epochs.rosters().map(Roster::link));
+        let sure = Vec::from_iter(epochs.rosters().filter(|it| is_sure(it)).map(Roster::link));
         // The folder's epoch in force is another if that has mended it, or if it is read-only.
         let is_to_come = |it: &Roster| {
-            it.epoch > running.fleet.epoch() && is_wanted(&it.link(), &held, i128::MIN)
+            let (held, from_ns) = match is_sure(it) {
+                true => (&sure, i128::MIN),
+                false => (&all, running.fleet.link().start.ns),
+            };
+            it.epoch > running.fleet.epoch() && is_wanted(&it.link(), held, from_ns)
         };
-        let serials = epochs.rosters().map(Roster::serial).collect();
+        let is_meant = |it: &&Roster| is_wanted(&it.link(), &all, i128::MIN);
+        let serials = Vec::from_iter(epochs.rosters().filter(is_meant).map(Roster::serial));
         let refused = Vec::from_iter(epochs.refused.iter().filter(|it| is_to_come(&it.roster)));
         let waiting = [epochs.in_force].into_iter().chain(epochs.waiting);
         let is_begun = |it: &Identity| it.fleet.epoch() > running.fleet.epoch() && it.is_entered();
@@ -97,25 +125,28 @@ impl Outlook {
                 reason: reason.unwrap_or_default(),
             }
         });
-        let fountains = refused
-            .iter()
-            .filter_map(|it| Fountain::new(it.roster.serial(), &it.bytes));
-        let mut offers = Vec::from_iter(fountains.map(|it| Offer::new(it, running)));
+        let meant = Vec::from_iter(waiting.iter().filter(|it| serials.contains(&it.serial())));
+        let offer = |it: &&Refused| Offer::new(it.roster.serial(), &it.bytes, running, &meant);
+        let mut offers = Vec::from_iter(refused.iter().filter_map(offer));
         for epoch in &waiting {
-            offers.extend(epoch.fountain()?.map(|fountain| {
-                Offer {
-                    until: match epoch.is_caught_up() {
-                        true => running
-                            .last_run_to_spread(fountain.len, running.run_at_start_of(epoch))
-                            .unwrap_or(0),
-                        false => Run::MAX,
-                    },
-                    is_joined: true,
-                    ..Offer::new(fountain, running)
-                }
-            }));
+            let Some(mut offer) =
+                Offer::new(epoch.serial(), &epoch.announcement()?, running, &meant)
+            else {
+                continue;
+            };
+            offer.is_joined = true;
+            if epoch.is_caught_up() {
+                offer.until = running
+                    .run_at_start_of(epoch)
+                    .saturating_sub(offer.allowance.forced);
+            }
+            offers.push(offer);
         }
+        offers.retain(|it| serials.contains(&it.fountain.serial));
+        let (unspread, waiting): (_, Vec<_>) =
+            (waiting.into_iter()).partition(|it| !is_sure(&it.card.roster));
         Ok(Outlook {
+            unspread,
             shut_out: (waiting.first().and_then(|next| left_behind(running, next))).or(shut_out),
             waiting,
             serials,
