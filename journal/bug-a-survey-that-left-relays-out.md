@@ -12,5 +12,5 @@ The cause of both: a folder kept only whether `--built` had made it.
 | Name the relays that this file leaves out | No. The second day's report would ask for the first day's relays |
 | Keep in `plan.json` the relays that no survey has listed at their present places | Chosen, as `crew.unsurveyed` |
 
-Each survey takes relays off that list, and a plan that moves or adds one puts it on. An older folder has no list, and counts as wholly surveyed if `--built` made it.
+Each survey takes relays off that list, and a plan that moves or adds one puts it on. `provision` warns until it is empty. An older folder has no list, and counts as wholly surveyed if `--built` made it.
 `tests/provision.rs` surveys a fence in two days. `fleet move --built` does not use the list.

@@ -422,4 +422,6 @@ fn a_radio_that_cannot_be_bought_and_a_fence_that_was_never_surveyed_are_named()
     assert!(said.contains(&format!("has listed: {id}.")), "{said}");
     let said = printed(dir, "plan begun --built last.csv --out ended");
     assert!(said.contains("Every relay has been surveyed"), "{said}");
+    assert_eq!(warns("begun", "e"), [false, true]);
+    assert_eq!(warns("ended", "f"), [false, false]);
 }

@@ -26,16 +26,19 @@ pub(super) fn field_warnings(folder: &Path, roster: &Roster, last: Option<&Roste
     let mut relays = roster.fence.iter().flat_map(|it| &it.stations);
     if !relays.all(stood) && !is_surveyed(folder) {
         warnings.push(format!(
-            "nothing in {path} shows that its relays were surveyed, and the fence hides rovers only if each stands where the fleet believes. Have the crew record their places, and provision what `quiet-mesh plan {path} --built SURVEY --out FOLDER` writes"
+            "nothing in {path} shows that all its relays were surveyed, and the fence hides rovers only if each stands where the fleet believes. Have the crew record their places, and provision what `quiet-mesh plan {path} --built SURVEY --out FOLDER` writes"
         ));
     }
     warnings
 }
 
-/// Whether `plan --built` wrote this folder.
+/// Whether `plan --built` has read a survey of each of this folder's relays.
 fn is_surveyed(folder: &Path) -> bool {
     let report = std::fs::read(folder.join("plan.json")).unwrap_or_default();
-    serde_json::from_slice::<Value>(&report).is_ok_and(|it| it["crew"]["is_planned"] == false)
+    serde_json::from_slice::<Value>(&report).is_ok_and(|it| {
+        (it["crew"]["unsurveyed"].as_array())
+            .map_or(it["crew"]["is_planned"] == false, Vec::is_empty)
+    })
 }
 
 /// `roster` is that of `scenario`, less any stations that an epoch has retired.
