@@ -149,26 +149,7 @@ impl Relay {
                     }
                 }
             }
-            Stage::Naming => {
-                self.duty.take_turns(None);
-                // No entry names the deputies, so each side of a break may name its own.
-                if block.nth == 1 {
-                    let heard = self.hearsay.verdicts.iter().map(|it| (it.0, it.1));
-                    self.naming = Naming::of_root(
-                        &self.layout,
-                        self.station,
-                        self.sign,
-                        heard,
-                        self.was_heard_badly,
-                    )
-                    .filter(|_| !self.is_barred && self.layout.colour(self.station).is_some());
-                    (self.naming.iter_mut()).for_each(|it| it.holdings = self.holdings);
-                }
-            }
-            Stage::Muster => {
-                self.votes = Gather::of_votes(self.timetable.load().rovers);
-                (self.is_decided, self.tells_decision, self.foremost) = (false, false, u16::MAX);
-            }
+            Stage::Naming => self.duty.take_turns(None),
             Stage::Invitations => {
                 self.hearsay = Hearsay::of(self.station);
                 self.mark_own_row();
@@ -262,9 +243,14 @@ impl Relay {
     /// What the block's frames are sealed for. With none, it sends filler and opens nothing.
     pub fn binding(&self) -> Option<u64> {
         match self.block.stage {
-            Stage::Gather | Stage::Pool | Stage::Offers | Stage::Locks => {
-                Some(self.naming.as_ref()?.name.0)
-            }
+            Stage::Contest
+            | Stage::Echoes
+            | Stage::Reports
+            | Stage::Parcels
+            | Stage::Gather
+            | Stage::Pool
+            | Stage::Offers
+            | Stage::Locks => Some(self.naming.as_ref()?.name.0),
             Stage::Poll | Stage::Count | Stage::Decision => self.spread.digest(),
             _ => Some(0),
         }
@@ -302,7 +288,7 @@ impl Relay {
             Stage::Raises | Stage::Muster => {
                 bits.put(self.duty.raise().into(), STEP);
                 (self.duty.added().iter()).for_each(|&it| bits.put(it.into(), STEP));
-                if self.block.index < self.timetable.last(Stage::Contest) {
+                if self.block.index < self.timetable.last(Stage::Naming) {
                     self.write_naming(bits);
                 }
             }
@@ -436,7 +422,6 @@ impl Relay {
             }
             Stage::Watch if self.block.nth == 0 => {
                 let (from, heard) = (from?, bits.take(HEARD));
-                self.hearsay.verdicts.push((from, sign, heard));
                 let is_heard = |&it: &Index| heard & Hearsay::bit(&self.layout, from, it) != 0;
                 (self.hearsay.hearers).extend(is_heard(&self.station).then_some(from));
                 let up = self.layout.links(from).iter().copied().filter(is_heard);
@@ -452,7 +437,7 @@ impl Relay {
                 if self.answered.get(&from?) == Some(&sign) {
                     self.duty.hear_added(from?, added.into_iter());
                 }
-                if self.block.index < self.timetable.last(Stage::Contest) {
+                if self.block.index < self.timetable.last(Stage::Naming) {
                     self.hear_naming(from?, bits)?;
                 }
             }

@@ -50,8 +50,6 @@ pub struct Rover {
     pub(super) known_clone: Option<Sign>,
     heard_clone: Option<Sign>,
     spread: Spread,
-    /// A quorum holds its motion, so the run has no other.
-    is_endorsed: bool,
     has_voted: bool,
     is_decided: bool,
 }
@@ -98,7 +96,6 @@ impl Rover {
             known_clone: None,
             heard_clone: None,
             spread: Spread::default(),
-            is_endorsed: false,
             has_voted: false,
             is_decided: false,
             layout,
@@ -175,7 +172,7 @@ impl Rover {
         // Two copies would lead the same rounds, which a post on bare ground can tell. So they take turns.
         let has_turn = (self.known_clone)
             .is_none_or(|it| (it < self.sign) == self.block.nth.is_multiple_of(2));
-        (contends && has_turn).then_some(Turns::Contending)
+        (contends && has_turn && Some(cell.name) == self.name).then_some(Turns::Contending)
     }
 
     /// Those that have invited it.
@@ -186,6 +183,7 @@ impl Rover {
     /// What the block's frames are sealed for. With none, it opens nothing.
     pub fn binding(&self) -> Option<u64> {
         match self.block.stage {
+            Stage::Contest | Stage::Echoes | Stage::Parcels => Some(self.name?.0),
             Stage::Spread if self.spread.motion().is_some() => None,
             Stage::Decision if self.is_decided => None,
             Stage::Poll | Stage::Decision => self.spread.digest(),
@@ -245,8 +243,7 @@ impl Rover {
                 self.ask.iter().for_each(|it| it.write(bits));
             }
             Stage::Parcels => Freight::write(self.parcels.get(&offset)?, bits),
-            Stage::Poll
-                if self.has_voted || self.block.nth == 0 && self.spread.motion().is_some() => {}
+            Stage::Poll if self.has_voted => {}
             _ => return None,
         }
         Some(())
@@ -306,7 +303,6 @@ impl Rover {
                 }
             }
             Stage::Spread => self.spread.overhear(offset, body.len(), bits)?,
-            Stage::Decision if block.nth == 0 => self.is_endorsed = true,
             Stage::Decision => self.is_decided = true,
             Stage::Delivery => {
                 bits.take(DISTANCE + 1);
@@ -319,7 +315,7 @@ impl Rover {
 
     /// The motion or the report, once it is whole.
     pub fn text(&self) -> Option<&Text> {
-        (self.spread.text.as_ref()).filter(|it| self.is_endorsed || matches!(it, Text::Report(_)))
+        self.spread.text.as_ref()
     }
 
     /// Whether a quorum has voted for the motion that it holds.
