@@ -47,4 +47,8 @@ On winding ground the placer needs 252 to 264. We read "98% with a bad batch" as
 
 On one winding ground k = 2, 1 and 0 took 264, 250 and 252 stations, and 0.91, 0.90 and 0.90 s. Deaf posts and the bad batch now set the count, and k hardly does.
 With 5% losing power at the worst moment, the audit's best posts saw no rover bared in 900 runs, at k = 2 or at k = 0. That is too few runs to tell them apart.
-A secret moment could buy at most those 14 stations, and would put the deadline minutes later. It does nothing against a failure that follows the roll call. So k stays 2. The secret moment itself was not built.
+A secret moment could buy at most those 14 stations, and would put the deadline minutes later. It does nothing against a failure that follows the roll call. So k stays 2. The secret moment was [built later](the-thin-fence-s-trade-offs.md).
+
+## The bad batch, measured again
+
+256 runs on 16 new grounds, with a tenth of the frames lost, counted 97.97% against the aim of 98. The rule served 98.1%, where the placer aims at 98.3% with slightly fewer down. A higher aim was not tried.

@@ -40,7 +40,19 @@ It costs 14 ms on a river, and 68 in a basin, where each round needs a slot for 
 Our first watch made floods before the run worse: a day of them counted 97.9%. The last stations of a round have nobody to vouch for them, so single ones were named as down. Only part of a shore heard that, and its detours differed.
 A station now names none unless four near it have fallen silent. Failed spreads went from 7 of 120 to none of 240.
 
-A flood during the gather or the launch still has no detour.
+A flood from the watch to the spread still has no detour. We built a second watch, before the spread (`49cb6226`). These are the members in 20 runs, in %, from `--seed 200 --flood 1500 --mid-run --at PHASE`:
+
+| A watch before | Flood in the contests | As the gather begins | As the spread begins | In the poll |
+|---|---|---|---|---|
+| **The gather** | 98.2 | 69.4, and 2 runs lost | 73.4, and 1 lost | 98.6 |
+| The spread | 93.8 | 93.6 | | |
+| Both, for 14 ms | | 93.9 | | |
+| Both, with one round of lists each, for 4 ms | 97.8 | 90.5 | | |
+
+The second watch took 24 grounds to between 0.969 and 0.992 s, and would take rough ones over a second. It mends a flood that comes within one seventh of a second in ten minutes, so we took it back.
+The cheap form costs 0.4 points in the common case, where the flood has come earlier. Both phases have a `known_issue_…` test.
+
+Its two more blocks also redrew the histories of the search, and 100 seeds then had 98.9% of their members, where 99% is owed. Seven of the nine were on a third start with no commit, of which the judge does not count the first. We did not ease the judge.
 
 ## A break in mid-run
 
