@@ -35,7 +35,7 @@ And a battery that fails under the load of its covers follows the roll call, whi
 
 ## Endorsements
 
-At `ENDORSE` no entry names the deputies. Each side of a break names its own after the watch, and a first poll decides whose draft is the motion. It was played in the simulator only, with every sum checked.
+At `e5039fcb` no entry names the deputies. Each side of a break names its own after the watch, and a first poll decides whose draft is the motion. It was played in the simulator only, with every sum checked.
 These are from the example `phases`, with `--seed 10100 --loss 0.1`:
 
 | | Deputies | Endorsements |
