@@ -144,8 +144,10 @@ class Station(Sender):
             if was_acknowledged:
                 body["replaces"] = int(first_run)
                 # The first loss keeps a reading in its place, and a correction in its season.
-                if body.get("add", -1) < 0:
-                    body.setdefault("receipt", fate["receipt"])
+                if body.get("add", -1) < 0 and "-" not in body.get("receipt", ""):
+                    body["receipt"] = fate["receipt"]
+            elif body.get("add", 0) < 0 and "replaces" not in body:
+                body.update(replaces=int(first_run.partition(".")[0]), receipt=fate["receipt"])
         return None if fate["fate"] in ("waiting", "lost") else fate
 
     def _offer(self, body: Json) -> Json | None:

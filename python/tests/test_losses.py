@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from conftest import HOST, OWN, PORT, Camp, until
-from quiet_mesh import Sender, Station, Unconfirmed
+from quiet_mesh import Json, Refused, Sender, Station, Unconfirmed
 from quiet_mesh.mqtt import Gateway
 
 
@@ -64,6 +64,24 @@ def test_a_key_counts_once_though_the_log_and_the_client_are_lost(camp: Camp) ->
     assert_only_a_new_key_counts(camp, Station("fleet/station-0", timeout=150))
     with pytest.warns(match="cannot note"), pytest.raises(Unconfirmed):
         add(camp, Station("fleet/station-0", timeout=150, state="mesh/stations.csv"), 5, "old")
+
+
+def test_a_lost_correction_that_got_no_answer_says_when_it_was_first_sent(tmp_path: Path) -> None:
+    errors = iter(["not-saved", "unsettled", "superseded"])
+    sent = list[Json]()
+
+    class Scripted(Station):
+        def call(self, target: str, body: Json | None = None) -> Json:
+            if body:
+                sent.append(body)
+                raise Refused({"error": next(errors), "message": "no", "retry": len(sent) == 1})
+            if target != "/v1/status":
+                return {"fate": "lost", "receipt": "3.10000000053y"}
+            return {"clock": {"run": 2}, "epoch": 0, "fleet": "", "station": 0, "recovering": True}
+
+    with pytest.raises(Refused):
+        Scripted(tmp_path, state=tmp_path).add(-5, key="fix")
+    assert (sent[2].get("replaces"), sent[2].get("receipt")) == (3, "3.10000000053y")
 
 
 def test_a_second_gateway_of_one_rover_leaves_the_broker_to_the_first(camp: Camp) -> None:

@@ -16,7 +16,7 @@ pub struct Delivery {
     receipt: Option<Receipt>,
     /// The receipt that it was resumed with, until the station has answered the submission.
     earlier: Option<Receipt>,
-    /// The receipt of the last acknowledgement that came to nothing.
+    /// The receipt of the last acknowledgement that came to nothing, or of a lost correction that had none.
     lost: Option<Receipt>,
     /// Whether an earlier process may have sent it again since `receipt` was given.
     may_be_replaced: bool,
@@ -167,9 +167,16 @@ impl Delivery {
         if let Fate::Lost { .. } = fate {
             let lost = receipt.number.map(|_| receipt.first_run);
             self.submission.replaces = self.submission.replaces.max(lost);
+            let is_correction = self.submission.add.is_some_and(|it| it < 0);
             // The first loss keeps a reading in its place, and a correction in its season.
             if lost.is_some() && self.submission.add.is_none_or(|it| it < 0) {
+                self.submission.receipt.take_if(|it| it.number.is_none());
                 self.submission.receipt.get_or_insert(receipt.clone());
+            } else if is_correction && self.submission.replaces.is_none() {
+                // The lost log may have taken it, though no answer came.
+                self.submission.replaces = Some(receipt.first_run);
+                self.submission.receipt.get_or_insert(receipt.clone());
+                self.lost = Some(receipt.clone());
             }
             // No input is known to be lost before its first run has ended.
             let may_be_replaced = std::mem::take(&mut self.may_be_replaced);

@@ -199,3 +199,16 @@ fn a_correction_that_stale_hardware_took_again_stays_in_its_season() {
         Err(Refusal::SeasonClosed)
     );
 }
+
+#[test]
+fn a_lost_sending_stays_lost_beside_its_replacement_and_is_not_replaced_twice() {
+    let input = by(500).key("k");
+    let (mut fleet, first, _) = Fleet::replaced_after(&input);
+    for is_repeat in [false, true, true] {
+        let fate = fleet.by_run(first.first_run, Some("k"));
+        assert!(matches!(fate, Fate::Lost { .. }), "{fate:?}");
+        let ack = fleet.offer(again(input.clone(), &first)).unwrap();
+        assert_eq!(ack.repeat, is_repeat);
+        assert!(!is_repeat || fleet.play(1) == 600);
+    }
+}

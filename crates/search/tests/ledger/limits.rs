@@ -37,6 +37,33 @@ fn known_issue_a_copy_s_input_is_not_called_counted_after_a_lost_log() {
     );
 }
 
+/// X is counted, and loses its log. It or a copy took an input, whose client has kept no receipt.
+fn asked_by_key_after_a_lost_log(of_a_copy: bool) -> (Fate, u64) {
+    let (mut fleet, mut copy) = (Fleet::new(), Fleet::new());
+    copy.restart(X);
+    let ack = if of_a_copy { &mut copy } else { &mut fleet }.offer(by(500).key("k"));
+    fleet.play(1);
+    fleet.wipe(Lost);
+    let sum = fleet.play(2);
+    (fleet.by_run(ack.unwrap().first_run, Some("k")), sum)
+}
+
+#[test]
+fn an_input_is_counted_by_its_first_run_after_a_lost_log() {
+    let told = asked_by_key_after_a_lost_log(false);
+    assert!(matches!(told, (Fate::Counted { .. }, 600)), "{told:?}");
+}
+
+#[test]
+#[should_panic(expected = "no run has it")]
+fn known_issue_a_copy_s_input_is_not_called_counted_by_its_first_run() {
+    let told = asked_by_key_after_a_lost_log(true);
+    assert!(
+        !matches!(told, (Fate::Counted { .. }, 100)),
+        "no run has it"
+    );
+}
+
 /// X starts on a log that lacks an input, which a later state of that log took, or else a spare.
 fn asked_with_no_receipt(of_a_spare: bool) -> (Fate, u64) {
     let (mut fleet, mut other) = (Fleet::new(), Fleet::new());

@@ -10,6 +10,7 @@ mod stores;
 mod sums;
 mod timing;
 mod two_logs;
+mod unanswered;
 mod wrong_clocks;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};

@@ -252,7 +252,12 @@ impl Inquiry {
         }
         let is_in = |row| receipt.is_in(row) || state.is_none() && self.was_taken_by(row, receipt);
         if let Some(gap) = log.gaps.iter().find(|it| is_in(it.row)) {
-            return match gap.row.run.filter(|_| gap.named_from <= first_run) {
+            // Another machine may have had an earlier sending counted, in an earlier season.
+            let counted_from = match receipt.was_new_to(gap.row.term) {
+                true => first_run,
+                false => receipt.since().run.min(first_run),
+            };
+            return match gap.row.run.filter(|_| gap.named_from <= counted_from) {
                 Some(run) => {
                     receipt.mark(Writer::Term(gap.row.term), true);
                     receipt.mark(self.keeper.standing.writer(), true);

@@ -260,9 +260,12 @@ impl Keeper {
         }
         self.check_use(&screened, (field, given), run)?;
         let (total, log) = (self.log.totals[field], &mut self.log);
+        let was_unanswered = (input.receipt.as_ref()).is_some_and(|it| it.number.is_none());
         match changed(total, change) {
             // It fitted once, and its input's client may be away for any time.
-            ..0 if given.is_some() => return Err(Refusal::AwaitsInput),
+            ..0 if dropped.is_some() || given.is_some() && !was_unanswered => {
+                return Err(Refusal::AwaitsInput);
+            }
             ..0 => {
                 let (field, total) = (input.field.clone(), total.into());
                 return Err(Refusal::Underflow { field, total });

@@ -116,7 +116,18 @@ impl Receipt {
     /// Whether it shows that the entry with this `name` lacked the input.
     pub(crate) fn is_not_in(&self, name: Name) -> bool {
         self.marks.get(&name.term) == Some(&false)
+            || self.was_new_to(name.term) && name.run < Some(self.first_run)
             || (self.claims.iter()).any(|(&salt, &holds)| !holds && name.salt == RowSalt::of(salt))
+    }
+
+    /// Whether it shows that no row of `term` had the input before its first run. An owner takes only what
+    /// no row has up to its own, but any later mark may be for an earlier sending. Which mark came first
+    /// is not known if a claimant held the input, or if a wrong clock has cleared the marks and the since.
+    pub(crate) fn was_new_to(&self, term: Run) -> bool {
+        self.marks.iter().find(|it| *it.1) == Some((&term, &true))
+            && !self.claims.values().any(|&holds| holds)
+            && self.number.is_some()
+            && self.since().run > 0
     }
 
     pub(crate) fn mark(&mut self, writer: Writer, holds: bool) {
