@@ -272,15 +272,7 @@ def test_a_new_season_shows_no_old_tally_and_no_sum_of_0(camp: Camp) -> None:
     camp.run("provision mesh --out next --after fleet --first-run 3 --new-season --unfenced")
     for rover in range(4):
         camp.run(f"rekey fleet/station-{rover} --from next")
-    camp.play(2)
-
-    def is_back(rover: int) -> bool:
-        status = json.loads(camp.run(f"status fleet/station-{rover} --json", code=None))
-        return bool(status["epoch"] == 1 and status["clock"] and status["radio"] == "attached")
-
-    # The virtual clock does not wait for a radio that is being opened for the new epoch.
-    until(lambda: all(map(is_back, range(4))))
-    assert camp.play()["count"] == 0
+    assert camp.play(3)["count"] == 0
     assert heard.wait("rows", run=3)["rows"] == []
     assert "census" not in camp.get(f"{url}metrics") and "No census yet" in camp.get(url)
 

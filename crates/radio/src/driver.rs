@@ -42,6 +42,9 @@ struct Session {
     /// The current block's first slot and [`Plan::listen`], if the channel leaves that to the radio.
     listening: Option<(Slot, Vec<u64>)>,
     overheard: Overheard,
+    /// Whether it has just been told a deadline. Its station gets a turn before that is confirmed.
+    may_retune: bool,
+    has_time: bool,
 }
 
 impl Driver for Address {
@@ -82,6 +85,7 @@ impl Driver for (Address, Option<Spot>) {
                     decided: None,
                     began: None,
                     spot: self.1,
+                    place: None,
                 },
                 greeted_at: Instant::now(),
                 state: LinkState::Connecting,
@@ -89,6 +93,8 @@ impl Driver for (Address, Option<Spot>) {
                 heard: VecDeque::new(),
                 listening: None,
                 overheard: Overheard::default(),
+                may_retune: false,
+                has_time: false,
             },
         }))
     }
@@ -108,6 +114,7 @@ impl ChannelRadio {
                 self.session.hello.decided = host.decided();
                 self.session.hello.began = host.began();
                 self.session.hello.planning = host.planning();
+                self.session.hello.place = host.place();
                 self.session.heard.clear();
                 self.session.greeted_at = Instant::now();
                 let hello = FromStation::Hello(wire::VERSION, self.session.hello.clone().into());
@@ -127,6 +134,10 @@ impl ChannelRadio {
                 connection
                     .flush(&self.registry)
                     .map_err(|error| down(&error))?;
+                if take(&mut self.session.may_retune) {
+                    self.wake = Some(Instant::now());
+                    return Ok(());
+                }
                 if used == 0 || used == rest {
                     break;
                 }
@@ -149,6 +160,7 @@ impl Radio for ChannelRadio {
             .take_if(|it| *it <= Instant::now()))
         .is_some()
         {
+            self.retune();
             self.connection = None;
         }
         if self.connection.is_none() && self.wake.is_some_and(|wake| Instant::now() < wake) {
@@ -157,6 +169,8 @@ impl Radio for ChannelRadio {
         if let Err(state) = self.exchange(host) {
             if self.session.state == LinkState::Attached {
                 self.retry = FIRST_RETRY;
+            }
+            if take(&mut self.session.has_time) {
                 host.lose_time();
             }
             self.session.state = state;
@@ -178,6 +192,14 @@ impl Radio for ChannelRadio {
         wire::encode(&FromStation::AskTime, &mut connection.output);
         self.wake = Some(Instant::now());
         true
+    }
+
+    fn retune(&mut self) {
+        if let Some(connection) = &mut self.connection {
+            wire::encode(&FromStation::Retuning, &mut connection.output);
+            // A channel that is gone waits for nobody.
+            let _ = connection.flush(&self.registry);
+        }
     }
 
     fn timeout(&self) -> Option<Duration> {
@@ -202,7 +224,9 @@ impl Session {
         let broken = |error: WireError| LinkState::Down(format!("the channel sent {error}"));
         let (limit, unsent) = (self.hello.fleet.max_message(), output.len());
         let mut used = 0;
-        while let Some((message, length)) = wire::decode(&input[used..], limit).map_err(broken)? {
+        while !self.may_retune
+            && let Some((message, length)) = wire::decode(&input[used..], limit).map_err(broken)?
+        {
             match message {
                 ToStation::Refused(reason) => {
                     return Err(LinkState::Refused(reason.replace(char::is_control, " ")));
@@ -215,17 +239,25 @@ impl Session {
                 ToStation::AskDone | ToStation::Ping if self.astray_until.is_some() => {
                     self.confirm(output)
                 }
-                _ if self.astray_until.is_some() => {}
                 ToStation::Welcome(clock) => {
+                    if self.astray_until.is_none() && take(&mut self.has_time) {
+                        host.lose_time();
+                    }
                     host.delay(self.greeted_at.elapsed());
                     host.clock(clock == Clock::Virtual);
                 }
+                ToStation::Time(now) if self.astray_until.is_some() && host.keeps_time_astray() => {
+                    (self.has_time, self.may_retune) = (true, true);
+                    host.advance(now);
+                }
+                _ if self.astray_until.is_some() => {}
                 ToStation::Time(_) if output.len() > unsent => break,
                 ToStation::Time(now) => {
                     (self.state, self.hello.returning) = (LinkState::Attached, true);
-                    self.listening = None;
+                    (self.listening, self.has_time) = (None, true);
                     if let Time::At { slot, .. } = now {
                         self.pass_on(slot, host);
+                        self.may_retune = slot >= self.hello.fleet.timing.slots_per_run;
                     }
                     host.advance(now);
                 }

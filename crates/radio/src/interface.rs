@@ -32,6 +32,9 @@ pub trait Radio {
         false
     }
 
+    /// It is about to be dropped, and opened anew for another epoch. A virtual clock waits for that.
+    fn retune(&mut self) {}
+
     /// The longest that the event loop may sleep.
     fn timeout(&self) -> Option<Duration>;
 

@@ -14,7 +14,7 @@ use crate::Planning;
 use crate::control::Clock;
 
 /// The version of this protocol.
-pub const VERSION: u32 = 8;
+pub const VERSION: u32 = 9;
 
 /// The limit on a message that carries no plan and no frame. A hello lists the blocks of a run.
 pub const MAX_SMALL_MESSAGE: usize = 16 * 1024;
@@ -78,6 +78,8 @@ pub struct Hello {
     pub began: Option<(Run, Duration)>,
     /// Where it stands, if the channel does not know.
     pub spot: Option<Spot>,
+    /// Where its epoch's fence has it.
+    pub place: Option<Place>,
 }
 
 /// A message from the channel to a station.
@@ -119,7 +121,7 @@ pub enum ToStation<'a> {
     /// Asks for [`FromStation::Done`] from the radio alone, to see whether it still answers.
     Ping,
     /// A refusal, since the channel plays another epoch of the station's fleet. The station stays, to
-    /// overhear that epoch's notice as a radio that searches would.
+    /// overhear that epoch's notice as a radio that searches would, and is told when its runs start and end.
     Astray(&'a str),
 }
 
@@ -143,6 +145,8 @@ pub enum FromStation<'a> {
     Overheard(Overheard),
     /// Comes before a frame with the [`uptime`] at which that was built.
     Built(Duration),
+    /// The last message of a station that is about to attach for another epoch.
+    Retuning,
 }
 
 /// The clock that all processes of one machine share.

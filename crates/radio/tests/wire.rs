@@ -89,6 +89,7 @@ fn only_playable_plans_unpack() {
 #[test]
 fn mutated_messages_parse_or_fail_cleanly() {
     let hello = Hello {
+        place: None,
         spot: None,
         station: 3,
         fleet: toy_fleet(),

@@ -33,6 +33,16 @@ pub trait Host {
         None
     }
 
+    /// Where its epoch's fence has the station. A stand-in moves a relay whose place changes.
+    fn place(&self) -> Option<Place> {
+        None
+    }
+
+    /// Whether it wants the time from a stand-in that plays another epoch.
+    fn keeps_time_astray(&self) -> bool {
+        false
+    }
+
     /// Says that the clock is a virtual one, which `waits` for every call to return. Until then no
     /// call waits for the disk, and none for long for the protocol.
     fn clock(&mut self, _waits: bool) {}

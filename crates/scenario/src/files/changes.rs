@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
+use geo::{Euclidean, InterpolateLine, Length, LineString};
 use quiet_mesh_core::Role;
 
 use super::Survey;
@@ -10,6 +11,8 @@ use super::ground::{self, Width};
 use super::ids::Ids;
 use super::roster::Roster;
 use super::text::Source;
+use crate::Scenario;
+use crate::geometry::{coord, place};
 
 impl Survey {
     /// Adds the rovers of a file of positions to the roster's end.
@@ -52,7 +55,35 @@ impl Survey {
         let schedule = scenario.class.schedule;
         scenario.set_ground(Some(ground?));
         scenario.class.schedule = schedule;
+        if ground::check_reach(&file, scenario).is_err() {
+            scenario.spread_rovers();
+            file.warn("most rovers were last known out of range of this floor, so the epoch's scenario spreads them along it. If they are not going there, check its units and axes");
+        }
         self.warnings.extend(file.take_warnings());
         Ok(())
+    }
+}
+
+impl Scenario {
+    /// Spaces the rovers that are free to move evenly along the centre lines.
+    fn spread_rovers(&mut self) {
+        let lines = self.ground.iter().flat_map(|it| &it.lines);
+        let lines = Vec::from_iter(
+            lines.map(|it| LineString::from_iter(it.iter().map(|it| coord(it.place)))),
+        );
+        let rovers = Vec::from_iter(self.stations.iter_mut().filter(|it| it.is_free_rover()));
+        let step_m = lines.iter().map(|it| Euclidean.length(it)).sum::<f64>() / rovers.len() as f64;
+        let (mut rovers, mut along_m) = (rovers.into_iter(), step_m / 2.0);
+        for line in &lines {
+            let length_m = Euclidean.length(line);
+            while along_m < length_m
+                && let Some((rover, at)) = rovers
+                    .next()
+                    .zip(Euclidean.point_at_distance_from_start(line, along_m))
+            {
+                (rover.place, along_m) = (place(at.0), along_m + step_m);
+            }
+            along_m -= length_m;
+        }
     }
 }

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token};
-use quiet_mesh_core::{PhaseKind, Plan, Run, Slot, SyncWords, Time, Understudy, erase_stack};
+use quiet_mesh_core::{
+    PhaseKind, Place, Plan, Run, Slot, SyncWords, Time, Understudy, erase_stack,
+};
 use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, Radio};
 
 use super::errands::Errands;
@@ -72,14 +74,23 @@ impl<'a> Air<'a> {
         while !self.shared.is_stopping() {
             let (id, fleet) = (self.tuned.id(), self.tuned.radio_fleet());
             let radio = driver.open(id, fleet, poll.registry(), RADIO);
-            self.serve_radio(radio.context("cannot open the radio")?, poll)?;
+            let mut radio = radio.context("cannot open the radio")?;
+            if let Some(epoch) = self.serve_radio(&mut *radio, poll)? {
+                radio.retune();
+                self.tuned = epoch;
+            }
+            drop(radio);
             self.lose_time();
         }
         Ok(())
     }
 
-    /// Returns when the station stops, or is to be tuned to another epoch.
-    fn serve_radio(&mut self, mut radio: Box<dyn Radio>, poll: &mut Poll) -> Result<()> {
+    /// Returns when the station stops, or with another epoch to tune it to.
+    fn serve_radio(
+        &mut self,
+        radio: &mut dyn Radio,
+        poll: &mut Poll,
+    ) -> Result<Option<Arc<Identity>>> {
         let (mut events, mut retune_at) = (Events::with_capacity(4), None);
         while !self.shared.is_stopping() {
             let run = |air: &Self| air.reading.map(|(now, salt)| (now.run(), salt));
@@ -88,22 +99,20 @@ impl<'a> Air<'a> {
             let questions = take(&mut *self.shared.questions());
             radio.serve(self);
             let is_new_run = run(self) != before;
-            self.ask_time(&mut *radio, questions, is_new_run);
+            self.ask_time(radio, questions, is_new_run);
             if is_new_run {
                 erase_stack();
             }
             self.catch_up_new_epoch();
             if let Some(epoch) = self.epoch_to_tune_to() {
-                self.tuned = epoch;
-                return Ok(());
+                return Ok(Some(epoch));
             }
             self.show_link(radio.state(), radio.trouble());
             let mut timeout = radio.timeout();
             if let (LinkState::Refused(_), Some(other)) = (radio.state(), self.other_epoch()) {
                 let due = *retune_at.get_or_insert_with(|| Instant::now() + RETUNE_PAUSE);
                 let Some(left) = due.checked_duration_since(Instant::now()) else {
-                    self.tuned = other;
-                    return Ok(());
+                    return Ok(Some(other));
                 };
                 timeout = Some(timeout.map_or(left, |it| it.min(left)));
             }
@@ -112,7 +121,7 @@ impl<'a> Air<'a> {
                 polled => polled?,
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// The epoch whose time the station needs, unless the radio gives that.
@@ -361,6 +370,17 @@ impl Host for Air<'_> {
         let start = (*self.shared.run_start()).filter(|it| it.run >= self.tuned.first_run())?;
         let ago = jiff::Timestamp::now().duration_since(start.at);
         Some((start.run, ago.try_into().ok()?))
+    }
+
+    fn place(&self) -> Option<Place> {
+        let mut stations = self.tuned.fleet.fence()?.fence().stations.iter();
+        Some(stations.find(|it| it.id == self.tuned.id())?.place())
+    }
+
+    /// One that holds other epochs would stop trying them.
+    fn keeps_time_astray(&self) -> bool {
+        self.reading.is_some()
+            || self.other_epoch().is_none() && self.latest() > self.tuned.begins()
     }
 
     fn clock(&mut self, waits: bool) {

@@ -97,7 +97,9 @@ impl Daemon {
         let (identity, node, key_file) = boot_node(folder, identity, catalog, boot, &store)?;
         let is_restart = matches!(boot, Boot::Restart { .. });
         let is_rover = identity.fleet.is_rover(identity.id());
-        let has_lost_store = is_rover && is_restart && !folder.store().exists();
+        let is_new =
+            identity.card.roster.joined.contains_key(&identity.id()) && !identity.is_entered();
+        let has_lost_store = is_rover && is_restart && !is_new && !folder.store().exists();
         let save_error = is_rover.then(|| store.prepare().err()).flatten();
         if is_rover && !is_restart {
             // If this fails, the next start errs on the safe side, and takes the store for a lost one.

@@ -1,20 +1,14 @@
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use quiet_mesh_core::{MAX_RUN_JUMP, Phase, StationId, Time, Timing};
+use quiet_mesh_core::{MAX_RUN_JUMP, Phase, Time, Timing};
 use quiet_mesh_radio::PublicFleet;
-use quiet_mesh_radio::control::RefusedAttach;
 use quiet_mesh_radio::wire::Hello;
 
 use crate::channel::calendar::Calendar;
 use crate::channel::folder::{MAX_RUN, is_playable};
 use crate::channel::pace::{BLOCK_LEAD, Pace};
+use crate::channel::refusals::WISH_LASTS;
 use crate::channel::seats::{Seat, Seats};
-
-/// A refused station tries again well within this.
-pub(crate) const WISH_LASTS: Duration = Duration::from_secs(3);
-
-/// How many different refusals are remembered.
-const KEPT: usize = 100;
 
 /// How long a station that has just left the channel's fleet may wait for others to follow it.
 pub(crate) const CHANGEOVER: Duration = Duration::from_secs(2);
@@ -186,59 +180,4 @@ pub(crate) fn is_sane(timing: &Timing) -> bool {
         && timing.phases().map(|phase| phase.slots()).sum::<u64>() == timing.slots_per_run
         && (1..=timing.period_ns.into()).contains(&timing.phases().map(ns).sum::<u128>())
         && timing.period_ns <= 1 << 60
-}
-
-/// A station that has no seat tries each of its epochs in turn, on timers of wall time. The virtual clock
-/// would play any number of runs meanwhile, so it waits until the station has nothing new to try.
-#[derive(Default)]
-pub(crate) struct Tries {
-    /// The fleets that it has been refused for, since the channel last changed.
-    refused: Vec<PublicFleet>,
-    has_tried_all: bool,
-    last: Option<Instant>,
-}
-
-impl Tries {
-    pub fn note(&mut self, fleet: &PublicFleet, is_refused: bool, now: Instant) {
-        self.has_tried_all = self.refused.contains(fleet) || self.refused.len() == KEPT;
-        self.last = Some(now);
-        if is_refused && !self.has_tried_all {
-            self.refused.push(fleet.clone());
-        }
-    }
-
-    /// The channel has another fleet or time, so any refusal may be out of date.
-    pub fn reopen(&mut self) {
-        (self.refused, self.has_tried_all) = Default::default();
-    }
-
-    pub fn are_awaited(&self, now: Instant) -> bool {
-        !self.has_tried_all && self.last.is_some_and(|it| now - it < WISH_LASTS)
-    }
-}
-
-/// The latest refusals. Each is logged once, however often the station retries.
-#[derive(Default)]
-pub(crate) struct Refusals(pub Vec<RefusedAttach>);
-
-impl Refusals {
-    pub fn note(&mut self, station: Option<StationId>, reason: &str) {
-        let same = |known: &&mut RefusedAttach| known.station == station && known.reason == reason;
-        if let Some(known) = self.0.iter_mut().find(same) {
-            known.times += 1;
-            return;
-        }
-        match station {
-            Some(id) => log::warn!("refused station {id}: {reason}"),
-            None => log::warn!("refused a connection: {reason}"),
-        }
-        if self.0.len() == KEPT {
-            self.0.remove(0);
-        }
-        self.0.push(RefusedAttach {
-            station,
-            reason: reason.into(),
-            times: 1,
-        });
-    }
 }

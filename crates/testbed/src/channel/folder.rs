@@ -8,10 +8,12 @@ use anyhow::{Context, Result, bail, ensure};
 use mio::net::UnixListener;
 use quiet_mesh_core::{Run, Time};
 use quiet_mesh_radio::{PublicFleet, with_short_path};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 const MARK: &str = "clock.json";
-const FLEET: &str = "fleet.json";
+pub(crate) const FLEET: &str = "fleet.json";
+pub(crate) const PLACES: &str = "places.json";
 const MARK_BYTES: usize = 512;
 const MARK_VERSION: u32 = 1;
 
@@ -119,12 +121,16 @@ impl Folder {
 
     /// The fleet that was played last. Without it the channel waits for a station to name one.
     pub fn fleet(&self) -> Option<PublicFleet> {
-        serde_json::from_slice(&fs::read(self.path.join(FLEET)).ok()?).ok()
+        self.read(FLEET)
     }
 
-    pub fn set_fleet(&self, fleet: &PublicFleet) -> Result<()> {
-        let saved = self.replace(FLEET, &serde_json::to_vec(fleet)?).map(drop);
-        saved.with_context(|| format!("cannot save {}", self.path.join(FLEET).display()))
+    pub fn read<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        serde_json::from_slice(&fs::read(self.path.join(name)).ok()?).ok()
+    }
+
+    pub fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let saved = self.replace(name, &serde_json::to_vec(value)?).map(drop);
+        saved.with_context(|| format!("cannot save {}", self.path.join(name).display()))
     }
 
     /// Returns once the new mark would survive a power cut.

@@ -18,6 +18,7 @@ mod pace;
 mod peers;
 mod process;
 mod recorder;
+mod refusals;
 mod resolver;
 mod seats;
 mod senders;

@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use mio::{Registry, Token};
-use quiet_mesh_core::{MAX_STATIONS, StationId, Time};
+use quiet_mesh_core::{MAX_STATIONS, Place, StationId, Time};
 use quiet_mesh_radio::wire::{self, FromStation, PackedPlan};
 use quiet_mesh_radio::{Address, Connection, PublicFleet, Received, Spot};
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,8 @@ pub(crate) struct Beat {
     pub awaits_stations: bool,
     /// Its stations that the scenario lacks.
     pub newcomers: Vec<(StationId, Spot)>,
+    /// Its relays that an epoch has moved.
+    pub moved: Vec<(StationId, Place)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,7 +101,8 @@ pub(crate) struct Peers {
     own: usize,
     addresses: Vec<Address>,
     last_dial: Instant,
-    last_beat: Instant,
+    /// When a beat was last sent, unless there is news that must come before the next offer.
+    pub last_beat: Option<Instant>,
 }
 
 impl Peers {
@@ -109,7 +112,7 @@ impl Peers {
             own,
             addresses: addresses.into(),
             last_dial: Instant::now(),
-            last_beat: Instant::now(),
+            last_beat: None,
         }
     }
 
@@ -150,8 +153,8 @@ impl Peers {
 
     /// Sends a beat on every connection, if one is due.
     pub fn beat(&mut self, now: Instant, beat: impl Fn() -> Beat) {
-        if now - self.last_beat > BEAT {
-            self.last_beat = now;
+        if self.last_beat.is_none_or(|it| now - it > BEAT) {
+            self.last_beat = Some(now);
             for (connection, _) in self.all.iter_mut().flat_map(|peer| &mut peer.connection) {
                 wire::encode(&Message::Beat(beat().into()), &mut connection.output);
             }

@@ -23,6 +23,11 @@ pub(crate) fn activity(pid: Option<i32>, glance: bool) -> Activity {
     (activities.take(if glance { 1 } else { usize::MAX })).fold(Activity::Unknown, Activity::max)
 }
 
+/// Whether a process on this machine has ended or is stopped.
+pub(crate) fn has_halted(pid: i32) -> bool {
+    matches!(thread_states(pid).next(), None | Some('T' | 'Z'))
+}
+
 pub(crate) fn thread_states(pid: i32) -> impl Iterator<Item = char> {
     let threads = Process::new(pid).and_then(|it| it.tasks()).into_iter();
     (threads.flatten().flatten().flat_map(|it| it.stat())).map(|it| it.state)

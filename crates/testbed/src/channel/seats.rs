@@ -10,9 +10,9 @@ use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
 use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
 
 use crate::channel::Config;
-use crate::channel::admission::Tries;
-use crate::channel::calendar::Serial;
+use crate::channel::calendar::{Calendar, Serial};
 use crate::channel::pace::Pace;
+use crate::channel::refusals::Tries;
 use crate::channel::territory::Territory;
 
 /// Output that nothing waits on is kept for the next question, up to this much.
@@ -66,8 +66,8 @@ pub(crate) struct Seat {
     pub is_retired: bool,
     /// Whether the scenario has a rover under it.
     pub is_rover: bool,
-    /// Whether its station is of another epoch, and only overhears the notice.
-    pub is_astray: bool,
+    /// The calendar of a station that is of another epoch, and only overhears the notice.
+    pub astray: Option<Calendar>,
     /// Whether its late frames are dropped.
     pub is_strict: bool,
     /// When it built its last frame, by the uptime of its machine.
@@ -84,6 +84,8 @@ pub(crate) struct Seat {
     pub wish: Option<(PublicFleet, Instant)>,
     /// Those since it last had a seat.
     pub tries: Tries,
+    /// When it last left for another epoch or was sent away by one, unless it has asked to attach since.
+    pub retuning: Option<Instant>,
     /// The latest time that it knew when it last asked to attach.
     pub latest: Option<Time>,
     /// The real clock as it then reckoned it.
@@ -104,13 +106,17 @@ pub(crate) struct Seat {
 }
 
 impl Seat {
+    pub fn is_astray(&self) -> bool {
+        self.astray.is_some()
+    }
+
     pub fn is_missing(&self) -> bool {
-        (self.presence == Presence::Absent || self.is_astray) && !self.is_retired
+        (self.presence == Presence::Absent || self.is_astray()) && !self.is_retired
     }
 
     /// Whether it plays the channel's epoch.
     pub fn is_manned(&self) -> bool {
-        self.is_on_air() && !self.is_astray
+        self.is_on_air() && !self.is_astray()
     }
 
     pub fn is_on_air(&self) -> bool {
@@ -237,6 +243,13 @@ impl Seats {
 
     /// Sends a time, unless the station has had it or a later one.
     pub fn tell(&mut self, id: StationId, time: Time) {
+        if !self[id].is_astray() {
+            self.tell_own(id, time);
+        }
+    }
+
+    /// The same for a time in the station's own calendar.
+    pub fn tell_own(&mut self, id: StationId, time: Time) {
         if self[id].told < Some(time) {
             self[id].told = Some(time);
             self.send(id, &ToStation::Time(time));

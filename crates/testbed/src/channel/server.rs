@@ -243,7 +243,7 @@ impl Channel {
             )),
             (Ok(Some((FromStation::Hello(_, hello), length))), _) => {
                 conductor.make_room_for(&hello);
-                astray = (conductor.is_astray(&hello)).then_some((hello.station, length));
+                astray = (conductor.is_astray(&hello)).then(|| (hello.clone(), length));
                 let may_wait = newcomer.since.elapsed() < CHANGEOVER;
                 conductor
                     .admit(&hello, may_wait)?
@@ -286,11 +286,11 @@ impl Channel {
             Err((station, reason)) => {
                 let mut connection = newcomer.connection;
                 conductor.refusals.note(station, &reason);
-                if let Some((id, length)) = astray {
+                if let Some((hello, length)) = astray {
                     connection.consume(length);
-                    connection.rename(registry, Token(id.into()))?;
+                    connection.rename(registry, Token(hello.station.into()))?;
                     wire::encode(&ToStation::Astray(&reason), &mut connection.output);
-                    conductor.attach_astray(id, connection, newcomer.pid);
+                    conductor.attach_astray(&hello, connection, newcomer.pid);
                     return Ok(());
                 }
                 wire::encode(&ToStation::Refused(&reason), &mut connection.output);

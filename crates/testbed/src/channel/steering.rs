@@ -112,7 +112,6 @@ fn carry_out(
         Request::Move(moves) => {
             for &(id, place) in moves {
                 conductor.move_station(id, place);
-                conductor.steered.places.insert(id, place);
             }
         }
         Request::Stop => {}
@@ -152,7 +151,7 @@ fn status(conductor: &Conductor, tcp: SocketAddr) -> ChannelStatus {
         held: conductor.is_held(),
         timing: conductor.fleet.clone().map(|fleet| fleet.timing),
         tcp,
-        attached: those(|seat| seat.presence != Presence::Absent && !seat.is_astray).len(),
+        attached: those(|seat| seat.presence != Presence::Absent && !seat.is_astray()).len(),
         absent: those(Seat::is_missing),
         unresponsive: those(|seat| seat.presence != Presence::Absent && !seat.is_on_air()),
         absent_shards: conductor.peers.absent().collect(),

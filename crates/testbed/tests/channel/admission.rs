@@ -25,6 +25,7 @@ fn epoch(number: u8) -> PublicFleet {
 fn hello(station: u16, boot: u64, returning: bool) -> Vec<u8> {
     let hello = Hello {
         spot: None,
+        place: None,
         station,
         fleet: toy_fleet(),
         planning: Default::default(),

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use quiet_mesh_core::StationId;
+use quiet_mesh_core::{StationId, Time};
 use quiet_mesh_radio::wire::{self, FromStation, Hello, ToStation, WireError};
 use quiet_mesh_radio::{Connection, PublicFleet};
 
 use super::{Conductor, Phase};
-use crate::channel::admission::{self, Admission, CHANGEOVER, Playing, Tries};
+use crate::channel::admission::{self, Admission, CHANGEOVER, Playing};
 use crate::channel::calendar::Calendar;
+use crate::channel::refusals::Tries;
 use crate::channel::seats::{Owed, Presence, Seat};
 
 /// The most unsent bytes at which a station's question is still answered.
@@ -18,10 +19,13 @@ const MAX_BACKLOG: usize = 1 << 20;
 impl Conductor {
     /// Says when a station may attach, or why not, and takes up what it knows of the time.
     pub fn admit(&mut self, hello: &Hello, may_wait: bool) -> Result<Result<Admission, String>> {
+        if hello.station < self.seats.roster() {
+            self.seats[hello.station].retuning = None;
+        }
         if let Err(reason) = admission::check_fit(hello, &self.seats) {
             return Ok(Err(reason));
         }
-        if self.seats[hello.station].is_astray {
+        if self.seats[hello.station].is_astray() {
             self.detach(hello.station);
         }
         self.skip_decided_runs(hello)?;
@@ -62,6 +66,9 @@ impl Conductor {
             // A station that keeps restarting must not keep the fleet waiting.
             self.last_newcomer = self.seats.now;
         }
+        if let Some(place) = hello.place {
+            self.take_claim(id, place);
+        }
         self.seats[id].is_strict = self.is_strict(&hello.fleet.timing, pid.is_some());
         let seat = &mut self.seats[id];
         (seat.connection, seat.boot, seat.pid) = (Some(connection), Some(hello.boot), pid);
@@ -75,18 +82,44 @@ impl Conductor {
     pub fn is_astray(&self, hello: &Hello) -> bool {
         let is_kin =
             |it: &PublicFleet| *it != hello.fleet && it.fingerprint == hello.fleet.fingerprint;
-        let is_free = |seat: &Seat| seat.connection.is_none() || seat.is_astray;
+        let is_free = |seat: &Seat| seat.connection.is_none() || seat.is_astray();
         self.fleet.as_ref().is_some_and(is_kin)
             && self.seats.own.contains(&hello.station)
             && is_free(&self.seats[hello.station])
     }
 
     /// Seats such a station, to do nothing but overhear.
-    pub fn attach_astray(&mut self, id: StationId, connection: Connection, pid: Option<i32>) {
+    pub fn attach_astray(&mut self, hello: &Hello, connection: Connection, pid: Option<i32>) {
+        let id = hello.station;
         self.detach(id);
         let seat = &mut self.seats[id];
-        (seat.connection, seat.pid, seat.is_astray) = (Some(connection), pid, true);
+        (seat.connection, seat.pid, seat.astray) =
+            (Some(connection), pid, Some(Calendar::of(&hello.fleet)));
+        self.seats.send(id, &ToStation::Welcome(self.clock));
+        self.strays.insert(id);
         self.join(id);
+    }
+
+    /// Tells each station that is astray when its runs start and end, as its own radio would. It is told
+    /// no run beyond the fleet's next, since it could not catch up until the fleet had got there.
+    pub(super) fn time_strays(&mut self, calendar: &Calendar) {
+        let (air, seats, now) = (self.running_air(), &mut self.seats, self.time);
+        self.strays.retain(|&id| {
+            let Some(own) = &seats[id].astray else {
+                return false;
+            };
+            let (by, time) = air.map_or((calendar, now), |air| (own, own.reading_at(air)));
+            let run = time.run().filter(|&run| run <= now.next_run());
+            let time = run.map(|run| Time::At {
+                run,
+                slot: own.0.slots_per_run * u64::from(by.is_idle(time)),
+            });
+            if let Some(time) = time.filter(|_| time > seats[id].told && seats[id].is_on_air()) {
+                seats.tell_own(id, time);
+                seats.flush_soon(id);
+            }
+            true
+        });
     }
 
     pub(super) fn has_seated_any(&self) -> bool {
@@ -115,6 +148,7 @@ impl Conductor {
         if let Some(seen) = seat.told.or(seat.latest.filter(|_| seat.is_returning)) {
             self.count_out_absence(id, seen, &calendar);
         }
+        self.time_strays(&calendar);
         self.seats.announce(id, self.time);
         if self.phase == Phase::Settled {
             self.phase = Phase::Announced;
@@ -135,7 +169,7 @@ impl Conductor {
         self.withdraw(id, Presence::Absent);
         let seat = &mut self.seats[id];
         (seat.connection, seat.told, seat.unconfirmed) = (None, None, 0);
-        seat.is_astray = false;
+        seat.astray = None;
         seat.owed.clear();
     }
 
@@ -174,6 +208,7 @@ impl Conductor {
             match answer {
                 FromStation::AskTime => questions += 1,
                 FromStation::Built(at) => self.seats[id].built_at = Some(at),
+                FromStation::Retuning => self.seats[id].retuning = Some(self.seats.now),
                 FromStation::Overheard(sum) => {
                     let counts = &mut self.flow.counts;
                     counts.planned_slots += u64::from(sum.slots);

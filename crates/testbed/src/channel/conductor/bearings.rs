@@ -12,7 +12,7 @@ use quiet_mesh_radio::wire::Hello;
 use super::{Awaited, Conductor};
 use crate::channel::admission::is_sane;
 use crate::channel::calendar::Calendar;
-use crate::channel::folder::is_playable;
+use crate::channel::folder::{FLEET, PLACES, is_playable};
 use crate::channel::pace::{Pace, STALL};
 use crate::channel::peers::Beat;
 use crate::channel::seats::Seat;
@@ -48,6 +48,9 @@ impl Conductor {
         let is_free = self.running_air().is_some() && self.hold.is_none();
         let is_untold = is_free && self.restarted.is_some() && !self.has_seated_any();
         for id in self.seats.ids() {
+            if self.seats[id].is_on_air() {
+                self.seats[id].retuning = Some(self.seats.now);
+            }
             self.detach(id);
             self.seats[id].boot = None;
         }
@@ -78,7 +81,12 @@ impl Conductor {
         self.set_pace(air);
         self.skip_to(time)?;
         if saved.as_ref() != Some(&fleet) {
-            self.resolver.stage().folder.set_fleet(&fleet)?;
+            if saved.is_some_and(|it| it.id != fleet.id) {
+                self.first_places.clear();
+            }
+            let folder = &self.resolver.stage().folder;
+            folder.write(PLACES, &self.first_places)?;
+            folder.write(FLEET, &fleet)?;
         }
         self.restarted = None;
         let run = self.time.next_run();

@@ -284,6 +284,12 @@ impl Conductor {
             reckoned,
             awaits_stations,
             newcomers: self.newcomers.clone(),
+            moved: Vec::from_iter(
+                self.moved
+                    .clone()
+                    .into_iter()
+                    .filter(|it| self.territory.has(it.0)),
+            ),
         });
         let limit = match self.clock {
             Clock::Virtual => self.patience,

@@ -7,10 +7,10 @@ use quiet_mesh_core::{PhaseKind, Time};
 use quiet_mesh_radio::control::Clock;
 
 use super::{Conductor, Phase};
-use crate::channel::admission::WISH_LASTS;
 use crate::channel::calendar::Calendar;
 use crate::channel::folder::Guess;
 use crate::channel::pace::{BLOCK_LEAD, PLAN_LEAD, Pace};
+use crate::channel::refusals::WISH_LASTS;
 use crate::channel::seats::Seat;
 
 /// How many blocks the virtual clock has in play at once.
@@ -22,9 +22,9 @@ const TICK: Duration = Duration::from_millis(1);
 impl Conductor {
     /// Sets where the clock is to stand. A controller's word also ends the wait for the roster.
     pub fn set_hold(&mut self, hold: Option<Time>) {
-        self.hold = hold;
         self.guess.take_if(|_| hold.is_some());
-        self.mustering = false;
+        (self.mustering, self.put_off) = (false, self.put_off.filter(|_| !self.is_held()));
+        self.hold = hold;
     }
 
     /// Whether the clock stands at its hold, with all that came before it done.
@@ -76,11 +76,15 @@ impl Conductor {
                 } else if !self.flow.is_empty() {
                     return Ok(false);
                 }
+                self.time_strays(calendar);
                 self.announce();
             }
             Phase::Announced if standing || self.clock == Clock::Virtual => {
                 let is_unconfirmed = |seat: &Seat| seat.is_on_air() && seat.unconfirmed > 0;
-                if !self.flow.is_empty() || self.seats.iter().any(is_unconfirmed) {
+                if !self.flow.is_empty()
+                    || self.seats.iter().any(is_unconfirmed)
+                    || self.awaits_returns(Duration::ZERO)
+                {
                     self.stand(calendar, standing)?;
                     return Ok(false);
                 }
@@ -95,13 +99,13 @@ impl Conductor {
                 self.stand(calendar, standing)?;
                 return Ok(false);
             }
-            _ if idle && self.awaits_tries() => return Ok(false),
+            _ if idle && self.awaits_returns(WISH_LASTS) => return Ok(false),
             _ if !self.is_time_for_block(calendar) => return Ok(false),
             _ if idle => self.set_time(calendar.next(self.time))?,
             _ if !self.is_ready_for_block(calendar) => return Ok(false),
             _ => {
                 self.play_block(calendar);
-                self.phase = Phase::Playing;
+                (self.phase, self.put_off) = (Phase::Playing, None);
                 // Relays keep no time while they are off, and a few rovers decide nothing.
                 self.guess = self.guess.filter(|_| !self.has_most_rovers());
             }
@@ -137,14 +141,18 @@ impl Conductor {
                 && !self.peers.are_manned()
     }
 
-    /// The wait has a limit, since the parts of a split fleet may take the channel from each other for ever.
-    fn awaits_tries(&mut self) -> bool {
-        let (now, run) = (self.seats.now, self.time.next_run());
-        let is_awaited = |seat: &Seat| seat.is_missing() && seat.tries.are_awaited(now);
-        self.put_off.take_if(|it| it.0 != run);
-        self.clock == Clock::Virtual
-            && self.seats.iter().any(is_awaited)
-            && now - self.put_off.get_or_insert((run, now)).1 < WISH_LASTS
+    /// Whether the virtual clock waits for a station that is between two requests for a seat. A run waits
+    /// only so long, since the parts of a split fleet may take the channel from each other for ever.
+    fn awaits_returns(&mut self, for_refused: Duration) -> bool {
+        let now = self.seats.now;
+        let since = self.put_off.unwrap_or(now);
+        let is_awaited = |seat: &Seat| match seat.retuning {
+            Some(_) => now - since < self.patience,
+            None => seat.is_missing() && seat.tries.are_awaited(now) && now - since < for_refused,
+        };
+        let waits = self.clock == Clock::Virtual && self.seats.iter().any(is_awaited);
+        self.put_off = self.put_off.or(waits.then_some(now));
+        waits
     }
 
     /// A real clock keeps its beat through a hold that ends before the next block is due.

@@ -9,6 +9,7 @@ mod patience;
 mod plans;
 mod turnaround;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -22,13 +23,13 @@ use quiet_mesh_scenario::Mesh;
 use quiet_mesh_sim::air::Medium;
 
 use crate::channel::Config;
-use crate::channel::admission::Refusals;
 use crate::channel::calendar::{Calendar, Serial};
 use crate::channel::flow::Flow;
-use crate::channel::folder::{Folder, Guess};
+use crate::channel::folder::{Folder, Guess, PLACES};
 use crate::channel::pace::Pace;
 use crate::channel::peers::Peers;
 use crate::channel::recorder::Recorder;
+use crate::channel::refusals::Refusals;
 use crate::channel::seats::{Seat, Seats};
 use crate::channel::territory::Territory;
 use bearings::PEERS_ANSWER;
@@ -59,8 +60,8 @@ pub(crate) struct Conductor {
     pub resolver: Resolver,
     pub recorder: Recorder,
     pub refusals: Refusals,
-    /// The run that waits for refused stations, and since when.
-    put_off: Option<(Run, Instant)>,
+    /// Since when the next block has waited for stations with no seat.
+    put_off: Option<Instant>,
     /// The fleets that it has begun to play before the next run.
     adopted: Vec<(Run, PublicFleet)>,
     pub steered: Steered,
@@ -69,6 +70,12 @@ pub(crate) struct Conductor {
     territory: Territory,
     /// This shard's stations that the scenario lacks.
     newcomers: Vec<(StationId, Spot)>,
+    /// The place that each of its relays first claimed, to this channel or an earlier one in its folder.
+    first_places: BTreeMap<StationId, Place>,
+    /// Where epochs have moved relays since, at any shard.
+    moved: BTreeMap<StationId, Place>,
+    /// The seats that may be astray.
+    strays: BTreeSet<StationId>,
     offered: Option<Offered>,
     pledges: Pledges,
     /// Other shards' frames for a block that is not in play yet.
@@ -116,6 +123,7 @@ impl Conductor {
         let (stations, now) = (config.mesh.stations.len(), Instant::now());
         let territory = Territory::new(config);
         let (time, moved_up) = (folder.mark(), folder.moved_up());
+        let first_places = folder.read(PLACES).unwrap_or_default();
         let recorder = Recorder::new(config, &territory);
         let stage = Stage {
             medium: Medium::with_loss_key(config.mesh.clone(), config.loss_key),
@@ -142,6 +150,9 @@ impl Conductor {
             late_frames: config.late_frames,
             territory,
             newcomers: Vec::new(),
+            first_places,
+            moved: BTreeMap::new(),
+            strays: BTreeSet::new(),
             offered: None,
             pledges: Pledges::default(),
             early_frames: Vec::new(),
@@ -247,6 +258,7 @@ impl Conductor {
     pub fn move_station(&mut self, id: StationId, place: Place) {
         self.resolver.stage().medium.move_station(id, place);
         self.mesh.stations[usize::from(id)] = place;
+        self.steered.places.insert(id, place);
         self.ask_again(id);
     }
 

@@ -1,4 +1,4 @@
-//! Stations that a later epoch has added. The scenario lacks them, so each says where it stands.
+//! Stations that a later epoch has added or moved. The scenario is older, so each says where it stands.
 
 use quiet_mesh_core::{MAX_STATIONS, Place, StationId};
 use quiet_mesh_radio::Spot;
@@ -34,6 +34,23 @@ impl Conductor {
 
     pub(super) fn follow_roster_of(&mut self, shard: usize, beat: &Beat) {
         self.take_in(beat.fleet.timing.stations, &beat.newcomers, shard);
+        (beat.moved.iter()).for_each(|&(id, place)| self.follow_move(id, place));
+    }
+
+    /// A relay stands where the scenario has it, whatever it believes, until an epoch changes its place.
+    pub(super) fn take_claim(&mut self, id: StationId, place: Place) {
+        if *self.first_places.entry(id).or_insert(place) != place || self.moved.contains_key(&id) {
+            self.follow_move(id, place);
+        }
+    }
+
+    /// Only once, so that a controller can put the relay elsewhere.
+    fn follow_move(&mut self, id: StationId, place: Place) {
+        let is_sound = id < self.seats.roster() && (place.x_m + place.y_m).is_finite();
+        if is_sound && self.moved.insert(id, place) != Some(place) {
+            self.move_station(id, place);
+            self.peers.last_beat = None;
+        }
     }
 
     /// Grows to a `roster`, and gives `shard` those of the `newcomers` that have no place yet.
@@ -80,6 +97,7 @@ impl Conductor {
             (self.seats[id].is_retired, has_changed) = (false, true);
         }
         if has_changed {
+            self.peers.last_beat = None;
             let mut stage = self.resolver.stage();
             stage.medium = Medium::with_loss_key(mesh.clone(), self.loss_key);
             stage.medium.set_cuts(&self.steered.cuts);

@@ -49,7 +49,14 @@ impl Conductor {
         let is_real = self.clock == Clock::Real;
         let (mut has_lost_any, mut has_looked) = (false, false);
         for id in self.seats.ids() {
-            let seat = &self.seats[id];
+            let seat = &mut self.seats[id];
+            if let Some(away) = seat.retuning.map(|left| now - left).filter(|&it| it > SLOW)
+                && seat.looked_at.is_none_or(|at| now - at >= LOOK_EVERY)
+            {
+                seat.looked_at = Some(now);
+                let is_gone = away > self.patience || seat.pid.is_some_and(process::has_halted);
+                seat.retuning.take_if(|_| is_gone);
+            }
             let Some(sent) = seat.owes_since().filter(|_| seat.is_on_air()) else {
                 continue;
             };
@@ -73,6 +80,7 @@ impl Conductor {
             self.ping_speakers();
         }
         if is_real {
+            self.time_strays(calendar);
             self.trickle(gap);
         }
     }

@@ -209,7 +209,7 @@ impl Conductor {
                         false => Part::Rover(packed),
                     }
                 }
-                None if seat.is_astray && seat.is_on_air() && has_notice() => Part::Overhears,
+                None if seat.is_astray() && seat.is_on_air() && has_notice() => Part::Overhears,
                 None if !seat.is_manned() || needs.of(seat.planning).next().is_some() => Part::Off,
                 None if is_cued && layout.kind.is_for_rovers() => Part::Overhears,
                 _ => {

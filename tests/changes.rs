@@ -1,0 +1,185 @@
+//! A fleet that changes in the stand-in, with no help from whoever steers the channel.
+
+mod common;
+
+use std::fs;
+
+use common::process::Process;
+use common::{Scratch, json, printed, run};
+use quiet_mesh_testing::wait_until;
+use serde_json::{Value, json};
+
+const ROVERS: usize = 6;
+
+/// A fenced row of rovers, which has played run 0.
+struct Field {
+    stations: Vec<Process>,
+    channel: Option<Process>,
+    dir: Scratch,
+}
+
+impl Field {
+    fn start() -> Self {
+        let dir = Scratch::new();
+        let rows = String::from_iter((0..ROVERS).map(|id| format!("{id},{},0\n", 90 * id)));
+        dir.write("rovers.csv", &format!("id,x_m,y_m\n{rows}"));
+        dir.write("floor.csv", "x_m,y_m,width_m\n0,0,50\n500,0,50\n");
+        printed(
+            &dir,
+            "plan rovers.csv --ground floor.csv --range 250 --out mesh",
+        );
+        printed(&dir, "provision mesh --out fleet");
+        let mut field = Field {
+            stations: Vec::new(),
+            channel: None,
+            dir,
+        };
+        field.start_channel("mesh");
+        field.switch_on("fleet");
+        field.play_through(0);
+        field
+    }
+
+    /// With this patience, no outcome rests on how soon a station gets a core.
+    fn start_channel(&mut self, scenario: &str) {
+        let line = format!("channel {scenario} --dir air --clock virtual --hold --patience 100000");
+        self.channel = None;
+        self.channel = Some(Process::start(&self.dir, &line, "air.log"));
+        wait_until(|| {
+            let status = run(&self.dir, "steer air status --json").stdout;
+            serde_json::from_slice(&status)
+                .is_ok_and(|it: Value| it["attached"] == self.stations.len())
+        });
+    }
+
+    /// Starts the stations that `epoch` has added.
+    fn switch_on(&mut self, epoch: &str) {
+        for id in self.stations.len().. {
+            let folder = format!("fleet/station-{id}");
+            if fs::rename(
+                self.dir.join(format!("{epoch}/station-{id}")),
+                self.dir.join(&folder),
+            )
+            .is_err()
+            {
+                return;
+            }
+            let line = format!("station {folder} --channel air");
+            self.stations
+                .push(Process::start(&self.dir, &line, &format!("{id}.log")));
+            wait_until(|| {
+                ["attached", "refused"]
+                    .iter()
+                    .any(|it| self.radio(id).starts_with(it))
+            });
+        }
+    }
+
+    /// Returns the first run.
+    fn change(&mut self, command: &str, file: &str) -> u64 {
+        self.dir.write("change.csv", file);
+        let change = json(
+            &self.dir,
+            &format!("fleet {command} change.csv --via fleet/station-0"),
+        );
+        self.switch_on(change["out"].as_str().unwrap());
+        change["first_run"].as_u64().unwrap()
+    }
+
+    /// The runs get longer, so every station opens its radio anew.
+    fn add_rovers(&mut self) -> u64 {
+        self.change("add fleet", "x_m,y_m\n100,5\n200,5\n300,5\n")
+    }
+
+    fn play_through(&self, run: u64) {
+        printed(&self.dir, &format!("steer air hold {run} --wait"));
+    }
+
+    /// What the command prints, whether or not it succeeds.
+    fn ask(&self, line: String) -> Value {
+        serde_json::from_slice(&run(&self.dir, &format!("{line} --json")).stdout)
+            .unwrap_or_default()
+    }
+
+    fn status(&self, id: usize) -> Value {
+        self.ask(format!("status fleet/station-{id}"))
+    }
+
+    fn radio(&self, id: usize) -> String {
+        self.status(id)["radio"].as_str().unwrap_or_default().into()
+    }
+
+    fn outcome(&self, id: usize, run: u64) -> Value {
+        self.ask(format!("result fleet/station-{id} --run {run}"))
+    }
+}
+
+#[test]
+fn an_epoch_s_first_run_waits_for_radios_that_are_slow_to_open() {
+    let mut field = Field::start();
+    let old = field.stations.len();
+    let first = field.add_rovers();
+    field.stations.truncate(old);
+    let [socket, aside] = ["air/air.sock", "air/aside"].map(|it| field.dir.join(it));
+    fs::rename(&socket, &aside).unwrap();
+    printed(&field.dir, &format!("steer air hold {first}"));
+    wait_until(|| (0..old).all(|id| field.radio(id).starts_with("down")));
+    fs::rename(&aside, &socket).unwrap();
+    field.play_through(first);
+    for id in 0..ROVERS {
+        assert_eq!(field.outcome(id, first)["status"], "committed");
+    }
+    assert_eq!(field.outcome(0, first)["result"]["relays_down"], json!([]));
+}
+
+#[test]
+fn an_added_rover_misses_its_store_only_once_it_has_had_one() {
+    let mut field = Field::start();
+    field.add_rovers();
+    let id = field.stations.len() - 1;
+    let misses_store = |field: &Field| {
+        field.status(id)["alarms"]
+            .to_string()
+            .contains("store.redb")
+    };
+    assert!(!misses_store(&field));
+    field.stations.pop();
+    fs::remove_dir_all(field.dir.join(format!("fleet/station-{id}/state"))).unwrap();
+    field.switch_on("fleet");
+    assert!(misses_store(&field));
+}
+
+#[test]
+fn a_rover_that_is_cut_off_over_a_change_of_timing_aborts_at_each_deadline() {
+    let mut field = Field::start();
+    printed(&field.dir, "steer air cut 5");
+    let first = field.add_rovers();
+    for run in 1..first + 4 {
+        field.play_through(run);
+        assert_eq!(field.outcome(5, run)["status"], "aborted", "run {run}");
+    }
+    printed(&field.dir, "steer air heal");
+    field.play_through(first + 9);
+    assert_eq!(field.outcome(5, first + 9)["result"]["count"], ROVERS + 3);
+}
+
+#[test]
+fn relays_stand_where_a_move_puts_them_and_its_scenario_can_be_played() {
+    let mut field = Field::start();
+    let first = field.change("move fleet --ground", "x_m,y_m\n0,2000\n500,2000\n");
+    field.play_through(first - 1);
+    let mut run = first;
+    for restart in [None, Some("mesh"), Some("fleet/epoch-1/scenario")] {
+        restart.inspect(|it| field.start_channel(it));
+        for id in (0..ROVERS).filter(|_| run < first + 2) {
+            printed(&field.dir, &format!("steer air move {id} {} 2000", 90 * id));
+        }
+        field.play_through(run);
+        let result = &field.outcome(0, run)["result"];
+        assert!(
+            result["count"] == ROVERS && result["relays_down"] == json!([]),
+            "{restart:?}: {result}"
+        );
+        run += 1;
+    }
+}
