@@ -239,7 +239,13 @@ fn a_fleet_can_be_changed_after_its_floor_has_left_the_rovers_first_places() {
     let theft = fleet.change("stolen fleet 3");
     assert_eq!(theft["changes"]["retired"], json!([3]));
 
-    let next = "provision fleet/epoch-3/scenario --out next --first-run 50 --after";
+    // The scenario as 0.9.0 kept it, with the rovers where they began.
+    let kept = quiet_mesh_scenario::Scenario::load(fleet.dir().join("fleet/epoch-3/scenario"));
+    fleet.change_scenario(|it| {
+        let first = std::mem::replace(it, kept.unwrap());
+        (0..ROVERS).for_each(|id| it.stations[id].place = first.stations[id].place);
+    });
+    let next = "provision mesh --out next --first-run 50 --after";
     fleet.refuses(&format!("{next} fleet"), "out of range of this floor");
     fleet.run(&format!("{next} fleet/epoch-3"));
 }
