@@ -26,4 +26,4 @@ The second is the cure of the kind. The first spares most changeovers the wait. 
 `the_virtual_clock_does_not_outrun_stations_whose_refusal_is_out_of_date` fails without the second change.
 
 **Not shown.** The failure itself never recurred, so this is the one cause that we found with the reach to give it, and no proof. The clock still does not wait for a station that has closed its connection and has yet to open the next, since it cannot tell that from a crash.
-That gap later cost a test of the gateway a new season's first run, once. **The test was eased, and the product not mended:** it now stops before that run until the stations are back, as the tests of epochs do.
+That gap later cost a test of the gateway a new season's first run, once. **The test was eased, and the product not mended:** it now stops before that run until the stations are back, as the tests of epochs do. [A later entry](a-fleet-that-changes-in-the-stand-in.md) mends it, and restores the test.

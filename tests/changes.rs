@@ -125,6 +125,8 @@ fn an_epoch_s_first_run_waits_for_radios_that_are_slow_to_open() {
     printed(&field.dir, &format!("steer air hold {first}"));
     wait_until(|| (0..old).all(|id| field.radio(id).starts_with("down")));
     fs::rename(&aside, &socket).unwrap();
+    // A channel that takes up an epoch waits for the added rovers too, until the next hold.
+    wait_until(|| (0..old).all(|id| field.radio(id) == "attached"));
     field.play_through(first);
     for id in 0..ROVERS {
         assert_eq!(field.outcome(id, first)["status"], "committed");
@@ -182,4 +184,21 @@ fn relays_stand_where_a_move_puts_them_and_its_scenario_can_be_played() {
         );
         run += 1;
     }
+}
+
+#[test]
+#[should_panic(expected = "is attached already")]
+fn known_issue_a_replacement_gets_the_seat_of_hardware_that_still_runs() {
+    let field = Field::start();
+    let change = json(&field.dir, "fleet replace fleet 3 --via fleet/station-0");
+    field.play_through(change["first_run"].as_u64().unwrap());
+    let folder = change["folders"][0].as_str().unwrap();
+    let line = format!("station {folder} --channel air");
+    let _spare = Process::start(&field.dir, &line, "spare.log");
+    let mut status = Value::Null;
+    wait_until(|| {
+        status = field.ask(format!("status {folder}"));
+        status["radio"] == "attached" || status.to_string().contains("is attached already")
+    });
+    assert_eq!(status["radio"], "attached", "{status}");
 }

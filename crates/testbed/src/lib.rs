@@ -9,8 +9,9 @@ pub mod layout;
 mod live;
 mod processes;
 mod roster;
+mod settings;
 
-pub use cluster::ClusterSettings;
 pub use fault_socket::request_fault;
 pub use processes::die_with_launcher;
 pub use roster::roster_of;
+pub use settings::ClusterSettings;

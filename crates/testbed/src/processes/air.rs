@@ -14,8 +14,8 @@ use serde_json::{Value, json};
 use super::child::{Child, wait_for};
 use super::program::Program;
 use super::{PATIENCE, TICK};
-use crate::ClusterSettings;
 use crate::layout::{CHANNEL, LOGS, TAP};
+use crate::settings::ClusterSettings;
 use quiet_mesh_sim::player::ProcessUsage;
 
 pub(super) struct Air {

@@ -26,8 +26,8 @@ use quiet_mesh_station::{Secret, epoch_of, fleet_of, provision};
 use rayon::prelude::*;
 use serde_json::{Map, Value, json};
 
-use crate::cluster::ClusterSettings;
 use crate::layout::{FLEET, LOGS};
+use crate::settings::ClusterSettings;
 use air::Air;
 use child::Exit;
 pub use child::die_with_launcher;

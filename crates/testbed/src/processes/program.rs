@@ -10,7 +10,7 @@ use quiet_mesh_radio::control::Clock;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
-use crate::cluster::ClusterSettings;
+use crate::settings::ClusterSettings;
 
 /// About as many cores as one channel can keep busy. A station works for microseconds at a time,
 /// and waking an idle core for that costs more than the work.
