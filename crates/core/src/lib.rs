@@ -41,7 +41,7 @@ pub use book::decision::Decision;
 pub use book::order_id::OrderId;
 pub use carrier::fenced;
 pub use carrier::report::{RunReport, Stall};
-pub use chain::quorum_of;
+pub use chain::{Allowance, quorum_of};
 pub use crypto::broadcast::{Broadcast, Fork, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{
     Keys, MAX_RUN_JUMP, erase_stack, erasing_stack, insecure_secret, operator_secret,
@@ -72,9 +72,7 @@ pub use rekey::announcement::{
     ANNOUNCEMENT_LAYOUT, Enclosure, MAX_EPOCH, Outfit, Recipient, serial_of,
 };
 pub use rekey::terrain::{Terrain, TerrainPatch};
-pub use rekey::{
-    Allowance, Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, abridge, unabridge,
-};
+pub use rekey::{Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, abridge, unabridge};
 pub use schedule::apertures::{
     Aperture, ApertureDuty, ApertureRules, ApertureRun, ApertureTuning, Ground, GroundError,
     GroundPoint, LINK_BOUNDS, Site, SiteError, Standpoint, Unsuited, advised_cover_backoff,

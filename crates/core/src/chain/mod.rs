@@ -11,4 +11,4 @@ mod operator;
 
 pub use epoch::{Electorate, Epoch, Start, Tenure, in_force, is_wanted, quorum_of};
 pub use heading::{Disk, Edition, Entrant, Heading, may_enter};
-pub use operator::{Chain, Change, Holder, TooFewLeft};
+pub use operator::{Allowance, Chain, Change, Holder, TooFewLeft};

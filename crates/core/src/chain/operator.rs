@@ -3,11 +3,24 @@
 use alloc::vec::Vec;
 
 use super::{Electorate, Epoch, Heading, Start, Tenure, in_force, is_wanted};
-use crate::Allowance;
+use crate::Run;
 
 /// Every epoch that was ever made for a fleet, in the order of their numbers. Any may begin somewhere.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Chain(Vec<Epoch>);
+
+/// The whole runs between handing a station an announcement and that epoch's first run.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    /// Those to allow.
+    pub runs: Run,
+    /// Those of them for which it must have the air to itself.
+    pub alone: Run,
+    /// The fewest with which a station passes on one that was forced on it.
+    pub forced: Run,
+    /// Whether all stations get it in the same run, so that it splits no fleet even if it is late.
+    pub arrives_at_once: bool,
+}
 
 /// The machine that is to be the rover of an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -17,7 +17,6 @@ pub(crate) mod terrain;
 
 pub use abridge::{abridge, unabridge};
 pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
-pub use pace::Allowance;
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;

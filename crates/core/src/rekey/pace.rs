@@ -3,23 +3,11 @@
 
 use super::fountain::needed_pieces;
 use super::pieces_in;
+use crate::chain::Allowance;
 use crate::{Fleet, Run, ScheduleKind};
 
 /// The laps in which one frame of pieces gets through a mesh's narrowest place.
 const LAPS_A_FRAME: u64 = 24;
-
-/// The whole runs between handing a station an announcement and that epoch's first run.
-#[derive(Clone, Copy, Debug)]
-pub struct Allowance {
-    /// Those to allow.
-    pub runs: Run,
-    /// Those of them for which it must have the air to itself.
-    pub alone: Run,
-    /// The fewest with which a station passes on one that was forced on it.
-    pub forced: Run,
-    /// Whether all stations get it in the same run, so that it splits no fleet even if it is late.
-    pub arrives_at_once: bool,
-}
 
 impl Allowance {
     /// For `len` bytes on the air of `fleet`.
