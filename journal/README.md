@@ -56,6 +56,11 @@ This is the fence since 0.9.0. Read its second reader first, then its callers an
 | [The floor of the contests](the-floor-of-the-contests.md) | No better law was found. Cells with none save a third of the air, and give back a promise | Record |
 | [Faster waves](faster-waves.md) | What a crossing costs, and each phase's floor | Stands |
 | [The worst runs](the-worst-runs-on-the-fence.md) | Eleven deputies, one-way links, and floods in mid-run | Stands |
+| [Noticing a relay that was moved](noticing-a-moved-relay.md) | Paths are compared with the survey, and fitted to another place | Stands |
+| [A listener at the end of a short floor](a-listener-at-the-end-of-a-short-floor.md) | It asks its colour's listeners for room | Stands |
+| [Margins against posts in hollows](margins-against-hollows.md) | What it would take to hide from them | Record |
+| [Its trade-offs](the-thin-fence-s-trade-offs.md) | A secret moment and endorsements both lose | Stands |
+| [A fleet that changes in the stand-in](a-fleet-that-changes-in-the-stand-in.md) | A station tells the channel that it will be back | Stands |
 | [The raised fence, checked from outside](the-raised-fence-checked-from-outside.md) | No wrong answer or leak, but a refused theft and a lost run | Record |
 | [The raised fence, audited](the-raised-fence-audited.md) | The README's scores, and three that did not hold for 800 rovers | Record |
 | [A quicker placer and plan](a-quicker-placer-and-plan.md) | What made them quick, and real rivers | Stands |
@@ -154,7 +159,8 @@ These apply to a fleet with no fence.
 
 | Entry | Decides | State |
 |---|---|---|
-| [One chain of epochs](one-chain-of-epochs.md) | Keys change by the clock, and voters in the book | Stands |
+| [One chain of epochs](one-chain-of-epochs.md) | Keys change by the clock, and voters in the book | Stands, with [shorter announcements](a-theft-in-three-runs.md) |
+| [A theft in three runs](a-theft-in-three-runs.md) | A key tree that changes little, and announcements that travel as a difference | Stands |
 | [Keys and epochs on disk](keys-and-epochs-on-disk.md) | Two copies overwritten in turn; the next epoch waits beside the current one | Stands, but for planned places |
 | [An epoch over the air](an-epoch-over-the-air.md) | A signed announcement, encrypted for all but the retired | In part. The announcement stands, and [one chain](one-chain-of-epochs.md) replaced its limit on retirements |
 | [Epochs that keep apart](epochs-that-keep-apart.md) | A new fence or timing takes a part of the period that no earlier epoch used | Stands |
@@ -202,6 +208,8 @@ These apply to a fleet with no fence.
 | [The leads on planning and the stand-in](the-leads-on-planning-and-the-stand-in.md) | Which were bugs | Record |
 | [Shrinking the scenario readers](shrinking-the-scenario-readers.md) | Four layers in the place of a circle, and what could not be cut | Stands |
 | [A third search for lines to cut](a-third-search-for-lines-to-cut.md) | It found 279 of a hoped-for 3,000, and broke six circles | Record |
+| [Scenario, plan and audit, read whole](the-tools-read-whole.md) | 678 lines of a hoped-for 6,000, and why `generate` stays slower | Record |
+| [Rewriting the rigs](rewriting-the-rigs.md) | Why reading 30,000 lines saved only about 250 | Record |
 
 ## The audit
 
@@ -222,6 +230,9 @@ These apply to a fleet with no fence.
 
 | Entry | Decides | State |
 |---|---|---|
+| [The promises, checked from outside](the-promises-checked-from-outside.md) | Real processes under faults and changes, with a checker of its own | Record |
+| [The hiding, attacked from outside](the-hiding-attacked-from-outside.md) | Other classifiers on the real frames of 800 rovers, twins, and the real clock | Record |
+| [All the planted bugs in one build](all-the-planted-bugs-in-one-build.md) | A variable switches each of 83 on. Five survived at first | Stands |
 | [Judging a history](judging-a-history.md) | Subset sums settle the inputs in doubt | Stands |
 | [Searching for faults](searching-for-faults.md) | Real nodes in the search and the model check; bugs planted by edits | Stands |
 | [One simulated station](one-simulated-station.md) | One host and one history for every tool; simulated stations share rows and cores | Stands |
@@ -281,9 +292,11 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A correction that 0.3.0 counted can be `unknown`](bug-a-counted-correction-of-0.3.0-is-unknown.md)
 - [A key that a crash kept out of `taken-keys` counted twice once the store was lost](bug-a-crash-left-a-key-with-no-copy.md)
 - [Damage to the last commit undid it in silence](bug-a-damaged-last-commit.md)
+- [A caller that died after the roll call shut its neighbours' cells](bug-a-dead-caller-shut-its-cells.md)
 - [With no fence, a deaf rover took most of its neighbours' frames, and runs aborted](bug-a-deaf-rover-took-its-neighbours-frames.md)
 - [A `rekey` by root that failed barred every later epoch](bug-a-failed-rekey-as-root-barred-epochs.md)
 - [One failed sync and a restart destroyed the store](bug-a-failed-sync-and-a-restart.md)
+- [An announcement from a far guard took a third run](bug-a-far-guard-wasted-a-turn.md)
 - [A fence was laid for an exact survey, and built with a rough one](bug-a-fence-was-laid-for-an-exact-survey.md)
 - [`provision` took a first run just before the book's numbers end](bug-a-first-run-near-the-last.md)
 - [An epoch that was forced with `--catch-up` split the fleet](bug-a-forced-epoch-split-the-fleet.md)
@@ -291,12 +304,14 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A gap that opened in a loop after the naming excluded every rover behind it](bug-a-gap-in-a-loop-after-the-naming.md)
 - [After an upgrade, a fleet waited for ever for rovers that it had retired](bug-a-guessed-quorum-outlived-its-rovers.md)
 - [`check` passed breaches, and failed a sound record](bug-a-judge-that-passed-breaches.md)
+- [A key counted twice once its sender had forgotten it too](bug-a-key-outlived-its-sender.md)
 - [A killed rover forgot its endorsement](bug-a-killed-rover-forgot-its-endorsement.md)
 - [With no fence, a rover that missed a run never caught up a large state](bug-a-large-state-was-never-fetched.md)
 - [A run that was learned over 64 runs later was never streamed, nor were its orders](bug-a-late-result-was-not-streamed.md)
 - [A station that held a later epoch could not join the one that the fleet was in](bug-a-later-epoch-barred-the-one-in-force.md)
 - [A later epoch by hand gave replaced hardware the keys](bug-a-later-epoch-let-replaced-hardware-in.md)
 - [A lost reading was refused as `superseded` by an earlier one](bug-a-later-reading-was-superseded.md)
+- [A link survey cut the relays off from rovers](bug-a-link-survey-cut-the-relays-off-from-rovers.md)
 - [A disk that failed for over 256 runs turned a void correction into a counted one](bug-a-long-disk-failure-dropped-a-fate.md)
 - [A real clock with no folder stopped listening too soon, or listened to one shard's stations](bug-a-lost-clock-heard-the-wrong-stations.md)
 - [A lost clock took its own guess for the time](bug-a-lost-clock-saved-its-guess.md)
@@ -333,6 +348,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`submit` and `order` took the last of a repeated option, and dropped the rest](bug-a-repeated-option-dropped-an-input.md)
 - [`rekey` stopped a sound fleet with an epoch that could never commit](bug-a-replacement-that-could-not-commit.md)
 - [A run that was played twice showed where the rovers had been](bug-a-replayed-run-maps-the-rovers.md)
+- [A resend has two dates, and three answers used the wrong one](bug-a-resend-had-two-dates.md)
 - [A rover that restarted late in a run said `too-few-rovers`, with a quorum heard](bug-a-restarted-voter-said-too-few-rovers.md)
 - [`submit --receipt` gave up on a lost input if the store had been lost twice](bug-a-resumed-input-was-dropped-after-two-lost-stores.md)
 - [A retired rover's id came back as a relay, and lost its tally](bug-a-retired-rover-came-back-as-a-relay.md)
@@ -355,6 +371,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A slow algorithm could silence an epoch's first run](bug-a-slow-algorithm-silenced-an-epoch-s-first-run.md)
 - [A slow disk made an outcome late](bug-a-slow-disk-makes-an-outcome-late.md)
 - [A fleet that has lost most stores stalls if its book takes over a run to hand back](bug-a-slow-hand-back-after-many-lost-stores.md)
+- [A client's read from a slow disk held up a vote](bug-a-slow-read-held-up-a-vote.md)
 - [On apertures, a rover with a stale fix jams its neighbours](bug-a-stale-fix-jams-its-neighbours.md)
 - [A start did not sync a later epoch's identity, and missed an epoch that came while it started](bug-a-start-missed-its-own-folder.md)
 - [A station chose its next epoch by several rules, which disagreed](bug-a-station-chose-its-next-epoch-by-several-rules.md)
@@ -370,6 +387,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A power cut could put an older file back under the store's name](bug-a-store-s-name-that-was-not-synced.md)
 - [An announcement that superseded another did not leave its rover](bug-a-superseding-announcement-stayed-at-its-rover.md)
 - [An epoch that superseded a waiting one shared the air with the epoch in force](bug-a-superseding-epoch-shared-air-with-the-one-in-force.md)
+- [A survey that left relays out passed for a whole one](bug-a-survey-that-left-relays-out.md)
 - [A survey was trusted though its file showed that it was poor](bug-a-survey-that-showed-its-own-error.md)
 - [A survey was rounded beyond its bound](bug-a-survey-was-rounded-beyond-its-bound.md)
 - [`plan --built` took a survey for exact](bug-a-survey-was-taken-for-exact.md)
@@ -495,6 +513,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`--park 7` parked whichever of id 7 and the name 7 came first](bug-park-takes-wrong-rover.md)
 - [A long `floor` with a fifth of its frames lost aborted half of its runs](bug-phases-too-short-for-poor-links.md)
 - [`plan --algorithms` cut a name at its commas](bug-plan-cut-an-algorithm-at-its-commas.md)
+- [`plan` took minutes where powers add](bug-plan-took-minutes-where-powers-add.md)
 - [Planning a folder again dropped its polygons and its span of power](bug-planning-again-forgets.md)
 - [Several polygons were read as one, and a walked outline as its landmarks](bug-polygons-run-together.md)
 - [`check` held later epochs to what the first one's fence could serve](bug-progress-was-owed-by-the-first-epoch.md)
@@ -539,6 +558,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Spares hid their relay on the map](bug-spares-hid-their-relay-on-the-map.md)
 - [Spares fell silent while an algorithm overran, which showed an input](bug-spares-showed-a-slow-algorithm.md)
 - [A survey's corrected metres were dropped for its stale degrees](bug-stale-degrees-win.md)
+- [States went back when every voter lost a committed run](bug-states-went-back-with-a-lost-run.md)
 - [Stations doubted a clock that had been moved up for a longer period](bug-stations-doubted-a-moved-up-clock.md)
 - [`submit` could end with its input saved and no way to go on with it](bug-submit-could-not-be-followed.md)
 - [Taking back a change of the period made the fleet's time leap](bug-taking-back-a-period-made-time-leap.md)
