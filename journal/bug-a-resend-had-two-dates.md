@@ -21,3 +21,8 @@ Each fix has a scripted history in `crates/search/tests/ledger/unanswered.rs`, w
 - **M `--epochs`, 5201341,** says `lost` of an input that counted. Our first guess was that `resume_with` forgets an unanswered replacement. But the client asked by the lost sending's first run and key, and that sending is lost: promise 3 forbids it to become `counted`. The replacement counted, and another resend gets that one's answer. The judge excuses `lost` only if a resend follows, so it still flags the seed. `attempts.rs` plays the question and the resend.
 - **M, 5200367,** says `counted` of a copy's input, asked with no receipt after a lost log. It is a pair like [the other limits](the-log-s-last-wrong-answers.md#two-limits), and the promises already leave it out. The judge's excuse is narrower, so it still flags the seed. `limits.rs` plays both histories.
 - By reading: a receipt with no number has one date. If a correction's resend goes unanswered too, and a new process resumes from that resend's receipt, the correction is dated from the resend.
+
+## A fourth answer
+
+If a correction went unanswered twice, `resume_with` named the second sending, so a new process could send it into the next season. It now names the first.
+That is safe, since a client that dies before it saves the second resumes from the first anyway. A unit test of `Delivery` failed before the change; no fleet played the case.

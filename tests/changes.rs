@@ -170,8 +170,7 @@ fn relays_stand_where_a_move_puts_them_and_its_scenario_can_be_played() {
     let mut field = Field::start();
     let first = field.change("move fleet --ground", "x_m,y_m\n0,2000\n500,2000\n");
     field.play_through(first - 1);
-    let mut run = first;
-    for restart in [None, Some("mesh"), Some("fleet/epoch-1/scenario")] {
+    for (run, restart) in (first..).zip([None, Some("mesh"), Some("fleet/epoch-1/scenario")]) {
         restart.inspect(|it| field.start_channel(it));
         for id in (0..ROVERS).filter(|_| run < first + 2) {
             printed(&field.dir, &format!("steer air move {id} {} 2000", 90 * id));
@@ -182,7 +181,6 @@ fn relays_stand_where_a_move_puts_them_and_its_scenario_can_be_played() {
             result["count"] == ROVERS && result["relays_down"] == json!([]),
             "{restart:?}: {result}"
         );
-        run += 1;
     }
 }
 

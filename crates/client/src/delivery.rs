@@ -82,11 +82,12 @@ impl Delivery {
     /// What to keep beside the key, to [resume](Self::resume) later. None if no station has the input.
     pub fn resume_with(&self) -> Option<Receipt> {
         // Only a receipt with a number keeps a lost reading from going over a newer one.
+        // Of the others, the earliest keeps a correction in its season.
         let known = [&self.receipt, &self.earlier, &self.lost]
             .into_iter()
             .flatten();
-        let receipt = known.min_by_key(|it| it.number.is_none()).cloned();
-        receipt.or_else(|| self.stand_in())
+        let receipt = known.min_by_key(|it| it.number.is_none().then_some(it.first_run));
+        receipt.cloned().or_else(|| self.stand_in())
     }
 
     /// What stands for the receipt of an input that got no answer.
@@ -209,5 +210,20 @@ mod tests {
         let sent = delivery.submission();
         let first_run = sent.receipt.as_ref().map(|it| it.first_run);
         assert_eq!((sent.replaces, first_run), (Some(14), Some(7)));
+    }
+
+    #[test]
+    fn a_correction_that_is_unanswered_twice_resumes_from_its_first_sending() {
+        let mut delivery = Delivery::new(Submission {
+            add: Some(-5),
+            ..Submission::add(0)
+        });
+        delivery.unanswered(7);
+        delivery.unsettled();
+        let (fate, receipt) = (Fate::Lost { run: 8 }, Receipt::unanswered(7));
+        delivery.tracked(Tracked { fate, receipt });
+        delivery.unanswered(14);
+        delivery.unsettled();
+        assert_eq!(delivery.resume_with(), Some(Receipt::unanswered(7)));
     }
 }

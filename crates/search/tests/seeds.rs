@@ -111,6 +111,12 @@ fn the_seeds_that_once_failed_pass() {
 }
 
 #[test]
+#[should_panic(expected = "kept the others from progress")]
+fn known_issue_rovers_are_heard_beside_five_ailing_relays() {
+    passes("--cells --lasting", 5_202_596..5_202_597, &[]);
+}
+
+#[test]
 fn the_daemons_store_keeps_them_through_torn_writes() {
     let sweep = Sweep::of::<TornStore>(trial("--stations 4 --own-entries"), 0..30, || ());
     assert_eq!(sweep.failed, 0, "{sweep}");

@@ -194,8 +194,19 @@ fn a_rover_is_counted_although_its_listener_dies_after_the_echo() {
 
 #[test]
 fn a_relay_that_was_moved_is_named() {
+    assert_moves_are_named(&[(5, 100.0), (0, 100.0), (0, 40.0), (5, 30.0)]);
+}
+
+#[test]
+#[should_panic(expected = "8 m after 5 runs")]
+fn known_issue_so_is_one_that_is_just_beyond_its_survey_s_bound() {
+    assert_moves_are_named(&[(5, 8.0)]);
+}
+
+/// Each case is the runs before a move, and its metres.
+fn assert_moves_are_named(cases: &[(usize, f64)]) {
     let scenario = canyon(20, 2_000.0, 1);
-    for (first_runs, moved_m) in [(5, 100.0), (0, 100.0), (0, 40.0), (5, 30.0)] {
+    for &(first_runs, moved_m) in cases {
         for &moved in &relays(&scenario)[12..14] {
             let (mut sim, mut place) = (
                 fleet(&scenario),
