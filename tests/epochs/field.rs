@@ -378,8 +378,10 @@ fn a_theft_that_reached_one_rover_is_repeated_through_a_station_that_is_not_cut_
     wait_until(|| fleet.status(ROVERS)["last_run"] == 12);
     let mut command = Process::start(fleet.dir(), &format!("{line} --wait"), "theft.log");
     wait_until(|| !fleet.status(ROVERS)["next_epoch"].is_null());
-    fleet.play_until(13..30, |run| fleet.result(0, run)["sum"] == 255 - 8 - 32);
+    let run = fleet.play_until(13..30, |run| fleet.result(0, run)["sum"] == 255 - 8 - 32);
     assert!(command.0.wait().unwrap().success());
+    fleet.run("steer air heal");
+    fleet.play_until(run + 1..30, |run| fleet.result(0, run)["sum"] == 255 - 8);
 }
 
 #[test]

@@ -54,9 +54,14 @@ impl<D: Drive> World<D> {
 
     /// Added rovers may still be in their crates, so a smaller roster may keep the vote until a run has counted them all.
     fn has_a_quorum_voted(&self) -> bool {
+        let (since, now) = self.epochs.last().expect("one is first");
         for (first_run, fleet) in self.epochs.iter().rev() {
+            let is_added = |&id: &StationId| now.is_rover(id) && !fleet.is_rover(id);
+            let have_come =
+                || (self.decisions.range(since..)).any(|it| !it.1.excluded.iter().any(is_added));
             let voters = self.duties.voters.iter().filter(|&&id| fleet.is_rover(id));
-            if voters.count() >= fleet.quorum() {
+            let votes = voters.count();
+            if votes >= fleet.quorum() && (votes >= now.quorum() || !have_come()) {
                 return true;
             }
             if (self.decisions.range(first_run..)).any(|it| it.1.excluded.is_empty()) {
