@@ -258,6 +258,7 @@ These apply to a fleet with no fence.
 | [The tests that changed in 0.7.0](tests-that-changed-in-0.7.0.md) | The same | Record |
 | [The tests that changed in 0.8.0](tests-that-changed-in-0.8.0.md) | The same | Record |
 | [The tests that changed in 0.9.0](tests-that-changed-in-0.9.0.md) | The same | Record |
+| [The tests that changed in 0.10.0](tests-that-changed-in-0.10.0.md) | The same, and a reading of the new key tree | Record |
 | [One search for machines, seasons and clocks](one-search-for-machines-seasons-and-clocks.md) | One seed plays replacements beside every other fault | Stands |
 | [Owing a restarted rover its run](owing-a-restarted-rover-its-run.md) | The judges no longer excuse a restart | Stands |
 | [The log, read by a second reader](the-log-read-by-a-second-reader.md) | Its finds, and their fates | Record |

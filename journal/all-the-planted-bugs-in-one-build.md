@@ -50,3 +50,7 @@ The log's bugs were [already planted](one-search-for-machines-seasons-and-clocks
 | `--epochs --orders`, also `--lasting`; `--own-entries --orders`; `--machines` with `--cells --orders --epochs --own-entries` | 0 |
 
 Seed 812 of `--machines` tells a waiting client `unknown`. That is the sign of no planted bug, so the control names it and goes on. The control allows no other failure.
+
+## The whole script
+
+It passed on `bab9f19b`, controls included: 158 plays in 16 minutes on a busy machine. One control of the model check took 14 of those.

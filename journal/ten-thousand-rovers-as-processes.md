@@ -48,3 +48,9 @@ The real clock was not played at this size.
   Stations now run at the lowest priority, and the last play's logs have no such stall where we looked.
 - **A false alarm of our second judge,** 15 times: a rover that was counted straight after a wipe. In the five that we read, a rollback in the same run had given it a store again. The rule now allows for that.
 - Rovers listen to the spread long after they have the motion, which is about 4 GB a run through the channel.
+
+## The shortfall with 800 rovers
+
+0.9.0 played 800 rovers on 12 km in 8 shards, for 30 runs with seed 2. Members were 97.14% of those owed, and every sum was exact.
+Two shards that were cut off played on to run 22 while the rest were in runs 15 and 16. The rest skipped ahead, and run 23 left out 216 of 547 owed rovers, strewn evenly over the shards that had skipped.
+We guessed that their claims were put off for lack of room. That is not shown: the simulator counted all 640 after 480 had slept for 16 runs.

@@ -98,3 +98,16 @@ With links between relays and rovers listed out to 500 m, both grounds committed
 Receivers with capture or that measure energy, `sinr`, fleets with no fence, mapped hollows, and three failures of power aimed at one cell's covers, all of which the manual gives as lost.
 Relays off their surveyed places, `fleet move` and `add`, copies of a station, wrong clocks, slow disks, shards and the modem.
 No classifier pooled many runs into one guess, and none was trained on 800 processes.
+
+## Repeated on 0.10.0
+
+The same scripts played `bab9f19b` with the new seed 8401: 800 rovers, 260 relays, and 500 runs of each mesh for each kind of failure.
+
+| Test | Result |
+|---|---|
+| 45 scores of five classifiers and three placements | 46.8 to 54.7. With shuffled labels the deviation was 2.0, and the best 53.9 |
+| Runs in which a post heard a rover's frame | 0 of 2,000 |
+| The meshes exchanged under the same keys | Nothing but ciphertext changed, in 200 runs |
+| The plain rule, with posts in its holes | At most 50.6 |
+| 17 pairs of twins | None differed |
+| Five controls | All were told apart |

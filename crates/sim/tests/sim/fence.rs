@@ -96,18 +96,6 @@ fn a_long_fence_counts_everyone_however_long_its_radio_takes_to_turn_round() {
 }
 
 #[test]
-fn so_it_does_if_their_rows_fill_many_frames_and_some_are_lost() {
-    let mut scenario = canyon(400, 15_000.0, 1);
-    scenario.class.radio = RadioProfile::named("nrf52840").unwrap().radio;
-    for turnaround in [30, 64] {
-        scenario.class.radio.turnaround_slots = turnaround;
-        scenario.fit_fence().unwrap();
-        let share = crate::terrain::share_counted(&scenario, 1, turnaround);
-        assert!(share >= 0.99, "{turnaround}: {share}");
-    }
-}
-
-#[test]
 fn a_fence_is_refused_on_a_radio_so_slow_that_an_invited_rover_could_leave_its_covers() {
     let fleet = fleet(&canyon(40, 1_000.0, 1)).fleet().clone();
     let mut class = fleet.class().clone();

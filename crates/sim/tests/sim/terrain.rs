@@ -1,7 +1,7 @@
 //! The share that a fence counts, with stations down, frames lost, floods and shadows.
 
 use quiet_mesh_core::{PhaseKind, StationId, Timing};
-use quiet_mesh_scenario::{FenceDuty, FenceRule, Scenario, Shadows, generate};
+use quiet_mesh_scenario::{FenceDuty, FenceRule, RadioProfile, Scenario, Shadows, generate};
 use quiet_mesh_sim::air::Service;
 use rand::rngs::{SmallRng, StdRng};
 use rand::{Rng, SeedableRng};
@@ -191,4 +191,16 @@ fn a_station_that_restarts_in_a_run_neither_enters_nor_locks() {
     (relays(&scenario).iter()).for_each(|&id| sim.restart(id).unwrap());
     let run = sim.play_run(&mut ());
     assert_eq!(decision(&sim, rovers[5], run), None);
+}
+
+#[test]
+fn a_long_turnaround_costs_no_members_though_rows_fill_many_frames_and_some_are_lost() {
+    let mut scenario = canyon(400, 15_000.0, 1);
+    scenario.class.radio = RadioProfile::named("nrf52840").unwrap().radio;
+    for turnaround in [30, 64] {
+        scenario.class.radio.turnaround_slots = turnaround;
+        scenario.fit_fence().unwrap();
+        let share = share_counted(&scenario, 1, turnaround);
+        assert!(share >= 0.99, "{turnaround}: {share}");
+    }
 }

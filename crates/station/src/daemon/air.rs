@@ -15,9 +15,10 @@ use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, Radio};
 
 use super::errands::Errands;
 use super::former::StepBack;
-use super::gate::{Gate, Silence, planning, within_run};
+use super::gate::{Gate, planning, within_run};
 use super::hearing::Hearing;
 use super::shared::Question;
+use super::silence::Silence;
 use super::timekeeper::{BadReading, RUNS_OF_PROOF};
 use super::{Notice, Shared, State, random_salt};
 use crate::fleet::Identity;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quiet_mesh_core::{Keys, Place, Plan, Planner, Run};
 use quiet_mesh_radio::Fix;
 
-use super::gate::Silence;
+use super::silence::Silence;
 use crate::fleet::Identity;
 
 pub(super) struct Draws {

@@ -14,8 +14,11 @@ mod gate;
 pub(crate) mod hearing;
 mod last_run;
 mod lead;
+mod proof;
+mod saver;
 mod saves;
 mod shared;
+mod silence;
 mod state;
 mod timekeeper;
 mod worker;
@@ -189,7 +192,7 @@ impl Daemon {
                 Air::new(shared, errands, epoch_bell).serve(&mut *self.driver, &mut self.air_poll)
             })?;
             let disk = shared.spawn(scope, "disk", || self.disk.serve(shared))?;
-            let saves = shared.spawn(scope, "saves", || saves::serve(shared))?;
+            let saves = shared.spawn(scope, "saves", || saver::serve(shared))?;
             self.server.serve();
             drop(stop_on_leaving);
             let quiet = [protocol, saves, epoch].map(|it| it.join().map(Ok));

@@ -14,8 +14,8 @@ use quiet_mesh_radio::LinkState;
 
 use super::faults::{Duty, Faults};
 use super::former::{Former, StepBack};
-use super::gate::Silence;
 use super::saves::{Save, Saves};
+use super::silence::Silence;
 use super::timekeeper::{Reading, RunStart};
 use crate::fleet::{Identity, Offer, ShutOut};
 

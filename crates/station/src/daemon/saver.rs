@@ -1,0 +1,86 @@
+//! The writes to the store. They have a thread to themselves, so that no vote waits for the keys
+//! to be erased or for an epoch to be installed.
+
+use std::mem::replace;
+
+use quiet_mesh_client::AbortReport;
+use quiet_mesh_core::{Run, Stall};
+
+use super::saves::Save;
+use super::{Shared, State};
+use crate::store::{Fault, Notes, RunNote};
+
+impl State {
+    /// Notes what the station knows of a run that it has just closed, which may be saved much later.
+    pub(super) fn note_closed_run(&mut self, has_algorithm_failed: bool) {
+        let node = &self.node;
+        self.saves.notes.retain(|&run, _| node.is_saving(run));
+        let played = replace(&mut self.saves.playing, node.playing());
+        for run in played.into_iter().chain(self.run_start.map(|it| it.run)) {
+            if node.is_saving(run) && !self.saves.notes.contains_key(&run) {
+                let note = self.note(run, has_algorithm_failed && Some(run) == played);
+                self.saves.notes.insert(run, note);
+            }
+        }
+    }
+
+    pub(super) fn poll_save(&mut self) -> Option<Save> {
+        Some(Save::Write(
+            self.node.poll_save()?.into(),
+            self.saves.notes.clone(),
+        ))
+    }
+
+    fn note(&self, run: Run, has_algorithm_failed: bool) -> RunNote {
+        let started_at = self.run_start.filter(|it| it.run == run).map(|it| it.at);
+        let report = self.node.status().last_run.filter(|it| it.run == run);
+        let stall = report.as_ref().and_then(|it| it.stall);
+        let reason = stall.or(has_algorithm_failed.then_some(Stall::AlgorithmFailed));
+        let fleet = &self.identity.fleet;
+        let abort = reason.map(|reason| AbortReport {
+            reason,
+            rovers_heard: report.as_ref().and_then(|it| it.rovers_heard),
+            rovers_needed: report
+                .as_ref()
+                .map_or(fleet.quorum(), |it| it.rovers_needed),
+            fence_heard: report.and_then(|it| fleet.fence()?.heard(&it.relays_down?)),
+        });
+        RunNote { started_at, abort }
+    }
+}
+
+/// The body of the thread.
+pub(super) fn serve(shared: &Shared) {
+    while let Some(save) = (shared.wait_for_save()).and_then(|mut it| it.saves.due.take()) {
+        let Save::Write(save, mut notes) = save else {
+            let error = shared.store.prepare().err();
+            shared.update(|state| state.saved(error.map(|it| it.to_string())));
+            continue;
+        };
+        let prepared = save.prepare(&shared.store);
+        let runs = prepared.outcomes().iter().map(|it| it.run);
+        let notes = Notes {
+            runs: runs.filter_map(|run| notes.remove_entry(&run)).collect(),
+            taken_back_from: prepared.taken_back_from(),
+        };
+        let error = match prepared.write() {
+            Ok(write) => shared
+                .store
+                .save_noted(write, &notes)
+                .err()
+                .map(|it| it.to_string()),
+            Err(error) => {
+                Fault::behind(error).inspect(|fault| shared.store.report(fault));
+                Some(error.to_string())
+            }
+        };
+        let (is_saved, ends_run) = (error.is_none(), !prepared.outcomes().is_empty());
+        shared.update(|state| {
+            state.node.saved(prepared, is_saved);
+            state.saved(error);
+        });
+        if is_saved {
+            shared.store.tidy(ends_run);
+        }
+    }
+}
