@@ -425,3 +425,14 @@ fn a_change_that_leaves_no_quorum_on_the_air_says_so() {
     assert_eq!(fleet.result(0, 2)["count"], 5);
     assert_eq!([7, 4].map(warns), [false, true]);
 }
+
+#[test]
+#[should_panic(expected = "it began alone")]
+fn known_issue_with_no_fence_a_rover_that_is_cut_off_waits_with_its_change() {
+    let fleet = Fleet::huddled();
+    let first_run = fleet.change("stolen fleet 3")["first_run"].take();
+    wait_until(|| !fleet.status(0)["next_epoch"].is_null());
+    fleet.run("steer air cut 0");
+    fleet.play_through(first_run.as_u64().unwrap());
+    assert_eq!(fleet.status(0)["epoch"], 0, "it began alone");
+}
