@@ -2,7 +2,7 @@
 
 A model that wrote none of the code listed what the brief and the manual promise, and played fleets of real processes against that list.
 Its driver and checker are in Python, share no code with the product but the Python client under test, and are not in this repository.
-**No result, sum or fate was wrong.** Every fault that it found cost time: a change that came late or never, or lost runs.
+**No result, sum or fate was wrong.** It found changes that came late or never, lost runs, and one needless `unknown`.
 
 ## The promises
 
@@ -47,7 +47,7 @@ A seed does not replay a play, since keys and clients' timing are not seeded.
 **The checker can fail.** A record is falsified in 29 ways, one at a time, and each must be caught by the rule that it breaks. Four of them change a tally at every station alike, with
 all sums to match: an input counts twice, never, a run late, or beside its resend. All 29 are caught.
 
-About 50 scripted cases change a fleet in one awkward way each, such as 22 thefts in a row, a stolen spare, or an upgrade from 0.9.0 with a theft under way.
+48 scripted cases change a fleet in one awkward way each, such as 22 thefts in a row, a stolen spare, or an upgrade from 0.9.0 with a theft under way.
 
 ## Counts
 
@@ -55,6 +55,11 @@ About 50 scripted cases change a fleet in one awkward way each, such as 22 theft
 |---|---|---|---|---|---|---|---|
 | 0.9.0, with one play of 800 rovers | 19 | 1,439 of 1,529 | 55,527 | 2,356 | 243 | 31,181 | 0 |
 | Drafts of 0.10.0 | 22 | 1,437 of 1,453 | 25,315 | 1,295 | 334 | 26,365 | 0 |
+| **0.10.0 at bab9f19b,** with new seeds | 11 | 657 of 683 | 19,910 | 686 | 132 | 9,775 | **0** |
+
+The last row has 7 to 16 rovers to start with. It covers both rules, both clocks, `apertures`, `one-speaker`, 10% loss, 15% shadowing and 13 new seasons. All 439 runs that were owed committed, 377 of them beside a change.
+On a fence, `fleet` named the third run for all 75 thefts and replacements. Five changes came later than it said, each after a fault at `--via`. 30 inputs ended `unknown`, and 15 of those were not counted.
+**800 rovers were not played on that build.**
 
 Faults of the driver cut two plays of 0.9.0 short, and stopped 37 clients in a third. They were judged as far as they went.
 
@@ -68,7 +73,11 @@ Faults of the driver cut two plays of 0.9.0 short, and stopped 37 clients in a t
 | 0.9.0 | If the fence is broken, and a change is given to the small side, up to three runs abort after the break is mended | **Open** |
 | The redesign's draft | If the station of `--via` was cut off while the fleet began an epoch that its own cancels, the theft never took force, and that station stayed out | Fixed before it landed |
 | The same | With no fault, 8 of 105 overlapping changes took force a run later than `fleet` had said. The book took the parcels of an epoch's first run | Fixed before it landed |
-| The same | A theft in the same period as a large move cancels the epoch of the 22 new relays. Three runs abort while they catch up | **Open.** `fleet` prints the step that avoids it |
+| The same | A theft in the same period as a large move cancels the epoch of the 22 new relays. Three runs abort while they catch up | **Open.** `fleet` prints a `--catch-up` step, which was not tried |
+| The same | The first theft after an upgrade from 0.9.0 took five runs, with four stations shut out and one move before it | **Open** |
+| 0.10.0 | A rover with a lost log answers a correction `busy`. A new Python process that repeats the key says that it may have been sent in run 0, so it is `unknown` and never counts | **Open** |
+| 0.10.0 | On the plain rule, two relays that had missed an epoch stayed down for 20 and 22 runs. An announcement of 2.5 kB changed about every five runs meanwhile, which is the likely cause. Seen in one play | **Open** |
+| 0.10.0 | In that play a `fleet move` that added at most 250 m said that the old ground keeps its fence, and then asked for all 21 relays to be moved | **Open** |
 
 ## Answers that were traced
 
@@ -84,6 +93,7 @@ Faults of the driver cut two plays of 0.9.0 short, and stopped 37 clients in a t
 The plays lose logs far more often than a fleet would, and a run lasts under a second, so clients miss starts that they would see in the field.
 
 A rover that has missed a change of timing says `pending` past the deadline, until it catches up, since the channel refuses it. The checker lists those apart.
+One replacement took five runs, because the channel was killed in both of the runs that were to spread it.
 A paused rover can name a `first_run` that has just ended, since that goes by its own clock. That run excluded it, so the promise holds.
 Nine rovers with no fence, under four faults a run, committed 17 of 82 runs on 0.9.0. Most aborts were `too-few-disks`, and runs went on when the faults ended.
 
@@ -91,7 +101,7 @@ Nine rovers with no fence, under four faults a run, committed 17 of 82 runs on 0
 
 - It read the roster from an epoch's `stations.csv`, which keeps a stolen rover's role. That gave some 1,700 wrong members and sums. It now keeps the roster itself.
 - Three plays had a tally too high, and later too low by the same amount. Each was a run that counted a rover which then failed, with inputs from a gateway in an order that the search did not try. Sums of those inputs matched each one.
-- It took `lost` for false where the input had got only `not-saved`, and an added rover's `no-record` from before its first run for a missed deadline.
+- It took `lost` for false where the input had got only `not-saved`, and new hardware's `no-record` from before its first run for a missed deadline.
 
 ## Not played
 
