@@ -62,7 +62,8 @@ This is the fence since 0.9.0. Read its second reader first, then its callers an
 | [Its trade-offs](the-thin-fence-s-trade-offs.md) | A secret moment and endorsements both lose | Stands |
 | [A fleet that changes in the stand-in](a-fleet-that-changes-in-the-stand-in.md) | A station tells the channel that it will be back | Stands |
 | [The raised fence, checked from outside](the-raised-fence-checked-from-outside.md) | No wrong answer or leak, but a refused theft and a lost run | Record |
-| [The raised fence, audited](the-raised-fence-audited.md) | The README's scores, and three that did not hold for 800 rovers | Record |
+| [The raised fence, audited](the-raised-fence-audited.md) | The scores of 0.9.0, and three that did not hold for 800 rovers | Record |
+| [The hiding scores of 0.10.0](the-hiding-scores-of-0.10.0.md) | The README's scores, and speed beside 0.9.0 | Record |
 | [A quicker placer and plan](a-quicker-placer-and-plan.md) | What made them quick, and real rivers | Stands |
 | [What a simulated run costs](what-a-run-on-the-fence-costs.md) | The floor, each change's gain, and growth to 30,000 rovers | Record |
 | [The demo near its floor](the-demo-near-its-floor.md) | Where its nine seconds go | Record |
