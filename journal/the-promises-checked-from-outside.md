@@ -2,7 +2,7 @@
 
 A model that wrote none of the code listed what the brief and the manual promise, and played fleets of real processes against that list.
 Its driver and checker are in Python, share no code with the product but the Python client under test, and are not in this repository.
-**No result, sum or fate was wrong.** It found changes that came late or never, lost runs, and one needless `unknown`.
+**No result, sum or fate was wrong.** It found changes that came late or never, lost runs, and one cause of a needless `unknown`.
 
 ## The promises
 
@@ -56,10 +56,13 @@ all sums to match: an input counts twice, never, a run late, or beside its resen
 | 0.9.0, with one play of 800 rovers | 19 | 1,439 of 1,529 | 55,527 | 2,356 | 243 | 31,181 | 0 |
 | Drafts of 0.10.0 | 22 | 1,437 of 1,453 | 25,315 | 1,295 | 334 | 26,365 | 0 |
 | **0.10.0 at bab9f19b,** with new seeds | 11 | 657 of 683 | 19,910 | 686 | 132 | 9,775 | **0** |
+| The same, with 800 rovers and 253 relays | 1 | 11 of 12 | 1,915 | 136 | 3 | 8,664 | **0** |
 
-The last row has 7 to 16 rovers to start with. It covers both rules, both clocks, `apertures`, `one-speaker`, 10% loss, 15% shadowing and 13 new seasons. All 439 runs that were owed committed, 377 of them beside a change.
+The third row has 7 to 16 rovers to start with. It covers both rules, both clocks, `apertures`, `one-speaker`, 10% loss, 15% shadowing and 13 new seasons. All 439 runs that were owed committed, 377 of them beside a change.
 On a fence, `fleet` named the third run for all 75 thefts and replacements. Five changes came later than it said, each after a fault at `--via`. 30 inputs ended `unknown`, and 15 of those were not counted.
-**800 rovers were not played on that build.**
+
+**The 800 lost a run that was owed,** beside a theft and a replacement: it aborted with `fetching-book`. Ten inputs had no last word when that play ended, three calm runs after its faults. The committed runs had all but one of 8,603 owed members.
+Of the 48 scripted cases 43 pass on that build. Two fail by the broken fence below, two by a theft in a move's period, and one by the first theft after an upgrade.
 
 Faults of the driver cut two plays of 0.9.0 short, and stopped 37 clients in a third. They were judged as far as they went.
 
@@ -75,7 +78,7 @@ Faults of the driver cut two plays of 0.9.0 short, and stopped 37 clients in a t
 | The same | With no fault, 8 of 105 overlapping changes took force a run later than `fleet` had said. The book took the parcels of an epoch's first run | Fixed before it landed |
 | The same | A theft in the same period as a large move cancels the epoch of the 22 new relays. Three runs abort while they catch up | **Open.** `fleet` prints a `--catch-up` step, which was not tried |
 | The same | The first theft after an upgrade from 0.9.0 took five runs, with four stations shut out and one move before it | **Open** |
-| 0.10.0 | A rover with a lost log answers a correction `busy`. A new Python process that repeats the key says that it may have been sent in run 0, so it is `unknown` and never counts | **Open** |
+| 0.10.0 | A rover with a lost log answers a correction `busy`, or an addition `not-saved`. A new Python process that repeats the key says that it may have been sent in run 0, so it is `unknown` and never counts | **Open** |
 | 0.10.0 | On the plain rule, two relays that had missed an epoch stayed down for 20 and 22 runs. An announcement of 2.5 kB changed about every five runs meanwhile, which is the likely cause. Seen in one play | **Open** |
 | 0.10.0 | In that play a `fleet move` that added at most 250 m said that the old ground keeps its fence, and then asked for all 21 relays to be moved | **Open** |
 
