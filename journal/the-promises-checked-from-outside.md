@@ -62,7 +62,9 @@ The third row has 7 to 16 rovers to start with. It covers both rules, both clock
 On a fence, `fleet` named the third run for all 75 thefts and replacements. Five changes came later than it said, each after a fault at `--via`. 30 inputs ended `unknown`, and 15 of those were not counted.
 
 **The 800 lost a run that was owed,** beside a theft and a replacement: it aborted with `fetching-book`. Ten inputs had no last word when that play ended, three calm runs after its faults. The committed runs had all but one of 8,603 owed members.
-Of the 48 scripted cases 43 pass on that build. Two fail by the broken fence below, two by a theft in a move's period, and one by the first theft after an upgrade.
+A second play of 800, on fa796765, had 2,769 inputs and 330 faults, and no wrong answer. It lost one of its 21 runs in the same way, again beside a change.
+
+Of the 48 scripted cases 43 pass on bab9f19b. Two fail by the broken fence below, two by a theft in a move's period, and one by the first theft after an upgrade.
 
 Faults of the driver cut two plays of 0.9.0 short, and stopped 37 clients in a third. They were judged as far as they went.
 
