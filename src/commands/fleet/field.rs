@@ -8,8 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Status;
 use quiet_mesh_core::chain::{Chain, Epoch, in_force, is_wanted};
-use quiet_mesh_core::{Allowance, Catalog, Ground, Role, Run, Site, StationId};
-use quiet_mesh_plan::CrewWork;
+use quiet_mesh_core::{Allowance, Catalog, Role, Run, Site, StationId};
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::{
     Folder, OperatorFolder, Roster, RosterChanges, Secret, TooSoon, announce, check_time_to_spread,
@@ -20,11 +19,10 @@ use quiet_mesh_testbed::roster_of;
 use serde_json::json;
 
 use super::changes::EpochDifference;
+use super::ground::NewGround;
 use super::provision::{SCENARIO, keep, site_of};
 use super::via::{has_most_relays, have_all_followed, lost_quorum, next_run_of};
 use super::warnings::warnings;
-use crate::commands::arguments::metres;
-use crate::commands::plan::fence_text::crew_lines;
 use crate::commands::terminal::print;
 
 /// A run can begin while an epoch is being written, which makes that too soon. Another then follows it.
@@ -60,15 +58,8 @@ pub enum Change {
     Move {
         #[command(flatten)]
         fleet: Target,
-        /// The centre lines of the whole new ground, as CSV, GeoJSON or GPX
-        #[arg(long, value_name = "FILE", required_unless_present = "built")]
-        ground: Option<PathBuf>,
-        /// How wide the floor is along those lines [default: their width_m, or the old ground's greatest]
-        #[arg(long, value_name = "METRES", value_parser = metres, requires = "ground")]
-        floor_width: Option<f64>,
-        /// The surveyed places of relays that have been put up or moved since
-        #[arg(long, value_name = "FILE", conflicts_with = "ground")]
-        built: Option<PathBuf>,
+        #[command(flatten)]
+        to: NewGround,
     },
 }
 
@@ -269,7 +260,7 @@ impl Change {
         })?;
         let mut survey = Survey::of_fleet(&folder, catalog)?;
         survey.warnings.clear();
-        let (mut crew, before) = (Vec::new(), survey.scenario.stations.clone());
+        let mut crew = Vec::new();
         let mut changes = RosterChanges {
             committed: status.last_commit,
             aired: status.epoch,
@@ -286,31 +277,7 @@ impl Change {
                     _ => changes.replace.push(id),
                 }
             }
-            Change::Move {
-                ground,
-                floor_width,
-                built,
-                ..
-            } => {
-                for &id in &last.roster.retired {
-                    if let Some(it) = (survey.scenario.stations.get_mut(usize::from(id)))
-                        .filter(|it| it.is_in_fence())
-                    {
-                        (it.role, it.duty, it.colour) = (Role::Retired, None, None);
-                    }
-                }
-                if let Some(path) = built {
-                    survey.take_built(path, None)?;
-                    crew = crew_lines(&CrewWork::to_mend(&before, &survey.scenario)?);
-                }
-                if let Some(path) = ground {
-                    let old = survey.scenario.ground.clone().unwrap_or_default();
-                    survey.take_ground(path, *floor_width)?;
-                    if survey.scenario.has_fence() {
-                        crew = extend_fence(&mut survey.scenario, old)?;
-                    }
-                }
-            }
+            Change::Move { to, .. } => crew = to.lay_fence(&mut survey, &last.roster)?,
         }
         let Survey {
             mut scenario,
@@ -334,33 +301,6 @@ impl Change {
             warnings,
         })
     }
-}
-
-/// Extends the fence over a new ground, and returns the crew's steps. The rovers are still on the `old`
-/// one, so that keeps its relays until the new has its own.
-fn extend_fence(scenario: &mut Scenario, mut old: Ground) -> Result<Vec<String>> {
-    let (before, mut both, mut crew) = (scenario.stations.clone(), scenario.clone(), Vec::new());
-    scenario.extend_fence()?;
-    let work = CrewWork::between(&before, scenario);
-    let mut new = both.ground.take().map_or_else(Vec::new, |it| it.lines);
-    new.retain(|it| !old.lines.contains(it));
-    if work.moves.len() + work.retired.len() > 0 && !new.is_empty() {
-        old.lines.extend(new);
-        both.ground = Some(old);
-        both.extend_fence()?;
-        if both.stations.len() > before.len() {
-            *scenario = both;
-            crew.push("The old ground keeps its fence for now. Once the new relays are up and the rovers are among them, repeat this command.".into());
-        }
-    }
-    let work = CrewWork::between(&before, scenario);
-    crew.extend(
-        (work.moves.iter()).filter_map(|it| Some(format!("Move relay {} to {}.", it.id?, it.to))),
-    );
-    if work.moves.len() + work.additions.len() > 0 {
-        crew.push("The fence hides rovers only if each relay stands where the fleet believes. Survey those that are new or moved, and give that to `fleet move --built`.".into());
-    }
-    Ok(crew)
 }
 
 impl Via<'_> {

@@ -2,6 +2,7 @@
 
 mod changes;
 mod field;
+mod ground;
 mod provision;
 mod rekey;
 mod via;
