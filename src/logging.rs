@@ -27,6 +27,24 @@ struct Queue {
     dropped: u64,
 }
 
+/// Leaves out the libraries' `debug` and `trace`, which quote the requests and answers that pass.
+struct Discreet(env_logger::Logger);
+
+impl log::Log for Discreet {
+    fn enabled(&self, line: &log::Metadata) -> bool {
+        (line.level() <= log::Level::Info || line.target().starts_with("quiet_mesh"))
+            && self.0.enabled(line)
+    }
+
+    fn log(&self, record: &log::Record) {
+        if self.enabled(record.metadata()) {
+            self.0.log(record);
+        }
+    }
+
+    fn flush(&self) {}
+}
+
 impl Log {
     /// Sends the log, and any panic's message, to stderr. A program's own logger stays in place.
     pub fn start() -> Self {
@@ -47,7 +65,10 @@ impl Log {
         logger
             .format_target(false)
             .target(Target::Pipe(Box::new(queue)));
-        if logger.try_init().is_ok() {
+        let logger = logger.build();
+        let level = logger.filter();
+        if log::set_boxed_logger(Box::new(Discreet(logger))).is_ok() {
+            log::set_max_level(level);
             panic::set_hook(Box::new(|panic| log::error!("{panic}")));
         }
         Log(lines)

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
+use quiet_mesh_private::create_private_file;
 use serde::Serialize;
 
 use crate::{ClockReading, EventLine, FORMAT_VERSION, Line, RecordedEvent, Summary};
@@ -25,8 +26,8 @@ impl HistoryWriter {
     pub fn create(folder: &Path) -> io::Result<Self> {
         Ok(HistoryWriter {
             folder: folder.to_owned(),
-            history: BufWriter::new(File::create_new(folder.join(HISTORY_FILE))?),
-            events: BufWriter::new(File::create_new(folder.join(EVENTS_FILE))?),
+            history: BufWriter::new(create_private_file(&folder.join(HISTORY_FILE), &[])?),
+            events: BufWriter::new(create_private_file(&folder.join(EVENTS_FILE), &[])?),
             lines: 0,
         })
     }
@@ -54,7 +55,7 @@ impl HistoryWriter {
         self.flush()?;
         summary.version = Some(FORMAT_VERSION);
         summary.history_lines = Some(self.lines);
-        let mut file = File::create_new(self.folder.join(SUMMARY_FILE))?;
+        let mut file = create_private_file(&self.folder.join(SUMMARY_FILE), &[])?;
         writeln!(file, "{}", serde_json::to_string_pretty(summary)?)
     }
 }

@@ -48,5 +48,8 @@ pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The name of the API's socket in a station's folder.
 pub const SOCKET: &str = "api.sock";
 
+/// The name of the empty file that a station locks, and leaves, in the folder of its `--api`.
+pub const API_LOCK: &str = "api.lock";
+
 /// The longest that a station holds a request that waits, in seconds.
 pub const MAX_WAIT_S: u64 = 86_400;

@@ -12,6 +12,7 @@ mod link;
 mod metrics;
 mod options;
 mod page;
+mod peer;
 mod request;
 mod requests;
 mod store;

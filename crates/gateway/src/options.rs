@@ -5,12 +5,12 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use quiet_mesh_client::SOCKET;
+use anyhow::{Context, Result, anyhow, ensure};
+use quiet_mesh_client::{API_LOCK, SOCKET};
 use rumqttc::Transport;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
-use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 
@@ -75,9 +75,11 @@ impl Options {
         let entries =
             fs::read_dir(folder).with_context(|| format!("cannot open the folder {name}"))?;
         let names = Vec::from_iter(entries.flatten().map(|it| it.file_name()));
-        // A station that is down leaves the folder of its --api empty.
+        // The folder of --api is empty until its station first starts.
         ensure!(
-            names.iter().any(|it| it == "identity" || it == SOCKET)
+            names
+                .iter()
+                .any(|it| it == "identity" || it == SOCKET || it == API_LOCK)
                 || names.iter().all(|it| it == "gateway"),
             "{name} is not a station's folder"
         );
@@ -183,7 +185,8 @@ pub(crate) fn secret(file: &Path) -> Result<String> {
 
 fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let all: Result<Vec<_>, _> = CertificateDer::pem_file_iter(file).and_then(Iterator::collect);
-    let all = all.with_context(|| format!("cannot read {}", file.display()))?;
+    let all = (all.map_err(without_content))
+        .with_context(|| format!("cannot read {}", file.display()))?;
     ensure!(
         !all.is_empty(),
         "{} holds no PEM certificate",
@@ -192,7 +195,19 @@ fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
     Ok(all)
 }
 
+/// The parser's own errors quote the file, which may hold a key.
+fn without_content(error: pem::Error) -> anyhow::Error {
+    match error {
+        pem::Error::Io(error) => error.into(),
+        pem::Error::NoItemsFound => anyhow!("it holds none, or only one that needs a passphrase"),
+        _ => {
+            anyhow!("it is not well-formed PEM: it may be cut short, or have lost its line breaks")
+        }
+    }
+}
+
 fn private_key(file: &Path) -> Result<PrivateKeyDer<'static>> {
     PrivateKeyDer::from_pem_file(file)
+        .map_err(without_content)
         .with_context(|| format!("cannot read a PEM key from {}", file.display()))
 }

@@ -1,10 +1,10 @@
 //! What the gateway keeps on its disk: JSON by name. Each change is synced before it returns.
 
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Result, bail};
+use quiet_mesh_private::{create_private_folder, open_private};
 use redb::{Database, DatabaseError, ReadableDatabase, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,11 +21,9 @@ pub(crate) struct Store(Database);
 
 impl Store {
     pub fn open(folder: &Path) -> Result<Self> {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(folder)?;
+        create_private_folder(folder)?;
         let file = folder.join("gateway.redb");
+        open_private(&file, File::options().write(true).create(true))?;
         let store = match Database::builder().set_cache_size(1 << 20).create(file) {
             Err(DatabaseError::DatabaseAlreadyOpen) => {
                 bail!("another gateway uses it: stop that, or give --state and another broker")

@@ -13,11 +13,12 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, Response, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::options::{self, Options, is_loopback};
-use crate::{Gateway, RETRY_PAUSE, metrics, page};
+use crate::{Gateway, RETRY_PAUSE, metrics, page, peer};
 
 const DEFAULT_PORT: u16 = 9883;
 const MIN_SECRET_BYTES: usize = 16;
@@ -94,7 +95,11 @@ impl Site {
     }
 
     async fn talk(self: Arc<Self>, stream: TcpStream, gateway: Arc<Gateway>) -> Result<()> {
-        let service = service_fn(|request| std::future::ready(self.answer(&request, &gateway)));
+        let (peer, local) = (stream.peer_addr()?, stream.local_addr()?);
+        let is_stranger =
+            self.secret.is_none() && !spawn_blocking(move || peer::is_owner(peer, local)).await?;
+        let service =
+            service_fn(|request| std::future::ready(self.answer(&request, is_stranger, &gateway)));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(PATIENCE);
         Ok(match &self.tls {
@@ -106,7 +111,12 @@ impl Site {
         }?)
     }
 
-    fn answer(&self, request: &Request<Incoming>, gateway: &Gateway) -> Result<Response<String>> {
+    fn answer(
+        &self,
+        request: &Request<Incoming>,
+        is_stranger: bool,
+        gateway: &Gateway,
+    ) -> Result<Response<String>> {
         let header = |name| str::from_utf8(request.headers().get(name)?.as_bytes()).ok();
         let host = header(header::HOST).and_then(|it| it.parse::<Authority>().ok());
         let response = Response::builder()
@@ -128,6 +138,10 @@ impl Site {
         }
         let plain = |code, text: &str| (code, "text/plain", format!("{text}\n"));
         let (code, kind, body) = match request.uri().path() {
+            _ if is_stranger => plain(
+                403,
+                "with no --secret-file, only the gateway's own user may read this",
+            ),
             // A foreign site can point its own name at this machine, and have a browser read the page.
             _ if self.secret.is_none() && !host.is_some_and(|it| is_loopback(it.host())) => {
                 plain(403, "with no --secret-file, ask for localhost or 127.0.0.1")

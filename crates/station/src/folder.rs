@@ -1,12 +1,14 @@
-use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, lchown};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Client;
 use quiet_mesh_core::{StationId, StoreError};
+use quiet_mesh_private::{close, create_private, open_private};
+pub(crate) use quiet_mesh_private::{create_private_file, create_private_folder};
 use quiet_mesh_radio::Spot;
 use rayon::prelude::*;
 
@@ -19,9 +21,6 @@ pub(crate) const ROSTER_FILE: &str = "roster.json";
 pub(crate) const NAMES_FILE: &str = "names.json";
 
 const SPOT_FILE: &str = "stand-in.json";
-
-const KEEPS_NO_MODE: &str = "this file system keeps no permissions, so other users could read the \
-    keys: use one that does, such as ext4, or mount it with umask=077";
 
 /// One station's folder. Its identity is kept apart from its state, which may be lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -133,7 +132,22 @@ impl Folder {
     /// Keeps any other station out for as long as the handle is open. The kernel drops the lock
     /// with the process, so none is ever stale.
     pub(crate) fn lock(&self) -> Result<Lock> {
-        let handle = File::open(&self.0)?;
+        self.hold(File::open(&self.0)?)
+    }
+
+    /// The same for the folder of `--api`. Other users can open that, and so could lock it.
+    pub(crate) fn lock_shared_api(&self) -> Result<Lock> {
+        let path = self.0.join(quiet_mesh_client::API_LOCK);
+        ensure!(
+            !self.identity().is_dir(),
+            "{} is a station's folder: give --api another",
+            self.0.display()
+        );
+        let handle = open_private(&path, File::options().write(true).create(true));
+        self.hold(handle.with_context(|| format!("cannot open {}", path.display()))?)
+    }
+
+    fn hold(&self, handle: File) -> Result<Lock> {
         match handle.try_lock() {
             Err(TryLockError::WouldBlock) => {
                 bail!("a station is already running in {}", self.0.display())
@@ -155,12 +169,14 @@ impl Folder {
         [tops, entries, epochs_files].concat()
     }
 
-    /// Closes the identity and the state to other users, since copying may have opened them.
-    pub(crate) fn make_private(&self) -> Result<()> {
+    /// Closes the folder to other users, with what it links to, since copying may have opened them.
+    pub(crate) fn make_private(&self) -> io::Result<()> {
         let is_entrance =
             |it: &&PathBuf| it.parent() == self.identity().parent() || it.is_symlink();
-        let chmod = |path: &Path, mode| fs::set_permissions(path, Permissions::from_mode(mode));
-        (self.parts().iter().filter(is_entrance)).try_for_each(|path| close(path, chmod))
+        (self.parts().iter().filter(is_entrance)).try_for_each(|path| close(path))?;
+        // The folder may be another user's, as a mounted volume often is.
+        let others = [NAMES_FILE, SPOT_FILE, "gateway"].map(|name| self.0.join(name));
+        close(&self.0).or_else(|_| others.iter().try_for_each(|path| close(path)))
     }
 
     /// A number that a copy of the folder does not have, unless the whole disk was copied: when its
@@ -211,7 +227,7 @@ fn mirror(from: &Path, to: &Path) -> io::Result<()> {
         return remove_if_present(to);
     }
     to.parent().map_or(Ok(()), create_private_folder)?;
-    fs::copy(from, to).map(drop)
+    io::copy(&mut File::open(from)?, &mut create_private(to)?).map(drop)
 }
 
 pub(crate) fn remove_if_present(file: &Path) -> io::Result<()> {
@@ -223,44 +239,6 @@ pub(crate) fn absent_is_fine(result: io::Result<()>) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result,
     }
-}
-
-pub(crate) fn create_private_folder(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
-}
-
-/// Whether the file system says that other users have any right to `path`.
-fn is_open(path: &Path) -> bool {
-    fs::metadata(path).is_ok_and(|it| it.mode() & 0o077 != 0)
-}
-
-/// Some file systems accept any mode and keep none, so the outcome is read back.
-fn close(path: &Path, chmod: impl Fn(&Path, u32) -> io::Result<()>) -> Result<()> {
-    if is_open(path) {
-        let name = path.display();
-        chmod(path, fs::metadata(path)?.mode() & 0o700).with_context(|| {
-            format!("other users can read {name}, and its permissions cannot be changed")
-        })?;
-        ensure!(!is_open(path), "{name}: {KEEPS_NO_MODE}");
-        log::warn!("other users could read {name}, and now cannot");
-    }
-    Ok(())
-}
-
-/// Makes a file that only its owner can read, or fails. It never replaces one.
-pub(crate) fn create_private_file(path: &Path, content: &[u8]) -> io::Result<File> {
-    let mut options = OpenOptions::new();
-    options.read(true).write(true).create_new(true).mode(0o600);
-    fill_if_private(path, options.open(path)?, content)
-}
-
-fn fill_if_private(path: &Path, mut file: File, content: &[u8]) -> io::Result<File> {
-    if is_open(path) && is_open(&path.with_file_name(".")) {
-        fs::remove_file(path)?;
-        return Err(io::Error::new(ErrorKind::Unsupported, KEEPS_NO_MODE));
-    }
-    file.write_all(content)?;
-    Ok(file)
 }
 
 /// Puts `content` in the file at `path`, whole or not at all, for the owner of its folder.
@@ -301,42 +279,6 @@ pub fn sync_tree(root: &Path) -> Result<()> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(32).build()?;
     pool.install(|| below(root))?;
     Ok(sync(&root.join(".."))?)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn chmod(path: &Path, mode: u32) -> io::Result<()> {
-        fs::set_permissions(path, Permissions::from_mode(mode))
-    }
-
-    #[test]
-    fn a_folder_that_stays_open_is_refused() {
-        let folder = tempfile::tempdir().unwrap();
-        chmod(folder.path(), 0o777).unwrap();
-        let refusal = close(folder.path(), |_, _| Ok(())).unwrap_err();
-        assert!(refusal.to_string().contains(KEEPS_NO_MODE));
-        close(folder.path(), chmod).unwrap();
-        assert!(!is_open(folder.path()));
-    }
-
-    #[test]
-    fn no_key_is_written_where_others_could_read_it() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("keys");
-        for (folder_mode, file_mode, is_written) in [
-            (0o777, 0o777, false),
-            (0o700, 0o777, true),
-            (0o777, 0o600, true),
-        ] {
-            let file = File::create(&path).unwrap();
-            chmod(folder.path(), folder_mode).unwrap();
-            chmod(&path, file_mode).unwrap();
-            assert_eq!(fill_if_private(&path, file, b"key").is_ok(), is_written);
-            assert_eq!(path.exists(), is_written);
-        }
-    }
 }
 
 #[test]

@@ -2,13 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use comfy_table::{Table, presets};
 use quiet_mesh_audit::{Explanation, Listing, Progress, Recorder};
 use quiet_mesh_core::Catalog;
+use quiet_mesh_private::create_private_file;
 use quiet_mesh_scenario::Post;
 use serde::Serialize;
 
@@ -77,9 +77,7 @@ impl Output {
     ) -> Result<()> {
         let path = self.0.join(name);
         let write = || -> Result<()> {
-            let mut options = File::options();
-            options.write(true).create_new(true).mode(0o600);
-            let mut file = BufWriter::new(options.open(&path)?);
+            let mut file = BufWriter::new(create_private_file(&path, &[])?);
             fill(&mut file)?;
             Ok(file.flush()?)
         };

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::{Arg, Args};
-use quiet_mesh_client::{Client, Error, SOCKET, Status, VERSION};
+use quiet_mesh_client::{API_LOCK, Client, Error, SOCKET, Status, VERSION};
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::Folder;
 
@@ -85,8 +85,9 @@ fn check_folder(folder: &Path) -> Result<()> {
         .filter(|_| folder.ends_with(SOCKET))
         .unwrap_or(folder);
     let folder = if folder == "" { ".".as_ref() } else { folder };
-    // One with no more than a socket may be where a station shares its API.
-    match folder.read_dir().is_ok_and(|it| it.count() <= 1) || folder.join(SOCKET).exists() {
+    // A station shares its API here, or may be about to.
+    let has_api = [SOCKET, API_LOCK].iter().any(|it| folder.join(it).exists());
+    match has_api || folder.read_dir().is_ok_and(|it| it.count() <= 1) {
         true => Ok(()),
         false => Folder::new(folder).check(),
     }

@@ -1,13 +1,13 @@
 //! Writes a scenario's folder.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs;
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use quiet_mesh_core::{Change, Place};
+pub use quiet_mesh_private::create_private;
 
 use super::events::FAULT_KINDS;
 use super::keys::Keys;
@@ -100,16 +100,6 @@ impl Scenario {
         let settings = toml::to_string(&Keys::of(self))?;
         Ok(create_private(&folder.join("scenario.toml"))?.write_all(settings.as_bytes())?)
     }
-}
-
-/// Creates or empties a file that only its owner can read, as befits one that shows a mesh.
-pub fn create_private(path: &Path) -> io::Result<File> {
-    let mut options = File::options();
-    options.write(true).create(true).truncate(true);
-    let file = options.mode(0o600).open(path)?;
-    // A file that was there keeps its old mode.
-    file.set_permissions(Permissions::from_mode(0o600))?;
-    Ok(file)
 }
 
 /// Writes a table. A heading that ends in `?` is left out if its column is blank.

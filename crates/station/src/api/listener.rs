@@ -92,8 +92,8 @@ impl Listener {
 fn bind(folder: &Folder, is_shared: bool) -> Result<Bound> {
     let lock = || {
         let cannot = || format!("cannot make the folder {}", folder.path().display());
-        fs::create_dir_all(folder.path()).with_context(cannot)?;
-        folder.lock()
+        create_shared_folder(folder.path()).with_context(cannot)?;
+        folder.lock_shared_api()
     };
     let (path, lock) = (folder.socket(), is_shared.then(lock).transpose()?);
     let listen = || -> io::Result<UnixListener> {
@@ -110,6 +110,18 @@ fn bind(folder: &Folder, is_shared: bool) -> Result<Bound> {
     Ok(Bound {
         socket: listen().with_context(|| format!("cannot listen on {}", path.display()))?,
         _lock: lock,
+    })
+}
+
+/// Makes each missing folder so that the group can pass, whatever the umask.
+fn create_shared_folder(path: &Path) -> io::Result<()> {
+    let missing = path.ancestors().take_while(|it| *it != "" && !it.exists());
+    let missing = Vec::from_iter(missing.filter(|it| it.file_name().is_some()));
+    fs::create_dir_all(path)?;
+    missing.into_iter().try_for_each(|it| {
+        // A set-group-ID bit that it has inherited chooses the socket's group.
+        let inherited = fs::metadata(it)?.permissions().mode() & 0o2000;
+        fs::set_permissions(it, Permissions::from_mode(inherited | 0o750))
     })
 }
 

@@ -1,11 +1,10 @@
 use std::fs::{self, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use quiet_mesh_core::Run;
-
-use crate::folder::create_private_folder;
+use quiet_mesh_private::{create_private_folder, open_private};
 
 /// A note of the latest deadline that the station has seen pass.
 ///
@@ -29,9 +28,8 @@ impl LastRun {
 
     pub fn write(&self, run: Run) -> io::Result<()> {
         self.path.parent().map_or(Ok(()), create_private_folder)?;
-        let mut options = OpenOptions::new();
-        options.write(true).create(true).mode(0o600);
-        options.open(&self.path)?.write_all_at(&self.bytes(run), 0)
+        let file = open_private(&self.path, OpenOptions::new().write(true).create(true))?;
+        file.write_all_at(&self.bytes(run), 0)
     }
 
     fn bytes(&self, run: Run) -> Vec<u8> {

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -320,7 +319,8 @@ impl History {
         };
         let text = text_of(path)?;
         let held = BTreeSet::from_iter(text.lines().filter_map(rank));
-        let mut file = (File::options().create(true).append(true).mode(0o600)).open(path)?;
+        let mut file =
+            quiet_mesh_private::open_private(path, File::options().create(true).append(true))?;
         for (_, record) in self.records.iter().filter(|it| !held.contains(it.0)) {
             file.write_all(format!("\n{}", record.line()).as_bytes())?;
         }

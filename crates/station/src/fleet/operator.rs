@@ -82,6 +82,8 @@ impl OperatorFolder {
 
     pub(super) fn key(&self) -> Result<OperatorKey> {
         let file = self.path.join(OPERATOR_KEY);
+        // Copying may have opened the folder.
+        quiet_mesh_private::close(&self.path())?;
         let read = || -> Result<_> {
             let bytes = Zeroizing::new(fs::read(&file)?);
             let key = bytes[..].try_into().context("it is not 32 bytes long")?;

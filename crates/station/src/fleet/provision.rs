@@ -206,6 +206,7 @@ impl Draft {
             "{} is not empty: provision into a new folder",
             out.display()
         );
+        quiet_mesh_private::close(out)?;
         match last {
             Some(last) => History::extend(last, &self.roster, out)?,
             None => History::begin(&self.roster, out).with_context(cannot_make)?,
