@@ -18,8 +18,8 @@ CALM_RUNS = 25
 
 
 def change(rig: Rig, dice: random.Random, run: int) -> str:
-    """Announces an epoch. Returns what it changes."""
-    what = dice.choice(["keys", "keys", "algorithm", "retire", "take-back"])
+    """Announces an epoch. Returns what it changes. The bench cannot follow another timing."""
+    what = dice.choice(["keys", "season", "algorithm", "retire", "take-back"])
     after, more = rig.roster, []
     if what == "take-back" and (after / "parent").exists():
         parent = (after / "parent").resolve()
@@ -28,8 +28,10 @@ def change(rig: Rig, dice: random.Random, run: int) -> str:
     scenario, out = rig.home / f"scenario-{run}", rig.home / f"epoch-{run}"
     shutil.copytree(after / "scenario", scenario)
     if what == "algorithm":
-        toml, name = scenario / "scenario.toml", json.dumps(f"max:depth{run}")
+        toml, name = scenario / "scenario.toml", json.dumps(f"quantiles:{run + 1}:tally")
         toml.write_text(re.sub(r"(?m)^(algorithms = \[)", rf"\1{name}, ", toml.read_text()))
+    elif what == "season":
+        more = ["--new-season"]
     elif what == "retire":
         more = ["--retire", str(rig.rovers[-1])]
     first = run + dice.choice([3, 4, 6])
@@ -48,6 +50,7 @@ def change(rig: Rig, dice: random.Random, run: int) -> str:
 def play(rig: Rig, _: bool) -> tuple[bool, str]:
     dice, story, is_cut = random.Random(SEED), [], False
     acks: list[tuple[str, int, int]] = []
+    counted = closed = 0
     told: dict[int, Json] = {}
     try:
         for run in range(RUNS + CALM_RUNS):
@@ -57,16 +60,13 @@ def play(rig: Rig, _: bool) -> tuple[bool, str]:
                     rig.tell(dice.choice([f"tear {dice.randrange(1, 200)}", "tear-erasure 1"]))
                 amount = dice.randrange(1, 10**6)
                 ack = rig.ask(line := f"add {amount} sample-{len(acks)}")
-                if "time lock" in ack.get("error", ""):  # An epoch has moved the runs.
-                    story.append(f"{run}:no-time-lock")
-                    break
                 if "error" in ack:
                     return False, f"before run {run}, {line} got {ack}: {story}"
                 acks.append((line, amount, ack["first_run"]))
                 line, _, first = dice.choice(acks)
                 if not (ack := rig.ask(line)).get("repeat") or ack["first_run"] != first:
                     return False, f"before run {run}, the repeated {line} got {ack}: {story}"
-            fault = dice.choice(["tear", "tear", "erasure", "restart", "cut", "epoch", "", ""])
+            fault = dice.choice(["tear", "tear", "erasure", "restart", "cut", "epoch", "epoch", ""])
             if is_cut and (is_calm or dice.random() < 0.3):
                 rig.cut()
                 is_cut = False
@@ -92,8 +92,11 @@ def play(rig: Rig, _: bool) -> tuple[bool, str]:
             own = rig.ask(f"result {run}")["committed"]
             if report["status"] == "committed":
                 fleets = {key: report[key] for key in ("excluded", "result")}
-                due = sum(amount for _, amount, first in acks if first <= run)
-                is_member = rig.own not in report["excluded"]
+                if is_member := rig.own not in report["excluded"]:
+                    counted = sum(amount for _, amount, first in acks if first <= run)
+                elif report["result"]["count"] == 0:
+                    closed = counted
+                due = counted - closed
                 if own not in (None, fleets) or is_member and report["result"]["sum"] != due:
                     return False, f"run {run}: {due} is due; {own} and {fleets}: {story}"
                 if own and is_member and run >= RUNS + 7:
