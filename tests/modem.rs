@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use common::{Scratch, printed};
-use quiet_mesh_client::{Client, RunStatus, Submission};
+use quiet_mesh_client::{Client, RadioState, RunStatus, Status, Submission};
 use quiet_mesh_core::{
     Catalog, Class, FULL_RANGE, Ground, GroundPoint, Origin, PhaseKind, Place, Plan, Role, Run,
     ScheduleKind, Site, StationId, SyncWords, Time, Timing,
@@ -356,9 +356,9 @@ fn fix(id: usize) -> (f64, f64) {
     (ORIGIN.lat + 0.002 + 0.0003 * id as f64, ORIGIN.lon)
 }
 
-fn provision_fleet(out: &Path) -> Timing {
+fn provision_fleet(out: &Path, period_s: u64) -> Timing {
     let mut class = Class::new(STATIONS, 1, STATIONS - 1, STATIONS);
-    class.schedule = ScheduleKind::Apertures;
+    (class.schedule, class.period_s) = (ScheduleKind::Apertures, period_s);
     let mut roster = Roster::new(class, &[Role::Rover; STATIONS], vec!["census".into()]);
     roster.origin = Some(ORIGIN);
     let point = |y_m| GroundPoint {
@@ -382,7 +382,7 @@ fn provision_fleet(out: &Path) -> Timing {
 #[test]
 fn a_fleet_on_modems_counts_a_rover_through_a_lost_fix_a_detour_and_a_pulled_plug() {
     let dir = Scratch::new();
-    provision_fleet(&dir.join("fleet"));
+    provision_fleet(&dir.join("fleet"), 600);
     let place = |id| ORIGIN.place(fix(id).0, fix(id).1).unwrap();
     let mesh = Mesh {
         range_m: RANGE_M,
@@ -485,6 +485,10 @@ fn a_relays_modem_has_all_its_covers_when_its_station_dies_and_the_next_start_ke
     let dead = relays.pop().filter(|it| promised(it) > 0).unwrap();
     field.stops.remove(&dead).unwrap()();
     field.start(dead);
+    wait_until(|| {
+        field.tell_time(timing.block(pledged.start).first_slot);
+        field.client(dead).status().unwrap().clock.is_some()
+    });
 
     for block in pledged.clone() {
         let played = field.play_block(block);
@@ -521,9 +525,9 @@ fn a_rover_that_missed_an_epoch_finds_the_notice_by_its_sync_word() {
 }
 
 /// Gives `test` the modem and a client of a station that has seen run 0 end, and that time.
-fn with_one_station(test: impl FnOnce(&mut Modem, Client, Time)) {
+fn with_one_station(period_s: u64, test: impl FnOnce(&mut Modem, Client, Time)) {
     let dir = Scratch::new();
-    let slot = provision_fleet(&dir.join("fleet")).slots_per_run;
+    let slot = provision_fleet(&dir.join("fleet"), period_s).slots_per_run;
     let (folder, driver) = station(&dir, 0);
     let stop = start(&folder, driver);
     let (mut modem, now) = (Modem::plug_in(&dir.join("tty0")), Time::At { run: 0, slot });
@@ -535,7 +539,7 @@ fn with_one_station(test: impl FnOnce(&mut Modem, Client, Time)) {
 
 #[test]
 fn the_latest_run_is_stale_unless_the_modem_answers() {
-    with_one_station(|modem, client, now| {
+    with_one_station(600, |modem, client, now| {
         wait_until(|| {
             thread::scope(|scope| {
                 let latest = scope.spawn(|| client.latest_run());
@@ -553,7 +557,7 @@ fn the_latest_run_is_stale_unless_the_modem_answers() {
 
 #[test]
 fn a_modem_that_missed_the_timing_is_told_again_without_asking() {
-    with_one_station(|modem, _, now| {
+    with_one_station(600, |modem, _, now| {
         // The line is never silent, so it is not opened anew.
         let told = eventually(|| {
             modem.send(FromModem::Clock(Some(now)));
@@ -562,5 +566,64 @@ fn a_modem_that_missed_the_timing_is_told_again_without_asking() {
             told.filter(|it| !matches!(it, ToModem::WantClock | ToModem::Search(_)))
         });
         assert!(matches!(told, ToModem::Timing(..)));
+    });
+}
+
+#[test]
+fn readings_that_waited_on_the_line_are_not_taken_for_the_time() {
+    let dir = Scratch::new();
+    let slot = provision_fleet(&dir.join("fleet"), 600).slots_per_run;
+    let (folder, driver) = station(&dir, 0);
+    let stop = start(&folder, driver);
+    let mut modem = Modem::plug_in(&dir.join("tty0"));
+    stop();
+    (0..2).for_each(|run| modem.send(FromModem::Clock(Some(Time::At { run, slot: 0 }))));
+
+    let (stop, client) = (start(&folder, station(&dir, 0).1), folder.client());
+    wait_until(|| {
+        modem.send(FromModem::Clock(Some(Time::At { run: 1, slot })));
+        let status = client.status().unwrap();
+        assert_eq!(status.alarms.iter().find(|it| it.contains("leapt")), None);
+        status.last_run == Some(1)
+    });
+    assert_eq!(client.submit(&Submission::add(1)).unwrap().first_run, 2);
+    stop();
+}
+
+#[test]
+fn a_modem_that_restarts_raises_an_alarm_which_outlasts_its_next_reading() {
+    with_one_station(600, |modem, client, now| {
+        let says_so = |it: &Status| it.alarms.iter().any(|it| it.contains("has restarted"));
+        for (message, radio) in [
+            (FromModem::WantTiming, RadioState::Down),
+            (FromModem::Clock(Some(now)), RadioState::Attached),
+        ] {
+            modem.send(message);
+            let status = eventually(|| client.status().ok().filter(|it| it.radio == radio));
+            assert!(says_so(&status), "{:?}", status.alarms);
+        }
+    });
+}
+
+#[test]
+fn a_modem_that_talks_and_never_tells_the_time_raises_an_alarm() {
+    with_one_station(600, |modem, client, _| {
+        wait_until(|| {
+            modem.flush();
+            let alarms = client.status().unwrap().alarms;
+            alarms.iter().any(|it| it.contains("no reading"))
+        });
+    });
+}
+
+#[test]
+fn a_clock_that_stands_still_raises_an_alarm() {
+    with_one_station(1, |modem, client, now| {
+        wait_until(|| {
+            modem.send(FromModem::Clock(Some(now)));
+            modem.flush();
+            let alarms = client.status().unwrap().alarms;
+            alarms.iter().any(|it| it.contains("stood still"))
+        });
     });
 }
