@@ -91,6 +91,24 @@ impl Field {
         self.change("add fleet", "x_m,y_m\n100,5\n200,5\n300,5\n")
     }
 
+    /// Returns the spare's folder, and its first run.
+    fn replace_rover_3(&self) -> (String, u64) {
+        let change = json(&self.dir, "fleet replace fleet 3 --via fleet/station-0");
+        let folder = change["folders"][0].as_str().unwrap();
+        (folder.into(), change["first_run"].as_u64().unwrap())
+    }
+
+    /// Returns once the channel has answered it.
+    fn start_spare(&self, folder: &str) -> Process {
+        let line = format!("station {folder} --channel air");
+        let spare = Process::start(&self.dir, &line, "spare.log");
+        wait_until(|| {
+            let status = self.ask(format!("status {folder}"));
+            status["radio"] == "attached" || status["radio"] == "refused"
+        });
+        spare
+    }
+
     fn play_through(&self, run: u64) {
         printed(&self.dir, &format!("steer air hold {run} --wait"));
     }
@@ -185,18 +203,24 @@ fn relays_stand_where_a_move_puts_them_and_its_scenario_can_be_played() {
 }
 
 #[test]
-#[should_panic(expected = "is attached already")]
-fn known_issue_a_replacement_gets_the_seat_of_hardware_that_still_runs() {
+fn a_replacement_gets_the_seat_of_hardware_that_still_runs() {
     let field = Field::start();
-    let change = json(&field.dir, "fleet replace fleet 3 --via fleet/station-0");
-    field.play_through(change["first_run"].as_u64().unwrap());
-    let folder = change["folders"][0].as_str().unwrap();
-    let line = format!("station {folder} --channel air");
-    let _spare = Process::start(&field.dir, &line, "spare.log");
-    let mut status = Value::Null;
-    wait_until(|| {
-        status = field.ask(format!("status {folder}"));
-        status["radio"] == "attached" || status.to_string().contains("is attached already")
-    });
+    let (folder, first) = field.replace_rover_3();
+    let _spare = field.start_spare(&folder);
+    field.play_through(first - 1);
+    assert_eq!(field.outcome(0, first - 1)["result"]["count"], ROVERS);
+    field.play_through(first + 2);
+    assert_eq!(field.outcome(0, first + 2)["result"]["count"], ROVERS);
+}
+
+#[test]
+#[should_panic(expected = "is attached already")]
+fn known_issue_a_replacement_gets_the_seat_of_hardware_that_missed_the_news() {
+    let field = Field::start();
+    printed(&field.dir, "steer air cut 3");
+    let (folder, first) = field.replace_rover_3();
+    field.play_through(first);
+    let _spare = field.start_spare(&folder);
+    let status = field.ask(format!("status {folder}"));
     assert_eq!(status["radio"], "attached", "{status}");
 }

@@ -1,6 +1,6 @@
 use std::collections::VecDeque;
 use std::io;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::time::{Duration, Instant};
 
 use mio::{Registry, Token};
@@ -45,6 +45,8 @@ struct Session {
     /// Whether it has just been told a deadline. Its station gets a turn before that is confirmed.
     may_retune: bool,
     has_time: bool,
+    /// What the channel was last told of that.
+    is_shut_out: bool,
 }
 
 impl Driver for Address {
@@ -95,6 +97,7 @@ impl Driver for (Address, Option<Spot>) {
                 overheard: Overheard::default(),
                 may_retune: false,
                 has_time: false,
+                is_shut_out: false,
             },
         }))
     }
@@ -115,6 +118,8 @@ impl ChannelRadio {
                 self.session.hello.began = host.began();
                 self.session.hello.planning = host.planning();
                 self.session.hello.place = host.place();
+                // It has been silent, so whoever has had its seat since is no clone.
+                self.session.hello.returning &= !take(&mut self.session.is_shut_out);
                 self.session.heard.clear();
                 self.session.greeted_at = Instant::now();
                 let hello = FromStation::Hello(wire::VERSION, self.session.hello.clone().into());
@@ -260,6 +265,9 @@ impl Session {
                         self.may_retune = slot >= self.hello.fleet.timing.slots_per_run;
                     }
                     host.advance(now);
+                    if replace(&mut self.is_shut_out, host.is_shut_out()) != self.is_shut_out {
+                        wire::encode(&FromStation::ShutOut(self.is_shut_out), output);
+                    }
                 }
                 _ if self.state != LinkState::Attached => {
                     return Err(broken(WireError::Invalid("a message before the time")));

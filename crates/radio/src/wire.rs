@@ -147,6 +147,8 @@ pub enum FromStation<'a> {
     Built(Duration),
     /// The last message of a station that is about to attach for another epoch.
     Retuning,
+    /// Whether an epoch has shut this hardware out, so that its replacement may have the seat.
+    ShutOut(bool),
 }
 
 /// The clock that all processes of one machine share.

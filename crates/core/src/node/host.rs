@@ -43,6 +43,12 @@ pub trait Host {
         false
     }
 
+    /// Whether an epoch has shut this hardware out, and its last run is over. A stand-in then gives
+    /// its id to any replacement.
+    fn is_shut_out(&self) -> bool {
+        false
+    }
+
     /// Says that the clock is a virtual one, which `waits` for every call to return. Until then no
     /// call waits for the disk, and none for long for the protocol.
     fn clock(&mut self, _waits: bool) {}

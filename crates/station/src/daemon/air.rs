@@ -384,6 +384,12 @@ impl Host for Air<'_> {
             || self.other_epoch().is_none() && self.latest() > self.tuned.begins()
     }
 
+    fn is_shut_out(&self) -> bool {
+        let over = self.reading.and_then(|it| self.tuned.last_run_at(it.0));
+        (self.shared.gate().shut_out_from.zip(over))
+            .is_some_and(|(first, over)| first <= over.saturating_add(1))
+    }
+
     fn clock(&mut self, waits: bool) {
         // From now on errands are done at once, and none may overtake those that are queued.
         if waits {

@@ -7,7 +7,6 @@ use quiet_mesh_radio::wire::Hello;
 use crate::channel::calendar::Calendar;
 use crate::channel::folder::{MAX_RUN, is_playable};
 use crate::channel::pace::{BLOCK_LEAD, Pace};
-use crate::channel::refusals::WISH_LASTS;
 use crate::channel::seats::{Seat, Seats};
 
 /// How long a station that has just left the channel's fleet may wait for others to follow it.
@@ -69,7 +68,7 @@ pub(crate) fn check(
     let (id, Playing { fleet, time, .. }) = (hello.station, playing);
     let (now, is_other) = (seats.now, fleet != Some(&hello.fleet));
     if is_other {
-        seats[id].wish = Some((hello.fleet.clone(), now));
+        (seats[id].wish, seats[id].tries.last) = (Some((hello.fleet.clone(), now)), Some(now));
     }
     let is_changing = is_other && may_wait && (seats[id].boot.is_some() || playing.expects_return);
     if is_other && !outnumbers(&hello.fleet, playing, seats) {
@@ -103,7 +102,7 @@ pub(crate) fn check(
     }
     let seat = &seats[id];
     match seat.boot {
-        _ if is_other => Ok(Admission::Now),
+        _ if is_other || seat.is_shut_out => Ok(Admission::Now),
         Some(boot) if boot == hello.boot => Ok(Admission::Now),
         Some(_) if seat.connection.is_some() => Err(format!(
             "station {id} is attached already. If that lasts for over 15 s, this is a clone: is its folder a copy?"
@@ -149,7 +148,7 @@ fn known_to_most(seats: &Seats, is_deserted: bool) -> Time {
 fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, seats: &'a Seats) -> bool {
     let wants = |seat: &'a Seat| match &seat.wish {
         _ if seat.is_manned() => playing.fleet,
-        Some((fleet, at)) if seats.now - *at < WISH_LASTS => Some(fleet),
+        Some((fleet, at)) if seat.tries.stand_by(*at) => Some(fleet),
         _ => playing
             .fleet
             .filter(|_| playing.expects_return && seat.is_missing()),

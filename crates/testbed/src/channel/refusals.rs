@@ -2,24 +2,33 @@
 
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::StationId;
+use quiet_mesh_core::{Run, StationId, Time};
 use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::control::RefusedAttach;
 
-/// A refused station tries again well within this.
+/// A refused station that gets a core tries again well within this.
 pub(crate) const WISH_LASTS: Duration = Duration::from_secs(3);
 
 /// How many different refusals are remembered.
 const KEPT: usize = 100;
 
 /// A station that has no seat tries each of its epochs in turn, on timers of wall time. The virtual clock
-/// would play any number of runs meanwhile, so it waits until the station has nothing new to try.
+/// would play any number of runs meanwhile, so it waits until the station has nothing new to try, or has gone.
+///
+/// Before any one run, each station's tries are reopened only so many times. So the wait ends.
 #[derive(Default)]
 pub(crate) struct Tries {
     /// The fleets that it has been refused for, since the channel last changed.
     refused: Vec<PublicFleet>,
-    has_tried_all: bool,
-    last: Option<Instant>,
+    pub has_tried_all: bool,
+    /// When it last asked in vain, unless it has had a seat or gone since.
+    pub last: Option<Instant>,
+    /// The process that asked, if it runs on this machine.
+    pub pid: Option<i32>,
+    /// The time that it knew, while the clock has yet to get there.
+    pub ahead: Option<Time>,
+    /// The run that was next when it last got a seat.
+    seated_before: Option<Run>,
 }
 
 impl Tries {
@@ -31,13 +40,32 @@ impl Tries {
         }
     }
 
-    /// The channel has another fleet or time, so any refusal may be out of date.
+    /// The channel has another fleet or time, or the seat is free, so any refusal may be out of date.
     pub fn reopen(&mut self) {
         (self.refused, self.has_tried_all) = Default::default();
     }
 
-    pub fn are_awaited(&self, now: Instant) -> bool {
-        !self.has_tried_all && self.last.is_some_and(|it| now - it < WISH_LASTS)
+    pub fn note_time(&mut self, time: Time) {
+        if self.ahead.take_if(|it| *it <= time).is_some() {
+            self.reopen();
+        }
+    }
+
+    /// A station may be seated in one epoch only to learn that another has begun, again and again.
+    pub fn note_seat(&mut self, next_run: Run) {
+        self.last = None;
+        if self.seated_before.replace(next_run) != Some(next_run) {
+            self.reopen();
+        }
+    }
+
+    pub fn are_awaited(&self) -> bool {
+        !self.has_tried_all && self.last.is_some()
+    }
+
+    /// Whether it still wants what it `asked` for then. Only its own later requests can show otherwise.
+    pub fn stand_by(&self, asked: Instant) -> bool {
+        self.last.is_some_and(|last| last - asked < WISH_LASTS)
     }
 }
 

@@ -68,6 +68,8 @@ pub(crate) struct Seat {
     pub is_rover: bool,
     /// The calendar of a station that is of another epoch, and only overhears the notice.
     pub astray: Option<Calendar>,
+    /// Whether its station is shut out of the coming runs, and so gives the seat up to any other.
+    pub is_shut_out: bool,
     /// Whether its late frames are dropped.
     pub is_strict: bool,
     /// When it built its last frame, by the uptime of its machine.
@@ -80,6 +82,8 @@ pub(crate) struct Seat {
     pub pid: Option<i32>,
     /// When that process was last looked at.
     pub looked_at: Option<Instant>,
+    /// The same for a process that is between two requests for the seat.
+    pub looked_for: Option<Instant>,
     /// The other fleet for which this station last asked in vain, and when.
     pub wish: Option<(PublicFleet, Instant)>,
     /// Those since it last had a seat.

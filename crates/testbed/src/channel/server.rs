@@ -246,7 +246,7 @@ impl Channel {
                 astray = (conductor.is_astray(&hello)).then(|| (hello.clone(), length));
                 let may_wait = newcomer.since.elapsed() < CHANGEOVER;
                 conductor
-                    .admit(&hello, may_wait)?
+                    .admit(&hello, newcomer.pid, may_wait)?
                     .map(|admission| (admission, (*hello).clone(), length))
                     .map_err(|reason| (Some(hello.station), reason))
             }

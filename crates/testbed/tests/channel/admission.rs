@@ -23,11 +23,15 @@ fn epoch(number: u8) -> PublicFleet {
 }
 
 fn hello(station: u16, boot: u64, returning: bool) -> Vec<u8> {
+    hello_for(toy_fleet(), station, boot, returning)
+}
+
+fn hello_for(fleet: PublicFleet, station: u16, boot: u64, returning: bool) -> Vec<u8> {
     let hello = Hello {
         spot: None,
         place: None,
         station,
-        fleet: toy_fleet(),
+        fleet,
         planning: Default::default(),
         boot,
         returning,
@@ -265,6 +269,44 @@ fn the_virtual_clock_does_not_outrun_stations_whose_refusal_is_out_of_date() {
     eventually(|| (channel.control.status().unwrap().attached > 0).then_some(()));
     channel.play_to(deadline(8));
     assert!(half.iter().all(|it| it.toy().times.contains(&at(8, 0))));
+}
+
+#[test]
+fn the_virtual_clock_waits_for_a_refused_station_that_is_slow_to_ask_again() {
+    let config = config();
+    let mut channel = Running::start(&config);
+    let _others = Vec::from_iter((1..STATIONS).map(|id| station(&config, id)));
+    channel.await_stations(&everyone()[1..]);
+    let mut later_epoch = toy_fleet();
+    later_epoch.shift_ns += 1;
+    let ask = || {
+        let mut stream = UnixStream::connect(config.dir.join(Address::SOCKET)).unwrap();
+        (stream.write_all(&hello_for(later_epoch.clone(), 0, 1, false))).unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    };
+    let _first = ask();
+    // It then owes no answer that the clock would wait for.
+    channel.control.set_stopped(&[0], true).unwrap();
+    channel.control.hold_at(at(0, 1)).unwrap();
+    let a_while = Duration::from_secs(4);
+    assert!(!channel.control.wait_until(at(0, 0), a_while).unwrap());
+    drop(ask());
+    channel.play_to(at(0, 1));
+}
+
+#[test]
+fn the_virtual_clock_does_not_outrun_a_station_that_it_has_caught_up_with() {
+    let config = config();
+    let mut channel = Running::start(&config);
+    let _others = Vec::from_iter((1..STATIONS).map(|id| station(&config, id)));
+    channel.await_stations(&everyone()[1..]);
+    let address = Address::of_channel(&config.dir);
+    let ahead = Station::start(address, 0, toy_fleet(), deadline(1));
+    // By then it pauses for half a second or more.
+    eventually(|| channel.status().refusals.pop().filter(|it| it.times > 6));
+    channel.play_to(deadline(2));
+    assert!(ahead.toy().times.contains(&at(2, 0)));
 }
 
 #[test]

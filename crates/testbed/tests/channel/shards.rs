@@ -188,6 +188,23 @@ fn a_dead_shards_relay_plays_out_the_cells_of_its_roll_call() {
 }
 
 #[test]
+fn the_others_reach_a_hold_where_a_shard_that_died_in_the_cells_resumes() {
+    let fleet = crate::fence::fleet(RadioRate::REFERENCE);
+    let (configs, mut shards, _stations) = start(fleet.clone(), |_| {});
+    let [_, cells] = crate::fence::first_pledge(&fleet.timing);
+    let in_run_0 = |slot| Time::At { run: 0, slot };
+    play_to(&mut shards, in_run_0(cells.start));
+    shards.remove(1);
+    shards.insert(1, Running::start(&configs[1]));
+    shards[1].await_stations(&[4, 5, 6, 7]);
+    await_peers(&mut shards);
+    let resumed_at = shards[1].status().time;
+    assert!(resumed_at >= in_run_0(cells.end));
+    play_to(&mut shards, resumed_at);
+    assert!(shards.iter_mut().all(|it| it.status().time == resumed_at));
+}
+
+#[test]
 fn posts_hear_no_cells_while_their_shard_lacks_covers_that_another_counts_on() {
     let fleet = crate::fence::fleet(RadioRate::REFERENCE);
     for is_cut in [true, false] {

@@ -10,7 +10,6 @@ use quiet_mesh_radio::{Connection, PublicFleet};
 use super::{Conductor, Phase};
 use crate::channel::admission::{self, Admission, CHANGEOVER, Playing};
 use crate::channel::calendar::Calendar;
-use crate::channel::refusals::Tries;
 use crate::channel::seats::{Owed, Presence, Seat};
 
 /// The most unsent bytes at which a station's question is still answered.
@@ -18,7 +17,12 @@ const MAX_BACKLOG: usize = 1 << 20;
 
 impl Conductor {
     /// Says when a station may attach, or why not, and takes up what it knows of the time.
-    pub fn admit(&mut self, hello: &Hello, may_wait: bool) -> Result<Result<Admission, String>> {
+    pub fn admit(
+        &mut self,
+        hello: &Hello,
+        pid: Option<i32>,
+        may_wait: bool,
+    ) -> Result<Result<Admission, String>> {
         if hello.station < self.seats.roster() {
             self.seats[hello.station].retuning = None;
         }
@@ -42,7 +46,9 @@ impl Conductor {
             self.last_newcomer = now;
         }
         if !matches!(verdict, Ok(Admission::Now)) {
-            (self.seats[hello.station].tries).note(&hello.fleet, verdict.is_err(), now);
+            let tries = &mut self.seats[hello.station].tries;
+            tries.note(&hello.fleet, verdict.is_err(), now);
+            (tries.pid, tries.ahead) = (pid, Some(hello.latest).filter(|&it| it > self.time));
             return Ok(verdict);
         }
         if self.fleet.as_ref() != Some(&hello.fleet) {
@@ -73,7 +79,8 @@ impl Conductor {
         let seat = &mut self.seats[id];
         (seat.connection, seat.boot, seat.pid) = (Some(connection), Some(hello.boot), pid);
         (seat.wish, seat.planning) = (None, hello.planning);
-        (seat.is_returning, seat.tries) = (hello.returning, Tries::default());
+        (seat.is_returning, seat.is_shut_out) = (hello.returning, false);
+        seat.tries.note_seat(self.time.next_run());
         self.seats.send(id, &ToStation::Welcome(self.clock));
         self.join(id);
     }
@@ -209,6 +216,10 @@ impl Conductor {
                 FromStation::AskTime => questions += 1,
                 FromStation::Built(at) => self.seats[id].built_at = Some(at),
                 FromStation::Retuning => self.seats[id].retuning = Some(self.seats.now),
+                FromStation::ShutOut(is_shut_out) => {
+                    self.seats[id].is_shut_out = is_shut_out;
+                    self.seats[id].tries.reopen();
+                }
                 FromStation::Overheard(sum) => {
                     let counts = &mut self.flow.counts;
                     counts.planned_slots += u64::from(sum.slots);

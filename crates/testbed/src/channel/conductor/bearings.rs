@@ -94,7 +94,7 @@ impl Conductor {
         self.adopted.push((run, fleet.clone()));
         if self.adopted.iter().filter(|it| it.1 == fleet).count() > 2 {
             // The parts of a split fleet take the channel from each other, so its roster never fills.
-            (self.mustering, _) = (false, self.adopted.pop());
+            (self.mustering, self.contested, _) = (false, Some(run), self.adopted.pop());
         } else if air.is_none() {
             self.mustering |= previous.is_some() || self.hold.is_none();
         } else if previous.is_none() {

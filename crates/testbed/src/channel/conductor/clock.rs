@@ -10,7 +10,6 @@ use super::{Conductor, Phase};
 use crate::channel::calendar::Calendar;
 use crate::channel::folder::Guess;
 use crate::channel::pace::{BLOCK_LEAD, PLAN_LEAD, Pace};
-use crate::channel::refusals::WISH_LASTS;
 use crate::channel::seats::Seat;
 
 /// How many blocks the virtual clock has in play at once.
@@ -83,7 +82,7 @@ impl Conductor {
                 let is_unconfirmed = |seat: &Seat| seat.is_on_air() && seat.unconfirmed > 0;
                 if !self.flow.is_empty()
                     || self.seats.iter().any(is_unconfirmed)
-                    || self.awaits_returns(Duration::ZERO)
+                    || self.awaits_returns(false)
                 {
                     self.stand(calendar, standing)?;
                     return Ok(false);
@@ -99,7 +98,7 @@ impl Conductor {
                 self.stand(calendar, standing)?;
                 return Ok(false);
             }
-            _ if idle && self.awaits_returns(WISH_LASTS) => return Ok(false),
+            _ if idle && self.awaits_returns(true) => return Ok(false),
             _ if !self.is_time_for_block(calendar) => return Ok(false),
             _ if idle => self.set_time(calendar.next(self.time))?,
             _ if !self.is_ready_for_block(calendar) => return Ok(false),
@@ -141,18 +140,25 @@ impl Conductor {
                 && !self.peers.are_manned()
     }
 
-    /// Whether the virtual clock waits for a station that is between two requests for a seat. A run waits
-    /// only so long, since the parts of a split fleet may take the channel from each other for ever.
-    fn awaits_returns(&mut self, for_refused: Duration) -> bool {
-        let now = self.seats.now;
-        let since = self.put_off.unwrap_or(now);
-        let is_awaited = |seat: &Seat| match seat.retuning {
-            Some(_) => now - since < self.patience,
-            None => seat.is_missing() && seat.tries.are_awaited(now) && now - since < for_refused,
+    /// Whether the virtual clock waits for a station that is between two requests for a seat. One with
+    /// something new to try gets as long as it takes. The rest share one patience, since they may go round for ever.
+    fn awaits_returns(&mut self, refused_too: bool) -> bool {
+        if self.clock == Clock::Real {
+            return false;
+        }
+        let has_news = |seat: &Seat| match seat.retuning {
+            Some(_) => !seat.tries.has_tried_all,
+            None => {
+                refused_too && (seat.is_missing() || seat.is_shut_out) && seat.tries.are_awaited()
+            }
         };
-        let waits = self.clock == Clock::Virtual && self.seats.iter().any(is_awaited);
-        self.put_off = self.put_off.or(waits.then_some(now));
-        waits
+        if self.contested != Some(self.time.next_run()) && self.seats.iter().any(has_news) {
+            self.put_off = None;
+            return true;
+        }
+        let now = self.seats.now;
+        self.seats.iter().any(|it| it.retuning.is_some())
+            && now - *self.put_off.get_or_insert(now) < self.patience
     }
 
     /// A real clock keeps its beat through a hold that ends before the next block is due.
@@ -208,6 +214,9 @@ impl Conductor {
             self.guess,
         )?;
         (self.time, self.phase) = (time, Phase::Reached);
+        if !is_in_run {
+            (self.seats.ids()).for_each(|id| self.seats[id].tries.note_time(time));
+        }
         self.time_set = SystemTime::now();
         Ok(())
     }

@@ -60,10 +60,12 @@ pub(crate) struct Conductor {
     pub resolver: Resolver,
     pub recorder: Recorder,
     pub refusals: Refusals,
-    /// Since when the next block has waited for stations with no seat.
+    /// Since when the next block has waited only for stations that have nothing new to try.
     put_off: Option<Instant>,
     /// The fleets that it has begun to play before the next run.
     adopted: Vec<(Run, PublicFleet)>,
+    /// The last run before which the parts of a split fleet kept taking the channel from each other.
+    contested: Option<Run>,
     pub steered: Steered,
     pub peers: Peers,
     late_frames: Option<LateFrames>,
@@ -145,6 +147,7 @@ impl Conductor {
             refusals: Refusals::default(),
             put_off: None,
             adopted: Vec::new(),
+            contested: None,
             steered: Steered::default(),
             peers: Peers::new(config.shard, &config.shards),
             late_frames: config.late_frames,

@@ -1,6 +1,6 @@
 //! How long a station is waited for.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quiet_mesh_core::StationId;
 use quiet_mesh_radio::Planning;
@@ -11,7 +11,8 @@ use super::Conductor;
 use crate::channel::calendar::Calendar;
 use crate::channel::pace::PLAN_LEAD;
 use crate::channel::process::{self, Activity};
-use crate::channel::seats::Presence;
+use crate::channel::refusals::WISH_LASTS;
+use crate::channel::seats::{Presence, Seat};
 
 /// How often the stations' debts are looked at. On a fence one stopped process holds up all the
 /// rest until it is noticed.
@@ -50,13 +51,7 @@ impl Conductor {
         let (mut has_lost_any, mut has_looked) = (false, false);
         for id in self.seats.ids() {
             let seat = &mut self.seats[id];
-            if let Some(away) = seat.retuning.map(|left| now - left).filter(|&it| it > SLOW)
-                && seat.looked_at.is_none_or(|at| now - at >= LOOK_EVERY)
-            {
-                seat.looked_at = Some(now);
-                let is_gone = away > self.patience || seat.pid.is_some_and(process::has_halted);
-                seat.retuning.take_if(|_| is_gone);
-            }
+            look_for_return(seat, now, self.patience);
             let Some(sent) = seat.owes_since().filter(|_| seat.is_on_air()) else {
                 continue;
             };
@@ -124,6 +119,27 @@ impl Conductor {
             _ => return,
         };
         self.withdraw(id, presence);
+    }
+}
+
+/// Stops expecting a station that is between two requests for a seat, if it has gone.
+fn look_for_return(seat: &mut Seat, now: Instant, patience: Duration) {
+    let (since, pid, patience) = match (seat.retuning, seat.tries.last, seat.tries.pid) {
+        (Some(left), ..) => (left, seat.pid, patience),
+        // Only its silence can show that this one has died.
+        (_, Some(asked), None) if !seat.is_astray() => (asked, None, WISH_LASTS),
+        (_, Some(asked), pid) => (asked, pid, patience.max(WISH_LASTS)),
+        _ => return,
+    };
+    let away = now - since;
+    if away <= SLOW || seat.looked_for.is_some_and(|at| now - at < LOOK_EVERY) {
+        return;
+    }
+    seat.looked_for = Some(now);
+    let is_busy =
+        || away < BUSY_PATIENCES * patience && process::activity(pid, false) == Activity::Busy;
+    if pid.is_some_and(process::has_halted) || away > patience && !is_busy() {
+        (seat.retuning, seat.tries.last) = (None, None);
     }
 }
 
