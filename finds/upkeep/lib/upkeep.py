@@ -47,7 +47,7 @@ class Crew(Fleet):
         self.home, self.clock = home, clock
         self.scenario, self.roster = home / "scenario", home / "fleet"
         self.procs, self.paused, self.channel = {}, set(), None
-        self.slots, self.is_shown = END, True
+        self.slots, self.is_shown, self.said = END, True, ""
         size = ["--stations", rovers, "--faults", 0]
         tool("generate", shape, *size, "--out", self.scenario, *generate)
         set_keys(self.scenario, **keys)
@@ -61,6 +61,10 @@ class Crew(Fleet):
         options = ["--unfenced", "--first-run", first_run]
         tool("provision", self.scenario, "--out", self.roster, *options)
         (home / "logs").mkdir()
+        if first_run:
+            at = {"At": {"run": first_run - 1, "slot": 99_999_999}}
+            (home / "air").mkdir(mode=0o700)
+            (home / "air" / "clock.json").write_text(json.dumps({"version": 1, "resume_at": at}))
         self.folders = {id: self.take(self.roster / f"station-{id}") for id in self.stations}
 
     def take(self, folder: Path) -> Path:
@@ -94,8 +98,9 @@ class Crew(Fleet):
         done = subprocess.run(
             ["quiet-mesh", *words], capture_output=True, text=True, timeout=100, check=False
         )
+        self.said = done.stdout + done.stderr
         if self.is_shown:
-            text = (done.stdout + done.stderr).strip()[:1200]
+            text = self.said.strip()[:1200]
             line = f"$ {' '.join(words)} -> exit {done.returncode}\n{text}"
             print(line.replace(f"{self.home}/", "").replace("\n", "\n    "), flush=True)
         return done.returncode, done.stderr if done.returncode else done.stdout
