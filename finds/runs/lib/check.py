@@ -180,6 +180,7 @@ class Check:
             if it["tag"] == "outcome" and it["status"] == 200
         }
         deadlines, has_committed = self.of("deadline"), dict.fromkeys(self.up, 0)
+        seasons = dict.fromkeys(self.up, 0)
         for line in deadlines:
             run = line["run"]
             whole = [it for it in self.up if it not in line["touched"] and (it, run) in outcomes]
@@ -197,15 +198,14 @@ class Check:
                 and len(owed) >= self.quorum
             ):
                 self.counts["owed"] += len(owed)
-                is_first = self.season.get(run) != self.season.get(
-                    self.results.get(run, {}).get("follows"), 0
-                )
+                # A rover counts only once it has committed a run of the season.
+                season = self.season.get(run)
                 missed = [
                     it
                     for it in owed
                     if outcomes[it, run]["status"] != "committed"
                     or it not in self.members[run]
-                    and not is_first
+                    and seasons[it] == season
                 ]
                 self.need(
                     not missed, "P1", run, missed, missed and outcomes[missed[0], run].get("abort")
@@ -213,7 +213,7 @@ class Check:
                 self.need(not self.results.get(run, {}).get("relays_down"), "P2", run)
             for id in whole:
                 if outcomes[id, run]["status"] == "committed":
-                    has_committed[id] = line["n"]
+                    has_committed[id], seasons[id] = line["n"], self.season[run]
         last = deadlines[-1]["run"]
         self.need(
             any(set(self.up) <= set(self.members.get(last - it, [])) for it in range(5)),
@@ -402,6 +402,9 @@ class Check:
         self.reports()
         self.functions()
         self.progress()
+        for it in self.of("log"):
+            self.need(not it["has_clone"] or it["who"] in self.twins, "L9", it["who"])
+            self.need(not it["has_panic"], "panic", it["who"])
         by_key = defaultdict(list)
         for it in self.calls:
             by_key[it["tag"]].append(it)

@@ -277,7 +277,9 @@ class Play:
     def copy(self) -> None:
         fleet, who = self.fleet, COPY + TWIN
         fleet.folders[who] = fleet.home / "copy"
-        subprocess.run(["cp", "-a", fleet.folders[TWIN], fleet.folders[who]], capture_output=True)
+        subprocess.run(
+            ["cp", "-a", fleet.folders[TWIN], fleet.folders[who]], check=False, capture_output=True
+        )
         self.proxy_port = free_port()
         proxy = [
             sys.executable,
@@ -426,6 +428,8 @@ class Play:
         time.sleep(4)
         self.is_done = True
         for id in self.rovers:
+            log = (fleet.home / "logs" / f"{id}.log").read_text()
+            self.note("log", who=id, has_clone="a clone" in log, has_panic="panicked" in log)
             for run in range(runs + 16):
                 self.call(id, "final", "GET", f"/v1/runs/{run}")
 
@@ -440,7 +444,7 @@ def main() -> int:
     parser.add_argument("--parked", type=int, default=0, help="more rovers, in relays' places")
     parser.add_argument("--rate", type=float, default=1.2, help="faults in a run")
     parser.add_argument("--real", type=int, help="a period in seconds, for the real clock")
-    options = parser.parse_args()
+    options = parser.parse_intermixed_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     home = Path(tempfile.mkdtemp(prefix=f"load-{options.seed}-"))
     play = Play(options, home)
