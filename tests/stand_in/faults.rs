@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::common::{json, printed};
+use crate::common::{json, printed, run};
 use crate::workbench::{STATIONS, Workbench, per_run};
 
 const STAGES: [&str; 2] = ["simulate", "cluster"];
@@ -46,9 +46,20 @@ fn an_input_waits_for_its_station() {
 }
 
 #[test]
+fn inputs_and_faults_past_the_last_run_draw_a_warning() {
+    let bench = bench(1, "0,3,5\n1,3,5\n9,3,5", "1,,crash,3");
+    let said = |runs| {
+        let output = run(&bench, &format!("simulate mesh --runs {runs} --out {runs}"));
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(said(1).contains("2 of the scenario's inputs and 1 of its faults"));
+    assert!(!said(10).contains("leaves out"));
+}
+
+#[test]
 fn a_rollback_brings_back_an_older_store_and_a_wipe_an_empty_one() {
     let inputs = "0,3,1\n1,3,20\n2,3,300\n3,3,4000\n0,4,50000\n3,4,600000";
-    let bench = bench(5, inputs, "3,3,rollback,3\n3,3,wipe,4");
+    let bench = bench(5, inputs, "3,3,rollback-all,3\n3,3,wipe-all,4");
     for stage in STAGES {
         let summary = bench.play(stage, stage);
         let forgotten = bench.lines(stage, "no-record");
@@ -64,6 +75,21 @@ fn a_rollback_brings_back_an_older_store_and_a_wipe_an_empty_one() {
         let lost = fates.iter().filter(|it| it["fate"] == "lost");
         assert_eq!((fates.len(), lost.count()), (6, 2), "{stage}: {fates:?}");
     }
+}
+
+#[test]
+fn a_lost_store_loses_no_input() {
+    let inputs = "0,3,1\n1,3,20\n2,3,300\n3,3,4000\n0,4,50000\n3,4,600000";
+    let bench = bench(6, inputs, "3,3,rollback,3\n3,3,wipe,4");
+    let [simulated, real] = STAGES.map(|stage| {
+        let sums = sums(&bench.play(stage, stage));
+        assert_eq!(sums[5], 654321, "{stage}");
+        assert_eq!(bench.lines(stage, "no-record").len(), 4, "{stage}");
+        let fates = bench.lines(stage, "fate");
+        assert_eq!(fates.iter().filter(|it| it["fate"] == "counted").count(), 6);
+        sums
+    });
+    assert_eq!(simulated, real);
 }
 
 #[test]
@@ -107,7 +133,7 @@ fn a_commit_is_owed_unless_the_mesh_is_split_at_some_moment() {
 
 #[test]
 fn the_promises_hold_under_load_with_kills_stops_and_a_lost_channel() {
-    let bench = bench(8, "0,1,1", "2.5,2.6,wipe,0\n4.5,4.6,rollback,1");
+    let bench = bench(8, "0,1,1", "2.5,2.6,wipe-all,0\n4.5,4.6,rollback-all,1");
     let summary = bench.play("cluster --load 500 --chaos 0.1 --kill-channel 4", "out");
     assert_eq!(summary["channel"]["restarts"], 2);
     assert_eq!(summary["unplanned_exits"], json!([]));

@@ -160,7 +160,7 @@ fn a_run_is_not_called_aborted_for_want_of_an_answer() {
     let summary: Value = bench.read("out/summary.json").parse().unwrap();
     assert_eq!(summary["per_run"][1]["committed"], 8);
 
-    bench.set_faults("0.999,1,wipe,0 1 2 3 4 5 6 7");
+    bench.set_faults("0.999,1,wipe-all,0 1 2 3 4 5 6 7");
     let said = printed(&bench, "simulate mesh --seed 1 --out restarted");
     assert!(said.contains("run 1: committed with no members"), "{said}");
 }

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod epochs;
+mod falsified;
 mod faults;
 mod hiding;
 mod launcher;

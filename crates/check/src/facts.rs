@@ -73,6 +73,8 @@ pub(crate) struct DiskLoss {
     pub is_wipe: bool,
     /// Unless the record says that it cannot be.
     pub may_be_noticed: bool,
+    /// Otherwise its log went too, and the inputs in it.
+    pub kept_log: bool,
     /// Where in the record the station came back. An input acknowledged before then is at risk.
     pub back_at: u64,
 }
@@ -102,8 +104,10 @@ pub(crate) struct StationFacts {
     outages: Vec<RangeInclusive<i64>>,
     /// The run in which each pause began that has not ended.
     paused_in: Vec<i64>,
-    /// The runs that it called pending at their deadlines, and has not told since.
-    pub overdue: BTreeSet<Run>,
+    /// The runs that it did not tell at their deadlines, and whether it did by the next.
+    pub overdue: BTreeMap<Run, bool>,
+    /// The runs of which it had no record before it told any outcome, with no fault since they began.
+    pub denied: BTreeSet<Run>,
 }
 
 impl StationFacts {
@@ -176,6 +180,7 @@ impl StationFacts {
                 struck,
                 is_wipe,
                 may_be_noticed: true,
+                kept_log: false,
                 back_at,
             }),
             (true, Some(position), Some(loss)) => loss.back_at = position,

@@ -19,13 +19,18 @@ pub(crate) fn judge(facts: &Facts, min_percent: f64, report: &mut Report) {
     } else {
         of_joined_stations(facts, min_percent, report)
     };
-    judge_relays(facts, min_percent, &mut report.progress);
-    if !facts.summary.outside_class.is_empty() {
+    let summary = &facts.summary;
+    if is_all_outside_class(facts) {
         (report.progress.verdict, report.progress.is_outside_class) = (Verdict::Untested, true);
-        let bounds = facts.summary.outside_class.join("; ");
-        let note = format!("progress is not owed outside the class: {bounds}");
+    }
+    let runs = (summary.runs_outside_class.as_ref()).map_or(summary.runs, |it| it.len() as u64);
+    if !summary.outside_class.is_empty() && runs > 0 {
+        let bounds = summary.outside_class.join("; ");
+        let note =
+            format!("progress is not owed outside the class, in {runs} of the runs: {bounds}");
         report.notes.push(note);
     }
+    judge_relays(facts, min_percent, &mut report.progress);
     let stations = facts.stations.values();
     let lost = stations.filter(|it| !it.disk_losses.is_empty()).count();
     let tolerated = disks_tolerated(facts.rovers_known(Run::MAX));
@@ -41,7 +46,14 @@ pub(crate) fn judge(facts: &Facts, min_percent: f64, report: &mut Report) {
     }
 }
 
-/// `relays_down` rests on roll calls, which can be lost, so it is held to a share.
+/// The shares are then given for all the runs, and owed for none.
+fn is_all_outside_class(facts: &Facts) -> bool {
+    let summary = &facts.summary;
+    let runs = summary.runs_outside_class.as_ref();
+    !summary.outside_class.is_empty() && runs.is_none_or(|it| it.len() as u64 >= summary.runs)
+}
+
+/// `relays_down` rests on roll calls, which can be lost, so it is held to a share. No class excuses it.
 fn judge_relays(facts: &Facts, min_percent: f64, progress: &mut Progress) {
     for (run, [up, down]) in &facts.relays {
         let Some(decision) = facts.decisions.get(run) else {
@@ -115,9 +127,10 @@ fn owed<'a>(
 
 fn shares(facts: &Facts, by_run: &Joined, min_percent: f64) -> Progress {
     let mut progress = Progress::default();
+    let is_counted = |run| is_all_outside_class(facts) || !facts.summary.is_outside_class(run);
     for (&run, joined) in by_run
         .iter()
-        .filter(|(run, it)| can_commit(facts, **run, it))
+        .filter(|(run, it)| is_counted(**run) && can_commit(facts, **run, it))
     {
         let (mut commits, mut members) = (Share::default(), Share::default());
         let decision = facts.decisions.get(&run);

@@ -22,6 +22,9 @@ pub struct Summary {
     /// The lines written to `history.jsonl`, so that a record which has lost some cannot pass.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history_lines: Option<u64>,
+    /// The same for `events.jsonl`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub event_lines: Option<u64>,
     /// The seed of the keys.
     pub seed: u64,
     /// How many runs were played, from run 0.
@@ -41,15 +44,30 @@ pub struct Summary {
     /// The algorithms that ran. None means the census.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub algorithms: Vec<String>,
-    /// The class bounds that the mesh breaks. With any, progress is reported but not owed.
+    /// The class bounds that the mesh breaks. Progress is not owed where it does.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub outside_class: Vec<String>,
+    /// The runs in which it breaks any, not counting rovers that are out of its reach. Without this, all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub runs_outside_class: Option<BTreeSet<Run>>,
     /// Whether the fleet was kept running for clients whose inputs are not in the history.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub open_to_clients: bool,
     /// Whatever else the writer reports.
     #[serde(flatten)]
     pub extra: Map<String, Value>,
+}
+
+impl Summary {
+    pub(crate) fn is_outside_class(&self, run: Run) -> bool {
+        let runs = self.runs_outside_class.as_ref();
+        !self.outside_class.is_empty() && runs.is_none_or(|it| it.contains(&run))
+    }
+
+    /// Whether the clock waited at each deadline for every station, so that none can have been slow.
+    pub(crate) fn clock_waited(&self) -> bool {
+        self.extra.get("clock").is_some_and(|it| it == "virtual")
+    }
 }
 
 /// Who is in the fleet and what it computes, from one run on.
@@ -218,6 +236,10 @@ pub enum RecordedEvent {
     /// A station's latest rollback left it no `identity/own-entry` that shows its store to be old. It
     /// then takes its disk for sound, and counts toward a quorum.
     Unnoticed { station: StationId },
+    /// A station's latest wipe or rollback took its store alone. Its log's second copy has every input.
+    LogKept { station: StationId },
+    /// The clock was read after the record's first so many acknowledgements had come.
+    Clock { acks: u64 },
     /// The radio has taken up an epoch with another length of run. If the clock is at a deadline,
     /// that of the run just ended may be the old or the new, and the first outcome told shows which.
     Retimed {

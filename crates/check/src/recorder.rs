@@ -19,6 +19,7 @@ pub struct HistoryWriter {
     history: BufWriter<File>,
     events: BufWriter<File>,
     lines: u64,
+    event_lines: u64,
 }
 
 impl HistoryWriter {
@@ -29,6 +30,7 @@ impl HistoryWriter {
             history: BufWriter::new(create_private_file(&folder.join(HISTORY_FILE), &[])?),
             events: BufWriter::new(create_private_file(&folder.join(EVENTS_FILE), &[])?),
             lines: 0,
+            event_lines: 0,
         })
     }
 
@@ -41,6 +43,7 @@ impl HistoryWriter {
     /// Appends to `events.jsonl`.
     pub fn event(&mut self, at: ClockReading, event: RecordedEvent) -> io::Result<()> {
         let after = self.lines;
+        self.event_lines += 1;
         append(&mut self.events, &EventLine { after, at, event })
     }
 
@@ -50,11 +53,12 @@ impl HistoryWriter {
         self.events.flush()
     }
 
-    /// Ends the logs and writes `summary.json`, with its version and length filled in.
+    /// Ends the logs and writes `summary.json`, with its version and lengths filled in.
     pub fn finish(mut self, summary: &mut Summary) -> io::Result<()> {
         self.flush()?;
         summary.version = Some(FORMAT_VERSION);
         summary.history_lines = Some(self.lines);
+        summary.event_lines = Some(self.event_lines);
         let mut file = create_private_file(&self.folder.join(SUMMARY_FILE), &[])?;
         writeln!(file, "{}", serde_json::to_string_pretty(summary)?)
     }

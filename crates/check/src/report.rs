@@ -132,7 +132,7 @@ impl Verdict {
 pub struct Progress {
     /// Whether the shares are high enough. Untested if nothing was owed.
     pub verdict: Verdict,
-    /// Whether the mesh breaks its class, so that the shares are reported and not owed.
+    /// Whether the mesh breaks its class in every run, so that the shares are reported and not owed.
     pub is_outside_class: bool,
     /// Commits by the stations that stayed up and joined to a quorum.
     pub commits: Share,

@@ -110,7 +110,11 @@ impl<'a> Season<'a> {
         let least = i128::from(sum) + others().map(|it| it.1.least).sum::<i128>();
         let most = i128::from(sum) + others().map(|it| it.1.most).sum::<i128>();
         let Some(told) = decision.result.get("season_sum") else {
-            self.sums_missing += 1;
+            // A record that counts its events is from after there were such sums.
+            match self.facts.summary.event_lines.is_some() {
+                true => report.breach(Rule::Season, run, None, "the result has no season's sum"),
+                false => self.sums_missing += 1,
+            }
             return;
         };
         if (told.as_u64()).is_some_and(|told| (least..=most).contains(&told.into())) {

@@ -38,7 +38,9 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
     let station = input.station;
     let own = &facts.stations[&station];
     let losses = &own.disk_losses;
-    let first_loss = losses.iter().find(|loss| position < loss.back_at);
+    let first_loss = losses
+        .iter()
+        .find(|loss| position < loss.back_at && !loss.kept_log);
     if first_loss.is_none() && input.fate.is_none() {
         return Standing::Owed(first_run);
     }
@@ -52,14 +54,14 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
     };
     let had_its_disk = |told| first_loss.is_none_or(|loss| told < loss.struck);
     if input.first_unknown.is_some_and(had_its_disk) {
-        return misreported("could not tell an input's fate, though it kept its disk");
+        return misreported("could not tell an input's fate, though it kept its log");
     }
-    // The answer may be a run older than its reading, and a fault starts a recovery.
+    // The answer may be a run older than its reading, and a fault starts a recovery, which a commit ends.
     let was_long_counted = |told: ClockReading| {
-        let mut since = facts.decisions.range(first_run..);
-        let counted = since.find(|(run, it)| it.counts(station) && own.committed(**run));
-        counted.is_some_and(|(&run, _)| {
-            (run as i64) < told.run.saturating_sub(1) && own.was_sound(first_run as i64..=told.run)
+        let since = facts.decisions.range(first_run..);
+        let mut before = since.take_while(|it| (*it.0 as i64) < told.run.saturating_sub(1));
+        before.any(|(&run, it)| {
+            it.counts(station) && own.committed(run) && own.was_sound(run as i64..=told.run)
         })
     };
     if !at_risk && input.last_waiting.is_some_and(was_long_counted) {
@@ -84,7 +86,7 @@ fn standing(facts: &Facts, input: &Input, report: &mut Report) -> Standing {
             Standing::Void
         }
         Some((_, ToldFate::Lost)) if first_loss.is_none() => {
-            misreported("lost an acknowledged input, though it kept its disk")
+            misreported("lost an acknowledged input, though it kept its log")
         }
         Some((_, ToldFate::Lost)) => {
             misreported("called an input lost that a committed run counted")

@@ -193,6 +193,21 @@ impl Scenario {
         warnings
     }
 
+    /// Whether the rovers that could be owed `run` break the class. One that has strayed out of
+    /// reach only loses its own place.
+    pub fn is_outside_class(&self, run: Run) -> bool {
+        if self.class.schedule == ScheduleKind::Cells {
+            return self.crowding(run).is_some();
+        }
+        let mut roles = self.roles();
+        let mut measures = Measures::of_mesh(self.mesh_at(run), &roles);
+        if !measures.stranded.is_empty() {
+            (measures.stranded.iter()).for_each(|&id| roles[usize::from(id)] = Role::Retired);
+            measures = Measures::of_mesh(self.mesh_at(run), &roles);
+        }
+        !measures.broken_bounds(&self.class).is_empty()
+    }
+
     /// How the rovers in `run` break `max_degree`, for which the cells are sized, if they do.
     /// Only those within a cell's radius count.
     fn crowding(&self, run: Run) -> Option<(&'static str, String)> {

@@ -46,7 +46,35 @@ pub enum FaultKind {
     Rollback,
     /// No links between these and the rest.
     Cut,
+    /// A wipe that takes the log's second copy too.
+    WipeAll,
+    /// A rollback that takes the log's second copy too.
+    RollbackAll,
 }
+
+impl FaultKind {
+    /// Its word in `faults.csv`.
+    pub fn name(self) -> &'static str {
+        let named = FAULT_KINDS.iter().find(|it| it.1 == self);
+        named.expect("each kind has a word").0
+    }
+
+    /// Whether an older store comes back.
+    pub fn is_rollback(self) -> bool {
+        matches!(self, FaultKind::Rollback | FaultKind::RollbackAll)
+    }
+}
+
+pub(crate) const FAULT_KINDS: &[(&str, FaultKind)] = &[
+    ("crash", FaultKind::Crash),
+    ("outage", FaultKind::Outage),
+    ("pause", FaultKind::Pause),
+    ("wipe", FaultKind::Wipe),
+    ("rollback", FaultKind::Rollback),
+    ("cut", FaultKind::Cut),
+    ("wipe-all", FaultKind::WipeAll),
+    ("rollback-all", FaultKind::RollbackAll),
+];
 
 /// A station's position from one run on.
 #[derive(Clone, Copy, Debug, PartialEq)]

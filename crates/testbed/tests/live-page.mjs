@@ -231,7 +231,7 @@ await page.getByText(/relays: 0 down/).waitFor();
 await bent.stop();
 
 // Every rover is paused from the last silence of run 1 until run 2 has ended, and loses its store before run 5.
-writeRows("small/faults.csv", ["at,until,kind,stations", "1.999,3,pause,0 1 2 3 4 5 6 7", "4.999,5,wipe,0 1 2 3 4 5 6 7"]);
+writeRows("small/faults.csv", ["at,until,kind,stations", "1.999,3,pause,0 1 2 3 4 5 6 7", "4.999,5,wipe-all,0 1 2 3 4 5 6 7"]);
 const small = launch("small", samePort);
 await page.goto(await small.says(/http:\S+\/(?=\n)/));
 const outcome = (number, text) => page.locator("#runs tr").filter({ has: page.locator(`td:first-child:text-is("${number}")`), hasText: text });

@@ -41,8 +41,12 @@ impl Console {
     pub fn introduce(experiment: &Experiment, json: bool) -> Result<Self> {
         let console = Console::new(experiment.timing().slots_per_run, json);
         console.say(experiment)?;
-        for bound in &experiment.outside_class {
-            console.warn(bound);
+        for warning in experiment
+            .outside_class
+            .iter()
+            .chain(&experiment.unplayed())
+        {
+            console.warn(warning);
         }
         Ok(console)
     }

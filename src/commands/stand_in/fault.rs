@@ -31,6 +31,10 @@ enum What {
     Wipe(Victims),
     /// Copy stations' stores now; one run later, kill them and put the copies back
     Rollback(Victims),
+    /// As `wipe`, and remove the second copy of their logs, which loses uncounted inputs
+    WipeAll(Victims),
+    /// As `rollback`, and remove the second copy of their logs
+    RollbackAll(Victims),
     /// Remove the links between these stations and the rest
     Cut(Victims),
     /// End every fault that this command started
@@ -70,6 +74,8 @@ impl What {
             What::Pause(victims) => (FaultKind::Pause, victims),
             What::Wipe(victims) => (FaultKind::Wipe, victims),
             What::Rollback(victims) => (FaultKind::Rollback, victims),
+            What::WipeAll(victims) => (FaultKind::WipeAll, victims),
+            What::RollbackAll(victims) => (FaultKind::RollbackAll, victims),
             What::Cut(victims) => (FaultKind::Cut, victims),
             What::Heal => return FaultRequest::Heal,
             What::Channel => return FaultRequest::Channel,

@@ -3,9 +3,9 @@
 mod offers;
 mod outcomes;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
-use crate::facts::{Answer, Facts, Input, SentOrder};
+use crate::facts::{Answer, DiskLoss, Facts, Input, SentOrder};
 use crate::{
     ClockReading, Functions, Line, RecordedEpoch, RecordedEvent, RecordedFault, Report, Rule, Run,
     StationId, Summary, Verdict, orders, progress, results,
@@ -20,9 +20,12 @@ pub struct Judge {
     report: Report,
     position: u64,
     lines: u64,
+    events: u64,
     input_of_offer: HashMap<u64, usize>,
     /// The latest first run that no clock read after its answer has yet borne out, and who named it.
     latest_first_run: Option<(Run, StationId)>,
+    /// The first run and the station of each acknowledgement that no [`RecordedEvent::Clock`] has followed.
+    unclocked: VecDeque<(Run, StationId)>,
     clock: ClockReading,
     /// A run that may be the first of a new length, until an outcome of it is told.
     changeover: Option<Run>,
@@ -50,8 +53,10 @@ impl Judge {
             report: Report::default(),
             position: 0,
             lines: 0,
+            events: 0,
             input_of_offer: HashMap::new(),
             latest_first_run: None,
+            unclocked: VecDeque::new(),
             clock: ClockReading::BEFORE_FIRST_RUN,
             changeover: None,
             ended: None,
@@ -71,6 +76,7 @@ impl Judge {
     /// Takes a line of `events.jsonl`.
     pub fn event(&mut self, at: ClockReading, event: RecordedEvent) {
         self.position += 1;
+        self.events += 1;
         let ended = self.ended.map(|run| self.facts.deadline(run));
         let at = ended.filter(|it| it.run == at.run).unwrap_or(at);
         self.read_clock(at, matches!(event, RecordedEvent::Seen { .. }));
@@ -98,16 +104,18 @@ impl Judge {
             RecordedEvent::Fault { kind, stations } => self.fault(at, kind, &stations, false),
             RecordedEvent::Healed { kind, stations } => self.fault(at, kind, &stations, true),
             RecordedEvent::Unnoticed { station } => {
-                let rover = self.facts.stations.get_mut(&station);
-                let loss = rover.and_then(|it| it.disk_losses.last_mut());
-                loss.into_iter()
-                    .for_each(|it| it.may_be_noticed = it.is_wipe);
+                (self.last_loss(station).into_iter()).for_each(|it| it.may_be_noticed = it.is_wipe)
             }
+            RecordedEvent::LogKept { station } => {
+                (self.last_loss(station).into_iter()).for_each(|it| it.kept_log = true)
+            }
+            RecordedEvent::Clock { acks } => self.judge_first_runs(at, acks),
             RecordedEvent::Retimed { slots_per_run } => self.retime(at, slots_per_run),
             RecordedEvent::Epoch(epoch) => self.facts.begin_epoch(epoch),
             RecordedEvent::Joined { run, mut stations } => {
                 stations.sort_unstable();
                 self.facts.joined.insert(run, stations);
+                self.close_run(run);
             }
             RecordedEvent::JoinedByLongLinks { run, mut stations } => {
                 stations.sort_unstable();
@@ -169,7 +177,11 @@ impl Judge {
         (report.runs, report.rovers) = (facts.summary.runs, facts.stations.len() as u64);
         let (lines, written) = (self.lines, facts.summary.history_lines.unwrap_or(0));
         let cut_short = format!("{lines} of the {written} lines that were written");
+        let (events, noted) = (self.events, facts.summary.event_lines.unwrap_or(0));
+        let lacks_events = format!("{events} of the {noted} events that were written");
         let gaps = [
+            // With no events at all, nothing excuses a loss.
+            ((1..noted).contains(&events), &*lacks_events),
             (lines < written, &*cut_short),
             (report.outcomes == 0, "no outcome"),
         ];
@@ -189,6 +201,14 @@ impl Judge {
         report.verdict = Verdict::of(is_broken, has_result);
         report.passed = report.verdict == Verdict::Held;
         report
+    }
+
+    fn last_loss(&mut self, station: StationId) -> Option<&mut DiskLoss> {
+        self.facts
+            .stations
+            .get_mut(&station)?
+            .disk_losses
+            .last_mut()
     }
 
     fn breach(&mut self, rule: Rule, run: Run, by: StationId, detail: &str) {

@@ -16,11 +16,25 @@ impl Judge {
         match i128::from(first_run) - i128::from(self.clock.run) {
             ..=1 => {}
             2 if !is_fresh => self.latest_first_run = Some((first_run, station)),
-            _ => {
-                let detail = format!("named this as an input's first run in run {}", at.run);
-                self.breach(Rule::Counted, first_run, station, &detail);
+            _ => self.put_off(at, first_run, station),
+        }
+    }
+
+    /// The clock read `at` after the first so many `acks`, so none may name a run beyond the next.
+    pub(super) fn judge_first_runs(&mut self, at: ClockReading, acks: u64) {
+        let later = self.report.acks.saturating_sub(acks) as usize;
+        while self.unclocked.len() > later
+            && let Some((first_run, station)) = self.unclocked.pop_front()
+        {
+            if i128::from(first_run) > i128::from(at.run) + 1 {
+                self.put_off(at, first_run, station);
             }
         }
+    }
+
+    fn put_off(&mut self, at: ClockReading, first_run: Run, station: StationId) {
+        let detail = format!("named this as an input's first run in run {}", at.run);
+        self.breach(Rule::Counted, first_run, station, &detail);
     }
 
     pub(super) fn new_input(
@@ -67,6 +81,7 @@ impl Judge {
             position: self.position,
         };
         self.latest_first_run = self.latest_first_run.max(Some((first_run, input.station)));
+        self.unclocked.push_back((first_run, input.station));
         self.report.acks += 1;
     }
 

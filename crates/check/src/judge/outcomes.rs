@@ -42,7 +42,7 @@ impl Judge {
         }
         let own = self.facts.station(station);
         if self.clock <= next_deadline {
-            own.overdue.remove(&run);
+            own.overdue.entry(run).and_modify(|is_told| *is_told = true);
         }
         let outcomes = &mut own.outcomes;
         let first = *outcomes.entry(run).or_insert(status);
@@ -105,6 +105,9 @@ impl Judge {
         facts
             .unrecorded
             .extend(facts.kept_disk_since(run).then_some(run));
+        if !facts.outcomes.contains_key(&run) && facts.was_sound(run as i64..=i64::MAX) {
+            facts.denied.insert(run);
+        }
         if facts.committed(run) && facts.kept_disk_since(run) {
             let detail = "committed, kept its disk, and later had no record";
             self.breach(Rule::Kept, run, station, detail);
@@ -130,12 +133,28 @@ impl Judge {
         {
             // It has found no clock since that fault, and answers for the runs that it was up for.
         } else if at.run == run as i64 {
-            let is_news = !own.outcomes.contains_key(&run) && own.overdue.insert(run);
-            self.report.late_outcomes += u64::from(is_news);
+            self.note_overdue(station, run);
         } else {
             let detail = format!("still had no outcome in run {}", at.run);
             self.breach(Rule::Ends, run, station, &detail);
         }
+    }
+
+    /// Every rover that is up has been asked for `run`. To give no answer is no better than `pending`.
+    pub(super) fn close_run(&mut self, run: Run) {
+        let stations = self.facts.stations.iter();
+        let silent = stations.filter(|&(&id, own)| {
+            self.facts.is_rover(id, run) && own.was_sound((run as i64).saturating_sub(1)..=i64::MAX)
+        });
+        for station in Vec::from_iter(silent.map(|it| *it.0)) {
+            self.note_overdue(station, run);
+        }
+    }
+
+    fn note_overdue(&mut self, station: StationId, run: Run) {
+        let own = self.facts.station(station);
+        let is_news = !own.outcomes.contains_key(&run) && own.overdue.insert(run, false).is_none();
+        self.report.late_outcomes += u64::from(is_news);
     }
 
     /// Every rover that stayed up has told each run in time, joined or not, and none that was not played.
@@ -152,12 +171,31 @@ impl Judge {
             for (&run, _) in own.outcomes.range(played..) {
                 breach(Rule::WellFormed, run, "told a run that was not played");
             }
-            for &run in own.overdue.iter().filter(|&&it| own.was_sound(around(it))) {
-                breach(
-                    Rule::Ends,
-                    run,
-                    "had no outcome at the deadline, and told none by the next",
-                );
+            for (&run, &is_told) in own.overdue.iter().filter(|it| own.was_sound(around(*it.0))) {
+                if !is_told {
+                    breach(
+                        Rule::Ends,
+                        run,
+                        "had no outcome at the deadline, and told none by the next",
+                    );
+                } else if facts.summary.clock_waited() {
+                    breach(
+                        Rule::Ends,
+                        run,
+                        "had no outcome at the deadline, though the clock waited for it",
+                    );
+                }
+            }
+            for &run in &own.denied {
+                let was_joined =
+                    (facts.joined.get(&run)).is_some_and(|it| it.binary_search(&station).is_ok());
+                if was_joined || own.outcomes.contains_key(&run) {
+                    breach(
+                        Rule::Ends,
+                        run,
+                        "stayed up for the run, and then had no record of it",
+                    );
+                }
             }
             // Progress holds the joined to theirs.
             for (&run, joined) in facts

@@ -57,7 +57,9 @@ fn a_recorder_keeps_the_order_of_its_two_logs() {
         if !wipe_after_ack {
             recorder.line(&ack).unwrap();
         }
-        let outcome = commit(0, 0, &[], census(0, 3, 0));
+        let mut result = census(0, 3, 0);
+        result["season_sum"] = 0.into();
+        let outcome = commit(0, 0, &[], result);
         recorder.line(&Line::Outcome(outcome)).unwrap();
         recorder.finish(&mut summary()).unwrap();
         assert_eq!(check_folder(folder.path(), None).unwrap().passed, sound);

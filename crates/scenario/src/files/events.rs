@@ -9,7 +9,8 @@ use super::roster::Roster;
 use super::table::{Column, Row, Schema};
 use super::text::{Source, quote};
 use crate::script::DEFAULT_FIELD;
-use crate::{Fault, FaultKind, Move, ScriptedInput, fields};
+use crate::script::FAULT_KINDS;
+use crate::{Fault, Move, ScriptedInput, fields};
 
 const RUN: Column = Column::plain("run");
 const STATION: Column = Column::plain("station").or("station_id rover rover_id id name");
@@ -22,15 +23,6 @@ const KIND: Column = Column::plain("kind");
 const STATIONS: Column = Column::plain("stations").or("station rovers");
 
 const MOVES: Schema = Schema::of_places(&[RUN, STATION], usize::MAX, "moves");
-
-pub const FAULT_KINDS: &[(&str, FaultKind)] = &[
-    ("crash", FaultKind::Crash),
-    ("outage", FaultKind::Outage),
-    ("pause", FaultKind::Pause),
-    ("wipe", FaultKind::Wipe),
-    ("rollback", FaultKind::Rollback),
-    ("cut", FaultKind::Cut),
-];
 
 /// Reads inputs and checks them against `fields`. Without any, each field takes 32 bits.
 pub fn inputs(

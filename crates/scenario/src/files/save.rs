@@ -9,7 +9,6 @@ use itertools::Itertools;
 use quiet_mesh_core::{Change, Place};
 pub use quiet_mesh_private::create_private;
 
-use super::events::FAULT_KINDS;
 use super::keys::Keys;
 use super::roster::{DUTIES, ROLES};
 use super::text::numbers::FORMULA_SIGNS;
@@ -81,7 +80,7 @@ impl Scenario {
         }
         if !self.faults.is_empty() {
             let faults = self.faults.iter().map(|it| {
-                let kind = word(FAULT_KINDS, it.kind);
+                let kind = it.kind.name();
                 row![
                     it.at,
                     or_blank(it.until),

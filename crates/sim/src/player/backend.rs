@@ -52,8 +52,13 @@ pub trait Backend {
     /// Copies a station's store, whether it runs or not.
     fn back_up(&mut self, station: StationId) -> Result<Self::Backup>;
 
-    /// Replaces a dead station's store with a backup, or with nothing.
-    fn restore(&mut self, station: StationId, backup: Option<Self::Backup>) -> Result<()>;
+    /// Replaces a dead station's store with a backup, or with nothing. Its log's second copy may stay.
+    fn restore(
+        &mut self,
+        station: StationId,
+        backup: Option<Self::Backup>,
+        keeps_log: bool,
+    ) -> Result<()>;
 
     /// Replaces the cuts. Each parts its stations from the rest.
     fn set_cuts(&mut self, cuts: &[Vec<StationId>]) -> Result<()>;

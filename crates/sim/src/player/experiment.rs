@@ -1,11 +1,12 @@
 //! A scenario made ready to play.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use crate::Setup;
 use anyhow::{Result, ensure};
-use quiet_mesh_core::{Algorithm, Catalog, Fleet, ScheduleKind, Timing};
+use quiet_mesh_core::{Algorithm, Catalog, Fleet, Run, ScheduleKind, Timing};
 use quiet_mesh_scenario::Scenario;
 
 /// The fleet, mesh and keys with which the stand-in plays `scenario` from `seed`.
@@ -46,6 +47,34 @@ impl Experiment {
             catalog: Catalog::default(),
             outside_class: scenario.class_warnings(),
             scenario,
+        })
+    }
+
+    /// Those of the first so many `runs` that are not owed, if the mesh breaks its class at all.
+    pub fn runs_outside_class(&self, runs: Run) -> Option<BTreeSet<Run>> {
+        let moved = BTreeSet::from_iter(self.scenario.moves.iter().map(|it| it.run));
+        let mut is_outside = false;
+        let outside = (0..runs).filter(|&run| {
+            if run == 0 || moved.contains(&run) {
+                is_outside = self.scenario.is_outside_class(run);
+            }
+            is_outside
+        });
+        (!self.outside_class.is_empty()).then(|| outside.collect())
+    }
+
+    /// A warning of the inputs and faults that come too late to be played.
+    pub fn unplayed(&self) -> Option<String> {
+        let Scenario {
+            runs,
+            inputs,
+            faults,
+            ..
+        } = &self.scenario;
+        let inputs = inputs.iter().filter(|it| it.run >= *runs).count();
+        let faults = faults.iter().filter(|it| it.at >= *runs as f64).count();
+        (inputs + faults > 0).then(|| {
+            format!("only {runs} runs are played, which leaves out {inputs} of the scenario's inputs and {faults} of its faults")
         })
     }
 

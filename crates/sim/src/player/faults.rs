@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::Power;
 use anyhow::Result;
-use quiet_mesh_check::RecordedFault;
+use quiet_mesh_check::{RecordedEvent, RecordedFault};
 use quiet_mesh_core::{Role, StationId};
 use quiet_mesh_scenario::FaultKind;
 
@@ -72,7 +72,10 @@ impl<S: Backend> Player<'_, S> {
             return self.apply_cuts();
         }
         for &station in &fault.stations {
-            let loses_disk = matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback);
+            let loses_disk = matches!(
+                recorded(fault.kind),
+                RecordedFault::Wipe | RecordedFault::Rollback
+            );
             let condition = &mut self.conditions[usize::from(station)];
             condition.lost_disk |= loses_disk;
             match fault.kind {
@@ -85,7 +88,11 @@ impl<S: Backend> Player<'_, S> {
             }
             if loses_disk {
                 let backup = self.backups.remove(&(index, station));
-                self.backend.restore(station, backup)?;
+                let keeps_log = matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback);
+                self.backend.restore(station, backup, keeps_log)?;
+                if keeps_log {
+                    self.history.event(RecordedEvent::LogKept { station });
+                }
             }
         }
         self.note_moment();
@@ -163,8 +170,8 @@ fn recorded(kind: FaultKind) -> RecordedFault {
     match kind {
         FaultKind::Crash | FaultKind::Outage => RecordedFault::Crash,
         FaultKind::Pause => RecordedFault::Pause,
-        FaultKind::Wipe => RecordedFault::Wipe,
-        FaultKind::Rollback => RecordedFault::Rollback,
+        FaultKind::Wipe | FaultKind::WipeAll => RecordedFault::Wipe,
+        FaultKind::Rollback | FaultKind::RollbackAll => RecordedFault::Rollback,
         FaultKind::Cut => RecordedFault::Cut,
     }
 }

@@ -42,6 +42,9 @@ struct State {
     /// The latest reading of the clock.
     now: Option<Time>,
     offers: u64,
+    acks: u64,
+    /// Those that the record has a later reading of the clock for.
+    clocked_acks: u64,
     /// Each station's acknowledged offers with their first runs, oldest first.
     receipts: BTreeMap<StationId, Vec<(u64, Run)>>,
 }
@@ -70,6 +73,18 @@ impl History {
     pub fn set_time(&self, time: Time) {
         let mut state = self.lock();
         state.now = state.now.max(Some(time));
+    }
+
+    pub fn acks(&self) -> u64 {
+        self.lock().acks
+    }
+
+    /// Records that the time which was last set was read after the first so many `acks`.
+    pub fn clock_acks(&self, acks: u64) {
+        let mut state = self.lock();
+        if std::mem::replace(&mut state.clocked_acks, acks) < acks {
+            state.event(None, RecordedEvent::Clock { acks });
+        }
     }
 
     pub fn clock(&self) -> ClockReading {
@@ -124,6 +139,7 @@ impl History {
             id, station, input, ..
         } = offer;
         let (mut state, offer) = (self.lock(), *id);
+        state.acks += 1;
         let receipts = state.receipts.entry(*station).or_default();
         receipts.push((offer, first_run));
         match (input.field.as_str(), input.change) {

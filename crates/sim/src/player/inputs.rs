@@ -54,6 +54,8 @@ impl<S: Backend> Player<'_, S> {
                     false => self.queues[usize::from(station)].sent = Some(offer),
                 }
             }
+            // The judge holds the first runs that were named against this.
+            self.read_clock()?;
         }
     }
 }

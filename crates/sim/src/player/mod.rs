@@ -80,7 +80,7 @@ pub struct Player<'a, S: Backend> {
     runs: Vec<RunSummary>,
     /// The runs that nobody has called committed, with the rovers that were down at the deadline.
     unasked: Vec<(Run, Vec<StationId>)>,
-    /// Whether a rover had no outcome at the last deadline, and so is to be asked again.
+    /// Whether a rover told no outcome at the last deadline, and so is to be asked again.
     was_any_pending: bool,
 }
 
@@ -124,8 +124,9 @@ impl<'a, S: Backend> Player<'a, S> {
         while !stop.load(Ordering::Relaxed) {
             let until = self.script.next_time();
             let hold = self.script.next_hold(self.backend.can_stand());
+            let acks = self.history.acks();
             let tick = self.backend.play(until, hold)?;
-            self.set_time(tick.now);
+            self.set_time(tick.now, acks);
             tick.warnings.iter().for_each(|it| self.observer.warn(it));
             for (station, how) in tick.exits {
                 self.mourn(station, &how)?;
@@ -199,16 +200,18 @@ impl<'a, S: Backend> Player<'a, S> {
         self.offer_inputs()
     }
 
-    fn set_time(&mut self, time: Time) {
+    /// `time` was read after the first so many `acks`.
+    fn set_time(&mut self, time: Time, acks: u64) {
         self.now = time;
         self.history.set_time(time);
+        self.history.clock_acks(acks);
         self.board.lock().time = time;
         self.observer.tick(time);
     }
 
     fn read_clock(&mut self) -> Result<Time> {
-        let now = self.backend.now()?;
-        self.set_time(now);
+        let (acks, now) = (self.history.acks(), self.backend.now()?);
+        self.set_time(now, acks);
         Ok(now)
     }
 

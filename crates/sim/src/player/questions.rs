@@ -16,7 +16,8 @@ impl<S: Backend> Player<'_, S> {
         if answers.iter().any(is_pending) && self.backend.await_stragglers() {
             answers = self.ask(run)?;
         }
-        self.was_any_pending = answers.iter().any(is_pending);
+        self.was_any_pending =
+            (answers.iter()).any(|it| matches!(it.1, RunAnswer::Pending | RunAnswer::Silent(_)));
         self.record_joined(run);
         self.history.flush()?;
         let rovers = self.fleet().rovers();

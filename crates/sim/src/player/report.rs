@@ -155,6 +155,7 @@ impl PlayReport {
         let summary = Summary {
             version: Some(quiet_mesh_check::FORMAT_VERSION),
             history_lines: None,
+            event_lines: None,
             seed: experiment.setup.seed,
             runs: runs.len() as u64,
             slots_per_run: timing.slots_per_run,
@@ -164,6 +165,7 @@ impl PlayReport {
             non_rovers: others.map(|(id, _)| id).collect(),
             algorithms: scenario.algorithms.clone(),
             outside_class: experiment.outside_class.clone(),
+            runs_outside_class: experiment.runs_outside_class(runs.len() as Run),
             open_to_clients: scenario.runs == Run::MAX,
             extra,
         };

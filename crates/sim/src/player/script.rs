@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quiet_mesh_core::{Run, Slot, Time, Timing};
-use quiet_mesh_scenario::{Fault, FaultKind};
+use quiet_mesh_scenario::Fault;
 
 const PREPARED: &str = "each run adds the cue that prepares the next";
 
@@ -95,7 +95,7 @@ impl Script {
     /// A rollback brings back the store from before the inputs of the run before the fault's.
     fn add_fault(&mut self, fault: Fault) {
         let (index, start) = (self.faults.len(), time_of(fault.at, &self.timing));
-        if fault.kind == FaultKind::Rollback {
+        if fault.kind.is_rollback() {
             let run = (fault.at as Run).saturating_sub(1);
             self.add(before(run, &self.timing), Cue::BackUp(index));
         }

@@ -226,8 +226,17 @@ impl Backend for Simulated<'_> {
         Ok(self.sim[station].store.clone())
     }
 
-    fn restore(&mut self, station: StationId, backup: Option<MemoryStore>) -> Result<()> {
-        self.sim[station].store = backup.unwrap_or_default();
+    fn restore(
+        &mut self,
+        station: StationId,
+        backup: Option<MemoryStore>,
+        keeps_log: bool,
+    ) -> Result<()> {
+        let store = &mut self.sim[station].store;
+        let lost = std::mem::replace(store, backup.unwrap_or_default());
+        if keeps_log {
+            store.take_log(&lost);
+        }
         Ok(())
     }
 
@@ -260,6 +269,7 @@ impl Backend for Simulated<'_> {
 
     fn finish(&mut self) -> Result<PlayTotals> {
         self.close_tap()?;
+        (self.posts.totals.extra).insert("clock".to_owned(), "virtual".into());
         Ok(std::mem::take(&mut self.posts.totals))
     }
 }

@@ -93,7 +93,7 @@ impl<S: Backend> Player<'_, S> {
             )));
         }
         // An older store has to be made first.
-        let delay = f64::from(kind == FaultKind::Rollback);
+        let delay = f64::from(kind.is_rollback());
         let now = self.read_clock()?;
         let at = self.script.runs_until(now) + delay;
         let count = stations.len();
@@ -104,13 +104,13 @@ impl<S: Backend> Player<'_, S> {
             stations,
         });
         self.injected.push(fault);
-        if kind == FaultKind::Rollback {
+        if kind.is_rollback() {
             self.back_up(fault)?;
         } else {
             self.script.drop_strike(fault);
             self.strike(fault)?;
         }
-        let kind = format!("{kind:?}").to_lowercase();
+        let kind = kind.name();
         let end = runs.map_or("healed".to_owned(), |runs| format!("{:.2}", at + runs));
         Ok(Ok(format!(
             "{kind} from run {at:.2} until {end}; stations struck: {count}"

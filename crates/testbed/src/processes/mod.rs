@@ -281,10 +281,15 @@ impl Backend for Processes<'_> {
         self.stations.back_up(station)
     }
 
-    fn restore(&mut self, station: StationId, backup: Option<Backup>) -> Result<()> {
+    fn restore(
+        &mut self,
+        station: StationId,
+        backup: Option<Backup>,
+        keeps_log: bool,
+    ) -> Result<()> {
         // What the lost disk acknowledged must be in the history before the station is back.
         self.load.iter().for_each(Load::catch_up);
-        self.stations.restore(station, backup)
+        self.stations.restore(station, backup, keeps_log)
     }
 
     fn set_cuts(&mut self, cuts: &[Vec<StationId>]) -> Result<()> {

@@ -118,10 +118,14 @@ impl Stations {
         Ok(backup)
     }
 
-    pub fn restore(&self, id: StationId, backup: Option<Backup>) -> Result<()> {
-        let replaced = match backup {
-            Some(backup) => self.folder(id).roll_back(&backup.file()),
-            None => self.folder(id).wipe(),
+    pub fn restore(&self, id: StationId, backup: Option<Backup>, keeps_log: bool) -> Result<()> {
+        let (folder, file) = (self.folder(id), backup.as_ref().map(Backup::file));
+        let replaced = match file {
+            Some(file) if keeps_log && file.exists() => std::fs::rename(file, folder.store()),
+            _ if keeps_log && folder.store().exists() => std::fs::remove_file(folder.store()),
+            _ if keeps_log => Ok(()),
+            Some(file) => folder.roll_back(&file),
+            None => folder.wipe(),
         };
         replaced.with_context(|| format!("replacing the store of station {id}"))
     }
