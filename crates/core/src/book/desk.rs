@@ -209,7 +209,8 @@ impl Desk {
         (&self.whole, &self.whole.state)
     }
 
-    /// Shortens first salts, then puts off orders, then claims, and last of all leaves out the state.
+    /// Shortens first salts, then puts off orders, then claims. Then it forgets the book's oldest lists,
+    /// which only a motion can shorten, and last of all it leaves out the state.
     fn cut_to_fit(
         &self,
         mut draft: SealedMotion,
@@ -247,7 +248,9 @@ impl Desk {
             } else if claims > 1 {
                 claims /= 2;
                 motion = lay(claims)?;
-            } else if core::mem::take(&mut draft.enclosures.state) == SealedState::Missing {
+            } else if !motion.book.halve_lists()
+                && core::mem::take(&mut draft.enclosures.state) == SealedState::Missing
+            {
                 return Err(WhyNot::TooLong);
             }
         }

@@ -3,6 +3,7 @@
 
 use alloc::vec::Vec;
 
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use super::Book;
@@ -26,6 +27,14 @@ pub struct Handover {
     pub left: Name,
     /// The row's run when some other log was first granted it. None until then.
     pub until: Option<Run>,
+}
+
+impl Handover {
+    /// The most bytes that it takes in `fleet`, under its id or an alias.
+    fn len(self, fleet: &Fleet) -> usize {
+        let id = fleet.class().stations as StationId;
+        serialized_size(&Handover { id, ..self }).expect("plain data")
+    }
 }
 
 impl Book {
@@ -57,12 +66,21 @@ pub(super) fn note(
     }
 }
 
-/// Forgets the oldest handovers, and first those of unwritten rows. One that is missing costs an `unknown`.
-pub(super) fn trim(handovers: &mut Vec<Handover>) {
-    let unwritten = handovers.iter().filter(|it| it.left.run.is_none()).count();
-    let room = MOST_HANDOVERS.saturating_sub(handovers.len() - unwritten);
-    let excess = unwritten.saturating_sub(room.min(MOST_UNWRITTEN));
-    let oldest = handovers.extract_if(.., |it| it.left.run.is_none());
-    oldest.take(excess).for_each(drop);
-    handovers.drain(..handovers.len().saturating_sub(MOST_HANDOVERS));
+/// Keeps the newest handovers that a motion of `fleet` has room for, and those of unwritten rows last.
+/// One that is missing costs an `unknown`.
+pub(super) fn trim(handovers: &mut Vec<Handover>, fleet: &Fleet) {
+    let (mut bytes, mut places) = (fleet.class().sealed_lengths().handovers, MOST_HANDOVERS);
+    handovers.reverse();
+    for (is_written, most) in [(true, MOST_HANDOVERS), (false, MOST_UNWRITTEN)] {
+        places = places.min(most);
+        handovers.retain(|it| {
+            if it.left.run.is_some() != is_written {
+                return true;
+            }
+            let rest = bytes.checked_sub(it.len(fleet)).zip(places.checked_sub(1));
+            (bytes, places) = rest.unwrap_or_default();
+            rest.is_some()
+        });
+    }
+    handovers.reverse();
 }

@@ -113,7 +113,18 @@ impl Book {
     /// The same book with the roster and fields of `fleet`, given the `fields` that it had.
     pub fn adopted(mut self, fields: &[Field], fleet: &Fleet) -> Self {
         self.rows = self.rows.adopted(fields, fleet);
+        handovers::trim(&mut self.handovers, fleet);
         self
+    }
+
+    /// Forgets the older half of its handovers and adopted runs, but never the run that it follows.
+    /// Returns whether there was any to forget.
+    fn halve_lists(&mut self) -> bool {
+        let handovers = self.handovers.len().div_ceil(2);
+        let runs = self.adopted_runs.len().saturating_sub(2).div_ceil(2);
+        self.handovers.drain(..handovers);
+        self.adopted_runs.drain(..runs);
+        handovers + runs > 0
     }
 
     /// The run that wrote it.

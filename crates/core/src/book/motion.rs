@@ -181,7 +181,7 @@ impl Motion {
             }
             rows.set(id, row);
         }
-        handovers::trim(&mut handovers);
+        handovers::trim(&mut handovers, fleet);
         let state = |name| {
             base.states
                 .get(name)

@@ -3,6 +3,7 @@ use alloc::sync::Arc;
 use super::claim::{Basis, Claim};
 use super::entry::bid_field;
 use super::orders::{Dispatch, Letter};
+use super::rows::{Name, RowSalt};
 use super::*;
 use crate::algorithms::Values;
 use crate::wire::mix::mix;
@@ -312,4 +313,59 @@ fn old_receipts_hold_new_orders_up_for_one_run() {
     let [whole, cut] = [0, 10].map(|bytes| cut_by(table, bytes));
     assert!(whole.book.dispatches.len() > 60 && whole.letters.len() == 2);
     assert_eq!((cut.book.dispatches.len(), cut.letters.len()), (2, 0));
+}
+
+/// About the run of a radio that counts from GPS time. Every rover of a [`Table`] claims in it.
+const GPS_RUN: Run = 2_470_080;
+
+/// Gives the book the longest lists that any release has saved.
+fn fill_lists(book: &mut Book) {
+    let handover = |epoch| Handover {
+        id: 1,
+        epoch,
+        left: Name {
+            epoch: epoch - 1,
+            term: GPS_RUN - 9,
+            run: Some(GPS_RUN - 8),
+            salt: RowSalt::of(7),
+        },
+        until: Some(GPS_RUN - 7),
+    };
+    book.handovers = (200..264).map(handover).collect();
+    let page = |epoch| Page {
+        epoch,
+        run: GPS_RUN - 100_000 + Run::from(epoch),
+    };
+    book.adopted_runs = (200..).take(MOST_ADOPTED - 1).map(page).collect();
+    book.adopted_runs.extend(book.page());
+}
+
+#[test]
+fn the_fullest_lists_keep_no_rover_out_in_any_class() {
+    for rovers in [2, 3, 5, 12, 30, 60, 100] {
+        let table = &mut Table::new(rovers, &["census"], 0);
+        table.run = GPS_RUN;
+        table.play(|_| true);
+        fill_lists(&mut table.book);
+        table.desk = Desk::new(table.fleet.clone());
+        table.desk.take_book(&table.veil.seal_book(&table.book));
+        let bytes = table.draft(|_| true).unwrap().0;
+        // New hardware has no book.
+        let motion = table.veil.open_motion(&bytes, &Book::new(&table.fleet));
+        let decision = motion.unwrap().settle(&table.fleet).1.unwrap();
+        assert_eq!(decision.excluded, [0; 0], "{rovers} rovers");
+    }
+}
+
+#[test]
+fn a_book_that_was_saved_with_too_many_handovers_is_short_enough_to_hand_in() {
+    let table = &mut Table::new(12, &["census"], 0);
+    table.run = GPS_RUN;
+    table.play(|_| true);
+    fill_lists(&mut table.book);
+    table.book.adopted_runs.clear();
+    let newest = table.book.handovers.last().copied();
+    let book = (table.book.clone()).adopted(table.fleet.fields(), &table.fleet);
+    assert!(table.veil.seal_book(&book).len() <= table.fleet.class().sealed_lengths().motion);
+    assert_eq!(book.handovers.last().copied(), newest);
 }

@@ -26,6 +26,12 @@ pub(crate) const BUNDLE_STEP: usize = 32;
 /// The most that a bundle gains as it is sealed: a run, a sender, padding, a tag and a length.
 const BUNDLE_SEAL_LEN: usize = 10 + BUNDLE_STEP + TAG_LEN;
 
+/// Handovers may lengthen a motion by its room divided by this, which the spread has time for.
+const HANDOVERS_SHARE: usize = 8;
+
+/// The room for about four handovers. A motion's head leaves most of that unused.
+const LEAST_HANDOVERS_LEN: usize = 64;
+
 /// In bytes.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SealedLengths {
@@ -40,6 +46,8 @@ pub(crate) struct SealedLengths {
     /// A state and a run's bundles.
     pub enclosures: usize,
     pub motion: usize,
+    /// What the book's handovers may add to that.
+    pub handovers: usize,
 }
 
 impl Class {
@@ -51,6 +59,7 @@ impl Class {
         let bundles = |count| with_orders(bundle_room(self.order_bytes) + count * BUNDLE_SEAL_LEN);
         let enclosures = state + bundles(MAX_SENDERS);
         let bits = self.rovers() * (8 * values + OPEN_ROW_BITS) + self.stations - self.rovers();
+        let motion = HEAD_LEN + bits.div_ceil(8) + enclosures;
         SealedLengths {
             values,
             usual_row: values + 2,
@@ -58,7 +67,8 @@ impl Class {
             state,
             bundle: bundles(1),
             enclosures,
-            motion: HEAD_LEN + bits.div_ceil(8) + enclosures,
+            motion,
+            handovers: (motion / HANDOVERS_SHARE).max(LEAST_HANDOVERS_LEN),
         }
     }
 }
