@@ -13,6 +13,7 @@ mod missed;
 mod old_fence;
 mod over_the_air;
 mod periods;
+mod restore;
 mod seasons;
 mod taken_back;
 mod theft;

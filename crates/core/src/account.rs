@@ -72,10 +72,15 @@ impl Account {
         has_run: bool,
         store: &dyn Store,
     ) -> Result<Self, StoreError> {
-        let (keeper, head, mut lineage) = Account::load_log(&fleet, id, (salt, has_run), store)?;
-        let book = shelf::load_book(&fleet, head.has_book, store)?;
-        let is_gone = has_run && store.get(Record::Book)?.is_none();
-        let is_behind = is_gone || lineage.newest_book > book.run();
+        let (keeper, mut head, mut lineage) =
+            Account::load_log(&fleet, id, (salt, has_run), store)?;
+        let is_shelved = store.get(Record::Book)?.is_some();
+        let is_saved = head.has_book || is_shelved && lineage.newest_book.is_some();
+        let book = shelf::load_book(&fleet, is_saved, store)?;
+        // The copy beside the identity may have missed a write, so its book does not prove the last vote.
+        head.has_book &= !keeper.was_put_back || head.committed >= lineage.newest_book;
+        let own_book = book.run().filter(|_| head.has_book);
+        let is_behind = has_run && !is_shelved || lineage.newest_book > own_book;
         // A later store has gone back to these times, and this one may have aborts from beyond them.
         let returns = Vec::from_iter(lineage.went_back.iter().copied().skip(head.version.returns));
         let taken_back = returns.iter().map(|&it| fleet.timing().first_open_run(it));

@@ -86,6 +86,12 @@ impl Record {
         matches!(self, Record::Log | Record::Input(_) | Record::Session(_))
     }
 
+    /// Whether it is part of the book. A driver keeps that with the log's second copy, since nobody else
+    /// could bring the row of a rover that is gone forward. A start takes it if it is the newer.
+    pub fn is_book(self) -> bool {
+        matches!(self, Record::Book | Record::Adopted | Record::Handovers)
+    }
+
     /// `value` as this record holds it: the format, the value and a checksum. Results are JSON values,
     /// which only JSON can read back; the rest is postcard.
     pub fn encode(self, value: &impl Serialize) -> Vec<u8> {

@@ -116,19 +116,28 @@ fn known_issue_a_third_start_with_no_commit_between_is_a_member_at_once() {
 }
 
 /// Rover 5 goes away, and all the others but the witness lose their stores, between two runs or
-/// `in_mid_run`. Then so many runs fail. Returns whether the next commits.
-fn goes_on_after_lost_stores(mut fleet: Fleet, in_mid_run: bool, failed: usize) -> bool {
+/// `in_mid_run`. Half of them lose their logs too. Then so many runs fail. Returns whether the next commits.
+fn goes_on_after_lost_stores(fleet: Fleet, in_mid_run: bool, failed: usize) -> bool {
+    after_lost_stores(fleet, [Kept, Lost], in_mid_run, failed).is_some()
+}
+
+/// That run's decision, given what becomes of the `logs` of the even and the odd rovers.
+fn after_lost_stores(
+    mut fleet: Fleet,
+    logs: [OwnEntry; 2],
+    in_mid_run: bool,
+    failed: usize,
+) -> Option<quiet_mesh_core::Decision> {
     fleet.0.crash(5);
     fleet.0.medium().set_cuts(&[vec![0, 1]]);
     if in_mid_run {
         fleet.0.step(&mut ());
     }
-    (1..5)
-        .for_each(|id| fleet.put_back(id, &MemoryStore::default(), [Kept, Lost][id as usize % 2]));
+    (1..5).for_each(|id| fleet.put_back(id, &MemoryStore::default(), logs[id as usize % 2]));
     (0..failed).for_each(|_| _ = fleet.0.play_run(&mut ()));
     fleet.cut_off(false);
     let run = fleet.0.play_run(&mut ());
-    fleet.0.outcome(X, run).unwrap().unwrap().decision.is_some()
+    fleet.0.outcome(X, run).unwrap().unwrap().decision
 }
 
 #[test]
@@ -141,14 +150,28 @@ fn rovers_with_no_fence_that_have_lost_most_stores_go_on_though_runs_then_fail()
     }
 }
 
+fn with_a_run_that_the_witness_missed() -> (Fleet, Run) {
+    let mut fleet = Fleet::new();
+    fleet.0.medium().set_cuts(&[vec![WITNESS]]);
+    let run = fleet.0.play_run(&mut ());
+    assert!(fleet.0.outcome(5, run).unwrap().unwrap().decision.is_some());
+    (fleet, run)
+}
+
 #[test]
 fn but_not_past_a_run_that_only_the_absent_rover_holds() {
     for failed in [0, 1, 2] {
-        let mut fleet = Fleet::new();
-        fleet.0.medium().set_cuts(&[vec![WITNESS]]);
-        let run = fleet.0.play_run(&mut ());
-        assert!(fleet.0.outcome(5, run).unwrap().unwrap().decision.is_some());
-        assert!(!goes_on_after_lost_stores(fleet, false, failed));
+        let (fleet, _) = with_a_run_that_the_witness_missed();
+        assert_eq!(after_lost_stores(fleet, [Lost; 2], false, failed), None);
+    }
+}
+
+#[test]
+fn they_follow_that_run_if_its_book_lies_beside_a_log() {
+    for failed in [0, 1, 2] {
+        let (fleet, run) = with_a_run_that_the_witness_missed();
+        let decision = after_lost_stores(fleet, [Kept, Lost], false, failed);
+        assert_eq!(decision.unwrap().result["follows"], run);
     }
 }
 

@@ -131,12 +131,16 @@ impl DiskStore {
             if own == copy {
                 seat.tip = Some(log.tip);
             } else if let Some(own) = of_own.filter(|_| !is_foreign) {
-                let whole = Tape::read(log.file.clone(), is_logged).map_err(of_log)?;
+                let whole = Arc::new(Tape::read(log.file.clone(), is_logged).map_err(of_log)?);
+                let has_book = Tape::get(&whole, Record::Book.key())?.is_some();
+                if has_book && Lineage::has_newer_book(&own, of_copy.as_ref()) {
+                    view.book = Some(whole.clone());
+                }
                 let listed = if of_copy.is_none_or(|copy| Lineage::prefers(&own, &copy)) {
                     (writer.store.tip, seat.tip) = (None, Some(log.tip));
-                    list_passed_over(&**view.log.insert(whole.into()), &*view.store)?
+                    list_passed_over(&**view.log.insert(whole), &*view.store)?
                 } else {
-                    list_passed_over(&*view.store, &whole)?
+                    list_passed_over(&*view.store, &*whole)?
                 };
                 if !listed.is_empty() {
                     view.log = Some(view.log_with(&listed)?.into());
@@ -173,11 +177,7 @@ impl DiskStore {
             outdated: Vec::new(),
         };
         Ok(DiskStore {
-            view: View {
-                store: store.into(),
-                log: None,
-            }
-            .into(),
+            view: View::of(store.into()).into(),
             writer: writer.into(),
             condemned: Default::default(),
             log_error: Default::default(),

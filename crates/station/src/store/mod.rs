@@ -1,5 +1,5 @@
-//! The core's records on a disk: all of them in the store, and those of the log once more beside the
-//! identity, where no backup of the store replaces them.
+//! The core's records on a disk: all of them in the store, and those of the log and the book once
+//! more beside the identity, where no backup of the store replaces them.
 //!
 //! A write is synced to the store, then to the log, and only then is it done. So a log that has a
 //! write which the store lacks shows that the store is old, lost, or damaged in its last write.
@@ -48,6 +48,8 @@ struct View {
     store: Arc<Tape>,
     /// The log, until the store has taken it in the place of its own copy.
     log: Option<Arc<Tape>>,
+    /// The same for a newer book that lay with the log.
+    book: Option<Arc<Tape>>,
 }
 
 struct Writer {
@@ -57,9 +59,14 @@ struct Writer {
     outdated: Vec<PathBuf>,
 }
 
+/// Whether the file beside the identity has the records of this kind.
 fn is_logged(kind: u8) -> bool {
     let is_log = |record: Record| record.is_log() || matches!(record, Record::Key(_));
-    kind == OWNER.0 || Record::from_key((kind, 0)).is_some_and(is_log)
+    kind == OWNER.0 || is_book(kind) || Record::from_key((kind, 0)).is_some_and(is_log)
+}
+
+fn is_book(kind: u8) -> bool {
+    Record::from_key((kind, 0)).is_some_and(Record::is_book)
 }
 
 /// A book is saved twice a run, and most of a fenced fleet's rows are the empty ones of its relays.
@@ -71,8 +78,14 @@ fn packed(key: Key, value: &[u8]) -> Cow<'_, [u8]> {
 }
 
 impl View {
+    fn of(store: Arc<Tape>) -> Self {
+        let (log, book) = (None, None);
+        View { store, log, book }
+    }
+
     fn tape(&self, kind: u8) -> &Tape {
-        (self.log.as_ref().filter(|_| is_logged(kind))).unwrap_or(&self.store)
+        let taken = if is_book(kind) { &self.book } else { &self.log };
+        (taken.as_ref().filter(|_| is_logged(kind))).unwrap_or(&self.store)
     }
 
     /// Copies the records of the `wanted` kinds.
@@ -170,7 +183,7 @@ impl DiskStore {
             (is_whole.then_some(tape)).ok_or(Fault::Disk("the disk has garbled a write".into()))
         };
         let store = writer.store.rewrite(fill, check)?.into();
-        *self.view.write().expect(NO_PANIC) = View { store, log: None };
+        *self.view.write().expect(NO_PANIC) = View::of(store);
         Ok(())
     }
 

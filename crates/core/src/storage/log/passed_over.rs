@@ -45,6 +45,13 @@ pub fn list_passed_over(taken: &dyn Store, other: &dyn Store) -> Result<Write, S
     Ok(write)
 }
 
+impl Lineage {
+    /// Whether a start takes the book from beside this `own` copy of the log too.
+    pub fn has_newer_book(own: &(Lineage, Log), stored: Option<&(Lineage, Log)>) -> bool {
+        own.0.newest_book > stored.and_then(|it| it.0.newest_book)
+    }
+}
+
 impl Log {
     /// Its pending and listed inputs that the `taken` log knows by neither number nor key, latest first.
     fn unknown_to(
@@ -89,10 +96,11 @@ impl Log {
 }
 
 impl MemoryStore {
-    /// The copy of its log that a station keeps beside its identity.
+    /// The copy of its log and its book that a station keeps beside its identity.
     pub fn log(&self) -> MemoryStore {
         let mut copy = self.clone();
-        copy.0.retain(|&record, _| is_of_log(record));
+        copy.0
+            .retain(|&record, _| is_of_log(record) || record.is_book());
         copy
     }
 
@@ -101,6 +109,10 @@ impl MemoryStore {
     pub fn take_log(&mut self, other: &MemoryStore) {
         let head = |it: &MemoryStore| load(it, Record::Log).ok().flatten();
         let mut passed_over = other.log();
+        let book = Vec::from_iter(passed_over.0.extract_if(.., |it, _| it.is_book()));
+        if head(other).is_some_and(|own| Lineage::has_newer_book(&own, head(self).as_ref())) {
+            self.0.extend(book);
+        }
         if head(other).is_some_and(|own| head(self).is_none_or(|it| Lineage::prefers(&own, &it))) {
             let taken = core::mem::replace(&mut passed_over, self.log());
             self.0.retain(|&record, _| !is_of_log(record));
