@@ -1,8 +1,8 @@
 """Usage: seasons.py SEED KIND [STEPS]. Random upkeep of a fleet under load, and a checker.
 
-KIND has any of the words fence, apertures, aloha, real (the clock), gps (large run numbers),
-calm (no faults), dark (the whole fleet stops near a change) and timing (mostly such changes).
-Exits 1 on a breach.
+KIND has any of the words fence, apertures, aloha, real (the clock), gps (large run numbers), calm
+(no faults), dark (the whole fleet stops near a change), timing (mostly such changes) and skips
+(`provision` gets no --via). Exits 1 on a breach.
 """
 
 from __future__ import annotations
@@ -84,6 +84,7 @@ class Season:
             scenario = f.edited(self.latest, out.name, **keys)
             when = ["--first-run", now + rng.randrange(5, 7), "--change-schedule", "--share-air"]
             where = ["--after", self.latest, "--out", out]
+            via = via[2:] if "skips" in KIND else via
             code, text = f.attempt("provision", scenario, *where, *when, *more, *via)
             if code == 0:
                 stay = [it for it in f.folders if it not in last["retired"]]
@@ -187,6 +188,7 @@ class Season:
             print(f"run {run}:", "".join(f.told([run], self.joined).values()), flush=True)
             pairs = zip(self.rosters, self.rosters[1:])
             is_empty = any(a["season"] < b["season"] and b["first_run"] == run for a, b in pairs)
+            is_empty |= run > now + 1  # A number that was skipped.
             if self.calm_steps > 3 and not is_empty and self.decided.get(run, [None])[0] != []:
                 self.bad.append(f"progress: {f.ask(0, f'/v1/runs/{run}')}")
             self.bad += [f"{id} exited" for id, it in f.procs.items() if it.poll() is not None]
