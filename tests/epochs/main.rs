@@ -15,6 +15,7 @@ mod over_the_air;
 mod periods;
 mod restore;
 mod seasons;
+mod stragglers;
 mod taken_back;
 mod theft;
 mod upgrade;

@@ -59,7 +59,12 @@ impl Class {
             load.radio.max_frame_len = len;
             Timetable::new(fence.shape, load)
         });
-        Some(fits.expect("every class fits the reference radio's frames"))
+        let mut timetable = fits.expect("every class fits the reference radio's frames");
+        // A longer notice must not change the period. It must also end by the deadline of a run with the
+        // least one, where an earlier release may have put another epoch's air.
+        let least = Timing::with(self, Some(&timetable));
+        timetable.lengthen_notice(least.save_ns().min(least.period_ns - least.run_ns()));
+        Some(timetable)
     }
 }
 

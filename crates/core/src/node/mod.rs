@@ -250,6 +250,11 @@ impl Node {
         (self.carrier.as_ref()).is_some_and(|it| it.was_delivered(serial, bytes))
     }
 
+    /// In a run on a fence, whether its root is another station, and has named this announcement.
+    pub fn root_holds(&self, serial: crate::Serial, bytes: &[u8]) -> bool {
+        (self.carrier.as_ref()).is_some_and(|it| it.root_holds(serial, bytes))
+    }
+
     /// The stations that the last run on a fence heard to hold an `announcement`. A relay knows of no rover.
     pub fn holders(&self, announcement: &[u8]) -> alloc::vec::Vec<StationId> {
         (self.carrier.as_ref()).map_or(vec![], |it| it.holders(announcement))

@@ -15,7 +15,7 @@ use raptorq::{
 pub const MAX_ANNOUNCEMENT_LEN: usize = u16::MAX as usize;
 
 /// Pieces are small, so that frames of any length are filled with whole ones.
-const PIECE_LEN: usize = 14;
+pub(super) const PIECE_LEN: usize = 14;
 
 /// A piece as it is sent: its number, and then its bytes.
 pub(super) type Piece = [u8; 2 + PIECE_LEN];
@@ -83,6 +83,10 @@ impl Pieces {
                 self.by_number.entry(number(piece)).or_insert((*piece, 0));
             }
         }
+    }
+
+    pub(super) fn to_payload(&self) -> Vec<u8> {
+        self.by_number.values().flat_map(|it| it.0).collect()
     }
 
     /// Fills `payload` with the pieces that have been passed on least often.

@@ -47,6 +47,12 @@ impl Inbox {
         }
     }
 
+    /// Those that notices have brought.
+    pub fn noticed(&self) -> impl Iterator<Item = &Pieces> {
+        let noticed = self.first_hand.iter().filter(|it| it.has_begun);
+        noticed.map(|it| &it.pieces)
+    }
+
     pub fn forget(&mut self, held: &BTreeSet<Serial>) {
         self.first_hand
             .retain(|it| !held.contains(&it.pieces.serial));

@@ -4,7 +4,8 @@
 //! that run, and so does the roll of the stations that have it. A fence's carrier takes it as a parcel
 //! instead. From then on it goes in a few public slots, under a key that outlives epochs, for the
 //! stations that were away. A retired rover holds that key, so nothing that a station hears or decides
-//! bears on the frames that it seals.
+//! bears on the frames that it seals. There is one exception: a fence that has the next epoch puts that
+//! in the last notice before it, or a station would catch up with each epoch only as it ends.
 
 mod abridge;
 pub(crate) mod announcement;
@@ -21,7 +22,7 @@ pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use self::fountain::Piece;
+use self::fountain::{PIECE_LEN, Piece};
 use self::header::{Content, HEADER_LEN, Header};
 use self::inbox::Inbox;
 use self::roll::Roll;
@@ -53,6 +54,7 @@ pub struct Courier {
     current: Option<Fountain>,
     /// The same, until the fleet is seen to be in that epoch.
     withheld: Option<Fountain>,
+    successor: Option<Successor>,
     /// From the one that starts first.
     waiting: Vec<Next>,
     /// The place among those of the one that this run spreads.
@@ -68,6 +70,14 @@ struct Next {
     runs_owed: Run,
     /// Whether a relay has been heard to deliver it, or another station to be in its epoch.
     is_spread: bool,
+}
+
+/// The epoch that the station will play next.
+struct Successor {
+    whole: Fountain,
+    first_run: Run,
+    /// Whether this run's notice carries it.
+    is_due: bool,
 }
 
 /// What a slot can do for an announcement.
@@ -100,6 +110,7 @@ impl Courier {
             declined: BTreeSet::new(),
             current,
             withheld: None,
+            successor: None,
             waiting: Vec::new(),
             turn: 0,
             run: None,
@@ -127,6 +138,48 @@ impl Courier {
             .retain(|it| self.held.contains(&it.fountain.serial));
         self.inbox.forget(&self.held);
         self.choose_turn();
+    }
+
+    /// Gives a fixed station the whole announcement of the epoch that it will play next, and its first run.
+    pub fn hold_successor(&mut self, next: Option<(Fountain, Run)>) {
+        self.successor = next.map(|(whole, first_run)| Successor {
+            whole,
+            first_run,
+            is_due: false,
+        });
+    }
+
+    /// Has the last notice before that epoch carry it, if the [root has it](crate::Node::root_holds). All
+    /// relays then do. Any sooner, those that had it would show where it entered the fence.
+    pub fn choose_notice(&mut self, root_holds: impl FnOnce(Serial, &[u8]) -> bool) {
+        if let Some(next) = &mut self.successor {
+            let mut short = self.waiting.iter().map(|it| &it.fountain);
+            next.is_due = self.run.is_some_and(|run| run + 1 == next.first_run)
+                && (short.find(|it| it.serial == next.whole.serial))
+                    .is_some_and(|it| root_holds(it.serial, &it.bytes));
+        }
+    }
+
+    fn notice(&self) -> Option<&Fountain> {
+        let next = self.successor.as_ref().filter(|it| it.is_due);
+        next.map(|it| &it.whole).or(self.current.as_ref())
+    }
+
+    /// The pieces that notices have brought so far, for [`Self::resume`]. It is empty if there are none.
+    pub fn gathered(&self) -> Vec<u8> {
+        let packed = |it: &Pieces| postcard::to_allocvec(&(it.serial, it.len, it.to_payload()));
+        let all = self.inbox.noticed().map(packed);
+        all.flat_map(|it| it.expect("plain data")).collect()
+    }
+
+    /// Goes on from what an earlier start, or the courier of an earlier epoch, has `gathered`.
+    pub fn resume(&mut self, mut gathered: &[u8]) {
+        while let Ok(((serial, len @ 1.., payload), rest)) = postcard::take_from_bytes(gathered) {
+            if !self.knows(serial) {
+                self.inbox.add_first_hand(serial, len, payload, true);
+            }
+            gathered = rest;
+        }
     }
 
     /// Gathers no more of an epoch that the station would never play.
@@ -175,13 +228,13 @@ impl Courier {
             .binary_search_by_key(&serial, |it| it.fountain.serial)
     }
 
-    /// The announcement whose turn it is, for [`Node::announce`](crate::Node::announce). While that is only
-    /// repeated for latecomers, a short one that has not spread goes with it.
+    /// The announcement whose turn it is, for [`Node::announce`](crate::Node::announce). A short one that has not
+    /// spread goes with it, in the time that it leaves.
     pub fn parcels(&self) -> Vec<(Serial, &[u8])> {
         let turn = self.waiting.get(self.turn);
-        let next = (self.waiting.iter().find(|it| !it.is_spread)).filter(|it| {
-            turn.is_some_and(|it| it.is_spread) && it.fountain.bytes.len() <= ANNOUNCEMENT_LEN
-        });
+        let mut others = (self.waiting.iter().enumerate()).filter(|it| it.0 != self.turn);
+        let next = (others.find_map(|(_, it)| (!it.is_spread).then_some(it)))
+            .filter(|it| it.fountain.bytes.len() <= ANNOUNCEMENT_LEN);
         let both = turn.into_iter().chain(next).map(|it| &it.fountain);
         both.map(|it| (it.serial, &it.bytes[..])).collect()
     }
@@ -242,7 +295,7 @@ impl Courier {
             return false;
         };
         let has_news = !self.waiting.is_empty() || self.inbox.hearsay.is_some();
-        if !(lane == Lane::Public && self.current.is_some() || has_news && is_spare()) {
+        if !(lane == Lane::Public && self.notice().is_some() || has_news && is_spare()) {
             return false;
         }
         let position = [slot, self.id.into(), self.salt];
@@ -265,11 +318,13 @@ impl Courier {
             let (serial, content) = (fountain.serial, Content::Pieces { len: fountain.len });
             Some(Header { serial, content })
         };
-        let roll_around = match (lane, self.waiting.get(self.turn), &mut self.inbox.hearsay) {
-            (Lane::Public, ..) => return pieces(self.current.as_ref()?, payload),
+        if lane == Lane::Public {
+            return pieces(self.notice()?, payload);
+        }
+        let roll_around = match (self.waiting.get(self.turn), &mut self.inbox.hearsay) {
             // Half of the spare frames stay with the run, for a station that cannot say that it lags.
             _ if for_run % 2 == 0 => return None,
-            (_, next, Some(hearsay)) if next.is_none() || for_hearsay % 2 == 0 => {
+            (next, Some(hearsay)) if next.is_none() || for_hearsay % 2 == 0 => {
                 hearsay.pass_on(payload);
                 let (serial, content) = (hearsay.serial, Content::Hearsay { len: hearsay.len });
                 return Some(Header { serial, content });
@@ -374,6 +429,11 @@ fn open(cipher: &Cipher, nonce: u64, frame: &[u8]) -> Option<(Header, Vec<u8>)> 
 /// The pieces that a frame of this length holds.
 fn pieces_in(frame_len: usize) -> usize {
     frame_len.saturating_sub(HEADER_LEN + TAG_LEN) / size_of::<Piece>()
+}
+
+/// The bytes of an announcement that a frame of this length brings.
+pub(crate) fn announced_in(frame_len: usize) -> usize {
+    pieces_in(frame_len) * PIECE_LEN
 }
 
 #[cfg(test)]

@@ -10,4 +10,4 @@ pub(crate) mod mix;
 pub const TAG_LEN: usize = 16;
 
 /// Part of the frames' key, so that a program never reads a frame of another layout as its own.
-pub(crate) const FRAME_LAYOUT: &[u8] = b"frames 19";
+pub(crate) const FRAME_LAYOUT: &[u8] = b"frames 20";

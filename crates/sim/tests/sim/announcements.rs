@@ -35,7 +35,7 @@ fn announce(sim: &mut Sim, first: StationId, bytes: &[u8], probe: &mut impl Prob
     counts
 }
 
-fn noise(seed: StationId, len: usize) -> Vec<u8> {
+pub fn noise(seed: StationId, len: usize) -> Vec<u8> {
     Vec::from_iter(SmallRng::seed_from_u64(seed.into()).random_iter().take(len))
 }
 

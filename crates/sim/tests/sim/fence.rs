@@ -327,5 +327,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "1410d81dbe47c760");
+    assert_eq!(&frames.finalize().to_hex()[..16], "aad49d353cd3b68e");
 }

@@ -14,7 +14,12 @@ fn at((x_m, y_m): (f64, f64)) -> Place {
     Place { x_m, y_m }
 }
 
-fn fenced(lines: &[&[(f64, f64)]], width_m: f64, rovers: &[(f64, f64)], radio: &str) -> Scenario {
+pub fn fenced(
+    lines: &[&[(f64, f64)]],
+    width_m: f64,
+    rovers: &[(f64, f64)],
+    radio: &str,
+) -> Scenario {
     let places = rovers.iter().copied().map(at);
     let mut scenario = Scenario::new(generate::class(rovers.len()), 250.0, places);
     let point = |&it| GroundPoint {

@@ -429,3 +429,26 @@ fn a_rover_with_neighbours_learns_a_missed_result_in_the_run_of_its_return() {
         assert_eq!(Vec::from_iter(late), [0; 0], "in camps of {camp}");
     }
 }
+
+#[test]
+fn a_rover_that_sleeps_between_runs_learns_a_result_from_before_runs_that_all_aborted() {
+    for aborts in [1, 5] {
+        let mut sim = fleet_without_rover_0(1, bulk(0, 0), 2);
+        sim.crash(0);
+        for run in 0..2 * aborts {
+            let cuts = [Vec::from_iter(0..12)];
+            sim.medium().set_cuts(&cuts[..run % 2]);
+            sim.play_run(&mut ());
+            // It hears the runs between, and is too late to ask in them.
+            play_until(&mut sim, PhaseKind::Raises);
+            sim.restart(0).unwrap();
+        }
+        sim.play_run(&mut ());
+        sim.medium().set_cuts(&[]);
+        for _ in 0..2 * aborts + 6 {
+            sim.restart(0).unwrap();
+            sim.play_run(&mut ());
+        }
+        assert!(has_learned(&sim, 0, 0) && has_learned(&sim, 0, 1));
+    }
+}

@@ -92,7 +92,8 @@ impl Disk {
             return self.find_next_epoch(shared);
         };
         let (key_file, keys) = next.open_keys()?;
-        let (courier, recent) = (next.open_courier(random_salt()?)?, recent(shared));
+        let (mut courier, recent) = (next.open_courier(random_salt()?)?, recent(shared));
+        self.gathered.give_to(&mut courier);
         let former = shared.lock().former_after(&next).map(|it| it.epochs);
         shared.gate().former = former.clone().unwrap_or_default();
         move_gate(shared, &next);
@@ -184,6 +185,7 @@ fn recent(shared: &Shared) -> Recent {
 fn follow(outlook: Outlook, next: Option<Draws>, state: &mut State, gate: &mut Gate) {
     if let Some(courier) = &mut state.courier {
         courier.expect(outlook.serials);
+        courier.hold_successor(outlook.successor);
     }
     state.offers = outlook.offers;
     state.unspread = outlook.unspread.into_iter().map(Arc::new).collect();

@@ -4,6 +4,7 @@ use anyhow::Result;
 use quiet_mesh_core::{Catalog, Keys, Run, erase_stack};
 
 use super::faults::Duty;
+use super::gathered::Gathered;
 use super::last_run::LastRun;
 use super::state::Chore;
 use super::{Notice, Shared};
@@ -17,6 +18,7 @@ pub(super) struct Disk {
     /// Those in that file. The node's may be later, on a clock that is not proven yet.
     pub keys: Keys,
     pub last_run: LastRun,
+    pub gathered: Gathered,
     /// The epoch in force, until all before it are erased.
     pub unerased_before: Option<u32>,
 }
@@ -46,7 +48,10 @@ impl Disk {
                     report(shared, Duty::EraseKeys, erased);
                 }
                 // Without the note, a restarted station only waits for the clock.
-                Chore::NoteLastRun(run) => drop(self.last_run.write(run)),
+                Chore::NoteLastRun(run) => {
+                    drop(self.last_run.write(run));
+                    self.gathered.update(shared);
+                }
                 Chore::Reload(ticket) => {
                     let found = self.find_next_epoch(shared).map_err(|it| format!("{it:#}"));
                     shared.update(|state| state.tell(Notice::Reloaded(ticket, found)));
@@ -82,6 +87,7 @@ impl Disk {
         // A stop may have overtaken the note of a deadline that clients were told of.
         let last_run = shared.lock().last_run;
         last_run.inspect(|&run| drop(self.last_run.write(run)));
+        self.gathered.update(shared);
         Ok(())
     }
 

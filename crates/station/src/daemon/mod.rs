@@ -11,6 +11,7 @@ mod errands;
 mod faults;
 mod former;
 mod gate;
+mod gathered;
 pub(crate) mod hearing;
 mod last_run;
 mod lead;
@@ -121,6 +122,8 @@ impl Daemon {
             Some(RunStart { run, at, is_timed })
         });
         state.courier = identity.open_courier(random_salt()?)?;
+        let gathered = gathered::Gathered::open(folder.last_run().with_file_name("notices"));
+        gathered.give_to(&mut state.courier);
         let epoch = identity.fleet.epoch();
         identity.mark_entered();
         identity.note_owner(folder.path());
@@ -138,6 +141,7 @@ impl Daemon {
             key_file,
             keys,
             last_run,
+            gathered,
             unerased_before: Some(epoch),
         };
         // In this order, since a `rekey` that finds no socket leaves its epoch for the start to find.

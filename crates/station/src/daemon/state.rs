@@ -235,6 +235,7 @@ impl State {
             courier.release(|| self.node.status().last_run.is_some_and(has_fleet));
             courier.note_deliveries(|serial, bytes| self.node.was_delivered(serial, bytes));
             self.node.announce(&courier.parcels());
+            courier.choose_notice(|serial, bytes| self.node.root_holds(serial, bytes));
         }
         if let Time::At { slot, .. } = now {
             self.take_announcements(slot);

@@ -292,8 +292,13 @@ impl Roster {
         }
         let last = || LAST.lock().expect("nothing panics under this lock");
         let (was_for, known) = last().clone();
-        let known = (known.upgrade()).filter(|it| was_for == turnaround && *it.fence() == fence);
-        let layout = known.unwrap_or_else(|| Layout::new(fence, turnaround).into());
+        let stated = self.class.fence.map(|it| it.shape);
+        let known = (known.upgrade())
+            .filter(|it| (was_for, it.fence(), Some(it.shape())) == (turnaround, &fence, stated));
+        let layout = known.unwrap_or_else(|| {
+            let layout = Layout::new(fence, turnaround);
+            stated.into_iter().fold(layout, Layout::timed_as).into()
+        });
         *last() = (turnaround, Arc::downgrade(&layout));
         Ok(layout)
     }

@@ -34,6 +34,8 @@ pub(super) struct Archive {
     /// The first of which its store has a record.
     pub first_run: Option<Run>,
     now: Option<Run>,
+    /// The runs that it has begun, up to 255.
+    runs: u8,
 }
 
 impl Ask {
@@ -79,6 +81,7 @@ impl Archive {
         for run in self.now.replace(now).unwrap_or(given).max(oldest)..now {
             (self.sought).extend((!self.decisions.contains_key(&run)).then_some((run, 0)));
         }
+        self.runs = self.runs.saturating_add(1);
         self.decisions = self.decisions.split_off(&oldest);
         self.sought = self.sought.split_off(&oldest);
     }
@@ -100,12 +103,8 @@ impl Archive {
     /// The latest stretch of the runs that it has asked for least.
     pub fn ask(&self) -> Option<Ask> {
         let level = |run| self.sought.get(&run).map(|it| it / PATIENCE);
-        let last = self
-            .sought
-            .keys()
-            .copied()
-            .rev()
-            .min_by_key(|&it| level(it))?;
+        let least_asked = || (self.sought.keys().copied().rev()).min_by_key(|&it| level(it));
+        let last = self.end_in_turn().or_else(least_asked)?;
         let first = (0..=last)
             .rev()
             .take_while(|&it| level(it) == level(last))
@@ -117,6 +116,17 @@ impl Archive {
         // A long result needs several runs in a row.
         let spell = self.now? / Run::from(PATIENCE);
         (spell.is_multiple_of(1 << level(last)?.min(MOST_DOUBLINGS))).then_some(ask)
+    }
+
+    /// A restart or a new epoch clears what it has asked for, and may come before its patience ends. So
+    /// until then its stretches take turns by the run's number, unless the latest is fresh.
+    fn end_in_turn(&self) -> Option<Run> {
+        let (now, latest) = (self.now?, *self.sought.last_key_value()?.0);
+        (self.runs <= PATIENCE && latest + Run::from(PATIENCE) < now).then_some(())?;
+        let mut ends = (self.sought.keys().copied()).filter(|it| !self.seeks(it + 1));
+        let count = ends.clone().count() as Run;
+        // The order shifts with each round, so that no regular sleep misses one stretch for good.
+        ends.nth(((now + now / count) % count) as usize)
     }
 
     /// Notes that `runs` were asked for, and whether one of them `is_coming`.

@@ -155,6 +155,11 @@ impl Freight {
         (self.parcels.get(&label)).is_some_and(|it| it.delivered.contains(&true))
     }
 
+    /// Notes that the fence has had this parcel, though it has heard no delivery since its start.
+    pub fn note_delivered(&mut self, label: Label) {
+        (self.parcels.entry(label)).and_modify(|it| it.delivered[1] = true);
+    }
+
     /// The greatest key of a `kind` of which it has any part.
     pub fn first(&self, kind: Kind) -> Option<u64> {
         Some(self.live(Way::Around).rfind(|it| it.0.kind == kind)?.0.key)
@@ -170,6 +175,12 @@ impl Freight {
         self.live(way).any(|(label, it)| it.has_news(label, way))
     }
 
+    /// Whether it has a sum of this `kind` that has not been sent at all.
+    pub fn has_unsent(&self, kind: Kind) -> bool {
+        (self.live(Way::Around))
+            .any(|(label, it)| label.kind == kind && it.has_news(label, Way::Around))
+    }
+
     fn live(&self, way: Way) -> impl DoubleEndedIterator<Item = (&Label, &Parcel)> {
         self.parcels.iter().filter(move |(label, it)| {
             it.idle_runs == 0
@@ -180,8 +191,18 @@ impl Freight {
 
     /// What the next frame that goes that `way` carries.
     pub fn due(&self, way: Way, draw: u64) -> Option<(Label, Share)> {
-        let mut keen = Vec::from_iter(self.live(way));
-        let has_book = self.first(Kind::Book).is_some();
+        self.due_without(None, way, draw)
+    }
+
+    /// The same if any kind is `left_out`.
+    pub fn due_without(
+        &self,
+        left_out: Option<Kind>,
+        way: Way,
+        draw: u64,
+    ) -> Option<(Label, Share)> {
+        let mut keen = Vec::from_iter(self.live(way).filter(|it| Some(it.0.kind) != left_out));
+        let has_book = keen.iter().any(|it| it.0.kind == Kind::Book);
         // An announcement that the fence has had is repeated for latecomers, by turns with results.
         keen.sort_by_key(|&(&label, it)| match it.is_known(&label) {
             true => Reverse(Kind::Results.label(u64::MAX * (mix(draw, 0) % 2))),

@@ -94,8 +94,9 @@ impl Member {
     /// Offers the run's parcels to deputies that hold the book with this key.
     pub fn offer(&mut self, fence_book: u64, freight: &mut Freight) -> Option<()> {
         let (veil, key) = (self.veil.as_ref()?, key_of(self.book.edition(&self.fleet)));
+        // A parked rover has no cell whose turns the book could need.
         let is_left_to_others =
-            self.has_many_cells() && (self.bundle.is_some() || freight.lacked().count() > 0);
+            self.fleet.index_of(self.id).is_some() && self.may_leave_book(freight);
         if key > fence_book && !is_left_to_others {
             freight.offer(Kind::Book.label(key), &veil.seal_book(&self.book));
         }
@@ -116,6 +117,12 @@ impl Member {
             self.asked = Vec::from([ask.runs(self.run)]);
             self.offer_results(freight);
         }
+    }
+
+    /// Whether it has a parcel that no other rover is known to have, and others can bring the book.
+    pub fn may_leave_book(&self, freight: &Freight) -> bool {
+        let has_news = freight.lacked().any(|it| it.kind == Kind::Announcement);
+        self.has_many_cells() && (self.bundle.is_some() || has_news)
     }
 
     /// Whether a few of any quorum's cells can be spared from bringing the book.

@@ -152,6 +152,10 @@ impl Relay {
             Stage::Naming => self.duty.take_turns(None),
             Stage::Invitations => {
                 self.hearsay = Hearsay::of(self.station);
+                if !self.layout.is_on_a_roll(self.station) {
+                    self.entries.add_station(self.station);
+                    self.add_level(self.station, self.battery);
+                }
                 self.mark_own_row();
             }
             Stage::Watch if block.nth == 1 => {
@@ -394,10 +398,7 @@ impl Relay {
                     (self.other_books).extend(
                         (![0, mark(self.holdings.book)].contains(&bits.take(MARK))).then_some(sign),
                     );
-                    let (place, level) = (batteries::place(from?, self.run), bits.take(LEVEL));
-                    if let Some(place) = place.filter(|_| level > 0) {
-                        self.entries.add_level(place, level as u8);
-                    }
+                    self.add_level(from?, bits.take(LEVEL) as u8);
                 }
             }
             Stage::Verdicts => {
@@ -550,9 +551,20 @@ impl Relay {
         self.distance() <= reach || self.distance().saturating_sub(self.foremost) < reach / 4
     }
 
-    /// A guard has none until a listener has reported it.
+    fn add_level(&mut self, station: Index, level: u8) {
+        if let Some(place) = batteries::place(station, self.run).filter(|_| level > 0) {
+            self.entries.add_level(place, level);
+        }
+    }
+
+    /// A guard on a roll has none until a listener has reported it.
     fn mark_own_row(&mut self) {
         (self.entries).add_holder(None, self.is_holder().then_some(self.station));
+    }
+
+    /// Whether the root is another station, and has its announcement.
+    pub(super) fn root_has_announcement(&self) -> bool {
+        self.is_holder() && self.distance() > 0
     }
 
     fn is_holder(&self) -> bool {

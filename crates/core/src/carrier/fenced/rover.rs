@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use super::archive::Ask;
-use super::freight::{Freight, Label, Way};
+use super::freight::{Freight, Kind, Label, Way};
 use super::naming::Holdings;
 use super::seating::Echo;
 use super::spread::Spread;
@@ -39,6 +39,8 @@ pub struct Rover {
     /// The tag of its announcement, and whether the fence lacks that.
     pub(super) announcement: u16,
     pub(super) is_pressed: bool,
+    /// Whether other cells may bring the book, while its own carries its announcement or its orders.
+    pub(super) may_leave_book: bool,
     pub(super) freight: Freight,
     pub(super) awaits_delivery: bool,
     /// What it sends in each of its turns of the parcels.
@@ -62,6 +64,7 @@ struct Cell {
     holdings: Holdings,
     has_room: bool,
     granted: Option<usize>,
+    is_contested: bool,
     /// The rover's seat, and which echo it last heard.
     seat: Option<usize>,
     echoed: usize,
@@ -86,6 +89,7 @@ impl Rover {
             urgency: 0,
             announcement: 0,
             is_pressed: false,
+            may_leave_book: false,
             ask: None,
             asked: [0; 3],
             awaits_delivery: true,
@@ -209,18 +213,35 @@ impl Rover {
         })
     }
 
-    /// The key of the book that every deputy holds.
-    pub(super) fn deputies_book(&self) -> Option<u64> {
+    /// The book that every deputy holds, and the root's announcement.
+    pub(super) fn deputies_holdings(&self) -> Option<Holdings> {
         let cell = self.cells.values().find(|it| Some(it.name) == self.name)?;
-        Some(cell.holdings.book)
+        Some(cell.holdings)
+    }
+
+    /// Whether the root has its announcement.
+    pub(super) fn root_has_announcement(&self) -> bool {
+        let own = self.announcement;
+        (self.deputies_holdings()).is_some_and(|it| own != 0 && it.announcement == own)
     }
 
     /// Chooses what to send at `offset` in the parcels. It hears nothing between its turns.
     pub(super) fn wrap_parcel(&mut self, offset: usize, draw: u64) {
-        if let Some(parcel) = self.freight.due(Way::Around, draw) {
+        let left_out = self.leaves_book(offset, draw).then_some(Kind::Book);
+        if let Some(parcel) = self.freight.due_without(left_out, Way::Around, draw) {
             self.freight.note_sent(Way::Around, &parcel);
             self.parcels.insert(offset, parcel);
         }
+    }
+
+    /// No run commits without the book, so not every cell may leave it to the others. Where two seats
+    /// have the same errand, most cells may have one. Orders also spare half of the turns that they leave over.
+    fn leaves_book(&self, offset: usize, draw: u64) -> bool {
+        let cell = self.listener_at(offset).and_then(|it| self.cells.get(&it));
+        let is_busy = self.is_pressed || self.freight.has_unsent(Kind::Orders);
+        self.may_leave_book
+            && cell.is_none_or(|it| !it.is_contested)
+            && (is_busy || draw.is_multiple_of(2))
     }
 
     /// Writes what it says at `offset` in the block, or returns None for filler.
@@ -269,6 +290,7 @@ impl Rover {
                             holdings: Holdings::read(bits),
                             has_room: false,
                             granted: None,
+                            is_contested: false,
                             seat,
                             echoed,
                             seats,
@@ -291,8 +313,8 @@ impl Rover {
                     .asked
                     .max(*bits.take_bytes(self.asked.len())?.first_chunk()?);
                 let echo = Echo::read(self.timetable.seats(), bits);
-                (cell.echoed, cell.has_room, cell.granted) =
-                    (block.nth, echo.has_room, echo.granted);
+                (cell.echoed, cell.has_room) = (block.nth, echo.has_room);
+                (cell.granted, cell.is_contested) = (echo.granted, echo.is_contested);
                 let rovers = self.timetable.load().rovers;
                 for (named, seat) in echo.seated {
                     if named == self.sign {

@@ -30,6 +30,8 @@ pub(super) struct Echo {
     pub has_room: bool,
     /// The seat that has the parcels.
     pub granted: Option<usize>,
+    /// Whether another seat wanted them as much.
+    pub is_contested: bool,
     pub seated: Vec<(Sign, usize)>,
 }
 
@@ -70,6 +72,7 @@ impl Seating {
         let width = seat(self.seats);
         bits.put(has_room.into(), 1);
         bits.put(self.granted.map_or(0, |it| it as u64 + 1), width);
+        bits.put(self.is_contested().into(), 1);
         for place in self.due() {
             bits.put(place.min(self.seats) as u64 + 1, width);
             self.guests[place].sign.write(bits);
@@ -78,6 +81,12 @@ impl Seating {
 
     pub fn note_echoed(&mut self) {
         (self.due().into_iter()).for_each(|it| self.guests[it].echoes += 1);
+    }
+
+    fn is_contested(&self) -> bool {
+        let urgency = self.granted.map(|it| self.guests[it].urgency);
+        let rivals = self.guests.iter().filter(|it| Some(it.urgency) == urgency);
+        rivals.count() > 1
     }
 
     fn due(&self) -> Vec<usize> {
@@ -94,6 +103,7 @@ impl Echo {
         Echo {
             has_room: bits.take_flag(),
             granted: take_seat(bits),
+            is_contested: bits.take_flag(),
             seated: Vec::from_iter(core::iter::from_fn(|| {
                 let seat = take_seat(bits)?;
                 Some((Sign::read(bits), seat))

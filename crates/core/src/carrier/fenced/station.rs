@@ -67,6 +67,8 @@ struct Round {
     plan: Option<Plan>,
     /// How many of the plan's frames the player has been told of.
     noted: usize,
+    /// The one whose tag the player has.
+    announcement: Option<Label>,
     may_enter: bool,
     has_offered: bool,
     has_heard: bool,
@@ -115,10 +117,8 @@ impl Fenced {
             }
         };
         let voices = Voices::new(&self.fleet, keys, self.office.as_ref().map(|it| it.index))?;
-        let tag = self.announced.first().map_or(0, |it| tag_of(&it.1));
-        match &mut player {
-            Player::Relay(it) => it.holdings.announcement = tag,
-            Player::Rover(it) => (it.announcement, it.known_clone) = (tag, self.known_clone),
+        if let Player::Rover(it) = &mut player {
+            it.known_clone = self.known_clone;
         }
         self.freight.start_run();
         either!(&mut player, it => it.freight = core::mem::take(&mut self.freight));
@@ -128,6 +128,7 @@ impl Fenced {
             block: self.timetable.blocks()[0],
             plan: Some(Plan::default()),
             noted: 0,
+            announcement: None,
             may_enter: !under_way_at_boot,
             has_offered: false,
             has_heard: false,
@@ -146,12 +147,30 @@ impl Fenced {
         })
     }
 
+    /// Tells the player which announcement it holds. A driver may say so only once the run has begun.
+    fn tag_announcement(&mut self) -> Option<()> {
+        let roll_call = self.timetable.last(Stage::RollCall);
+        let round = (self.round.as_mut()).filter(|it| it.block.index <= roll_call)?;
+        let first = self.announced.first();
+        let tag = first.map_or(0, |it| tag_of(&it.1));
+        match &mut round.player {
+            Player::Relay(it) => it.holdings.announcement = tag,
+            Player::Rover(it) => it.announcement = tag,
+        }
+        round.announcement = first.map(|it| it.0);
+        Some(())
+    }
+
     /// Hands the player its parcels, and a rover's entry once that is saved.
     fn hand_in(&mut self) -> Option<()> {
         let round = self.round.as_mut()?;
         if !core::mem::replace(&mut round.has_offered, true) {
             for (label, bytes) in &self.announced {
                 either!(&mut round.player, it => it.freight.offer(*label, bytes));
+            }
+            // A restart or a new epoch clears what was delivered, and all would then press to hand it in.
+            if let Some(label) = round.roots_announcement() {
+                either!(&mut round.player, it => it.freight.note_delivered(label));
             }
         }
         let member = self.member.as_mut().filter(|_| round.may_enter)?;
@@ -164,7 +183,8 @@ impl Fenced {
             }
             Player::Rover(rover) => {
                 rover.enter(row);
-                member.offer(rover.deputies_book()?, &mut rover.freight);
+                member.offer(rover.deputies_holdings()?.book, &mut rover.freight);
+                rover.may_leave_book = member.may_leave_book(&rover.freight);
                 let urgency = rover
                     .freight
                     .lacked()
@@ -215,6 +235,11 @@ impl Fenced {
 }
 
 impl Round {
+    /// The station's own, if the root has it too.
+    fn roots_announcement(&self) -> Option<Label> {
+        (self.announcement).filter(|_| either!(&self.player, it => it.root_has_announcement()))
+    }
+
     /// That of `slot` in the block under way. A slow radio's pause lets all its frames arrive in it.
     fn offset(&self, slot: Slot) -> Option<usize> {
         Some(slot.checked_sub(self.block.first_slot)? as usize).filter(|&it| it < self.block.slots)
@@ -266,6 +291,7 @@ impl Carrier for Fenced {
     fn start_run(&mut self, keys: &Keys, under_way_at_boot: bool) {
         self.end_run();
         self.round = self.new_round(keys, under_way_at_boot).map(Box::new);
+        self.tag_announcement();
     }
 
     fn end_run(&mut self) {
@@ -496,10 +522,16 @@ impl Carrier for Fenced {
     fn announce(&mut self, announcements: &[(crate::Serial, &[u8])]) {
         let labelled = |&(serial, bytes): &(_, &[u8])| (label_of(serial, bytes), bytes.into());
         self.announced = announcements.iter().map(labelled).collect();
+        self.tag_announcement();
     }
 
     fn was_delivered(&self, serial: crate::Serial, announcement: &[u8]) -> bool {
         self.freight.was_delivered(label_of(serial, announcement))
+    }
+
+    fn root_holds(&self, serial: crate::Serial, announcement: &[u8]) -> bool {
+        let label = self.round.as_ref().and_then(|it| it.roots_announcement());
+        label.is_some_and(|it| it == label_of(serial, announcement))
     }
 
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {

@@ -74,6 +74,16 @@ impl Layout {
         }
     }
 
+    /// The same with the time for news that its class has `stated`, which is what rovers go by.
+    pub fn timed_as(self, stated: Shape) -> Layout {
+        let shape = Some(Shape {
+            crossing: stated.crossing,
+            pace: stated.pace,
+            ..self.shape()
+        });
+        Layout { shape, ..self }
+    }
+
     fn slotting(&self) -> &Slotting {
         crate::basics::Fixed::station();
         self.slotting.get_or_init(|| self.give_out_slots().into())
@@ -91,12 +101,15 @@ impl Layout {
             fence.design.reach_m,
             self.turnaround,
         );
-        let mut by_depth = Vec::from_iter(0..places.len());
-        by_depth.sort_by(|&a, &b| waves.depths_m[a].total_cmp(&waves.depths_m[b]));
+        let nearest_first = |distances_m: &[f64]| {
+            let mut all = Vec::from_iter(stations());
+            all.sort_by_key(|&it| distances_m[usize::from(it)].to_bits());
+            all
+        };
         let mut ranks = vec![0; places.len()];
-        (0..)
-            .zip(&by_depth)
-            .for_each(|(rank, &it)| ranks[it] = rank);
+        for (rank, it) in (0..).zip(nearest_first(&waves.depths_m)) {
+            ranks[usize::from(it)] = rank;
+        }
         let (mut rolls, mut answers) = (
             vec![Vec::new(); places.len()],
             vec![Vec::new(); places.len()],
@@ -119,7 +132,7 @@ impl Layout {
             paths
         };
         let paths = Vec::from_iter((0..places.len() as Index).map(paths_from));
-        let all = Vec::from_iter(by_depth.into_iter().map(|it| it as Index));
+        let all = nearest_first(&waves.from_middle_m);
         let is_listener = |&it: &Index| fence.stations[usize::from(it)].colour.is_some();
         let listeners = Vec::from_iter(all.iter().copied().filter(is_listener));
         let (range_m, reach_m) = (fence.design.range_m, fence.design.reach_m);
@@ -223,6 +236,11 @@ impl Layout {
         self.slotting().answers[usize::from(station)]
             .iter()
             .copied()
+    }
+
+    /// Whether a listener in its reach has `station` on its roll. None has a guard far between two floors.
+    pub(crate) fn is_on_a_roll(&self, station: Index) -> bool {
+        (self.answers(station)).any(|it| self.links(station).contains(&it.0))
     }
 
     /// The stations that answer `listener`.

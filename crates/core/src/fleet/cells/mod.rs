@@ -2,6 +2,7 @@
 
 mod law;
 mod layout;
+mod notice;
 mod timetable;
 mod waves;
 

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::{CYCLE, Law, PASSES};
+use super::{CYCLE, Law, PASSES, notice};
 use crate::fence::ROLL;
 use crate::wire::bits::width_of;
 use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD, Share};
@@ -55,9 +55,6 @@ const SLOTS_A_TURN: usize = 32;
 
 /// An announcement of so many bytes goes from a relay to every station in one run, and from a rover in two.
 pub(crate) const ANNOUNCEMENT_LEN: usize = 1_500;
-
-/// The body of a notice's frame.
-const NOTICE_LEN: usize = 112;
 
 /// A cell has time for so many, even if the class has smaller crowds: a cell is no rover's range.
 const LEAST_CROWD: usize = 24;
@@ -278,7 +275,7 @@ pub enum Stage {
     Decision,
     /// So do announcements and missed results.
     Delivery,
-    /// Listeners repeat the current epoch for stations that were away.
+    /// Fixed stations repeat the current epoch for stations that were away.
     Notice,
 }
 
@@ -399,7 +396,7 @@ impl Timetable {
             it.push(
                 Stage::Echoes,
                 shape.echo_slots,
-                SIGN + widths::ASK + 1 + seat + ECHOED * (SIGN + seat),
+                SIGN + widths::ASK + 2 + seat + ECHOED * (SIGN + seat),
             );
         }
         it.push(Stage::Parcels, haul.parcels, rows);
@@ -421,11 +418,20 @@ impl Timetable {
         it.push(Stage::Count, count, 8 * votes as u32);
         it.push(Stage::Decision, flood, SIGN);
         it.push(Stage::Delivery, haul.delivery, rows);
-        let notice = NOTICE_LEN.min(load.radio.max_frame_len - TAG_LEN);
-        it.push(Stage::Notice, shape.verdict_slots, 8 * notice as u32);
-        it.silence();
+        it.end_with(notice::least(shape, load));
         let fits = |block: &Block| block.body_len + TAG_LEN <= load.radio.max_frame_len;
         (it.blocks.iter().all(fits) && load.longest_row < 1 << LEN).then_some(it)
+    }
+
+    /// Gives the notice what it needs of `spare_ns`.
+    pub(crate) fn lengthen_notice(&mut self, spare_ns: u64) {
+        self.blocks.truncate(self.last(Stage::Notice));
+        self.end_with(notice::fullest(self.shape, self.load, spare_ns));
+    }
+
+    fn end_with(&mut self, (slots, len): notice::Size) {
+        self.push(Stage::Notice, slots, 8 * len as u32);
+        self.silence();
     }
 
     /// In their order.

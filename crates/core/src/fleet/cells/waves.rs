@@ -44,6 +44,8 @@ pub(super) struct Waves {
     pub turns: Vec<u64>,
     /// How far each station is from the centre, along the fence.
     pub depths_m: Vec<f64>,
+    /// The same from the middle, which is the centre unless no listener is near it.
+    pub from_middle_m: Vec<f64>,
     /// The slots in which news goes from the centre to the furthest.
     pub crossing: usize,
     /// The pieces that two cycles bring to 99% of the listeners, with nothing lost.
@@ -58,7 +60,20 @@ impl Waves {
         reach_m: f64,
         turnaround: u64,
     ) -> Waves {
-        let (depths_m, sides) = depths_from_the_centre(places, LINK * reach_m);
+        let (from_middle_m, sides) = from_the_middle(places, LINK * reach_m);
+        // News starts and ends at the root, which is a listener. Between two floors there is none.
+        let listeners = (0..places.len()).filter(|&it| !is_guard(it));
+        let nearest = listeners.min_by_key(|&it| from_middle_m[it].to_bits());
+        let (depths_m, sides) = match nearest.filter(|&it| from_middle_m[it] > LINK * reach_m) {
+            None => (from_middle_m.clone(), sides),
+            Some(centre) => {
+                let depths_m = distances(places, LINK * reach_m, centre);
+                let is_behind =
+                    |(out, depth): (&f64, &f64)| *out > depth.max(from_middle_m[centre]);
+                let sides = from_middle_m.iter().zip(&depths_m).map(is_behind).collect();
+                (depths_m, sides)
+            }
+        };
         let wavelength_m = WAVELENGTH * reach_m;
         let slowness = turnaround.min(SLOWEST);
         let hop_m = wavelength_m * ((WAVES / slowness) | 1) as f64 / CYCLE as f64;
@@ -121,15 +136,16 @@ impl Waves {
         Waves {
             turns,
             depths_m,
+            from_middle_m,
             crossing: crossing * (2 * turnaround - slowness) as usize / slowness as usize,
             pace: pieces.get(pieces.len() / 100).copied().unwrap_or(0),
         }
     }
 }
 
-/// The centre is half way between the two stations that are furthest apart along the fence. A station's
+/// The middle is half way between the two stations that are furthest apart along the fence. A station's
 /// side is that of the nearer one.
-fn depths_from_the_centre(places: &[Place], link_m: f64) -> (Vec<f64>, Vec<bool>) {
+fn from_the_middle(places: &[Place], link_m: f64) -> (Vec<f64>, Vec<bool>) {
     let from = |station| distances(places, link_m, station);
     let least = |key: &dyn Fn(usize) -> f64| {
         let stations = (0..places.len()).min_by(|&a, &b| key(a).total_cmp(&key(b)));

@@ -272,6 +272,10 @@ impl Duty {
             it.callers().iter().filter(has_acknowledged).count() >= it.fewest_callers.into()
         });
         let or_listen = |step: Option<Step>| step.map_or(Act::Listen, Act::Frame);
+        let in_muster = |offset: usize| {
+            let is_due = layout.muster_slot(self.station) == offset % shape.muster_slots;
+            or_listen(is_due.then_some(top))
+        };
         let calls = |offset: usize, listener, salt, nth| {
             let slot = block.first_slot + offset as Slot;
             (draws.round(&law, slot, listener, salt)).is_some_and(|it| it.calls(nth))
@@ -286,13 +290,12 @@ impl Duty {
                     None if !self.roll_call.awaits(offset) => Act::Sleep,
                     sending => or_listen(sending.map(|it| it.sent_at)),
                 },
+                Stage::Raises | Stage::Watch | Stage::Muster => in_muster(offset),
+                // Only guards reach one that stands between two floors.
+                Stage::Notice if block.slots >= shape.muster_slots => in_muster(offset),
                 Stage::Verdicts | Stage::Notice => {
                     or_listen((layout.verdict_slot(self.station) == Some(offset)).then_some(top))
                 }
-                Stage::Raises | Stage::Watch | Stage::Muster => or_listen(
-                    (layout.muster_slot(self.station) == offset % shape.muster_slots)
-                        .then_some(top),
-                ),
                 Stage::Orders => {
                     let opening = self.opening().filter(|_| has_order_slot(self.station));
                     let callers = opening.into_iter().flat_map(Opening::callers);

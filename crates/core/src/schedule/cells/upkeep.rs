@@ -20,7 +20,7 @@ pub struct Upkeep {
     pub relays: usize,
     /// Those that are down, the one to mend first first.
     pub down: Vec<DownRelay>,
-    /// Those that no listener which was heard of has on its roll. They may be sound.
+    /// Those whose word no relay that was heard of could have brought. They may be sound.
     pub cut_off: Vec<StationId>,
     /// The floor between listeners on which no rover is now invited.
     pub unserved: Vec<Stretch>,
@@ -104,7 +104,11 @@ impl Layout {
         let service = self.service(unheard);
         let is_up = |it: Index| service.is_up[usize::from(it)];
         let (up, unheard): (Vec<_>, Vec<_>) = self.all().partition(|&it| is_up(it));
-        let is_cut_off = |it: Index| !is_up(it) && !self.answers(it).any(|it| is_up(it.0));
+        let would_be_heard = |it: Index| match self.is_on_a_roll(it) {
+            true => self.answers(it).any(|it| is_up(it.0)),
+            false => self.links(it).iter().any(|&it| is_up(it)),
+        };
+        let is_cut_off = |it: Index| !is_up(it) && !would_be_heard(it);
         let (cut_off, down): (Vec<_>, Vec<_>) = unheard.iter().partition(|&&it| is_cut_off(it));
         let lost = service.lost_floor();
         let mut weak = Vec::from_iter(up.iter().map(|&it| (self.hanging_on(it, &up), it)));

@@ -23,6 +23,8 @@ pub(crate) struct Outlook {
     /// Those of its epochs, with keys or without, that no other is meant to cancel.
     pub serials: Vec<Serial>,
     pub offers: Vec<Offer>,
+    /// At a fixed station, the whole announcement of the first that it will play, and that one's first run.
+    pub successor: Option<(Fountain, Run)>,
 }
 
 /// An announcement for the courier.
@@ -145,7 +147,13 @@ impl Outlook {
         offers.retain(|it| serials.contains(&it.fountain.serial));
         let (unspread, waiting): (_, Vec<_>) =
             (waiting.into_iter()).partition(|it| !is_sure(&it.card.roster));
+        let whole = |next: &Identity| {
+            running.fleet.index_of(running.id())?;
+            let fountain = Fountain::new(next.serial(), &next.announcement().ok()?)?;
+            Some((fountain, running.run_at_start_of(next)))
+        };
         Ok(Outlook {
+            successor: waiting.first().and_then(whole),
             unspread,
             shut_out: (waiting.first().and_then(|next| left_behind(running, next))).or(shut_out),
             waiting,

@@ -1,0 +1,77 @@
+//! An epoch's first run, in which relays lack the book and stations have forgotten what was delivered.
+
+use std::ops::Range;
+
+use quiet_mesh_core::{Catalog, Fleet, Serial, StationId};
+use quiet_mesh_sim::{Sim, player};
+
+use crate::announcements::noise;
+use crate::fence::{canyon, decision};
+use crate::fleets::{order, resolve, rovers};
+
+/// So many that a rover with a parcel of its own may leave the book to others.
+const ROVERS: StationId = 320;
+
+/// A fleet that has played a run, and has just changed over.
+fn in_a_new_epoch(camp: usize, algorithms: &str) -> Sim {
+    let mut scenario = canyon(ROVERS.into(), 12_000.0, camp);
+    let algorithm = resolve(Catalog::default(), algorithms);
+    scenario.class.fit(&*algorithm);
+    let mut sim = Sim::new(&player::setup(&scenario, algorithm.clone(), 1).unwrap());
+    assert_counts_nearly_all(&mut sim);
+    let (old, roles) = (sim.fleet(), scenario.roles());
+    let (class, layout) = (old.class().clone(), old.fence().unwrap().clone());
+    sim.begin_epoch(Fleet::fenced(class, 1, roles, algorithm, layout).unwrap());
+    rovers(&sim).for_each(|id| sim.succeed(id).unwrap());
+    sim
+}
+
+#[track_caller]
+fn assert_counts_nearly_all(sim: &mut Sim) {
+    let run = sim.play_run(&mut ());
+    let commit = (0..ROVERS).find_map(|id| decision(sim, id, run));
+    assert!(commit.expect("the run commits").excluded.len() <= usize::from(ROVERS) / 20);
+}
+
+fn hand(sim: &mut Sim, holders: Range<StationId>, announcements: &[&[u8]]) {
+    let serials = (2..).map(|epoch: Serial| epoch << 44);
+    let held = Vec::from_iter(serials.zip(announcements.iter().copied()));
+    holders.for_each(|id| sim[id].node.announce(&held));
+}
+
+#[test]
+fn the_book_is_handed_in_although_every_rover_holds_the_next_announcement() {
+    for (camp, len, have_relays) in [(1, 650, true), (1, 1_500, false), (20, 1_500, false)] {
+        println!("{len} bytes, in camps of {camp}");
+        let mut sim = in_a_new_epoch(camp, "census");
+        let holders = if have_relays { rovers(&sim) } else { 0..ROVERS };
+        hand(&mut sim, holders, &[&noise(0, len)]);
+        assert_counts_nearly_all(&mut sim);
+    }
+}
+
+#[test]
+fn so_it_is_although_every_rover_has_an_order_or_one_in_each_camp() {
+    for (camp, step) in [(1, 1), (20, 1), (20, 20)] {
+        println!("one rover in {step}, in camps of {camp}");
+        let mut sim = in_a_new_epoch(camp, "census orders");
+        for id in (0..ROVERS).step_by(step) {
+            sim.order(id, order("home", None, 100)).unwrap();
+        }
+        assert_counts_nearly_all(&mut sim);
+    }
+}
+
+/// With a change in every run, it is then a run early, and so in time for the notice.
+#[test]
+fn a_new_announcement_spreads_in_that_run_beside_the_one_that_all_hold() {
+    for first in (0..ROVERS).step_by(80) {
+        let mut sim = in_a_new_epoch(1, "census");
+        let (all, [held, new]) = (rovers(&sim), [0, 1].map(|it| noise(it, 650)));
+        hand(&mut sim, all.clone(), &[&held]);
+        hand(&mut sim, first..first + 1, &[&held, &new]);
+        assert_counts_nearly_all(&mut sim);
+        let lacking = all.filter(|&id| !sim[id].node.take_announcements().contains(&new));
+        assert_eq!(Vec::from_iter(lacking), [first]);
+    }
+}

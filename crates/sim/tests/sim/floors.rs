@@ -1,0 +1,72 @@
+//! Floors that lie apart, and the line of guards that joins them.
+
+use std::collections::BTreeSet;
+
+use quiet_mesh_core::{Role, StationId};
+use quiet_mesh_scenario::Scenario;
+use serde_json::json;
+
+use crate::fence::{counted, fleet, relays};
+use crate::gaps::fenced;
+use crate::roots::impair;
+
+/// Floors of 900 m that begin at these places, with twelve rovers on each.
+pub fn floors(starts: &[(f64, f64)], radio: &str) -> Scenario {
+    let lines = Vec::from_iter(starts.iter().map(|&(x, y)| [(x, y), (x + 900.0, y)]));
+    let rovers = |&(x, y): &(f64, f64)| (0..12).map(move |it| (x + f64::from(30 + 75 * it), y));
+    let rovers = Vec::from_iter(starts.iter().flat_map(rovers));
+    let lines = Vec::from_iter(lines.iter().map(|it| &it[..]));
+    fenced(&lines, 120.0, &rovers, radio)
+}
+
+#[test]
+fn every_run_counts_the_rovers_of_floors_that_lie_far_apart() {
+    let pairs = [7e3, 13e3, 16e3, 23e3, 40e3].map(|it| vec![(0.0, 0.0), (it, 0.0)]);
+    let three = vec![(0.0, 0.0), (6e3, 3e3), (22e3, -4e3)];
+    for starts in pairs.into_iter().chain([three]) {
+        for radio in ["reference", "lr2021"] {
+            println!("{starts:?} on {radio}");
+            let scenario = floors(&starts, radio);
+            let mut sim = fleet(&scenario);
+            (0..4).for_each(|_| _ = counted(&mut sim, &scenario.rovers()));
+        }
+    }
+}
+
+#[test]
+fn a_guard_between_two_floors_is_named_as_down_only_if_it_is() {
+    let scenario = floors(&[(0.0, 0.0), (8e3, 0.0)], "lr2021");
+    let (mut sim, rovers) = (fleet(&scenario), scenario.rovers());
+    assert_eq!(counted(&mut sim, &rovers).result["relays_down"], json!([]));
+    let is_between = |&id: &StationId| (3e3..6e3).contains(&scenario.station(id).place.x_m);
+    for guard in relays(&scenario).into_iter().filter(is_between) {
+        sim.crash(guard);
+        let result = counted(&mut sim, &rovers).result;
+        assert_eq!(result["relays_down"], json!([guard]));
+        let upkeep = sim.fleet().fence().unwrap().upkeep(&[guard]);
+        assert_eq!((upkeep.down.len(), upkeep.cut_off.len()), (1, 0));
+        sim.restart(guard).unwrap();
+    }
+}
+
+#[test]
+fn floors_that_lie_far_apart_are_counted_although_a_tenth_of_all_frames_are_lost() {
+    let scenario = floors(&[(0.0, 0.0), (16e3, 0.0)], "lr2021");
+    let mut sim = fleet(&scenario);
+    impair(&mut sim, &scenario, |_, _| 0.1);
+    (0..8).for_each(|_| _ = counted(&mut sim, &scenario.rovers()));
+}
+
+#[test]
+fn a_guard_between_two_floors_tells_its_battery_level() {
+    let scenario = floors(&[(0.0, 0.0), (8e3, 0.0)], "reference");
+    let (mut sim, relays) = (fleet(&scenario), scenario.ids_of(Role::Relay));
+    (relays.iter()).for_each(|&id| sim[id].node.set_battery(Some(50)));
+    let mut heard = BTreeSet::new();
+    for _ in 0..8 {
+        sim.play_run(&mut ());
+        let batteries = sim.node(0).unwrap().status().last_run.unwrap().batteries;
+        heard.extend(batteries.into_iter().map(|it| it.0));
+    }
+    assert_eq!(Vec::from_iter(heard), relays);
+}
