@@ -425,3 +425,10 @@ fn a_radio_that_cannot_be_bought_and_a_fence_that_was_never_surveyed_are_named()
     assert_eq!(warns("begun", "e"), [false, true]);
     assert_eq!(warns("ended", "f"), [false, false]);
 }
+
+#[test]
+fn a_run_that_outgrows_its_period_is_told() {
+    let dir = &provisioned();
+    write_mesh(dir, ROWS, "", "period_s = 1\nsave_ms = 2000");
+    dir.says(NEXT, &["a run outgrows `period_s`"]);
+}

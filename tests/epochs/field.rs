@@ -9,10 +9,10 @@ use crate::common::process::Process;
 use crate::fleet::{Fleet, ROVERS};
 use crate::history::AIR;
 
-const VIA: &str = "--via fleet/station-0";
+pub const VIA: &str = "--via fleet/station-0";
 
 /// It has counted `1 << id` for each rover, and played run 1.
-fn in_the_field() -> Fleet {
+pub fn in_the_field() -> Fleet {
     let mut fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.change_scenario(|it| it.class.period_s = 600);
     fleet.run("provision mesh --out fleet");
@@ -31,7 +31,7 @@ impl Fleet {
         out.join("announcement").metadata().unwrap().len()
     }
 
-    fn write(&self, name: &str, text: &str) {
+    pub fn write(&self, name: &str, text: &str) {
         fs::write(self.dir().join(name), text).unwrap();
     }
 
@@ -186,8 +186,12 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
     let (dir, new) = (fleet.dir().to_owned(), fleet.stations.len());
     fs::write(dir.join("new.csv"), "name,x_m,y_m\nAda,300,5\nBo,1300,0\n").unwrap();
     let change = fleet.change("add fleet new.csv");
-    fleet.refuses(&format!("fleet add fleet new.csv {VIA}"), "already");
+    assert_eq!(
+        fleet.change("add fleet new.csv")["folders"],
+        change["folders"]
+    );
     let run = fleet.see_through(2, &change);
+    fleet.refuses(&format!("fleet add fleet new.csv {VIA}"), "already");
     fleet.run(&format!("submit fleet/station-{} --add 1000", new + 1));
     fleet.play_through(run + 2);
     assert_eq!(fleet.result(new, run + 2)["count"], ROVERS + 1);

@@ -2,19 +2,23 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod drafts;
 mod erasure;
 mod fence;
 mod field;
 mod fleet;
 mod hiding;
 mod history;
+mod interrupted;
 mod lost_files;
 mod missed;
 mod old_fence;
+mod old_folders;
 mod over_the_air;
 mod periods;
 mod restore;
 mod seasons;
+mod stolen;
 mod stragglers;
 mod taken_back;
 mod theft;

@@ -123,12 +123,6 @@ impl Folder {
         serde_json::from_slice(&fs::read(self.0.join(SPOT_FILE)).ok()?).ok()
     }
 
-    /// The stations' names by id, if the fleet has any.
-    pub(crate) fn names(&self) -> Vec<Option<String>> {
-        let read = |json: Vec<u8>| serde_json::from_slice(&json).ok();
-        (fs::read(self.0.join(NAMES_FILE)).ok().and_then(read)).unwrap_or_default()
-    }
-
     /// Keeps any other station out for as long as the handle is open. The kernel drops the lock
     /// with the process, so none is ever stale.
     pub(crate) fn lock(&self) -> Result<Lock> {

@@ -20,7 +20,7 @@ pub struct EpochDifference {
 }
 
 impl EpochDifference {
-    pub fn between(last: &Roster, next: &Roster, replaced: &[StationId]) -> Result<Self> {
+    pub fn between(last: &Roster, next: &Roster) -> Result<Self> {
         let mut difference = EpochDifference::default();
         for id in next.ids() {
             let was_active = (last.ids().contains(&id)).then(|| last.role(id) != Role::Retired);
@@ -28,7 +28,7 @@ impl EpochDifference {
                 (Some(true), false) => difference.retired.push(id),
                 (Some(false), true) => difference.reinstated.push(id),
                 (None, true) => difference.added.push(id),
-                _ if replaced.contains(&id) => difference.replaced.push(id),
+                _ if next.joined.get(&id) > last.joined.get(&id) => difference.replaced.push(id),
                 _ => {}
             }
         }
@@ -42,6 +42,12 @@ impl EpochDifference {
                 _ => format!("`{key}` was {} and is {value}", was[key]),
             }));
         }
+        let [was_s, is_s] = [last, next].map(|it| it.start().period_ns / 1_000_000_000);
+        if was_s != is_s && is_s != next.class.period_s {
+            (difference.settings).push(format!(
+                "a run outgrows `period_s`, so runs started every {was_s} s and start every {is_s} s"
+            ));
+        }
         let added = (next.algorithms.iter()).filter(|name| !last.algorithms.contains(name));
         (difference.settings).extend(added.map(|name| format!("algorithm {name:?} is new")));
         let kept = (next.kept_fields.iter()).filter(|it| !last.kept_fields.contains(it));
@@ -51,13 +57,18 @@ impl EpochDifference {
                 it.name
             )
         }));
-        if next.season != last.season {
+        if next.season > last.season {
             let season = next.season;
             (difference.settings).push(format!(
                 "season {season} begins, with no tally and no state"
             ));
         }
         Ok(difference)
+    }
+
+    pub fn note_new_ground(&mut self) {
+        self.settings
+            .push("the ground, the fence or their settings".into());
     }
 
     /// Notes that `next` takes the place of the `others`.

@@ -1,35 +1,23 @@
 //! `fleet`: one command for each change of a fleet that is in the field.
 
-use std::fs;
+use std::io;
 use std::path::PathBuf;
-use std::thread::sleep;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_client::Status;
-use quiet_mesh_core::chain::{Chain, Epoch, in_force, is_wanted};
-use quiet_mesh_core::{Allowance, Catalog, Role, Run, Site, StationId};
-use quiet_mesh_scenario::{Scenario, Survey};
-use quiet_mesh_station::{
-    Folder, OperatorFolder, Roster, RosterChanges, Secret, TooSoon, announce, check_time_to_spread,
-    epochs_held, fleet_of, hand_announcement, install_announcement, random_secret,
-    trial_announcement,
-};
-use quiet_mesh_testbed::roster_of;
-use serde_json::json;
+use quiet_mesh_core::chain::is_wanted;
+use quiet_mesh_core::{Catalog, Role};
+use quiet_mesh_scenario::Survey;
+use quiet_mesh_station::{Folder, NewEpoch, OperatorFolder, Roster, RosterChanges, TooSoon};
 
-use super::changes::EpochDifference;
 use super::ground::NewGround;
-use super::provision::{SCENARIO, keep, site_of};
-use super::via::{has_most_relays, have_all_followed, lost_quorum, next_run_of};
-use super::warnings::warnings;
-use crate::commands::terminal::print;
+use super::issue::{Edit, Via, announcement};
+use super::outcome::{Outcome, await_commit};
+use super::provision::{SCENARIO, site_of};
+use super::request::{self, Request};
+use super::via::{have_all_followed, unseen_since};
 
-/// A run can begin while an epoch is being written, which makes that too soon. Another then follows it.
+/// A run can begin while an epoch is being written, which makes that too soon. Another then takes its place.
 const TRIES: u32 = 8;
-
-/// `--wait` gives up so many runs after the first.
-const RUNS_AWAITED: Run = 6;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Change {
@@ -81,23 +69,26 @@ pub struct Target {
     json: bool,
 }
 
-/// A change as it applies to one epoch.
-struct Edit<'a> {
-    last: &'a OperatorFolder,
-    scenario: Scenario,
-    site: Option<Site>,
-    changes: RosterChanges,
-    crew: Vec<String>,
-    warnings: Vec<String>,
+/// Where a change goes among the epochs that the fleet is to play.
+struct Place<'a> {
+    edit: Edit<'a>,
+    start_ns: i128,
+    /// The waiting epochs that a theft cancels, and makes again.
+    overtaken: Vec<&'a OperatorFolder>,
 }
 
-/// The running station that a change is handed to.
-struct Via<'a> {
-    folder: Folder,
-    status: Status,
-    /// The fleet's first folder, which gets each new one.
-    home: &'a OperatorFolder,
-    catalog: &'a Catalog,
+/// The epoch that an earlier command made for the same change.
+struct Earlier<'a> {
+    made: &'a OperatorFolder,
+    with_change: Vec<Roster>,
+}
+
+impl Earlier<'_> {
+    fn is_in(&self, epoch: &OperatorFolder) -> bool {
+        self.with_change
+            .iter()
+            .any(|it| it.epoch == epoch.roster.epoch)
+    }
 }
 
 impl Change {
@@ -110,147 +101,351 @@ impl Change {
     }
 
     pub(super) fn run(self, catalog: &Catalog) -> Result<()> {
-        let (target, folder) = (self.target(), Folder::new(&self.target().via));
+        let target = self.target();
         let home = &OperatorFolder::open(&target.fleet)?;
-        let held = epochs_held(&folder, catalog)?;
-        let (all, status) = (home.all(&held)?, folder.client().status()?);
-        let via = &Via {
-            folder,
-            status,
-            home,
-            catalog,
-        };
-        let (latest, status) = (all.last().unwrap_or(home), &via.status);
-        let mut links = Vec::from_iter(all.iter().map(|it| it.roster.link()));
-        let mut edit = self.edit(latest, status, catalog)?;
-        via.check_can_pass_on(&edit)?;
-        let soonest = via.earliest_run(&edit, &links, 0)?;
-        let mut first_run = soonest;
-
+        let turn = home.take_turn()?;
+        let via = &Via::open(&target.via, home, catalog)?;
+        let links = Vec::from_iter(via.all.iter().map(|it| it.roster.link()));
         let is_planned = |it: &&OperatorFolder| is_wanted(&it.roster.link(), &links, i128::MIN);
-        let mut sooner = Vec::from_iter(all.iter().filter(is_planned));
-        if let Change::Stolen { id, .. } = &self {
-            // It overtakes any epoch that would hold it up, and brings no other change forward.
-            first_run = first_run.max(latest.roster.first_run);
-            let waits = |it: &&[&OperatorFolder]| {
-                it[1].roster.epoch > status.epoch && Some(it[1].roster.first_run) > status.last_run
-            };
-            for pair in sooner.windows(2).rev().take_while(waits) {
-                let other = (self.edit(pair[0], status, catalog))
-                    .and_then(|it| Ok((via.earliest_run(&it, &links, 0)?, it)));
-                let (run, other) = match other {
-                    Err(_) if first_run <= soonest || pair[0].roster.find(id).is_err() => break,
-                    other => other?,
-                };
-                if run < first_run && run <= pair[1].roster.first_run {
-                    (edit, first_run) = (other, run);
-                }
+        let planned = Vec::from_iter(via.all.iter().filter(is_planned));
+        let earlier = self.earlier(via, &planned)?;
+        let mut place = self.place(via, &planned, earlier.as_ref())?;
+        let last = place.edit.last;
+        let earlier = earlier.filter(|it| it.is_in(last));
+        let finished = earlier
+            .as_ref()
+            .map(|it| self.finish(via, &planned, it, &mut place));
+        let outcome = match finished.transpose()?.flatten() {
+            Some(outcome) => outcome,
+            None => {
+                self.check(via, &planned, &mut place)?;
+                self.make(via, &mut place, earlier.as_ref())?
             }
-        } else if let Some(waiting) = sooner.iter().find(|it| it.roster.first_run > first_run) {
+        };
+        let known = last_held(via, outcome.given.epoch.min(last.roster.epoch));
+        outcome.report(via, &place.edit, known, target.json)?;
+        request::note_told(&outcome.made.path())?;
+        drop(turn);
+        match target.wait {
+            true => await_commit(via, || self.epochs_with(via, &outcome.made)),
+            false => Ok(()),
+        }
+    }
+
+    /// Tells this change from any other.
+    fn asked(&self, roster: &Roster) -> Result<Option<String>> {
+        Ok(match self {
+            Change::Add { positions, .. } => request::with_file("add", positions),
+            Change::Replace { id, .. } | Change::Stolen { id, .. } => {
+                Some(format!("shut out {}", roster.find(id)?))
+            }
+            Change::Move { to, .. } => to.asked(),
+        })
+    }
+
+    /// The epochs that have the change for which one was `made`, from that one.
+    fn epochs_with(&self, via: &Via, made: &OperatorFolder) -> Result<Vec<Roster>> {
+        let made = &made.roster;
+        let Change::Stolen { id, .. } = self else {
+            return via.home.descendants(made, None);
+        };
+        let (id, before) = (made.find(id)?, made.epoch.saturating_sub(1));
+        via.home
+            .descendants(made, Some(&|it| !it.has_stayed_since(before, id)))
+    }
+
+    /// None unless this command is a repeat. Once new hardware has left, the same words ask for more.
+    fn earlier<'a>(
+        &self,
+        via: &'a Via,
+        planned: &[&'a OperatorFolder],
+    ) -> Result<Option<Earlier<'a>>> {
+        let (latest, asked) = (via.latest(), self.asked(&via.latest().roster)?);
+        let same = via.all.iter().rfind(|it| {
+            asked.is_some() && Request::of(&it.path()).is_some_and(|it| it.asked == asked)
+        });
+        let made = match (self, same) {
+            (Change::Stolen { id, .. }, _)
+                if latest.roster.role(latest.roster.find(id)?) == Role::Retired =>
+            {
+                let is_out = |it: &&OperatorFolder| {
+                    it.roster
+                        .find(id)
+                        .is_ok_and(|id| it.roster.role(id) == Role::Retired)
+                };
+                planned.iter().copied().rev().take_while(is_out).last()
+            }
+            (Change::Move { .. }, Some(made)) => {
+                // A move that has been told is repeated in order to free the old ground's relays.
+                let is_unfinished =
+                    request::is_untold(&made.path()) && made.roster.fence == latest.roster.fence;
+                let scenario = |is_made| self.edit(latest, via, is_made).map(|it| it.scenario);
+                (is_unfinished || scenario(false)? == scenario(true)?).then_some(made)
+            }
+            _ => same.filter(|it| has_unused_folders(via, it)),
+        };
+        let earlier = |made| {
+            Ok(Earlier {
+                made,
+                with_change: self.epochs_with(via, made)?,
+            })
+        };
+        made.map(earlier).transpose()
+    }
+
+    fn place<'a>(
+        &self,
+        via: &'a Via,
+        planned: &[&'a OperatorFolder],
+        earlier: Option<&Earlier>,
+    ) -> Result<Place<'a>> {
+        let after = |last: &'a OperatorFolder| {
+            let edit = self.edit(last, via, earlier.is_some_and(|it| it.is_in(last)))?;
+            let later = planned
+                .iter()
+                .filter(|it| it.roster.epoch > last.roster.epoch);
+            anyhow::Ok(Place {
+                start_ns: via.earliest_ns(&edit, &[], 0)?,
+                edit,
+                overtaken: later.copied().collect(),
+            })
+        };
+        let mut place = after(via.latest());
+        let Change::Stolen { id, .. } = self else {
+            return place;
+        };
+        // A theft overtakes any epoch that would hold it up, and brings no other change forward.
+        let mut is_held_up = true;
+        if let Ok(place) = &mut place {
+            let due_ns = via.latest().roster.start().ns;
+            (is_held_up, place.start_ns) = (due_ns > place.start_ns, due_ns.max(place.start_ns));
+        }
+        let waits = |it: &&[&OperatorFolder]| {
+            it[1].roster.epoch > via.status.epoch
+                && !via.seen.has_missed(&it[1].roster)
+                && it[0].roster.find(id).is_ok()
+        };
+        for pair in planned.windows(2).rev().take_while(waits) {
+            let [own_ns, due_ns] = [0, 1].map(|it| pair[it].roster.start().ns);
+            let is_sooner = |other: &Place| match &place {
+                Err(_) => other.start_ns <= due_ns,
+                Ok(_) if earlier.is_some_and(|it| it.is_in(pair[1])) => other.start_ns < due_ns,
+                Ok(place) => other.start_ns < place.start_ns && other.start_ns <= due_ns,
+            };
+            match after(pair[0]) {
+                Ok(mut other) if is_sooner(&other) => {
+                    (is_held_up, other.start_ns) =
+                        (own_ns > other.start_ns, own_ns.max(other.start_ns));
+                    place = Ok(other);
+                }
+                Err(error) if is_held_up => place = Err(error),
+                _ => {}
+            }
+        }
+        place
+    }
+
+    /// Hands over what an `earlier` command has made. None if it is too late for that.
+    fn finish(
+        &self,
+        via: &Via,
+        planned: &[&OperatorFolder],
+        earlier: &Earlier,
+        place: &mut Place,
+    ) -> Result<Option<Outcome>> {
+        let (made, last) = (earlier.made, place.edit.last);
+        if let Change::Stolen { id, .. } = self {
+            last.note_theft(last.roster.find(id)?, made.roster.epoch)?;
+        }
+        if request::is_untold(&made.path()) || made.roster.epoch > via.status.epoch {
+            place.edit.crew = Request::of(&made.path()).unwrap_or_default().crew;
+        }
+        let is_owed = |it: &&OperatorFolder| {
+            let is_to_come =
+                it.roster.epoch > via.status.epoch && Request::of(&it.path()).is_some();
+            earlier.is_in(it) && (via.seen.holds(&it.roster) || is_to_come)
+        };
+        let mut owed = Vec::from_iter(planned.iter().copied().filter(is_owed));
+        let is_on_the_air = |it: &OperatorFolder| {
+            it.announcement().is_some() || it.roster.epoch <= via.status.epoch
+        };
+        let Some(&given) = owed
+            .first()
+            .filter(|it| it.roster.epoch <= last.roster.epoch && is_on_the_air(it))
+        else {
+            return Ok(None);
+        };
+        if via.seen.holds(&given.roster) {
+            owed.truncate(1);
+        }
+        for epoch in owed.iter().filter(|it| !via.seen.holds(&it.roster)) {
+            match via.check_is_in_time(&announcement(epoch)?) {
+                Err(error) if error.is::<TooSoon>() => return Ok(None),
+                checked => checked?,
+            }
+        }
+        via.hand_over(&owed)?;
+        Ok(Some(Outcome {
+            made: OperatorFolder::open(&made.path())?,
+            given: given.roster.clone(),
+            is_repeat: true,
+        }))
+    }
+
+    /// Fails if an epoch in that `place` would not reach the fleet, or would do more than was asked.
+    fn check(&self, via: &Via, planned: &[&OperatorFolder], place: &mut Place) -> Result<()> {
+        let (last, latest) = (place.edit.last, via.latest());
+        let waiting = planned
+            .iter()
+            .find(|it| it.roster.start().ns > place.start_ns);
+        if let Some(waiting) = waiting.filter(|_| !matches!(self, Change::Stolen { .. })) {
             bail!(
                 "epoch {} waits for run {}: try again once it has begun, or add to it with `provision --after`",
                 waiting.roster.epoch,
                 waiting.roster.first_run
             );
         }
-        let later =
-            Vec::from_iter(sooner.extract_if(.., |it| it.roster.epoch > edit.last.roster.epoch));
-        // The station must have the operator key that is to sign.
-        let is_unmet =
-            |it: &&&OperatorFolder| it.announcement().is_none() && it.roster.epoch > status.epoch;
-        if let Some(Roster { epoch, .. }) = sooner.iter().find(is_unmet).map(|it| &it.roster) {
-            bail!(
-                "epoch {epoch} goes by hand, and that station has not begun it: finish that round first"
-            );
-        }
-        let is_held = |it: &&OperatorFolder| held.contains(&it.roster.epoch);
-        if let Some(by_hand) = (later.iter()).find(|it| it.announcement().is_none() && is_held(it))
+        // Any station may have had its visit, whether or not this one has.
+        let keep = match latest.roster.season == last.roster.season {
+            true => "",
+            false => " --keep-season",
+        };
+        ensure!(
+            last.roster.has_operator_key_of(&latest.roster),
+            "an epoch that goes by hand still waits, and the stations that have it take no earlier operator key. Once all have it, bring it forward without that station: `provision --after {} --over-the-air{keep} --retire`, with a --first-run of {}, and repeat this command, so that the theft is on record. If no station has it yet, erase its folder and repeat this command",
+            latest.path().display(),
+            via.run_at(place.start_ns)
+        );
+        let is_unmet = |it: &&OperatorFolder| {
+            it.announcement().is_none() && it.roster.epoch > via.status.epoch
+        };
+        ensure!(
+            !planned.iter().any(is_unmet)
+                && via
+                    .seen
+                    .held
+                    .iter()
+                    .any(|it| it.has_operator_key_of(&last.roster)),
+            "an epoch goes by hand, and that station has not begun it: finish that round first. If no station has it yet, erase its folder"
+        );
+        for Roster { epoch, .. } in (latest.successors()?.iter())
+            .filter(|it| !it.has_operator_key_of(&last.roster) && !via.seen.has_missed(it))
         {
-            bail!(
-                "epoch {} went by hand and still waits, and its stations take no earlier operator key. Once all have it, bring it forward without that station: `provision --after {} --over-the-air --retire`, with a --first-run of {first_run}",
-                by_hand.roster.epoch,
-                by_hand.path().display()
-            );
+            place.edit.warnings.push(format!(
+                "epoch {epoch} was to go by hand, and is erased. Any station that was given it refuses this change, and needs another epoch by hand"
+            ));
         }
         // An epoch that the station lacks may be on its way, so its changes stay. But a season cannot be undone.
-        let mut earlier = all
-            .iter()
-            .filter(|it| it.roster.epoch <= edit.last.roster.epoch);
-        let known = &earlier.rfind(is_held).unwrap_or(edit.last).roster;
         ensure!(
-            known.season == edit.last.roster.season,
+            last_held(via, last.roster.epoch).season == last.roster.season,
             "this would start a new season, as {} does, which that station has not got. To go on without it, erase that folder. To start it, make an epoch --after it, and `rekey` that first",
-            edit.last.path().display()
+            last.path().display()
         );
-        let taken_back = latest.successors()?;
-        let [made, given] = via.issue(&edit, first_run, &links)?;
-        links.push(given.roster.link());
-        let cancelled = |it: &&OperatorFolder| it.roster.first_run >= given.roster.first_run;
-        for epoch in all
+        Ok(())
+    }
+
+    /// Makes the change's epochs, and hands them over. Any `earlier` ones came too late.
+    fn make(&self, via: &Via, place: &mut Place, earlier: Option<&Earlier>) -> Result<Outcome> {
+        let request = Request {
+            asked: self
+                .asked(&place.edit.last.roster)?
+                .filter(|_| earlier.is_none()),
+            crew: place.edit.crew.clone(),
+        };
+        let mut tries = 1;
+        let (new, steps) = loop {
+            match self.write(via, place, &request) {
+                Err(error) if error.is::<TooSoon>() && tries < TRIES => {
+                    via.home.erase_unfinished()?;
+                    let start_ns = via.earliest_ns(&place.edit, &[], 1 << tries >> 2)?;
+                    (place.start_ns, tries) = (place.start_ns.max(start_ns), tries + 1);
+                }
+                written => break written?,
+            }
+        };
+        let paths = Vec::from_iter(new.iter().map(|it| it.path().to_owned()));
+        // The first cancels those that the others make again, so it counts only once they do.
+        new.into_iter().rev().try_for_each(NewEpoch::finish)?;
+        let new: Vec<_> = paths
             .iter()
-            .filter(cancelled)
-            .filter(|it| it.announcement().is_some())
-        {
-            let has_left = |it: (&StationId, &u32)| {
-                *it.1 == epoch.roster.epoch && !Folder::of(&epoch.path(), *it.0).path().exists()
-            };
-            edit.crew.extend(epoch.roster.joined.iter().any(has_left).then(|| {
+            .map(|it| OperatorFolder::open(it))
+            .collect::<Result<_>>()?;
+        let is_for_station = |it: &&OperatorFolder| Request::of(&it.path()).is_some();
+        let mut handed = Vec::from_iter(new.iter().filter(is_for_station));
+        let links = Vec::from_iter(handed.iter().map(|it| it.roster.link()));
+        handed.retain(|it| is_wanted(&it.roster.link(), &links, i128::MIN));
+        via.hand_over(&handed)?;
+
+        let (given, crew) = (handed[0].roster.clone(), &mut place.edit.crew);
+        let is_cancelled = |it: &&OperatorFolder| {
+            it.roster.start().ns >= given.start().ns && it.announcement().is_some()
+        };
+        for epoch in via.all.iter().filter(is_cancelled) {
+            let has_left = |id| !Folder::of(&epoch.path(), id).path().exists();
+            crew.extend(epoch.roster.new_hardware().into_iter().any(has_left).then(|| {
                 format!(
                     "Hardware that has left with a folder of epoch {} hears of this only after its first run. Give it the latest epoch with `rekey --catch-up`: many such relays would cost runs.",
                     epoch.roster.epoch
                 )
             }));
         }
-        for planned in later {
-            let (mut again, was) = (self.edit(planned, status, catalog)?, planned.roster.epoch);
-            again.changes.keep_relay =
-                (again.changes.replace.pop()).map(|id| (id, made.roster.clone()));
-            if planned.announcement().is_none() {
-                edit.crew.push(format!(
-                    "This cancels epoch {was}, which goes by hand: make it again."
-                ));
-                continue;
-            }
-            let run = via
-                .earliest_run(&again, &links, 0)?
-                .max(planned.roster.first_run);
-            let (again, step) = match is_held(&planned) {
-                true => {
-                    let [_, again] = via.issue(&again, run, &links)?;
-                    (again, "The station has it.".into())
-                }
-                false => {
-                    let again = via.write(&again, planned, &again.changes, run)?;
-                    let (via, from) = (target.via.display(), again.path());
-                    (
-                        again,
-                        format!(
-                            "To hand it over: quiet-mesh rekey {via} --from {}",
-                            from.display()
-                        ),
-                    )
-                }
-            };
-            let Roster {
-                epoch, first_run, ..
-            } = again.roster;
-            links.push(again.roster.link());
-            edit.crew.push(format!(
-                "This cancels epoch {was}, so it is made again without that station, as epoch-{epoch} from run {first_run}. {step}"
-            ));
-        }
-        edit.warnings
-            .extend(lost_quorum(&via.folder, status, &made.roster));
-        target.report(&edit, (known, &taken_back), &made, &given.roster)?;
-        target.await_commit(&given.roster)
+        crew.extend(steps);
+        Ok(Outcome {
+            made: OperatorFolder::open(&earlier.map_or(&new[0], |it| it.made).path())?,
+            given,
+            is_repeat: false,
+        })
     }
 
-    fn edit<'a>(
+    /// Writes the change's epoch, and after it each that it overtakes. None counts yet. Returns what the
+    /// operator must know of those too.
+    fn write(
         &self,
-        last: &'a OperatorFolder,
-        status: &Status,
-        catalog: &Catalog,
-    ) -> Result<Edit<'a>> {
+        via: &Via,
+        place: &Place,
+        request: &Request,
+    ) -> Result<(Vec<NewEpoch>, Vec<String>)> {
+        let (mut new, mut steps) = (vec![via.write(&place.edit, place.start_ns)?], Vec::new());
+        for &planned in &place.overtaken {
+            // The theft is on record now, and that shuts the station out.
+            let (mut again, was) = (self.edit(planned, via, true)?, planned.roster.epoch);
+            again.changes.keep_relays_of = Some(new[0].roster.clone());
+            let start_ns = match via.trial(&again) {
+                Err(error) if !error.is::<io::Error>() => {
+                    steps.push(format!(
+                        "This cancels epoch {was}, and its changes are dropped. Once the theft has committed, make them again with `provision --after {} --via`. They cannot follow it yet: {}",
+                        new[new.len() - 1].path().display(),
+                        error.root_cause()
+                    ));
+                    continue;
+                }
+                _ => via.earliest_ns(&again, &new, 0)?,
+            };
+            let again = via.write(&again, start_ns.max(planned.roster.start().ns))?;
+            let step = if via.seen.holds(&planned.roster) || Request::of(&planned.path()).is_some()
+            {
+                Request::default().write_to(again.path())?;
+                "The station has it.".into()
+            } else {
+                let (via, from) = (via.folder.path().display(), again.path().display());
+                format!("To hand it over: quiet-mesh rekey {via} --from {from}")
+            };
+            steps.push(format!(
+                "This cancels epoch {was}, so it is made again without that station, as epoch-{} from run {}. {step}",
+                again.roster.epoch, again.roster.first_run
+            ));
+            new.push(again);
+        }
+        let (asked, crew) = (request.asked.clone(), [&request.crew[..], &steps].concat());
+        Request { asked, crew }.write_to(new[0].path())?;
+        new.iter().try_for_each(NewEpoch::sync)?;
+        via.check_is_in_time(&new[0].announcement()?)?;
+        Ok((new, steps))
+    }
+
+    /// The change as it applies to `last`. If it `is_made` there already, that is none.
+    fn edit<'a>(&self, last: &'a OperatorFolder, via: &Via, is_made: bool) -> Result<Edit<'a>> {
+        let (status, catalog) = (&via.status, via.catalog);
         let kept = Some(last.path().join(SCENARIO)).filter(|it| it.exists());
         let folder = (kept.or(self.target().scenario.clone())).with_context(|| {
             format!(
@@ -264,16 +459,28 @@ impl Change {
         let mut changes = RosterChanges {
             committed: status.last_commit,
             aired: status.epoch,
+            sighting: Some(via.seen.clone()),
             have_all_followed: have_all_followed(&last.roster, &self.target().via),
             ..Default::default()
         };
         match self {
+            _ if is_made => {}
             Change::Add { positions, .. } => survey.add_rovers(positions)?,
             Change::Replace { id, .. } | Change::Stolen { id, .. } => {
                 let id = last.roster.find(id)?;
+                changes
+                    .stolen
+                    .extend(matches!(self, Change::Stolen { .. }).then_some(id));
                 match (self, last.roster.role(id)) {
                     (Change::Stolen { .. }, Role::Rover | Role::Retired) => changes.retire.push(id),
-                    (_, Role::Retired) => changes.reinstate.push(id),
+                    (_, Role::Retired) => {
+                        changes.reinstate.push(id);
+                        // A move has taken its role, if it stood in the fence.
+                        let row = survey.scenario.stations.get_mut(usize::from(id));
+                        if let Some(row) = row.filter(|it| it.role == Role::Retired) {
+                            row.role = last.former_role(id)?.unwrap_or(Role::Rover);
+                        }
+                    }
                     _ => changes.replace.push(id),
                 }
             }
@@ -288,10 +495,7 @@ impl Change {
             scenario.fit_fence()?;
         }
         scenario.algorithm(catalog)?;
-        let mut site = site_of(&scenario, last.site()?.as_ref())?;
-        if let (Change::Replace { .. } | Change::Stolen { .. }, Some(site)) = (self, &mut site) {
-            site.secret = *random_secret()?;
-        }
+        let site = site_of(&scenario, last.site()?.as_ref())?;
         Ok(Edit {
             last,
             scenario,
@@ -303,207 +507,25 @@ impl Change {
     }
 }
 
-impl Via<'_> {
-    /// The first run by which `edit` can have spread from here, with so many runs of `slack`.
-    fn earliest_run(&self, edit: &Edit, links: &[Epoch], slack: Run) -> Result<Run> {
-        let (mut trial, chain) = (roster_of(&edit.scenario)?, Chain::new(links.into()));
-        trial.first_run = edit.last.roster.first_run + 1;
-        let trial = edit.last.followed_by(trial, &edit.changes, self.catalog)?;
-        let trial = trial_announcement(edit.last, &trial, edit.site.as_ref(), &edit.changes)?;
-        let ((fleet, _), all) = (fleet_of(&self.folder, self.catalog)?, self.home.all(&[])?);
-        let needs = |during: &Epoch| {
-            let known = all.iter().find(|it| it.roster.epoch == during.number);
-            let len = known.map_or(trial.len(), |it| it.abridged_len(&trial));
-            let mut needs = Allowance::of(&fleet, len as u16);
-            (needs.runs, needs.alone) = (needs.runs + slack, needs.alone + slack);
-            needs
-        };
-        let next_run =
-            next_run_of(&self.folder).context("that station lacks the time: give --via another")?;
-        let start = fleet.link().start;
-        let start_ns = chain.earliest_start_ns(start.ns_of(next_run), needs);
-        let before = in_force(links, start_ns - 1).map_or(start, |it| it.start);
-        Ok(before.next_run(start_ns))
-    }
-
-    fn write(
-        &self,
-        edit: &Edit,
-        last: &OperatorFolder,
-        changes: &RosterChanges,
-        first_run: Run,
-    ) -> Result<OperatorFolder> {
-        let (mut roster, site) = (roster_of(&edit.scenario)?, edit.site.as_ref());
-        roster.first_run = first_run;
-        let roster = last.followed_by(roster, changes, self.catalog)?;
-        let out = self.home.path().join(format!("epoch-{}", roster.epoch));
-        announce(&out, last, &roster, site, Secret::Random, changes)?;
-        if roster.fence != last.roster.fence {
-            edit.scenario.save_for_crew(&out)?;
-        }
-        keep(&edit.scenario, &out)?;
-        OperatorFolder::open(&out)
-    }
-
-    /// Writes the epoch of `edit` and hands it over. Returns it, and the one that was given: a later, if it came too late.
-    fn issue(&self, edit: &Edit, first_run: Run, links: &[Epoch]) -> Result<[OperatorFolder; 2]> {
-        let (via, catalog) = (&self.folder, self.catalog);
-        let made = self.write(edit, edit.last, &edit.changes, first_run)?;
-        let (mut given, mut no_change) = (
-            OperatorFolder::open(&made.path())?,
-            RosterChanges::default(),
-        );
-        (no_change.committed, no_change.aired) = (self.status.last_commit, self.status.epoch);
-        for tries in 1.. {
-            match check_time_to_spread(via, &announcement(&given)?, next_run_of(via), catalog) {
-                Err(error) if error.is::<TooSoon>() && tries < TRIES => {
-                    let first_run = self.earliest_run(edit, links, 1 << tries >> 2)?;
-                    given = self.write(edit, &given, &no_change, first_run)?;
-                }
-                Err(error) => return Err(error),
-                Ok(()) => break,
-            }
-        }
-        let bytes = &announcement(&given)?;
-        let hand_over = || {
-            hand_announcement(via, bytes, catalog)?;
-            via.client().reload()?;
-            anyhow::Ok(via.take_names(&given.path())?)
-        };
-        hand_over().with_context(|| {
-            format!(
-                "the epoch is made, but has not reached the fleet: `rekey` a station --from {}",
-                given.path().display()
-            )
-        })?;
-        // New hardware that has not left yet need not wait to hear it.
-        for home in self.home.all(&[])? {
-            let epoch = home.roster.epoch;
-            let came_with_it = |it: &(_, &u32)| *it.1 == epoch && epoch > self.status.epoch;
-            for (&id, _) in given.roster.joined.iter().filter(came_with_it) {
-                drop(install_announcement(
-                    &Folder::of(&home.path(), id),
-                    bytes,
-                    catalog,
-                ));
-            }
-        }
-        Ok([made, given])
-    }
-
-    fn check_can_pass_on(&self, edit: &Edit) -> Result<()> {
-        let (status, latest, changes) = (&self.status, &edit.last.roster, &edit.changes);
-        ensure!(
-            latest.fleet_id.as_ref() == Some(&status.fleet),
-            "--via names a station of another fleet"
-        );
-        ensure!(
-            (status.next_epoch.as_ref()).map_or(status.epoch, |it| it.epoch) <= latest.epoch,
-            "that station has an epoch that these folders do not know of: use the copy of them that made it"
-        );
-        let shut_out = [&changes.retire, &changes.replace, &latest.retired];
-        ensure!(
-            !shut_out.iter().any(|it| it.contains(&status.station)),
-            "that station is to be shut out: give --via another"
-        );
-        let is_cut_off = |run| {
-            status.role == Role::Relay
-                && latest.fence.is_some()
-                && !has_most_relays(&self.folder.client(), run)
-        };
-        ensure!(
-            !status.silent && !status.last_run.is_some_and(is_cut_off),
-            "that station is silent or cut off: give --via one that took part in the last run"
-        );
-        Ok(())
-    }
+/// The latest epoch up to that `number` that the station holds.
+fn last_held<'a>(via: &'a Via, number: u32) -> &'a Roster {
+    let earlier = via.seen.held.iter().filter(|it| it.epoch <= number);
+    earlier
+        .max_by_key(|it| it.epoch)
+        .unwrap_or(via.seen.in_force())
 }
 
-impl Target {
-    /// The change has `made` one epoch, and takes effect with the epoch that was `given`. It is told against
-    /// the `last` epoch that the station held.
-    fn report(
-        &self,
-        edit: &Edit,
-        (last, taken_back): (&Roster, &[Roster]),
-        made: &OperatorFolder,
-        given: &Roster,
-    ) -> Result<()> {
-        let (roster, out) = (&made.roster, made.path());
-        for warning in edit
-            .warnings
-            .iter()
-            .chain(&warnings(&edit.scenario, roster)?)
-        {
-            eprintln!("warning: {warning}");
-        }
-        let (epoch, first_run) = (given.epoch, given.first_run);
-        let out = PathBuf::from_iter(out.components().filter(|it| it.as_os_str() != "."));
-        let new = Vec::from_iter(
-            roster
-                .ids()
-                .filter(|id| roster.joined.get(id) == Some(&roster.epoch)),
-        );
-        let is_later = |id: &StationId| roster.joined.get(id) > Some(&last.epoch);
-        let replaced = Vec::from_iter(roster.ids().filter(is_later));
-        let mut difference = EpochDifference::between(last, roster, &replaced)?;
-        difference.take_back(taken_back, roster);
-        let folder = |id| Folder::of(&out, id).path().display().to_string();
-        let errand = |&id: &StationId| match &edit.scenario.stations[usize::from(id)] {
-            it if it.is_in_fence() => format!(
-                "Move {} to new hardware, and start that at {}.",
-                folder(id),
-                edit.scenario.locate(it.place)
-            ),
-            _ => format!("Move {} to new hardware, and start that.", folder(id)),
-        };
-        let crew = Vec::from_iter(new.iter().map(errand).chain(edit.crew.clone()));
-        let client = Folder::new(&self.via).client();
-        let runs = first_run.saturating_sub(client.status()?.last_run.unwrap_or(0));
-        let when = format!(
-            "It takes effect with run {first_run}, as epoch {epoch}, within {} s. `quiet-mesh status` shows who has it.",
-            runs * last.link().start.period_ns / 1_000_000_000
-        );
-        print(match self.json {
-            true => json!({
-                "epoch": epoch, "first_run": first_run, "out": out.to_string_lossy(), "changes": difference,
-                "folders": Vec::from_iter(new.iter().copied().map(folder)), "crew": crew,
-            }).to_string(),
-            false => [difference.lines(last, roster), vec![when], crew].concat().join("\n"),
-        })?;
-        Ok(())
-    }
-
-    fn await_commit(&self, given: &Roster) -> Result<()> {
-        if !self.wait {
-            return Ok(());
-        }
-        let client = Folder::new(&self.via).client();
-        loop {
-            let status = client.status()?;
-            // A blind relay sees no commit, only that the fence has changed over.
-            let has_fence = |run| {
-                status.role == Role::Relay
-                    && run >= given.first_run
-                    && has_most_relays(&client, run)
-            };
-            if status.last_commit.is_some_and(|it| it.epoch >= given.epoch)
-                || status.last_run.is_some_and(has_fence)
-            {
-                return Ok(());
-            }
-            ensure!(
-                status.last_run < Some(given.first_run + RUNS_AWAITED),
-                "that station has seen no run commit in epoch {}. If it is cut off, the fleet has not heard of the change: repeat it --via another station",
-                given.epoch
-            );
-            sleep(Duration::from_millis(200));
-        }
-    }
-}
-
-fn announcement(epoch: &OperatorFolder) -> Result<Vec<u8>> {
-    Ok(fs::read(
-        epoch.announcement().context("its announcement is gone")?,
-    )?)
+/// Whether `epoch` made folders for new hardware, all are still there, and no copy of one has been in a run.
+fn has_unused_folders(via: &Via, epoch: &OperatorFolder) -> bool {
+    let (new, latest) = (epoch.roster.new_hardware(), &via.latest().roster);
+    let is_unused = |id: &_| {
+        let folder = Folder::of(&epoch.path(), *id);
+        latest.joined.get(id) == Some(&epoch.roster.epoch)
+            && folder.path().exists()
+            && !folder.has_started()
+    };
+    let unseen = || unseen_since(&via.folder.client(), epoch.roster.first_run, new.clone());
+    let has_begun = via.status.last_run >= Some(epoch.roster.first_run)
+        && via.status.epoch >= epoch.roster.epoch;
+    !new.is_empty() && new.iter().all(is_unused) && (!has_begun || unseen().as_ref() == Some(&new))
 }

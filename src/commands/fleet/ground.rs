@@ -25,6 +25,12 @@ pub struct NewGround {
 }
 
 impl NewGround {
+    /// Tells this move from any other.
+    pub(super) fn asked(&self) -> Option<String> {
+        let file = self.ground.as_ref().or(self.built.as_ref())?;
+        super::request::with_file(&format!("move {:?}", self.floor_width), file)
+    }
+
     /// Changes the `survey` of the fleet whose roster is `last`, and returns the crew's steps.
     pub(super) fn lay_fence(&self, survey: &mut Survey, last: &Roster) -> Result<Vec<String>> {
         let (mut crew, before) = (Vec::new(), survey.scenario.stations.clone());

@@ -3,8 +3,11 @@
 mod changes;
 mod field;
 mod ground;
+mod issue;
+mod outcome;
 mod provision;
 mod rekey;
+mod request;
 mod via;
 mod warnings;
 

@@ -1,20 +1,20 @@
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::chain::Heading;
+use anyhow::{Result, ensure};
+use quiet_mesh_client::Status;
 use quiet_mesh_core::{Catalog, Fleet, Run, ScheduleKind, Site, StationId};
 use quiet_mesh_plan::RadioReach;
 use quiet_mesh_radio::Spot;
 use quiet_mesh_scenario::{Channel, Scenario, Survey};
 use quiet_mesh_station::{
-    Folder, OperatorFolder, Roster, RosterChanges, Secret, announce, provision, provision_after,
-    random_secret, sync_tree,
+    Folder, NewEpoch, OperatorFolder, Roster, RosterChanges, Secret, Sighting, WITH_OLD_FOLDERS,
+    random_secret,
 };
 use quiet_mesh_testbed::roster_of;
 use serde_json::json;
 
 use super::changes::EpochDifference;
-use super::via::have_all_followed;
+use super::via::{have_all_followed, sight};
 use super::warnings::{field_warnings, warnings};
 use crate::commands::meter::metered;
 use crate::commands::terminal::{counted, print};
@@ -59,6 +59,9 @@ pub struct Provision {
     /// Start a new season: tallies and state start again, and the stations keep the old results
     #[arg(long, requires = "after")]
     new_season: bool,
+    /// Bring the epoch of --after forward without the new season that it starts
+    #[arg(long, requires = "after", conflicts_with = "new_season")]
+    keep_season: bool,
     /// Take a fleet that has no fence, or is planned for the channel sinr, and so cannot hide from every placement of posts
     #[arg(long)]
     unfenced: bool,
@@ -92,18 +95,31 @@ impl Provision {
             .as_deref()
             .map(OperatorFolder::open)
             .transpose()?;
+        let _turn = last.as_ref().map(OperatorFolder::take_turn).transpose()?;
+        let sight =
+            |(via, last): (_, &OperatorFolder)| sight(&Folder::new(via), &last.roster, catalog);
+        let via = self
+            .via
+            .as_ref()
+            .zip(last.as_ref())
+            .map(sight)
+            .transpose()?;
+        let mut notes = Vec::new();
+        let last = match (last, &via) {
+            (Some(last), Some((_, seen))) => Some(self.catch_up(last, seen, &mut notes)?),
+            (last, _) => last,
+        };
         let scenario = self.read_scenario(last.as_ref(), catalog)?;
         let last_site = last.as_ref().map_or(Ok(None), OperatorFolder::site)?;
         let mut site = site_of(&scenario, last_site.as_ref())?;
         let mut roster = roster_of(&scenario)?;
         roster.first_run = self.first_run.unwrap_or(0);
         self.check_fence(&roster, last.as_ref().map(|it| &it.roster))?;
-        let mut notes = Vec::new();
         let (mut changes, mut difference) = Default::default();
         if let Some(folder @ OperatorFolder { roster: last, .. }) = &last {
-            changes = self.changes(last)?;
+            changes = self.changes(last, via)?;
             roster = folder.followed_by(roster, &changes, catalog)?;
-            difference = EpochDifference::between(last, &roster, &changes.replace)?;
+            difference = EpochDifference::between(last, &roster)?;
             let successors = folder.successors()?;
             if let Some(epoch) = self.taken_back_has_begun {
                 let is_taken_back = successors.iter().any(|it| it.epoch == epoch);
@@ -113,10 +129,23 @@ impl Provision {
                 );
             }
             difference.take_back(&successors, &roster);
-            notes = self.notes(successors.last().unwrap_or(last), &roster);
+            notes.extend(self.notes(successors.last().unwrap_or(last), &roster));
+            notes.extend(
+                changes
+                    .sighting
+                    .as_ref()
+                    .and_then(|it| time_at_station(it, &roster)),
+            );
+            notes.extend(folder.stolen()?.into_iter().map(|id| {
+                format!(
+                    "The hardware that was {} in epoch {} is stolen, and stays shut out.",
+                    last.describe(id),
+                    last.epoch
+                )
+            }));
+            notes.extend(brought_forward(folder, &roster)?);
             if site != last_site || roster.origin != last.origin || roster.fence != last.fence {
-                let change = "the ground, the fence or their settings".to_owned();
-                difference.settings.push(change);
+                difference.note_new_ground();
             }
             if let Some(site) = site.as_mut().filter(|_| difference.shuts_out_hardware()) {
                 site.secret = *random_secret()?;
@@ -128,28 +157,44 @@ impl Provision {
             eprintln!("warning: {warning}");
         }
         let (out, site) = (&self.out, site.as_ref());
-        let new_hardware = metered("Writing the folders", |_| {
-            let new = match &last {
-                Some(last) if self.over_the_air => Some(announce(
-                    out,
-                    last,
-                    &roster,
-                    site,
-                    Secret::Random,
-                    &changes,
-                )?),
-                Some(last) => {
-                    provision_after(out, last, &roster, site, Secret::Random).map(|()| None)?
+        metered("Writing the folders", |_| {
+            let new = match last.as_ref().map(|it| (it, &changes)) {
+                Some(after) if self.over_the_air => {
+                    NewEpoch::over_the_air(out, after, &roster, site, Secret::Random)?
                 }
-                None => provision(out, &roster, site, Secret::Random).map(|()| None)?,
+                after => NewEpoch::by_hand(out, after, &roster, site, Secret::Random)?,
             };
-            keep(&scenario, out).map(|()| new)
+            keep(&scenario, &new)?;
+            new.sync()?;
+            new.finish()
         })?;
+        let new_hardware = self.over_the_air.then(|| roster.new_hardware());
         let last = last.as_ref().map_or(&roster, |last| &last.roster);
         let mut lines = difference.lines(last, &roster);
         lines.extend(notes);
         lines.extend(self.next_steps(last, &roster, new_hardware.as_deref()));
         self.report(&roster, &fleet, &difference, &lines)
+    }
+
+    /// Folders that lack an epoch of the fleet go on from the station's record of it.
+    fn catch_up(
+        &self,
+        last: OperatorFolder,
+        seen: &Sighting,
+        notes: &mut Vec<String>,
+    ) -> Result<OperatorFolder> {
+        let Some(held) = last.lacks(&seen.held)? else {
+            return Ok(last);
+        };
+        let epoch = held.epoch;
+        ensure!(
+            !self.over_the_air,
+            "that station has epoch {epoch}, which these folders do not know of: {WITH_OLD_FOLDERS}"
+        );
+        notes.push(format!(
+            "These folders lack epoch {epoch}, so this one goes on from that station's record of it."
+        ));
+        Ok(last.adopt(held))
     }
 
     fn read_scenario(&self, last: Option<&OperatorFolder>, catalog: &Catalog) -> Result<Scenario> {
@@ -221,7 +266,7 @@ impl Provision {
         Ok(lines.iter().try_for_each(print)?)
     }
 
-    fn changes(&self, last: &Roster) -> Result<RosterChanges> {
+    fn changes(&self, last: &Roster, via: Option<(Status, Sighting)>) -> Result<RosterChanges> {
         let ids =
             |given: &[String]| -> Result<_> { given.iter().map(|it| last.find(it)).collect() };
         Ok(RosterChanges {
@@ -231,11 +276,10 @@ impl Provision {
             change_schedule: self.change_schedule || self.unfenced && is_fenced(last),
             without_old_quorum: self.without_old_quorum,
             new_season: self.new_season,
+            keep_season: self.keep_season,
             share_air: self.share_air,
-            committed: self
-                .via
-                .as_deref()
-                .map_or(Ok(None), |it| last_commit(it, last))?,
+            committed: via.as_ref().and_then(|it| it.0.last_commit),
+            sighting: via.map(|it| it.1),
             reached: self
                 .taken_back_has_begun
                 .max(self.has_committed.then_some(last.epoch)),
@@ -248,7 +292,7 @@ impl Provision {
     fn notes(&self, latest: &Roster, roster: &Roster) -> Vec<String> {
         let (epoch, run, mut notes) = (latest.epoch, latest.first_run, Vec::new());
         if epoch > roster.reached {
-            notes.push(match run < roster.first_run {
+            notes.push(match latest.start().ns < roster.start().ns {
                 true => format!("A station that has epoch {epoch} plays it from run {run} until this one begins. To cancel it, say --first-run {run}."),
                 false => format!("This cancels epoch {epoch} at every station that gets it before run {run}."),
             });
@@ -299,7 +343,10 @@ impl Provision {
             roster.has_stayed_since(last.epoch, id)
                 && !roster.has_stayed_since(last.epoch.saturating_sub(1), id)
         };
-        if self.over_the_air && run <= last.first_run && roster.ids().any(came_with_last) {
+        if self.over_the_air
+            && roster.start().ns <= last.start().ns
+            && roster.ids().any(came_with_last)
+        {
             steps.push(format!(
                 "Hardware that came with epoch {} hears nothing before run {}, so it needs that command too, with --catch-up.",
                 last.epoch, last.first_run
@@ -318,31 +365,46 @@ impl Provision {
     }
 }
 
-/// That of the running station in `via`, which must be of the fleet of `last`.
-fn last_commit(via: &Path, last: &Roster) -> Result<Option<Heading>> {
-    let status = Folder::new(via).client().status()?;
-    ensure!(
-        last.fleet_id.as_ref() == Some(&status.fleet),
-        "{} is a station of another fleet",
-        via.display()
-    );
-    Ok(status.last_commit)
+/// The changes of the `last` epoch that `roster` makes sooner than was planned.
+fn brought_forward(last: &OperatorFolder, roster: &Roster) -> Result<Vec<String>> {
+    let start_ns = roster.start().ns;
+    let before = last.ancestor_before(start_ns)?;
+    let Some(before) = before.filter(|_| start_ns < last.roster.start().ns) else {
+        return Ok(Vec::new());
+    };
+    let mut planned = last.roster.clone();
+    planned.season = planned.season.min(roster.season);
+    let lines = EpochDifference::between(&before, &planned)?.lines(&before, &planned);
+    let from = |line| format!("brought forward from run {}: {line}", planned.first_run);
+    Ok(lines.into_iter().map(from).collect())
 }
 
-/// Keeps an epoch's `scenario` in its folder, less its script, and syncs the whole.
-pub(super) fn keep(scenario: &Scenario, out: &Path) -> Result<()> {
+/// When `roster` begins by the count of a station, if that has another number for the time.
+fn time_at_station(seen: &Sighting, roster: &Roster) -> Option<String> {
+    let (run, wait_ns) = (
+        seen.in_force().start().run_at(&roster.start()),
+        roster.start().ns - seen.next_run_ns?,
+    );
+    (run != roster.first_run).then(|| {
+        format!("By its present count, that station gets there with run {run}, {} s after its next run starts.", wait_ns / 1_000_000_000)
+    })
+}
+
+/// Keeps an epoch's `scenario` in its folder, less its script.
+pub(super) fn keep(scenario: &Scenario, new: &NewEpoch) -> Result<()> {
+    let out = new.path();
     let mut scenario = scenario.clone();
     (scenario.inputs, scenario.faults, scenario.moves) = Default::default();
     scenario.save(out.join(SCENARIO))?;
-    let (roster, mesh) = (OperatorFolder::open(out)?.roster, scenario.mesh());
-    for (&id, _) in roster.joined.iter().filter(|it| *it.1 == roster.epoch) {
+    let mesh = scenario.mesh();
+    for id in new.roster.new_hardware() {
         let (place, range_m) = (mesh.stations[usize::from(id)], mesh.full_range_m(id.into()));
         let folder = Folder::of(out, id);
         if folder.path().exists() {
             folder.keep_spot(Spot { place, range_m })?;
         }
     }
-    sync_tree(out).context("cannot sync the new folders")
+    Ok(())
 }
 
 fn is_fenced(roster: &Roster) -> bool {

@@ -31,6 +31,7 @@ pub struct Rekey {
 impl Rekey {
     pub(super) fn run(self, catalog: &Catalog) -> Result<()> {
         let folder = Folder::new(&self.folder);
+        OperatorFolder::check_is_finished(&self.from)?;
         let from = self.source(&folder, catalog)?;
         if !from.is_file() {
             let running = (folder.client().status().ok()).map(|it| (it.fleet, it.station));
@@ -58,7 +59,7 @@ impl Rekey {
         };
         tell_station(&folder, &next)?;
         let beside = from.parent().filter(|_| from.is_file());
-        (folder.take_names(beside.unwrap_or(&from)))
+        (folder.take_names(beside.unwrap_or(&from), catalog))
             .context("the epoch is installed, but not its names")?;
         let Installed { epoch, first_run } = next;
         Ok(match self.json {

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
-use quiet_mesh_client::{Client, FenceReport, RunStatus, Status};
-use quiet_mesh_core::{Role, Run};
-use quiet_mesh_station::{Folder, Roster};
+use anyhow::{Result, ensure};
+use quiet_mesh_client::{Client, FenceReport, RunReport, RunStatus, Status};
+use quiet_mesh_core::{Catalog, Role, Run, StationId};
+use quiet_mesh_station::{Folder, Roster, Sighting, epoch_of, epochs_held};
 use serde_json::json;
 
 /// A station that is up is in one of so many runs.
@@ -22,6 +23,47 @@ pub(super) fn next_run_of(folder: &Folder) -> Option<Run> {
         }
     }
     None
+}
+
+/// What the running station in `via` shows. It must be of the fleet of `roster`.
+pub(super) fn sight(
+    via: &Folder,
+    roster: &Roster,
+    catalog: &Catalog,
+) -> Result<(Status, Sighting)> {
+    loop {
+        let (held, next_run) = (epochs_held(via, catalog)?, next_run_of(via));
+        let status = via.client().status()?;
+        ensure!(
+            roster.fleet_id.as_ref() == Some(&status.fleet),
+            "--via names a station of another fleet"
+        );
+        // A run's number has a time only in its own epoch.
+        if epoch_of(via)? == held[0].epoch {
+            let seen = Sighting {
+                next_run_ns: next_run.map(|it| held[0].start().ns_of(it.max(held[0].first_run))),
+                is_with_fleet: is_with_fleet(&via.client(), &status),
+                held,
+            };
+            return Ok((status, seen));
+        }
+    }
+}
+
+/// Whether the station heard of most rovers or most relays in its last run. A new fleet has had none.
+fn is_with_fleet(client: &Client, status: &Status) -> bool {
+    let has_most_rovers = |report: RunReport| {
+        let heard = report
+            .abort
+            .and_then(|it| Some((it.rovers_heard?, it.rovers_needed)));
+        report.status == RunStatus::Committed
+            || heard.is_some_and(|(heard, needed)| heard >= needed || 2 * heard > status.rovers)
+    };
+    status.last_run.map_or(status.epoch == 0, |run| {
+        status.last_commit.is_some_and(|it| it.run >= run)
+            || has_most_relays(client, run)
+            || client.run(run).is_ok_and(has_most_rovers)
+    })
 }
 
 /// The last run, if a rover has committed it, or a relay has heard of most of the fence in it.
@@ -50,20 +92,30 @@ pub(super) fn have_all_followed(roster: &Roster, via: &Path) -> bool {
         return false;
     };
     let from = last.run.saturating_sub(RUNS_RECALLED).max(roster.first_run);
-    let mut unseen = Vec::from_iter(roster.ids().filter(|&id| roster.role(id) != Role::Retired));
-    for run in client.runs(from).unwrap_or_default() {
+    let active = roster.ids().filter(|&id| roster.role(id) != Role::Retired);
+    unseen_since(&client, from, active.collect()).is_some_and(|it| it.is_empty())
+}
+
+/// Those of these stations that were in no run `from` that one on. Only a rover can tell.
+pub(super) fn unseen_since(
+    client: &Client,
+    from: Run,
+    mut unseen: Vec<StationId>,
+) -> Option<Vec<StationId>> {
+    client.status().ok().filter(|it| it.role == Role::Rover)?;
+    for run in client.runs(from).ok()? {
         if let Some((excluded, result)) = run.excluded.zip(run.result) {
             let down = result["relays_down"].as_array();
             let is_down = |id| down.is_some_and(|it| it.contains(&json!(id)));
             unseen.retain(|&id| excluded.contains(&id) || is_down(id));
         }
     }
-    unseen.is_empty()
+    Some(unseen)
 }
 
 /// A warning, if `next` keeps no quorum of the members of the last run that the rover `via` committed.
 pub(super) fn lost_quorum(via: &Folder, status: &Status, next: &Roster) -> Option<String> {
-    let last = status.last_commit?;
+    let last = status.last_commit.filter(|it| it.epoch < next.epoch)?;
     let (excluded, link) = (via.client().run(last.run).ok()?.excluded?, next.link());
     let members = link.ids().filter(|id| !excluded.contains(id));
     let lacking = -link.margin(last.joining.unwrap_or(last.voters), members);

@@ -79,6 +79,14 @@ impl Chain {
         self.0.iter().fold(0, |most, it| most.max(it.season)) + 1
     }
 
+    /// Takes the last era never to have begun, so that the next epoch needs the quorum that it went without.
+    pub fn void_last_era(&mut self) {
+        let era = self.last().floor.epoch;
+        let first = self.0.partition_point(|it| it.number < era);
+        let floor = self.0[first - 1].floor;
+        self.0[first..].iter_mut().for_each(|it| it.floor = floor);
+    }
+
     /// The earliest start of an epoch that is handed over at `now_ns`, and `needs` so long to spread while
     /// a given one is in force. It waits its turn behind any that starts sooner, and cancels the others.
     pub fn earliest_start_ns(&self, now_ns: i128, needs: impl Fn(&Epoch) -> Allowance) -> i128 {
@@ -103,7 +111,7 @@ impl Chain {
                 since: number,
                 gap: 0..0,
             }),
-            Holder::AsIn(epoch) => self.tenure(id, epoch),
+            Holder::AsIn(epoch) => self.tenure(id, epoch, floor),
         };
         let mut next = Epoch {
             number,
@@ -146,13 +154,14 @@ impl Chain {
     }
 
     /// That in the next epoch of the machine which was rover `id` in `epoch`.
-    fn tenure(&self, id: usize, epoch: u32) -> Option<Tenure> {
+    fn tenure(&self, id: usize, epoch: u32, floor: Electorate) -> Option<Tenure> {
         let held = |it: &Epoch| it.rovers.get(id)?.clone();
         let since = held(self.0.iter().find(|it| it.number == epoch)?)?.since;
         let its_own = |it: &Epoch| Some((it.number, held(it).filter(|it| it.since == since)?.gap));
         let (last_in, mut gap) = self.0.iter().rev().find_map(its_own)?;
         if last_in < self.last().number {
-            let start = if gap.is_empty() {
+            // No voters before the floor are counted, so a gap there need not cost the votes since.
+            let start = if gap.is_empty() || gap.end <= floor.epoch {
                 last_in + 1
             } else {
                 gap.start

@@ -70,12 +70,19 @@ impl Charter {
 }
 
 impl Enclosure {
-    /// Parses the `signed` part of an announcement. The layout before ends where three lists would be empty.
+    /// Parses the `signed` part of an announcement.
     pub fn read(signed: &[u8]) -> Option<(Charter, Enclosure)> {
+        Self::read_with(signed).map(|(charter, enclosure, ())| (charter, enclosure))
+    }
+
+    /// The same, and the lists that follow. An earlier release's ends where up to five lists would be empty.
+    pub fn read_with<T: serde::de::DeserializeOwned>(
+        signed: &[u8],
+    ) -> Option<(Charter, Enclosure, T)> {
         let [5..=ANNOUNCEMENT_LAYOUT, content @ ..] = signed else {
             return None;
         };
-        postcard::from_bytes(&[content, &[0; 3]].concat()).ok()
+        postcard::from_bytes(&[content, &[0; 5]].concat()).ok()
     }
 
     /// The announced terrain, if it follows from the `known` one.

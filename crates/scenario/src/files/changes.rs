@@ -18,7 +18,13 @@ impl Survey {
     /// Adds the rovers of a file of positions to the roster's end.
     pub fn add_rovers(&mut self, path: &Path) -> Result<()> {
         let (file, scenario) = (Source::new(path), &mut self.scenario);
-        let added = Roster::read(&file, Ids::Any, scenario.origin, None, scenario.range_m)?;
+        let added = Roster::read(
+            &file,
+            Ids::After(scenario.stations.len() as u32),
+            scenario.origin,
+            None,
+            scenario.range_m,
+        )?;
         ensure!(
             added.frame.origin == scenario.origin,
             "{file}: the fleet was planned in metres with no `origin`, so degrees cannot be placed; give metres"

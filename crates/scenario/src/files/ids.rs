@@ -17,6 +17,8 @@ pub enum Ids {
     FromZero,
     /// Any. Those under N are kept, and the others take the numbers left over, as listed.
     Any,
+    /// The same for rows that follow so many others, unless the file numbers them from 0.
+    After(u32),
 }
 
 impl Ids {
@@ -29,10 +31,18 @@ impl Ids {
             return Ok((0..).take(table.len()).collect());
         };
         // As few stations as can be are renumbered, so that no user's id comes to mean another.
-        let (count, last) = (ids.len(), ids.len() as u32 - 1);
+        let count = ids.len() as u32;
+        let first = match self {
+            Ids::After(first) if ids.iter().any(|&it| it >= count) => first,
+            _ => 0,
+        };
+        let last = first + count - 1;
         let taken: HashSet<u32> = ids.iter().copied().collect();
-        let free = (0..=last).filter(|id| !taken.contains(id));
-        let high = table.rows().zip(&mut ids).filter(|it| *it.1 > last);
+        let free = (first..=last).filter(|id| !taken.contains(id));
+        let high = table
+            .rows()
+            .zip(&mut ids)
+            .filter(|it| !(first..=last).contains(it.1));
         for (nth, ((row, id), new)) in high.zip(free).enumerate() {
             let (cell, line) = (row.at(ID), row.line);
             if self == Ids::FromZero {
@@ -40,6 +50,11 @@ impl Ids {
                     "{cell}: {id} is too high: the ids of {count} stations run from 0 to {last}; \
                      to keep other numbers, call the column `name`"
                 );
+            } else if nth == 0 && first > 0 {
+                table.file.warn(format!(
+                    "the new stations are numbered {first} to {last}, so other ids take the free \
+                     numbers: {id} on line {line} is station {new}"
+                ));
             } else if nth == 0 {
                 table.file.warn(format!(
                     "stations are numbered 0 to {last}, so higher ids take the free numbers: \

@@ -95,7 +95,7 @@ fn next_run(state: &State, run: Run) -> NextRun {
 }
 
 pub(super) fn roster(folder: &Folder, identity: &Identity) -> Vec<RosterEntry> {
-    let names = folder.names();
+    let names = folder.names(&identity.card.roster);
     let entry = |(station, &role)| RosterEntry {
         station,
         name: names.get(usize::from(station)).cloned().flatten(),

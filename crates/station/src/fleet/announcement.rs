@@ -12,6 +12,7 @@ use serde::Deserialize;
 use zeroize::Zeroizing;
 
 use super::Roster;
+use super::ancestry::Ancestry;
 
 /// The secret from which the operator's signature and every station's [`Recipient`] follow.
 pub(super) struct OperatorKey(pub Zeroizing<[u8; 32]>);
@@ -20,6 +21,7 @@ pub(super) struct Announcement {
     /// Less its fleet's id, its lineage and its terrain.
     roster: Roster,
     pub enclosure: Enclosure,
+    pub ancestry: Ancestry,
 }
 
 impl OperatorKey {
@@ -35,7 +37,7 @@ impl OperatorKey {
     /// The signed announcement of `roster`'s epoch, with a rover's `keys`.
     pub fn announce(
         &self,
-        roster: &Roster,
+        (roster, ancestry): (&Roster, &Ancestry),
         terrain: &Terrain,
         key_id: &str,
         (keys, ground_secret): (&Keys, Option<&[u8; 32]>),
@@ -50,6 +52,10 @@ impl OperatorKey {
         };
         let content = (roster.charter(), enclosure);
         let mut bytes = postcard::to_extend(&content, vec![LAYOUT])?;
+        // Earlier releases and the firmware read no further, so these need no new layout.
+        if *ancestry != Ancestry::default() || !roster.renamed.is_empty() {
+            bytes = postcard::to_extend(&(ancestry, &roster.renamed), bytes)?;
+        }
         bytes.extend(self.signing_key().sign(&bytes).to_bytes());
         ensure!(
             bytes.len() <= MAX_ANNOUNCEMENT_LEN,
@@ -121,13 +127,21 @@ impl Announcement {
         let signed = recipient.verify(bytes).context(
             "it is damaged, or was not signed with the operator key of this station's epoch",
         )?;
-        if let Some((charter, enclosure)) = Enclosure::read(signed) {
-            let roster = Roster::of_charter(charter);
-            return Ok(Announcement { roster, enclosure });
+        if let Some((charter, enclosure, (ancestry, renamed))) = Enclosure::read_with(signed) {
+            let roster = Roster {
+                renamed,
+                ..Roster::of_charter(charter)
+            };
+            return Ok(Announcement {
+                roster,
+                enclosure,
+                ancestry,
+            });
         }
         let (roster, (key_id, terrain_id, terrain_patch, keys)) = convert_announcement(signed)?;
         Ok(Announcement {
             roster: Roster::deserialize(roster)?,
+            ancestry: Ancestry::default(),
             enclosure: Enclosure {
                 key_id,
                 terrain_id,
@@ -159,7 +173,7 @@ mod tests {
         let mut roster = Roster::new(Class::new(4, 3, 1, 2), &roles, vec!["census".into()]);
         (roster.epoch, roster.first_run, roster.class.input_bits) = (5, 6, 7);
         let bytes = OperatorKey([3; 32].into()).announce(
-            &roster,
+            (&roster, &Ancestry::default()),
             &roster.terrain(None),
             "id",
             (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),

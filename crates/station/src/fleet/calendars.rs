@@ -5,6 +5,7 @@ use quiet_mesh_core::chain::Start;
 use quiet_mesh_core::{Calendar, Timing};
 
 use super::Roster;
+use super::prospects::Prospects;
 
 impl Roster {
     /// Whether a station that has missed this epoch would play other slots than the rest.
@@ -18,24 +19,31 @@ impl Roster {
     pub(super) fn keep_time(
         &mut self,
         start: Start,
-        all: &[(&Roster, Calendar)],
+        (all, prospects): (&[(&Roster, Calendar)], &Prospects),
         [last, before]: [&Roster; 2],
         may_share_air: bool,
     ) -> Result<()> {
         let origin_ns = i64::try_from(start.ns_of(0)).context("the first run is centuries away")?;
         let has_its_periods =
             |it: Start| (it.ns_of(0), it.period_ns) == (start.ns_of(0), start.period_ns);
+        let may_be_in_force = |it: &&(&Roster, _)| {
+            it.0.epoch >= self.reached
+                && prospects
+                    .never_begun()
+                    .all(|never| never.epoch != it.0.epoch)
+        };
+        let unpassed = Vec::from_iter(all.iter().filter(may_be_in_force).copied());
         self.shift_ns = last.shift_ns;
         if !has_its_periods(last.start()) || self.is_out_of_step_with(last) {
             self.shift_ns = origin_ns + before.offset_ns;
             if self.fence.is_some() || last.fence.is_some() {
-                self.keep_clear(all, [last, before], may_share_air)?;
+                self.keep_clear([all, &unpassed], [last, before], may_share_air)?;
             }
         }
         // The first run waits for the run before, in whichever epoch that is played.
         let own = self.calendar();
-        for (other, calendar) in all.iter().filter(|it| it.0.epoch >= self.reached) {
-            if other.first_run < self.first_run && has_its_periods(other.start()) {
+        for (other, calendar) in &unpassed {
+            if other.start().ns < start.ns && has_its_periods(other.start()) {
                 self.shift_ns = self.shift_ns.max(own.in_turn_with(calendar).shift_ns);
             }
         }
@@ -46,17 +54,14 @@ impl Roster {
     /// Puts the runs off to a part of the period that no earlier epoch has used.
     fn keep_clear(
         &mut self,
-        all: &[(&Roster, Calendar)],
+        [all, unpassed]: [&[(&Roster, Calendar)]; 2],
         latest: [&Roster; 2],
         may_share_air: bool,
     ) -> Result<()> {
         let calendar = self.calendar();
         let [was, is] = [latest[0], self].map(|it| Timing::of(&it.class));
-        let (latest, unpassed) = (
-            latest.map(Roster::calendar),
-            all.iter().filter(|it| it.0.epoch >= self.reached),
-        );
-        let in_use = Vec::from_iter(unpassed.map(|it| it.1).chain(latest));
+        let latest = latest.map(Roster::calendar);
+        let in_use = Vec::from_iter(unpassed.iter().map(|it| it.1).chain(latest));
         let clear_of = match calendar.clear_of(&in_use) {
             Some(_) => Calendar::clear_of,
             None => Calendar::interleaved_with,

@@ -101,10 +101,18 @@ pub fn outfit_of(folder: &Folder, catalog: &Catalog) -> Result<(Outfit, PublicFl
     Ok((outfit, identity.radio_fleet()))
 }
 
-/// The number of each epoch that this folder holds, in force or waiting.
-pub fn epochs_held(folder: &Folder, catalog: &Catalog) -> Result<Vec<u32>> {
+/// The roster of each epoch that this folder holds, from the one in force.
+pub fn epochs_held(folder: &Folder, catalog: &Catalog) -> Result<Vec<Roster>> {
     let epochs = Epochs::lock(folder, catalog)?;
-    Ok(epochs.rosters().map(|it| it.epoch).collect())
+    Ok(epochs.rosters().cloned().collect())
+}
+
+impl Folder {
+    /// Whether a station has ever run here.
+    pub fn has_started(&self) -> bool {
+        let epochs = numbers(self).unwrap_or_default();
+        self.store().exists() || epochs.into_iter().any(|it| is_entered(self, it))
+    }
 }
 
 impl<'a> Epochs<'a> {

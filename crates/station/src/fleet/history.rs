@@ -3,6 +3,7 @@
 //! Any of them may have been given out, and may begin somewhere. So each is recorded before it is
 //! made, in the folder of every epoch that the operator could go back to.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -14,10 +15,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::identity::{parse_roster, parse_versioned};
+use super::turn::UNFINISHED;
 use super::{OperatorFolder, Roster};
 use crate::folder::{ROSTER_FILE, create_private_file, sync};
 
-/// One [`Record`] a line.
+/// One [`Record`] or [`Note`] a line.
 const HISTORY: &str = "history";
 
 /// The same, as one file under a name in each folder, so it gets a line wherever on the disk a folder
@@ -31,7 +33,7 @@ const SUCCESSORS_AIR: &str = "successors-air";
 const SUCCESSOR: &str = "successor";
 
 /// When an epoch was made, and its number. Two copies of a folder can give one number twice.
-type Rank = (u64, u32);
+pub(super) type Rank = (u64, u32);
 
 /// What is kept of an epoch. It holds no key.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,16 +44,36 @@ pub(super) struct Record {
     place: String,
     /// Whether it was carried by hand, and so began a key tree.
     pub is_by_hand: bool,
+    /// The epoch that it was made after. Releases up to 0.10.0 noted none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    parent: Option<Rank>,
     /// If a release that kept no history made it, the calendars that were noted beside it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unrecorded_successors: Option<Vec<Calendar>>,
+}
+
+/// What has been learned, and holds whichever folders are erased.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Note {
+    /// Any hardware that had this id before that epoch may be in a thief's hands.
+    Stolen { id: StationId, before: u32 },
+    /// The folder of that epoch was never whole, so no station has any of it.
+    Unfinished(Rank),
+    /// That epoch was taken back, and the fleet was seen to lack it.
+    NeverBegun(Rank),
 }
 
 /// What is known of a fleet's epochs.
 #[derive(Default)]
 pub(super) struct History {
     records: BTreeMap<Rank, Record>,
-    /// The operator's folders that are still there.
+    pub notes: BTreeSet<Note>,
+    /// The folder that the operator named.
+    home: PathBuf,
+    /// The folders that are being made, or whose making was interrupted.
+    pub unfinished: BTreeMap<PathBuf, Rank>,
+    /// The operator's folders that are still there, and any copies of them.
     folders: BTreeMap<PathBuf, Rank>,
     /// Every folder repeats every line, so each is parsed only once.
     lines: BTreeMap<String, Rank>,
@@ -67,7 +89,7 @@ pub(super) enum Gap {
 }
 
 impl Roster {
-    fn rank(&self) -> Rank {
+    pub(super) fn rank(&self) -> Rank {
         (self.issued_ms, self.epoch)
     }
 }
@@ -87,6 +109,7 @@ impl Record {
             },
             place: place.to_string_lossy().into(),
             is_by_hand: roster.leaves.is_empty(),
+            parent: None,
             unrecorded_successors: None,
         }
     }
@@ -103,6 +126,12 @@ impl Record {
     }
 }
 
+impl Note {
+    fn parse(line: &str) -> Option<Self> {
+        serde_json::from_str(line).ok()
+    }
+}
+
 impl OperatorFolder {
     /// The epochs that were made after this one, less their names and fences.
     pub fn successors(&self) -> Result<Vec<Roster>> {
@@ -111,8 +140,71 @@ impl OperatorFolder {
         Ok(later.map(|it| it.roster.clone()).collect())
     }
 
+    /// The epoch that was `made`, and those since that are on top of it or that `have_its_change`, less
+    /// their names and fences.
+    pub fn descendants(
+        &self,
+        made: &Roster,
+        have_its_change: Option<&dyn Fn(&Roster) -> bool>,
+    ) -> Result<Vec<Roster>> {
+        let (history, mut all) = (History::around(self)?, vec![made.clone()]);
+        for Record { roster, .. } in history.since(made) {
+            let is_on_top = all
+                .iter()
+                .any(|it| Some(it.rank()) == history.parent(roster.rank()));
+            if have_its_change.map_or(is_on_top, |it| it(roster))
+                && !history.was_never_begun(roster)
+            {
+                all.push(roster.clone());
+            }
+        }
+        Ok(all)
+    }
+
+    /// The latest epoch that this one was made on top of, and that starts before `ns`, less its names and fence.
+    pub fn ancestor_before(&self, ns: i128) -> Result<Option<Roster>> {
+        let history = History::around(self)?;
+        let ranks =
+            std::iter::successors(history.parent(self.roster.rank()), |&it| history.parent(it));
+        let mut ancestors = ranks.filter_map(|it| Some(&history.records.get(&it)?.roster));
+        Ok(ancestors.find(|it| it.start().ns < ns).cloned())
+    }
+
+    /// The highest of the epochs that a station has `held` of which these folders know nothing.
+    pub fn lacks<'a>(&self, held: &'a [Roster]) -> Result<Option<&'a Roster>> {
+        let history = History::around(self)?;
+        // One that was adopted stands for those before it.
+        let highest = held.iter().max_by_key(|it| it.epoch);
+        // A folder with no history knows of no epoch before its own.
+        let is_known = |held: &Roster| {
+            history.records.contains_key(&held.rank())
+                || history.rosters().all(|it| it.epoch > held.epoch)
+        };
+        Ok(highest.filter(|it| !is_known(it)))
+    }
+
+    /// The stations of this epoch whose hardware is on record as stolen.
+    pub fn stolen(&self) -> Result<Vec<StationId>> {
+        let stolen = History::around(self)?.stolen_from(&self.roster).into_iter();
+        Ok(stolen
+            .filter(|&id| self.roster.role(id) != Role::Retired)
+            .collect())
+    }
+
+    /// What `id` was until it was retired.
+    pub fn former_role(&self, id: StationId) -> Result<Option<Role>> {
+        Ok(History::around(self)?.role_until(&self.roster, id))
+    }
+
+    /// Records that the hardware which had `id` `before` that epoch is stolen, though it is shut out already.
+    pub fn note_theft(&self, id: StationId, before: u32) -> Result<()> {
+        let mut history = History::around(self)?;
+        history.notes.insert(Note::Stolen { id, before });
+        history.save(self, self.roster.reached)
+    }
+
     /// All the fleet's folders, from the oldest. It fails unless they reach every epoch that a station has `held`.
-    pub fn all(&self, held: &[u32]) -> Result<Vec<Self>> {
+    pub fn all(&self, held: &[Roster]) -> Result<Vec<Self>> {
         let history = History::around(self)?;
         let open = |path: &PathBuf| {
             Ok(OperatorFolder {
@@ -120,13 +212,14 @@ impl OperatorFolder {
                 ..Self::open(path)?
             })
         };
-        let all: Vec<_> = history.folders().map(open).collect::<Result<_>>()?;
+        let all: Vec<_> = history
+            .folders()
+            .into_values()
+            .map(open)
+            .collect::<Result<_>>()?;
         let kept = all.last().map(|it| it.roster.epoch);
-        match history
-            .rosters()
-            .rfind(|it| Some(it.epoch) > kept && held.contains(&it.epoch))
-        {
-            Some(Roster { epoch, .. }) => anyhow::bail!(
+        match held.iter().rfind(|it| Some(it.epoch) > kept) {
+            Some(Roster { epoch, .. }) => bail!(
                 "the folder of epoch {epoch} is gone: put it back, or take that epoch back with `provision --after`"
             ),
             None => Ok(all),
@@ -140,7 +233,8 @@ impl History {
     pub fn around(last: &OperatorFolder) -> Result<Self> {
         let (mut history, home) = (History::default(), fs::canonicalize(last.path())?);
         let (mut to_see, mut seen) = (Vec::from_iter(near(&home)), BTreeSet::new());
-        to_see.push(home);
+        to_see.push(home.clone());
+        history.home = home;
         while let Some(place) = to_see.pop() {
             let place = fs::canonicalize(place).ok();
             let Some(place) = place.filter(|it| seen.insert(it.clone())) else {
@@ -149,9 +243,46 @@ impl History {
             if fleet_at(&place).is_some_and(|id| id == last.roster.fleet_id) {
                 let cannot = || format!("cannot read the history in {}", place.display());
                 to_see.extend(history.read(&place).with_context(cannot)?);
+            } else if let Some(roster) =
+                unfinished_at(&place).filter(|it| it.fleet_id == last.roster.fleet_id)
+            {
+                history.unfinished.insert(place, roster.rank());
             }
         }
+        if last.is_adopted {
+            history.adopt(&last.roster)?;
+        }
         Ok(history)
+    }
+
+    /// Records an epoch that a station holds. What was made in ignorance of it is no part of its chain.
+    fn adopt(&mut self, held: &Roster) -> Result<()> {
+        let is_astray = |made: &Rank| *made > held.rank() || made.1 >= held.epoch;
+        if let Some((path, _)) = self.folders.iter().find(|it| is_astray(it.1)) {
+            bail!(
+                "{} was made without knowledge of the fleet's epoch {}: erase it first",
+                path.display(),
+                held.epoch
+            );
+        }
+        self.notes.extend(
+            self.records
+                .keys()
+                .copied()
+                .filter(is_astray)
+                .map(Note::NeverBegun),
+        );
+        self.records
+            .insert(held.rank(), Record::of(held, Path::new("")));
+        // Any hardware that the lost epochs shut out may have been stolen.
+        let shut_out = held
+            .retired
+            .iter()
+            .map(|&id| (id, held.epoch))
+            .chain(held.joined.clone());
+        self.notes
+            .extend(shut_out.map(|(id, before)| Note::Stolen { id, before }));
+        Ok(())
     }
 
     /// Takes in one folder, and returns the places that it names.
@@ -160,6 +291,7 @@ impl History {
         let mut places = Vec::new();
         for line in own?.lines().chain(linked?.lines()) {
             let new = Some(line).filter(|&it| !self.lines.contains_key(it));
+            self.notes.extend(new.and_then(Note::parse));
             let Some(record) = new.and_then(Record::parse) else {
                 continue;
             };
@@ -194,12 +326,8 @@ impl History {
 
     /// An epoch is taken back only on purpose, by erasing its folder.
     pub fn check_is_latest(&self, last: &OperatorFolder) -> Result<()> {
-        let latest = self
-            .folders
-            .iter()
-            .max_by_key(|(_, made)| **made)
-            .filter(|_| !last.is_chosen);
-        if let Some((path, made)) = latest.filter(|(_, made)| **made > last.roster.rank()) {
+        let latest = self.folders().pop_last().filter(|_| !last.is_chosen);
+        if let Some((made, path)) = latest.filter(|(made, _)| *made > last.roster.rank()) {
             bail!(
                 "epoch {} follows this one already, so say --after {1}. To undo its changes, erase {1} first",
                 made.1,
@@ -209,13 +337,100 @@ impl History {
         Ok(())
     }
 
-    /// A folder of each epoch that still has one, from the oldest.
-    pub fn folders(&self) -> impl Iterator<Item = &PathBuf> {
-        BTreeMap::from_iter(self.folders.iter().map(|(path, rank)| (rank, path))).into_values()
+    /// A folder of each epoch that still has one. Of several, it is the one that belongs with the folder
+    /// which the operator named, and not a backup.
+    fn folders(&self) -> BTreeMap<Rank, &PathBuf> {
+        let mut all = Vec::from_iter(self.folders.iter().map(|(path, &rank)| (rank, path)));
+        all.sort_by_cached_key(|(rank, path)| {
+            let made_at = Path::new(&self.records[rank].place);
+            (
+                self.home.starts_with(path),
+                path.starts_with(&self.home),
+                path.file_name() == made_at.file_name(),
+                path.parent() == self.home.parent(),
+                Reverse(path.as_os_str().len()),
+            )
+        });
+        all.into_iter().collect()
+    }
+
+    /// Those of the oldest epoch that has one. Every command on the fleet finds them.
+    pub fn oldest_folders(&self) -> impl Iterator<Item = &Path> {
+        let oldest = self.folders.values().min();
+        (self.folders.iter().filter(move |it| Some(it.1) == oldest)).map(|it| it.0.as_path())
+    }
+
+    /// The epoch that this one was made after, or else the one that was made last before it.
+    fn parent(&self, of: Rank) -> Option<Rank> {
+        let noted = self.records.get(&of).and_then(|it| it.parent);
+        noted.or_else(|| self.records.range(..of).next_back().map(|it| *it.0))
+    }
+
+    /// The epochs that are not taken back: `last`, those that have a folder, and all that they were made after.
+    pub fn kept(&self, last: &Roster) -> BTreeSet<Rank> {
+        let mut kept = BTreeSet::new();
+        for &end in self
+            .folders
+            .values()
+            .chain(self.unfinished.values())
+            .chain([&last.rank()])
+        {
+            let mut next = Some(end);
+            while let Some(rank) = next.filter(|&it| kept.insert(it)) {
+                next = self.parent(rank);
+            }
+        }
+        kept
+    }
+
+    pub fn was_never_begun(&self, epoch: &Roster) -> bool {
+        self.notes.contains(&Note::NeverBegun(epoch.rank())) || !self.was_finished(epoch)
+    }
+
+    pub fn was_finished(&self, epoch: &Roster) -> bool {
+        !self.notes.contains(&Note::Unfinished(epoch.rank()))
+    }
+
+    pub fn is_by_hand(&self, epoch: &Roster) -> bool {
+        self.records
+            .get(&epoch.rank())
+            .is_some_and(|it| it.is_by_hand)
+    }
+
+    /// The ids whose hardware in `last` is stolen.
+    pub fn stolen_from(&self, last: &Roster) -> BTreeSet<StationId> {
+        let noted = self.notes.iter().filter_map(|it| match *it {
+            Note::Stolen { id, before } if last.has(id) && last.tenure(id).since < before => {
+                Some(id)
+            }
+            _ => None,
+        });
+        // Releases up to 0.10.0 noted no theft, so whatever `fleet stolen` may have done counts as one.
+        let is_by_old_command = |it: &&Record| {
+            it.parent.is_none()
+                && !it.is_by_hand
+                && it.place.ends_with(&format!("/epoch-{}", it.roster.epoch))
+        };
+        let guessed =
+            self.since(last)
+                .filter(is_by_old_command)
+                .flat_map(|Record { roster, .. }| {
+                    last.ids().filter(|&id| match last.role(id) {
+                        Role::Relay => roster.tenure(id).since == roster.epoch,
+                        _ => roster.role(id) == Role::Retired,
+                    })
+                });
+        noted.chain(guessed).collect()
     }
 
     pub fn rosters(&self) -> impl DoubleEndedIterator<Item = &Roster> {
         self.records.values().map(|it| &it.roster)
+    }
+
+    /// The same, less those of a release that kept no history, and so could give a number twice.
+    pub fn numbered_once(&self) -> impl Iterator<Item = &Roster> {
+        self.rosters()
+            .filter(|it| self.unrecorded_successors(it).is_none())
     }
 
     /// The epoch that began the key tree of `last`, or an earlier one.
@@ -227,7 +442,8 @@ impl History {
     /// The epochs that one after `last` takes back, from the oldest.
     pub fn since(&self, last: &Roster) -> impl Iterator<Item = &Record> {
         let made = last.rank();
-        (self.records.values()).filter(move |it| it.roster.rank() > made)
+        (self.records.values())
+            .filter(move |it| it.roster.rank() > made && self.was_finished(&it.roster))
     }
 
     /// Every epoch and its calendar, from the oldest. `last` is among them, on record or not.
@@ -269,42 +485,57 @@ impl History {
     }
 
     /// Records, for good, that `next` is about to be made in `out`.
-    pub fn extend(last: &OperatorFolder, next: &Roster, out: &Path) -> Result<()> {
-        let turn = File::open(last.path())?;
-        turn.lock()?;
-        let mut history = Self::around(last)?;
-        history.check_is_latest(last)?;
+    pub fn extend(mut self, last: &OperatorFolder, next: &Roster, out: &Path) -> Result<()> {
+        self.check_is_latest(last)?;
         ensure!(
-            history.rosters().all(|it| it.epoch < next.epoch),
+            self.rosters().all(|it| it.epoch < next.epoch),
             "another epoch {} has been made meanwhile",
             next.epoch
         );
-        let record = Record::of(next, &fs::canonicalize(out)?);
-        history.records.insert(next.rank(), record);
+        let is_out = |&id: &StationId| next.role(id) == Role::Retired;
+        ensure!(
+            self.stolen_from(next).iter().all(is_out),
+            "the new epoch has stolen hardware"
+        );
+        let record = Record {
+            parent: Some(last.roster.rank()),
+            ..Record::of(next, &fs::canonicalize(out)?)
+        };
+        self.records.insert(next.rank(), record);
+        self.save(last, next.reached)?;
+        // Another file system takes no link, and is found by its place alone.
+        drop(fs::hard_link(
+            last.path().join(HISTORY_LINK),
+            out.join(HISTORY_LINK),
+        ));
+        (self.write_to(out)).with_context(|| format!("cannot write to {}", out.display()))
+    }
+
+    /// Writes it to the fleet's folders, and to no backup. Those before the epoch that the fleet has
+    /// `reached` may be read-only, but not that of `last`.
+    pub fn save(&self, last: &OperatorFolder, reached: u32) -> Result<()> {
         let cannot = |place: &Path| {
             format!(
                 "cannot record the new epoch in {}, which must be writable",
                 place.display()
             )
         };
-        history
-            .write_to(&last.path())
+        self.write_to(&last.path())
             .with_context(|| cannot(&last.path()))?;
-        let folders = history.folders.iter();
+        let own = self.folders();
+        let is_original = |(path, rank): &(&PathBuf, &Rank)| {
+            own[rank] == *path || Path::new(&self.records[rank].place) == *path
+        };
         let (written, failed): (Vec<_>, Vec<_>) =
-            folders.partition(|it| history.write_to(it.0).is_ok());
-        // A copy may be read-only, and so may an epoch before one that has committed.
+            (self.folders.iter().filter(is_original)).partition(|it| self.write_to(it.0).is_ok());
         for (place, made) in failed {
-            let still_counts = made.1 >= next.reached;
             ensure!(
-                !still_counts || written.iter().any(|it| it.1 == made),
+                made.1 < reached || written.iter().any(|it| it.1 == made),
                 cannot(place)
             );
         }
-        // Another file system takes no link, and is found by its place alone.
-        let link = last.path().join(HISTORY_LINK);
-        drop((history.append_to(&link)).and_then(|()| fs::hard_link(link, out.join(HISTORY_LINK))));
-        (history.write_to(out)).with_context(|| format!("cannot write to {}", out.display()))
+        drop(self.append_to(&last.path().join(HISTORY_LINK)));
+        Ok(())
     }
 
     fn write_to(&self, place: &Path) -> io::Result<()> {
@@ -312,7 +543,7 @@ impl History {
         sync(place)
     }
 
-    /// Adds the records that the file at `path` lacks.
+    /// Adds the notes and records that the file at `path` lacks.
     fn append_to(&self, path: &Path) -> io::Result<()> {
         let rank = |line| {
             (self.lines.get(line).copied()).or_else(|| Some(Record::parse(line)?.roster.rank()))
@@ -321,6 +552,10 @@ impl History {
         let held = BTreeSet::from_iter(text.lines().filter_map(rank));
         let mut file =
             quiet_mesh_private::open_private(path, File::options().create(true).append(true))?;
+        let noted = BTreeSet::from_iter(text.lines().filter_map(Note::parse));
+        for note in self.notes.difference(&noted) {
+            file.write_all(format!("\n{}", serde_json::to_string(note)?).as_bytes())?;
+        }
         for (_, record) in self.records.iter().filter(|it| !held.contains(it.0)) {
             file.write_all(format!("\n{}", record.line()).as_bytes())?;
         }
@@ -347,6 +582,10 @@ fn fleet_at(place: &Path) -> Option<Option<String>> {
     let file = Some(place.join(ROSTER_FILE)).filter(|it| it.is_file())?;
     let named: Named = serde_json::from_slice(&fs::read(file).ok()?).ok()?;
     Some(named.fleet_id)
+}
+
+fn unfinished_at(place: &Path) -> Option<Roster> {
+    serde_json::from_slice(&fs::read(place.join(UNFINISHED)).ok()?).ok()
 }
 
 /// Nothing, if there is no such file.

@@ -1,7 +1,7 @@
 //! Takes a new epoch into a station's folder, from another folder or from an announcement.
 
+use std::fs;
 use std::path::Path;
-use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{
@@ -9,19 +9,20 @@ use quiet_mesh_core::{
     taken_back_from,
 };
 
+use super::ancestry::{Ancestry, WITH_OLD_FOLDERS};
 use super::announcement::Announcement;
 use super::epochs::{self, Epochs};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::roster::FORMAT;
 use super::{Identity, Roster};
-use crate::folder::{NAMES_FILE, create_private_file, replace_file};
-use crate::{DiskStore, FileVolume, Folder, first_run};
+use crate::folder::create_private_file;
+use crate::{DiskStore, FileVolume, Folder};
 
 /// An epoch that the station would never play.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "epoch {} from run {} does not come after epoch {}, which this station has from run {}: make the next one --after the latest that you have",
+    "epoch {} from run {} does not come after epoch {}, which this station has from run {}: make the next one --after the latest that you have, with --via a running station",
     .0.epoch, .0.first_run, .1.epoch, .1.first_run
 )]
 pub(crate) struct Unwanted(Installed, Installed);
@@ -62,7 +63,15 @@ pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Resul
     let new = epochs::current(from, catalog)?;
     if new.id() != epochs.in_force.id() || !epochs.holds(&new.card.key_id) {
         epochs.in_force.check_successor(&new)?;
-        epochs.check_is_wanted(&new.card.roster)?;
+        let roster = &new.card.roster;
+        epochs.check_is_wanted(roster)?;
+        // It may cancel an epoch that it does not know, since a stolen operator key may have signed that.
+        let is_played = |it: &&Roster| {
+            it.epoch == epochs.in_force.fleet.epoch() || it.start().ns < roster.start().ns
+        };
+        Ancestry::read_from(from.path())?
+            .check_has(epochs.rosters().filter(is_played))
+            .with_context(|| format!("cannot install {}", from.path().display()))?;
         epochs.install(catalog, |path| new.copy_to(path))?;
     }
     Ok(Installed::of(&new.card.roster))
@@ -130,6 +139,7 @@ pub(super) fn install_marked(
         return Ok(installed);
     }
     epochs.check_is_wanted(&roster)?;
+    announced.ancestry.check_has(epochs.rosters().take(1))?;
     let shut_out = |roster: &Roster, reason: String| {
         if let Err(error) = epochs.keep_refused(bytes, roster) {
             log::warn!("a restart will forget that this station is shut out: {error}");
@@ -149,7 +159,7 @@ pub(super) fn install_marked(
     let secrets = erasing_stack(|| recipient.open(roster.epoch, &announced.enclosure, &earlier));
     ensure!(
         secrets.is_some() || !epochs.stays_in(&roster),
-        "this station cannot open it, so it was made from a copy of the operator's folders that lacks an epoch: use the latest copy, or carry an epoch by hand"
+        "this station cannot open it, so it was made from a copy of the operator's folders that lacks an epoch: {WITH_OLD_FOLDERS}"
     );
     let (keys, ground_secret) =
         secrets.ok_or_else(|| shut_out(&roster, "it is retired or replaced".into()))?;
@@ -203,18 +213,6 @@ pub fn is_replaced_in(roster: &Roster, folder: &Folder, catalog: &Catalog) -> Re
 /// The serial of an announcement, if the operator of the `latest` epoch has signed it.
 pub(crate) fn signed_serial(bytes: &[u8], latest: &Identity) -> Option<Serial> {
     Some(latest.verify(bytes)?.roster(&latest.card.roster).serial())
-}
-
-impl Folder {
-    /// Takes any names that the folder `from` has, and its note of the fleet's first run. It is a later
-    /// epoch's, or this station's in it.
-    pub fn take_names(&self, from: &Path) -> io::Result<()> {
-        first_run::note(self.path(), first_run::known(from, None))?;
-        match fs::read(from.join(NAMES_FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            names => replace_file(&self.path().join(NAMES_FILE), &names?),
-        }
-    }
 }
 
 impl Installed {

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::chain::{Chain, Change, Electorate, Epoch, Holder, Start, is_wanted};
+use quiet_mesh_core::chain::{Chain, Change, Electorate, Holder, Start};
 use quiet_mesh_core::{LEAVES, MAX_EPOCH, Role, Timing, quorum_of};
 
+use super::ancestry::WITH_OLD_FOLDERS;
 use super::history::History;
+use super::prospects::Prospects;
 use super::{Roster, RosterChanges};
 
 /// The epochs in a row that a folder with no history may hide.
@@ -39,43 +41,44 @@ impl Roster {
         // An epoch that is not on record may have begun a season, though none beyond its own number.
         let recorded = BTreeSet::from_iter(all().map(|it| it.epoch));
         let unrecorded = (0..self.epoch).rfind(|it| !recorded.contains(it));
+        let begun = changes.committed.map(|it| it.season).max(unrecorded);
         self.season = match changes.new_season {
-            true => all().fold(unrecorded.unwrap_or(0), |most, it| most.max(it.season)) + 1,
+            true => all().fold(begun.unwrap_or(0), |most, it| most.max(it.season)) + 1,
             false => last.season,
         };
         let seen = changes.committed.map(|it| it.epoch).max(changes.reached);
         ensure!(
             seen < Some(self.epoch),
-            "the fleet has begun an epoch that these folders do not know of: use the copy of them that made it"
+            "the fleet has begun an epoch that these folders do not know of: {WITH_OLD_FOLDERS}"
         );
         self.reached = all().fold(seen.unwrap_or(0), |most, it| most.max(it.reached));
         Ok(())
     }
 
-    /// Takes a floor, tenures and a first run from the chain. Returns when that run starts: at the time
-    /// at which `before` would have played the run that was asked for.
+    /// Takes a floor, tenures and the number of a first run at `start_ns` from the chain.
     pub(super) fn take_link(
         &mut self,
-        history: &History,
+        start_ns: i128,
+        (history, prospects): (&History, &Prospects),
         [last, before]: [&Roster; 2],
         changes: &RosterChanges,
     ) -> Result<Start> {
-        let (chain, guessed_votes) = self.chain_before(history, [last, before], changes);
+        let (mut chain, guessed_votes) = self.chain_before(history, [last, before], changes);
+        while !changes.without_old_quorum
+            && prospects.is_void_era(chain.last().floor.epoch, start_ns)?
+        {
+            chain.void_last_era();
+        }
         let holder = |id| match self.has_stayed_since(last.epoch, id) {
             true => Holder::AsIn(last.epoch),
             false => Holder::New,
         };
-        let start = Start {
-            run: self.first_run,
-            ns: before.start().ns_of(self.first_run),
+        let mut start = Start {
+            run: 0,
+            ns: start_ns,
             period_ns: Timing::of(&self.class).period_ns,
         };
-        let is_ruled_out = |it: &&Epoch| {
-            let is_taken_back_in_time = it.number > last.epoch && it.start.ns >= start.ns;
-            it.number < self.reached
-                || is_taken_back_in_time
-                || !is_wanted(it, chain.epochs(), i128::MIN)
-        };
+        start.run = before.start().run_at(&start);
         let change = Change {
             rovers: Vec::from_iter(
                 self.ids()
@@ -84,13 +87,7 @@ impl Roster {
             start,
             season: self.season,
             is_new_era: changes.without_old_quorum,
-            ruled_out: Vec::from_iter(
-                chain
-                    .epochs()
-                    .iter()
-                    .filter(is_ruled_out)
-                    .map(|it| it.number),
-            ),
+            ruled_out: prospects.ruled_out(start_ns),
         };
         let link = chain.next(&change, changes.committed.as_ref()).context(
             "the new epoch might never commit. Change fewer at a time, and show that the last change has committed with --via FOLDER. If the others are gone for good, go by hand with --without-old-quorum",

@@ -1,5 +1,6 @@
 //! What a fleet is provisioned with, and how that lies in its stations' folders.
 
+mod ancestry;
 mod announcement;
 mod calendars;
 mod courier;
@@ -9,14 +10,18 @@ mod identity;
 mod install;
 mod key_file;
 mod links;
+mod names;
 mod operator;
 mod outlook;
+mod prospects;
 mod provision;
 mod roster;
 mod shares;
 mod succession;
 mod timeliness;
+mod turn;
 
+pub use ancestry::WITH_OLD_FOLDERS;
 pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of};
 pub(crate) use identity::{BY_HAND, Identity};
 pub use install::{
@@ -26,10 +31,10 @@ pub(crate) use install::{ShutOut, Unwanted, signed_serial};
 pub(crate) use key_file::KeyFile;
 pub use operator::OperatorFolder;
 pub(crate) use outlook::{Offer, Outlook};
+pub use prospects::Sighting;
 pub(crate) use provision::SEEDED;
-pub use provision::{
-    Secret, announce, provision, provision_after, random_secret, trial_announcement,
-};
+pub use provision::{Secret, announce, provision, random_secret, trial_announcement};
 pub use roster::Roster;
 pub use succession::RosterChanges;
 pub use timeliness::{Spreading, TooSoon, catch_up, check_time_to_spread, hand_announcement};
+pub use turn::{NewEpoch, Turn};

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::{ScheduleKind, Site, abridge};
+use quiet_mesh_core::{ScheduleKind, Site, StationId, abridge};
 use zeroize::Zeroizing;
 
 use super::Roster;
@@ -19,6 +19,8 @@ pub struct OperatorFolder {
     pub(super) path: PathBuf,
     /// Whether it was picked from all the fleet's, so that it is no slip if a later one is still there.
     pub(super) is_chosen: bool,
+    /// Whether the roster is a station's, of an epoch that the folders lack.
+    pub(super) is_adopted: bool,
     /// The epoch's roster.
     pub roster: Roster,
 }
@@ -48,7 +50,31 @@ impl OperatorFolder {
             roster: read().with_context(|| format!("cannot read the roster {}", file.display()))?,
             path: file.with_file_name(""),
             is_chosen: false,
+            is_adopted: false,
         })
+    }
+
+    /// Goes on from an epoch that a station `held`, and that these folders lack. Its key tree is lost with
+    /// its folder, so the next epoch must go by hand.
+    pub fn adopt(self, held: &Roster) -> Self {
+        let has_its_name = |id| held.renamed.get(&id) == self.roster.renamed.get(&id);
+        let name = |id| {
+            self.roster
+                .name(id)
+                .filter(|_| has_its_name(id))
+                .map(str::to_owned)
+        };
+        let is_replaced = |id: &StationId| held.joined.get(id) > self.roster.joined.get(id);
+        let roster = Roster {
+            replaced: held.ids().filter(is_replaced).collect(),
+            ..held.clone().named(held.ids().map(name))
+        };
+        OperatorFolder {
+            roster,
+            is_adopted: true,
+            is_chosen: true,
+            ..self
+        }
     }
 
     /// The site of a fleet on apertures.
@@ -67,12 +93,6 @@ impl OperatorFolder {
     /// The announcement's file, unless the epoch is carried by hand.
     pub fn announcement(&self) -> Option<PathBuf> {
         Some(self.path.join(ANNOUNCEMENT)).filter(|file| file.exists())
-    }
-
-    /// The bytes that the air carries of a `whole` announcement, while this epoch is in force.
-    pub fn abridged_len(&self, whole: &[u8]) -> usize {
-        let own = fs::read(self.path.join(ANNOUNCEMENT)).unwrap_or_default();
-        abridge(whole, &self.roster.charter().common_text(&own)).len()
     }
 
     /// Where it is.
@@ -105,6 +125,17 @@ impl OperatorFolder {
 }
 
 impl Roster {
+    /// The bytes that the air carries of a `whole` announcement, while this epoch, which has that `folder`, is in force.
+    pub fn abridged_len(&self, folder: &Path, whole: &[u8]) -> usize {
+        let own = fs::read(folder.join(ANNOUNCEMENT)).unwrap_or_default();
+        abridge(whole, &self.charter().common_text(&own)).len()
+    }
+
+    /// Whether no epoch by hand lies between the two.
+    pub fn has_operator_key_of(&self, other: &Roster) -> bool {
+        self.lineage == other.lineage
+    }
+
     /// Reads the `roster.json` that provisioning wrote, at `path` or in the folder `path`.
     pub fn load(path: &Path) -> Result<Self> {
         Ok(OperatorFolder::open(path)?.roster)

@@ -1,7 +1,6 @@
 //! Makes an epoch's keys, and the folders and the announcement that carry them.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -11,14 +10,16 @@ use quiet_mesh_core::{
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
+use super::ancestry::Ancestry;
 use super::announcement::OperatorKey;
-use super::history::{Gap, History};
+use super::history::{Gap, History, Note};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::operator::OPERATOR_KEY;
+use super::prospects::Prospects;
 use super::roster::FORMAT;
-use super::{OperatorFolder, Roster, RosterChanges};
-use crate::folder::{NAMES_FILE, ROSTER_FILE, create_private_file, create_private_folder};
+use super::{NewEpoch, OperatorFolder, Roster, RosterChanges};
+use crate::folder::create_private_file;
 use crate::{Folder, first_run};
 
 /// In the mark of a station that has never started: its first start draws no randomness.
@@ -53,18 +54,37 @@ struct Draft {
 /// The keys follow from `secret`, which is written nowhere. Only apertures use the `site`. Nothing
 /// is synced here: a station syncs its identity when it starts.
 pub fn provision(out: &Path, roster: &Roster, site: Option<&Site>, secret: Secret) -> Result<()> {
-    Draft::new(roster, site, secret)?.write(out, None, roster.ids().collect())
+    NewEpoch::by_hand(out, None, roster, site, secret)?.finish()
 }
 
-/// [`provision`] for a `roster` that `last` is [followed by](OperatorFolder::followed_by).
-pub fn provision_after(
-    out: &Path,
-    last: &OperatorFolder,
-    roster: &Roster,
-    site: Option<&Site>,
-    secret: Secret,
-) -> Result<()> {
-    Draft::new(roster, site, secret)?.write(out, Some(last), roster.ids().collect())
+impl NewEpoch {
+    /// Begins what [`provision`] does. Any last epoch is [followed by](OperatorFolder::followed_by) `roster`.
+    pub fn by_hand(
+        out: &Path,
+        after: Option<(&OperatorFolder, &RosterChanges)>,
+        roster: &Roster,
+        site: Option<&Site>,
+        secret: Secret,
+    ) -> Result<Self> {
+        Draft::new(roster, site, secret)?.write(out, after, roster.ids().collect())
+    }
+
+    /// Begins what [`announce`] does.
+    pub fn over_the_air(
+        out: &Path,
+        (last, changes): (&OperatorFolder, &RosterChanges),
+        roster: &Roster,
+        site: Option<&Site>,
+        secret: Secret,
+    ) -> Result<Self> {
+        let draft = announced(last, roster, site, secret, changes)?;
+        draft.write(out, Some((last, changes)), roster.new_hardware())
+    }
+
+    /// Its announcement.
+    pub fn announcement(&self) -> Result<Vec<u8>> {
+        Ok(std::fs::read(self.path().join(ANNOUNCEMENT))?)
+    }
 }
 
 /// Makes an epoch that goes over the air, in `out`: the [`OperatorFolder`] with its announcement,
@@ -78,13 +98,8 @@ pub fn announce(
     secret: Secret,
     changes: &RosterChanges,
 ) -> Result<Vec<StationId>> {
-    let new = Vec::from_iter(
-        roster
-            .ids()
-            .filter(|id| roster.joined.get(id) == Some(&roster.epoch)),
-    );
-    let draft = announced(last, roster, site, secret, changes)?;
-    draft.write(out, Some(last), new.clone()).map(|()| new)
+    NewEpoch::over_the_air(out, (last, changes), roster, site, secret)?.finish()?;
+    Ok(roster.new_hardware())
 }
 
 /// An announcement like the one that [`announce`] would make. It writes nothing.
@@ -107,6 +122,13 @@ fn announced(
     ensure!(
         last.roster.lost_cover().is_none(),
         "this fleet's stations are silent, so they cannot pass an announcement on: carry this epoch by hand"
+    );
+    // An epoch by hand puts each station at its id, and a leaf beyond the tree has the keys of one within it.
+    ensure!(
+        [&last.roster, roster]
+            .iter()
+            .all(|it| it.class.stations <= usize::from(LEAVES)),
+        "the key tree has room for {LEAVES} stations, and beyond that two would share a key: carry this epoch by hand"
     );
     let history = History::around(last)?;
     let planted = history.planted(&last.roster);
@@ -138,8 +160,8 @@ fn announced(
     // Whatever hardware had a leaf may be in a rival's hands, so no leaf is given twice.
     draft.roster.leaves_given = roster.leaves_given;
     let mut unused = roster.leaves_given..LEAVES;
-    let leaf = |id| match &changes.keep_relay {
-        Some((kept, other)) if *kept == id => Some(other.leaf(id)),
+    let leaf = |id| match changes.kept_relay(last, id) {
+        Some(other) => Some(other.leaf(id)),
         _ if last.has(id) && !is_new(&id) => Some(last.leaf(id)),
         _ => unused.next(),
     };
@@ -150,8 +172,9 @@ fn announced(
         .roster
         .take_readers(&history, last, may_lag, changes.aired);
     let secrets = (&draft.keys, site.map(|site| &site.secret));
+    let ancestry = Ancestry::of(&history).to_announce(roster);
     let announcement =
-        (draft.operator).announce(&draft.roster, &terrain, &draft.key_id, secrets)?;
+        (draft.operator).announce((&draft.roster, &ancestry), &terrain, &draft.key_id, secrets)?;
     draft.shared.insert(ANNOUNCEMENT, announcement);
     Ok(draft)
 }
@@ -195,30 +218,24 @@ impl Draft {
     fn write(
         &self,
         out: &Path,
-        last: Option<&OperatorFolder>,
+        after: Option<(&OperatorFolder, &RosterChanges)>,
         stations: Vec<StationId>,
-    ) -> Result<()> {
-        let cannot_make = || format!("cannot make the folder {}", out.display());
-        create_private_folder(out).with_context(cannot_make)?;
-        let first_entry = fs::read_dir(out).with_context(cannot_make)?.next();
-        ensure!(
-            first_entry.is_none(),
-            "{} is not empty: provision into a new folder",
-            out.display()
-        );
-        quiet_mesh_private::close(out)?;
-        match last {
-            Some(last) => History::extend(last, &self.roster, out)?,
-            None => History::begin(&self.roster, out).with_context(cannot_make)?,
-        }
+    ) -> Result<NewEpoch> {
+        let roster = Roster {
+            operator_key_id: Some(identity::id_of(&self.operator.0)),
+            ..self.roster.clone()
+        };
+        let (new, last) = (NewEpoch::begin(out, roster)?, after.map(|it| it.0));
+        let cannot_write = || format!("cannot write to {}", out.display());
+        let ancestry = match after {
+            Some((last, changes)) => self.record(out, last, changes)?,
+            None => History::begin(&self.roster, out)
+                .map(|()| Ancestry::default())
+                .with_context(cannot_write)?,
+        };
         let write = || -> Result<()> {
             let for_stations = self.roster.for_stations();
-            let names = serde_json::to_vec(&self.roster.names)?;
-            let write_names = |folder: &Path| match self.roster.names.is_empty() {
-                true => Ok(()),
-                false => create_private_file(&folder.join(NAMES_FILE), &names).map(drop),
-            };
-            write_names(out)?;
+            self.roster.write_names(out)?;
             let began = last.map_or(
                 Some(self.roster.first_run).filter(|_| self.roster.epoch == 0),
                 |it| first_run::known(&it.path(), Some(&it.roster)),
@@ -233,23 +250,42 @@ impl Draft {
                     Role::Relay => self.write_station(&folder, id, &relays, &for_stations)?,
                     Role::Rover => {
                         self.write_station(&folder, id, &rovers, &for_stations)?;
-                        write_names(folder.path())?;
+                        self.roster.write_names(folder.path())?;
                     }
                 }
+                ancestry.write_to(folder.path())?;
                 anyhow::Ok(first_run::note_in_new(folder.path(), began)?)
             })?;
             for (name, content) in &self.shared {
                 create_private_file(&out.join(name), content)?;
             }
             create_private_file(&out.join(OPERATOR_KEY), &*self.operator.0)?;
-            let roster = serde_json::to_vec_pretty(&Roster {
-                operator_key_id: Some(identity::id_of(&self.operator.0)),
-                ..self.roster.clone()
-            })?;
-            create_private_file(&out.join(ROSTER_FILE), &roster)?;
             Ok(())
         };
-        write().with_context(|| format!("cannot write to {}", out.display()))
+        write().with_context(cannot_write).map(|()| new)
+    }
+
+    /// Adds this epoch to the history, with what its making has shown. Returns those before it.
+    fn record(
+        &self,
+        out: &Path,
+        last: &OperatorFolder,
+        changes: &RosterChanges,
+    ) -> Result<Ancestry> {
+        let mut history = History::around(last)?;
+        let prospects = Prospects::new(&history, &last.roster, changes, self.roster.reached);
+        let never_begun = Vec::from_iter(
+            prospects
+                .never_begun()
+                .map(|it| Note::NeverBegun(it.rank())),
+        );
+        let stolen = changes.stolen.iter().map(|&id| Note::Stolen {
+            id,
+            before: self.roster.epoch,
+        });
+        history.notes.extend(stolen.chain(never_begun));
+        let ancestry = Ancestry::of(&history);
+        history.extend(last, &self.roster, out).map(|()| ancestry)
     }
 
     fn write_station(
@@ -293,4 +329,24 @@ pub fn random_secret() -> Result<Zeroizing<[u8; 32]>> {
     let mut secret = Zeroizing::new([0; 32]);
     getrandom::fill(&mut *secret).context("the system gives no randomness")?;
     Ok(secret)
+}
+
+#[test]
+fn a_roster_that_outgrows_the_key_tree_is_not_announced() {
+    let roster = |stations: usize| {
+        let class = quiet_mesh_core::Class::new(stations, 3, 1, 2);
+        Roster::new(class, &vec![Role::Rover; stations], vec!["census".into()])
+    };
+    let dir = tempfile::tempdir().unwrap();
+    provision(dir.path(), &roster(4), None, Secret::Random).unwrap();
+    let mut last = OperatorFolder::open(dir.path()).unwrap();
+    for stations in [LEAVES, LEAVES + 1] {
+        last.roster.class = roster(stations.into()).class;
+        let next = Roster {
+            epoch: 1,
+            ..last.roster.clone()
+        };
+        let trial = trial_announcement(&last, &next, None, &RosterChanges::default());
+        assert_eq!(trial.is_ok(), stations == LEAVES);
+    }
 }

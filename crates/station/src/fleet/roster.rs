@@ -83,6 +83,9 @@ pub struct Roster {
     /// The stations' names by id, or none at all.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub names: Vec<Option<String>>,
+    /// The ids that may have had another name, each with the epoch that gave it the present one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) renamed: BTreeMap<StationId, u32>,
     /// The stations' places in the key tree by id, or none while each is at its id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) leaves: Vec<Leaf>,
@@ -134,6 +137,7 @@ impl Roster {
             replaced_before_retiring: BTreeMap::new(),
             origin: None,
             names: Vec::new(),
+            renamed: BTreeMap::new(),
             leaves: Vec::new(),
             issued_ms: 0,
             season: 0,
@@ -251,7 +255,8 @@ impl Roster {
         }
     }
 
-    pub(super) fn start(&self) -> Start {
+    /// The number and time of its first run.
+    pub fn start(&self) -> Start {
         Start::new(
             self.first_run,
             self.shift_ns - self.offset_ns,
@@ -267,6 +272,12 @@ impl Roster {
     /// Whether the hardware that is station `id` was that in `epoch` already.
     pub fn has_stayed_since(&self, epoch: u32, id: StationId) -> bool {
         self.role(id) != Role::Retired && self.joined.get(&id).is_none_or(|&it| it <= epoch)
+    }
+
+    /// The ids whose hardware is new in this epoch.
+    pub fn new_hardware(&self) -> Vec<StationId> {
+        let new = self.joined.iter().filter(|it| *it.1 == self.epoch);
+        new.map(|it| *it.0).collect()
     }
 
     pub(super) fn has(&self, id: StationId) -> bool {

@@ -7,6 +7,7 @@ use quiet_mesh_core::chain::{Heading, TooFewLeft};
 use quiet_mesh_core::{Catalog, Field, FieldKind, Role, ScheduleKind, StationId, dropped_field};
 
 use super::history::{Gap, History};
+use super::prospects::{Prospects, Sighting};
 use super::{OperatorFolder, Roster};
 
 /// What the operator says of the next epoch, beyond what its scenario does.
@@ -18,8 +19,14 @@ pub struct RosterChanges {
     pub reinstate: Vec<StationId>,
     /// Stations whose id and tally pass to new hardware, perhaps under a new name.
     pub replace: Vec<StationId>,
-    /// A relay whose place stays with the hardware that this other epoch gave it.
-    pub keep_relay: Option<(StationId, Roster)>,
+    /// The stations whose hardware no later epoch may let in again. Each is retired or replaced too.
+    pub stolen: Vec<StationId>,
+    /// An epoch that comes first. The places that it has given to new relays stay with those.
+    pub keep_relays_of: Option<Roster>,
+    /// When its first period starts. Without that, its first run says.
+    pub start_ns: Option<i128>,
+    /// What a running station shows.
+    pub sighting: Option<Sighting>,
     /// Whether the fleet may change to a schedule that can hide it less well.
     pub change_schedule: bool,
     /// That of any run which a station of the fleet has committed. A later one lets more be changed.
@@ -35,9 +42,40 @@ pub struct RosterChanges {
     pub without_old_quorum: bool,
     /// Whether tallies and state start again.
     pub new_season: bool,
+    /// Whether the season stays, though an epoch that this one brings forward would end it.
+    pub keep_season: bool,
     /// Whether the epoch's runs may overlap the last one's, where the periods leave no room. A
     /// station that misses the epoch then exposes the cells near it.
     pub share_air: bool,
+}
+
+impl RosterChanges {
+    /// The same, and any hardware of `last` that is on record as stolen is shut out of `next`.
+    fn with_thefts(&self, history: &History, last: &Roster, next: &Roster) -> Self {
+        let mut changes = self.clone();
+        let stays = |id: &StationId| {
+            ![&last.retired, &next.retired, &self.retire, &self.replace]
+                .iter()
+                .any(|it| it.contains(id))
+                && self.kept_relay(last, *id).is_none()
+        };
+        for id in history.stolen_from(last).into_iter().filter(stays) {
+            match last.role(id) {
+                Role::Relay => changes.replace.push(id),
+                _ => changes.retire.push(id),
+            }
+        }
+        changes
+    }
+
+    /// The epoch whose hardware relay `id` is to have, if that is later than the one of `last`.
+    pub(super) fn kept_relay(&self, last: &Roster, id: StationId) -> Option<&Roster> {
+        (self.keep_relays_of.as_ref()).filter(|it| {
+            it.role(id) == Role::Relay
+                && last.role(id) == Role::Relay
+                && it.joined.get(&id) > last.joined.get(&id)
+        })
+    }
 }
 
 impl OperatorFolder {
@@ -50,6 +88,7 @@ impl OperatorFolder {
     ) -> Result<Roster> {
         let history = History::around(self)?;
         next.keep_fields(&history, &self.roster, catalog)?;
+        let changes = &changes.with_thefts(&history, &self.roster, &next);
         let next = next.after_all(&history, &self.roster, changes);
         // A folder that a first step would need must not be erased.
         if !next.as_ref().is_err_and(|it| it.is::<TooFewLeft>()) {
@@ -110,12 +149,22 @@ impl Roster {
         (self.is_unlinked, self.lost_cover) = (false, None);
         self.take_numbers(history, last, changes)?;
         self.note_new_hardware(last, changes);
-        let all = history.through(last);
-        let before = (all.iter().rfind(|it| it.0.first_run < self.first_run))
-            .unwrap_or(&all[0])
-            .0;
-        let start = self.take_link(history, [last, before], changes)?;
-        self.keep_time(start, &all, [last, before], changes.share_air)?;
+        self.note_new_names(history, last);
+        let prospects = &Prospects::new(history, last, changes, self.reached);
+        let start_ns = changes
+            .start_ns
+            .map_or_else(|| prospects.time_of(self.first_run, changes), Ok)?;
+        let (mut all, before) = (history.through(last), prospects.before(start_ns));
+        all.retain(|it| history.was_finished(it.0));
+        if changes.keep_season {
+            self.season = before.season;
+        }
+        let start = self.take_link(start_ns, (history, prospects), [last, before], changes)?;
+        self.keep_time(start, (&all, prospects), [last, before], changes.share_air)?;
+        assert!(
+            self.start().ns == start_ns,
+            "an epoch starts when it was asked to"
+        );
         Ok(self)
     }
 
@@ -128,7 +177,11 @@ impl Roster {
         catalog: &Catalog,
     ) -> Result<()> {
         let mut held = Vec::<Field>::new();
-        for other in history.since(last).map(|it| &it.roster).chain([last]) {
+        // One that still waits is cancelled before it begins, and is made again with its fields.
+        let kept = history.kept(last);
+        let taken_back =
+            (history.since(last).map(|it| &it.roster)).filter(|it| !kept.contains(&it.rank()));
+        for other in taken_back.chain([last]) {
             let algorithm = other.algorithm(catalog).with_context(|| {
                 format!("this program cannot tell the fields of epoch {}, which may hold inputs: make this epoch with the one that made that", other.epoch)
             })?;
@@ -164,12 +217,12 @@ impl Roster {
         };
         let active = self.ids().filter(|&id| self.role(id) != Role::Retired);
         self.joined = active.filter_map(joined).collect();
-        if let Some((id, other)) = changes
-            .keep_relay
-            .as_ref()
-            .filter(|it| self.relays.contains(&it.0))
-        {
-            self.joined.insert(*id, other.tenure(*id).since);
+        for &id in &self.relays {
+            self.joined.extend(
+                changes
+                    .kept_relay(last, id)
+                    .map(|it| (id, it.tenure(id).since)),
+            );
         }
         let (retired, earlier): (Vec<_>, Vec<_>) =
             (last.replaced.iter()).partition(|&&id| self.role(id) == Role::Retired);
@@ -180,6 +233,21 @@ impl Roster {
         self.replaced = replaced.into_iter().collect();
     }
 
+    fn note_new_names(&mut self, history: &History, last: &Roster) {
+        let rows_given = history
+            .rosters()
+            .filter(|it| history.was_finished(it))
+            .map(|it| it.ids().end)
+            .max()
+            .unwrap_or(0);
+        let had_another = |&id: &StationId| match last.has(id) {
+            true => last.name(id).is_some() && last.name(id) != self.name(id),
+            false => id < rows_given,
+        };
+        let renamed = self.ids().filter(had_another).map(|id| (id, self.epoch));
+        self.renamed = last.renamed.clone().into_iter().chain(renamed).collect();
+    }
+
     fn check_class(&self, last: &Roster, changes: &RosterChanges) -> Result<()> {
         let (epoch, had, has) = (last.epoch, last.class.stations, self.class.stations);
         ensure!(
@@ -187,11 +255,13 @@ impl Roster {
             "the scenario has {has} stations, but epoch {epoch} had {had}: keep every row, and retire those that are gone"
         );
         ensure!(
-            self.first_run > 0,
+            self.first_run > 0 || changes.start_ns.is_some(),
             "the first run must come after run 0, with which the fleet began"
         );
         ensure!(
-            self.first_run > last.first_run
+            changes
+                .start_ns
+                .map_or(self.first_run > last.first_run, |it| it > last.start().ns)
                 || changes.reached.max(changes.committed.map(|it| it.epoch)) < Some(last.epoch),
             "the first run must come after run {}, with which epoch {epoch} began",
             last.first_run

@@ -3,10 +3,11 @@
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_core::{Catalog, Run};
 
-use super::Installed;
+use super::ancestry::{Ancestry, of_another_chain};
 use super::courier::{CAUGHT_UP, UNSPREAD};
 use super::epochs::{Epochs, current};
 use super::install::install_marked;
+use super::{Installed, Roster};
 use crate::Folder;
 
 /// What a station does with an announcement that it was given.
@@ -23,7 +24,7 @@ pub enum Spreading {
 /// A first run that leaves an announcement too little time to spread.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "run {first_run} is too soon: this station's next run is {next_run}, and the announcement needs {} to reach every other. Make an epoch --after it, with a --first-run of {earliest} or later. {UNLESS}",
+    "run {first_run} is too soon: this station's next run is {next_run}, and the announcement needs {} to reach every other. Make an epoch --after it, with --via this station and a --first-run of {earliest} or later. {UNLESS}",
     .earliest - .next_run
 )]
 pub struct TooSoon {
@@ -82,8 +83,28 @@ pub fn check_time_to_spread(
     Ok(())
 }
 
+/// An announcement that was made in ignorance of a waiting epoch would undo that, though it be a theft.
+fn check_knows_every_epoch(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<()> {
+    let epochs = Epochs::lock(folder, catalog)?;
+    let (signer, announced) = epochs.verify(bytes)?;
+    let new = announced.roster(&signer.card.roster);
+    announced.ancestry.check_has(epochs.rosters())?;
+    // Release 0.3.0 gave a number again on purpose, and named no ancestry.
+    let is_unknown = |it: &&Roster| {
+        announced.ancestry != Ancestry::default()
+            && it.lineage == new.lineage
+            && new.displaces(it)
+            && it.serial() != new.serial()
+    };
+    epochs
+        .rosters()
+        .find(is_unknown)
+        .map_or(Ok(()), of_another_chain)
+}
+
 /// Installs an announcement that enters the mesh at this station.
 pub fn hand_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
+    check_knows_every_epoch(folder, bytes, catalog)?;
     let in_force = current(folder, catalog)?;
     let (own, announced) = (&in_force.card.roster, in_force.verify(bytes));
     // A fleet that is late for a longer period waits for its run numbers.
@@ -101,6 +122,7 @@ pub fn catch_up(
     (next_run, run_with_fleet): (Option<Run>, Option<Run>),
     catalog: &Catalog,
 ) -> Result<(Installed, Spreading)> {
+    check_knows_every_epoch(folder, bytes, catalog)?;
     let epochs = Epochs::lock(folder, catalog)?;
     let (in_force, (signer, announced)) = (&epochs.in_force, epochs.verify(bytes)?);
     let new = announced.roster(&signer.card.roster);

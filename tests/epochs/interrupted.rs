@@ -1,0 +1,204 @@
+//! Commands that are killed, or meet a full disk, at each of their writes. `strace` injects the faults.
+
+use std::fs;
+use std::process::Command;
+
+use quiet_mesh_core::Catalog;
+use quiet_mesh_core::chain::is_wanted;
+use quiet_mesh_station::{Folder, OperatorFolder, Roster, epochs_held};
+
+use crate::common::run;
+use crate::field::VIA;
+use crate::fleet::{Fleet, ROVERS};
+
+/// Each call that changes a folder, and what befalls it.
+const FAULTS: [(&str, &str); 5] = [
+    ("write", "signal=KILL"),
+    ("write", "error=ENOSPC"),
+    ("/^rename", "signal=KILL"),
+    ("/^unlink", "signal=KILL"),
+    ("/^mkdir", "signal=KILL"),
+];
+
+impl Fleet {
+    /// Returns whether the command failed, or none if it did not make that call so often.
+    pub fn interrupt(&self, line: &str, (call, fault): (&str, &str), nth: usize) -> Option<bool> {
+        let mut strace = Command::new("strace");
+        strace.args([
+            "-o",
+            "calls",
+            &format!("-etrace={call}"),
+            &format!("-einject={call}:{fault}:when={nth}"),
+        ]);
+        strace
+            .arg(env!("CARGO_BIN_EXE_quiet-mesh"))
+            .args(line.split(' '));
+        let output = strace
+            .current_dir(self.dir())
+            .output()
+            .expect("strace is installed");
+        let calls = self.dir.read("calls");
+        (calls.contains("INJECTED") || calls.contains("killed by SIGKILL"))
+            .then_some(!output.status.success())
+    }
+
+    /// The epochs that station 0 is to play.
+    fn held(&self) -> Vec<Roster> {
+        let folder = Folder::of(&self.dir().join("fleet"), 0);
+        let mut held = epochs_held(&folder, &Catalog::default()).unwrap();
+        let links = Vec::from_iter(held.iter().map(Roster::link));
+        held.retain(|it| is_wanted(&it.link(), &links, i128::MIN));
+        held
+    }
+
+    fn epoch_folders(&self) -> Vec<String> {
+        let entries = fs::read_dir(self.dir().join("fleet")).unwrap();
+        let mut names =
+            Vec::from_iter(entries.map(|it| it.unwrap().file_name().into_string().unwrap()));
+        names.retain(|it| it.starts_with("epoch-"));
+        names.sort();
+        names
+    }
+}
+
+/// Interrupts `line` at each place in turn, in a copy of `model`, and has `check` see the outcome.
+fn interrupt_everywhere(model: &Fleet, line: &str, check: impl Fn(&Fleet)) {
+    let mut faults = 0;
+    for fault in FAULTS {
+        for nth in 1.. {
+            let mut fleet = Fleet::empty();
+            fleet.copy(&format!("{}/saved/.", model.dir().display()), ".");
+            if line.contains(VIA) {
+                fleet.start_channel("virtual");
+                fleet.start_station(0);
+                fleet.await_epoch(0, 0);
+            }
+            match fleet.interrupt(line, fault, nth) {
+                None => break,
+                Some(false) => continue,
+                Some(true) => println!("{fault:?} at call {nth}"),
+            }
+            check(&fleet);
+            faults += 1;
+        }
+    }
+    assert!(faults > 20, "only {faults} faults were injected");
+}
+
+/// A fleet that has not run yet, out of the way of its copies.
+fn model(prepare: impl FnOnce(&Fleet)) -> Fleet {
+    let fleet = Fleet::unprovisioned_fence(&["census"]);
+    fleet.change_scenario(|it| it.class.period_s = 600);
+    fleet.run("provision mesh --out fleet");
+    prepare(&fleet);
+    for it in ["mesh", "fleet"] {
+        fleet.rename(it, &format!("saved/{it}"));
+    }
+    fleet
+}
+
+/// A repeat must leave the station with epochs that pass `check`, and with every new folder.
+fn a_repeat_finishes(model: &Fleet, change: &str, check: impl Fn(&[Roster])) {
+    interrupt_everywhere(model, &format!("fleet {change} {VIA}"), |fleet| {
+        let (told, held) = (fleet.change(change), fleet.held());
+        assert_eq!(fleet.status(0)["next_epoch"]["epoch"], told["epoch"]);
+        let folders =
+            (held[1].joined.iter()).map(|(id, it)| format!("fleet/epoch-{it}/station-{id}"));
+        assert_eq!(told["folders"], serde_json::Value::from_iter(folders));
+        check(&held[1..]);
+        // A move that has been told is repeated in order to go on with it.
+        if !change.starts_with("move") {
+            let folders = fleet.epoch_folders();
+            assert_eq!(fleet.change(change)["folders"], told["folders"]);
+            assert_eq!((fleet.held(), fleet.epoch_folders()), (held, folders));
+        }
+    });
+}
+
+fn with_a_waiting_season() -> Fleet {
+    model(|fleet| {
+        fleet.make(
+            "fleet/season",
+            "fleet",
+            50,
+            "--over-the-air --new-season --retire 7",
+        );
+        fleet.give([0], "fleet/season");
+    })
+}
+
+#[test]
+fn a_rover_s_theft_keeps_the_epoch_that_waits() {
+    a_repeat_finishes(&with_a_waiting_season(), "stolen fleet 3", |held| {
+        let plan = Vec::from_iter(
+            held.iter()
+                .map(|it| (it.first_run, it.season, &it.retired[..])),
+        );
+        assert_eq!(plan, [(2, 0, &[3][..]), (50, 1, &[3, 7])]);
+    });
+}
+
+#[test]
+fn a_relay_s_theft_gives_both_epochs_the_same_new_hardware() {
+    a_repeat_finishes(
+        &with_a_waiting_season(),
+        &format!("stolen fleet {ROVERS}"),
+        |held| {
+            let plan = Vec::from_iter(
+                held.iter()
+                    .map(|it| (it.first_run, it.season, it.joined.len())),
+            );
+            assert_eq!(plan, [(2, 0, 1), (50, 1, 1)]);
+            assert_eq!(held[0].joined, held[1].joined);
+        },
+    );
+}
+
+#[test]
+fn a_replacement_is_made_once() {
+    a_repeat_finishes(&model(|_| ()), "replace fleet 3", |held| {
+        assert!(held.len() == 1 && held[0].joined.keys().eq([&3]));
+    });
+}
+
+#[test]
+fn rovers_are_added_once() {
+    let model = model(|fleet| fleet.write("fleet/new.csv", "x_m,y_m\n300,5\n"));
+    let stations = model.roster("saved/fleet").class.stations;
+    a_repeat_finishes(&model, "add fleet fleet/new.csv", |held| {
+        assert!(held.len() == 1 && held[0].class.stations == stations + 1);
+    });
+}
+
+#[test]
+fn a_move_keeps_the_old_ground_until_it_has_been_told() {
+    let model = model(|fleet| fleet.write("fleet/far.csv", "x_m,y_m\n700,0\n800,0\n"));
+    a_repeat_finishes(&model, "move fleet --ground fleet/far.csv", |held| {
+        assert!(held.len() == 1 && held[0].retired.is_empty() && !held[0].joined.is_empty());
+    });
+}
+
+#[test]
+fn provisioning_gives_out_nothing_until_it_is_whole() {
+    let model = model(|_| ());
+    for after in [
+        "",
+        " --after fleet --first-run 9",
+        " --after fleet --first-run 9 --over-the-air",
+    ] {
+        let line = &format!("provision mesh --out next{after}");
+        interrupt_everywhere(&model, line, |fleet| {
+            if !OperatorFolder::is_at(&fleet.dir().join("next")) {
+                for part in ["announcement", "station-0"] {
+                    let line = format!("rekey fleet/station-0 --from next/{part}");
+                    assert!(!run(fleet.dir(), &line).status.success());
+                }
+                fleet.run(line);
+            }
+            fleet.run(
+                "provision next/scenario --out last --after next --first-run 20 --over-the-air",
+            );
+            fleet.give((!after.is_empty()).then_some(0), "next");
+        });
+    }
+}

@@ -1,0 +1,178 @@
+//! A theft takes force whatever else waits, and no later command undoes it.
+
+use std::thread;
+
+use quiet_mesh_testing::wait_until;
+use serde_json::json;
+
+use crate::common::process::Process;
+use crate::common::run;
+use crate::field::{VIA, in_the_field};
+use crate::fleet::{Fleet, ROVERS};
+use crate::history::AIR;
+
+#[test]
+fn a_take_back_lets_no_stolen_hardware_in() {
+    // Release 0.10.0 wrote the same history, less its notes and parents.
+    for is_of_0_10_0 in [false, true] {
+        let fleet = in_the_field();
+        fleet.change("replace fleet 4");
+        fleet.change("stolen fleet 3");
+        fleet.change(&format!("stolen fleet {ROVERS}"));
+        (1..=3).for_each(|it| fleet.erase(&format!("fleet/epoch-{it}")));
+        for file in ["fleet/history", "fleet/history-link"]
+            .iter()
+            .filter(|_| is_of_0_10_0)
+        {
+            let as_it_was = |line| {
+                let mut record: serde_json::Map<_, _> = serde_json::from_str(line).ok()?;
+                record.remove("parent");
+                record
+                    .contains_key("roster")
+                    .then(|| format!("{}\n", json!(record)))
+            };
+            let text = fleet.dir.read(file);
+            fleet.write(file, &String::from_iter(text.lines().filter_map(as_it_was)));
+        }
+        let changes = fleet.make("back", "fleet", 4, AIR)["changes"].take();
+        let told = ["unretired", "retired", "replaced"].map(|it| &changes[it]);
+        assert_eq!(json!(told), json!([[4], [3], [ROVERS]]));
+        for id in [3, ROVERS] {
+            let line = format!("rekey fleet/station-{id} --from back/announcement --catch-up");
+            fleet.refuses(&line, "retired or replaced");
+        }
+        fleet.give([4], "back");
+    }
+}
+
+#[test]
+fn the_theft_of_a_retired_rover_makes_no_epoch_and_is_recorded() {
+    let fleet = in_the_field();
+    fleet.make("without", "fleet", 4, "--over-the-air --retire 3");
+    fleet.give([0], "without");
+    fleet.play(2..=5);
+    assert_eq!(fleet.change("stolen fleet 3 --wait")["epoch"], 1);
+    fleet.erase("without");
+    assert_eq!(fleet.make("back", "fleet", 9, AIR)["epoch"], 2);
+    assert_eq!(fleet.roster("back").retired, [3]);
+}
+
+#[test]
+fn a_relay_s_theft_is_a_repeat_only_until_its_new_folder_has_been_used() {
+    let mut fleet = in_the_field();
+    let (line, place) = (
+        format!("stolen fleet {ROVERS}"),
+        format!("fleet/station-{ROVERS}"),
+    );
+    fleet.change(&line);
+    fleet.stations.remove(&ROVERS);
+    fleet.play(2..=5);
+    assert_eq!(fleet.change(&line)["epoch"], 1);
+    fleet.erase(&place);
+    fleet.copy(&format!("fleet/epoch-1/station-{ROVERS}"), &place);
+    fleet.start_station(ROVERS);
+    fleet.play_until(6..12, |run| {
+        fleet.result(0, run)["relays_down"] == json!([])
+    });
+    assert_eq!(fleet.change(&line)["epoch"], 2);
+}
+
+#[test]
+fn commands_that_overlap_keep_each_other_s_changes() {
+    let fleet = in_the_field();
+    let steal = |id: u16| {
+        let output = run(fleet.dir(), &format!("fleet stolen fleet {id} {VIA}"));
+        let was_refused = String::from_utf8_lossy(&output.stderr).contains("another command");
+        assert!(output.status.success() || was_refused, "{output:?}");
+        output.status.success().then_some(id)
+    };
+    let done = thread::scope(|scope| {
+        [3, 4, 5]
+            .map(|id| scope.spawn(move || steal(id)))
+            .map(|it| it.join().unwrap())
+    });
+    let done = Vec::from_iter(done.into_iter().flatten());
+    assert_eq!(
+        fleet.roster(&format!("fleet/epoch-{}", done.len())).retired,
+        done
+    );
+}
+
+#[test]
+fn a_theft_during_a_round_by_hand_is_refused_with_advice_that_keeps_the_season() {
+    let fleet = in_the_field();
+    fleet.make("hand", "fleet", 40, "--new-season --retire 7");
+    fleet.give((1..fleet.stations.len()).filter(|&it| it != 7), "hand");
+    fleet.refuses(
+        &format!("fleet stolen fleet 3 {VIA}"),
+        "--keep-season --retire",
+    );
+    fleet.give([0], "hand");
+    let line = "provision mesh --after hand --first-run 4 --over-the-air --retire 3 --out";
+    assert!(
+        fleet
+            .run(&format!("{line} rash"))
+            .contains("from run 40: changed: season 1 begins")
+    );
+    fleet.erase("rash");
+    let said = fleet.run(&format!("{line} theft --keep-season"));
+    assert!(said.contains("from run 40: retired: station 7") && !said.contains("season"));
+    fleet.give([0], "theft");
+    fleet.play(2..=5);
+    let result = fleet.result(0, 5);
+    assert_eq!([&result["sum"], &result["season_sum"]], [127 - 8, 255]);
+}
+
+#[test]
+fn a_theft_goes_ahead_of_an_epoch_that_cannot_follow_it_and_takes_none_of_its_fields() {
+    let mut fleet = in_the_field();
+    fleet.change_scenario(|it| it.algorithms.push("max:ore".into()));
+    fleet.make("planned", "fleet", 500, "--over-the-air --retire 5,6,7");
+    fleet.give([0], "planned");
+    let theft = fleet.change("stolen fleet 3");
+    assert!(
+        theft["crew"]
+            .to_string()
+            .contains("its changes are dropped")
+    );
+    assert_eq!(fleet.roster("fleet/epoch-2").kept_fields, []);
+    let run = fleet.see_through(2, &theft);
+    assert_eq!(fleet.result(0, run)["sum"], 255 - 8);
+}
+
+#[test]
+fn a_rover_that_is_cut_off_takes_no_change() {
+    for fleet in [Fleet::huddled(), in_the_field()] {
+        fleet.run("steer air cut 0");
+        fleet.play_through(2);
+        assert!(fleet.result(0, 2).is_null());
+        fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "cut off");
+        fleet.run("fleet stolen fleet 3 --via fleet/station-1");
+    }
+}
+
+#[test]
+fn the_wait_for_a_change_fails_if_that_is_taken_back() {
+    let fleet = in_the_field();
+    let line = format!("fleet replace fleet 3 {VIA} --wait");
+    let mut command = Process::start(fleet.dir(), &line, "change.log");
+    wait_until(|| {
+        fleet.dir.read("change.log").contains("takes effect") && !fleet.has("fleet/epoch-1/untold")
+    });
+    fleet.erase("fleet/epoch-1");
+    fleet.make("back", "fleet", 4, AIR);
+    fleet.give([0], "back");
+    fleet.play(2..=4);
+    assert_eq!(command.0.wait().unwrap().code(), Some(2));
+    assert!(fleet.dir.read("change.log").contains("taken back"));
+}
+
+#[test]
+fn a_rover_that_was_retired_by_its_role_is_replaced() {
+    let mut fleet = in_the_field();
+    fleet.change_scenario(|it| it.stations[3].role = quiet_mesh_core::Role::Retired);
+    fleet.announce(4, "");
+    fleet.play(2..=4);
+    let run = fleet.see_through(5, &fleet.change("replace fleet 3"));
+    fleet.play_until(run + 1..run + 4, |run| fleet.result(0, run)["sum"] == 255);
+}
