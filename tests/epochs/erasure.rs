@@ -11,7 +11,7 @@ use quiet_mesh_station::Roster;
 use quiet_mesh_testing::wait_until;
 use serde_json::json;
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, ROVERS};
 
 type Key = [u8; 32];
 
@@ -181,4 +181,56 @@ fn a_start_while_it_was_shut_out_leaves_no_old_announcement_key_in_memory() {
     let run = fleet.play_until(7..40, |_| !identity.join("epoch-0").exists());
     fleet.await_epoch(0, 2);
     capture(&fleet, run + 2, &old);
+}
+
+/// The run, which is before 128, that the keys on the disk of station `id` are at.
+fn keys_run(fleet: &Fleet, id: usize) -> u64 {
+    let file = format!("fleet/station-{id}/identity/epoch-0/keys");
+    fs::read(fleet.dir().join(file)).unwrap()[0].into()
+}
+
+/// Has station `id` switched on for these `runs` alone, and leaves it on after the last.
+fn wake_for(fleet: &mut Fleet, id: usize, runs: &[u64]) {
+    for &run in runs {
+        fleet.stations.remove(&id);
+        fleet.play_through(run - 1);
+        fleet.start_station(id);
+        fleet.play_through(run);
+        let note = fleet
+            .dir()
+            .join(format!("fleet/station-{id}/state/last-run"));
+        wait_until(|| fs::read(&note).is_ok_and(|it| it.starts_with(&run.to_le_bytes())));
+    }
+}
+
+#[test]
+fn a_relay_that_has_slept_erases_its_keys_once_it_hears_a_run_decided() {
+    let mut fleet = Fleet::counted_fence();
+    wake_for(&mut fleet, ROVERS, &[4]);
+    wait_until(|| keys_run(&fleet, ROVERS) == 4);
+}
+
+#[test]
+fn a_rover_out_of_reach_that_sleeps_between_runs_proves_its_clock_as_one_that_stays_on() {
+    let mut fleet = Fleet::counted_fence();
+    fleet.run("steer air cut 1");
+    wake_for(&mut fleet, 1, &[4]);
+    assert_eq!(keys_run(&fleet, 1), 0);
+    // A second leap proves nothing of the first.
+    wake_for(&mut fleet, 1, &[9]);
+    assert_eq!(keys_run(&fleet, 1), 0);
+    wake_for(&mut fleet, 1, &[10]);
+    wait_until(|| keys_run(&fleet, 1) == 10);
+}
+
+#[test]
+fn on_the_real_clock_a_rover_erases_the_last_run_s_keys_in_mid_run() {
+    let mut fleet = Fleet::fenced(&["census"]);
+    fleet.start("real");
+    fleet.run("steer air hold 1 --slot 1 --wait");
+    // Any save that is quick will do, so a busy machine gets more than the entry's.
+    wait_until(|| {
+        fleet.run("submit fleet/station-1 --add 1");
+        keys_run(&fleet, 1) == 1
+    });
 }

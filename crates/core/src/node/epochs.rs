@@ -119,11 +119,11 @@ impl Node {
         Ok(())
     }
 
-    /// The latest run whose motion the station has held, or may have endorsed. No clock can be behind that.
+    /// The latest run whose motion the station has held, heard decided or may have endorsed. No clock can be behind that.
     pub fn heard_run(&self) -> Option<Run> {
-        let playing = self
-            .playing
-            .filter(|_| self.active().is_some_and(|it| it.motion().is_some()));
+        // A relay can open no motion.
+        let has_heard = (self.active()).is_some_and(|it| it.motion().is_some() || it.is_decided());
+        let playing = self.playing.filter(|_| has_heard);
         let newest_book = self.account.saver.lineage.newest_book;
         self.account
             .book

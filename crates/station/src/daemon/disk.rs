@@ -18,6 +18,8 @@ pub(super) struct Disk {
     /// Those in that file. The node's may be later, on a clock that is not proven yet.
     pub keys: Keys,
     pub last_run: LastRun,
+    /// The same for the run that an unproven step led to, so that a sleep between runs does not end its proof.
+    pub last_step: LastRun,
     pub gathered: Gathered,
     /// The epoch in force, until all before it are erased.
     pub unerased_before: Option<u32>,
@@ -49,7 +51,7 @@ impl Disk {
                 }
                 // Without the note, a restarted station only waits for the clock.
                 Chore::NoteLastRun(run) => {
-                    drop(self.last_run.write(run));
+                    self.note_last_run(shared, run);
                     self.gathered.update(shared);
                 }
                 Chore::Reload(ticket) => {
@@ -86,9 +88,15 @@ impl Disk {
         }
         // A stop may have overtaken the note of a deadline that clients were told of.
         let last_run = shared.lock().last_run;
-        last_run.inspect(|&run| drop(self.last_run.write(run)));
+        last_run.inspect(|&run| self.note_last_run(shared, run));
         self.gathered.update(shared);
         Ok(())
+    }
+
+    fn note_last_run(&self, shared: &Shared, run: Run) {
+        let step = shared.lock().unproven;
+        step.inspect(|&step| drop(self.last_step.write(step)));
+        drop(self.last_run.write(run));
     }
 
     fn erase_keys_before(&mut self, run: Run) -> Result<()> {

@@ -129,6 +129,9 @@ impl Daemon {
         identity.note_owner(folder.path());
         let draws = Draws::new(identity, &keys, salt);
         let mut gate = Gate::open(draws, state.latest_known(), state.proven_run());
+        let step_path = folder.last_run().with_file_name("last-step");
+        let (last_step, step) = LastRun::open(step_path, state.identity.fleet_id());
+        step.inspect(|&run| gate.clock.resume_proof(run));
         gate.former = state.former_epochs().to_vec();
         state.silence = gate.silence();
 
@@ -141,6 +144,7 @@ impl Daemon {
             key_file,
             keys,
             last_run,
+            last_step,
             gathered,
             unerased_before: Some(epoch),
         };

@@ -42,12 +42,13 @@ impl Saves {
         }
     }
 
-    /// Ends the one under way, before `next_run` has started.
-    pub(super) fn end(&mut self, allowed: Duration, next_run: Option<Run>) {
+    /// Ends the one under way, before `next_run` has started. Returns how long it took.
+    pub(super) fn end(&mut self, allowed: Duration, next_run: Option<Run>) -> Duration {
         let taken = self.taken();
         self.slowest = self.slowest.max(taken);
         self.late_until = next_run.filter(|_| taken > allowed).or(self.late_until);
         (self.began, self.waited) = (None, taken - self.waited);
+        taken
     }
 
     /// Whether a save has taken more than `allowed`, with no whole run since.

@@ -25,6 +25,9 @@ const MAX_NOTICES: usize = 2048;
 /// A search keeps the receiver on for a whole period, and a rover may be out of reach for weeks.
 const RUNS_BETWEEN_SEARCHES: u64 = 6;
 
+/// A card that could make so many saves in the time of one also has time for the keys in mid-run.
+const QUICK_SAVES: u32 = 3;
+
 pub(crate) struct State {
     pub node: Node,
     /// That of the node, and of the draws that go with it.
@@ -57,6 +60,8 @@ pub(crate) struct State {
     pub in_step: bool,
     /// The latest run whose deadline the station has seen pass.
     pub last_run: Option<Run>,
+    /// [`Reading::unproven`].
+    pub(super) unproven: Option<Run>,
     pub link: LinkState,
     /// Whether the clock is a virtual one, which keeps no pace.
     pub clock_waits: bool,
@@ -167,6 +172,7 @@ impl State {
             runs_shut: 0,
             in_step: false,
             last_run,
+            unproven: None,
             link: LinkState::Connecting,
             clock_waits: false,
             run_start: None,
@@ -205,6 +211,7 @@ impl State {
     pub(super) fn advance(&mut self, reading: Reading) {
         let now = reading.time;
         self.node.prove_clock(reading.sure_run);
+        self.unproven = reading.unproven;
         let over = self.identity.last_run_at(now);
         if self
             .next
@@ -467,6 +474,7 @@ impl State {
             is_uninvited: _,
             runs_shut: _,
             in_step: _,
+            unproven: _,
             // No clock moves these.
             announcement_error: _,
             runs_lost: _,
@@ -499,7 +507,9 @@ impl State {
         // A clock that waits lets no save be late.
         let now = self.node.status().time.filter(|_| !self.clock_waits);
         let next_run = now.map(Time::next_run);
-        self.saves.end(self.save_time(), next_run);
+        if self.saves.end(self.save_time(), next_run) <= self.save_time() / QUICK_SAVES {
+            self.chores.keys |= self.chores.keys_after.take().is_some();
+        }
         self.counts.writes += 1;
         self.counts.failed_writes += u64::from(error.is_some());
         self.report(Duty::Save, error);
@@ -556,6 +566,7 @@ impl State {
     }
 
     /// A card syncs one file at a time, and a run on the fence has time for a rover's two saves alone.
+    /// So its keys wait for a save that shows the card to be quick, or else for the deadline.
     pub(super) fn erase_keys_before(&mut self, run: Run) {
         if run <= self.keys_from {
             return;

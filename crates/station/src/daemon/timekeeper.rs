@@ -96,6 +96,8 @@ pub(super) struct Reading {
     pub time: Time,
     /// The clock is sure to have reached this run, so the keys before it may be erased.
     pub sure_run: Run,
+    /// The run that a long step led to, until the clock is proven.
+    pub unproven: Option<Run>,
     pub start: Option<RunStart>,
 }
 
@@ -167,6 +169,16 @@ impl Timekeeper {
         }
     }
 
+    /// Goes on with a proof that an earlier start began in run `first`, unless that has ended or been broken off.
+    pub fn resume_proof(&mut self, first: Run) {
+        if let Some(latest) = &mut self.unproven
+            && first > self.sure_run
+            && (first..first + RUNS_OF_PROOF).contains(latest)
+        {
+            *latest = first;
+        }
+    }
+
     pub fn sure_run(&self) -> Run {
         self.sure_run
     }
@@ -177,6 +189,7 @@ impl Timekeeper {
         Some(Reading {
             time,
             sure_run: self.sure_run,
+            unproven: self.unproven,
             start: self.run_start(time, Pace::now(false)),
         })
     }
