@@ -17,6 +17,24 @@ pub fn print(text: impl Display) -> io::Result<()> {
     }
 }
 
+/// A user's text as it was given, less what could steer a terminal or reorder the rest of the line.
+pub fn inert(text: &str) -> String {
+    String::from_iter(text.chars().map(|it| {
+        match it.is_control() || matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}') {
+            true => it.escape_default().to_string(),
+            false => it.to_string(),
+        }
+    }))
+}
+
+/// The same between quotes, which it cannot end.
+pub fn quoted(text: &str) -> String {
+    format!(
+        "\"{}\"",
+        inert(&text.replace('\\', r"\\").replace('"', "\\\""))
+    )
+}
+
 /// "1 post" or "2 posts".
 pub fn counted(count: impl Display, noun: &str) -> String {
     match count.to_string() {
@@ -38,4 +56,10 @@ pub fn open_scenario(folder: &Path, catalog: &Catalog) -> Result<(Scenario, Arc<
     let mut scenario = warned(Survey::of_folder(folder, Some(catalog))?);
     let algorithm = scenario.algorithm(catalog)?;
     Ok((scenario, algorithm))
+}
+
+#[test]
+fn a_text_keeps_its_marks_and_loses_its_controls() {
+    assert_eq!(quoted("लौटें ⚠️"), "\"लौटें ⚠️\"");
+    assert_eq!(quoted("\"\n\u{9b}\u{202e}"), r#""\"\n\u{9b}\u{202e}""#);
 }

@@ -64,7 +64,8 @@ pub enum OrderStatus {
     Expired,
     /// No run that starts from now on carries it, and it is not known to have arrived.
     Withdrawn,
-    /// It came back with an old disk, and may have been carried. It is not offered again.
+    /// It came back with an old disk, or its receipt may have had no room. It may have arrived, and is
+    /// not offered again.
     Unknown,
     /// The disk does not hold it. Send it again with its key.
     NoRecord,
@@ -217,7 +218,7 @@ impl Client {
     /// The orders for this station or for all, in its records from run `from` on. Each comes once, and
     /// the last is the one that was given last.
     pub fn inbox(&self, from: Run) -> Result<Vec<CarriedOrder>, Error> {
-        let mut orders = Vec::from_iter(self.runs(from)?.iter().flat_map(RunReport::inbox));
+        let mut orders = Vec::from_iter(self.history(from)?.runs.iter().flat_map(RunReport::inbox));
         if orders.is_empty() {
             return Ok(orders);
         }

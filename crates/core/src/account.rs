@@ -165,6 +165,13 @@ impl Account {
         self.new_home = Some(home);
         if self.saver.lineage.home.is_some_and(|it| it != home) {
             self.leave_quorums();
+            // The original may have withdrawn any order since. The complement tells a later start here that
+            // it is still a copy, but that its orders are its own.
+            if self.saver.lineage.home.replace(!home) != Some(!home)
+                && self.outbox.doubt(Some(Run::MAX))
+            {
+                self.save_outbox();
+            }
         }
     }
 
@@ -238,7 +245,10 @@ impl Account {
         }
         let mut bundle = (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.book);
         let coin = mix(run, self.id.into()) & 1 == 1;
-        (bundle.iter_mut()).for_each(|it| it.give_way(self.idle_run, run, coin));
+        // A rover that commits nothing may be heard, and not hear who asks for its bundle.
+        let is_deaf = fleet.fence().is_none() && count(self.committed) < run;
+        let idle_run = if is_deaf { Some(run) } else { self.idle_run };
+        (bundle.iter_mut()).for_each(|it| it.give_way(idle_run, run, coin));
         if let Some((field, bundle)) = bid_field(fleet).zip(bundle.as_ref()) {
             entry.values[field] = bundle.bid(fleet, run);
         }
@@ -267,7 +277,11 @@ impl Account {
     /// Takes an order that no run before `first_run` can carry. That is None with no clock.
     pub fn order(&mut self, order: Order, first_run: Option<Run>) -> Result<(), OrderRefusal> {
         let runs = (first_run, self.proven_runs(first_run.unwrap_or(0)));
-        if (self.outbox).take(&self.fleet, self.id, order, runs, &mut self.saver.lineage)? {
+        let is_blank = self.saver.lineage.newest_book.is_none() && self.caveat.is_some();
+        let may_lack = is_blank || self.caveat == Some(Caveat::Copied);
+        let lineage = &mut self.saver.lineage;
+        if (self.outbox).take(&self.fleet, self.id, order, runs, (lineage, may_lack))? {
+            lineage.home = lineage.home.or(self.new_home);
             self.save_outbox();
         }
         Ok(())
@@ -306,7 +320,8 @@ impl Account {
         let outbox = self.outbox.clone();
         self.end(run, decided, heard_copy);
         if let Some(last) = self.proven_runs(run + 1).checked_sub(1) {
-            self.outbox.expire(last);
+            self.outbox
+                .expire(last, self.committed, (&self.book, self.id));
         }
         if self.outbox != outbox {
             self.outbox.veil(run, &outbox);
@@ -345,8 +360,9 @@ impl Account {
     fn commit(&mut self, decided: &Decided) -> Sight {
         let (motion, row) = (decided.motion, self.book.row(self.id));
         let run = motion.run();
-        self.committed = Some(run);
         self.outbox.settle(self.book.dispatches(self.id));
+        self.outbox.miss_receipts(&self.book, self.committed);
+        self.committed = Some(run);
         let is_idle = bid_field(&self.fleet).is_some() && motion.leaves_orders_room();
         self.idle_run = row.name.run.filter(|&it| it == run && is_idle);
         if decided.decision.is_some() {

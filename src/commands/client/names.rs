@@ -3,6 +3,8 @@
 use quiet_mesh_client::RosterEntry;
 use quiet_mesh_core::{NotOneStation, Role, StationId, find_station};
 
+use crate::commands::terminal::quoted;
+
 pub(super) struct Names(pub Vec<RosterEntry>);
 
 impl Names {
@@ -16,7 +18,7 @@ impl Names {
 
     /// The id, and any name.
     pub fn label(&self, id: StationId) -> String {
-        (self.of(id)).map_or(id.to_string(), |name| format!("{id} {name:?}"))
+        (self.of(id)).map_or(id.to_string(), |name| format!("{id} {}", quoted(name)))
     }
 
     /// The station that has this id, or the rover that has this name.

@@ -10,6 +10,7 @@ use super::{
     Limit, OFFER_S, STALE, connect, connect_within, key_option, last_one_counts, parse_key, print,
     print_json, remark, tell, verdict,
 };
+use crate::commands::terminal::quoted;
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -141,8 +142,8 @@ fn describe(status: OrderStatus, options: &str) -> String {
         OrderStatus::Expired => "has passed its last run, and is not known to have arrived".into(),
         OrderStatus::Withdrawn => "is withdrawn, and is not known to have arrived".into(),
         OrderStatus::NoRecord => format!("is not on the station's disk under {options}"),
-        OrderStatus::Unknown => "came back with an old disk, and may have arrived. It is not sent \
-                                 again under this key"
+        OrderStatus::Unknown => "may have arrived: it came back with an old disk, or its receipt \
+                                 was not kept. It is not sent again under this key"
             .into(),
     }
 }
@@ -169,7 +170,7 @@ impl Inbox {
 }
 
 fn line(order: &CarriedOrder, names: &Names) -> String {
-    let (run, from, text) = (order.run, names.label(order.from), &order.text);
+    let (run, from, text) = (order.run, names.label(order.from), quoted(&order.text));
     let to = order.to.map_or("all".to_owned(), |to| names.label(to));
     let or_more = if order.stale { " or more" } else { "" };
     let age = (order.given.zip(order.age))
@@ -180,5 +181,5 @@ fn line(order: &CarriedOrder, names: &Names) -> String {
         false => format!(" until run {last}"),
     });
     let (age, end) = (age.unwrap_or_default(), end.unwrap_or_default());
-    format!("run {run}, from {from} to {to}: {text:?}{age}{end}")
+    format!("run {run}, from {from} to {to}: {text}{age}{end}")
 }

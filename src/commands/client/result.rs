@@ -196,7 +196,7 @@ fn reason(abort: &AbortReport) -> String {
 
 fn decision(result: &Value, excluded: &[StationId]) -> String {
     let values: Vec<String> = (export::columns(result).into_iter())
-        .map(|(name, value)| format!("{} {value}", name.escape_debug()))
+        .map(|(name, value)| crate::commands::terminal::inert(&format!("{name} {value}")))
         .collect();
     let excluded = export::some_ids(excluded);
     format!("{}; excluded: {excluded}", values.join(", "))

@@ -45,7 +45,10 @@ fn lines(
     fence: Option<FenceReport>,
     batteries: &[Battery],
 ) -> Vec<(&'static str, String)> {
-    let name = status.name.as_ref().map(|name| format!(" {name:?}"));
+    let name = status
+        .name
+        .as_ref()
+        .map(|name| format!(" {}", crate::commands::terminal::quoted(name)));
     let standing = match (status.role, status.recovering) {
         (Role::Rover, false) => "a rover",
         (Role::Rover, true) => "a rover, recovering: no run has granted its claim yet",

@@ -15,6 +15,9 @@ use crate::{Fleet, OrderId, Run, StationId};
 /// The most receipts that wait in the book for senders that have not seen them.
 const MAX_RECEIPTS: usize = 64;
 
+/// The sender of the dispatch that stands for all the receipts that had no room. It has the last one's run.
+pub(crate) const FORGOTTEN: StationId = StationId::MAX;
+
 const HASH_BITS: u32 = 4;
 const SIZE_BITS: u32 = 4;
 const WAIT_SHIFT: u32 = HASH_BITS + SIZE_BITS;
@@ -52,6 +55,9 @@ pub struct Moment {
 impl Moment {
     /// A greater place would take a byte more than a letter has room for.
     const LAST_PLACE: u32 = 1023;
+
+    /// A log that may lack earlier orders of its period leaves the places before this one to them.
+    pub(crate) const AFTER_A_LOSS: u32 = 512;
 
     pub(crate) fn next(self) -> Self {
         let place = Self::LAST_PLACE.min(self.place + 1);
@@ -91,6 +97,13 @@ pub(crate) struct Dispatch {
     pub run: Run,
     /// Once the next run has shown that it arrived: how many of its addressees did not say so.
     pub unconfirmed: Option<u16>,
+}
+
+impl Dispatch {
+    /// Orders that share this arrive together, so one receipt will do for them all.
+    fn trip(&self) -> (StationId, Option<StationId>, Run) {
+        (self.from, self.to, self.run)
+    }
 }
 
 impl Letter {
@@ -199,6 +212,9 @@ pub(super) fn confirm(
 ) {
     let committed = |id| entries.iter().find(|it| it.0 == id)?.1.committed();
     dispatches.retain_mut(|it| {
+        if it.from == FORGOTTEN {
+            return true;
+        }
         let run = Some(it.run);
         it.unconfirmed = it.unconfirmed.or_else(|| match it.to {
             Some(to) => (committed(to) == run).then_some(0),
@@ -212,7 +228,38 @@ pub(super) fn confirm(
         let is_known = committed(it.from) > run && entries.iter().any(is_owner);
         it.unconfirmed.is_some() && !is_known && fleet.is_rover(it.from)
     });
-    dispatches.drain(..dispatches.len().saturating_sub(MAX_RECEIPTS));
+    let has_twin =
+        |all: &[Dispatch], at: usize| all[at + 1..].iter().any(|it| it.trip() == all[at].trip());
+    while dispatches.len() > MAX_RECEIPTS
+        && let Some(at) = (0..dispatches.len()).find(|&at| has_twin(dispatches, at))
+    {
+        dispatches.remove(at);
+    }
+    if dispatches.len() > MAX_RECEIPTS {
+        let excess = dispatches.len() + 1 - MAX_RECEIPTS;
+        forget(dispatches, |at, _| at < excess);
+    }
+}
+
+/// Drops the dispatches at the places that have no room, and leaves a sign of that.
+pub(super) fn forget(dispatches: &mut Vec<Dispatch>, goes: impl Fn(usize, &Dispatch) -> bool) {
+    let mut last = None;
+    for (at, it) in core::mem::take(dispatches).into_iter().enumerate() {
+        match it.from == FORGOTTEN || goes(at, &it) {
+            true => last = last.max(Some(it.run)),
+            false => dispatches.push(it),
+        }
+    }
+    if let Some(run) = last {
+        let sign = Dispatch {
+            from: FORGOTTEN,
+            to: None,
+            content: [0; 8],
+            run,
+            unconfirmed: Some(0),
+        };
+        dispatches.insert(0, sign);
+    }
 }
 
 fn room(fleet: &Fleet) -> usize {

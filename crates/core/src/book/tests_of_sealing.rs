@@ -312,7 +312,8 @@ fn old_receipts_hold_new_orders_up_for_one_run() {
     table.desk.take_book(&table.veil.seal_book(&table.book));
     let [whole, cut] = [0, 10].map(|bytes| cut_by(table, bytes));
     assert!(whole.book.dispatches.len() > 60 && whole.letters.len() == 2);
-    assert_eq!((cut.book.dispatches.len(), cut.letters.len()), (2, 0));
+    assert_eq!((cut.book.dispatches.len(), cut.letters.len()), (3, 0));
+    assert_eq!(cut.book.dispatches(super::orders::FORGOTTEN).count(), 1);
 }
 
 /// About the run of a radio that counts from GPS time. Every rover of a [`Table`] claims in it.

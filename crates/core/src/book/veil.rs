@@ -154,7 +154,9 @@ impl Veil {
             }
         }
         let follows = motion.follows;
-        (motion.book.dispatches).retain(|it| !enclosed.is_brief || Some(it.run) == follows);
+        if enclosed.is_brief {
+            orders::forget(&mut motion.book.dispatches, |_, it| Some(it.run) != follows);
+        }
         Some(motion)
     }
 

@@ -67,7 +67,7 @@ impl Node {
     pub fn withdraw(&mut self, id: OrderId) {
         let fate = self.account.outbox.fate(id, |run| self.is_over(run));
         if let Some(OrderFate::Waiting | OrderFate::Carried(_)) = fate {
-            self.account.outbox.withdraw(id);
+            (self.account.outbox).withdraw(id, &mut self.account.saver.lineage);
             self.account.save_outbox();
         }
     }
@@ -97,6 +97,12 @@ impl Node {
         let outcome = (saver.unsaved()).find(|it| it.run == run && it.decision.is_none())?;
         let learned = saver.unsaved_decisions().find(|it| it.0 == run);
         (self.is_over(run)).then(|| (outcome.clone(), learned.map(|it| it.1)))
+    }
+
+    /// The first run from `from` on whose outcome is on its way to the disk.
+    pub fn first_unsaved(&self, from: Run) -> Option<Run> {
+        let runs = self.account.saver.unsaved().map(|it| it.run);
+        runs.filter(|&run| run >= from).min()
     }
 
     /// The decision of a run that the station did not commit, if a neighbour has passed it on.

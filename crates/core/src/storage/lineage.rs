@@ -52,7 +52,8 @@ pub struct Lineage {
     pub home: Option<u64>,
     /// The run after that of the keys, at the last start whose clock had not been beyond them.
     pub sure_next_run: Run,
-    /// The latest orders, so that one which is sent again keeps its place. Oldest first.
+    /// The latest orders and withdrawals, so that one which is sent again keeps its place, or stays
+    /// withdrawn. Oldest first.
     pub moments: Vec<(OrderId, Moment)>,
 }
 
@@ -99,20 +100,5 @@ impl Lineage {
             self.sure_next_run = 0;
         }
         (self.sure_next_run.max(count(self.newest_book))).min(time.next_run())
-    }
-
-    /// When the order with `id` was given, if `run` was the first that could carry it.
-    pub(crate) fn moment(&self, id: OrderId, run: Run) -> Moment {
-        let mut of_run = self.moments.iter().filter(|it| it.1.run == run);
-        let next = of_run.clone().map(|it| it.1.next()).max();
-        let known = of_run.find(|it| it.0 == id).map(|it| it.1);
-        known.or(next).unwrap_or(Moment { run, place: 0 })
-    }
-
-    pub(crate) fn note_order(&mut self, id: OrderId, given: Moment) {
-        self.moments.retain(|it| it.0 != id);
-        self.moments.push((id, given));
-        let excess = self.moments.len().saturating_sub(MAX_WAITING);
-        self.moments.drain(..excess);
     }
 }

@@ -6,8 +6,8 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::book::orders::{Dispatch, Letter};
-use crate::book::{Book, Bundle};
+use crate::book::orders::{Dispatch, FORGOTTEN, Letter};
+use crate::book::{Book, Bundle, count};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::storage::store::load;
 use crate::{Fleet, OrderId, Record, Run, StationId, Store, StoreError};
@@ -38,7 +38,8 @@ pub enum OrderFate {
     /// It is in the result of this run, but is not known to have arrived. If the next run does not
     /// show that, the station offers it again once its addressee is heard.
     Carried(Run),
-    /// It came back with an old disk. It may have arrived or been withdrawn, and is not offered again.
+    /// It came back with an old disk, or its receipt may have had no room. It may have arrived or been
+    /// withdrawn, and is not offered again.
     Unknown,
     /// Its addressee has committed a run that carried it. For an order to all, a quorum has.
     Delivered {
@@ -76,6 +77,9 @@ pub enum OrderRefusal {
     /// The station cannot name the first run.
     #[error("the station has no time lock yet")]
     NoTimeLock,
+    /// Only a reading that may yet be taken back says that the order is too late.
+    #[error("the clock says that the last run has started, but has yet to be proven right")]
+    UnprovenTime,
     /// The order could be in no run.
     #[error("the last run has started: the next is {0}")]
     TooLate(Run),
@@ -117,18 +121,19 @@ impl Outbox {
     }
 
     /// Takes an order of station `from`, unless it has been taken before. Returns whether it is new.
-    /// Whatever the clock reads, the runs before `proven` have started.
+    /// Whatever the clock reads, the runs before `proven` have started. The log `may_lack` earlier orders.
     pub fn take(
         &mut self,
         fleet: &Fleet,
         from: StationId,
         order: Order,
         (first_run, proven): (Option<Run>, Run),
-        lineage: &mut Lineage,
+        (lineage, may_lack): (&mut Lineage, bool),
     ) -> Result<bool, OrderRefusal> {
         let taken = first_run.unwrap_or(0);
         let given = order.given.map_or(taken, |given| given.min(taken));
-        let (id, given) = (order.id, lineage.moment(order.id, given));
+        let (id, is_resent) = (order.id, order.given.is_some());
+        let given = lineage.moment(id, given, is_resent, may_lack);
         let letter = Letter {
             id,
             given,
@@ -142,6 +147,17 @@ impl Outbox {
         match self.find(letter.id) {
             Some(first) if first.is_of(&letter) => return Ok(false),
             Some(_) => return Err(OrderRefusal::KeyReused),
+            None if lineage.was_withdrawn(id) => {
+                self.remember(Summary::new(&letter, OrderFate::Withdrawn));
+                return Ok(true);
+            }
+            None if order
+                .given
+                .is_some_and(|run| lineage.may_have_withdrawn(id, run)) =>
+            {
+                self.remember(Summary::new(&letter, OrderFate::Unknown));
+                return Ok(true);
+            }
             // A lost disk may have had it carried in time, and its receipt may yet come.
             None if is_past(&letter, taken.min(proven)) && !is_past(&letter, given.run) => {
                 self.remember(Summary::new(&letter, OrderFate::Expired));
@@ -150,6 +166,9 @@ impl Outbox {
             None if let Some(id) = stranger => return Err(OrderRefusal::NotARover(id)),
             None if len > most => return Err(OrderRefusal::TooLong { len, most }),
             None if first_run.is_none() => return Err(OrderRefusal::NoTimeLock),
+            None if is_past(&letter, given.run) && !is_past(&letter, proven) => {
+                return Err(OrderRefusal::UnprovenTime);
+            }
             None if is_past(&letter, given.run) => return Err(OrderRefusal::TooLate(taken)),
             None if self.open.len() >= MAX_WAITING => return Err(OrderRefusal::Busy),
             None => self.open.push_back(Open {
@@ -224,18 +243,46 @@ impl Outbox {
                 open.for_each(|open| open.carried = Some(dispatch.run));
                 continue;
             };
-            self.end(OrderFate::Unknown, is_it);
+            // The book may have kept one receipt for all that a run carried to one addressee.
+            let run = dispatch.run;
+            let went_along = |it: &Open| (it.carried, it.letter.to) == (Some(run), dispatch.to);
+            let is_known = self.open.iter().any(|it| is_it(it) && went_along(it));
+            let fate = OrderFate::Delivered { run, unconfirmed };
+            self.end(fate, |it| is_it(it) || is_known && went_along(it));
             // A receipt may follow a withdrawal too.
             for ended in (self.ended.iter_mut()).filter(|it| it.content == dispatch.content) {
-                let run = dispatch.run;
-                ended.fate = OrderFate::Delivered { run, unconfirmed };
+                ended.fate = fate;
             }
         }
     }
 
-    /// Gives up the orders whose receipts `run` was the last to bring.
-    pub fn expire(&mut self, run: Run) {
-        self.end(OrderFate::Expired, |it| is_past(&it.letter, run));
+    /// Gives up the orders that no run can carry any more, if the committed `book` may have forgotten their
+    /// receipts since the sender's commit `before`.
+    pub fn miss_receipts(&mut self, book: &Book, before: Option<Run>) {
+        let forgotten = book.dispatches(FORGOTTEN).map(|it| it.run).next();
+        let next_run = count(book.run());
+        self.end(OrderFate::Unknown, |it| {
+            is_past(&it.letter, next_run) && before.max(it.carried).max(Some(it.taken)) <= forgotten
+        });
+    }
+
+    /// Gives up the orders whose receipts `run` was the last to bring. One that was carried waits for
+    /// such a run to be `committed` here, since only that shows its receipt.
+    pub fn expire(&mut self, run: Run, committed: Option<Run>, (book, from): (&Book, StationId)) {
+        self.end(
+            OrderFate::Expired,
+            |Open {
+                 letter, carried, ..
+             }| {
+                let was_carried = || {
+                    carried.is_some()
+                        || book
+                            .dispatches(from)
+                            .any(|it| it.content == letter.content())
+                };
+                is_past(letter, run) && (is_past(letter, committed.unwrap_or(0)) || !was_carried())
+            },
+        );
     }
 
     /// Has no order and no fate wait for a run after `next_run`. If this disk is old, a later one may
@@ -245,7 +292,7 @@ impl Outbox {
         for Open { letter, taken, .. } in open {
             *taken = due.min(*taken);
             if letter.given.run > next_run {
-                letter.given = lineage.moment(letter.id, next_run);
+                letter.given = lineage.moment(letter.id, next_run, false, false);
                 lineage.note_order(letter.id, letter.given);
             }
         }
@@ -269,7 +316,8 @@ impl Outbox {
     }
 
     /// Withdraws an order that is told as open, though the run under way may have ended it.
-    pub fn withdraw(&mut self, id: OrderId) {
+    pub fn withdraw(&mut self, id: OrderId, lineage: &mut Lineage) {
+        lineage.note_withdrawal(id, self.given(id).unwrap_or(0));
         self.end(OrderFate::Withdrawn, |it| it.letter.id == id);
         let ended = self.ended.iter_mut().map(|it| (it.id, &mut it.fate));
         let told = self.veil.1.iter_mut().map(|it| (it.0, &mut it.1));

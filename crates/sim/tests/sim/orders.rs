@@ -461,3 +461,89 @@ fn an_order_is_not_called_expired_while_its_withdrawal_waits_for_the_disk() {
         assert_eq!(fate(&sim, 0, "a"), Some(told));
     }
 }
+
+/// Three rovers each have 25 orders carried, and are then away until the last run of those is long past.
+fn fates_after_75_receipts(to: impl Fn(StationId) -> StationId) -> Vec<OrderFate> {
+    let mut sim = fleet(40, "census orders");
+    for (id, index) in (0..3).flat_map(|id| (0..25).map(move |index| (id, index))) {
+        let sent = Order {
+            last_run: Some(4),
+            ..order(&index.to_string(), Some(to(index)), 2)
+        };
+        sim.order(id, sent).unwrap();
+        if index == 24 {
+            assert_eq!(play(&mut sim)["orders"].as_array().unwrap().len(), 25);
+            sim.crash(id);
+        }
+    }
+    (0..4).for_each(|_| _ = play(&mut sim));
+    (0..3).for_each(|id| sim.restart(id).unwrap());
+    (0..2).for_each(|_| _ = play(&mut sim));
+    Vec::from_iter((0..75).filter_map(|it| fate(&sim, it / 25, &(it % 25).to_string())))
+}
+
+#[test]
+fn an_order_whose_receipt_had_no_room_is_not_called_expired() {
+    let is_delivered = |it: &&OrderFate| matches!(it, OrderFate::Delivered { .. });
+    assert_eq!(
+        fates_after_75_receipts(|_| 10)
+            .iter()
+            .filter(is_delivered)
+            .count(),
+        75
+    );
+    let fates = fates_after_75_receipts(|index| 10 + index);
+    let unknown = fates.iter().filter(|&&it| it == OrderFate::Unknown).count();
+    assert_eq!(
+        (fates.iter().filter(is_delivered).count(), unknown),
+        (63, 12)
+    );
+}
+
+#[test]
+fn a_carried_order_does_not_expire_while_its_receipt_may_be_waiting() {
+    let mut sim = fleet(12, ALL);
+    sim.crash(5);
+    for (key, to) in [("arrived", 3), ("missed", 5)] {
+        let last_run = Some(1);
+        sim.order(
+            0,
+            Order {
+                last_run,
+                ..order(key, Some(to), 1)
+            },
+        )
+        .unwrap();
+    }
+    play(&mut sim);
+    (0..4).for_each(|_| _ = play_without(&mut sim, 0..1));
+    let fates = |sim: &Sim| ["arrived", "missed"].map(|key| fate(sim, 0, key));
+    assert_eq!(fates(&sim), [Some(OrderFate::Carried(0)); 2]);
+    play(&mut sim);
+    assert_eq!(fates(&sim), [delivered(0, 0), Some(OrderFate::Expired)]);
+}
+
+#[test]
+fn a_sender_that_hears_nobody_does_not_keep_the_room() {
+    let mut setup = setup(12, resolve(Default::default(), ALL));
+    let link = |(a, b, loss)| {
+        let (a, b) = if b == 5 { (b, a) } else { (a, b) };
+        let one_way = a == 5;
+        quiet_mesh_scenario::Link {
+            a,
+            b,
+            loss,
+            one_way,
+        }
+    };
+    setup.mesh.links = Some(setup.mesh.two_way_links().into_iter().map(link).collect());
+    let mut sim = Sim::new(&setup);
+    sim.order(5, order("deaf", None, 512)).unwrap();
+    (0..2).for_each(|_| _ = sim.play_run(&mut ()));
+    sim.order(0, order("short", Some(1), 5)).unwrap();
+    (0..16).for_each(|_| _ = sim.play_run(&mut ()));
+    assert!(matches!(
+        fate(&sim, 0, "short"),
+        Some(OrderFate::Delivered { .. })
+    ));
+}

@@ -218,21 +218,32 @@ impl Events {
         is_news.then(|| event("alarms", self.alarms.insert(alarms), self.cursor))
     }
 
-    /// The events of the next run that is news: its orders for this station, and then its report.
-    pub fn of_next_run(&mut self, records: &Records) -> Result<Option<String>, StoreError> {
+    /// The next run that is news, and the id from which a client would be told of it.
+    pub fn next_run(
+        &mut self,
+        records: &Records,
+    ) -> Result<Option<(RunReport, Cursor)>, StoreError> {
         let before = self.cursor;
-        Ok(self.cursor.step(records)?.map(|report| {
-            let orders = report
-                .inbox()
-                .filter(|it| self.orders.insert(it.identity()));
-            let (last_run, stale) = (records.last_run(), !records.has_clock());
-            let orders = orders.map(|it| CarriedOrder {
-                stale,
-                ..it.aged(last_run)
-            });
-            let orders = orders.map(|order| event("order", &order, before));
-            orders.chain([event("run", &report, self.cursor)]).collect()
-        }))
+        Ok(self.cursor.step(records)?.map(|report| (report, before)))
+    }
+
+    /// That run's events: its orders for this station, and then its report.
+    pub fn of_run(
+        &mut self,
+        (report, before): (RunReport, Cursor),
+        records: &Records,
+        is_current: bool,
+    ) -> String {
+        let orders = report
+            .inbox()
+            .filter(|it| self.orders.insert(it.identity()));
+        let (read, last_run) = (records.last_run(), records.sure_last_run());
+        let orders = orders.map(|it| CarriedOrder {
+            stale: !is_current || last_run < read,
+            ..it.aged(last_run)
+        });
+        let orders = orders.map(|order| event("order", &order, before));
+        orders.chain([event("run", &report, self.cursor)]).collect()
     }
 }
 

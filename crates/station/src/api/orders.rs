@@ -36,7 +36,7 @@ pub(super) fn report(node: &Node, id: OrderId) -> OrderReport {
 impl From<OrderRefusal> for Failure {
     fn from(refusal: OrderRefusal) -> Self {
         let cause = match refusal {
-            OrderRefusal::NoTimeLock => Cause::NoTimeLock,
+            OrderRefusal::NoTimeLock | OrderRefusal::UnprovenTime => Cause::NoTimeLock,
             OrderRefusal::Busy => Cause::Busy,
             OrderRefusal::NoRoom => Cause::NoRoom,
             OrderRefusal::NotARover(_) => Cause::NotARover,

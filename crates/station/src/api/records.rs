@@ -93,7 +93,10 @@ impl<'a> Records<'a> {
 
     /// The report of the first run from `from` on that the station has a record of.
     pub fn first_from(&self, from: Run) -> Result<Option<RunReport>, StoreError> {
-        (self.store.next_run(from)?.map(|run| self.report(run))).transpose()
+        // What leaves the memory is in the store, so they are asked in that order.
+        let unsaved = self.shared.lock().node.first_unsaved(from);
+        let first = self.store.next_run(from)?.into_iter().chain(unsaved).min();
+        first.map(|run| self.report(run)).transpose()
     }
 
     /// What a client that has been told of the runs before `next` must know of a wrong clock. The
@@ -117,17 +120,23 @@ impl<'a> Records<'a> {
         self.shared.lock().last_run
     }
 
-    pub fn has_clock(&self) -> bool {
-        self.shared.lock().in_step
+    /// The last run that has ended, whatever the clock turns out to be.
+    pub fn sure_last_run(&self) -> Option<Run> {
+        let state = self.shared.lock();
+        // A step of one run is believed at once.
+        let proven = state.proven_run();
+        state
+            .last_run
+            .map(|it| if it > proven + 1 { proven } else { it })
     }
 
     pub fn page(&self, mut from: Run) -> Result<RunPage, StoreError> {
         let (mut runs, mut bytes) = (Vec::new(), 0);
         let next = loop {
-            let Some(report) = self.first_from(from)? else {
+            let Some(run) = self.store.next_run(from)? else {
                 break None;
             };
-            let run = report.run;
+            let report = self.report(run)?;
             if report.status == RunStatus::Pending {
                 break None;
             } else if bytes > PAGE_BYTES {

@@ -165,3 +165,97 @@ fn an_order_with_no_key_stays_refused_though_its_station_dies_after_one_more_wri
     site.play_through(3);
     assert!(site.client(1).inbox(0).unwrap().is_empty());
 }
+
+fn texts(site: &Site, id: u16) -> Vec<String> {
+    Vec::from_iter(
+        site.client(id)
+            .inbox(0)
+            .unwrap()
+            .into_iter()
+            .map(|it| it.text),
+    )
+}
+
+#[test]
+fn no_withdrawn_order_comes_back_after_a_lost_store_however_many_there_were() {
+    let mut site = Site::start(&with_orders(rovers(4)));
+    let mut orders = Vec::from_iter((0..70).map(|_| NewOrder::new("ford", Some(1))));
+    for order in &mut orders {
+        let id = site
+            .client(0)
+            .advance_order(order, Duration::ZERO)
+            .unwrap()
+            .id;
+        site.client(0).withdraw(id).unwrap();
+    }
+    orders.push(NewOrder::new("kept", Some(1)));
+    attend(&site, &mut orders[70]);
+    site.lose_store(0);
+    let statuses = Vec::from_iter(
+        orders
+            .iter()
+            .map(|it| site.client(0).order(it).unwrap().status),
+    );
+    assert_eq!(statuses[..6], [OrderStatus::Unknown; 6]);
+    assert_eq!(statuses[6..70], [OrderStatus::Withdrawn; 64]);
+    site.play_through(3);
+    assert_eq!(texts(&site, 1), ["kept"]);
+}
+
+#[test]
+fn a_copied_folder_offers_only_the_orders_that_it_has_taken_itself() {
+    let mut site = Site::start(&with_orders(rovers(4)));
+    let withdrawn = site
+        .client(0)
+        .order(&NewOrder::new("rim", Some(1)))
+        .unwrap()
+        .id;
+    site.stop(0);
+    copy_folder(site.folder(0).path(), &site.path("copy"));
+    site.start_stations([0]);
+    site.client(0).withdraw(withdrawn).unwrap();
+    site.stop(0);
+    std::fs::remove_dir_all(site.folder(0).path()).unwrap();
+    std::fs::rename(site.path("copy"), site.folder(0).path()).unwrap();
+    site.start_stations([0]);
+    site.order(0, "camp", Some(1));
+    site.start_stations([0]);
+    site.play_through(3);
+    assert_eq!(texts(&site, 1), ["camp"]);
+    assert_eq!(site.order_status(0, withdrawn), OrderStatus::Unknown);
+}
+
+#[test]
+fn an_order_that_is_sent_again_stays_before_a_later_one() {
+    for loses_log in [true, false] {
+        let mut site = Site::start(&with_orders(rovers(4)));
+        let mut older = NewOrder::new("north", Some(1));
+        site.play_through(1);
+        attend(&site, &mut older);
+        if loses_log {
+            site.stop(0);
+            site.folder(0).wipe().unwrap();
+            site.start_stations([0]);
+        } else {
+            site.lose_store(0);
+            site.play_through(2);
+            older.given = None;
+        }
+        site.order(0, "return", Some(1));
+        attend(&site, &mut older);
+        site.play_through(6);
+        assert_eq!(texts(&site, 1), ["north", "return"]);
+    }
+}
+
+#[test]
+fn an_inbox_has_the_orders_that_wait_for_a_full_disk() {
+    let (mut site, faults, _) = with_an_unkeyed_order();
+    site.play_through(0);
+    *faults.writes_left.lock().unwrap() = Some(0);
+    site.order(1, "leave", None);
+    site.play_through(4);
+    assert_eq!(texts(&site, 0), ["leave"]);
+    let mut events = site.client(0).run_events("0").unwrap();
+    (0..5).for_each(|run| assert_eq!(events.next(LONG).unwrap().unwrap().run, run));
+}

@@ -314,3 +314,17 @@ fn known_issue_a_store_from_a_wrong_time_that_has_passed_counts_an_input_twice()
     site.play_through(11);
     assert_ne!(site.census(3, 11), (4, 19), "an input counts twice");
 }
+
+#[test]
+fn a_wrong_clock_neither_ages_an_order_nor_calls_one_too_late() {
+    let mut site = Site::start(&with_orders(rovers(4)));
+    let until_40 = |to| NewOrder {
+        last_run: Some(40),
+        ..NewOrder::new("go", Some(to))
+    };
+    site.client(0).order(&until_40(3)).unwrap();
+    site.play_through(1);
+    site.stop(3);
+    let _air = wrong_air(&mut site, 500, None);
+    assert_eq!(problem(site.client(3).order(&until_40(0))), "no-time-lock");
+}

@@ -138,7 +138,10 @@ impl Handlers {
             loop {
                 let news = self.news.notified();
                 let text = match events.of_alarms(self.status().alarms) {
-                    None => self.read(|records| events.of_next_run(records)).ok()?,
+                    None if let Some(run) = self.read(|it| events.next_run(it)).ok()? => {
+                        let is_current = run.0.inbox().next().is_some() && self.catch_up().await;
+                        Some(events.of_run(run, &Records::of(&self.shared), is_current))
+                    }
                     text => text,
                 };
                 let text = match text {

@@ -33,7 +33,7 @@ impl Handlers {
 
     /// Whether the station knows the present time. It cannot tell by itself that it has been
     /// frozen or cut off, so it asks the radio.
-    async fn catch_up(&self) -> bool {
+    pub(super) async fn catch_up(&self) -> bool {
         let until = Instant::now() + CLOCK_PATIENCE;
         let Ok(ended) = timeout_at(until, self.shared.ask_last_run()).await else {
             return false;
