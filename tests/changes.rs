@@ -20,6 +20,12 @@ struct Field {
 
 impl Field {
     fn start() -> Self {
+        let field = Field::before_run_0();
+        field.play_through(0);
+        field
+    }
+
+    fn before_run_0() -> Self {
         let dir = Scratch::new();
         let rows = String::from_iter((0..ROVERS).map(|id| format!("{id},{},0\n", 90 * id)));
         dir.write("rovers.csv", &format!("id,x_m,y_m\n{rows}"));
@@ -36,7 +42,6 @@ impl Field {
         };
         field.start_channel("mesh");
         field.switch_on("fleet");
-        field.play_through(0);
         field
     }
 
@@ -99,7 +104,7 @@ impl Field {
     }
 
     /// Returns once the channel has answered it.
-    fn start_spare(&self, folder: &str) -> Process {
+    fn start_late(&self, folder: &str) -> Process {
         let line = format!("station {folder} --channel air");
         let spare = Process::start(&self.dir, &line, "spare.log");
         wait_until(|| {
@@ -184,6 +189,52 @@ fn a_rover_that_is_cut_off_over_a_change_of_timing_aborts_at_each_deadline() {
 }
 
 #[test]
+fn so_does_one_that_holds_an_epoch_which_was_taken_back() {
+    let field = Field::start();
+    let settings = field.dir.read("mesh/scenario.toml");
+    let announce = |period_s: u64, options: &str| {
+        let changed = settings.replace("period_s = 600", &format!("period_s = {period_s}"));
+        field.dir.write("mesh/scenario.toml", &changed);
+        printed(
+            &field.dir,
+            &format!(
+                "provision mesh --out {period_s} --over-the-air --via fleet/station-0 {options}"
+            ),
+        );
+        printed(
+            &field.dir,
+            &format!("rekey fleet/station-0 --from {period_s}"),
+        );
+    };
+    announce(1200, "--after fleet --first-run 500");
+    field.play_through(6);
+    assert_eq!(field.status(5)["next_epoch"]["first_run"], 500);
+    printed(&field.dir, "steer air cut 5");
+    announce(300, "--after 1200 --first-run 16");
+    for run in 7..22 {
+        field.play_through(run);
+        // Long enough for it to try its other epoch, if it were still to.
+        std::thread::sleep(std::time::Duration::from_millis(150));
+        assert_eq!(field.outcome(5, run)["status"], "aborted", "run {run}");
+    }
+    assert_eq!(field.radio(5), "refused");
+}
+
+#[test]
+fn so_does_one_that_has_seen_no_run() {
+    let mut field = Field::before_run_0();
+    printed(&field.dir, "steer air cut 5");
+    field.stations[5].0.kill().unwrap();
+    field.play_through(0);
+    let first = field.add_rovers();
+    // A channel that takes up an epoch waits for its whole roster, until the next hold.
+    (first - 1..=first).for_each(|run| field.play_through(run));
+    let _rover = field.start_late("fleet/station-5");
+    field.play_through(first + 1);
+    assert_eq!(field.outcome(5, first + 1)["status"], "aborted");
+}
+
+#[test]
 fn relays_stand_where_a_move_puts_them_and_its_scenario_can_be_played() {
     let mut field = Field::start();
     let first = field.change("move fleet --ground", "x_m,y_m\n0,2000\n500,2000\n");
@@ -206,7 +257,7 @@ fn relays_stand_where_a_move_puts_them_and_its_scenario_can_be_played() {
 fn a_replacement_gets_the_seat_of_hardware_that_still_runs() {
     let field = Field::start();
     let (folder, first) = field.replace_rover_3();
-    let _spare = field.start_spare(&folder);
+    let _spare = field.start_late(&folder);
     field.play_through(first - 1);
     assert_eq!(field.outcome(0, first - 1)["result"]["count"], ROVERS);
     field.play_through(first + 2);
@@ -220,7 +271,7 @@ fn known_issue_a_replacement_gets_the_seat_of_hardware_that_missed_the_news() {
     printed(&field.dir, "steer air cut 3");
     let (folder, first) = field.replace_rover_3();
     field.play_through(first);
-    let _spare = field.start_spare(&folder);
+    let _spare = field.start_late(&folder);
     let status = field.ask(format!("status {folder}"));
     assert_eq!(status["radio"], "attached", "{status}");
 }

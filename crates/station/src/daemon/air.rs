@@ -11,7 +11,7 @@ use mio::{Events, Poll, Token};
 use quiet_mesh_core::{
     PhaseKind, Place, Plan, Run, Slot, SyncWords, Time, Understudy, erase_stack,
 };
-use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, Radio};
+use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, PublicFleet, Radio};
 
 use super::errands::Errands;
 use super::former::StepBack;
@@ -39,6 +39,8 @@ pub(super) struct Air<'a> {
     tuned: Arc<Identity>,
     /// The radio's last reading, and the salt of the draws that were given it.
     reading: Option<(Time, u64)>,
+    /// The epochs that a channel has turned away in a row, all for the reason in `link`.
+    refused: Vec<PublicFleet>,
     /// Those that the radio has yet to answer.
     questions: Vec<Question>,
     /// What the status shows.
@@ -61,6 +63,7 @@ impl<'a> Air<'a> {
             epoch_bell,
             tuned,
             reading: None,
+            refused: Vec::new(),
             questions: Vec::new(),
             link: LinkState::Connecting,
             trouble: None,
@@ -110,9 +113,14 @@ impl<'a> Air<'a> {
             }
             self.show_link(radio.state(), radio.trouble());
             let mut timeout = radio.timeout();
-            if let (LinkState::Refused(_), Some(other)) = (radio.state(), self.other_epoch()) {
+            if let (LinkState::Refused(_), Some(other)) = (radio.state(), self.other_epoch())
+                && !(self.reading.is_some() && self.has_tried_all())
+            {
                 let due = *retune_at.get_or_insert_with(|| Instant::now() + RETUNE_PAUSE);
                 let Some(left) = due.checked_duration_since(Instant::now()) else {
+                    let fleet = self.tuned.radio_fleet();
+                    self.refused.retain(|it| *it != fleet);
+                    self.refused.push(fleet);
                     return Ok(Some(other));
                 };
                 timeout = Some(timeout.map_or(left, |it| it.min(left)));
@@ -152,6 +160,14 @@ impl<'a> Air<'a> {
         let (before, after) = all.split_at(place.unwrap_or(0));
         let mut others = after.iter().chain(before).copied();
         others.find(|it| !self.is_tuned_to(it)).cloned()
+    }
+
+    /// Whether it is back in its own epoch, having been refused for each of the others.
+    fn has_tried_all(&self) -> bool {
+        let gate = self.shared.gate();
+        let mut others = gate.later_epochs().chain(&gate.former);
+        self.is_tuned_to(gate.identity())
+            && others.all(|it| self.is_tuned_to(it) || self.refused.contains(&it.radio_fleet()))
     }
 
     /// The epoch that `reading` falls in, if the station has left that too soon.
@@ -208,6 +224,9 @@ impl<'a> Air<'a> {
             (&self.link, link),
             (LinkState::Refused(_), LinkState::Connecting)
         );
+        if *link != self.link && !is_retry {
+            self.refused.clear();
+        }
         if (link, &trouble) != (&self.link, &self.trouble) && !is_retry {
             (self.link, self.trouble) = (link.clone(), trouble.clone());
             let link = link.clone();
@@ -378,10 +397,10 @@ impl Host for Air<'_> {
         Some(stations.find(|it| it.id == self.tuned.id())?.place())
     }
 
-    /// One that holds other epochs would stop trying them.
+    /// Hardware that a later epoch adds has no runs until that has begun.
     fn keeps_time_astray(&self) -> bool {
-        self.reading.is_some()
-            || self.other_epoch().is_none() && self.latest() > self.tuned.begins()
+        let has_begun = || self.tuned.fleet.epoch() == 0 || self.latest() > self.tuned.begins();
+        self.reading.is_some() || self.has_tried_all() && has_begun()
     }
 
     fn is_shut_out(&self) -> bool {

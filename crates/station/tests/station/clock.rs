@@ -8,7 +8,7 @@ use quiet_mesh_client::RunStatus;
 use quiet_mesh_core::{MAX_RUN_JUMP, Run, Time, Timing};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::ToStation;
-use quiet_mesh_station::Folder;
+use quiet_mesh_station::{Folder, read_history};
 
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
@@ -182,4 +182,15 @@ fn a_timely_reading_is_believed_after_a_line_became_slow_behind_the_greeting() {
     assert!(plays(4, Some(0), 1));
     assert!(plays(1, Some(1), 2), "a right clock is doubted");
     assert!(!plays(0, Some(2), 99), "a leap is believed");
+}
+
+#[test]
+fn a_station_that_is_stopped_before_it_has_noted_a_deadline_notes_it_then() {
+    let mut site = Site::start(&rovers(3));
+    site.play_through(0);
+    // It is then as if the stop had come first.
+    wait_until(|| std::fs::remove_file(site.file(0, "state/last-run")).is_ok());
+    site.stop(0);
+    let history = read_history(&site.folder(0), &Default::default(), 0).unwrap();
+    assert_eq!(history.runs[0].status, RunStatus::Committed);
 }

@@ -265,6 +265,12 @@ fn it_keeps_it_through_a_change_of_epoch_too() {
         (site, stall)
     });
     let held = stall.gate.write();
+    let played = |site: &Site| std::fs::read(site.path("air/fleet.json")).unwrap();
+    let old_epoch = played(&site);
+    site.play_through(3);
+    // The change needs a sync, for which a busy disk may take any time.
+    wait_until(|| played(&site) != old_epoch);
+    assert!(site.control().wait_attached(&[0, 1, 2], LONG).unwrap());
     site.play_through(4);
     assert!(stall.has_begun.load(Ordering::SeqCst));
     drop(held);

@@ -77,11 +77,21 @@ pub(crate) fn check(
             seats[id].latest = Some(hello.latest);
             return Ok(Admission::Later);
         }
-        return Err(
+        // A station tries all its epochs again when these words change.
+        let runs = fleet.map_or(String::new(), |it| {
+            let (slots, period) = (
+                it.timing.slots_per_run,
+                Duration::from_nanos(it.timing.period_ns),
+            );
+            format!(
+                ", whose runs take {slots} slots every {period:?}, shifted by {} ns",
+                it.shift_ns
+            )
+        });
+        return Err(format!(
             "this station was provisioned for another class, algorithm or epoch than the stations \
-             on this channel"
-                .into(),
-        );
+             on this channel{runs}"
+        ));
     }
     seats[id].latest = Some(hello.latest);
     seats[id].reckoning = reckoned_air(hello).map(|air| Pace::Going { air, seen: now });
