@@ -75,7 +75,7 @@ def case(
                 begin_at(fleet, first_run)
             is_right, seen = play(fleet, os.environ.get("CONTROL") == "1")
             code, line = (0, f"OK: {seen}") if is_right else (1, f"BUG: {seen}")
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001
             traceback.print_exc()
             code, line = 2, f"could not set the case up: {error!r}"
         finally:
