@@ -70,3 +70,44 @@ fn a_fleet_of_0_7_0_goes_on() {
 fn a_fleet_of_0_8_0_goes_on() {
     is_silent_until_it_is_laid_again_and_loses_nothing("0.8.0");
 }
+
+/// Six rovers on `sx1262-sf5`, whose runs of 26 s start every minute and are numbered from GPS time.
+/// Their second epoch has retired relays 6, 9, 18 and 19, which the scenario still lists.
+fn slow_fleet_after_the_steps() -> Fleet {
+    let fleet = Fleet::unpacked("slow-fleet-of-0.8.0");
+    fleet.run("plan mesh --runs 0 --out planned");
+    fleet.run("plan planned --runs 0 --built planned/relays.csv --out built");
+    fleet.run("provision built --after fleet --first-run 24000010 --out next");
+    fleet.run("rekey first/station-0 --from next");
+    fleet
+}
+
+#[test]
+fn a_fleet_on_a_slow_radio_keeps_its_period_and_its_run_numbers() {
+    let fleet = slow_fleet_after_the_steps();
+    let start = |folder| fleet.roster(folder).link().start;
+    assert_eq!(start("fleet").period_ns, 60_000_000_000);
+    assert_eq!(start("next").run, 24_000_010);
+    assert_eq!(start("next").ns / 60_000_000_000, 24_000_010);
+}
+
+#[test]
+fn the_new_fence_has_every_relay_that_was_planned_though_some_ids_were_retired() {
+    let fleet = slow_fleet_after_the_steps();
+    let built = Scenario::load(fleet.dir().join("built")).unwrap();
+    assert_eq!(fleet.roster("next").fence, built.fence());
+    assert!(!fleet.roster("next").has_stayed_since(1, 6));
+    assert!(fleet.has("next/station-6"));
+}
+
+#[test]
+fn a_fence_that_is_laid_again_on_a_retired_relay_is_refused() {
+    let fleet = Fleet::fenced(&["census"]);
+    fleet.run("provision mesh --after fleet --first-run 5 --out second --retire 9 --share-air");
+    fleet.run("provision mesh --after second --first-run 6 --out third");
+    fleet.change_scenario(|it| it.stations[10].place.x_m += 3.0);
+    let line = "provision mesh --after third --first-run 7 --out fourth --share-air";
+    fleet.refuses(line, "--reinstate id:9");
+    fleet.run(&format!("{line} --reinstate id:9"));
+    assert_eq!(fleet.roster("fourth").fence, fleet.scenario().fence());
+}

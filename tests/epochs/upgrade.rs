@@ -61,6 +61,30 @@ fn a_fleet_with_decoys_is_silent_until_it_has_relays() {
     assert!(status().contains("then 11 from run 5"), "{}", status());
 }
 
+/// As release 0.1.3 provisioned it: four rovers behind a fence of 20 decoys.
+#[test]
+fn decoys_become_relays_under_their_ids_and_the_fleet_counts_again() {
+    let mut fleet = Fleet::unpacked("decoy-fence-of-0.1.3");
+    fleet.run("plan mesh --runs 0 --out fenced");
+    fleet.run("plan fenced --runs 0 --built fenced/relays.csv --survey-error 5 --out built");
+    fleet.run("provision built --out next --after fleet --first-run 2");
+    let next = fleet.roster("next");
+    let stations = 0..4 + next.relays.len();
+    assert!(next.relays.len() > 10 && next.joined.is_empty());
+
+    fleet.start_channel_of("built", "virtual");
+    stations.clone().for_each(|id| fleet.switch_on(id));
+    stations.clone().for_each(|id| fleet.await_epoch(id, 0));
+    fleet.run("submit fleet/station-1 --add 105");
+    fleet.play_through(0);
+    assert_eq!(fleet.tap(0), []);
+    fleet.give(stations, "next");
+    fleet.play_through(1);
+    fleet.await_all_in(next.epoch);
+    fleet.play(next.first_run..=next.first_run + 3);
+    assert_eq!(fleet.result(1, next.first_run + 3)["sum"], 105);
+}
+
 /// That release noted nothing of an epoch 1, so the folder is the same whether or not it made one.
 #[test]
 fn an_epoch_that_0_1_3_may_have_made_gives_up_its_number_and_its_season() {

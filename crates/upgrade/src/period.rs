@@ -32,9 +32,24 @@ pub(super) fn keep_alone(class: &mut Class) {
     }
 }
 
+/// For a fence of the old kind, whose stations are silent and only count runs. Their run is the
+/// shortest that a class can have, whatever the roster's size, and always fits one period.
+pub(super) fn keep_in_silence(class: &mut Class) {
+    (class.schedule, class.laps, class.save_ms) = (ScheduleKind::Aloha, Some(64), 1);
+    (class.min_degree, class.max_degree, class.min_cut) = (1, 1, 1);
+    // Nothing is sent, so a slot need not hold a frame.
+    while class.validate().is_ok() && !fits(class) {
+        class.radio.bits_per_s = (2 * class.radio.bits_per_s).min(1_000_000_000);
+        class.radio.overhead_us /= 2;
+    }
+}
+
+fn fits(class: &Class) -> bool {
+    Timing::of(class).deadline_seconds() <= class.period_s as f64
+}
+
 /// Cuts the run of rovers alone down to one period.
 pub(super) fn shorten(class: &mut Class) {
-    let fits = |class: &Class| Timing::of(class).deadline_seconds() <= class.period_s as f64;
     while !fits(class) {
         let timing = Timing::of(class);
         match class
@@ -135,6 +150,29 @@ mod tests {
         assert!(Timing::of(&class).period_ns > every_ns);
         stored["class"].as_object_mut().unwrap().remove("full_room");
         assert_eq!(Timing::of(&read(&stored)).period_ns, every_ns);
+    }
+
+    #[test]
+    fn an_old_fence_keeps_its_period_on_any_radio_and_at_any_size() {
+        let radios = [
+            (6_000_000, 60),
+            (250_000, 700),
+            (62_500, 3_400),
+            (100, 1_000_000),
+        ];
+        for (bits_per_s, overhead_us) in radios {
+            for (stations, period_s) in [(42, 1), (42, 600), (90, 30), (2_800, 600), (20_000, 2)] {
+                let mut class = Class::new(stations, 400, 5, 40);
+                (class.radio.bits_per_s, class.radio.overhead_us) = (bits_per_s, overhead_us);
+                (class.schedule, class.period_s) = (ScheduleKind::Cells, period_s);
+                class.radio.max_frame_len = 255;
+                let stored = json!({ "format": 3, "class": class });
+                let roster = crate::convert_roster(stored, &Default::default()).unwrap();
+                let class = Class::deserialize(&roster["class"]).unwrap();
+                class.validate().unwrap();
+                assert_eq!(Timing::of(&class).period_ns, period_s * 1_000_000_000);
+            }
+        }
     }
 
     #[test]

@@ -75,15 +75,15 @@ pub fn convert_roster(mut json: Value, catalog: &Catalog) -> Result<Value> {
     let mut old = Roster::deserialize(&json)?;
     let keys = json.as_object_mut().context("it is no roster")?;
     keys.retain(|key, _| DROPPED.split(' ').all(|it| it != key));
-    old.retired.extend(&old.decoys);
-    old.retired.sort_unstable();
-    old.retired.dedup();
+    // No release had both. A decoy keeps its id and its folder, as a relay of the next fence.
+    old.relays.extend(&old.decoys);
     let class = old.class(catalog)?;
     json["floor"] = json!({ "epoch": old.epoch, "quorum": old.floor_quorum(class.stations) });
     json["reached"] = old.old_quorums.first().map_or(old.epoch, |it| it.0).into();
     json["is_unlinked"] = true.into();
     json["has_unknown_past"] = old.has_taken_back.into();
     json["lost_cover"] = json!(old.lost_cover());
+    json["relays"] = old.relays.into();
     json["retired"] = old.retired.into();
     json["class"] = json!(class);
     Ok(json)
@@ -98,16 +98,18 @@ impl Roster {
         }
         class["fence"] = Value::Null;
         let mut class = Class::deserialize(class)?;
+        let algorithm = (catalog.resolve(&self.algorithms).ok()).filter(|_| self.format < 3);
         if class.schedule == ScheduleKind::Cells {
-            // It is silent, and only counts runs.
-            (class.schedule, class.laps) = (ScheduleKind::OneSpeaker, Some(64));
-            period::shorten(&mut class);
-        } else if !self.class.contains_key("save_ms") {
+            algorithm.inspect(|it| class.fit(&**it));
+            period::keep_in_silence(&mut class);
+            return Ok(class);
+        }
+        if !self.class.contains_key("save_ms") {
             period::keep(&mut class);
         } else if !self.class.contains_key(FULL_ROOM) {
             period::keep_alone(&mut class);
         }
-        if let (..3, Ok(algorithm)) = (self.format, catalog.resolve(&self.algorithms)) {
+        if let Some(algorithm) = algorithm {
             class.fit(&*algorithm);
             if class.validate().is_ok() {
                 period::shorten(&mut class);

@@ -60,14 +60,19 @@ impl Roster {
     ) -> Result<()> {
         let calendar = self.calendar();
         let [was, is] = [latest[0], self].map(|it| Timing::of(&it.class));
-        let latest = latest.map(Roster::calendar);
-        let in_use = Vec::from_iter(unpassed.iter().map(|it| it.1).chain(latest));
+        let latest = latest.map(|it| (it, it.calendar()));
+        // A station whose epoch has lost its cover never transmits, so it is in nobody's way.
+        let on_air = |epochs: &[(&Roster, Calendar)]| {
+            let heard = epochs.iter().filter(|it| it.0.lost_cover().is_none());
+            Vec::from_iter(heard.map(|it| it.1))
+        };
+        let in_use = on_air(&[unpassed, &latest].concat());
         let clear_of = match calendar.clear_of(&in_use) {
             Some(_) => Calendar::clear_of,
             None => Calendar::interleaved_with,
         };
         ensure!(
-            may_share_air || clear_of(calendar, &latest[..1]).is_some(),
+            may_share_air || clear_of(calendar, &on_air(&latest[..1])).is_some(),
             "this epoch changes the fence or the timing, and its runs cannot keep clear of the last one's, so a station that misses it would show posts the rovers near it. The two periods, {} s and {} s, need a common divisor that holds the air time of both runs, and one of {:.1} s always does. Change `period_s`, or say --share-air and see that no station stays on the old epoch",
             was.period_ns / 1_000_000_000,
             is.period_ns / 1_000_000_000,
@@ -79,7 +84,7 @@ impl Roster {
         );
         // Once the period is full, the oldest give way.
         let mut spared = Vec::new();
-        for other in all.iter().map(|it| it.1).chain(latest).rev() {
+        for other in all.iter().chain(&latest).map(|it| it.1).rev() {
             let more = [&[other], &spared[..]].concat();
             if let Some(clear) = (!spared.contains(&other))
                 .then(|| clear_of(calendar, &more))

@@ -13,6 +13,7 @@ mod links;
 mod names;
 mod operator;
 mod outlook;
+mod places;
 mod prospects;
 mod provision;
 mod roster;

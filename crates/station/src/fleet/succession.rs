@@ -114,6 +114,7 @@ impl Roster {
         changes: &RosterChanges,
     ) -> Result<Self> {
         self.check_class(last, changes)?;
+        let changes = &self.staff_fence(last, changes)?;
         for &id in &changes.reinstate {
             let station = last.describe(id);
             ensure!(last.role(id) == Role::Retired, "{station} is not retired");
