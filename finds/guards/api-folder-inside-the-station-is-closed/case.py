@@ -3,7 +3,6 @@
 CONTROL=1 puts the API's folder beside the station's. It needs root, to ask as another user.
 """
 
-import os
 import subprocess
 import sys
 

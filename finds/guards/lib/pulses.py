@@ -46,7 +46,7 @@ def numbers(data: bytes) -> Iterator[int]:
 
 
 def tpv(device: str, second: int) -> Json:
-    at = datetime.datetime.fromtimestamp(START + second, datetime.timezone.utc)
+    at = datetime.datetime.fromtimestamp(START + second, datetime.UTC)
     stamp = at.strftime("%Y-%m-%dT%H:%M:%S.000Z")
     return {"class": "TPV", "device": device, "mode": 3, "time": stamp, "lat": 37.5, "lon": -110.5}
 
