@@ -18,6 +18,7 @@ const PYTHON_CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/examples/censu
 fn shell(dir: &Scratch, line: &str) -> Output {
     let mut shell = Command::new("sh");
     shell.args(["-c", &format!("\"$0\" {line}"), PROGRAM]);
+    shell.env("XDG_STATE_HOME", &**dir);
     shell.current_dir(&**dir).output().unwrap()
 }
 

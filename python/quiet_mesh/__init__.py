@@ -16,7 +16,7 @@ import warnings
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from threading import Lock
@@ -33,6 +33,7 @@ class Refused(Exception):
         super().__init__(problem["message"])
         self.error: str = problem["error"]
         self.retry: bool = problem.get("retry", False)
+        self.receipt: str | None = problem.get("receipt")
 
 
 class Unconfirmed(Exception):
@@ -70,6 +71,17 @@ class Sender(ABC):
 
     @abstractmethod
     def _deliver(self, kind: str, body: Json) -> Json: ...
+
+
+@dataclass
+class _Call:
+    """One input or order on its way."""
+
+    body: Json
+    # What to ask for an input's fate with. While it is empty, the input is to be sent.
+    query: Json = field(default_factory=dict)
+    has_noted: bool = False
+    lock: Lock = field(default_factory=Lock)
 
 
 @dataclass
@@ -117,85 +129,82 @@ class Station(Sender):
     def __post_init__(self) -> None:
         # A folder with a wrong name would be waited for for ever.
         os.listdir(self.folder)
-        # For each call: what to send, and what to ask for its fate with.
-        self._calls: dict[str, tuple[Lock, Json, Json]] = {}
-        self._noted = set[int]()
+        self._calls: dict[str, _Call] = {}
 
     def _deliver(self, kind: str, body: Json) -> Json:
-        lock, body, query = self._calls.setdefault(json.dumps(body), (Lock(), body, {}))
+        call = self._calls.setdefault(json.dumps(body), _Call(body))
 
         def step() -> Json | None:
-            with lock:
-                return self._order(body) if kind == "order" else self._input(body, query)
+            with call.lock:
+                return self._order(call.body) if kind == "order" else self._input(call)
 
         return _persist(step, time.monotonic() + self.timeout)
 
-    def _input(self, body: Json, query: Json) -> Json | None:
+    def _input(self, call: _Call) -> Json | None:
+        body, query = call.body, call.query
         if not query:
-            if not (ack := self._offer(body)):
+            if not (receipt := self._offer(call)):
                 return None
-            query.update(key=body["key"], receipt=ack["receipt"])
+            query.update(key=body["key"], receipt=receipt)
         fate = self.call(f"/v1/fate?wait=1&{urlencode(query)}")
         query.update(receipt=fate["receipt"], known_exclusions=len(fate.get("excluded_from", [])))
         if fate["fate"] == "lost":
             query.clear()
-            del body["unanswered"], body["epoch"]
+            body.update(fate.get("resend") or {"unanswered": None, "epoch": None})
             first_run, was_acknowledged, _ = fate["receipt"].partition("-")
-            if was_acknowledged:
-                body["replaces"] = int(first_run)
-                # The first loss keeps a reading in its place, and a correction in its season.
-                if body.get("add", -1) < 0 and "-" not in body.get("receipt", ""):
-                    body["receipt"] = fate["receipt"]
-            elif body.get("add", 0) < 0 and "replaces" not in body:
-                body.update(replaces=int(first_run.partition(".")[0]), receipt=fate["receipt"])
+            body["replaces"] = int(first_run.partition(".")[0])
+            # The first loss keeps a reading in its place, and a correction in its season.
+            if body.get("add", -1) < 0:
+                body.setdefault("receipt" if was_acknowledged else "date", fate["receipt"])
         return None if fate["fate"] in ("waiting", "lost") else fate
 
-    def _offer(self, body: Json) -> Json | None:
-        """Sends the input once, if the station has a clock."""
-        status = self.call("/v1/status")
-        if (clock := status["clock"]) is None:
+    def _offer(self, call: _Call) -> str | None:
+        """Sends the input once, if the station has a clock. Returns the receipt to ask with.
+
+        Every sending after the first carries what the first one knew.
+        """
+        body, status = call.body, self.call("/v1/status")
+        if status["clock"] is None:
             return None
-        next_run = 0 if clock["run"] is None else clock["run"] + 1
-        if id(body) not in self._noted:
-            if (earlier := self._note(status, body["key"])) is not None:
-                body.update(unanswered=earlier, epoch=0)
-            self._noted.add(id(body))
-        sent = dict(body)
+        resend = status.get("resend") or {"unanswered": 0, "epoch": status["epoch"]}
+        body.update(self._note(status, resend, call))
+        sent = {name: it for name, it in body.items() if it is not None or name == "set"}
         # Unless this attempt gets an answer, the station may have taken it.
-        body.setdefault("unanswered", next_run)
-        body.setdefault("epoch", status["epoch"])
+        body.update(resend | sent)
         try:
             ack = self.call("/v1/inputs", sent)
         except Refused as refusal:
             if refusal.error == "unsettled":
-                # With no earlier attempt, the station has dropped an input with this key.
-                return {"receipt": str(sent.get("unanswered", 0))}
+                return refusal.receipt or str(sent.get("unanswered", 0))
             if refusal.error != "not-saved" and "unanswered" not in sent:
                 del body["unanswered"], body["epoch"]
             raise
         if self.on_saved:
             self.on_saved(ack)
-        return ack
+        return str(ack["receipt"])
 
-    def _note(self, status: Json, key: str) -> int | None:
-        """Notes a key. If it came before, returns the earliest run that could have counted it."""
-        name = json.dumps([status["fleet"], status["station"], key])
-        # A rover that recovers may be on a clock that runs ahead.
-        run = 0 if status["recovering"] or status["last_run"] is None else status["last_run"] + 1
+    def _note(self, status: Json, resend: Json, call: _Call) -> Json:
+        """Notes a key. Returns what its first sending knew, if another call has the key too."""
+        name = json.dumps([status["fleet"], status["station"], call.body["key"]])
         try:
-            home = os.environ.get("XDG_STATE_HOME") or "~/.local/state"
-            folder = Path(self.state or f"{home}/quiet-mesh").expanduser()
-            folder.mkdir(0o700, parents=True, exist_ok=True)
-            with closing(sqlite3.connect(folder / "keys.sqlite", timeout=60)) as keys, keys:
-                keys.execute("PRAGMA synchronous = EXTRA")
-                keys.execute("CREATE TABLE IF NOT EXISTS sent (key TEXT PRIMARY KEY, run INTEGER)")
-                if keys.execute("INSERT OR IGNORE INTO sent VALUES (?, ?)", (name, run)).rowcount:
-                    return None
-                (earlier,) = keys.execute("SELECT run FROM sent WHERE key = ?", (name,)).fetchone()
-                return int(earlier)
+            with closing(self._open_notes()) as keys, keys:
+                first = _note_in(keys, name, None if call.has_noted else resend)
         except (OSError, RuntimeError, sqlite3.Error) as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
-            return 0
+            first = {} if call.has_noted else {"unanswered": 0, "epoch": 0}
+        call.has_noted = True
+        return first
+
+    def _open_notes(self) -> sqlite3.Connection:
+        home = os.environ.get("XDG_STATE_HOME") or "~/.local/state"
+        folder = Path(self.state or f"{home}/quiet-mesh").expanduser()
+        folder.mkdir(0o700, parents=True, exist_ok=True)
+        path = folder / "keys.sqlite"
+        # This opens no file that is there, which would drop the locks of other threads.
+        path.touch(0o600)
+        if (found := path.stat()).st_mode & 0o007 and found.st_uid == os.geteuid():
+            path.chmod(0o600)
+        return sqlite3.connect(path, timeout=60)
 
     def _order(self, body: Json) -> Json | None:
         report = self.call("/v1/orders", body)
@@ -204,6 +213,29 @@ class Station(Sender):
         report = self.call(f"/v1/orders/{report['id']}?wait=1")
         report["fate"] = report.pop("status")
         return None if report["fate"] in ("waiting", "carried", "no-record") else report
+
+
+def _note_in(keys: sqlite3.Connection, name: str, resend: Json | None) -> Json:
+    """`Station._note`. A call has a `resend` to note only once."""
+    keys.execute("PRAGMA synchronous = EXTRA")
+    keys.execute("CREATE TABLE IF NOT EXISTS sent (key TEXT PRIMARY KEY, run INTEGER)")
+    keys.execute(
+        "CREATE TABLE IF NOT EXISTS resends (key TEXT PRIMARY KEY, resend TEXT, is_shared INTEGER)"
+    )
+    if resend:
+        added = keys.execute(
+            "INSERT OR IGNORE INTO sent VALUES (?, ?)", (name, resend["unanswered"])
+        )
+        if is_shared := not added.rowcount:
+            # Of a key that `resends` lacks, only the run is known.
+            (run,) = keys.execute("SELECT run FROM sent WHERE key = ?", (name,)).fetchone()
+            resend = {"unanswered": run, "epoch": 0}
+        keys.execute(
+            "INSERT INTO resends VALUES (?, ?, ?) ON CONFLICT (key) DO UPDATE SET is_shared = 1",
+            (name, json.dumps(resend), is_shared),
+        )
+    row = keys.execute("SELECT resend FROM resends WHERE key = ? AND is_shared", (name,)).fetchone()
+    return dict(json.loads(row[0])) if row else {}
 
 
 def _persist(attempt: Callable[[], Json | None], end: float) -> Json:

@@ -81,7 +81,7 @@ def test_a_lost_correction_that_got_no_answer_says_when_it_was_first_sent(tmp_pa
 
     with pytest.raises(Refused):
         Scripted(tmp_path, state=tmp_path).add(-5, key="fix")
-    assert (sent[2].get("replaces"), sent[2].get("receipt")) == (3, "3.10000000053y")
+    assert (sent[2].get("replaces"), sent[2].get("date")) == (3, "3.10000000053y")
 
 
 def test_a_second_gateway_of_one_rover_leaves_the_broker_to_the_first(camp: Camp) -> None:

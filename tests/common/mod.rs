@@ -16,6 +16,7 @@ pub fn run(folder: &Path, line: &str) -> Output {
     command
         .args(line.split(' '))
         .current_dir(folder)
+        .env("XDG_STATE_HOME", folder)
         .output()
         .unwrap()
 }

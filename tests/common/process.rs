@@ -19,6 +19,7 @@ impl Process {
         let log = File::create(dir.join(log)).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"));
         command.args(line.split(' ')).current_dir(dir);
+        command.env("XDG_STATE_HOME", dir);
         command.envs(environment.iter().copied());
         Process(
             command

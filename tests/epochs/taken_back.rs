@@ -643,11 +643,12 @@ fn a_rover_whose_replacement_was_counted_has_its_uncounted_input_sent_again() {
     let client = fleet.client(3);
     let receipt = serde_json::from_slice(&std::fs::read(fleet.dir().join("receipt")).unwrap());
     let tracked = client.track(&receipt.unwrap(), Some("k"), 0, Default::default());
-    assert_eq!(tracked.unwrap().fate, Fate::Lost { run });
+    assert_eq!(tracked.unwrap().fate, Fate::Unknown { run });
     let mut again = Submission::add(500).key("k");
     assert!(client.submit(&again).is_err());
     again.replaces = Some(1);
-    assert!(!client.submit(&again).unwrap().repeat);
+    assert!(client.submit(&again).is_err());
+    fleet.run("dropped fleet/station-3 --resend --other replacement");
     fleet.play(run + 1..=run + 1);
     assert_eq!(fleet.result(0, run + 1)["sum"], 755);
     assert_eq!(fleet.status(3)["alarms"], json!([]));

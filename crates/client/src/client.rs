@@ -4,9 +4,10 @@ use std::time::{Duration, Instant};
 use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Run, Stamp, Time, Tracked};
 use serde::de::DeserializeOwned;
 
+use crate::delivery::Noting;
 use crate::{
     Battery, Delivery, Error, FenceReport, MAX_WAIT_S, Pending, Problem, RosterEntry, Rows,
-    RunHistory, RunPage, RunReport, RunStatus, SOCKET, Status, Submission,
+    RunHistory, RunPage, RunReport, RunStatus, SOCKET, Status, Submission, notes,
 };
 
 /// How long a delivery waits before it tries again.
@@ -27,6 +28,7 @@ pub struct Client {
     pub(crate) socket: PathBuf,
     pub(crate) timeout: Duration,
     deadline: Option<Instant>,
+    notes: Option<PathBuf>,
 }
 
 impl Client {
@@ -40,6 +42,7 @@ impl Client {
             },
             timeout: Duration::from_secs(30),
             deadline: None,
+            notes: notes::default_folder(),
         }
     }
 
@@ -53,6 +56,14 @@ impl Client {
     /// then still has 2 s to be answered.
     pub fn with_deadline(mut self, deadline: Option<Instant>) -> Self {
         self.deadline = deadline;
+        self
+    }
+
+    /// Where deliveries note the keys that they were given, so that one which a later process repeats
+    /// counts once, though the rover has lost its log. The default is `quiet-mesh` in `$XDG_STATE_HOME` or
+    /// `~/.local/state`. None is for a program that saves its deliveries itself.
+    pub fn with_notes(mut self, folder: Option<PathBuf>) -> Self {
+        self.notes = folder;
         self
     }
 
@@ -82,8 +93,7 @@ impl Client {
             delivery.tracked(self.track(receipt, Some(delivery.key()), known, wait)?);
             return Ok(());
         }
-        let now = self.now(delivery.submission().unanswered.is_some())?;
-        delivery.sending(now);
+        let now = self.prepare(delivery)?;
         match self.submit(delivery.submission()) {
             Ok(ack) => delivery.acknowledged(ack),
             Err(Error::Refused(problem))
@@ -102,19 +112,43 @@ impl Client {
         Ok(())
     }
 
+    /// Readies a delivery for its next sending, which is [now](Self::now). [`Self::advance`] does so itself.
+    pub fn prepare(&self, delivery: &mut Delivery) -> Result<Stamp, Error> {
+        let status = self.status()?;
+        self.note(delivery, &status);
+        let now = now_by(&status, delivery.submission().unanswered.is_some())?;
+        delivery.sending(now);
+        delivery.date(status.resend);
+        Ok(now)
+    }
+
+    fn note(&self, delivery: &mut Delivery, status: &Status) {
+        let Some(folder) =
+            (self.notes.as_ref()).filter(|_| matches!(delivery.noting, Noting::Due | Noting::Done))
+        else {
+            return;
+        };
+        match notes::note(
+            folder,
+            status,
+            delivery.key(),
+            delivery.noting == Noting::Done,
+        ) {
+            Ok(None) if status.resend.is_none() => {}
+            Ok(first) => {
+                delivery.noting = Noting::Done;
+                first.inspect(|it| delivery.may_have_been_sent(it));
+            }
+            Err(error) => {
+                delivery.noting = Noting::Failed(format!("{}: {error}", folder.display()))
+            }
+        }
+    }
+
     /// The station's epoch, and the first run that has not started. One with no clock takes no input,
     /// but can still answer for one that `was_sent`.
     pub fn now(&self, was_sent: bool) -> Result<Stamp, Error> {
-        let status = self.status()?;
-        let by_records = was_sent.then(|| status.last_run.map_or(0, |run| run + 1));
-        let run = status.clock.map(|it| Time::from(it).next_run());
-        let run = run.or(by_records).ok_or_else(|| Problem {
-            error: "no-time-lock".to_owned(),
-            message: Refusal::NoTimeLock.to_string(),
-            retry: true,
-        })?;
-        let epoch = status.epoch;
-        Ok(Stamp { epoch, run })
+        now_by(&self.status()?, was_sent)
     }
 
     /// Changes the station's input, and returns once the change is synced to its disk.
@@ -324,4 +358,17 @@ impl Client {
         let timeout = (self.timeout.saturating_add(wait)).min(left.max(wait + LAST_ANSWER));
         Pending::send(&self.socket, line, body, timeout)
     }
+}
+
+fn now_by(status: &Status, was_sent: bool) -> Result<Stamp, Error> {
+    let by_records = was_sent.then(|| status.last_run.map_or(0, |run| run + 1));
+    let run = status.clock.map(|it| Time::from(it).next_run());
+    let run = run.or(by_records).ok_or_else(|| Problem {
+        error: "no-time-lock".to_owned(),
+        message: Refusal::NoTimeLock.to_string(),
+        retry: true,
+        receipt: None,
+    })?;
+    let epoch = status.epoch;
+    Ok(Stamp { epoch, run })
 }

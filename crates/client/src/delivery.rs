@@ -1,6 +1,8 @@
 //! What a client does to have one input counted exactly once. [`Client`](crate::Client) does the IO.
+//!
+//! Every sending after the first carries what the first one knew: see [`Resend`].
 
-use quiet_mesh_core::{Ack, Fate, Receipt, Run, Stamp, Tracked};
+use quiet_mesh_core::{Ack, Fate, Receipt, Resend, Run, Stamp, Tracked};
 use serde::{Deserialize, Serialize};
 
 use crate::Submission;
@@ -16,7 +18,7 @@ pub struct Delivery {
     receipt: Option<Receipt>,
     /// The receipt that it was resumed with, until the station has answered the submission.
     earlier: Option<Receipt>,
-    /// The receipt of the last acknowledgement that came to nothing, or of a lost correction that had none.
+    /// The receipt of the last acknowledgement that came to nothing.
     lost: Option<Receipt>,
     /// Whether an earlier process may have sent it again since `receipt` was given.
     may_be_replaced: bool,
@@ -26,12 +28,30 @@ pub struct Delivery {
     fate: Option<Fate>,
     /// When it was last sent.
     last_sent: Option<Stamp>,
+    /// What the status gave before that sending.
+    #[serde(default)]
+    resend: Option<Resend>,
+    #[serde(default)]
+    pub(crate) noting: Noting,
+}
+
+/// Whether a delivery's key is in its client's [notes](crate::Client::with_notes).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Noting {
+    /// The key is random.
+    #[default]
+    Off,
+    Due,
+    Done,
+    Failed(String),
 }
 
 impl Delivery {
     /// Begins a delivery. A submission with no key gets a random one.
     pub fn new(mut submission: Submission) -> Self {
         let random = || uuid::Uuid::new_v4().simple().to_string();
+        let noting = submission.key.as_ref().map_or(Noting::Off, |_| Noting::Due);
         submission.key.get_or_insert_with(random);
         Delivery {
             submission,
@@ -43,6 +63,8 @@ impl Delivery {
             is_repeat: false,
             fate: None,
             last_sent: None,
+            resend: None,
+            noting,
         }
     }
 
@@ -56,12 +78,30 @@ impl Delivery {
         submission.receipt = receipt.number.map(|_| receipt.clone());
         submission.epoch =
             Some(receipt.since().epoch).filter(|&it| it > 0 && receipt.number.is_none());
+        if receipt.number.is_none() {
+            submission.keep_date(Some(&receipt));
+        }
         Delivery {
             earlier: Some(receipt),
             may_be_replaced: true,
             is_repeat: true,
             ..Delivery::new(submission)
         }
+    }
+
+    /// Another process may have sent the input too, at any time from the `first` sending on. So may a
+    /// later state of this delivery, if it comes from a backup.
+    pub fn may_have_been_sent(&mut self, first: &Resend) {
+        let submission = &mut self.submission;
+        if submission
+            .unanswered
+            .is_none_or(|it| it >= first.unanswered)
+        {
+            submission.unanswered = Some(first.unanswered);
+            submission.epoch = Some(first.epoch).filter(|&it| it > 0);
+        }
+        submission.keep_date(first.date.as_ref());
+        self.may_be_replaced = true;
     }
 
     /// What to send, whenever there is no [`Self::receipt`] to ask with.
@@ -74,16 +114,28 @@ impl Delivery {
         self.submission.key.as_deref().expect("`new` gives a key")
     }
 
+    /// Why the key could not be [noted](crate::Client::with_notes). Only a [resumed](Self::resume)
+    /// delivery can then repeat it safely.
+    pub fn unnoted(&self) -> Option<&str> {
+        match &self.noting {
+            Noting::Failed(why) => Some(why),
+            _ => None,
+        }
+    }
+
     /// What to ask for the input's fate with.
     pub fn receipt(&self) -> Option<&Receipt> {
         self.receipt.as_ref()
     }
 
-    /// What to keep beside the key, to [resume](Self::resume) later. None if no station has the input.
+    /// What to keep beside the key, to [resume](Self::resume) later. None if the key alone will do.
     pub fn resume_with(&self) -> Option<Receipt> {
         // Only a receipt with a number keeps a lost reading from going over a newer one.
-        // Of the others, the earliest keeps a correction in its season.
-        let known = [&self.receipt, &self.earlier, &self.lost]
+        // Of the others, the earliest keeps that or a correction in its place.
+        let mut dated = self.submission.clone();
+        dated.keep_date(self.resend.as_ref().and_then(|it| it.date.as_ref()));
+        let date = dated.date.map(|it| *it);
+        let known = [&date, &self.receipt, &self.earlier, &self.lost]
             .into_iter()
             .flatten();
         let receipt = known.min_by_key(|it| it.number.is_none().then_some(it.first_run));
@@ -131,24 +183,23 @@ impl Delivery {
         self.last_sent = Some(now);
     }
 
+    /// The status that was read for this sending has `resend`. Any earlier one now dates the submission.
+    pub fn date(&mut self, resend: Option<Resend>) {
+        let earlier = std::mem::replace(&mut self.resend, resend);
+        (self.submission).keep_date(earlier.and_then(|it| it.date).as_ref());
+    }
+
     /// The submission got no answer, or `not-saved`. Before it was sent, `next_run` had not started.
     pub fn unanswered(&mut self, next_run: Run) {
         if self.submission.unanswered.is_none() {
-            self.submission.unanswered = Some(next_run);
+            let sure_run = self.resend.as_ref().map_or(next_run, |it| it.unanswered);
+            self.submission.unanswered = Some(next_run.min(sure_run));
             self.submission.epoch = self.last_sent.map(|it| it.epoch).filter(|&it| it > 0);
         }
     }
 
     /// The station has said `unsettled`, or can take no input and may still tell a fate.
     pub fn unsettled(&mut self) {
-        // The station has dropped the sending that was called lost, whose number the client never heard.
-        if let Some(Fate::Lost { run }) = self.fate
-            && self.submission.unanswered.is_none()
-            && self.submission.replaces < Some(run)
-        {
-            self.submission.replaces = Some(run);
-            return;
-        }
         // A first sending is unsettled if the station has dropped an earlier input with its key.
         // That may have been sent at any time.
         let stand_in = self.stand_in().unwrap_or(Receipt::unanswered(0));
@@ -164,27 +215,40 @@ impl Delivery {
     }
 
     /// The station has told the fate of [`Self::receipt`].
-    pub fn tracked(&mut self, Tracked { fate, receipt }: Tracked) {
+    pub fn tracked(
+        &mut self,
+        Tracked {
+            fate,
+            receipt,
+            resend,
+        }: Tracked,
+    ) {
         if let Fate::Lost { .. } = fate {
-            let lost = receipt.number.map(|_| receipt.first_run);
-            self.submission.replaces = self.submission.replaces.max(lost);
-            let is_correction = self.submission.add.is_some_and(|it| it < 0);
+            let (submission, lost) = (
+                &mut self.submission,
+                receipt.number.map(|_| receipt.first_run),
+            );
+            submission.replaces = submission.replaces.max(Some(receipt.first_run));
             // The first loss keeps a reading in its place, and a correction in its season.
-            if lost.is_some() && self.submission.add.is_none_or(|it| it < 0) {
-                self.submission.receipt.take_if(|it| it.number.is_none());
-                self.submission.receipt.get_or_insert(receipt.clone());
-            } else if is_correction && self.submission.replaces.is_none() {
-                // The lost log may have taken it, though no answer came.
-                self.submission.replaces = Some(receipt.first_run);
-                self.submission.receipt.get_or_insert(receipt.clone());
-                self.lost = Some(receipt.clone());
+            if lost.is_none() {
+                submission.keep_date(Some(&receipt));
+            } else if submission.has_place() {
+                submission.receipt.take_if(|it| it.number.is_none());
+                submission.receipt.get_or_insert(receipt.clone());
             }
             // No input is known to be lost before its first run has ended.
             let may_be_replaced = std::mem::take(&mut self.may_be_replaced);
-            self.submission.unanswered = lost.filter(|_| may_be_replaced).map(|run| run + 1);
-            self.submission.epoch = None;
+            let replaced = lost.filter(|_| may_be_replaced).map(|run| run + 1);
+            let told = resend.as_ref().map(|it| it.unanswered);
+            submission.unanswered = told.into_iter().chain(replaced).min();
+            submission.epoch =
+                (resend.map(|it| it.epoch)).filter(|&it| it > 0 && replaced.is_none());
             self.lost = lost.and(Some(receipt)).or(self.lost.take());
             (self.receipt, self.is_held) = (None, false);
+            // Another process may have resumed it.
+            if self.noting == Noting::Off {
+                self.noting = Noting::Due;
+            }
         } else {
             self.receipt = Some(receipt);
         }
@@ -205,7 +269,11 @@ mod tests {
         for run in [7, 14] {
             let receipt = format!("{run}-00000000000000ab-0").parse().unwrap();
             let fate = Fate::Lost { run };
-            delivery.tracked(Tracked { fate, receipt });
+            delivery.tracked(Tracked {
+                fate,
+                receipt,
+                resend: None,
+            });
         }
         let sent = delivery.submission();
         let first_run = sent.receipt.as_ref().map(|it| it.first_run);
@@ -221,7 +289,11 @@ mod tests {
         delivery.unanswered(7);
         delivery.unsettled();
         let (fate, receipt) = (Fate::Lost { run: 8 }, Receipt::unanswered(7));
-        delivery.tracked(Tracked { fate, receipt });
+        delivery.tracked(Tracked {
+            fate,
+            receipt,
+            resend: None,
+        });
         delivery.unanswered(14);
         delivery.unsettled();
         assert_eq!(delivery.resume_with(), Some(Receipt::unanswered(7)));

@@ -1,6 +1,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use quiet_mesh_core::Receipt;
 use serde::{Deserialize, Serialize};
 
 /// The body of every response that is not a success.
@@ -13,6 +14,9 @@ pub struct Problem {
     pub message: String,
     /// Whether the same request may succeed later.
     pub retry: bool,
+    /// If an earlier sending of a refused input may count: what to ask for its fate with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<Box<Receipt>>,
 }
 
 /// Why a request has no answer.

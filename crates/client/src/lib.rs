@@ -18,6 +18,7 @@ mod delivery;
 mod dropped;
 mod error;
 mod events;
+mod notes;
 mod orders;
 mod report;
 mod status;
@@ -31,7 +32,7 @@ pub use error::{Error, Problem};
 pub use events::RunEvents;
 pub use jiff::Timestamp;
 pub use orders::{CarriedOrder, NewOrder, OrderReport, OrderStatus};
-pub use quiet_mesh_core::{Ack, Decision, Fate, OrderId, Receipt, Run, StationId, Tracked};
+pub use quiet_mesh_core::{Ack, Decision, Fate, OrderId, Receipt, Resend, Run, StationId, Tracked};
 pub use report::{
     AbortReport, RecoveryReport, Row, Rows, RunHistory, RunPage, RunReport, RunStatus, Values,
 };

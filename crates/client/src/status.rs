@@ -1,5 +1,5 @@
 use jiff::Timestamp;
-use quiet_mesh_core::{FieldKind, Place, Role, Run, Slot, StationId, Time, Upkeep};
+use quiet_mesh_core::{FieldKind, Place, Resend, Role, Run, Slot, StationId, Time, Upkeep};
 use serde::{Deserialize, Serialize};
 
 /// A station's state. It names no neighbour and holds no secret.
@@ -46,6 +46,9 @@ pub struct Status {
     pub radio: RadioState,
     /// The radio's clock, if the station is in step with it. Without it, it takes no input.
     pub clock: Option<StationClock>,
+    /// What an input that is first sent now must carry whenever it is sent again. None with no clock.
+    #[serde(default)]
+    pub resend: Option<Resend>,
     /// The latest run whose deadline the station has seen pass.
     pub last_run: Option<Run>,
     /// Whether the station has yet to commit a run that shows it to own its row.

@@ -30,6 +30,9 @@ pub struct Submission {
     /// The receipt of an earlier sending, which says when that was.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Receipt>,
+    /// If it was sent before, whatever the answer: the status's [`date`](crate::Resend) at the first sending.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub date: Option<Box<Receipt>>,
 }
 
 impl Submission {
@@ -77,6 +80,17 @@ impl Submission {
         self.key = Some(key.into());
         self
     }
+
+    /// Whether it matters what came before it: it is a reading or a correction.
+    pub(crate) fn has_place(&self) -> bool {
+        self.add.is_none_or(i64::is_negative)
+    }
+
+    /// Takes `date`, if it needs one and has none as early.
+    pub(crate) fn keep_date(&mut self, date: Option<&Receipt>) {
+        let dates = (self.date.as_deref().into_iter()).chain(date.filter(|_| self.has_place()));
+        self.date = dates.min_by_key(|it| it.since().run).cloned().map(Box::new);
+    }
 }
 
 impl From<&Input> for Submission {
@@ -93,6 +107,7 @@ impl From<&Input> for Submission {
             epoch: input.epoch,
             replaces: input.replaces,
             receipt: input.receipt.clone(),
+            date: input.date.clone(),
             ..change
         }
     }
@@ -121,6 +136,7 @@ impl TryFrom<&Submission> for Input {
             epoch: submission.epoch,
             replaces: submission.replaces,
             receipt: submission.receipt.clone(),
+            date: submission.date.clone(),
         })
     }
 }

@@ -193,7 +193,13 @@ impl Account {
     /// folder that has never run may be the copy of one that has.
     pub fn wake(&mut self, time: Time) {
         let is_first = time.run().is_none() && !self.is_recovering();
-        self.saver.step(Step::Wake { time, is_first });
+        (time.run()).inspect(|&run| self.saver.lineage.note_clock(run));
+        let wrong_from = self.saver.lineage.wrong_from.take();
+        self.saver.step(Step::Wake {
+            time,
+            is_first,
+            wrong_from,
+        });
     }
 
     /// Takes up the fleet of the next epoch, whose fields may lie elsewhere.
@@ -221,6 +227,7 @@ impl Account {
 
     /// What the rover brings to `run`, once the log has that.
     pub fn enter(&mut self, run: Run) -> Option<(Entry, Option<Bundle>)> {
+        self.saver.lineage.note_clock(run);
         let (fleet, keeper) = (&*self.fleet, &self.saver.keeper);
         let is_logging = |step: &Step| matches!(step, Step::Enter(it) if *it == run);
         if self.saver.steps().any(is_logging) {
@@ -318,6 +325,7 @@ impl Account {
     /// Saves the outcome of `run`. Call [`take_book`](Self::take_book) first.
     pub fn close(&mut self, run: Run, decided: Option<Decided>, heard_copy: bool) {
         let outbox = self.outbox.clone();
+        self.saver.lineage.note_clock(run);
         self.end(run, decided, heard_copy);
         if let Some(last) = self.proven_runs(run + 1).checked_sub(1) {
             self.outbox

@@ -89,6 +89,7 @@ impl Lineage {
             newest_book: self.newest_book,
             home: self.home,
             sure_next_run: 0,
+            wrong_from: None,
             moments: self.orders.iter().map(|it| (it.0, it.1.into())).collect(),
         }
     }

@@ -90,6 +90,12 @@ impl Submit {
             wait: self.wait,
         };
         (errand.offer(offering)).map_err(|it| advise(it, "not acknowledged", &errand.delivery))?;
+        if let Some(why) = errand.delivery.unnoted() {
+            let options = options(&errand.delivery);
+            remark(format!(
+                "warning: cannot note the key in {why}. Set XDG_STATE_HOME, or repeat this only with {options}"
+            ));
+        }
         (errand.follow(offering, limit))
             .map_err(|it| advise(it, "not counted", &errand.delivery))?;
         let delivery = &errand.delivery;
@@ -207,7 +213,7 @@ fn describe(delivery: &Delivery, folder: &Path) -> String {
     match delivery.fate() {
         Some(Fate::Counted { run }) => format!("run {run} counted it"),
         Some(Fate::Unknown { run }) => format!(
-            "the station's records of it went with its disk: compare your own total with what \
+            "a lost disk or other hardware may have had it counted: compare your own total with what \
              run {run} counted (`quiet-mesh result {} --run {run} --json`)",
             shell_words::quote(&folder.to_string_lossy())
         ),

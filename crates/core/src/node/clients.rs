@@ -5,8 +5,8 @@ use alloc::vec::Vec;
 use super::{Event, Node};
 use crate::storage::log::keeper::Step;
 use crate::{
-    Decision, Fate, Input, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome, Refusal, Run,
-    Screened, Store, StoreError, Time,
+    Decision, Fate, Input, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome, Refusal,
+    Resend, Run, Screened, Store, StoreError, Time,
 };
 
 impl Node {
@@ -26,6 +26,9 @@ impl Node {
             input.input.resolve(self.fleet.fields()),
             input.repeat.take(),
         ) {
+            (Ok((_, change)), _) if !input.input.suits_receipt(change) => {
+                Err(Refusal::OtherReceipt)
+            }
             _ if !self.fleet.is_rover(self.id) => Err(Refusal::NotARover),
             (Err(refusal), _) => Err(refusal),
             (_, Some(repeat)) => repeat,
@@ -38,6 +41,12 @@ impl Node {
             },
         };
         self.events.push_back(Event::Answer { ticket, answer });
+    }
+
+    /// What an input that is first sent now must carry whenever it is sent again. None with no clock.
+    pub fn resend(&self) -> Option<Resend> {
+        let (saver, now) = (&self.account.saver, self.now.filter(|_| self.in_step)?);
+        Some((saver.keeper).first_sending(now.next_run(), saver.sure_next_run()))
     }
 
     /// Takes [dropped](crate::Dropped) inputs off their list, by their places. An [`Event::DroppedSettled`] with the same
@@ -128,7 +137,7 @@ impl Node {
         let under_way = by_clock.max(ended.map(|run| run + 1)).unwrap_or(0);
         let unsaved = self.account.saver.unsaved().map(|outcome| outcome.run);
         Inquiry {
-            keeper: self.account.saver.keeper.clone(),
+            keeper: self.account.saver.keeper(),
             is_stale: self.account.saver.is_stale(),
             next_run: self.now.filter(|_| self.in_step).map(Time::next_run),
             open_run: unsaved.fold(under_way, Run::min),

@@ -16,7 +16,7 @@ pub(crate) const MAX_WAITING: usize = 64;
 /// The value of [`Record::Head`](crate::Record).
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Head {
-    /// Whether the store has a book.
+    /// Whether the store has saved its book itself, and has not just taken it from beside the identity.
     pub has_book: bool,
     /// The last run whose commit the store has.
     pub committed: Option<Run>,
@@ -50,11 +50,14 @@ pub struct Lineage {
     pub newest_book: Option<Run>,
     /// Names the folder in which the rover last held a motion.
     pub home: Option<u64>,
-    /// The run after that of the keys, at the last start whose clock had not been beyond them.
+    /// No earlier run can be the next, as the keys at a start and the clock since then have shown.
     pub sure_next_run: Run,
     /// The latest orders and withdrawals, so that one which is sent again keeps its place, or stays
     /// withdrawn. Oldest first.
     pub moments: Vec<(OrderId, Moment)>,
+    /// If the log is a backup from a wrong clock: the earliest run that can truly have been next then.
+    #[serde(skip)]
+    pub wrong_from: Option<Run>,
 }
 
 /// The rest bears on no entry, vote or result.
@@ -88,6 +91,16 @@ impl Lineage {
     pub(crate) fn note_keys(&mut self, run: Run, may_be_new: bool) {
         if self.saved_at.and_then(Time::run) <= Some(run) {
             self.sure_next_run = run + Run::from(!may_be_new);
+        } else if !may_be_new && self.proven_next_run() <= run {
+            // The station has lived through a time that this log had passed with no proof.
+            self.wrong_from = Some(self.proven_next_run());
+        }
+    }
+
+    /// Takes a reading of the clock in `run`. One that counts on from a sure run is sure.
+    pub(crate) fn note_clock(&mut self, run: Run) {
+        if run == self.proven_next_run() {
+            self.sure_next_run = run + 1;
         }
     }
 
@@ -99,6 +112,11 @@ impl Lineage {
         if self.sure_next_run > time.next_run() {
             self.sure_next_run = 0;
         }
-        (self.sure_next_run.max(count(self.newest_book))).min(time.next_run())
+        self.proven_next_run().min(time.next_run())
+    }
+
+    /// No earlier run can be the next.
+    pub(crate) fn proven_next_run(&self) -> Run {
+        self.sure_next_run.max(count(self.newest_book))
     }
 }

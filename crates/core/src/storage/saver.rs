@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 use core::mem::{replace, take};
 
+use crate::book::count;
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::intake::Answers;
 use crate::storage::log::keeper::{Ended, Keeper, Step};
@@ -232,6 +233,23 @@ impl Saver {
         })
     }
 
+    /// Whatever the clock says, no earlier run than this can be the next. An owner has followed its clock
+    /// with no jump since a commit.
+    pub fn sure_next_run(&self) -> Run {
+        match self.keeper.standing.term().is_some() && !self.is_stale() {
+            true => Run::MAX,
+            false => self.lineage.proven_next_run().max(count(self.sure_run)),
+        }
+    }
+
+    /// The keeper, with what is now known of the clock.
+    pub fn keeper(&self) -> Keeper {
+        Keeper {
+            sure_next_run: self.sure_next_run(),
+            ..self.keeper.clone()
+        }
+    }
+
     /// Whether the vote in `run` still waits for the disk.
     pub fn holds_up_vote(&self, run: Run) -> bool {
         self.cargoes().any(|it| it.vote == Some(run))
@@ -295,8 +313,10 @@ impl Saver {
         }
         (self.retry, self.lineage.saved_at) = (false, Some(now));
         self.lineage.writes += 1;
+        let sure = self.sure_next_run().min(now.next_run());
+        self.lineage.sure_next_run = self.lineage.sure_next_run.max(sure);
         Some(Save {
-            keeper: self.keeper.clone(),
+            keeper: self.keeper(),
             head: self.head,
             lineage: self.lineage.clone(),
             cargo: self.in_flight.insert(take(&mut self.waiting)).clone(),

@@ -267,6 +267,10 @@ impl<D: Drive> World<D> {
                 if let Err(error) = self.sim.restart(station) {
                     (self.witness).flaw(station, format!("could not boot: {error}"));
                 }
+                // A daemon never goes back to before the end of run 0.
+                if self.sim.time().run().is_some() {
+                    self.sim[station].node.prove_clock(0);
+                }
                 if self.marked == Some(station) {
                     let (fleet, time) = (self.sim.fleet().clone(), self.sim.time());
                     go_back_if_ahead(&mut self.sim[station], &fleet, time, self.rng.random());

@@ -25,6 +25,10 @@ pub(super) struct Client {
     pub is_cut_off: bool,
     /// The logs that its station has lost meanwhile.
     losses: u32,
+    /// Whether a sending of this offer has had no answer.
+    was_unanswered: bool,
+    /// Whether the station had yet to prove its clock at the last sending.
+    was_unproven: bool,
     /// The latest answer on its fate.
     pub fate: Option<Fate>,
 }
@@ -41,6 +45,8 @@ impl Client {
             has_lost_disk: false,
             is_cut_off: false,
             losses: 0,
+            was_unproven: false,
+            was_unanswered: false,
             fate: None,
         }
     }
@@ -56,6 +62,9 @@ impl Client {
             (None, _) => self.offer.input.clone(),
             (Some((delivery, _)), Some(run)) => {
                 delivery.sending(Stamp { epoch, run });
+                let resend = host.node.resend();
+                self.was_unproven = resend.as_ref().is_some_and(|it| it.unanswered < run);
+                delivery.date(resend);
                 delivery.submission().try_into().expect("it is whole")
             }
             (Some(_), None) => return,
@@ -96,6 +105,7 @@ impl Client {
                 first_run.inspect(|&run| self.acknowledge(run, witness));
             }
             (Err(Refusal::NotSaved), Some((delivery, _))) => {
+                self.was_unanswered = true;
                 return delivery.unanswered(sent_before);
             }
             (Err(Refusal::Unsettled), Some((delivery, _))) => delivery.unsettled(),
@@ -117,7 +127,10 @@ impl Client {
         self.is_cut_off = true;
         self.losses += u32::from(has_lost_disk);
         match (self.sent_before.take(), &mut self.delivery) {
-            (Some(run), Some((delivery, _))) => delivery.unanswered(run),
+            (Some(run), Some((delivery, _))) => {
+                self.was_unanswered = true;
+                delivery.unanswered(run);
+            }
             (_, None) => self.is_due &= !has_lost_disk,
             _ => {}
         }
@@ -152,9 +165,12 @@ impl Client {
         delivery.tracked(tracked);
         self.is_cut_off = false;
         let is_of_this_season = self.first_run >= Some(witness.season_from);
-        // A run came between a sending with no answer and the acknowledgement, and could have counted it.
-        let was_unanswered = (delivery.receipt()).is_some_and(|it| it.since().run < it.first_run);
-        let must_know = waits && is_of_this_season && !(was_unanswered && self.losses > 1);
+        // A run before its first could have counted it: one that followed a sending with no answer, or one
+        // that was truly next, if the clock was ahead.
+        let may_be_earlier = (self.was_unanswered || self.was_unproven)
+            && (delivery.receipt()).is_some_and(|it| it.since().run < it.first_run);
+        let is_hidden = may_be_earlier && (self.was_unproven || self.losses > 1);
+        let must_know = waits && is_of_this_season && !is_hidden;
         if matches!(fate, Fate::Counted { .. }) && self.first_run.is_none() {
             let first_run = delivery.receipt().expect("it is not lost").first_run;
             self.acknowledge(first_run, witness);

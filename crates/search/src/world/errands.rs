@@ -5,7 +5,6 @@ use quiet_mesh_core::{Ack, Event, Fate, Input, Receipt, Refusal, Run, Stamp, Tra
 
 use quiet_mesh_sim::Host;
 
-use super::machines::SPARE;
 use super::{Visit, World};
 use crate::Drive;
 use crate::marks::{MarkJudge, MarkKind, Moment, Story};
@@ -24,8 +23,6 @@ pub(super) struct Errand {
     takers: Vec<(u64, Run)>,
     /// The epoch that let in the machine that it first went to.
     joined: u32,
-    /// Whether that machine was recovering.
-    went_to_claimant: bool,
 }
 
 /// A sending that waits for its answer.
@@ -75,7 +72,6 @@ impl<D: Drive> World<D> {
             request: None,
             takers: Vec::new(),
             joined,
-            went_to_claimant: self.machine(to).1.node.status().recovering,
         });
         self.stories.push(story);
         self.visit(self.stories.len() - 1, to, visit);
@@ -86,6 +82,7 @@ impl<D: Drive> World<D> {
             return;
         };
         let epoch = self.machine(machine).1.node.status().epoch;
+        let resend = self.machine(machine).1.node.resend();
         let (errand, mut input) = (&mut self.errands[mark], self.stories[mark].input());
         errand.give_up_waiting();
         if let Visit::Resume(age) = visit
@@ -101,12 +98,11 @@ impl<D: Drive> World<D> {
         } else if errand.is_refused {
             return;
         } else if errand.delivery.receipt().is_some() {
-            // A first run has no epoch, so only a receipt can name a spare's input.
-            let is_spares = self.stories[mark].sendings.iter().any(|it| it.1 == SPARE);
-            return self.ask_after(mark, machine, visit == Visit::ByKey && !is_spares);
+            return self.ask_after(mark, machine, visit == Visit::ByKey);
         } else {
             let (delivery, run) = (&mut errand.delivery, next_run);
             delivery.sending(Stamp { epoch, run });
+            delivery.date(resend);
             input = delivery.submission().try_into().expect("it is whole");
             match next_run == self.sim.time().next_run() {
                 true => self.role(machine),
@@ -144,7 +140,6 @@ impl<D: Drive> World<D> {
         };
         let Request { machine, visit, .. } = self.errands[mark].request.expect("it has asked");
         let (now, disk) = (self.moment(), self.machine(machine).0.disk);
-        let has_others = self.machines() > 1;
         let (errand, story) = (&mut self.errands[mark], &mut self.stories[mark]);
         let digit = story.digit;
         (self.witness).note(format_args!(
@@ -166,9 +161,7 @@ impl<D: Drive> World<D> {
             (_, Err(refusal)) if refusal.is_temporary() => {}
             (_, Err(refusal)) => {
                 errand.is_refused = true;
-                // Only a second machine can have sent it meanwhile.
-                let is_excused = refusal == Refusal::ChangedHands && has_others;
-                if story.kind == MarkKind::Addition && !is_excused {
+                if story.kind == MarkKind::Addition {
                     let station = self.marked.expect("it has marks");
                     (self.witness).flaw(station, format!("refused a mark: {refusal}"));
                 }
@@ -241,13 +234,13 @@ impl<D: Drive> World<D> {
         let (Errand { delivery, .. }, host) = (&self.errands[mark], self.machine(machine).1);
         let receipt = delivery.receipt().expect("it has one").clone();
         let inquiry = host.node.inquiry(None);
-        let (key, is_by_key) = (
-            Some(delivery.key()),
-            is_by_key && receipt.number.is_some() && receipt.since().run == receipt.first_run,
-        );
+        let (key, is_by_key) = (Some(delivery.key()), is_by_key && receipt.number.is_some());
         let tracked = match is_by_key {
-            true => (inquiry.fate(receipt.first_run, key, &host.store))
-                .map(|fate| Tracked { fate, receipt }),
+            true => (inquiry.fate(receipt.first_run, key, &host.store)).map(|fate| Tracked {
+                fate,
+                receipt,
+                resend: None,
+            }),
             false => inquiry.track(receipt, key, &host.store),
         };
         let Ok(tracked) = tracked else {
@@ -256,8 +249,6 @@ impl<D: Drive> World<D> {
         let (fate, has_it) = (tracked.fate.clone(), self.has_taken(machine, mark));
         let digit = self.stories[mark].digit;
         let is_listed = self.lists(machine, mark);
-        let is_same_hardware = self.errands[mark].joined == self.machine(machine).0.joined;
-        let is_of_a_copy = self.has_copies && is_same_hardware && !has_it;
         let is_first_log = self.away.is_empty() && self.machine(0).0.disk == 0;
         (self.witness).note(format_args!("machine {machine}, mark {digit}: {tracked:?}"));
         let (errand, story) = (&mut self.errands[mark], &mut self.stories[mark]);
@@ -268,14 +259,7 @@ impl<D: Drive> World<D> {
         }
         let what = match fate {
             Fate::Waiting { .. } => return,
-            // The promises leave out what a copy says of an input that another took before its first commit.
-            Fate::Counted { .. }
-                if is_of_a_copy && errand.takers.len() == 1 && errand.went_to_claimant =>
-            {
-                return;
-            }
             Fate::Counted { .. } => "marks called counted",
-            Fate::Lost { .. } if story.is_stale => return,
             Fate::Lost { .. } => "marks called lost",
             Fate::Unknown { .. } => "marks called unknown",
         };

@@ -1,6 +1,6 @@
 //! One key that is sent more than once, by its client or by an operator.
 
-use quiet_mesh_core::{Fate, Input, Refusal};
+use quiet_mesh_core::{Fate, Input, Inquiry, Refusal};
 
 use crate::{Fleet, Lost, X, again, by};
 
@@ -89,23 +89,16 @@ fn a_counted_input_is_not_lost_to_a_stale_receipt() {
 
 #[test]
 fn a_backup_that_lists_an_input_does_not_call_it_lost_once_it_was_resent() {
-    let (mut fleet, _, original) = Fleet::replaced_after(&by(500).key("k"));
+    let (mut fleet, receipt, original) = Fleet::replaced_after(&by(500).key("k"));
     fleet.take_back(&original);
     fleet.play(3);
     let backup = fleet.0[X].store.clone();
-    for _ in 0..2 {
-        let listed = fleet.0[X]
-            .node
-            .inquiry(None)
-            .dropped(0, 9, &fleet.0[X].store)
-            .unwrap();
-        // As `dropped --resend --other` does.
-        if fleet.is_lost(&listed[0].receipt) {
-            fleet.0[X].call(|node, _| node.submit_screened(9, listed[0].again()));
-        }
+    fleet.resend_dropped();
+    assert_eq!(fleet.play(1), 600);
+    fleet.put_back(X, &backup, Lost);
+    for _ in 0..3 {
+        assert!(!fleet.is_lost(&receipt));
         assert_eq!(fleet.play(1), 600);
-        fleet.put_back(X, &backup, Lost);
-        fleet.play(2);
     }
 }
 
@@ -136,7 +129,7 @@ fn a_client_that_was_told_lost_does_not_replace_what_the_operator_has_resent_sin
     assert_eq!(fleet.play(1), 600);
     fleet.swap_hardware();
     fleet.put_back(X, &replacement, Lost);
-    for refusal in [Refusal::Busy, Refusal::ChangedHands] {
+    for refusal in [Refusal::Busy, Refusal::Unsettled] {
         assert_eq!(fleet.offer(again(input.clone(), &receipt)), Err(refusal));
         assert_eq!(fleet.play(2), 600);
     }
@@ -205,10 +198,31 @@ fn a_lost_sending_stays_lost_beside_its_replacement_and_is_not_replaced_twice() 
     let input = by(500).key("k");
     let (mut fleet, first, _) = Fleet::replaced_after(&input);
     for is_repeat in [false, true, true] {
+        assert!(fleet.is_lost(&first));
+        // A run and a key do not name one sending.
         let fate = fleet.by_run(first.first_run, Some("k"));
-        assert!(matches!(fate, Fate::Lost { .. }), "{fate:?}");
+        assert!(matches!(fate, Fate::Unknown { .. }), "{fate:?}");
         let ack = fleet.offer(again(input.clone(), &first)).unwrap();
         assert_eq!(ack.repeat, is_repeat);
         assert!(!is_repeat || fleet.play(1) == 600);
+    }
+}
+
+#[test]
+fn the_logs_of_both_machines_tell_whether_a_dropped_input_was_counted() {
+    // What the replacement takes under its key, and how many runs it has after that.
+    for (amount, runs, was_counted) in [(500, 1, true), (500, 0, false), (7, 1, false)] {
+        let (mut fleet, receipt, original) = Fleet::replaced_after(&by(500).key("k"));
+        fleet.offer(by(amount).key("k")).unwrap();
+        (0..runs).for_each(|_| _ = fleet.play(1));
+        let other = fleet.0[X].clone();
+        fleet.take_back(&original);
+        fleet.play(2);
+        let [own, others] = [&fleet.0[X], &other].map(|it| it.node.inquiry(None));
+        let told = Inquiry::was_counted_by_any(
+            &receipt,
+            &[(&own, &fleet.0[X].store), (&others, &other.store)],
+        );
+        assert_eq!(told.unwrap(), Some(was_counted), "{amount} {runs}");
     }
 }

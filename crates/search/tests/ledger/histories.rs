@@ -7,7 +7,7 @@ use quiet_mesh_core::{Fate, Input, MemoryStore, Receipt};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Fleet, Kept, Lost, X, again, by};
+use crate::{Fleet, Kept, Lost, X, again, by, sent_before};
 
 fn seeds(usual: u64) -> Range<u64> {
     0..std::env::var("HISTORIES").map_or(usual, |it| it.parse().unwrap())
@@ -87,11 +87,12 @@ fn the_seasons_add_up_to_the_inputs_of_both_machines_when_a_replacement_is_taken
             }
             inputs
         };
-        let mut tally = |fleet: &Fleet, inputs: &[(i64, Receipt)], may_be_lost: bool| {
+        let mut tally = |fleet: &Fleet, inputs: &[(i64, Receipt)], may_be_dropped: bool| {
             for (amount, receipt) in inputs {
                 match fleet.fate(receipt) {
                     Fate::Counted { .. } => counted += amount,
-                    Fate::Lost { .. } if *amount < 0 || may_be_lost => {}
+                    Fate::Lost { .. } if *amount < 0 => {}
+                    _ if may_be_dropped && fleet.is_in_doubt(receipt) => {}
                     fate => panic!("seed {seed}: {amount} with {receipt} is {fate:?}"),
                 }
             }
@@ -184,10 +185,10 @@ fn no_input_counts_twice_or_against_its_fate_whichever_machine_and_store_has_the
     }
 }
 
-/// X's id goes back and forth between machines that keep their own disks. Each knows the fate of each
-/// of its inputs as soon as it is a member.
+/// X's id goes back and forth between machines that keep their own disks. As soon as one is a member,
+/// it calls its counted inputs so, and lists the others.
 #[test]
-fn a_machine_on_its_own_disk_tells_each_of_its_inputs_counted_or_lost() {
+fn a_machine_on_its_own_disk_calls_each_of_its_inputs_counted_or_lists_it() {
     let mut lost_ever = 0;
     for seed in seeds(40) {
         let (mut fleet, mut rng) = (Fleet::new(), SmallRng::seed_from_u64(seed));
@@ -227,6 +228,7 @@ fn a_machine_on_its_own_disk_tells_each_of_its_inputs_counted_or_lost() {
                         match fleet.fate(receipt) {
                             Fate::Counted { .. } => assert_ne!(sum & bit, 0, "seed {seed}"),
                             Fate::Lost { .. } => lost |= bit,
+                            _ if fleet.is_in_doubt(receipt) => lost |= bit,
                             fate => panic!("seed {seed}: {receipt} is {fate:?}"),
                         }
                     }
@@ -266,7 +268,7 @@ impl Client {
     fn unanswered(fleet: &mut Fleet, number: usize, arrives: bool) -> Self {
         let client = Client {
             input: sample(number),
-            receipt: Receipt::unanswered(fleet.next_run()),
+            receipt: sent_before(fleet.next_run()),
             fate: None,
         };
         if arrives {

@@ -1,5 +1,5 @@
-//! Pairs of histories that leave X the same log and its client the same question. The promises fix the
-//! answer in the first, so it is false or vague in the second.
+//! Pairs of histories that leave X the same log and its client the same question, or nearly. No answer may
+//! be false in either.
 
 use quiet_mesh_core::{Fate, Receipt};
 
@@ -22,19 +22,13 @@ fn taken_before_a_first_commit(by_a_copy: bool) -> (Fate, u64) {
 }
 
 #[test]
-fn an_input_from_before_a_first_commit_is_counted_after_a_lost_log() {
-    let told = taken_before_a_first_commit(false);
-    assert!(matches!(told, (Fate::Counted { .. }, 600)), "{told:?}");
-}
-
-#[test]
-#[should_panic(expected = "no run has it")]
-fn known_issue_a_copy_s_input_is_not_called_counted_after_a_lost_log() {
-    let told = taken_before_a_first_commit(true);
-    assert!(
-        !matches!(told, (Fate::Counted { .. }, 100)),
-        "no run has it"
-    );
+fn an_input_from_before_a_first_commit_may_be_a_copy_s_after_a_lost_log() {
+    for (by_a_copy, sum) in [(false, 600), (true, 100)] {
+        assert_eq!(
+            taken_before_a_first_commit(by_a_copy),
+            (Fate::Unknown { run: 4 }, sum)
+        );
+    }
 }
 
 /// X is counted, and loses its log. It or a copy took an input, whose client has kept no receipt.
@@ -49,19 +43,13 @@ fn asked_by_key_after_a_lost_log(of_a_copy: bool) -> (Fate, u64) {
 }
 
 #[test]
-fn an_input_is_counted_by_its_first_run_after_a_lost_log() {
-    let told = asked_by_key_after_a_lost_log(false);
-    assert!(matches!(told, (Fate::Counted { .. }, 600)), "{told:?}");
-}
-
-#[test]
-#[should_panic(expected = "no run has it")]
-fn known_issue_a_copy_s_input_is_not_called_counted_by_its_first_run() {
-    let told = asked_by_key_after_a_lost_log(true);
-    assert!(
-        !matches!(told, (Fate::Counted { .. }, 100)),
-        "no run has it"
-    );
+fn so_may_one_that_is_asked_after_by_its_first_run() {
+    for (of_a_copy, sum) in [(false, 600), (true, 100)] {
+        assert_eq!(
+            asked_by_key_after_a_lost_log(of_a_copy),
+            (Fate::Unknown { run: 3 }, sum)
+        );
+    }
 }
 
 /// X starts on a log that lacks an input, which a later state of that log took, or else a spare.
@@ -80,19 +68,13 @@ fn asked_with_no_receipt(of_a_spare: bool) -> (Fate, u64) {
 }
 
 #[test]
-fn an_input_that_a_backup_lacks_is_lost_by_its_first_run() {
-    let told = asked_with_no_receipt(false);
-    assert!(matches!(told, (Fate::Lost { .. }, 100)), "{told:?}");
-}
-
-#[test]
-#[should_panic(expected = "it counts after all")]
-fn known_issue_a_spare_s_input_is_not_called_lost_by_its_first_run() {
-    let told = asked_with_no_receipt(true);
-    assert!(
-        !matches!(told, (Fate::Lost { .. }, 600)),
-        "it counts after all"
-    );
+fn an_input_that_a_log_lacks_may_be_a_spare_s_for_all_that_its_first_run_says() {
+    for (of_a_spare, sum) in [(false, 100), (true, 600)] {
+        assert_eq!(
+            asked_with_no_receipt(of_a_spare),
+            (Fate::Unknown { run: 1 }, sum)
+        );
+    }
 }
 
 /// A backup brings back an input that the row lacks, and drops it. That log writes the row, and is lost.
@@ -120,8 +102,7 @@ fn a_dropped_input_that_an_operator_resent_is_not_called_lost_after_a_lost_log()
 }
 
 #[test]
-#[should_panic(expected = "Unknown")]
-fn known_issue_one_that_nobody_resent_is_called_lost() {
+fn one_that_nobody_resent_is_called_lost() {
     let told = dropped_by_a_lost_log(false);
     assert!(matches!(told, (Fate::Lost { .. }, 100)), "{told:?}");
 }

@@ -5,6 +5,7 @@ mod histories;
 mod late_wipes;
 mod limits;
 mod replacements;
+mod resends;
 mod seasons;
 mod stores;
 mod sums;
@@ -17,7 +18,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use quiet_mesh_core::{
     Ack, Change, Event, Fate, Input, MemoryStore, Order, OrderFate, OrderId, Receipt, Recovery,
-    Refusal, Run, Slot, StationId, Time, Tracked,
+    Refusal, Run, Slot, Stamp, StationId, Time, Tracked,
 };
 use quiet_mesh_search::{clique, next_epoch, refit};
 use quiet_mesh_sim::{Disk, Host, Sim, WriteFault};
@@ -143,6 +144,14 @@ impl Fleet {
         matches!(self.fate(receipt), Fate::Lost { .. })
     }
 
+    /// Whether X lists it, and says that another machine may have had it counted.
+    fn is_in_doubt(&self, receipt: &Receipt) -> bool {
+        let Host { node, store, .. } = &self.0[X];
+        let listed = node.inquiry(None).dropped(0, usize::MAX, store).unwrap();
+        listed.iter().any(|it| it.receipt.number == receipt.number)
+            && matches!(self.fate(receipt), Fate::Unknown { .. })
+    }
+
     /// What X lists as dropped.
     fn dropped(&self) -> Vec<Change> {
         let Host { node, store, .. } = &self.0[X];
@@ -239,8 +248,13 @@ impl Fleet {
     /// Starts X on a clock that is far ahead, which erases no key. Then it `takes` what it will,
     /// and is given the right time.
     fn mislead<T>(&mut self, takes: impl FnOnce(&mut Self) -> T) -> T {
+        self.mislead_to(900, takes)
+    }
+
+    /// The same, with that clock at the end of `run`.
+    fn mislead_to<T>(&mut self, run: Run, takes: impl FnOnce(&mut Self) -> T) -> T {
         let (fleet, keys) = (self.0.fleet().clone(), self.0[X].keys.clone());
-        let (run, slot) = (900, fleet.timing().slots_per_run);
+        let slot = fleet.timing().slots_per_run;
         let salt = self.salt();
         self.0[X].restart(&fleet, salt).unwrap();
         assert!(self.0[X].advance(Time::At { run, slot }));
@@ -283,6 +297,11 @@ fn order(text: &str) -> Order {
         last_run: None,
         given: None,
     }
+}
+
+/// Stands for an input of the first epoch that got no answer.
+fn sent_before(run: Run) -> Receipt {
+    Receipt::sent(Stamp { epoch: 0, run })
 }
 
 fn by(amount: i64) -> Input {

@@ -36,18 +36,20 @@ fn an_input_that_the_replacement_has_called_lost_does_not_come_back() {
 }
 
 #[test]
-fn either_machine_calls_an_uncounted_input_lost_at_the_first_question() {
-    for asks_the_replacement in [true, false] {
+fn only_the_replacement_calls_an_uncounted_input_lost_since_it_may_have_taken_it_again() {
+    for (is_resent, sum) in [(true, 600), (false, 100)] {
         let input = by(500).key("k");
         let (mut fleet, receipt, original) = Fleet::replaced_after(&input);
-        assert!(!asks_the_replacement || fleet.is_lost(&receipt));
+        assert!(fleet.is_lost(&receipt));
+        is_resent.then(|| fleet.offer(again(input.clone(), &receipt)).unwrap());
+        fleet.play(1);
         fleet.take_back(&original);
         let recovery = fleet.recover();
         assert!(!recovery.disk_was_old && recovery.was_replaced);
-        assert_eq!(fleet.play(1), 100);
-        assert!(fleet.is_lost(&receipt));
-        fleet.offer(again(input, &receipt)).unwrap();
-        assert_eq!(fleet.play(1), 600);
+        assert_eq!(fleet.play(1), sum);
+        assert!(fleet.is_in_doubt(&receipt));
+        assert_eq!(fleet.offer(again(input, &receipt)), Err(Refusal::Unsettled));
+        assert_eq!(fleet.play(1), sum);
     }
 }
 
@@ -103,7 +105,7 @@ fn hardware_that_never_stopped_tells_its_inputs_apart_with_no_store() {
             fleet.wipe(Kept);
         }
         assert_eq!(fleet.play(2), 127);
-        assert!(fleet.is_counted(&counted) && fleet.is_lost(&lost) && fleet.is_counted(&later));
+        assert!(fleet.is_counted(&counted) && fleet.is_in_doubt(&lost) && fleet.is_counted(&later));
     }
 }
 
@@ -171,11 +173,11 @@ fn hardware_that_is_back_with_no_store_tells_its_own_inputs_from_the_other_s() {
     let (unanswered, host) = (Receipt::unanswered(other.first_run), &fleet.0[X]);
     let tracked = (host.node.inquiry(None)).track(unanswered, Some("k"), &host.store);
     assert!(matches!(tracked.unwrap().fate, Fate::Unknown { .. }));
-    assert!(fleet.is_lost(&own) && fleet.is_counted(&other));
+    assert!(fleet.is_in_doubt(&own) && fleet.is_counted(&other));
 }
 
 #[test]
-fn hardware_that_no_run_had_counted_is_back_with_its_inputs_or_calls_them_lost() {
+fn hardware_that_no_run_had_counted_is_back_with_its_inputs_or_lists_them() {
     for (runs, sum) in [(1, 500), (3, 3)] {
         let mut fleet = Fleet::unplayed();
         fleet.cut_off(true);
@@ -187,7 +189,7 @@ fn hardware_that_no_run_had_counted_is_back_with_its_inputs_or_calls_them_lost()
         fleet.play(runs);
         fleet.take_back(&original);
         assert_eq!(fleet.play(3), sum);
-        let fates = (fleet.is_counted(&receipt), fleet.is_lost(&receipt));
+        let fates = (fleet.is_counted(&receipt), fleet.is_in_doubt(&receipt));
         assert_eq!(fates, (sum == 500, sum == 3));
     }
 }
@@ -225,9 +227,9 @@ fn a_replacement_s_reading_stays_though_it_equals_the_row_s() {
     fleet.take_back(&original);
     fleet.play(3);
     assert_eq!(fleet.counted_priority(), 5, "the older reading is back");
-    assert!(fleet.is_lost(&older));
+    assert!(fleet.is_in_doubt(&older));
     let resent = fleet.offer(again(priority(6).key("k"), &older));
-    assert_eq!(resent, Err(Refusal::Superseded));
+    assert_eq!(resent, Err(Refusal::Unsettled));
 }
 
 #[test]
@@ -246,13 +248,13 @@ fn a_store_that_is_lost_after_the_return_leaves_each_fate_as_it_was() {
     for backup in [&original, &MemoryStore::default()] {
         fleet.put_back(X, backup, Kept);
         assert_eq!(fleet.play(3), 110);
-        assert!(fleet.is_counted(&counted) && fleet.is_lost(&lost));
+        assert!(fleet.is_counted(&counted) && fleet.is_in_doubt(&lost));
         assert!(fleet.is_counted(&other) && !fleet.is_lost(&unasked));
     }
 }
 
 #[test]
-fn each_machine_calls_its_input_lost_when_two_replacements_are_taken_back_in_turn() {
+fn each_machine_lists_its_input_when_two_replacements_are_taken_back_in_turn() {
     for runs_between in 0..3 {
         let mut fleet = Fleet::new();
         let first_s = fleet.add(500);
@@ -267,15 +269,15 @@ fn each_machine_calls_its_input_lost_when_two_replacements_are_taken_back_in_tur
         fleet.new_epoch(0);
         fleet.put_back(X, &second, Lost);
         assert_eq!(fleet.play(3), 100);
-        assert!(fleet.is_lost(&second_s));
+        assert!(fleet.is_in_doubt(&second_s));
         fleet.take_back(&first);
         assert_eq!(fleet.play(3), 100);
-        assert!(fleet.is_lost(&first_s));
+        assert!(fleet.is_in_doubt(&first_s));
     }
 }
 
 #[test]
-fn hardware_that_is_back_by_a_second_replacement_keeps_its_input_or_calls_it_lost() {
+fn hardware_that_is_back_by_a_second_replacement_keeps_its_input_or_lists_it() {
     for (runs, sum) in [(1, 600), (3, 100)] {
         let mut fleet = Fleet::new();
         let receipt = fleet.add(500);
@@ -284,7 +286,7 @@ fn hardware_that_is_back_by_a_second_replacement_keeps_its_input_or_calls_it_los
         fleet.replace(true);
         fleet.put_back(X, &original, Lost);
         assert_eq!(fleet.play(2), sum);
-        let fates = (fleet.is_counted(&receipt), fleet.is_lost(&receipt));
+        let fates = (fleet.is_counted(&receipt), fleet.is_in_doubt(&receipt));
         assert_eq!(fates, (sum == 600, sum == 100));
     }
 }
@@ -435,11 +437,9 @@ fn hardware_that_is_back_after_its_replacement_was_counted_lists_its_input_until
         fleet.wipe(Kept);
     }
     assert_eq!(fleet.offer(input.clone()), Err(Refusal::Unsettled));
-    for is_repeat in [false, true] {
-        assert_eq!(
-            fleet.offer(again(input.clone(), &receipt)).unwrap().repeat,
-            is_repeat
-        );
+    fleet.resend_dropped();
+    for _ in 0..2 {
+        assert!(fleet.offer(again(input.clone(), &receipt)).unwrap().repeat);
         assert_eq!((fleet.play(2), fleet.dropped()), (600, Vec::new()));
     }
 }
@@ -581,7 +581,9 @@ fn a_third_machine_keeps_calling_counted_what_the_second_took_in_its_recovery() 
     fleet.swap_hardware();
     fleet.0.step(&mut ());
     let mut receipt = fleet.add(5);
-    fleet.play(3);
+    fleet.play(1);
+    assert!(matches!(fleet.track(&mut receipt), Fate::Waiting { .. }));
+    fleet.play(2);
     fleet.swap_hardware();
     assert_eq!(fleet.play(3), 105);
     for _ in 0..2 {
@@ -590,22 +592,33 @@ fn a_third_machine_keeps_calling_counted_what_the_second_took_in_its_recovery() 
 }
 
 #[test]
-fn a_rover_that_has_missed_a_season_takes_no_lost_correction_from_the_next() {
-    let mut fleet = Fleet::new();
-    let lost = fleet.add(-40);
-    fleet.wipe(Lost);
-    fleet.play(2);
-    let mut unaware = fleet.0[X].clone();
-    fleet.cut_off(true);
-    fleet.new_season();
-    fleet.play_without(&mut unaware, 3);
-    fleet.0[X] = unaware;
-    fleet.0.take_events();
-    fleet.add(50);
-    fleet.offer(again(by(-40), &lost)).unwrap();
-    fleet.cut_off(false);
-    fleet.new_epoch(1);
-    assert_eq!(fleet.play(3), 50);
+fn a_rover_that_has_missed_a_season_takes_no_correction_from_the_next() {
+    for is_new in [false, true] {
+        let mut fleet = Fleet::new();
+        let lost = fleet.add(-40);
+        fleet.wipe(Lost);
+        fleet.play(2);
+        let mut unaware = fleet.0[X].clone();
+        fleet.cut_off(true);
+        fleet.new_season();
+        fleet.play_without(&mut unaware, 3);
+        fleet.0[X] = unaware;
+        fleet.0.take_events();
+        fleet.add(50);
+        fleet
+            .offer(if is_new {
+                by(-40)
+            } else {
+                again(by(-40), &lost)
+            })
+            .unwrap();
+        fleet.cut_off(false);
+        fleet.new_epoch(1);
+        assert_eq!(
+            (fleet.play(3), fleet.dropped()),
+            (50, vec![Change::Subtract(40)])
+        );
+    }
 }
 
 #[test]
@@ -626,10 +639,9 @@ fn an_unanswered_input_that_the_replacement_calls_lost_is_delivered_to_the_hardw
             Err(_) => delivery.unsettled(),
         }
     };
-    for _ in 0..2 {
-        advance(&mut fleet, &mut delivery);
-        fleet.play(2);
-    }
+    advance(&mut fleet, &mut delivery);
+    fleet.play(2);
+    advance(&mut fleet, &mut delivery);
     assert!(matches!(delivery.fate(), Some(Fate::Lost { .. })));
     fleet.take_back(&original);
     for _ in 0..4 {
@@ -656,7 +668,11 @@ fn a_correction_that_is_lost_twice_stays_in_the_season_that_first_took_it() {
         let fate = Fate::Lost {
             run: receipt.first_run,
         };
-        delivery.tracked(Tracked { fate, receipt });
+        delivery.tracked(Tracked {
+            fate,
+            receipt,
+            resend: None,
+        });
     }
     let resent = fleet.offer(delivery.submission().try_into().unwrap());
     assert_eq!(resent, Err(Refusal::SeasonClosed));

@@ -6,8 +6,9 @@ use crate::*;
 fn a_correction_waits_for_the_new_season_and_is_checked_against_that() {
     let mut fleet = Fleet::new();
     fleet.new_season();
-    assert_eq!(fleet.offer(by(-40)), Err(Refusal::Busy));
     fleet.add(30);
+    assert_eq!(fleet.offer(by(-40)), Err(Refusal::SeasonClosed));
+    assert_eq!(fleet.offer(by(-30)), Err(Refusal::Busy));
     assert_eq!(fleet.play(2), 30);
     let (field, total) = ("tally".into(), 30);
     assert_eq!(

@@ -9,7 +9,7 @@ fn inputs_that_cancel_do_not_make_an_old_disk_look_sound() {
         let backup = fleet.0[X].store.clone();
         fleet.add(40);
         (0..runs_between).for_each(|_| _ = fleet.play(1));
-        let unanswered = Receipt::unanswered(fleet.add(-40).first_run);
+        let unanswered = sent_before(fleet.add(-40).first_run);
         fleet.play(1);
         fleet.put_back(X, &backup, own_entry);
         assert!(fleet.recover().disk_was_old);
@@ -67,7 +67,7 @@ fn a_lost_store_leaves_the_fate_of_an_input_from_many_starts_ago() {
 #[test]
 fn an_unanswered_input_is_not_called_lost_once_its_key_may_have_come_again() {
     let mut fleet = Fleet::new();
-    let unanswered = Receipt::unanswered(fleet.next_run());
+    let unanswered = sent_before(fleet.next_run());
     fleet.restart(X);
     fleet.play(2);
     let told = fleet.ask(&unanswered, Some("k"));
@@ -266,9 +266,9 @@ fn hardware_that_is_back_after_another_had_its_id_has_each_input_counted_once_or
         let fate = fleet.fate(&entered);
         match was_heard {
             true => assert!(matches!(fate, Fate::Counted { run } if fleet.season_sum(run) >= 600)),
-            false => assert!(matches!(fate, Fate::Lost { .. })),
+            false => assert!(fleet.is_in_doubt(&entered)),
         }
-        assert!(fleet.is_lost(&waiting));
+        assert!(fleet.is_in_doubt(&waiting));
         assert!(!fleet.is_lost(&other));
         fleet.put_back(X, &original, Lost);
         assert_eq!(fleet.play(2), sum);
@@ -285,7 +285,7 @@ fn a_resumed_input_that_is_lost_is_sent_again_after_a_second_lost_store() {
         fleet.offer(by(amount).key(amount.to_string())).unwrap();
         fleet.play(1);
     }
-    let unanswered = Receipt::unanswered(receipt.first_run + 1);
+    let unanswered = sent_before(receipt.first_run + 1);
     assert!(matches!(fleet.track_key(&unanswered), Fate::Lost { .. }));
 }
 
@@ -359,7 +359,7 @@ fn a_key_that_no_store_took_is_not_called_counted_after_a_lost_store() {
 #[test]
 fn an_unanswered_input_that_a_lost_store_never_took_is_lost() {
     let mut fleet = Fleet::new();
-    let unanswered = Receipt::unanswered(fleet.add(1).first_run);
+    let unanswered = sent_before(fleet.add(1).first_run);
     fleet.play(1);
     fleet.wipe(Kept);
     fleet.play(2);

@@ -65,3 +65,17 @@ fn a_backup_lists_no_sum_of_inputs_that_the_log_has() {
     fleet.put_back(X, &backup, Kept);
     assert_eq!((fleet.play(2), fleet.dropped()), (123, vec![]));
 }
+
+#[test]
+fn a_correction_ends_the_overflow_of_a_recovery() {
+    let mut fleet = Fleet::new();
+    fleet.wipe(Lost);
+    let typo = fleet.add(u32::MAX.into());
+    let log_len = |fleet: &Fleet| fleet.0[X].store.0[&quiet_mesh_core::Record::Log].len();
+    assert_eq!(fleet.play(3), 100);
+    let len = log_len(&fleet);
+    assert_eq!((fleet.play(9), log_len(&fleet)), (100, len));
+    let correction = fleet.add(7 - i64::from(u32::MAX));
+    assert_eq!(fleet.play(2), 107);
+    assert!(fleet.is_counted(&typo) && fleet.is_counted(&correction));
+}

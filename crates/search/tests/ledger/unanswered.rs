@@ -21,10 +21,8 @@ fn a_resend_that_goes_with_its_log_before_its_first_run_is_lost() {
     assert_eq!(fleet.fate(&receipt), Fate::Lost { run: 3 });
 }
 
-/// Its receipt is like that of the next test, where a restarted machine repeats its answer.
 #[test]
-#[should_panic(expected = "Unknown")]
-fn known_issue_so_is_one_whose_station_restarted_in_between() {
+fn so_is_one_whose_station_restarted_in_between() {
     let mut fleet = Fleet::new();
     fleet.play(1);
     let mut receipt = fleet.offer(resend(1)).unwrap().receipt;
@@ -90,13 +88,14 @@ fn a_lost_correction_that_got_no_answer_stays_in_its_season() {
         let mut delivery = Delivery::new(Submission::from(&by(amount).key("k")));
         let input = |it: &Delivery| Input::try_from(it.submission()).unwrap();
         _ = fleet.offer(input(&delivery));
+        delivery.sending(sent_before(fleet.next_run()).since());
         delivery.unanswered(fleet.next_run());
         is_new_season.then(|| fleet.new_season());
         fleet.wipe(Lost);
         fleet
             .0
             .play_to(fleet.0.fleet().timing().guard_slot, &mut ());
-        assert_eq!(fleet.offer(input(&delivery)), Err(Refusal::Unsettled));
+        assert_eq!(fleet.offer(input(&delivery)), Err(Refusal::Busy));
         delivery.unsettled();
         fleet.add(50);
         fleet.play(3);

@@ -98,3 +98,14 @@ fn a_wrong_clock_expires_no_order() {
         );
     }
 }
+
+#[test]
+fn an_image_from_a_wrong_time_that_has_passed_counts_its_input_once() {
+    let mut fleet = Fleet::new();
+    let image = fleet.mislead_to(6, |it| (it.add(7), it.0[X].store.clone()).1);
+    assert_eq!(fleet.play(2), 107);
+    fleet.0.crash(X);
+    fleet.play(6);
+    fleet.put_back(X, &image, Lost);
+    assert_eq!(fleet.play(2), 107);
+}

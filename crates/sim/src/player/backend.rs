@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use quiet_mesh_core::{Ack, Fate, Fleet, FleetUse, Input, Place, Run, StationId, Time, Timing};
+use quiet_mesh_core::{
+    Ack, Fate, Fleet, FleetUse, Input, Place, Receipt, Run, StationId, Time, Timing,
+};
 use serde_json::{Map, Value};
 
 use crate::RunAnswer;
@@ -34,8 +36,8 @@ pub trait Backend {
     /// Asks each station for a run's outcome.
     fn ask(&mut self, run: Run, stations: &[StationId]) -> Result<Vec<RunAnswer>>;
 
-    /// Asks after acknowledged inputs, by station, first run and key.
-    fn fates(&mut self, inputs: &[(StationId, Run, String)]) -> Result<Vec<Option<Fate>>>;
+    /// Asks after acknowledged inputs, by station and receipt.
+    fn fates(&mut self, inputs: &[(StationId, Receipt)]) -> Result<Vec<Option<Fate>>>;
 
     /// Kills a station that is up or paused.
     fn kill(&mut self, station: StationId) -> Result<()>;

@@ -10,7 +10,7 @@ use quiet_mesh_check::{
     AckLine, ClockReading, HistoryWriter, Judge, Line, OfferedChange, OutcomeLine, RecordedEvent,
     RecordedFault, Summary, ToldFate, ToldStatus,
 };
-use quiet_mesh_core::{Change, Decision, Fate, Input, Outcome, Run, StationId, Time};
+use quiet_mesh_core::{Change, Decision, Fate, Input, Outcome, Receipt, Run, StationId, Time};
 
 use super::{InputReply, RunAnswer};
 
@@ -45,8 +45,8 @@ struct State {
     acks: u64,
     /// Those that the record has a later reading of the clock for.
     clocked_acks: u64,
-    /// Each station's acknowledged offers with their first runs, oldest first.
-    receipts: BTreeMap<StationId, Vec<(u64, Run)>>,
+    /// Each station's acknowledged offers with their receipts, oldest first.
+    receipts: BTreeMap<StationId, Vec<(u64, Receipt)>>,
 }
 
 impl History {
@@ -125,7 +125,11 @@ impl History {
     /// Records the answer to an offer. Returns whether it was the last.
     pub fn replied(&self, offer: &Offer, reply: &InputReply) -> bool {
         match reply {
-            InputReply::Taken(ack) => self.acknowledged(offer, ack.first_run),
+            InputReply::Taken(ack) => {
+                self.acknowledged(offer, ack.first_run);
+                let receipt = (offer.id, ack.receipt.clone());
+                (self.lock().receipts.entry(offer.station).or_default()).push(receipt);
+            }
             // An earlier sending may count.
             InputReply::Refused(_) if offer.input.unanswered.is_some() => {}
             InputReply::Refused(_) => self.event(RecordedEvent::Refused { offer: offer.id }),
@@ -140,8 +144,6 @@ impl History {
         } = offer;
         let (mut state, offer) = (self.lock(), *id);
         state.acks += 1;
-        let receipts = state.receipts.entry(*station).or_default();
-        receipts.push((offer, first_run));
         match (input.field.as_str(), input.change) {
             ("tally", Change::Add(add)) => state.line(Line::Ack(AckLine {
                 station: *station,
@@ -153,7 +155,7 @@ impl History {
         }
     }
 
-    pub(super) fn receipts(&self) -> BTreeMap<StationId, Vec<(u64, Run)>> {
+    pub(super) fn receipts(&self) -> BTreeMap<StationId, Vec<(u64, Receipt)>> {
         self.lock().receipts.clone()
     }
 

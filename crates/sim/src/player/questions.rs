@@ -3,7 +3,7 @@
 use anyhow::Result;
 use quiet_mesh_core::{Run, StationId};
 
-use super::{Backend, Player, RunAnswer, RunSummary, history::key};
+use super::{Backend, Player, RunAnswer, RunSummary};
 
 impl<S: Backend> Player<'_, S> {
     pub(super) fn collect(&mut self, run: Run) -> Result<()> {
@@ -71,9 +71,9 @@ impl<S: Backend> Player<'_, S> {
         for (station, receipts) in self.history.receipts() {
             let condition = &self.conditions[usize::from(station)];
             let skipped = (receipts.len() - 1) * usize::from(!condition.lost_disk);
-            for &(offer, first_run) in receipts[skipped..].iter().filter(|_| condition.is_up()) {
-                offers.push(offer);
-                inputs.push((station, first_run, key(offer)));
+            for (offer, receipt) in receipts[skipped..].iter().filter(|_| condition.is_up()) {
+                offers.push(*offer);
+                inputs.push((station, receipt.clone()));
             }
         }
         let fates = self.backend.fates(&inputs)?;

@@ -10,7 +10,7 @@ use super::{
 use crate::air::{RadioUse, Reception, Tap, TapOptions};
 use crate::{Block, Host, Probe, Setup, Sim};
 use anyhow::Result;
-use quiet_mesh_core::{Event, Fate, Input, MemoryStore, Place, Run, StationId, Time};
+use quiet_mesh_core::{Event, Fate, Input, MemoryStore, Place, Receipt, Run, StationId, Time};
 use quiet_mesh_scenario::Scenario;
 use serde_json::{Map, Value};
 
@@ -192,10 +192,12 @@ impl Backend for Simulated<'_> {
         stations.iter().map(ask).collect()
     }
 
-    fn fates(&mut self, inputs: &[(StationId, Run, String)]) -> Result<Vec<Option<Fate>>> {
-        let fate = |(station, first_run, key): &(StationId, Run, String)| {
+    fn fates(&mut self, inputs: &[(StationId, Receipt)]) -> Result<Vec<Option<Fate>>> {
+        let fate = |(station, receipt): &(StationId, Receipt)| {
             let Host { node, store, .. } = &self.sim[*station];
-            Ok(Some(node.fate(*first_run, Some(key), store)?))
+            Ok(Some(
+                node.inquiry(None).track(receipt.clone(), None, store)?.fate,
+            ))
         };
         inputs.iter().map(fate).collect()
     }

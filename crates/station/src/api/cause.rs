@@ -65,6 +65,7 @@ impl Cause {
             error: self.to_string(),
             message: message.to_string(),
             retry: self.code() == 503,
+            receipt: None,
         };
         Failure {
             code: self.code(),
@@ -87,10 +88,8 @@ impl From<Refusal> for Failure {
             Refusal::NotARover => Cause::NotARover,
             Refusal::Unsettled => Cause::Unsettled,
             Refusal::ShutOut => Cause::ShutOut,
-            Refusal::Superseded | Refusal::SeasonClosed | Refusal::ChangedHands => {
-                Cause::Superseded
-            }
-            Refusal::KeyReused => Cause::KeyReused,
+            Refusal::Superseded | Refusal::SeasonClosed => Cause::Superseded,
+            Refusal::KeyReused | Refusal::OtherReceipt => Cause::KeyReused,
             Refusal::UnknownField { .. } => Cause::UnknownField,
             Refusal::WrongChange { .. } => Cause::WrongChange,
             Refusal::Overflow { .. } => Cause::Overflow,

@@ -41,6 +41,7 @@ pub(super) fn of(state: &State) -> Status {
             LinkState::Refused(_) => RadioState::Refused,
         },
         clock: node.time.map(Into::into),
+        resend: state.node.resend(),
         last_run: state.last_run,
         recovering: node.recovering,
         disk_failing: state.faults.any(),

@@ -82,7 +82,7 @@ fn a_correction_is_not_acknowledged_for_the_first_run_of_a_coming_season() {
     let correct = |site: &Site, key| site.client(3).submit(&Submission::subtract(1).key(key));
     assert_eq!(correct(&site, "in time").unwrap().first_run, 1);
     site.play_to(1, site.timing().block_slots);
-    assert_eq!(problem(correct(&site, "too late")), "busy");
+    assert_eq!(problem(correct(&site, "too late")), "superseded");
     assert!(correct(&site, "in time").unwrap().repeat);
 }
 

@@ -233,17 +233,21 @@ fn a_fleet_whose_every_store_is_put_back_keeps_its_sum() {
 }
 
 #[test]
-fn an_input_taken_in_the_run_of_a_recovery_keeps_its_fate_through_a_wipe() {
+fn an_input_taken_in_the_run_of_a_recovery_keeps_its_fate_through_a_wipe_if_its_client_asks() {
     let mut site = Site::start(&rovers(4));
     site.play_through(0);
     site.start_stations([0]);
     site.play_to(1, site.timing().entry_slot);
-    let ack = site.offer(0, 5, None).unwrap();
+    let first = site.offer(0, 5, None).unwrap().receipt;
+    site.play_through(1);
+    site.report(0, 1);
+    let asked = site.client(0).track(&first, None, 0, LONG).unwrap().receipt;
     site.play_through(2);
     site.restart_wiped(0);
     site.play_through(4);
-    let tracked = site.client(0).track(&ack.receipt, None, 0, LONG).unwrap();
-    assert_eq!(tracked.fate, Fate::Counted { run: 2 });
+    let fates = [first, asked].map(|it| site.client(0).track(&it, None, 0, LONG).unwrap().fate);
+    // A copy of the folder could have given the first receipt.
+    assert_eq!(fates, [Fate::Unknown { run: 4 }, Fate::Counted { run: 2 }]);
 }
 
 #[test]
@@ -371,6 +375,23 @@ fn a_lost_reading_that_is_sent_again_does_not_go_over_a_newer() {
         problem(site.client(0).deliver(&mut older, LONG)),
         "superseded"
     );
+}
+
+#[test]
+fn a_noted_key_counts_once_though_the_log_and_its_delivery_are_lost() {
+    let mut site = Site::start(&rovers(4));
+    let [mut first, mut second] = [0; 2].map(|_| Delivery::new(Submission::add(5).key("k")));
+    site.client(0).advance(&mut first, Duration::ZERO).unwrap();
+    site.play_through(0);
+    site.restart_wiped(0);
+    site.play_through(2);
+    for run in 3..5 {
+        site.report(0, run - 1);
+        site.client(0).advance(&mut second, Duration::ZERO).unwrap();
+        site.play_through(run);
+    }
+    assert!(matches!(second.fate(), Some(Fate::Unknown { .. })));
+    assert_eq!(site.census(1, 4), (4, 5));
 }
 
 #[test]

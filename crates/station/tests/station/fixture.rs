@@ -148,7 +148,7 @@ impl Site {
     }
 
     pub fn client(&self, id: StationId) -> Client {
-        self.folder(id).client().with_timeout(LONG)
+        (self.folder(id).client().with_timeout(LONG)).with_notes(Some(self.path("notes")))
     }
 
     pub fn address(&self) -> Address {

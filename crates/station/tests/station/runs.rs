@@ -94,9 +94,9 @@ fn a_lost_disk_loses_nothing_counted_and_says_what_it_did_lose() {
         site.add(0, 10, "first");
         site.play_through(0);
         site.back_up();
-        site.add(0, 5, "counted");
+        let counted = site.offer(0, 5, Some("counted")).unwrap().receipt;
         site.play_through(1);
-        assert_eq!(site.add(0, 100, "doomed"), 2);
+        let doomed = site.offer(0, 100, Some("doomed")).unwrap().receipt;
         match keeps_a_backup {
             true => site.restart_from_backup(),
             false => site.restart_wiped(0),
@@ -109,9 +109,11 @@ fn a_lost_disk_loses_nothing_counted_and_says_what_it_did_lose() {
         assert!(site.report(0, 2).recovery.unwrap().disk_was_old);
         assert_eq!(site.census(1, 3), (4, 18));
         let fate = |first_run, key| site.fate(first_run, Some(key));
-        assert_eq!(fate(2, "doomed"), Fate::Lost { run: 3 });
+        let told =
+            [doomed, counted].map(|it| site.client(0).track(&it, None, 0, LONG).unwrap().fate);
+        assert_eq!(told, [Fate::Lost { run: 3 }, Fate::Counted { run: 1 }]);
+        assert_eq!(fate(2, "doomed"), Fate::Unknown { run: 3 });
         assert_eq!(fate(2, "after"), Fate::Counted { run: 3 });
-        assert_eq!(fate(1, "counted"), Fate::Counted { run: 1 });
     }
 }
 

@@ -202,7 +202,8 @@ fn an_input_with_no_answer_on_a_wrong_clock_counts_once_though_the_disk_is_lost(
         let mut delivery = Delivery::new(input);
         delivery.unanswered(901);
         for run in 4..9 {
-            (site.client(3).advance(&mut delivery, Duration::ZERO)).unwrap();
+            let step = site.client(3).advance(&mut delivery, Duration::ZERO);
+            assert!(step.err().is_none_or(|it| it.is_temporary()));
             site.play_through(run);
         }
         assert_eq!(site.census(3, 8), (4, 12));
@@ -308,11 +309,10 @@ fn known_issue_a_store_from_a_wrong_time_that_has_passed_keeps_its_abort() {
 }
 
 #[test]
-#[should_panic(expected = "an input counts twice")]
-fn known_issue_a_store_from_a_wrong_time_that_has_passed_counts_an_input_twice() {
+fn a_store_from_a_wrong_time_that_has_passed_counts_an_input_once() {
     let mut site = put_back_once_the_wrong_time_has_passed(3);
     site.play_through(11);
-    assert_ne!(site.census(3, 11), (4, 19), "an input counts twice");
+    assert_eq!(site.census(3, 11), (4, 12));
 }
 
 #[test]

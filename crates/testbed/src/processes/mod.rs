@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_client::{Client, Error, RunReport, RunStatus};
-use quiet_mesh_core::{Catalog, Fate, Input, Place, Role, Run, StationId, Time, Timing};
+use quiet_mesh_core::{Catalog, Fate, Input, Place, Receipt, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::{Clock, Control};
 use quiet_mesh_sim::air::{Medium, TapOptions};
 use quiet_mesh_station::{Secret, epoch_of, fleet_of, provision};
@@ -97,7 +97,9 @@ impl<'a> Processes<'a> {
         let program = Program::new(settings)?;
         let (setup, out) = (&experiment.setup, &path::absolute(out)?);
         let (played, fleet) = (&experiment.scenario, out.join(FLEET));
-        let roster = crate::roster_of(played)?;
+        let mut roster = crate::roster_of(played)?;
+        // Clients note keys by fleet, and must not take an earlier play's for this one's.
+        roster.fleet_id = Some(format!("{:016x}", rand::random::<u64>()));
         let secret = Secret::Insecure { seed: setup.seed };
         provision(&fleet, &roster, played.site().as_ref(), secret)?;
         fs::create_dir(out.join(LOGS))?;
@@ -242,10 +244,11 @@ impl Backend for Processes<'_> {
         Ok(answers.into_iter().map(told).collect())
     }
 
-    fn fates(&mut self, inputs: &[(StationId, Run, String)]) -> Result<Vec<Option<Fate>>> {
+    fn fates(&mut self, inputs: &[(StationId, Receipt)]) -> Result<Vec<Option<Fate>>> {
         let asks = Vec::from_iter(inputs.iter().map(|it| (self.client(it.0), it)));
-        let fates = (asks.par_iter()).map(|(client, it)| client.fate(it.1, Some(&it.2)).ok());
-        Ok(fates.collect())
+        let fates =
+            (asks.par_iter()).map(|(client, it)| client.track(&it.1, None, 0, Duration::ZERO));
+        Ok(fates.map(|it| Some(it.ok()?.fate)).collect())
     }
 
     fn kill(&mut self, station: StationId) -> Result<()> {

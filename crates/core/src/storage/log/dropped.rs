@@ -49,7 +49,7 @@ impl Dropped {
 }
 
 impl Inquiry {
-    /// Whether any run has counted the key of the dropped input with `receipt`. That can be told only if
+    /// Whether any run has counted the dropped input with `receipt`, under its key. That can be told only if
     /// the `logs` include each one that has written the row since its first sending. The first lists it.
     pub fn was_counted_by_any(
         receipt: &Receipt,
@@ -63,14 +63,17 @@ impl Inquiry {
         let mut is_sure = (rows.iter()).all(|&row| logs.iter().any(|it| it.0.has_written(row)));
         for &(inquiry, store) in logs {
             let log = &inquiry.keeper.log;
-            match log.find(key, store)?.map(|it| it.1) {
+            let found = log.find(key, store)?.map(|it| it.1);
+            match found.filter(|it| receipt.suits_body(&it.field, it.change)) {
                 Some(input) if input.state == State::Held => {
                     let written = rows.iter().filter(|&&it| inquiry.has_written(it));
                     if Some(input.due) <= written.fold(log.row.run, |last, it| last.max(it.run)) {
                         return Ok(Some(true));
                     }
                     // Its log keeps it, unless a row has been written since.
-                    is_sure &= logs[0].0.keeper.log.is_within_horizon(input.since);
+                    let own = &logs[0].0.keeper.log;
+                    is_sure &= own.is_within_horizon(input.since)
+                        || own.member.is_some_and(|it| it.covers(input.since));
                 }
                 Some(_) => {}
                 None => is_sure &= !log.is_within_horizon(since) || log.has_lost_no_key(),

@@ -5,11 +5,10 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use super::keeper::Keeper;
+use super::receipt::digest_of_body;
 use super::records::{Logged, State, hash_key};
 use super::{Stamp, Writer};
-use crate::book::handovers::Handover;
-use crate::book::rows::Name;
-use crate::{Decision, Input, Outcome, Receipt, Run, Screened, Store, StoreError};
+use crate::{Decision, Input, Outcome, Receipt, Resend, Run, Screened, Store, StoreError};
 
 /// What has become of an acknowledged input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +51,9 @@ pub struct Tracked {
     pub fate: Fate,
     /// It holds what the station would forget with its disk.
     pub receipt: Receipt,
+    /// If it is lost: what to send it again with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resend: Option<Resend>,
 }
 
 /// What a station's memory says of its inputs at one moment. The rest is in the store, which a
@@ -82,14 +84,21 @@ impl Keeper {
         }
         // A mark says that an input is held from its first run.
         if receipt.first_run != input.due {
-            receipt.marks.clear();
-            receipt.claims.clear();
+            receipt.forget_marks();
         }
         (receipt.first_run, receipt.number) = (input.due, Some(input.number));
         receipt.last_run.take_if(|run| *run <= input.due);
         receipt.epoch = receipt.epoch.max(Some(input.since.epoch));
         receipt.key = input.key.hash();
-        receipt.set_since(input.since);
+        receipt.clues.body = Some(digest_of_body(&input.field, input.change));
+        // If the clock is taken back, the log will date the input afresh. Nothing can do so for a receipt.
+        receipt.set_since(match input.since.run > self.sure_next_run {
+            true => Stamp {
+                epoch: (self.log.row.epoch.max(self.log.joined)).min(input.since.epoch),
+                run: self.sure_next_run,
+            },
+            false => input.since,
+        });
         if input.state == State::Held {
             receipt.mark(self.standing.writer(), true);
             // The row's writer held it too, and may stay the last to have written.
@@ -122,7 +131,7 @@ impl Inquiry {
     }
 
     /// The fate of the input that was acknowledged with `first_run` and had `key`. With no receipt
-    /// to go by, it is more often unknown after a lost disk.
+    /// to go by, it is unknown unless the log has it.
     pub fn fate(
         &self,
         first_run: Run,
@@ -130,7 +139,6 @@ impl Inquiry {
         store: &dyn Store,
     ) -> Result<Fate, StoreError> {
         let (log, mut receipt) = (&self.keeper.log, Receipt::unanswered(first_run));
-        receipt.key = key.map(hash_key);
         let known = key.map_or(Ok(None), |key| log.find_key(key, store))?;
         let is_whole = !self.is_in_gap(first_run) && !log.void_runs.contains(&first_run);
         match (known.map(|it| it.1), log.has_all(first_run, store)?) {
@@ -143,12 +151,8 @@ impl Inquiry {
                 self.of_held(self.due_of_twin(&it, first_run), store)
             }
             (_, true) if key.is_none() && is_whole => self.of_held(first_run, store),
-            // No input was acknowledged under that key, and `lost` would have it sent.
-            (_, true) => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
-            (_, false) => {
-                receipt.is_firsthand = true;
-                self.of(&mut receipt, None, store)
-            }
+            // A run does not say which machine took the input, or in which epoch.
+            _ => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
         }
     }
 
@@ -163,10 +167,18 @@ impl Inquiry {
         let state = self.look_up(&mut receipt, store)?;
         let fate = self.of(&mut receipt, state, store)?;
         // Its client now sends it again, and may come back with this receipt.
+        let mut resend = None;
         if let Fate::Lost { .. } = fate {
             receipt.forget_lacking();
+            let twin = (receipt.key).map_or(Ok(None), |it| self.keeper.log.find(it, store))?;
+            let twin = twin.map(|it| it.1).filter(|it| it.state == State::Held);
+            resend = Some(self.keeper.after_loss(&receipt, twin.map(|it| it.since)));
         }
-        Ok(Tracked { fate, receipt })
+        Ok(Tracked {
+            fate,
+            receipt,
+            resend,
+        })
     }
 
     /// The state of the input with `receipt` and the run that it is due in, if the log has it. The
@@ -183,7 +195,10 @@ impl Inquiry {
         let numbered = place.map_or(Ok(None), |it| log.get(it, store))?;
         let hash = (receipt.key).or(numbered.as_ref().and_then(|it| it.key.hash()));
         // One that was first sent after this one's last sending has taken its place.
-        let is_meant = |it: &Logged| receipt.number.is_none() || it.since.run <= receipt.last().run;
+        let is_meant = |it: &Logged| {
+            receipt.suits_body(&it.field, it.change)
+                && (receipt.number.is_none() || it.since.run <= receipt.last().run)
+        };
         let keyed = hash.map_or(Ok(None), |it| log.find(it, store))?;
         let known = keyed.map(|it| it.1).filter(is_meant).or(numbered);
         let is_same = |it: &Logged| match receipt.number {
@@ -200,6 +215,14 @@ impl Inquiry {
                 receipt.mark(self.keeper.standing.writer(), true);
                 return Ok(Some((it.state, self.due_of_twin(&it, receipt.first_run))));
             }
+            // A row may have a dropped one, so a sending with no answer cannot be lost by its own date.
+            Some(it) if receipt.number.is_none() && !it.is_void() => {
+                let since = receipt.since();
+                receipt.set_since(Stamp {
+                    epoch: since.epoch.min(it.since.epoch),
+                    run: since.run.min(it.since.run),
+                });
+            }
             _ => {}
         }
         if let Some(place) = place.filter(|_| !self.is_in_gap(receipt.first_run)) {
@@ -211,8 +234,7 @@ impl Inquiry {
             (receipt.first_run, receipt.last_run) = (next_run, None);
             receipt.set_since(Stamp::default());
             receipt.is_firsthand = false;
-            receipt.marks.clear();
-            receipt.claims.clear();
+            receipt.forget_marks();
         }
         // With no answer it may have been sent again at any time until now.
         if receipt.number.is_none() && receipt.last_run.is_none() {
@@ -250,8 +272,7 @@ impl Inquiry {
             }
             _ => {}
         }
-        let is_in = |row| receipt.is_in(row) || state.is_none() && self.was_taken_by(row, receipt);
-        if let Some(gap) = log.gaps.iter().find(|it| is_in(it.row)) {
+        if let Some(gap) = log.gaps.iter().find(|it| receipt.is_in(it.row)) {
             // Another machine may have had an earlier sending counted, in an earlier season.
             let counted_from = match receipt.was_new_to(gap.row.term) {
                 true => first_run,
@@ -275,44 +296,20 @@ impl Inquiry {
                 ..
             })
         );
-        if is_settled && receipt.key.is_none() {
-            return self.when_member(receipt.last(), |run| Fate::Unknown { run }, store);
-        } else if !self.is_in_no_row(receipt) {
-            let fate = match (self.was_left(receipt, state), self.is_recovering()) {
-                (false, _) => |run| Fate::Unknown { run },
-                (true, false) => |run| Fate::Lost { run },
-                // This may be a backup from before it was sent again.
-                (true, true) => return Ok(self.waiting(Vec::new())),
-            };
-            return self.when_member(receipt.last(), fate, store);
+        // Hardware that has yet to join may hold it, unless the receipt says who took it, or in which epoch.
+        let may_be_at_a_spare = receipt.epoch.is_none() && !receipt.marks.values().any(|&it| it);
+        if is_settled && receipt.key.is_none() || may_be_at_a_spare || !self.is_in_no_row(receipt) {
+            // No later sending can clear that up, and each process that repeats the key makes one.
+            let sent = receipt.number.map_or(receipt.since(), |_| receipt.last());
+            return self.when_member(sent, |run| Fate::Unknown { run }, store);
         }
         // A process that has slept does not know what its term has taken since. Nor does a mark stay
-        // true if an operator may send the input again, or a client that has had no answer.
+        // true for a client that has had no answer, and may send the input again.
         let has_slept = self.is_stale && !self.keeper.is_fresh();
-        if !has_slept && state.is_none() && receipt.number.is_some() {
+        if !has_slept && receipt.number.is_some() {
             receipt.mark(self.keeper.standing.writer(), false);
         }
         self.when_member(receipt.last(), |run| Fate::Lost { run }, store)
-    }
-
-    /// Whether the writer of `row` acknowledged an input whose receipt has no term: a claimant does not
-    /// know its own yet. The writer ran from before its term until the row's run, so only other hardware or
-    /// a copy that ran beside it can have answered then. The promises leave out what one copy says
-    /// of another's input.
-    fn was_taken_by(&self, row: Name, receipt: &Receipt) -> bool {
-        let Keeper { fleet, id, log, .. } = &self.keeper;
-        let is_only_hardware = fleet.joined(*id) == 0 && log.handovers.is_empty();
-        // Any later epoch may be that of hardware which never joined.
-        let epoch = receipt.epoch.unwrap_or(0);
-        let first_runs = match receipt.number {
-            Some(_) => Some(row.term)..=Some(row.term).min(row.run),
-            None => Some(row.term)..=row.run,
-        };
-        receipt.is_firsthand
-            && receipt.marks.is_empty()
-            && !receipt.claims.values().any(|holds| !holds)
-            && (receipt.epoch == Some(row.epoch) || is_only_hardware && epoch == 0)
-            && first_runs.contains(&Some(receipt.first_run))
     }
 
     /// Whether the row is sure to lack an input that the log does not hold.
@@ -323,22 +320,6 @@ impl Inquiry {
         let is_named = receipt.number.is_some() || receipt.key.is_some();
         is_named && !log.is_within_horizon(since)
             || at_horizon.is_some_and(|it| receipt.is_not_in(it))
-    }
-
-    /// Whether the log dropped the input, and a handover shows that no row had it: it
-    /// went only to the earlier hardware, and no entry of that has counted since.
-    fn was_left(&self, receipt: &Receipt, state: Option<State>) -> bool {
-        let (log, since) = (&self.keeper.log, Some(receipt.since().run));
-        // After any other gap it may be a backup, from before it sent the input again.
-        let is_latest = |run| (log.gaps.iter()).all(|it| it.is_handover || it.row.run < Some(run));
-        let shows = |it: &Handover| {
-            receipt.epoch.is_some_and(|epoch| epoch < it.epoch)
-                && it.left.run < since
-                && since <= it.until
-        };
-        matches!(state, Some(State::Dropped { run, .. }) if is_latest(run))
-            && receipt.is_firsthand
-            && log.handovers.iter().any(shows)
     }
 
     fn is_recovering(&self) -> bool {

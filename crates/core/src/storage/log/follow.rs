@@ -12,7 +12,7 @@ use crate::book::entry::clear;
 use crate::book::handovers::Handover;
 use crate::book::rows::Row;
 use crate::storage::store::Edit;
-use crate::{Change, FieldKind, MAX_FIELDS, Record, Run, StoreError};
+use crate::{Change, Field, FieldKind, MAX_FIELDS, Record, Run, StoreError};
 
 /// The log keeps so many gaps, handovers, and sixteen times as many last rows. Losing one costs an `unknown`.
 const MOST_GAPS: usize = 64;
@@ -90,6 +90,7 @@ impl Log {
     ) -> Result<Option<Followed>, StoreError> {
         let (name, mut followed) = (sight.row.name, Followed::default());
         let (is_own, is_new_season) = (self.has_row(sight), sight.season > self.season);
+        let old_tallies = self.base;
         let needs_replay = !is_own || is_new_season;
         let first = needs_replay.then(|| self.first_pending(edit)).transpose()?;
         if let Some(first) = first.filter(|_| is_own) {
@@ -116,14 +117,12 @@ impl Log {
         }
         if let Some(first) = first {
             self.last_rows.extend(self.row.run);
-            let carried_through = sight.season_from.filter(|_| is_new_season);
+            let closed = sight
+                .season_from
+                .filter(|_| is_new_season)
+                .zip(Some(old_tallies));
             let gap = followed.gap;
-            if !self.replay(
-                first,
-                (sight.run, gap, carried_through),
-                &mut followed,
-                edit,
-            )? {
+            if !self.replay(first, (sight.run, gap, closed), &mut followed, edit)? {
                 return Ok(None);
             }
         }
@@ -234,17 +233,19 @@ impl Log {
     }
 
     /// Lays the inputs from place `first` on the base afresh, as the commit of `run` has it. A correction
-    /// that is no longer covered is void, and so is one that was given by `carried_through`, in a season
-    /// that is closed, unless inputs of that season cover it. Returns whether the rest fit.
+    /// that is no longer covered is void, and so is one that may be meant for a season that was `closed` in this
+    /// run with these tallies, unless inputs that go on from that season cover it. Returns whether the rest fit.
     fn replay(
         &mut self,
         first: u64,
-        (run, gap, carried_through): (Run, Option<Gap>, Option<Run>),
+        (run, gap, closed): (Run, Option<Gap>, Option<(Run, Values)>),
         followed: &mut Followed,
         edit: &mut Edit,
     ) -> Result<bool, StoreError> {
-        (self.totals, self.earlier_totals, self.last_due) = (self.base, self.base, 0);
+        self.last_due = 0;
         let (mut carried, mut dropped) = ([0; MAX_FIELDS], Vec::new());
+        // A correction may bring a total back within its field, so only those that entries will have must fit.
+        let (mut totals, mut earlier_totals) = (self.base.map(i64::from), self.base.map(i64::from));
         for place in first..self.len {
             let Some(mut input) = self.get(place, edit)?.filter(|it| it.state == State::Held)
             else {
@@ -252,17 +253,22 @@ impl Log {
             };
             let mut verdict = self.judge(gap, (place, &input));
             if let (Verdict::Kept, Some(field)) = (&verdict, self.place_of(&input.field)) {
-                let total = changed(self.totals[field], input.change);
-                let is_carried = Some(input.given.run) <= carried_through;
+                let total = changed(totals[field], input.change);
+                let is_correction = matches!(input.change, Change::Subtract(_));
+                // A log that takes a correction after that has not heard of the new season.
+                let is_carried = closed.is_some_and(|(run, tallies)| {
+                    input.given.run <= run || is_correction && tallies[field] > 0
+                });
                 let amount = input.change.amount().filter(|_| is_carried).unwrap_or(0);
-                if total > self.fields[field].stored_max().into() {
-                    return Ok(false);
-                } else if total < 0 || carried[field] + amount < 0 {
+                if total < 0 || carried[field] + amount < 0 {
                     verdict = Verdict::Dropped { is_void: true };
                 } else {
                     carried[field] += amount;
                     input.due = input.due.max(count(self.row.run)).max(self.last_due);
-                    self.set_total(input.due, field, total as u32);
+                    if input.due > self.last_due {
+                        (self.last_due, earlier_totals) = (input.due, totals);
+                    }
+                    totals[field] = total;
                 }
             }
             if let Verdict::Dropped { is_void } = verdict {
@@ -282,7 +288,32 @@ impl Log {
             edit.set(Record::Input(place), &input);
         }
         dropped.into_iter().for_each(|place| self.list(place, run));
-        Ok(true)
+        if self.last_due <= run + 1 {
+            earlier_totals = totals;
+        }
+        [self.totals, self.earlier_totals] =
+            [totals, earlier_totals].map(|all| all.map(|it| it as u32));
+        let fits = |(at, field): (usize, &Field)| {
+            totals[at].max(earlier_totals[at]) <= field.stored_max().into()
+        };
+        Ok(self.fields.iter().enumerate().all(fits))
+    }
+
+    /// Dates no pending input after `sure_run`. The clock that took it was wrong, and a later state
+    /// of this log may have gone back and had it counted.
+    pub(crate) fn doubt_times_after(
+        &self,
+        sure_run: Run,
+        edit: &mut Edit,
+    ) -> Result<(), StoreError> {
+        for place in self.first_pending(edit)?..self.len {
+            let is_unproven = |it: &Logged| it.state == State::Held && it.since.run > sure_run;
+            if let Some(mut input) = self.get(place, edit)?.filter(is_unproven) {
+                input.since.run = sure_run;
+                edit.set(Record::Input(place), &input);
+            }
+        }
+        Ok(())
     }
 
     /// Has no input wait beyond `next_run`, after a wrong clock. Any of them may truly have been sent as
@@ -334,10 +365,10 @@ fn keep_last<T>(items: &mut Vec<T>, most: usize) {
 }
 
 /// It may not fit a field.
-pub(crate) fn changed(total: u32, change: Change) -> i64 {
+pub(crate) fn changed(total: i64, change: Change) -> i64 {
     match change {
-        Change::Add(amount) => i64::from(total) + i64::from(amount),
-        Change::Subtract(amount) => i64::from(total) - i64::from(amount),
+        Change::Add(amount) => total + i64::from(amount),
+        Change::Subtract(amount) => total - i64::from(amount),
         Change::Set(value) => value.into(),
         Change::Clear => 0,
     }

@@ -1,4 +1,5 @@
 use alloc::borrow::ToOwned;
+use alloc::boxed::Box;
 use alloc::string::String;
 
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,9 @@ pub struct Input {
     /// That one's receipt, which keeps a reading in its place. With no `replaces`, it says when the
     /// input was first sent, as `unanswered` does.
     pub receipt: Option<Receipt>,
+    /// If it was sent before, whatever the answer: the [date](crate::Resend) of its first sending. That
+    /// keeps a reading behind later ones, and a correction in its season.
+    pub date: Option<Box<Receipt>>,
 }
 
 impl Input {
@@ -79,6 +83,7 @@ impl Input {
             epoch: None,
             replaces: None,
             receipt: None,
+            date: None,
         }
     }
 
@@ -187,19 +192,19 @@ pub enum Refusal {
     /// A new epoch has no place for the station.
     #[error("no run can count the input: a new epoch shuts this station out")]
     ShutOut,
-    /// A lost reading came again, after a later one.
+    /// A reading came again, after a later one.
     #[error(
-        "the field has been set since the lost input was given, so that one is not taken again"
+        "the field has been set since this input was first sent, or may have been, so it is not taken"
     )]
     Superseded,
-    /// A lost correction came again, after its season.
-    #[error("the season whose tally the lost input corrects is over, so it is not taken again")]
-    SeasonClosed,
-    /// An input that was lost with replaced hardware came again, after yet another log has had the id.
+    /// A correction came too late for its season.
     #[error(
-        "the id has changed hands again since the input was lost, and its own hardware may have sent it again, so it is not taken: see that hardware's dropped inputs"
+        "no run is left of the season whose tally this corrects. To correct the new season's tally, use a new key once the station has committed a run of that"
     )]
-    ChangedHands,
+    SeasonClosed,
+    /// The receipt was given for another key, field or amount.
+    #[error("`receipt` is that of a different input")]
+    OtherReceipt,
     /// The key came before with another input.
     #[error("`key` was already used for a different input")]
     KeyReused,

@@ -4,10 +4,11 @@ use alloc::string::String;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
-use super::Stamp;
 use super::follow::changed;
 use super::keeper::{Keeper, Standing};
+use super::receipt::digest_of_number;
 use super::records::{Given, KEYS_KEPT, Key, Logged, MOST_INPUTS, Session, State};
+use super::{Log, Stamp};
 use crate::book::count;
 use crate::storage::store::Edit;
 use crate::{
@@ -106,30 +107,11 @@ impl Input {
         }
     }
 
-    /// When it was first sent, if that was before `now`. A run that is still ahead came from a wrong
-    /// clock, and could have been any.
-    fn since(&self, now: Stamp) -> Option<Stamp> {
-        self.key.as_ref()?;
-        let resumed = self.receipt.as_ref().filter(|_| self.replaces.is_none());
-        let epoch = self.epoch.unwrap_or(0);
-        let unanswered = self.unanswered.map(|run| Stamp { epoch, run });
-        let since = resumed.map(Receipt::since).or(unanswered)?;
-        Some(if since.run > now.run {
-            Stamp::default()
-        } else {
-            since
+    /// Whether its receipt, if it has one, can be that of its key and of this `change` to its field.
+    pub(crate) fn suits_receipt(&self, change: Change) -> bool {
+        self.receipt.as_ref().is_none_or(|it| {
+            it.suits_body(&self.field, change) && self.key.iter().all(|key| it.suits_key(key))
         })
-    }
-
-    /// When it was first acknowledged, if its client says that it was.
-    fn given(&self) -> Option<Given> {
-        let receipt = self.receipt.as_ref().filter(|it| it.number.is_some());
-        let runs = receipt
-            .map(|it| it.since().run)
-            .into_iter()
-            .chain(self.replaces);
-        let number = receipt.and_then(|it| it.number);
-        runs.min().map(|run| Given { run, number })
     }
 }
 
@@ -143,6 +125,8 @@ impl Keeper {
     ) -> Option<Result<Ack, Refusal>> {
         let change = input.resolve(&self.log.fields).map(|it| it.1);
         let is_replaced = Some(known.told.min(known.due)) <= input.replaces;
+        // The horizon then tells whether a row may have it.
+        let follows_loss = input.replaces.is_some();
         // A client that began after this one was taken may have sent its own elsewhere until now.
         let later = input.unanswered.filter(|&it| it > known.due);
         let receipt = Receipt {
@@ -156,7 +140,7 @@ impl Keeper {
             // This log may be a backup from before the loss. Its next commit tells.
             State::Held if is_replaced && Some(known.due) > self.log.row.run => Err(Refusal::Busy),
             State::Held => Ok(Ack::new(self.receipt(known, receipt), true)),
-            State::Dropped { is_void, .. } if is_void || is_replaced => return None,
+            State::Dropped { is_void, .. } if is_void || follows_loss => return None,
             State::Dropped { .. } => Err(Refusal::Unsettled),
         })
     }
@@ -172,8 +156,7 @@ impl Keeper {
         self.open_session(edit);
         self.log.session.sole_runs.end = next_run;
         let (len, mut answers) = (self.log.len, Vec::new());
-        let is_full =
-            |log: &super::Log| crate::basics::IS_SMALL && log.len - log.kept_from >= MOST_INPUTS;
+        let is_full = |log: &Log| crate::basics::IS_SMALL && log.len - log.kept_from >= MOST_INPUTS;
         for (ticket, screened) in requests {
             let known = match (screened.dropped, &screened.input.key) {
                 (Some(place), _) => (self.log.get(place, edit)?)
@@ -241,13 +224,37 @@ impl Keeper {
     ) -> Result<Ack, Refusal> {
         let (input, epoch) = (&screened.input, self.fleet.epoch());
         let (field, change) = input.resolve(&self.log.fields)?;
-        let (now, given) = (
-            Stamp { epoch, run },
-            dropped.map(|it| it.given).into_iter().chain(input.given()),
-        );
+        let now = Stamp { epoch, run };
+        let given = dropped.map(|it| it.given).into_iter().chain(input.given());
         let (since, given) = (input.since(now), given.min_by_key(|it| it.run));
-        if since.is_some_and(|since| self.is_unsettled(since, now, (field, change, given))) {
-            return Err(Refusal::Unsettled);
+        let number = InputNumber {
+            session: self.log.session.id,
+            serial: self.log.session.taken,
+        };
+        let waited_since = input.dated(run).filter(|&it| it < run);
+        let mut logged = Logged {
+            number,
+            key: (input.key.clone().map(Key::Text))
+                .or(dropped.map(|it| it.key.clone()))
+                .unwrap_or(Key::None),
+            field: input.field.clone(),
+            change,
+            since: since.unwrap_or(now),
+            given: given.unwrap_or(Given {
+                run: waited_since.unwrap_or(run),
+                number: waited_since.is_none().then_some(number),
+            }),
+            told: run,
+            due: run,
+            state: State::Held,
+        };
+        if let Some(since) = since {
+            // Its client was told that it is lost, and now nobody can tell. Someone has to see to that.
+            if input.replaces.is_some() && dropped.is_none() && self.log.is_within_horizon(since) {
+                self.log.append_listed(logged, edit);
+                return Err(Refusal::Unsettled);
+            }
+            self.check_earlier_sendings(input, since, now)?;
         }
         // Hardware of an earlier epoch may still be counted. It would take the lost input's receipt for
         // the only sending, and no row of its epoch would have this log drop the replacement.
@@ -255,13 +262,13 @@ impl Keeper {
         if may_be_spare && input.replaces.is_some() {
             return Err(Refusal::Busy);
         }
-        if let Some(lost) = input.replaces.filter(|_| dropped.is_none()) {
-            self.check_replacement(lost)?;
+        if given.is_none() && input.date.is_none() && self.may_be_overtaken(since, field, change) {
+            return Err(Refusal::Unsettled);
         }
         self.check_use(&screened, (field, given), run)?;
         let (total, log) = (self.log.totals[field], &mut self.log);
         let was_unanswered = (input.receipt.as_ref()).is_some_and(|it| it.number.is_none());
-        match changed(total, change) {
+        match changed(total.into(), change) {
             // It fitted once, and its input's client may be away for any time.
             ..0 if dropped.is_some() || given.is_some() && !was_unanswered => {
                 return Err(Refusal::AwaitsInput);
@@ -275,82 +282,60 @@ impl Keeper {
             }
             after => log.set_total(run.max(count(log.row.run)), field, after as u32),
         }
-        let number = InputNumber {
-            session: log.session.id,
-            serial: log.session.taken,
-        };
-        let logged = Logged {
-            number,
-            key: (screened.input.key.map(Key::Text))
-                .or(dropped.map(|it| it.key.clone()))
-                .unwrap_or(Key::None),
-            field: screened.input.field,
-            change,
-            since: since.unwrap_or(now),
-            given: given.unwrap_or(Given {
-                run,
-                number: Some(number),
-            }),
-            told: log.last_due,
-            due: log.last_due,
-            state: State::Held,
-        };
+        (logged.told, logged.due) = (log.last_due, log.last_due);
+        let mut seen = Vec::new();
         if change.kind() == FieldKind::Reading {
-            log.readings[field] = Some(logged.given);
+            let last = log.readings[field]
+                .replace(logged.given)
+                .and_then(|it| it.number);
+            // Numbers order the readings of one session.
+            seen.extend(
+                last.filter(|it| it.session != number.session)
+                    .map(digest_of_number),
+            );
         }
-        edit.set(Record::Input(log.len), &logged);
-        if let Some(hash) = logged.key.hash() {
-            edit.set(Record::Key(hash), &log.len);
-            log.keys += 1;
-        }
-        (log.len, log.session.taken) = (log.len + 1, log.session.taken + 1);
-        let receipt = Receipt {
+        log.append(&logged, edit);
+        self.has_outdated_marks |= screened.dropped.is_some();
+        let mut receipt = Receipt {
             number: Some(number),
             is_firsthand: since.is_none(),
             ..Receipt::default()
         };
+        receipt.clues.seen = seen;
         Ok(Ack::new(self.receipt(&logged, receipt), false))
     }
 
-    /// Whether a row may have an input that was first sent at `since`, or later hardware may. A claimant
-    /// takes nothing that its recovery might drop. Nor is a reading or a correction taken that may be
-    /// out of its place, until its client has asked.
-    fn is_unsettled(
+    /// Refuses an `input` that was first sent at `since`, if a row may have it, or later hardware may. A
+    /// claimant takes nothing that its recovery might drop.
+    fn check_earlier_sendings(
         &self,
+        input: &Input,
         since: Stamp,
         now: Stamp,
-        (field, change, given): (usize, Change, Option<Given>),
-    ) -> bool {
+    ) -> Result<(), Refusal> {
+        let last_epoch = input.resumed().and_then(|it| it.epoch).max(input.epoch);
         let is_past = since.run < now.run || since.epoch < now.epoch && self.is_newcomer();
+        if self.log.is_within_horizon(since) || last_epoch > Some(now.epoch) {
+            Err(Refusal::Unsettled)
+        } else if is_past && self.standing.term().is_none() {
+            // Only a receipt with a number can gather marks meanwhile.
+            Err(match input.resumed().and_then(|it| it.number) {
+                Some(_) => Refusal::Unsettled,
+                None => Refusal::Busy,
+            })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether a reading or a correction that was first sent at `since` may be out of its place.
+    fn may_be_overtaken(&self, since: Option<Stamp>, field: usize, change: Change) -> bool {
         let overtaken_in = match change {
             Change::Add(_) => None,
             Change::Subtract(_) => self.log.season_from,
             Change::Set(_) | Change::Clear => self.log.readings[field].map(|it| it.run),
         };
-        self.log.is_within_horizon(since)
-            || since.epoch > now.epoch
-            || is_past && self.standing.term().is_none()
-            || given.is_none() && Some(since.run) <= overtaken_in
-    }
-
-    /// Refuses to replace an input of run `lost` that replaced hardware may have come back with since, and
-    /// sent again. Only that hardware's log would know.
-    fn check_replacement(&self, lost: Run) -> Result<(), Refusal> {
-        let mut handovers = self.log.handovers.iter();
-        let Some(first) = handovers.find(|it| it.left.run < Some(lost) && Some(lost) <= it.until)
-        else {
-            return Ok(());
-        };
-        // Nobody came back while the row passed from one new machine to the next.
-        let until = handovers.fold(first.until, |until, it| match it.left.run == until {
-            true => it.until,
-            false => until,
-        });
-        match self.log.gaps.last() {
-            _ if self.standing.term().is_none() => Err(Refusal::Busy),
-            Some(gap) if gap.row.run > until => Err(Refusal::ChangedHands),
-            _ => Ok(()),
-        }
+        since.is_some_and(|it| Some(it.run) <= overtaken_in)
     }
 
     /// Refuses an input that no run should count.
@@ -364,23 +349,62 @@ impl Keeper {
             from.is_some_and(|it| it <= run)
         });
         let is_recovering = self.standing.term().is_none();
-        let is_season_over = log.season < self.fleet.season() || has_come(screened.new_season_from);
-        match (screened.input.change, given) {
+        let (input, is_season_over) = (&screened.input, log.season < self.fleet.season());
+        let first_sent = given.map(|it| it.run).or(input.dated(run));
+        let is_in_order = |last: Given| match given {
+            Some(given) => given.follows(last) || input.has_seen(last),
+            None => input.date.is_none() || first_sent > Some(last.run) || input.has_seen(last),
+        };
+        let pending = log.totals[field].saturating_sub(log.base[field]);
+        match input.change {
             _ if has_come(screened.shut_out_from) => Err(Refusal::ShutOut),
             _ if screened.is_field_unproven => Err(Refusal::UnprovenField),
-            // Neither a log that may be old nor a season that is over can tell whether it fits.
-            (Change::Subtract(_), _) if is_recovering || is_season_over => Err(Refusal::Busy),
-            (Change::Subtract(_), Some(given)) if Some(given.run) <= log.season_from => {
+            Change::Subtract(_) if has_come(screened.new_season_from) => Err(Refusal::SeasonClosed),
+            // A log that may be old cannot tell whether it fits. But nothing else ends an overflow.
+            Change::Subtract(_) if self.is_overflowing => Ok(()),
+            Change::Subtract(_) if is_recovering => Err(Refusal::Busy),
+            // Only uncounted inputs go on into the new season, and its first commit tells which those are.
+            Change::Subtract(amount) if is_season_over && amount <= pending => Err(Refusal::Busy),
+            Change::Subtract(_)
+                if is_season_over || first_sent.is_some_and(|it| Some(it) <= log.season_from) =>
+            {
                 Err(Refusal::SeasonClosed)
             }
-            (Change::Set(_) | Change::Clear, Some(_)) if is_recovering => Err(Refusal::Busy),
-            (Change::Set(_) | Change::Clear, Some(given))
-                if log.readings[field].is_some_and(|last| !given.follows(last)) =>
+            Change::Set(_) | Change::Clear
+                if is_recovering && (given.is_some() || first_sent.is_some_and(|it| it < run)) =>
             {
+                Err(Refusal::Busy)
+            }
+            Change::Set(_) | Change::Clear if !log.readings[field].is_none_or(is_in_order) => {
                 Err(Refusal::Superseded)
             }
             _ => Ok(()),
         }
+    }
+}
+
+impl Log {
+    /// Gives the session's next `input` its place.
+    fn append(&mut self, input: &Logged, edit: &mut Edit) {
+        edit.set(Record::Input(self.len), input);
+        if let Some(hash) = input.key.hash() {
+            edit.set(Record::Key(hash), &self.len);
+            self.keys += 1;
+        }
+        (self.len, self.session.taken) = (self.len + 1, self.session.taken + 1);
+    }
+
+    /// Lists an `input` that it does not take, as if its last commit had dropped the sending at its since.
+    fn append_listed(&mut self, mut input: Logged, edit: &mut Edit) {
+        let run = self.followed.max(self.dropped_in).unwrap_or(0);
+        (input.told, input.due) = (input.since.run, input.since.run);
+        input.state = State::Dropped {
+            run,
+            is_void: false,
+            is_settled: false,
+        };
+        self.list(self.len, run);
+        self.append(&input, edit);
     }
 }
 
@@ -396,7 +420,6 @@ mod tests {
     use alloc::sync::Arc;
 
     use super::*;
-    use crate::storage::log::Log;
     use crate::{Census, Class, Fleet, MemoryStore, Role};
 
     #[test]

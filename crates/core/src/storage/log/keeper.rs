@@ -29,6 +29,12 @@ pub(crate) struct Keeper {
     pub was_put_back: bool,
     /// Whether a write has failed since the last that succeeded. It may have landed.
     pub has_failed: bool,
+    /// Whatever the clock says, no earlier run than this can be the next.
+    pub sure_next_run: Run,
+    /// Whether an operator has sent an input again that receipts say this writer lacks.
+    pub has_outdated_marks: bool,
+    /// Whether the row that it was last granted did not fit a field together with the pending inputs.
+    pub is_overflowing: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -51,6 +57,8 @@ pub(crate) enum Step {
     Wake {
         time: Time,
         is_first: bool,
+        /// If the log is a backup from a wrong clock: the last run that is sure to have been next then.
+        wrong_from: Option<Run>,
     },
     /// The next epoch, with a fresh salt.
     Adopt(Arc<Fleet>, u64),
@@ -118,6 +126,9 @@ impl Keeper {
             sole_from: Run::MAX,
             was_put_back: false,
             has_failed: false,
+            sure_next_run: 0,
+            has_outdated_marks: false,
+            is_overflowing: false,
         };
         keeper.claim_after(None, is_first);
         keeper
@@ -203,8 +214,15 @@ impl Keeper {
         ended: &mut Ended,
     ) -> Result<(), StoreError> {
         match step {
-            Step::Wake { time, is_first } => {
+            Step::Wake {
+                time,
+                is_first,
+                wrong_from,
+            } => {
                 let is_fresh = self.is_fresh();
+                if let Some(sure_run) = wrong_from {
+                    self.log.doubt_times_after(sure_run, edit)?;
+                }
                 match &mut self.standing {
                     _ if is_first => self.log.is_new = true,
                     // The salt is fresh at the first reading, and receipts may have it already.
@@ -244,6 +262,9 @@ impl Keeper {
     }
 
     fn enter(&mut self, run: Run) {
+        if core::mem::take(&mut self.has_outdated_marks) {
+            self.claim_after(run.checked_sub(1), false);
+        }
         let (log, writer, epoch) = (&mut self.log, self.standing.writer(), self.fleet.epoch());
         assert!(log.last_due <= run + 1, "an input is due in the next run");
         (log.entered, log.entry) = match log.last_due > run {
@@ -288,9 +309,13 @@ impl Keeper {
             return Ok(());
         }
         let (mut log, mut trial) = (self.log.clone(), Edit::of(edit));
-        let Some(followed) = log.follow(sight, &mut trial)? else {
+        let followed = log.follow(sight, &mut trial)?;
+        self.is_overflowing = followed.is_none();
+        let Some(followed) = followed else {
             ended.overflows.push(run);
-            self.claim_after(Some(run), false);
+            if self.standing.term().is_some() {
+                self.claim_after(Some(run), false);
+            }
             return Ok(());
         };
         let (changes, fields) = (trial.changes, &log.fields);

@@ -20,6 +20,7 @@ pub(crate) mod keeper;
 pub(crate) mod passed_over;
 pub(crate) mod receipt;
 pub(crate) mod records;
+pub(crate) mod resend;
 
 use alloc::vec::Vec;
 

@@ -1,20 +1,31 @@
 //! What a client keeps of an input, so that a station with another disk can tell its fate.
 
+use alloc::boxed::Box;
 use alloc::collections::BTreeMap;
 use alloc::string::{String, ToString};
+use alloc::vec::Vec;
 use core::fmt;
 use core::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 use super::Writer;
+use super::records::hash_key;
 use crate::book::claim::Salt;
 use crate::book::rows::{Name, RowSalt};
-use crate::{Run, Stamp};
+use crate::wire::mix::mix;
+use crate::{Change, Run, Stamp};
 
 /// No term is this late. A client may check a receipt's grammar, so all that follows the number is
 /// written as marks are, in ascending order.
 const FIRST_PART: u64 = 10_000_000_000;
+
+/// Between the last term and [`FIRST_PART`] lie parts whose first digit says which they are. Their
+/// values are below this.
+const SPAN: u64 = 1_000_000_000;
+const BODY: u64 = 5;
+const SEEN: u64 = 6;
+const TAKER: u64 = 7;
 
 /// Names one input for good. No other has it, whatever becomes of the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,10 +55,23 @@ pub struct Receipt {
     pub(crate) last_run: Option<Run>,
     /// The hash of its key.
     pub(crate) key: Option<u64>,
+    /// Boxed, since requests hold receipts.
+    pub(crate) clues: Box<Clues>,
     /// By salt, whether a claimant held the input.
     pub(crate) claims: BTreeMap<Salt, bool>,
     /// By term, whether the row's owner held the input.
     pub(crate) marks: BTreeMap<Run, bool>,
+}
+
+/// What else a receipt says of its input.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Clues {
+    /// The digest of its field and its change.
+    pub body: Option<u64>,
+    /// The digests of readings that came before it, which its run may not show, in ascending order.
+    pub seen: Vec<u64>,
+    /// The term that it [was new to](Receipt::was_new_to), once a claimant's mark hides that.
+    taker: Option<Run>,
 }
 
 /// Text that no station issued.
@@ -88,6 +112,22 @@ impl Receipt {
         self.forget_lacking();
     }
 
+    /// Whether it can be that of an input with `key`.
+    pub fn suits_key(&self, key: &str) -> bool {
+        self.key.is_none_or(|it| it == hash_key(key))
+    }
+
+    /// Whether it can be that of this `change` to `field`, with a reading as rows hold it.
+    pub(crate) fn suits_body(&self, field: &str, change: Change) -> bool {
+        (self.clues.body).is_none_or(|it| it == digest_of_body(field, change))
+    }
+
+    pub(crate) fn forget_marks(&mut self) {
+        self.marks.clear();
+        self.claims.clear();
+        self.clues.taker = None;
+    }
+
     pub(crate) fn forget_lacking(&mut self) {
         self.marks.retain(|_, &mut holds| holds);
         self.claims.retain(|_, &mut holds| holds);
@@ -121,19 +161,29 @@ impl Receipt {
     }
 
     /// Whether it shows that no row of `term` had the input before its first run. An owner takes only what
-    /// no row has up to its own, but any later mark may be for an earlier sending. Which mark came first
-    /// is not known if a claimant held the input, or if a wrong clock has cleared the marks and the since.
+    /// no row has up to its own, but any later mark may be for an earlier sending.
     pub(crate) fn was_new_to(&self, term: Run) -> bool {
-        self.marks.iter().find(|it| *it.1) == Some((&term, &true))
-            && !self.claims.values().any(|&holds| holds)
-            && self.number.is_some()
-            && self.since().run > 0
+        self.first_holder() == Some(term)
+    }
+
+    /// The term whose mark came first. That is not known if a claimant may have held the input before,
+    /// or if a wrong clock has cleared the marks and the since.
+    fn first_holder(&self) -> Option<Run> {
+        let is_unclaimed = !self.claims.values().any(|&holds| holds);
+        let first = self.marks.iter().find(|it| *it.1 && is_unclaimed);
+        let term = self.clues.taker.or(first.map(|it| *it.0));
+        term.filter(|_| self.number.is_some() && self.since().run > 0)
     }
 
     pub(crate) fn mark(&mut self, writer: Writer, holds: bool) {
         match writer {
             Writer::Term(term) => self.marks.insert(term, holds),
-            Writer::Claim(salt) => self.claims.insert(salt, holds),
+            Writer::Claim(salt) => {
+                if holds {
+                    self.clues.taker = self.first_holder().filter(|&it| it < SPAN);
+                }
+                self.claims.insert(salt, holds)
+            }
         };
     }
 
@@ -155,7 +205,11 @@ impl Receipt {
         let numbered = |(kind, value, holds): (u64, u64, _)| {
             (FIRST_PART + 10 * value.min(u32::MAX.into()) + kind, holds)
         };
-        let parts = values.chain(claims).map(numbered);
+        let low = (self.clues.body.iter().map(|it| (BODY, it)))
+            .chain(self.clues.seen.iter().map(|it| (SEEN, it)))
+            .chain(self.clues.taker.iter().map(|it| (TAKER, it)));
+        let low = low.map(|(kind, value)| (kind * SPAN + value, true));
+        let parts = values.chain(claims).map(numbered).chain(low);
         parts.chain(self.marks.clone()).collect()
     }
 
@@ -163,7 +217,12 @@ impl Receipt {
         let number: u64 = part.strip_suffix(['y', 'n'])?.parse().ok()?;
         let holds = part.ends_with('y');
         let Some(part) = number.checked_sub(FIRST_PART) else {
-            self.marks.insert(number, holds);
+            match (number / SPAN, number % SPAN) {
+                (BODY, digest) => self.clues.body = Some(digest),
+                (SEEN, digest) => self.clues.seen.push(digest),
+                (TAKER, term) => self.clues.taker = Some(term),
+                _ => drop(self.marks.insert(number, holds)),
+            }
             return Some(());
         };
         let value = u32::try_from(part / 10).ok()?;
@@ -178,6 +237,20 @@ impl Receipt {
         }
         Some(())
     }
+}
+
+pub(crate) fn digest_of_body(field: &str, change: Change) -> u64 {
+    let (kind, value) = match change {
+        Change::Add(amount) => (0, amount),
+        Change::Set(value) => (1, value),
+        Change::Subtract(amount) => (2, amount),
+        Change::Clear => (3, 0),
+    };
+    mix(hash_key(field), kind << u32::BITS | u64::from(value)) % SPAN
+}
+
+pub(crate) fn digest_of_number(number: InputNumber) -> u64 {
+    mix(number.session, number.serial) % SPAN
 }
 
 impl fmt::Display for Receipt {
@@ -239,6 +312,8 @@ mod tests {
             "7",
             "7.9n",
             "7-00000000000000ab-3",
+            "7-00000000000000ab-3.9y.5000000123y.7000000009y",
+            "7.6000000004y.6000000123y.10000000000y",
             "7-00000000000000ab-3-r.9y.12n",
             "7-00000000000000ab-3.9y.10000000011y.10000000020y.10000000034y.10000000045y.10000000052y.10000000093y.10000000316n",
         ] {
@@ -255,6 +330,8 @@ mod tests {
             "7.é",
             "7.10000655366y",
             "7.10000000007y",
+            "7.5000000123n",
+            "7.6000000123y.6000000004y",
             "7.10000000020n",
         ] {
             assert_eq!(text.parse::<Receipt>(), Err(BadReceipt), "{text}");

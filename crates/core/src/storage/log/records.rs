@@ -356,6 +356,10 @@ impl Log {
 }
 
 impl Logged {
+    pub(crate) fn is_void(&self) -> bool {
+        matches!(self.state, State::Dropped { is_void: true, .. })
+    }
+
     pub(crate) fn is_listed(&self) -> bool {
         matches!(self.state, State::Dropped { is_settled, .. } if !is_settled)
     }

@@ -1,7 +1,7 @@
 //! Inputs, and what has become of them.
 
 use quiet_mesh_client::Settlement;
-use quiet_mesh_core::{Fate, Input, Refusal, Run, Screened, Tracked};
+use quiet_mesh_core::{Fate, Input, Refusal, Run, Screened, Stamp, Tracked};
 
 use super::{Answer, FATE_KEY, Handlers};
 use crate::api::call::FateQuery;
@@ -23,12 +23,25 @@ impl Handlers {
                 false => Refusal::NoTimeLock.into(),
             });
         }
-        let input = self.read(|records| records.screen(input))?;
-        let response = self.offer(ticket, input).await?;
+        let screened = self.read(|records| records.screen(input.clone()))?;
+        let response = self.offer(ticket, screened).await;
+        let response = response.map_err(|failure| self.with_stand_in(failure, &input))?;
         Ok(match has_key {
             true => response.with_header(FATE_KEY, None),
             false => response,
         })
+    }
+
+    /// Gives a client the receipt to ask with, if an earlier sending of its `input` may count.
+    fn with_stand_in(&self, mut failure: Failure, input: &Input) -> Failure {
+        let is = |cause: Cause| failure.problem.error == cause.to_string();
+        if is(Cause::Unsettled) || is(Cause::Busy) && input.unanswered.is_some() {
+            let status = self.shared.lock().node.status();
+            let (epoch, next_run) = (status.epoch, status.time.map(|it| it.next_run()));
+            failure.problem.receipt =
+                next_run.map(|run| input.stand_in(Stamp { epoch, run }).into());
+        }
+        failure
     }
 
     async fn offer(&self, ticket: u64, input: Screened) -> Answer {
@@ -78,6 +91,9 @@ impl Handlers {
             _ => true,
         };
         match (query.receipt, query.first_run) {
+            (Some(receipt), None) if key.is_some_and(|it| !receipt.suits_key(it)) => {
+                Err(bad_request(Refusal::OtherReceipt))
+            }
             (Some(receipt), None) => {
                 let look = || self.read(|records| records.track(receipt.clone(), key));
                 let has_news = |it: &Tracked| has_news(&it.fate) || it.receipt != receipt;

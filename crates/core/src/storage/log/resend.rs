@@ -1,0 +1,113 @@
+//! Every sending of an input after the first carries what the first one knew.
+//!
+//! A station hands that out as a [`Resend`]: in its status, for an input that is first sent now, and
+//! with the fate `lost`. A client copies it into its request, and works nothing out.
+
+use serde::{Deserialize, Serialize};
+
+use super::Stamp;
+use super::keeper::Keeper;
+use super::receipt::digest_of_number;
+use super::records::{Given, hash_key};
+use crate::book::count;
+use crate::{Input, Receipt, Run};
+
+/// Fields to add to an input whenever it is sent again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resend {
+    /// No earlier run can count any sending.
+    pub unanswered: Run,
+    /// The epoch that goes with that run.
+    pub epoch: u32,
+    /// The first sending's [date](Input::date). A loss does not change it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub date: Option<Receipt>,
+}
+
+impl Keeper {
+    /// For an input that is first sent before `next_run`, on a clock that cannot go back before `sure_run`.
+    pub fn first_sending(&self, next_run: Run, sure_run: Run) -> Resend {
+        let (epoch, run) = (self.fleet.epoch(), next_run.min(sure_run));
+        let mut date = Receipt::sent(Stamp { epoch, run });
+        let latest = (self.log.readings.iter().flatten()).filter(|it| it.run >= run);
+        for digest in latest.filter_map(|it| it.number).map(digest_of_number) {
+            if let Err(at) = date.clues.seen.binary_search(&digest) {
+                date.clues.seen.insert(at, digest);
+            }
+        }
+        Resend {
+            unanswered: run,
+            epoch,
+            date: Some(date),
+        }
+    }
+
+    /// For an input that is `lost`. The row lacks it, but any later row may have a sending by another
+    /// who was told the same. So may this one, if the log holds such a sending, from `replaced`.
+    pub fn after_loss(&self, lost: &Receipt, replaced: Option<Stamp>) -> Resend {
+        let since = replaced.unwrap_or(Stamp {
+            epoch: self.log.row.epoch,
+            run: count(self.log.row.run).max(lost.first_run.saturating_add(1)),
+        });
+        Resend {
+            unanswered: since.run,
+            epoch: since.epoch,
+            date: None,
+        }
+    }
+}
+
+impl Input {
+    /// What to ask for its fate with, if an earlier sending may have been taken. It is sent `now`.
+    pub fn stand_in(&self, now: Stamp) -> Receipt {
+        let first = || Receipt::sent(self.since(now).unwrap_or_default());
+        let mut receipt = self.resumed().cloned().unwrap_or_else(first);
+        receipt.key = receipt.key.or(self.key.as_deref().map(hash_key));
+        receipt.sent_again(now);
+        receipt
+    }
+
+    /// The receipt of a sending that may yet count.
+    pub(super) fn resumed(&self) -> Option<&Receipt> {
+        self.receipt.as_ref().filter(|_| self.replaces.is_none())
+    }
+
+    /// The earliest sending that a row may have, if there was one before `now`. Whoever else has heard
+    /// of a loss did so after the lost input's first run. A run that is still ahead came from a wrong
+    /// clock, and could have been any.
+    pub(super) fn since(&self, now: Stamp) -> Option<Stamp> {
+        self.key.as_ref()?;
+        let after_loss = self.replaces.map(|it| it.saturating_add(1).min(now.run));
+        let epoch = self.epoch.unwrap_or(0);
+        let told = (self.unanswered.or(after_loss)).map(|run| Stamp { epoch, run });
+        let since = self.resumed().map(Receipt::since).or(told)?;
+        Some(if since.run > now.run {
+            Stamp::default()
+        } else {
+            since
+        })
+    }
+
+    /// When it was first acknowledged, if its client says that it was.
+    pub(super) fn given(&self) -> Option<Given> {
+        let receipt = self.receipt.as_ref().filter(|it| it.number.is_some());
+        let runs = receipt.map(|it| it.since().run).into_iter();
+        let number = receipt.and_then(|it| it.number);
+        // A date says more than the run of a sending that got no answer.
+        let lost = (self.replaces).filter(|_| receipt.is_some() || self.date.is_none());
+        (runs.chain(lost).min()).map(|run| Given { run, number })
+    }
+
+    /// The run of its date. One that is after `next_run` came from a wrong clock.
+    pub(super) fn dated(&self, next_run: Run) -> Option<Run> {
+        let run = self.date.as_ref()?.since().run;
+        Some(if run > next_run { 0 } else { run })
+    }
+
+    /// Whether its date or its receipt shows that the station had that `reading` before it.
+    pub(super) fn has_seen(&self, reading: Given) -> bool {
+        let known = self.receipt.iter().chain(self.date.as_deref());
+        let mut seen = known.flat_map(|it| &it.clues.seen);
+        seen.any(|&it| reading.number.map(digest_of_number) == Some(it))
+    }
+}

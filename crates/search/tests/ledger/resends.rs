@@ -1,0 +1,173 @@
+//! Every sending after the first carries what the first one knew.
+
+use quiet_mesh_client::{Delivery, Submission};
+
+use crate::*;
+
+fn delivery(input: Input) -> Delivery {
+    Delivery::new(Submission::from(&input.key("k")))
+}
+
+impl Fleet {
+    /// What the client library sends next.
+    fn prepare(&self, delivery: &mut Delivery) -> Input {
+        let (epoch, run) = (self.0.fleet().epoch(), self.next_run());
+        delivery.sending(Stamp { epoch, run });
+        delivery.date(self.0[X].node.resend());
+        delivery.submission().try_into().unwrap()
+    }
+
+    fn send(&mut self, delivery: &mut Delivery) -> Result<(), Refusal> {
+        let input = self.prepare(delivery);
+        self.offer(input).map(|ack| delivery.acknowledged(ack))
+    }
+
+    fn hear_of_loss(&self, delivery: &mut Delivery) {
+        delivery.tracked(self.ask(delivery.receipt().unwrap(), Some("k")));
+        assert!(matches!(delivery.fate(), Some(Fate::Lost { .. })));
+    }
+}
+
+#[test]
+fn a_correction_that_got_busy_is_taken_later_only_in_its_season() {
+    for (is_new_season, answer, sum) in [
+        (false, Ok(()), 164),
+        (true, Err(Refusal::SeasonClosed), 100),
+    ] {
+        let (mut fleet, mut correction) = (Fleet::new(), delivery(by(-36)));
+        fleet.restart(X);
+        assert_eq!(fleet.send(&mut correction), Err(Refusal::Busy));
+        is_new_season.then(|| fleet.new_season());
+        fleet.add(100);
+        fleet.play(2);
+        assert_eq!(fleet.send(&mut correction), answer);
+        assert_eq!(fleet.play(1), sum);
+    }
+}
+
+#[test]
+fn a_correction_waits_for_a_new_season_only_if_inputs_that_go_on_cover_it() {
+    let mut fleet = Fleet::new();
+    fleet.new_season();
+    (fleet.0).play_to(fleet.0.fleet().timing().guard_slot, &mut ());
+    assert_eq!(fleet.offer(by(-36)), Err(Refusal::SeasonClosed));
+    fleet.add(40);
+    let mut correction = delivery(by(-36));
+    assert_eq!(fleet.send(&mut correction), Err(Refusal::Busy));
+    fleet.play(1);
+    assert_eq!(fleet.send(&mut correction), Ok(()));
+    assert_eq!(fleet.play(1), 4);
+}
+
+#[test]
+fn an_unanswered_reading_goes_over_earlier_ones_of_its_run_and_over_no_later_one() {
+    for (is_overtaken, answer) in [(false, Ok(())), (true, Err(Refusal::Superseded))] {
+        let (mut fleet, mut reading) = (Fleet::new(), delivery(priority(20)));
+        fleet.offer(priority(10)).unwrap();
+        fleet.prepare(&mut reading);
+        reading.unanswered(fleet.next_run());
+        fleet.restart(X);
+        is_overtaken.then(|| fleet.offer(priority(30)).unwrap());
+        assert_eq!(fleet.send(&mut reading), answer);
+    }
+}
+
+#[test]
+fn two_lost_readings_of_one_run_keep_their_order_across_a_restart() {
+    for order in [[0, 1], [1, 0]] {
+        let mut fleet = Fleet::new();
+        let readings = [10, 20].map(|value| {
+            fleet.restart(X);
+            let reading = priority(value).key(value.to_string());
+            again(reading.clone(), &fleet.offer(reading).unwrap().receipt)
+        });
+        fleet.wipe(Lost);
+        fleet.play(2);
+        let are_taken = order.map(|it| fleet.offer(readings[it].clone()).is_ok());
+        assert_eq!(are_taken, [true, order[1] == 1]);
+    }
+}
+
+#[test]
+fn of_two_clients_that_hear_lost_the_late_one_is_listed_and_not_counted() {
+    let (mut fleet, mut prompt) = (Fleet::new(), delivery(by(500)));
+    fleet.send(&mut prompt).unwrap();
+    fleet.wipe(Lost);
+    fleet.play(2);
+    let (mut late, mut later) = (prompt.clone(), prompt.clone());
+    fleet.hear_of_loss(&mut prompt);
+    fleet.hear_of_loss(&mut late);
+    fleet.send(&mut prompt).unwrap();
+    assert_eq!(fleet.play(2), 600);
+    fleet.hear_of_loss(&mut later);
+    for mut client in [later, late] {
+        fleet.wipe(Lost);
+        fleet.play(2);
+        assert_eq!(fleet.send(&mut client), Err(Refusal::Unsettled));
+        assert_eq!(
+            (fleet.play(1), fleet.dropped()),
+            (600, vec![Change::Add(500)])
+        );
+    }
+}
+
+#[test]
+fn a_receipt_from_a_wrong_clock_is_not_lost_once_the_true_time_has_passed_it() {
+    let mut fleet = Fleet::new();
+    let (receipt, resend) = fleet.mislead_to(6, |it| (it.add(5), it.0[X].node.resend().unwrap()));
+    assert_eq!(fleet.play(2), 105);
+    fleet.wipe(Lost);
+    fleet.play(8);
+    assert!(!fleet.is_lost(&receipt));
+    let unanswered = Input {
+        unanswered: Some(resend.unanswered),
+        ..by(5).key("k")
+    };
+    assert_eq!(fleet.offer(unanswered), Err(Refusal::Unsettled));
+}
+
+#[test]
+fn a_receipt_stands_for_no_other_key_field_or_amount_at_a_log_that_never_had_it() {
+    let mut fleet = Fleet::new();
+    let receipt = fleet.offer(by(500).key("k")).unwrap().receipt;
+    fleet.play(1);
+    fleet.swap_hardware();
+    fleet.play(2);
+    for (input, refusal) in [
+        (by(7).key("k"), Refusal::OtherReceipt),
+        (by(500).key("next"), Refusal::OtherReceipt),
+        (priority(5).key("k"), Refusal::OtherReceipt),
+        (by(500).key("k"), Refusal::Unsettled),
+    ] {
+        let mut resumed = Delivery::resume(Submission::from(&input), receipt.clone());
+        assert_eq!(fleet.send(&mut resumed), Err(refusal));
+    }
+}
+
+#[test]
+fn another_amount_under_its_key_does_not_make_a_lost_input_counted() {
+    let mut fleet = Fleet::new();
+    let receipt = fleet.offer(by(500).key("k")).unwrap().receipt;
+    fleet.swap_hardware();
+    fleet.offer(by(7).key("k")).unwrap();
+    assert_eq!(fleet.play(2), 107);
+    assert!(fleet.is_lost(&receipt));
+}
+
+/// Its mark says that the lost log lacked the input, which was true until the other client came.
+#[test]
+#[should_panic(expected = "counted twice")]
+fn known_issue_clients_that_share_no_notes_count_one_key_once_through_two_lost_logs() {
+    let (mut fleet, mut prompt) = (Fleet::new(), delivery(by(500)));
+    fleet.send(&mut prompt).unwrap();
+    fleet.wipe(Lost);
+    fleet.play(1);
+    prompt.tracked(fleet.ask(prompt.receipt().unwrap(), None));
+    for mut client in [prompt.clone(), prompt] {
+        fleet.play(2);
+        fleet.hear_of_loss(&mut client);
+        _ = fleet.send(&mut client);
+        assert_eq!(fleet.play(1), 600, "counted twice");
+        fleet.wipe(Lost);
+    }
+}

@@ -1,0 +1,127 @@
+"""Every sending after the first carries what the first one knew, whoever sends it.
+
+Each call is a new process, or as good as one. `submit` stands for the Rust client too.
+"""
+
+import json
+import subprocess
+from collections.abc import Callable
+
+import pytest
+from conftest import PROGRAM, Camp, until
+from quiet_mesh import Json, Refused, Sender, Station, Unconfirmed
+from quiet_mesh.mqtt import Gateway
+
+ROVER = "fleet/station-0"
+Attempt = Callable[[], str | None]
+
+
+class Submit(Sender):
+    def _deliver(self, kind: str, body: Json) -> Json:
+        options = [f"--{name}={value}" for name, value in body.items()]
+        command = [PROGRAM, "submit", ROVER, "--json", "--timeout=0", "--wait", *options]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=150, check=False)
+        if "error: refused" in done.stderr:
+            return {"fate": "refused", "error": "", "message": done.stderr}
+        answer: Json = json.loads(done.stdout or "{}")
+        if answer.get("fate") not in ("counted", "unknown"):
+            raise TimeoutError
+        return answer
+
+
+class Senders:
+    def __init__(self, camp: Camp, new: Callable[[], Sender]) -> None:
+        self.camp, self.new = camp, new
+
+    def attempt(self, call: Callable[[Sender], Json]) -> Attempt:
+        """Each use makes the call afresh, and gives its last word, if it has one yet."""
+
+        def once() -> str | None:
+            try:
+                return str(call(self.new())["fate"])
+            except TimeoutError:
+                return None
+            except Refused:
+                return "refused"
+            except Unconfirmed as it:
+                return str(it.answer["fate"])
+
+        return once
+
+    def last_word(self, attempt: Attempt) -> str:
+        return until(lambda: self.camp.play() and attempt())
+
+
+@pytest.fixture(params=["submit", "python", "gateway"])
+def senders(request: pytest.FixtureRequest, camp: Camp) -> Senders:
+    camp.run(f"submit {ROVER} --add 100")
+    camp.play()
+    camp.report(0)
+    if request.param == "gateway":
+        camp.broker()
+        camp.gateway()
+        camp.logged("gateway", "broker is connected")
+        gateway = Gateway(camp.subscribe().client, station=0, timeout=0.3)
+        return Senders(camp, lambda: gateway)
+    return Senders(camp, Submit if request.param == "submit" else lambda: Station(ROVER, 0.3))
+
+
+def value(field: str) -> int:
+    fields = Station(ROVER).call("/v1/status")["input"]
+    return int(next(it["value"] for it in fields if it["field"] == field))
+
+
+def restart(camp: Camp, loses_log: bool) -> None:
+    if loses_log:
+        camp.wipe_rover_0()
+    else:
+        camp.kill("0")
+    camp.stations(0)
+    until(lambda: '"clock":{' in camp.run(f"status {ROVER} --json", code=None))
+
+
+def test_a_repeated_key_counts_once_after_a_lost_log(camp: Camp, senders: Senders) -> None:
+    sample = senders.attempt(lambda it: it.add(500, key="sample"))
+    assert senders.last_word(sample) == "counted"
+    restart(camp, loses_log=True)
+    assert senders.last_word(sample) in ("counted", "unknown")
+    assert camp.play(2)["sum"] == 600
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_a_lost_reading_goes_over_no_later_one(
+    camp: Camp, senders: Senders, is_overtaken: bool
+) -> None:
+    older = senders.attempt(lambda it: it.set("priority", 10, key="older"))
+    until(lambda: older() or value("priority") == 10)
+    restart(camp, loses_log=True)
+    if is_overtaken:
+        camp.run(f"submit {ROVER} --field priority --set 20")
+    expected = ("refused", 20) if is_overtaken else ("counted", 10)
+    assert (senders.last_word(older), value("priority")) == expected
+
+
+def test_a_correction_that_got_busy_is_counted_later(camp: Camp, senders: Senders) -> None:
+    restart(camp, loses_log=True)
+    camp.play(2)
+    camp.report(camp.last_run)
+    restart(camp, loses_log=False)
+    correction = senders.attempt(lambda it: it.add(-36, key="fix"))
+    assert correction() is None
+    assert (senders.last_word(correction), value("tally")) == ("counted", 64)
+
+
+def test_a_correction_that_got_busy_stays_in_its_season(camp: Camp, senders: Senders) -> None:
+    restart(camp, loses_log=False)
+    correction = senders.attempt(lambda it: it.add(-36, key="fix"))
+    none_refused = 'quiet_mesh_inputs_refused_total{station="0"} 0\n'
+    assert none_refused in camp.run(f"status {ROVER} --metrics")
+    until(lambda: correction() or none_refused not in camp.run(f"status {ROVER} --metrics"))
+    camp.kill("0")
+    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
+    for it in range(4):
+        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    camp.play(4)
+    camp.stations(0)
+    camp.run(f"submit {ROVER} --add 50")
+    assert (senders.last_word(correction), camp.play(2)["sum"]) == ("refused", 50)
