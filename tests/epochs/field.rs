@@ -156,31 +156,6 @@ fn a_theft_overtakes_a_long_move_which_then_follows_it() {
 }
 
 #[test]
-fn the_old_ground_keeps_its_relays_until_a_move_is_repeated() {
-    let mut fleet = in_the_field();
-    fleet.write("far.csv", "x_m,y_m\n2000,0\n2600,0\n");
-    let change = fleet.change("move fleet --ground far.csv");
-    let crew = change["crew"].to_string();
-    assert!(
-        crew.contains("repeat this") && !crew.contains("Move relay"),
-        "{crew}"
-    );
-    let first_run = change["first_run"].as_u64().unwrap();
-    for run in 2..first_run + 3 {
-        fleet.play_through(run);
-        assert_eq!(
-            fleet.result(0, run)["sum"],
-            255,
-            "no new relay is up in run {run}"
-        );
-    }
-    fleet.change("move fleet --ground far.csv");
-    fleet.stations.clear();
-    let ground = fs::read_to_string(fleet.dir().join("fleet/epoch-2/scenario/ground.csv"));
-    assert_eq!(ground.unwrap().lines().count(), 3);
-}
-
-#[test]
 fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
     let mut fleet = in_the_field();
     let (dir, new) = (fleet.dir().to_owned(), fleet.stations.len());

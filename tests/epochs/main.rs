@@ -12,6 +12,7 @@ mod history;
 mod interrupted;
 mod lost_files;
 mod missed;
+mod moves;
 mod old_fence;
 mod old_folders;
 mod over_the_air;

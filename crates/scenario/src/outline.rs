@@ -18,7 +18,33 @@ use crate::geometry::{coord, place, polygon};
 /// A disc becomes the polygon of this many sides that holds it.
 const DISC_SIDES: usize = 24;
 
+/// The places by which a share of the floor is measured.
+const SAMPLES: usize = 2_000;
+
 impl Scenario {
+    /// The share of the floor of `other` that is off this one.
+    pub fn share_off_the_floor(&self, other: &Scenario) -> f64 {
+        let floor = self.floor();
+        other.share_of_floor(|at| !floor.contains(at))
+    }
+
+    pub(crate) fn share_of_floor(&self, is_meant: impl Fn(Place) -> bool) -> f64 {
+        let places = self.floor().spread(SAMPLES, 0);
+        let meant = places.iter().filter(|&&it| is_meant(place(it)));
+        meant.count() as f64 / places.len().max(1) as f64
+    }
+
+    /// Spaces the rovers that are free to move evenly over the floor.
+    pub fn spread_over_floor(&mut self) {
+        let floor = self.floor();
+        let rovers = Vec::from_iter(self.stations.iter_mut().filter(|it| it.is_free_rover()));
+        let (count, places) = (rovers.len(), floor.spread(16 * rovers.len().max(8), 0));
+        for (nth, rover) in rovers.into_iter().enumerate() {
+            let at = places.get((2 * nth + 1) * places.len() / (2 * count));
+            rover.place = at.map_or(rover.place, |&it| place(it));
+        }
+    }
+
     /// Whether there is a ground or an area to fence.
     pub fn has_floor(&self) -> bool {
         self.ground.is_some() || !self.areas.is_empty()

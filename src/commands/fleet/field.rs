@@ -484,7 +484,9 @@ impl Change {
                     _ => changes.replace.push(id),
                 }
             }
-            Change::Move { to, .. } => crew = to.lay_fence(&mut survey, &last.roster)?,
+            Change::Move { to, .. } => {
+                crew = to.lay_fence(&mut survey, &last.roster, &self.target().via)?
+            }
         }
         let Survey {
             mut scenario,

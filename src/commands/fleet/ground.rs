@@ -1,15 +1,18 @@
 //! How `fleet move` lays the fence over a new ground.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use quiet_mesh_core::{Ground, Role};
-use quiet_mesh_plan::CrewWork;
+use quiet_mesh_core::{Role, ScheduleKind, StationId};
+use quiet_mesh_plan::{CrewWork, ENOUGH_COUNTED, grown_in_use, served_share};
 use quiet_mesh_scenario::{Scenario, Survey};
-use quiet_mesh_station::Roster;
+use quiet_mesh_station::{Folder, Roster};
 
 use crate::commands::arguments::metres;
 use crate::commands::plan::fence_text::crew_lines;
+
+/// A line that is saved and read again may move by this share of its floor.
+const SLIVER: f64 = 0.005;
 
 #[derive(Debug, clap::Args)]
 pub struct NewGround {
@@ -31,8 +34,18 @@ impl NewGround {
         super::request::with_file(&format!("move {:?}", self.floor_width), file)
     }
 
+    fn mark(&self) -> u32 {
+        let hash = blake3::hash(self.asked().unwrap_or_default().as_bytes());
+        u32::from_le_bytes(hash.as_bytes().as_chunks().0[0])
+    }
+
     /// Changes the `survey` of the fleet whose roster is `last`, and returns the crew's steps.
-    pub(super) fn lay_fence(&self, survey: &mut Survey, last: &Roster) -> Result<Vec<String>> {
+    pub(super) fn lay_fence(
+        &self,
+        survey: &mut Survey,
+        last: &Roster,
+        via: &Path,
+    ) -> Result<Vec<String>> {
         let (mut crew, before) = (Vec::new(), survey.scenario.stations.clone());
         for &id in &last.retired {
             if let Some(it) =
@@ -46,39 +59,82 @@ impl NewGround {
             crew = crew_lines(&CrewWork::to_mend(&before, &survey.scenario)?);
         }
         if let Some(path) = &self.ground {
-            let old = survey.scenario.ground.clone().unwrap_or_default();
+            let old = survey.scenario.clone();
             survey.take_ground(path, self.floor_width)?;
-            if survey.scenario.has_fence() {
-                crew = extend_fence(&mut survey.scenario, old)?;
-            }
+            crew = step(
+                &mut survey.scenario,
+                old,
+                self.mark(),
+                &unheard_relays(last, via)?,
+            )?;
         }
         Ok(crew)
     }
 }
 
-/// Extends the fence over a new ground, and returns the crew's steps. The rovers are still on the `old`
-/// one, so that keeps its relays until the new has its own.
-fn extend_fence(scenario: &mut Scenario, mut old: Ground) -> Result<Vec<String>> {
-    let (before, mut both, mut crew) = (scenario.stations.clone(), scenario.clone(), Vec::new());
-    scenario.extend_fence()?;
-    let work = CrewWork::between(&before, scenario);
-    let mut new = both.ground.take().map_or_else(Vec::new, |it| it.lines);
-    new.retain(|it| !old.lines.contains(it));
-    if work.moves.len() + work.retired.len() > 0 && !new.is_empty() {
-        old.lines.extend(new);
-        both.ground = Some(old);
-        both.extend_fence()?;
-        if both.stations.len() > before.len() {
-            *scenario = both;
-            crew.push("The old ground keeps its fence for now. Once the new relays are up and the rovers are among them, repeat this command.".into());
+/// Takes one step toward the ground of `scenario`, and returns the crew's. The rovers are still on the floor
+/// of `old`, so that stays until the move is repeated.
+fn step(
+    scenario: &mut Scenario,
+    old: Scenario,
+    mark: u32,
+    absent: &[StationId],
+) -> Result<Vec<String>> {
+    let adds_floor = old.share_off_the_floor(scenario) > SLIVER;
+    let is_repeat = scenario.relays.unfinished_move.take() == Some(mark) && !adds_floor;
+    let mut both = old.ground.clone().unwrap_or_default();
+    let mut new = scenario.ground.clone().unwrap_or_default().lines;
+    new.retain(|it| adds_floor && !both.lines.contains(it));
+    both.lines.extend(new);
+    if !scenario.has_fence() {
+        let needs_ground = scenario.class.schedule == ScheduleKind::Apertures;
+        if needs_ground && !is_repeat && scenario.share_off_the_floor(&old) > SLIVER {
+            (scenario.ground, scenario.relays.unfinished_move) = (Some(both), Some(mark));
+            return Ok(vec!["The old ground stays for now. Once the rovers are on the new one, repeat this command.".into()]);
         }
+        return Ok(Vec::new());
     }
-    let work = CrewWork::between(&before, scenario);
-    crew.extend(
-        (work.moves.iter()).filter_map(|it| Some(format!("Move relay {} to {}.", it.id?, it.to))),
-    );
-    if work.moves.len() + work.additions.len() > 0 {
-        crew.push("The fence hides rovers only if each relay stands where the fleet believes. Survey those that are new or moved, and give that to `fleet move --built`.".into());
+    let keeps_old = scenario.has_idle_listener();
+    if keeps_old && is_repeat {
+        scenario.free_relays()?;
+        if served_share(scenario, absent)? < ENOUGH_COUNTED {
+            *scenario = old;
+            return Ok(vec![format!(
+                "No relay is freed yet, since runs on the new ground would abort or leave rovers out. These relays have not been heard: {absent:?}. Repeat this command once they are up."
+            )]);
+        }
+        return Ok(Vec::new());
     }
-    Ok(crew)
+    let falls_short = scenario
+        .fence()
+        .is_some_and(|it| scenario.shortfall(&it) > 0.0);
+    if keeps_old {
+        (scenario.ground, scenario.relays.unfinished_move) = (Some(both), Some(mark));
+    }
+    if falls_short {
+        *scenario = grown_in_use(scenario, &old, absent)?;
+    }
+    let has_grown = scenario.stations.len() > old.stations.len();
+    let repeat = keeps_old.then_some("The old ground keeps its fence for now. Once the new relays are up and the rovers are among them, repeat this command.");
+    let survey = has_grown.then_some("The fence hides rovers only if each relay stands where the fleet believes. Survey those that are new, and give that to `fleet move --built`.");
+    Ok(repeat.into_iter().chain(survey).map(String::from).collect())
+}
+
+/// The fixed stations of `last` that the station `via` has not heard of in its latest run.
+fn unheard_relays(last: &Roster, via: &Path) -> Result<Vec<StationId>> {
+    let client = Folder::new(via).client();
+    let ids = Vec::from_iter((last.fence.iter().flat_map(|it| &it.stations)).map(|it| it.id));
+    let joined = |id: &StationId| last.joined.get(id).copied().unwrap_or(0);
+    let epoch = client.status()?.epoch;
+    let (mut unheard, known): (Vec<_>, Vec<_>) = ids.iter().partition(|id| joined(id) > epoch);
+    // Its word may be of the fence before that epoch's.
+    match (client.fence()?).filter(|it| it.upkeep.relays >= known.len()) {
+        Some(it) => {
+            unheard.extend((it.upkeep.down.iter().map(|it| it.station)).chain(it.upkeep.cut_off))
+        }
+        None => unheard.extend(known.into_iter().filter(|id| joined(id) > 0)),
+    }
+    unheard.sort_unstable();
+    unheard.dedup();
+    Ok(unheard)
 }

@@ -15,7 +15,8 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use quiet_mesh_core::{Catalog, ScheduleKind};
 use quiet_mesh_plan::{
-    Commits, Instead, PlanQuestions, PlanReport, cover_backoff, covering_class, power_span_db,
+    Commits, ENOUGH_COUNTED, Instead, PlanQuestions, PlanReport, counted_share, cover_backoff,
+    covering_class, power_span_db,
 };
 use quiet_mesh_scenario::{RadioProfile, Scenario, Survey};
 use serde_json::json;
@@ -163,6 +164,7 @@ impl PlanOptions {
 
         let map = report.map(&scenario);
         if let Some(folder) = &self.out {
+            check_commits(&scenario, &report)?;
             let moves = self.fencing.still_asked(&before, &scenario, &self.scenario);
             output::write_folder(folder, &scenario, &report, &moves, &map)?;
         }
@@ -245,6 +247,20 @@ impl PlanOptions {
                 .to_owned(),
         }
     }
+}
+
+/// Refuses a fence that would not count its floor with every station up.
+fn check_commits(scenario: &Scenario, report: &PlanReport) -> Result<()> {
+    let is_shown = (report.commits.as_ref()).is_some_and(|it| it.member_share >= ENOUGH_COUNTED);
+    if scenario.has_fence() && scenario.has_floor() && !is_shown {
+        let share = counted_share(scenario, &[])?;
+        ensure!(
+            share >= ENOUGH_COUNTED,
+            "with every station up, runs on this fence count {:.0}% of the floor, so nothing is written: give a longer --reach, or plan a fleet for each part of the floor",
+            100.0 * share
+        );
+    }
+    Ok(())
 }
 
 /// Says where the scenario as planned departs from what was asked.

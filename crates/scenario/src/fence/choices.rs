@@ -51,4 +51,6 @@ pub struct RelaySettings {
     pub mast_m: Option<f64>,
     /// How far the radio's lowest power lies below the one that spans a rover's range.
     pub power_span_db: Option<f64>,
+    /// Stands for the `fleet move` that has kept the old ground, so that only its repeat lets that go.
+    pub unfinished_move: Option<u32>,
 }

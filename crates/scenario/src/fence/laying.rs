@@ -8,7 +8,7 @@ use quiet_mesh_core::{Ground, MAX_STATIONS, Place, Role, StationId};
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 
-use super::{FenceDuty, Stop, parted};
+use super::{Colours, FenceDuty, Stop, parted};
 use crate::geometry::coord;
 use crate::placer::{Aim, Trial};
 use crate::{Scenario, Station};
@@ -81,19 +81,21 @@ impl Scenario {
         if fence.colours() == 0 {
             return self.lay_fence();
         }
-        let mut best = self.mended(fence.clone());
-        for is_anew in [false, true] {
-            let shortfall = self.shortfall(&best);
-            let other = match is_anew {
-                _ if shortfall == 0.0 => break,
-                false => self.mended(self.grafted(fence.clone())?),
-                true => self.new_fence(self.design(), self.aim())?,
-            };
-            if self.shortfall(&other) < WORTHWHILE * shortfall {
-                best = other;
-            }
-        }
-        self.put_up(&best)
+        let anew = || self.new_fence(self.design(), self.aim());
+        self.put_up(&self.better(self.grown(fence)?, anew)?)
+    }
+
+    /// The fence with the relays that it lacks.
+    pub(super) fn grown(&self, fence: Fence) -> Result<Fence> {
+        let grafted = || Ok(self.mended(self.grafted(fence.clone(), Colours::Shared)?));
+        self.better(self.mended(fence.clone()), grafted)
+    }
+
+    /// The `first`, unless it falls short and the `other` mends much of that.
+    fn better(&self, first: Fence, other: impl FnOnce() -> Result<Fence>) -> Result<Fence> {
+        let shortfall = self.shortfall(&first);
+        let other = (shortfall > 0.0).then(other).transpose()?;
+        Ok((other.filter(|it| self.shortfall(it) < WORTHWHILE * shortfall)).unwrap_or(first))
     }
 
     /// The relays to add to the fence as it stands, so that it is one network and meets its aim.
@@ -138,7 +140,7 @@ impl Scenario {
 
     /// The fence with those stations of a new one that stand by floor which it is far from. Mending
     /// adds one relay at a time, and so never finds a whole new row.
-    fn grafted(&self, mut fence: Fence) -> Result<Fence> {
+    pub(super) fn grafted(&self, mut fence: Fence, colours: Colours) -> Result<Fence> {
         let standing = fence.stations.iter();
         let listeners = Vec::from_iter(standing.filter_map(|it| Some((it.place(), it.colour?))));
         let far_m = 0.6 * self.range_m;
@@ -161,8 +163,12 @@ impl Scenario {
             free.sort_by_cached_key(|&it| gap_m(colour, Some(it)));
             names[usize::from(colour)] = free.pop().expect("there is a name for each");
         }
+        let standing = fence.colours();
         for mut it in new.stations {
-            it.colour = it.colour.map(|it| names[usize::from(it)]);
+            it.colour = it.colour.map(|it| match colours {
+                Colours::Shared => names[usize::from(it)],
+                Colours::Own => standing + it,
+            });
             fence.stations.push(it);
         }
         for (id, it) in (0..).zip(&mut fence.stations) {
@@ -172,7 +178,7 @@ impl Scenario {
     }
 
     /// The fence with more relays, if it falls short and they mend much of that.
-    fn mended(&self, fence: Fence) -> Fence {
+    pub(super) fn mended(&self, fence: Fence) -> Fence {
         let shortfall = self.shortfall(&fence);
         let more = (shortfall > 0.0).then(|| self.terrain().mend(&fence, &self.aim()));
         let more = more.and_then(Result::ok).map(|it| it.fence);
@@ -198,7 +204,7 @@ impl Scenario {
     }
 
     /// Gives each place of `fence` a station.
-    fn put_up(&mut self, fence: &Fence) -> Result<()> {
+    pub(super) fn put_up(&mut self, fence: &Fence) -> Result<()> {
         if let Some([_, stranded]) = parted(fence) {
             bail!(
                 "the areas to keep out of cut off the fence round {}; leave a way through them",

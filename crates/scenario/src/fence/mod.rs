@@ -3,6 +3,7 @@
 mod choices;
 mod design;
 mod laying;
+mod moving;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use serde::Serialize;
 
 pub use self::choices::{FenceDuty, FenceRule, RelaySettings};
 pub use self::design::USUAL_ANTENNA_M;
+pub use self::moving::Colours;
 use crate::geometry::{coord, rounded};
 use crate::graph::Graph;
 use crate::outline::{Outline, polygons};

@@ -55,7 +55,7 @@ impl Survey {
         let old = scenario.ground.iter().flat_map(|it| it.lines.concat());
         let ground = match (width_m, old.map(|it| it.width_m).reduce(f64::max)) {
             (Some(width_m), _) => read(Width::Given(width_m)),
-            (None, Some(old_m)) => read(Width::Stated).or_else(|_| read(Width::Given(old_m))),
+            (None, Some(old_m)) => read(Width::StatedOr(old_m)),
             (None, None) => read(Width::StatedOrFitted),
         };
         let schedule = scenario.class.schedule;

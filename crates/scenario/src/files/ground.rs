@@ -32,6 +32,8 @@ pub enum Width {
     Saved,
     /// The user, in metres.
     Given(f64),
+    /// The file if it has a column of widths, or else these metres.
+    StatedOr(f64),
     /// The file if it gives the floor's, or else the rovers.
     StatedOrFitted,
 }
@@ -51,6 +53,11 @@ pub fn middle(file: &Source) -> Result<Option<Origin>> {
 /// Reads the points of each line in order. With no `line` column they are all one.
 pub fn read(file: &Source, stations: &[Station], frame: Frame, width: Width) -> Result<Ground> {
     let table = formats::shapes(file, SCHEMA, Shapes::Lines, frame.origin.is_none())?;
+    let width = match width {
+        Width::StatedOr(_) if table.has(WIDTH) => Width::Stated,
+        Width::StatedOr(width_m) => Width::Given(width_m),
+        _ => width,
+    };
     let rovers = stations.iter().filter(|it| it.role == Role::Rover);
     let distances_m =
         |ground: &Ground| Vec::from_iter(rovers.clone().map(|it| ground.distance_m(it.place)));

@@ -10,9 +10,9 @@ use super::trial::parts;
 
 /// From one guard of a line to the next, as a share of the reach. Three in a row must fail to
 /// break it, or four where it runs along the lattice.
-const STRIDE: f64 = 0.23;
+pub(crate) const STRIDE: f64 = 0.23;
 /// Stations that are this near, as a share of the reach, need no guard between them.
-const JOINED: f64 = 0.5;
+pub(crate) const JOINED: f64 = 0.5;
 /// The eight steps on the lattice, the most direct first.
 const ALONG: [i32; 8] = [1, 1, 1, 0, 0, -1, -1, -1];
 const ACROSS: [i32; 8] = [0, 1, -1, 1, -1, 1, -1, 0];

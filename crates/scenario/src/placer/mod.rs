@@ -33,6 +33,7 @@ use quiet_mesh_core::fence::{Design, Fence, Station};
 use quiet_mesh_core::{MAX_STATIONS, Place};
 
 pub use self::aim::{Aim, Laid, TOLERANCE};
+pub(crate) use self::bridges::{JOINED, STRIDE};
 pub use self::exposure::Exposure;
 pub use self::kit::{Kit, Part, Region};
 use self::search::Search;

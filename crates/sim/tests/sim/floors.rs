@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use quiet_mesh_core::{Role, StationId};
-use quiet_mesh_scenario::Scenario;
+use quiet_mesh_scenario::{Colours, Scenario};
 use serde_json::json;
 
 use crate::fence::{counted, fleet, relays};
@@ -69,4 +69,20 @@ fn a_guard_between_two_floors_tells_its_battery_level() {
         heard.extend(batteries.into_iter().map(|it| it.0));
     }
     assert_eq!(Vec::from_iter(heard), relays);
+}
+
+#[test]
+fn a_floor_is_counted_beside_another_whose_relays_are_all_down() {
+    let rovers = Vec::from_iter((0..40).map(|it| (f64::from(50 + 100 * it), 0.0)));
+    let mut scenario = fenced(&[&[(0.0, 0.0), (4e3, 0.0)]], 100.0, &rovers, "reference");
+    let (standing, lines) = (
+        scenario.stations.len(),
+        &mut scenario.ground.as_mut().unwrap().lines,
+    );
+    lines.push(lines[0].clone());
+    lines[1].iter_mut().for_each(|it| it.place.y_m = 500.0);
+    scenario.grow_fence(Colours::Shared).unwrap();
+    let mut sim = fleet(&scenario);
+    (standing..scenario.stations.len()).for_each(|id| sim.cut_power(id as StationId));
+    (0..3).for_each(|_| _ = counted(&mut sim, &scenario.rovers()));
 }

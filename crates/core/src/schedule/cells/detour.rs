@@ -17,6 +17,9 @@ const ADJOINING: f64 = 1.3;
 /// In reaches. The waves step over a narrower gap.
 const NARROWEST: f64 = 0.5;
 
+/// In reaches. A row of listeners so near a gap carries the waves past it.
+const FLANK: f64 = 1.0;
+
 /// In reaches. Stations so near a gap take part in its detour.
 const SHORE: f64 = 1.6;
 
@@ -157,17 +160,38 @@ fn widest_gap(layout: &Layout, station: Index, down: &[Index], near_m: f64) -> O
             .filter(|&it| layout.colour(it).is_some()),
     );
     let (mut widest, mut widest_m) = (None, NARROWEST * design.reach_m);
-    while let Some(first) = left.pop() {
-        let (mut gap, mut nth, mut across_m) = (vec![first], 0, 0.0_f64);
-        while let Some(&at) = gap.get(nth) {
-            let adjoins = |it: &mut Index| layout.apart_m(*it, at) < ADJOINING * design.range_m;
-            gap.extend(left.extract_if(.., adjoins));
-            across_m = (gap.iter().map(|&it| layout.apart_m(it, at))).fold(across_m, f64::max);
-            nth += 1;
-        }
-        if across_m > widest_m && gap.iter().any(|&it| layout.apart_m(it, station) < near_m) {
+    while let Some(gap) = take_row(layout, &mut left) {
+        let from = |&at: &Index| gap.iter().map(move |&it| layout.apart_m(it, at));
+        let across_m = gap.iter().flat_map(from).fold(0.0, f64::max);
+        let is_near = gap.iter().any(|&it| layout.apart_m(it, station) < near_m);
+        if across_m > widest_m && is_near && !is_flanked(layout, &gap, across_m, down) {
             (widest, widest_m) = (Some(gap), across_m);
         }
     }
     widest
+}
+
+/// Whether one unbroken row of listeners passes all of a `gap`, as a floor does the relays of one beside it
+/// that are still in their crates. The waves go along that row, and a detour would only break them.
+fn is_flanked(layout: &Layout, gap: &[Index], across_m: f64, down: &[Index]) -> bool {
+    let design = layout.fence().design;
+    // A shore is further than that from the gap's other end.
+    let near_m = across_m.min(FLANK * design.reach_m);
+    let is_near = |it: Index, at: Index| layout.apart_m(it, at) < near_m;
+    let listeners = (0..layout.shape().colours).flat_map(|it| layout.open(it));
+    let up = listeners.copied().filter(|it| !down.contains(it));
+    let mut left = Vec::from_iter(up.filter(|&it| gap.iter().any(|&at| is_near(it, at))));
+    let mut rows = core::iter::from_fn(|| take_row(layout, &mut left));
+    rows.any(|row| gap.iter().all(|&at| row.iter().any(|&it| is_near(it, at))))
+}
+
+/// Takes one of the listeners that are `left`, and all that adjoin it.
+fn take_row(layout: &Layout, left: &mut Vec<Index>) -> Option<Vec<Index>> {
+    let (mut row, mut nth) = (vec![left.pop()?], 0);
+    let adjoining_m = ADJOINING * layout.fence().design.range_m;
+    while let Some(&at) = row.get(nth) {
+        row.extend(left.extract_if(.., |it| layout.apart_m(*it, at) < adjoining_m));
+        nth += 1;
+    }
+    Some(row)
 }

@@ -1,0 +1,17 @@
+# Relays that were still in their crates stopped every run
+
+**Found by** an independent test of the hiding, by a model, as `move-to-a-floor-beside-stops-every-run`. After `fleet move` to a floor 250 m beside the old one, every run aborted until the new relays were up. In our own sweep, 10 of 42 moves did so, up to 800 m aside.
+
+**Causes.** To the old relays, the new row of listeners looked like a flood. They left the waves for a detour round it. But a frame names at most 24 relays as down, so they did not agree on the detour, and jammed each other.
+
+With that cured, up to 15% of the old floor was still unserved. A cover stops at each open listener of its colour, even one in a crate, so old cells had come to need the new guards.
+
+**Fix.** A stretch of listeners that are down gets no detour if one unbroken row of live ones passes within reach of all of it. The waves go along that row. A real flood has two shores, and neither is near its other end.
+
+If the old floor would still lose over 1%, `fleet move` gives the new cells colours of their own. The repeat drops the colours that are then unused.
+
+In a sweep of 52 moves, from floors of 0.6 to 9 km, 51 then counted every rover with none, a quarter or half of the new relays up. The last counted 95%.
+
+**Tests.** `a_floor_is_counted_beside_another_whose_relays_are_all_down`, and `every_rover_is_counted_while_the_relays_of_a_floor_beside_are_in_their_crates`.
+
+**Cost.** Such a move can double the colours, and nearly the air time, until it is repeated. It never lengthens the period for that.

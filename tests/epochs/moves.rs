@@ -1,0 +1,139 @@
+//! `fleet move --ground`, with relays that stay where they stand, or in their crates.
+
+use quiet_mesh_core::{Place, Role};
+use quiet_mesh_scenario::{Scenario, Survey};
+use serde_json::{Value, json};
+
+use crate::fleet::{Fleet, ROVERS};
+
+/// A fleet on a floor from 0 to `length_m`, which has counted `1 << id` for each rover in run 0.
+fn on_a_floor(length_m: f64, camps: &[[[f64; 2]; 4]]) -> Fleet {
+    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
+    fleet.change_scenario(|it| {
+        it.stations.truncate(ROVERS);
+        it.class.period_s = 600;
+        let line = &mut it.ground.as_mut().unwrap().lines[0];
+        (line[0].width_m, line[1].width_m, line[1].place.x_m) = (100.0, 100.0, length_m);
+        it.areas = Vec::from_iter(
+            camps
+                .iter()
+                .map(|it| it.map(|[x_m, y_m]| Place { x_m, y_m }).into()),
+        );
+        it.spread_over_floor();
+        it.lay_fence().unwrap();
+    });
+    fleet.run("provision mesh --out fleet");
+    fleet.count_each();
+    fleet
+}
+
+impl Fleet {
+    fn move_to(&self, rows: &str) -> Value {
+        self.dir.write("new.csv", &format!("x_m,y_m\n{rows}\n"));
+        self.change("move fleet --ground new.csv")
+    }
+
+    fn scenario_of(&self, change: &Value) -> Scenario {
+        let out = self.dir().join(change["out"].as_str().unwrap());
+        (Survey::of_fleet(&out.join("scenario"), &Default::default()))
+            .unwrap()
+            .scenario
+    }
+
+    /// Plays on from run `from` until two runs of the `change` have passed, and returns the next.
+    #[track_caller]
+    fn count_all_through(&self, from: u64, change: &Value) -> u64 {
+        let next = change["first_run"].as_u64().unwrap().max(from) + 2;
+        for run in from..next {
+            self.play_through(run);
+            assert_eq!(self.result(0, run)["sum"], 255, "run {run}");
+        }
+        next
+    }
+}
+
+#[test]
+fn every_rover_is_counted_while_the_relays_of_a_floor_beside_are_in_their_crates() {
+    for rows in ["0,250\n1500,250", "750,-1000\n750,1000"] {
+        let fleet = on_a_floor(1_500.0, &[]);
+        let change = fleet.move_to(rows);
+        fleet.count_all_through(1, &change);
+        let (old, mut both) = (fleet.scenario(), fleet.scenario_of(&change));
+        let crated = Vec::from_iter(old.stations.len() as u16..both.stations.len() as u16);
+        both.ground = old.ground;
+        assert!(both.share_lost_without(&crated).unwrap() <= 0.01);
+    }
+}
+
+/// Moves to a floor from 2 to 2.6 km. Returns the relays that are left, after each has been seen to stay put.
+fn relays_after_a_whole_move(mut fleet: Fleet) -> Vec<quiet_mesh_scenario::Station> {
+    let change = fleet.move_to("2000,0\n2600,0");
+    assert!(change["crew"].to_string().contains("repeat this"));
+    let run = fleet.count_all_through(1, &change);
+    let early = fleet.move_to("2000,0\n2600,0");
+    assert_eq!(early["epoch"], change["epoch"], "no new relay is up");
+
+    for folder in change["folders"].as_array().unwrap() {
+        let id = folder.as_str().unwrap().rsplit('-').next().unwrap();
+        fleet.field_hardware(id.parse().unwrap(), change["out"].as_str().unwrap());
+        fleet.start_station(id.parse().unwrap());
+    }
+    (0..ROVERS).for_each(|id| _ = fleet.run(&format!("steer air move {id} {} 0", 2_000 + 80 * id)));
+    let run = fleet.count_all_through(run, &change);
+    let repeat = fleet.move_to("2000,0\n2600,0");
+    assert_ne!(repeat["changes"]["retired"], json!([]));
+    let run = fleet.count_all_through(run, &repeat);
+    assert_eq!(fleet.result(0, run - 1)["relays_down"], json!([]));
+
+    let [both, last] = [change, repeat].map(|it| fleet.scenario_of(&it));
+    assert_eq!(last.ground.as_ref().unwrap().lines.len(), 1);
+    assert_eq!(last.positions()[ROVERS..], both.positions()[ROVERS..]);
+    assert!(both.positions()[ROVERS..].starts_with(&fleet.scenario().positions()[ROVERS..]));
+    Vec::from_iter((last.stations.into_iter()).filter(|it| it.role == Role::Relay))
+}
+
+#[test]
+fn the_old_ground_keeps_its_relays_until_a_move_is_repeated_with_the_new_ones_up() {
+    let relays = relays_after_a_whole_move(on_a_floor(650.0, &[]));
+    assert!((relays.iter()).all(|it| it.colour.is_none() || it.place.x_m > 1_700.0));
+}
+
+#[test]
+fn enough_of_them_stay_to_join_a_camp_to_the_new_floor() {
+    let camp = [[0.0, -90.0], [200.0, -90.0], [200.0, 90.0], [0.0, 90.0]];
+    let mut relays = relays_after_a_whole_move(on_a_floor(2_000.0, &[camp]));
+    relays.retain(|it| (500.0..1_700.0).contains(&it.place.x_m));
+    assert!(!relays.is_empty() && relays.iter().all(|it| it.colour.is_none()));
+}
+
+#[test]
+fn a_floor_that_shrinks_keeps_its_fence_until_the_move_is_repeated() {
+    let fleet = on_a_floor(3_000.0, &[]);
+    let [first, repeat] = [(); 2].map(|()| fleet.move_to("0,0\n600,0"));
+    assert_eq!(fleet.scenario_of(&first).fence(), fleet.scenario().fence());
+    assert_ne!(repeat["changes"]["retired"], json!([]));
+}
+
+#[test]
+fn a_width_that_cannot_be_read_is_refused() {
+    let fleet = on_a_floor(650.0, &[]);
+    for cell in ["200 m", ""] {
+        let rows = format!("x_m,y_m,width_m\n0,0,200\n300,0,{cell}\n650,0,200\n");
+        fleet.dir.write("new.csv", &rows);
+        fleet.refuses(
+            "fleet move fleet --ground new.csv --via fleet/station-0",
+            "width_m",
+        );
+    }
+}
+
+#[test]
+fn rovers_on_apertures_keep_their_ground_until_a_move_is_repeated() {
+    let mut fleet = Fleet::provision("apertures");
+    fleet.start("virtual");
+    let change = fleet.move_to("1200,0\n1800,0");
+    let lines = |change| fleet.scenario_of(change).ground.unwrap().lines;
+    assert_eq!(lines(&change)[0], fleet.scenario().ground.unwrap().lines[0]);
+    let repeat = fleet.move_to("1200,0\n1800,0");
+    assert_eq!(lines(&repeat), lines(&change)[1..]);
+}
