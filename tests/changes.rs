@@ -235,6 +235,22 @@ fn so_does_one_that_has_seen_no_run() {
 }
 
 #[test]
+#[should_panic(expected = "pending")]
+fn known_issue_a_rover_that_missed_an_epoch_by_hand_aborts_at_each_deadline() {
+    let field = Field::start();
+    printed(
+        &field.dir,
+        "provision mesh --out next --after fleet --first-run 3",
+    );
+    for id in (0..field.stations.len()).filter(|&id| id != 5) {
+        printed(&field.dir, &format!("rekey fleet/station-{id} --from next"));
+    }
+    (1..=3).for_each(|run| field.play_through(run));
+    assert!(field.outcome(0, 3)["status"] == "committed");
+    assert_eq!(field.outcome(5, 3)["status"], "aborted");
+}
+
+#[test]
 fn relays_stand_where_a_move_puts_them_and_its_scenario_can_be_played() {
     let mut field = Field::start();
     let first = field.change("move fleet --ground", "x_m,y_m\n0,2000\n500,2000\n");
