@@ -14,4 +14,7 @@ A report counts only if it is stamped from 10 ms before a whole second to 250 ms
 
 **Cost.** A receiver at 1 Hz that stamps its fixes in mid-second now leaves its station silent, with an alarm that says why. Before, it was right or a second off, by its delay.
 
+**The first fix had a bug,** which an independent test of it found. When the right one of two receivers lost its fix for a second, the wrong one named three pulses.
+A dispute now stands until the two agree, or one has been gone for 15 minutes. `a_dispute_stands_until_…` fails without that.
+
 **Rejected on paper.** Rounding to the nearest second makes a receiver at 10 Hz a second late. Timing each report's arrival would suit any stamp, but would rest on the computer's load.

@@ -51,7 +51,7 @@ impl Gpsd {
     pub fn name(&mut self, count: u64, registry: &Registry, token: Token) -> Option<u64> {
         let read = self.read(registry, token).map_err(|it| it.to_string());
         if read.is_err() {
-            self.seconds = Seconds::default();
+            self.seconds.forget_reports();
         }
         let named = read.and_then(|()| self.seconds.name(count));
         let second = named.map_err(|fault| self.fault = fault).ok()?;

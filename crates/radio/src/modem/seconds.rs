@@ -19,6 +19,9 @@ const EARLY_MS: i64 = 10;
 /// A fix that is stamped any later in its second may be reported on either side of the next pulse.
 const LATE_MS: i64 = 250;
 
+/// A dispute stands for so many pulses after it was last seen. A cold receiver has the leap seconds by then.
+const DISPUTE_PULSES: u32 = 900;
+
 /// The statuses of a fix by dead reckoning, and of a simulated one.
 const NO_SATELLITES: [Option<i32>; 2] = [Some(5), Some(8)];
 
@@ -49,6 +52,8 @@ struct Receiver {
 #[derive(Default)]
 pub(super) struct Seconds {
     receivers: BTreeMap<String, Receiver>,
+    /// The pairs that have kept different times, each with the pulses for which that still stands.
+    disputes: BTreeMap<[String; 2], u32>,
     /// The latitude and longitude as of the last pulse.
     pub fix: Option<(f64, f64)>,
 }
@@ -68,6 +73,11 @@ impl Seconds {
         }
     }
 
+    /// The stream has broken, which settles no dispute.
+    pub fn forget_reports(&mut self) {
+        (self.receivers, self.fix) = Default::default();
+    }
+
     /// The second that pulse `count` has just begun, or why that is not sure.
     pub fn name(&mut self, count: u64) -> Result<u64, String> {
         let mut fault = Unfit::Missing;
@@ -81,18 +91,32 @@ impl Seconds {
             true
         });
         self.fix = self.receivers.values().find_map(|it| it.fix);
-        let mut sure = self.receivers.iter().filter(|it| it.1.streak.1 == AGREEING);
-        let Some((device, first)) = sure.next() else {
-            return Err(match self.receivers.is_empty() {
-                true => fault.to_string(),
-                false => "its reports do not yet keep step with the modem's pulses".into(),
-            });
-        };
-        match sure.find(|it| it.1.streak != first.streak) {
-            Some((other, _)) => Err(format!(
-                "its receivers {device:?} and {other:?} give different times"
-            )),
-            None => Ok(first.streak.0.wrapping_add(count)),
+        self.follow_disputes();
+        if let Some([one, other]) = self.disputes.keys().next() {
+            return Err(format!(
+                "its receivers {one:?} and {other:?} have given different times"
+            ));
+        }
+        match self.receivers.values().find(|it| it.streak.1 == AGREEING) {
+            Some(sure) => Ok(sure.streak.0.wrapping_add(count)),
+            None if self.receivers.is_empty() => Err(fault.to_string()),
+            None => Err("its reports do not yet keep step with the modem's pulses".into()),
+        }
+    }
+
+    /// The receiver that stumbles may be the one that is right.
+    fn follow_disputes(&mut self) {
+        self.disputes.retain(|pair, left| {
+            let [one, other] = pair
+                .each_ref()
+                .map(|it| Some(self.receivers.get(it)?.streak.0));
+            *left -= 1;
+            *left > 0 && (one.is_none() || one != other)
+        });
+        let sure = || self.receivers.iter().filter(|it| it.1.streak.1 == AGREEING);
+        for (one, own) in sure() {
+            let rivals = sure().filter(|it| it.0 > one && it.1.streak != own.streak);
+            (self.disputes).extend(rivals.map(|it| ([one.clone(), it.0.clone()], DISPUTE_PULSES)));
         }
     }
 }
@@ -164,6 +188,21 @@ mod tests {
                 |count| Vec::from_iter((0..10).map(|nth| fix("a", count, first_ms + 100 * nth)));
             assert_eq!(fifth(reports), Ok(5));
         }
+    }
+
+    #[test]
+    fn a_dispute_stands_until_the_receivers_agree_or_one_has_long_been_gone() {
+        let first_named = |rival_at: fn(u64) -> Option<u64>| {
+            let mut seconds = Seconds::default();
+            (1..2000).find(|&count| {
+                seconds.note(&fix("a", count, 0));
+                seconds.note(&rival_at(count).map_or(no_fix("b"), |it| fix("b", it, 0)));
+                seconds.name(count + 1).is_ok()
+            })
+        };
+        assert_eq!(first_named(|it| (it != 6).then_some(it + 2)), None);
+        assert_eq!(first_named(|it| Some(it + u64::from(it < 9))), Some(9));
+        assert_eq!(first_named(|it| (it <= 6).then_some(it + 2)), Some(906));
     }
 
     #[test]
