@@ -16,8 +16,10 @@ The rover still counts as behind until it has held a motion. That file may have 
 | Have the core write a second record | Not built. The store would hold the book twice, and the firmware has no second file, nor the memory |
 | Count such a rover as sound | It would spare a run, but a lost store beside a file that had failed would then pass unnoticed |
 
-**Cost.** No sync and no format: an earlier file has no book until the next run. A rover writes each book twice, so the book's share of its writes doubles.
+An independent test of the fix found that a file of an earlier release got its book only with the next motion, so a restore just after an upgrade still lost the tally. A start now writes such a file afresh.
 
-**Tests.** `a_retired_rover_s_tally_outlives_every_store`, in `tests/epochs/restore.rs`, with stores put back and with stores lost. It gave 255 for 1,255 before the fix.
+**Cost.** No sync and no format. A rover writes each book twice, so the book's share of its writes doubles.
+
+**Tests.** `a_retired_rover_s_tally_outlives_every_store`, in `tests/epochs/restore.rs`, with stores put back and with stores lost. It gave 255 for 1,255 before the fix. `the_first_start_after_an_upgrade_puts_the_book_beside_the_identity` is beside it.
 
 `but_not_past_a_run_that_only_the_absent_rover_holds` had two rovers keep their logs, so they now hold that run too. It has every log lost instead, and a second test asks that the fleet follows that very run if two are kept.

@@ -1,5 +1,8 @@
 //! Fleets whose stores are all lost or put back, beside intact identities.
 
+use quiet_mesh_core::{Record, Store};
+use quiet_mesh_station::{DiskStore, FileVolume};
+
 use crate::fleet::{Fleet, ROVERS};
 
 const GONE: usize = ROVERS - 1;
@@ -38,4 +41,18 @@ fn a_retired_rover_s_tally_outlives_every_store() {
         }
         assert_eq!(fleet.result(0, 9)["count"], GONE);
     }
+}
+
+#[test]
+fn the_first_start_after_an_upgrade_puts_the_book_beside_the_identity() {
+    let mut fleet = Fleet::unpacked("fenced-fleet-of-0.9.0");
+    fleet.switch_on(0);
+    fleet.stations.clear();
+    let fleet_id = fleet.roster("fleet").fleet_id.unwrap();
+    let file = |name| FileVolume(fleet.dir().join("fleet/station-0").join(name));
+    let store = || DiskStore::open(file("state/store.redb"), &fleet_id).unwrap();
+    let book = store().get(Record::Book).unwrap().unwrap();
+    fleet.erase("fleet/station-0/state");
+    let recovered = store().with_log(file("identity/own-entry")).unwrap();
+    assert!(recovered.get(Record::Book).unwrap() == Some(book));
 }

@@ -367,6 +367,8 @@ fn a_book_that_was_saved_with_too_many_handovers_is_short_enough_to_hand_in() {
     table.book.adopted_runs.clear();
     let newest = table.book.handovers.last().copied();
     let book = (table.book.clone()).adopted(table.fleet.fields(), &table.fleet);
-    assert!(table.veil.seal_book(&book).len() <= table.fleet.class().sealed_lengths().motion);
+    let lengths = table.fleet.class().sealed_lengths();
+    assert!(table.veil.seal_book(&book).len() <= lengths.motion + lengths.handovers);
+    assert!(book.handovers.len() >= 7);
     assert_eq!(book.handovers.last().copied(), newest);
 }

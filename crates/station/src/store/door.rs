@@ -128,16 +128,18 @@ impl DiskStore {
             let (of_own, of_copy) = (of_own?, of_copy?);
             let is_foreign = (of_own.as_ref().zip(of_copy.as_ref()))
                 .is_some_and(|(own, copy)| own.0.station != copy.0.station);
+            let has_book = log.get(Record::Book.key()).map_err(of_log)?.is_some();
             if own == copy {
-                seat.tip = Some(log.tip);
+                // An earlier release kept no book there.
+                let lacks_book = !has_book && view.store.get(Record::Book.key())?.is_some();
+                seat.tip = Some(log.tip).filter(|_| !lacks_book);
             } else if let Some(own) = of_own.filter(|_| !is_foreign) {
                 let whole = Arc::new(Tape::read(log.file.clone(), is_logged).map_err(of_log)?);
-                let has_book = Tape::get(&whole, Record::Book.key())?.is_some();
                 if has_book && Lineage::has_newer_book(&own, of_copy.as_ref()) {
                     view.book = Some(whole.clone());
                 }
                 let listed = if of_copy.is_none_or(|copy| Lineage::prefers(&own, &copy)) {
-                    (writer.store.tip, seat.tip) = (None, Some(log.tip));
+                    (writer.store.tip, seat.tip) = (None, Some(log.tip).filter(|_| has_book));
                     list_passed_over(&**view.log.insert(whole), &*view.store)?
                 } else {
                     list_passed_over(&*view.store, &*whole)?
@@ -214,7 +216,7 @@ fn find_store(volume: impl Volume) -> Result<(Seat, Found), Fault> {
 /// A damaged log counts as far as it is sound, as an old one would. The store has the rest, and
 /// without a store a log that cannot be read is the only copy.
 fn find_log(volume: impl Volume) -> (Seat, Result<Found, Fault>) {
-    let is_compared = |kind| kind == OWNER.0 || kind == Record::Log.key().0;
+    let is_compared = |kind| [OWNER, Record::Log.key(), Record::Book.key()].contains(&(kind, 0));
     let mut seat = Seat::new(volume);
     let found = find(&mut seat, is_compared).map(|it| it.0);
     (seat, found.map_err(of_log))

@@ -29,8 +29,8 @@ const BUNDLE_SEAL_LEN: usize = 10 + BUNDLE_STEP + TAG_LEN;
 /// Handovers may lengthen a motion by its room divided by this, which the spread has time for.
 const HANDOVERS_SHARE: usize = 8;
 
-/// The room for about four handovers. A motion's head leaves most of that unused.
-const LEAST_HANDOVERS_LEN: usize = 64;
+/// The room for 10 to 20 handovers. A small fleet's launch and parcels have that to spare.
+const LEAST_HANDOVERS_LEN: usize = 160;
 
 /// In bytes.
 #[derive(Clone, Copy, Debug)]
