@@ -64,6 +64,8 @@ impl Log {
         let mut logger = Builder::from_env(Env::new().filter_or("QUIET_MESH_LOG", "info"));
         logger
             .format_target(false)
+            // The gateway's alarms say the same in words.
+            .filter_module("rumqttc", log::LevelFilter::Off)
             .target(Target::Pipe(Box::new(queue)));
         let logger = logger.build();
         let level = logger.filter();

@@ -11,6 +11,7 @@ import math
 import time
 from contextlib import suppress
 from queue import Empty, SimpleQueue
+from typing import ClassVar
 
 from paho.mqtt.client import Client, MQTTMessage
 
@@ -21,21 +22,25 @@ RESEND_SECONDS = 5.0
 
 
 class Gateway(Sender):
-    """The gateway beside `station`. Make one for each broker client, and let threads share it."""
+    """The gateway beside `station`. Threads may share it."""
+
+    # A broker client keeps one callback for each topic, so that one answers for every instance.
+    _waiting: ClassVar[dict[SimpleQueue[Json], tuple[Client, str, str, Json]]] = {}
 
     def __init__(
         self, broker: Client, station: int, prefix: str = "quiet-mesh", timeout: float = math.inf
     ) -> None:
         self.timeout = timeout
         self._broker, self._topic = broker, f"{prefix}/station/{station}"
-        self._waiting: dict[SimpleQueue[Json], tuple[str, Json]] = {}
         broker.message_callback_add(f"{self._topic}/fate", self._hear)
 
     def _hear(self, _client: Client, _data: object, message: MQTTMessage) -> None:
         # Anyone may publish here, and an exception would end paho's thread.
         with suppress(ValueError, LookupError, TypeError):
             answer = json.loads(message.payload)
-            for answers, (kind, body) in list(self._waiting.items()):
+            for answers, (broker, topic, kind, body) in list(self._waiting.items()):
+                if (broker, topic) != (self._broker, self._topic):
+                    continue
                 # The answer to another request with this key says nothing of this one.
                 request = dict.fromkeys(body) | answer["request"]
                 if answer["final"] and (kind, body) == (answer["kind"], request):
@@ -52,7 +57,7 @@ class Gateway(Sender):
         if len(message) > MAX_MESSAGE_BYTES:
             raise Refused({"error": "too-large", "message": f"over {MAX_MESSAGE_BYTES} bytes"})
         answers: SimpleQueue[Json] = SimpleQueue()
-        self._waiting[answers] = (kind, body)
+        self._waiting[answers] = (self._broker, self._topic, kind, body)
         try:
             while (left := end - time.monotonic()) > 0:
                 # A broker that restarts can forget the subscription, the message or its answer.

@@ -19,6 +19,7 @@ PROGRAM = os.environ.get("QUIET_MESH", "quiet-mesh")
 # No other process has this loopback address, and Linux hands out no port so low by itself.
 HOST, PORT = socket.inet_ntoa((0x7F800000 | os.getpid()).to_bytes(4, "big")), 11883
 OWN = "station/0"
+FATE = f"{OWN}/fate"
 T = TypeVar("T")
 
 
@@ -71,7 +72,9 @@ class Camp:
     def start(self, name: str, line: str, program: str = PROGRAM) -> None:
         assert name not in self.processes
         with open(f"{name}.log", "w") as log:
-            self.processes[name] = subprocess.Popen([program, *line.split()], stderr=log)
+            # With SIGXFSZ ignored, a limit on a file's size acts as a full disk.
+            command = [program, *line.split()]
+            self.processes[name] = subprocess.Popen(command, stderr=log, restore_signals=False)
 
     def kill(self, *names: str) -> None:
         for name in names:
@@ -129,6 +132,9 @@ class Camp:
 
     def get(self, url_and_options: str) -> str:
         return self.run(f"--silent --noproxy * {url_and_options}", "curl")
+
+    def await_page(self, url: str, pattern: str) -> None:
+        until(lambda: re.search(pattern, self.get(url)))
 
 
 @pytest.fixture

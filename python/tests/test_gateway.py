@@ -8,11 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import HOST, OWN, PORT, Camp, until
+from conftest import FATE, HOST, OWN, PORT, Camp, until
 from quiet_mesh import Refused, Sender, Station
 from quiet_mesh.mqtt import Gateway
-
-FATE = f"{OWN}/fate"
 
 
 def assert_broker_gets_every_run(camp: Camp) -> None:
@@ -132,7 +130,8 @@ def test_a_message_counts_once_and_a_bad_one_is_answered(camp: Camp) -> None:
     assert [it["text"] for it in inbox] == ["<b>home"]
 
 
-def test_a_death_in_mid_sending_leaves_one_input_at_most_in_doubt(camp: Camp) -> None:
+@pytest.mark.parametrize("loses_log", [False, True])
+def test_a_death_in_mid_sending_counts_no_input_twice(camp: Camp, loses_log: bool) -> None:
     camp.broker()
     crew, station = camp.subscribe(), Station("fleet/station-0")
     camp.gateway()
@@ -149,15 +148,19 @@ def test_a_death_in_mid_sending_leaves_one_input_at_most_in_doubt(camp: Camp) ->
     until(lambda: any(it["value"] for it in station.call("/v1/status")["input"]))
     camp.kill("gateway")
     camp.play(3)
-    camp.wipe_rover_0()
-    camp.stations(0)
+    if loses_log:
+        camp.wipe_rover_0()
+        camp.stations(0)
     camp.gateway()
 
     def fates() -> dict[str, str]:
         return {it["key"]: it["fate"] for it in map(json.loads, crew.texts(FATE)) if it["final"]}
 
     until(lambda: camp.play() and len(fates()) == 300)
-    assert 299 <= list(fates().values()).count("counted") <= camp.play()["sum"] <= 300
+    counted, total = list(fates().values()).count("counted"), camp.play()["sum"]
+    # With no log, nothing tells this gateway's state from a backup whose whole queue was sent.
+    assert set(fates().values()) <= {"counted", "unknown"} and counted <= total <= 300
+    assert loses_log or counted == 300
 
 
 def test_a_gateway_that_is_behind_leaves_the_newest_run_retained(camp: Camp) -> None:
@@ -189,7 +192,7 @@ def test_a_call_gets_its_own_answer_and_can_be_repeated_after_a_lost_disk(camp: 
     crew = camp.subscribe()
     camp.gateway()
     camp.logged("gateway", "broker is connected")
-    gateway = Gateway(camp.subscribe().client, station=0, timeout=150)
+    gateway = Gateway(client := camp.subscribe().client, station=0, timeout=150)
     station = Station("fleet/station-0", timeout=0, on_saved=(saved := list[object]()).append)
     while not saved:
         with pytest.raises(TimeoutError):
@@ -200,7 +203,7 @@ def test_a_call_gets_its_own_answer_and_can_be_repeated_after_a_lost_disk(camp: 
         first = pool.submit(gateway.add, 7, key="a")
         crew.wait(FATE, key="a", fate="waiting")
         with pytest.raises(Refused, match="another body"):
-            gateway.add(8, key="a")
+            Gateway(client, station=0, timeout=150).add(8, key="a")
         assert camp.play()["sum"] == 107 and first.result()["run"] == 0
         camp.wipe_rover_0()
         camp.stations(0)

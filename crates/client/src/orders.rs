@@ -227,6 +227,9 @@ impl Client {
             Err(Error::Refused(_)) => (self.status()?.last_run, true),
             Err(error) => return Err(error),
         };
+        // The clock may be ahead, and what is told must stay true if it is taken back.
+        let sure = (self.status()?.resend).map_or(last_run, |it| it.unanswered.checked_sub(1));
+        let (last_run, stale) = (last_run.min(sure), stale || sure < last_run);
         orders.sort_by_key(|order| (order.given.unwrap_or(order.run), order.place));
         let mut seen = HashSet::new();
         orders.retain(|order| seen.insert(order.identity()));

@@ -1,29 +1,35 @@
 //! What goes to the broker, and what comes from it.
 //!
 //! The archive is the queue of results, and two cursors point into it. That of
-//! `result` is in the store, and moves once the broker has acknowledged. That of `runs/N` is retained
+//! `result` is in the store, and moves once the broker has sent the results back. That of `runs/N` is retained
 //! at the broker, behind those runs: a broker that forgets them forgets it too, and gets them again.
 //!
 //! Other rovers' gateways share the topics of the fleet. One that is behind leaves them be, and one
 //! that hears an older run there says its own again.
 
-use std::collections::HashMap;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use quiet_mesh_client::{Run, RunReport, RunStatus, StationId};
-use rumqttc::{Publish, QoS};
+use anyhow::{Result, ensure};
+use quiet_mesh_client::{Run, RunReport, RunStatus};
+use quiet_mesh_core::Stamp;
+use rumqttc::QoS;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::intake::{Batch, Origin};
 use crate::keys::Keys;
 use crate::link::{Broker, Link};
-use crate::request::{Kind, Request};
-use crate::store::Fatal;
+use crate::loss::Loss;
+use crate::probe::{Probes, lock};
+use crate::request::{Answer, Kind};
 use crate::view::Part;
+use crate::wire::Message;
 use crate::{Gateway, archive};
+
+/// About the most messages that one write saves.
+const MESSAGES: usize = 2048;
 
 /// The most reports that one cursor moves by at a time.
 const BATCH: usize = 64;
@@ -35,13 +41,18 @@ const IDLE: Duration = Duration::from_millis(100);
 
 struct Session<'a> {
     gateway: &'a Gateway,
-    link: Link,
+    link: Link<'a>,
+    probes: Probes<'a>,
     /// What the topics of the fleet begin with, and those of this station.
     fleet: &'a str,
     own: String,
-    station: StationId,
-    /// The last committed result that another gateway has published.
-    other: Option<RunReport>,
+    /// Whether no gateway of any fleet had used this station's topics before.
+    is_first: bool,
+    /// When the gateway last had all that the broker held for it, and the name of that in the store.
+    heard: Stamp,
+    heard_mark: String,
+    /// The newest committed result that any gateway has published. This one's state may be a backup.
+    published: Option<RunReport>,
     /// The name in the store of `results`.
     mark: String,
     results: Results,
@@ -72,54 +83,53 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
     };
     let own = format!("{}/station/{station}", broker.prefix);
     // Every broker takes an id of 23 letters and digits.
-    let id = format!(
-        "quietmesh{:.14}",
-        blake3::hash(format!("{fleet} {own}").as_bytes()).to_hex()
+    let hash = blake3::hash(format!("{fleet} {own}").as_bytes()).to_hex();
+    let (id, probe_id) = (
+        format!("quietmesh{hash:.14}"),
+        format!("quietmesh{hash:.13}p"),
     );
-    let mark = format!("result/{}:{}/{}", broker.host, broker.port, broker.prefix);
+    let [mark, heard_mark] = ["result", "heard"]
+        .map(|it| format!("{it}/{}:{}/{}", broker.host, broker.port, broker.prefix));
     if broker.lock.get().is_none() {
-        _ = broker.lock.set(lock(&id, broker)?);
+        let host = broker.host.replace("localhost", "127.0.0.1");
+        _ = broker
+            .lock
+            .set(lock(&format!("{id} {host} {}", broker.port))?);
     }
+    let results: Results = gateway.store.get(&mark)?.unwrap_or_default();
+    let after_results = (results.newest.as_ref()).map(|it| Stamp {
+        epoch: 0,
+        run: it.run + 1,
+    });
+    let heard = gateway.store.get(&heard_mark)?.or(after_results);
     let mut session = Session {
         gateway,
+        probes: Probes::knock(broker, &probe_id, format!("{own}/probe")),
         link: Link::open(broker, &id, &format!("{own}/online"))?,
         fleet: &broker.prefix,
         own,
-        station,
-        other: None,
-        results: gateway.store.get(&mark)?.unwrap_or_default(),
+        is_first: true,
+        heard: heard.unwrap_or_default(),
+        heard_mark,
+        published: None,
+        results,
         mark,
         has_retained: false,
         said: HashMap::new(),
         answered: HashMap::new(),
         view_edition: None,
     };
-    let mut next_run = session.greet()?;
-    let mut keys = session.keys(fleet)?;
-    gateway.view().report(Part::Broker, None);
-    loop {
-        session.take_messages(&mut keys)?;
-        session.publish_fates()?;
-        let is_behind = session.publish_results()? | session.publish_runs(&mut next_run)?;
-        session.publish_state()?;
-        let dropped = Some(session.link.dropped().join(", ")).filter(|it| !it.is_empty());
-        let advice = |it| format!("{it}. Mend its access list, and restart the gateway");
-        gateway.view().report(Part::Topics, dropped.map(advice));
-        let wait = if is_behind { Duration::ZERO } else { IDLE };
-        session.link.listen(wait, |it| !it.inbox.is_empty())?;
+    if !session.link.has_session {
+        if heard.is_some() {
+            gateway.note_loss(Loss::Session)?;
+        }
+        session.note_heard()?;
     }
-}
-
-/// A broker gives the connection of an `id` to whoever comes last. A rover's gateways are all on its
-/// machine, so a socket's name there keeps the second away, and goes with its process.
-fn lock(id: &str, broker: &Broker) -> Result<UnixDatagram> {
-    let host = broker.host.replace("localhost", "127.0.0.1");
-    let name = blake3::hash(format!("{id} {host} {}", broker.port).as_bytes());
-    match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name.as_bytes())?) {
-        Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => bail!(Fatal(
-            "another gateway of this rover uses that broker: stop it, or give another --mqtt-prefix".into()
-        )),
-        bound => Ok(bound?),
+    // The backlog comes before the answer, and so does not crowd out what the greeting asks for.
+    let queued = ["probe", "input", "order"].map(|it| session.topic(it));
+    session.link.subscribe(&queued, QoS::AtLeastOnce)?;
+    loop {
+        session.publish_from_store(&fleet)?;
     }
 }
 
@@ -128,33 +138,62 @@ impl<'a> Session<'a> {
         format!("{}/{name}", self.own)
     }
 
-    /// Subscribes, and returns how far the broker has the archive.
+    /// Goes on from what the broker is known to have, until a topic that it dropped comes to work.
+    fn publish_from_store(&mut self, fleet: &str) -> Result<()> {
+        self.results = self.gateway.store.get(&self.mark)?.unwrap_or_default();
+        (self.link.is_mended, self.has_retained, self.view_edition) = (false, false, None);
+        (self.said, self.answered) = Default::default();
+        let mut next_run = self.greet()?;
+        self.said.insert(self.topic("online"), true.into());
+        let mut keys = self.keys(fleet.to_owned())?;
+        // A fleet with no session may be new here, and the keys another's.
+        if keys.forgotten > 0 && self.link.has_session {
+            self.gateway.note_loss(Loss::State)?;
+        }
+        self.share(&mut keys)?;
+        self.gateway.view().report(Part::Broker, None);
+        while !self.link.is_mended {
+            self.take_messages(&mut keys)?;
+            self.publish_fates()?;
+            let is_behind = self.publish_results()? | self.publish_runs(&mut next_run)?;
+            self.publish_state()?;
+            self.link.retest()?;
+            self.link.confirm()?;
+            let probes = self.probes.are_denied().then_some(&*self.probes.topic);
+            let dropped = Vec::from_iter(self.link.dropped().chain(probes)).join(", ");
+            let advice =
+                format!("{dropped}. Mend its access list, or its limit on a message's length");
+            (self.gateway.view()).report(Part::Topics, (!dropped.is_empty()).then_some(advice));
+            let wait = if is_behind { Duration::ZERO } else { IDLE };
+            self.link.listen(wait, |it| !it.inbox.is_empty())?;
+        }
+        Ok(())
+    }
+
+    /// Subscribes to what it publishes, and returns how far the broker has the archive.
     fn greet(&mut self) -> Result<usize> {
-        let [cursor, online, input, order] =
-            ["cursor", "online", "input", "order"].map(|it| self.topic(it));
-        let link = &mut self.link;
+        let own = ["cursor", "online", "fate", "alarms", "keys/+"].map(|it| self.topic(it));
+        let shared = ["result", "rows", "fence"].map(|it| format!("{}/{it}", self.fleet));
+        let ([cursor, online, ..], link) = (&own, &mut self.link);
         // At QoS 0, these do not queue behind inputs that are not yet acknowledged.
-        for name in ["cursor", "online", "fate", "alarms", "keys/+"] {
-            link.subscribe(&format!("{}/{name}", self.own), QoS::AtMostOnce)?;
-        }
-        for name in ["result", "rows", "fence"] {
-            link.subscribe(&format!("{}/{name}", self.fleet), QoS::AtMostOnce)?;
-        }
-        link.subscribe(&input, QoS::AtLeastOnce)?;
-        link.subscribe(&order, QoS::AtLeastOnce)?;
-        // A broker also acknowledges what its access list drops, so only the echo shows that it
-        // takes ours. What it has retained comes before that.
-        link.publish(&online, true, "true")?;
-        let is_echo = |it: &Publish| it.topic == online && !it.retain && it.payload == "true";
-        link.wait_until(
-            "it drops the gateway's messages: see its access list",
-            |it| it.inbox.iter().any(is_echo),
-        )?;
-        if link.has_session == Some(false) && self.results.next > 0 {
+        link.subscribe(&[&own[..], &shared].concat(), QoS::AtMostOnce)?;
+        // What it has retained comes before the echo.
+        link.publish(online, true, "true")?;
+        link.confirm()?;
+        ensure!(
+            link.dropped().all(|it| it != online),
+            "it drops the gateway's messages: see its access list"
+        );
+        if !link.has_session && self.results.next > 0 {
             link.listen(GRACE, |_| false)?;
         }
-        let kept = link.inbox.iter().find(|it| it.topic == cursor);
-        let kept = kept.and_then(|it| serde_json::from_slice(&it.payload).ok());
+        let kept = |topic: &str| {
+            link.inbox
+                .iter()
+                .rfind(|it| it.is_replay && it.topic == topic)
+        };
+        self.is_first &= kept(online).is_none();
+        let kept = kept(cursor).and_then(|it| serde_json::from_slice(&it.payload).ok());
         let (next, last): (usize, String) = kept.unwrap_or_default();
         let ours = archive::read(&self.gateway.store, next.saturating_sub(1), 1)?;
         Ok(if ours.first().map(digest) == Some(last) {
@@ -166,79 +205,151 @@ impl<'a> Session<'a> {
 
     /// The store's keys, with those that came with the greeting.
     fn keys(&self, fleet: String) -> Result<Keys<'a>> {
-        let pages = self.link.inbox.iter().filter_map(|it| {
-            let number = it.topic.strip_prefix(&self.topic("keys/"))?.parse().ok()?;
-            Some((number, serde_json::from_slice(&it.payload).ok()?))
-        });
+        let pages = self
+            .link
+            .inbox
+            .iter()
+            .filter(|it| it.is_replay)
+            .filter_map(|it| {
+                let number = it.topic.strip_prefix(&self.topic("keys/"))?.parse().ok()?;
+                Some((number, serde_json::from_slice(&it.payload).ok()?))
+            });
         Keys::load(&self.gateway.store, fleet, pages.collect())
+    }
+
+    /// The latest time that is known to have come. No wrong clock can have put a committed run too late.
+    fn now(&self) -> Stamp {
+        let told = *self.gateway.now();
+        let published = self.published.as_ref().filter(|_| {
+            (self.results.newest.as_ref()).map_or(self.link.has_session && told.run == 0, |own| {
+                self.later_run(own).is_some()
+            })
+        });
+        let committed = self
+            .results
+            .newest
+            .iter()
+            .chain(published)
+            .map(|it| it.run + 1);
+        Stamp {
+            epoch: if told == Stamp::default() {
+                self.heard.epoch
+            } else {
+                told.epoch
+            },
+            run: committed.fold(told.run.max(self.heard.run), Run::max),
+        }
+    }
+
+    fn note_heard(&mut self) -> Result<()> {
+        self.heard = self.now();
+        self.gateway.store.set(&self.heard_mark, &self.heard)
     }
 
     /// The broker has a key before the store has its request, and forgets the message only after that.
     fn take_messages(&mut self, keys: &mut Keys) -> Result<()> {
         self.link
-            .listen(Duration::ZERO, |it| it.inbox.len() >= BATCH)?;
+            .listen(Duration::ZERO, |it| it.inbox.len() >= MESSAGES)?;
+        let has_requests = self.link.inbox.iter().any(|it| self.kind(it).is_some());
+        if has_requests {
+            self.gateway.ask_the_time()?;
+        }
+        self.probes.send_if_due(&mut self.link, has_requests)?;
         let messages = std::mem::take(&mut self.link.inbox);
-        let mut requests = Vec::from_iter(messages.iter().filter_map(|it| self.request(it)));
-        // No wrong clock can have put a committed run too late.
-        let run = self.results.newest.as_ref().map_or(0, |it| it.run + 1);
-        for request in requests.iter_mut().flatten() {
-            (keys.note(request, run)).inspect(|&since| request.resume(since));
+        for message in &messages {
+            self.compare(message);
         }
-        for (number, page) in keys.save()? {
-            (self.link).retain_under(
-                &self.topic("keys"),
-                number.into(),
-                serde_json::to_vec(page)?,
-            )?;
-        }
-        if !requests.is_empty() {
-            self.link.flush()?;
-        }
-        for request in requests {
-            if let Some(answer) =
-                request.map_or_else(|it| Ok(Some(it)), |it| self.gateway.requests.take(it))?
-            {
-                (self.link).publish_watched(&self.topic("fate"), false, answer)?;
+        let mut batch = Batch::new(self.now(), self.gateway.next_run.load(Relaxed));
+        for message in &messages {
+            if let Some(kind) = self.kind(message) {
+                self.probes.hear_request();
+                let origin = Origin {
+                    waited_since: self.probes.is_in_backlog().then_some(self.heard),
+                    may_be_foreign: message.is_replay && !self.is_first,
+                };
+                batch.add(
+                    (kind, &message.payload),
+                    origin,
+                    &self.gateway.requests,
+                    keys,
+                )?;
+            } else if message.topic == self.probes.topic && self.probes.hear(message) {
+                self.gateway.note_loss(Loss::Queue)?;
             }
         }
-        for message in messages {
-            self.compare(&message);
-            self.link.acknowledge(&message)?;
+        self.share(keys)?;
+        if !batch.new.is_empty() {
+            self.gateway.requests.take(batch.new, keys)?;
+        }
+        // An answer that ends the connection must not bring its message back.
+        messages
+            .iter()
+            .for_each(|it| self.link.wire.acknowledge(it));
+        (batch.answers.into_iter()).try_for_each(|it| self.answer(it))?;
+        if !self.probes.is_in_backlog() && self.gateway.now().run > 0 && self.heard != self.now() {
+            self.note_heard()?;
         }
         Ok(())
     }
 
-    fn request(&self, message: &Publish) -> Option<Result<Request, String>> {
-        let kind = match message.topic.strip_prefix(&self.own)? {
-            "/input" => Kind::Input,
-            "/order" => Kind::Order,
-            _ => return None,
-        };
-        // An empty message is how a retained one is cleared.
-        (!message.payload.is_empty()).then(|| Request::parse(kind, &message.payload))
+    /// Gives the store and the broker the keys that they lack.
+    fn share(&mut self, keys: &mut Keys) -> Result<()> {
+        for (number, page) in keys.save()? {
+            let topic = self.topic(&format!("keys/{number}"));
+            self.link.publish(&topic, true, serde_json::to_vec(page)?)?;
+        }
+        self.link.confirm()
     }
 
-    /// Sees whether a message on a topic of the fleet is behind this gateway's.
-    fn compare(&mut self, message: &Publish) -> Option<()> {
+    /// Which request a message is, if any. An empty one is how a retained message is cleared.
+    fn kind(&self, message: &Message) -> Option<Kind> {
+        match message.topic.strip_prefix(&self.own)? {
+            _ if message.payload.is_empty() => None,
+            "/input" => Some(Kind::Input),
+            "/order" => Some(Kind::Order),
+            _ => None,
+        }
+    }
+
+    fn answer(&mut self, answer: Answer) -> Result<()> {
+        let topic = self.topic("fate");
+        self.link
+            .publish(&topic, false, answer.within(self.link.room(&topic)))
+    }
+
+    /// Sees whether a message on a retained topic is behind this gateway's.
+    fn compare(&mut self, message: &Message) -> Option<()> {
         if message.topic.strip_prefix(self.fleet)? == "/result" {
             let it: RunReport = serde_json::from_slice(&message.payload).ok()?;
-            if it.station != self.station && it.status == RunStatus::Committed {
-                self.has_retained &= Some(it.run) >= self.results.newest.as_ref().map(|it| it.run);
-                self.other = Some(it);
+            if it.status == RunStatus::Committed {
+                let own = self.results.newest.as_ref();
+                self.has_retained &=
+                    own.is_none_or(|own| it.run >= own.run || it.station == own.station);
+                if self.later_run(&it).is_none() {
+                    self.published = Some(it);
+                }
             }
-        } else if self.said.get(&message.topic)?["run"].as_u64()?
-            > serde_json::from_slice::<Value>(&message.payload).ok()?["run"].as_u64()?
-        {
+            return Some(());
+        }
+        let said = self.said.get(&message.topic)?;
+        let heard: Value = serde_json::from_slice(&message.payload).ok()?;
+        // The last will of an earlier connection may come late.
+        if heard == false || said["run"].as_u64()? > heard["run"].as_u64()? {
             self.said.remove(&message.topic);
             self.view_edition = None;
         }
         Some(())
     }
 
-    /// Another gateway's run, if it is later than `report`. Last year's fleet has only a higher number.
+    /// The newest run that is published, if it is later than `report`. Last year's fleet has a higher
+    /// number too, but an earlier time, and a run that this one has yet to reach.
     fn later_run(&self, report: &RunReport) -> Option<Run> {
-        let other = self.other.as_ref()?;
-        (other.run > report.run && other.started_at >= report.started_at).then_some(other.run)
+        let other = self.published.as_ref().filter(|it| it.run > report.run)?;
+        let is_older = other
+            .started_at
+            .zip(report.started_at)
+            .is_some_and(|it| it.0 < it.1);
+        (!is_older || other.run < self.gateway.now().run).then_some(other.run)
     }
 
     fn publish_fates(&mut self) -> Result<()> {
@@ -247,16 +358,13 @@ impl<'a> Session<'a> {
         let (news, mut over) = (Vec::from_iter(news.cloned()), Vec::new());
         drop(open);
         for request in news {
-            (self.link).publish_watched(&self.topic("fate"), false, request.answer())?;
+            self.answer(request.answer())?;
             over.extend(request.is_over.then_some(request.place));
-            match request.is_over {
-                true => self.answered.remove(&request.place),
-                false => self.answered.insert(request.place, request.news),
-            };
+            self.answered.insert(request.place, request.news);
         }
-        if !over.is_empty() {
-            self.link.flush()?;
+        if !over.is_empty() && self.link.has_all(&self.topic("fate"))? {
             self.gateway.requests.close(&over)?;
+            over.iter().for_each(|it| _ = self.answered.remove(it));
         }
         Ok(())
     }
@@ -270,7 +378,7 @@ impl<'a> Session<'a> {
             let newest = self.results.newest.as_ref().map(|it| it.run);
             let is_newest = report.status == RunStatus::Committed && Some(report.run) >= newest;
             let retain = is_newest && self.later_run(report).is_none();
-            (self.link).publish_watched(&topic, retain, serde_json::to_vec(report)?)?;
+            (self.link).publish(&topic, retain, serde_json::to_vec(report)?)?;
             if is_newest {
                 (self.results.newest, self.has_retained) = (Some(report.clone()), retain);
             }
@@ -279,12 +387,11 @@ impl<'a> Session<'a> {
             && self.later_run(newest).is_none()
         {
             self.link
-                .publish_watched(&topic, true, serde_json::to_vec(newest)?)?;
+                .publish(&topic, true, serde_json::to_vec(newest)?)?;
             self.has_retained = true;
         }
-        if !reports.is_empty() {
-            self.link.flush()?;
-            self.results.next += reports.len();
+        self.results.next += reports.len();
+        if !reports.is_empty() && self.link.has_all(&topic)? {
             self.gateway.store.set(&self.mark, &self.results)?;
         }
         Ok(!reports.is_empty())
@@ -293,19 +400,43 @@ impl<'a> Session<'a> {
     /// Returns whether there may be more.
     fn publish_runs(&mut self, next: &mut usize) -> Result<bool> {
         let reports = archive::read(&self.gateway.store, *next, BATCH)?;
+        let Some(last) = reports.last() else {
+            return Ok(false);
+        };
+        // A subscription to them all would bring every run that is retained.
         let runs = self.topic("runs");
+        let topic = |it: &RunReport| format!("{runs}/{}", it.run);
+        let topics = Vec::from_iter(BTreeSet::from_iter(reports.iter().map(topic)));
+        self.link.subscribe(&topics, QoS::AtMostOnce)?;
+        // What is retained there comes before the answer to this.
+        self.link
+            .subscribe(&[self.topic("cursor")], QoS::AtMostOnce)?;
         for report in &reports {
-            (self.link).retain_under(&runs, report.run, serde_json::to_vec(report)?)?;
-        }
-        if let Some(last) = reports.last() {
-            self.link.flush()?;
-            *next += reports.len();
-            let has_runs = !self.link.dropped().iter().any(|it| it.starts_with(&runs));
-            let cursor = json!([if has_runs { *next } else { 0 }, digest(last)]).to_string();
+            // A rover that has lost its store learns runs that it had committed.
+            let kept = self
+                .link
+                .inbox
+                .iter()
+                .rfind(|it| it.is_replay && it.topic == topic(report));
+            let kept = kept.and_then(|it| serde_json::from_slice::<RunReport>(&it.payload).ok());
+            if report.status == RunStatus::NoRecord
+                && self.link.has_session
+                && kept.is_some_and(|it| {
+                    it.status == RunStatus::Committed && it.decision() == report.decision()
+                })
+            {
+                continue;
+            }
             self.link
-                .publish_watched(&self.topic("cursor"), true, cursor)?;
+                .publish(&topic(report), true, serde_json::to_vec(report)?)?;
         }
-        Ok(!reports.is_empty())
+        *next += reports.len();
+        if self.link.has_all(&runs)? {
+            let cursor = json!([*next, digest(last)]).to_string();
+            self.link.publish(&self.topic("cursor"), true, cursor)?;
+        }
+        topics.iter().for_each(|it| self.link.wire.unsubscribe(it));
+        Ok(true)
     }
 
     fn publish_state(&mut self) -> Result<()> {
@@ -322,13 +453,14 @@ impl<'a> Session<'a> {
             (format!("{}/rows", self.fleet), json!(view.rows)),
             (format!("{}/fence", self.fleet), json!(fence)),
             (self.topic("alarms"), json!(view.alarms())),
+            (self.topic("online"), true.into()),
         ];
         drop(view);
         let later_run = (self.results.newest.as_ref()).and_then(|it| self.later_run(it));
         for (topic, value) in state.into_iter().filter(|it| !it.1.is_null()) {
             let is_old = value["run"].as_u64().is_some_and(|it| Some(it) < later_run);
             if !is_old && self.said.get(&topic) != Some(&value) {
-                self.link.publish_watched(&topic, true, value.to_string())?;
+                self.link.publish(&topic, true, value.to_string())?;
                 self.said.insert(topic, value);
             }
         }

@@ -1,19 +1,47 @@
-//! Every input's key that the rover's gateways have taken. The store and the broker each have all of them,
+//! Every key that the rover's gateways have taken. The store and the broker each have all of them,
 //! and give the other what it lacks, so a key is known for a repeat after the rover's whole disk is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use quiet_mesh_client::Run;
-use serde_json::json;
+use quiet_mesh_core::Stamp;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use crate::request::{Kind, Request};
 use crate::store::Store;
 
 const ARRIVING: &str = "arriving";
 
-/// The hashes with the same first byte, each with the earliest run that could have counted its input.
-pub(crate) type Page = BTreeMap<String, Run>;
+/// The hashes with the same first byte, each with the earliest time at which it can have been sent.
+pub(crate) type Page = BTreeMap<String, Since>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Since {
+    /// In epoch 0, or in one that was not noted.
+    Run(Run),
+    RunAndEpoch(Run, u32),
+}
+
+impl From<Since> for Stamp {
+    fn from(since: Since) -> Self {
+        match since {
+            Since::Run(run) => Stamp { epoch: 0, run },
+            Since::RunAndEpoch(run, epoch) => Stamp { epoch, run },
+        }
+    }
+}
+
+impl From<Stamp> for Since {
+    fn from(Stamp { epoch, run }: Stamp) -> Self {
+        match epoch {
+            0 => Since::Run(run),
+            _ => Since::RunAndEpoch(run, epoch),
+        }
+    }
+}
 
 pub(crate) struct Keys<'a> {
     store: &'a Store,
@@ -21,8 +49,10 @@ pub(crate) struct Keys<'a> {
     pages: BTreeMap<u8, Page>,
     /// The pages that the broker or the store may lack something of.
     changed: BTreeSet<u8>,
-    /// New keys whose requests are yet to be saved. A death in between leaves no doubt about them.
-    pub arriving: BTreeSet<String>,
+    /// The hashes of new keys whose requests are yet to be saved.
+    arriving: BTreeSet<String>,
+    /// How many of the broker's keys the store lacked.
+    pub forgotten: usize,
 }
 
 impl<'a> Keys<'a> {
@@ -36,17 +66,19 @@ impl<'a> Keys<'a> {
             pages,
             changed,
             arriving: store.get(ARRIVING)?.unwrap_or_default(),
+            forgotten: 0,
         };
         if saved.is_empty() {
             let taken = [store.under::<Request>("open/")?, store.under("closed/")?];
-            (taken.iter().flatten()).for_each(|it| _ = keys.note(it, 0));
+            (taken.iter().flatten()).for_each(|it| keys.note(it, Stamp::default()));
             keys.arriving.clear();
         }
         for (&number, page) in &retained {
             let own = keys.pages.entry(number).or_default();
-            for (hash, &run) in page {
-                let first = own.entry(hash.clone()).or_insert(run);
-                *first = run.min(*first);
+            for (hash, &since) in page {
+                keys.forgotten += usize::from(!own.contains_key(hash));
+                let first = own.entry(hash.clone()).or_insert(since);
+                *first = std::cmp::min_by_key(*first, since, |&it| Stamp::from(it).run);
             }
         }
         let lacking = (keys.pages.iter())
@@ -55,20 +87,37 @@ impl<'a> Keys<'a> {
         Ok(keys)
     }
 
-    /// Notes an input that no run before `run` can count. If its key is known, this returns the run that it has.
-    pub fn note(&mut self, request: &Request, run: Run) -> Option<Run> {
-        let hash = blake3::hash(json!([self.fleet, request.key]).to_string().as_bytes());
-        let (number, hash) = (hash.as_bytes()[0], &hash.to_hex()[2..16]);
-        let known = self.pages.get(&number).and_then(|it| it.get(hash)).copied();
-        if known.is_none() && request.kind == Kind::Input {
-            self.pages
-                .entry(number)
-                .or_default()
-                .insert(hash.into(), run);
-            self.changed.insert(number);
-            self.arriving.insert(request.key.clone());
-        }
-        known.filter(|_| !self.arriving.contains(&request.key))
+    /// A key's page, and its name there.
+    fn hash(&self, request: &Request) -> (u8, String) {
+        let named = match request.kind {
+            Kind::Input => json!([self.fleet, request.key]),
+            Kind::Order => json!([self.fleet, request.key, request.kind]),
+        };
+        let hash = blake3::hash(named.to_string().as_bytes());
+        (hash.as_bytes()[0], hash.to_hex()[2..16].to_owned())
+    }
+
+    /// When a request's key first came, if it is known.
+    pub fn since(&self, request: &Request) -> Option<Stamp> {
+        let (number, hash) = self.hash(request);
+        Some((*self.pages.get(&number)?.get(&hash)?).into())
+    }
+
+    /// Whether this store noted its key, and did not get to save it.
+    pub fn is_arriving(&self, request: &Request) -> bool {
+        self.arriving.contains(&self.hash(request).1)
+    }
+
+    /// Notes a new key, which has come no earlier than `now`.
+    pub fn note(&mut self, request: &Request, now: Stamp) {
+        let (number, hash) = self.hash(request);
+        self.pages
+            .entry(number)
+            .or_default()
+            .entry(hash.clone())
+            .or_insert(now.into());
+        self.changed.insert(number);
+        self.arriving.insert(hash);
     }
 
     /// Saves the pages that have changed, and returns them for the broker.
@@ -76,10 +125,20 @@ impl<'a> Keys<'a> {
         let changed = std::mem::take(&mut self.changed).into_iter();
         let pages = Vec::from_iter(changed.map(|it| (it, &self.pages[&it])));
         if !pages.is_empty() {
+            // Before they were hashes, these were all the keys that had ever come.
+            (self.arriving).retain(|hash| self.pages.values().any(|it| it.contains_key(hash)));
             let changes = pages.iter().map(|it| (format!("keys/{}", it.0), json!(it)));
             (self.store).change(changes.chain([(ARRIVING.into(), json!(self.arriving))]))?;
         }
         Ok(pages)
+    }
+
+    /// What to write together with these `requests`.
+    pub fn have_arrived(&mut self, requests: &[Request]) -> (String, Value) {
+        for request in requests {
+            self.arriving.remove(&self.hash(request).1);
+        }
+        (ARRIVING.into(), json!(self.arriving))
     }
 }
 
@@ -87,32 +146,45 @@ impl<'a> Keys<'a> {
 mod tests {
     use super::*;
 
+    const NOW: Stamp = Stamp { epoch: 2, run: 7 };
+
+    fn input() -> Request {
+        Request::parse(Kind::Input, br#"{"add": 5, "key": "a"}"#).unwrap()
+    }
+
     #[test]
     fn a_key_whose_request_was_never_saved_is_new_only_to_the_same_store() {
         let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let stores = folders.each_ref().map(|it| Store::open(it.path()).unwrap());
-        let request = Request::parse(Kind::Input, br#"{"add": 5, "key": "a"}"#).unwrap();
         let mut keys = Keys::load(&stores[0], String::new(), BTreeMap::new()).unwrap();
-        keys.note(&request, 7);
+        keys.note(&input(), NOW);
         let pages = BTreeMap::from_iter(keys.save().unwrap().iter().map(|it| (it.0, it.1.clone())));
-        let load = |store| Keys::load(store, String::new(), pages.clone()).unwrap();
+        let known = |store| {
+            let keys = Keys::load(store, String::new(), pages.clone()).unwrap();
+            (
+                keys.since(&input()),
+                keys.is_arriving(&input()),
+                keys.forgotten,
+            )
+        };
         assert_eq!(
-            stores.each_ref().map(|it| load(it).note(&request, 9)),
-            [None, Some(7)]
+            stores.each_ref().map(known),
+            [(Some(NOW), true, 0), (Some(NOW), false, 1)]
         );
+        stores[0].change([keys.have_arrived(&[input()])]).unwrap();
+        assert_eq!(known(&stores[0]), (Some(NOW), false, 0));
     }
 
     #[test]
     fn a_store_with_no_pages_gives_the_broker_the_keys_of_its_requests() {
         let folder = tempfile::tempdir().unwrap();
         let store = Store::open(folder.path()).unwrap();
-        let request = Request::parse(Kind::Input, br#"{"add": 5, "key": "a"}"#).unwrap();
-        store.set(r#"closed/["input","a"]"#, &request).unwrap();
+        store.set(r#"closed/["input","a"]"#, &input()).unwrap();
         let load = |fleet: &str| Keys::load(&store, fleet.into(), BTreeMap::new()).unwrap();
         assert_eq!(load("ours").save().unwrap().len(), 1);
         assert_eq!(
-            ["ours", "other"].map(|it| load(it).note(&request, 7)),
-            [Some(0), None]
+            ["ours", "other"].map(|it| load(it).since(&input())),
+            [Some(Stamp::default()), None]
         );
     }
 }

@@ -7,27 +7,34 @@
 
 mod archive;
 mod broker;
+mod intake;
 mod keys;
 mod link;
+mod loss;
 mod metrics;
 mod options;
 mod page;
 mod peer;
+mod probe;
 mod request;
 mod requests;
 mod store;
+mod tls;
 mod view;
 mod web;
+mod wire;
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{panic, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use quiet_mesh_client::{Client, StationId, Status};
-use quiet_mesh_core::Role;
+use quiet_mesh_client::{Client, StationId, Status, Timestamp};
+use quiet_mesh_core::{Role, Run, Stamp, Time};
 use tokio::signal::unix::{SignalKind, signal};
 
+use loss::{LOSSES, Loss};
 pub use options::Options;
 use requests::Requests;
 use store::{Fatal, Store};
@@ -35,6 +42,9 @@ use view::{Part, View};
 
 /// How long a part that has failed waits before it begins again.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// How long the broker's messages may wait for the station to tell the time.
+const GLANCE: Duration = Duration::from_millis(200);
 
 /// The setting that ties the store to one station of one fleet.
 const ROVER: &str = "rover";
@@ -44,6 +54,10 @@ struct Gateway {
     store: Arc<Store>,
     requests: Requests,
     view: Mutex<View>,
+    /// The station's epoch, and a run that cannot have started before it last answered.
+    now: Mutex<Stamp>,
+    /// The next run by its clock at that time, which may be unproven.
+    next_run: AtomicU64,
 }
 
 impl Gateway {
@@ -58,7 +72,16 @@ impl Gateway {
 
     /// The station's status. At another station, the store's open inputs would count a second time.
     fn status(&self) -> Result<Status> {
-        let status = self.station.status()?;
+        self.heed(self.station.status()?)
+    }
+
+    /// Brings [`Self::now`] up to date, unless the station is slow to answer.
+    fn ask_the_time(&self) -> Result<()> {
+        let status = self.station.clone().with_timeout(GLANCE).status();
+        status.map_or(Ok(()), |it| self.heed(it).map(drop))
+    }
+
+    fn heed(&self, status: Status) -> Result<Status> {
         ensure!(
             status.role != Role::Relay,
             Fatal("this station is a relay, which knows no results: name a rover's folder".into())
@@ -74,7 +97,23 @@ impl Gateway {
                 ))
             ),
         }
+        let mut now = self.now();
+        now.epoch = status.epoch;
+        now.run = status.resend.as_ref().map_or(now.run, |it| it.unanswered);
+        drop(now);
+        next_run(&status).inspect(|&run| self.next_run.store(run, Relaxed));
         Ok(status)
+    }
+
+    fn now(&self) -> MutexGuard<'_, Stamp> {
+        self.now.lock().expect("a panic ends the gateway")
+    }
+
+    fn note_loss(&self, loss: Loss) -> Result<()> {
+        let mut view = self.view();
+        view.losses.note(loss, Timestamp::now());
+        view.edition += 1;
+        self.store.set(LOSSES, &view.losses)
     }
 
     /// Does one part's `work` again whenever it fails, until waiting cannot help.
@@ -91,6 +130,10 @@ impl Gateway {
     }
 }
 
+fn next_run(status: &Status) -> Option<Run> {
+    status.clock.map(|it| Time::from(it).next_run())
+}
+
 /// Runs a gateway until SIGINT or SIGTERM. Any other death is just as safe.
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(options: Options) -> Result<()> {
@@ -104,7 +147,9 @@ pub async fn run(options: Options) -> Result<()> {
         .with_context(|| format!("cannot keep the gateway's state in {}", state.display()))?;
     let store = Arc::new(store);
     let gateway = Arc::new(Gateway {
-        station: Client::new(&options.folder),
+        station: Client::new(&options.folder).with_notes(None),
+        now: Mutex::default(),
+        next_run: AtomicU64::new(0),
         requests: Requests::open(store.clone())?,
         view: Mutex::new(View::load(&store)?),
         store,

@@ -1,30 +1,34 @@
-//! One connection to the broker. A new one shares nothing with the last, so all that it sends
-//! follows from the gateway's store.
+//! What one connection has published, and whether the broker has it.
+//!
+//! A broker may acknowledge what its access list drops, and may reload that list at any time. So the
+//! gateway subscribes to all that it publishes, and a message has arrived only once it has come back.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::unix::net::UnixDatagram;
 use std::sync::OnceLock;
-use std::sync::mpsc::{self, Receiver};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
-use rumqttc::{
-    Client, ConnectionError, Event, LastWill, MqttOptions, Packet, Publish, QoS,
-    SubscribeReasonCode, Transport,
-};
+use anyhow::{Result, ensure};
+use rumqttc::{QoS, Transport};
+
+use crate::probe::Prober;
+use crate::wire::{Heard, Message, PATIENCE, TooLarge, Wire};
 
 /// The most messages that wait for the broker's acknowledgement.
 const WINDOW: usize = 16;
 
-/// MQTT's own limit. Under a lower one, a long message would end each connection that it came on.
-const MAX_PACKET_BYTES: usize = 1 << 28;
-
-const PATIENCE: Duration = Duration::from_secs(60);
-
 /// How long after its acknowledgements a broker may take to send a message back.
-const ECHO_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const ECHO_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How often a topic that the broker drops is tried again.
+const RETEST: Duration = Duration::from_secs(3);
+
+/// The most that a packet adds to its topic and its payload.
+const HEADER_BYTES: usize = 10;
 
 pub(crate) struct Broker {
+    /// As the user gave it: an IPv6 address has its brackets.
     pub host: String,
     pub port: u16,
     pub prefix: String,
@@ -32,119 +36,159 @@ pub(crate) struct Broker {
     pub transport: Transport,
     /// Keeps the rover's other gateways from it.
     pub lock: OnceLock<UnixDatagram>,
+    pub prober: Prober,
+    /// The shortest payload for which it has ended a connection.
+    pub too_large: AtomicUsize,
 }
 
-pub(crate) struct Link {
-    client: Client,
-    events: Receiver<Result<Event, ConnectionError>>,
-    unacknowledged: usize,
-    /// Whether the broker had kept the gateway's subscriptions, once it has said.
-    pub has_session: Option<bool>,
-    pub inbox: VecDeque<Publish>,
-    /// The topics that it [watches](Self::publish_watched), and whether a message has come back on each.
-    echoes: BTreeMap<String, bool>,
+impl Broker {
+    pub fn bare_host(&self) -> &str {
+        self.host.trim_matches(['[', ']'])
+    }
 }
 
-impl Link {
+/// A message's topic and payload.
+type Sent = (String, Vec<u8>);
+
+pub(crate) struct Link<'a> {
+    broker: &'a Broker,
+    pub wire: Wire,
+    /// Whether the broker had kept the gateway's subscriptions.
+    pub has_session: bool,
+    max_packet_bytes: usize,
+    pub inbox: Vec<Message>,
+    subscribing: usize,
+    unacknowledged: VecDeque<Sent>,
+    unechoed: VecDeque<Sent>,
+    /// The [families](family) that have lost a message, each with its last, to try it with.
+    dropped: BTreeMap<String, Sent>,
+    retest_at: Instant,
+    /// Whether such a family has come to work. What it has lost is to be published again.
+    pub is_mended: bool,
+    /// The families with a message that the broker cannot take.
+    too_large: BTreeSet<String>,
+}
+
+/// A topic, less the number of one of many.
+fn family(topic: &str) -> &str {
+    topic
+        .trim_end_matches(|it: char| it.is_ascii_digit())
+        .trim_end_matches('/')
+}
+
+impl<'a> Link<'a> {
     /// Connects as `id`. When the connection ends, the broker publishes `false` as `online`.
-    pub fn open(broker: &Broker, id: &str, online: &str) -> Result<Self> {
-        let mut options = MqttOptions::new(id, &broker.host, broker.port);
-        options
-            .set_transport(broker.transport.clone())
-            .set_clean_session(false)
-            .set_manual_acks(true)
-            .set_keep_alive(PATIENCE / 2)
-            .set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES)
-            .set_last_will(LastWill::new(online, "false", QoS::AtLeastOnce, true));
-        if let Some((user, password)) = &broker.login {
-            options.set_credentials(user, password);
-        }
-        let (client, mut connection) = Client::new(options, WINDOW);
-        let network = &mut connection.eventloop.network_options;
-        network.set_tcp_nodelay(true);
-        network.set_connection_timeout(PATIENCE.as_secs() / 2);
-        let (sender, events) = mpsc::channel();
-        std::thread::spawn(move || {
-            for event in connection.iter() {
-                let is_last = event.is_err();
-                if sender.send(event).is_err() || is_last {
-                    break;
-                }
-            }
-        });
-        let mut link = Link {
-            client,
-            events,
-            unacknowledged: 0,
-            has_session: None,
-            inbox: VecDeque::new(),
-            echoes: BTreeMap::new(),
-        };
-        link.wait_until("it does not answer", |it| it.has_session.is_some())?;
-        Ok(link)
+    pub fn open(broker: &'a Broker, id: &str, online: &str) -> Result<Self> {
+        let (wire, terms) = Wire::open(broker, id, Some(online))?;
+        Ok(Link {
+            broker,
+            wire,
+            has_session: terms.has_session,
+            max_packet_bytes: terms.max_packet_bytes.map_or(usize::MAX, |it| it as usize),
+            inbox: Vec::new(),
+            subscribing: 0,
+            unacknowledged: VecDeque::new(),
+            unechoed: VecDeque::new(),
+            dropped: BTreeMap::new(),
+            retest_at: Instant::now(),
+            is_mended: false,
+            too_large: BTreeSet::new(),
+        })
     }
 
-    pub fn subscribe(&self, topic: &str, qos: QoS) -> Result<()> {
-        Ok(self.client.subscribe(topic, qos)?)
+    /// Returns once the broker has granted them all.
+    pub fn subscribe(&mut self, topics: &[String], qos: QoS) -> Result<()> {
+        self.subscribing += topics.len();
+        topics.iter().for_each(|it| self.wire.subscribe(it, qos));
+        self.wait_until("it does not answer", |it| it.subscribing == 0)
     }
 
+    /// The longest payload that the broker may take on `topic`.
+    pub fn room(&self, topic: &str) -> usize {
+        let told = self
+            .max_packet_bytes
+            .saturating_sub(topic.len() + HEADER_BYTES);
+        told.min(self.broker.too_large.load(Relaxed).saturating_sub(1))
+    }
+
+    /// Publishes on a topic that it has subscribed to at QoS 0. [`Self::confirm`] waits for the echo.
     pub fn publish(
         &mut self,
         topic: &str,
         retain: bool,
         payload: impl Into<Vec<u8>>,
     ) -> Result<()> {
-        self.wait_until("it acknowledges nothing", |it| it.unacknowledged < WINDOW)?;
-        self.unacknowledged += 1;
-        Ok(self
-            .client
-            .publish(topic, QoS::AtLeastOnce, retain, payload)?)
+        let sent = (topic.to_owned(), payload.into());
+        if sent.1.len() > self.room(topic) {
+            self.too_large.insert(family(topic).into());
+            return Ok(());
+        }
+        match self.dropped.get_mut(family(topic)) {
+            Some(last) => *last = sent.clone(),
+            None => self.unechoed.push_back(sent.clone()),
+        }
+        self.send(sent, retain)
     }
 
-    /// Publishes on a topic that it has subscribed to. A broker also acknowledges what its access list
-    /// drops, so the first message there waits to come back.
-    pub fn publish_watched(
-        &mut self,
-        topic: &str,
-        retain: bool,
-        payload: impl Into<Vec<u8>>,
-    ) -> Result<()> {
-        self.publish(topic, retain, payload)?;
-        if !self.echoes.contains_key(topic) {
-            self.echoes.insert(topic.into(), false);
-            self.flush()?;
-            self.listen(ECHO_PATIENCE, |it| it.echoes[topic])?;
+    /// Publishes, and looks for no echo.
+    pub fn send(&mut self, sent: Sent, retain: bool) -> Result<()> {
+        self.wait_until("it acknowledges nothing", |it| {
+            it.unacknowledged.len() < WINDOW
+        })?;
+        self.wire.publish(&sent.0, retain, sent.1.clone());
+        self.unacknowledged.push_back(sent);
+        Ok(())
+    }
+
+    /// Returns once each message has come back, or is taken to be dropped.
+    pub fn confirm(&mut self) -> Result<()> {
+        self.wait_until("it acknowledges nothing", |it| it.unacknowledged.is_empty())?;
+        // Once one topic is dropped, all is to be published again anyway.
+        let patience = if self.dropped.is_empty() {
+            ECHO_PATIENCE
+        } else {
+            ECHO_PATIENCE / 10
+        };
+        self.listen(patience, |it| it.unechoed.is_empty())?;
+        let lost = self.unechoed.drain(..);
+        (self.dropped).extend(lost.map(|it| (family(&it.0).to_owned(), it)));
+        Ok(())
+    }
+
+    /// Whether the broker has every message of a `family`, since all was last published again.
+    pub fn has_all(&mut self, family: &str) -> Result<bool> {
+        self.confirm()?;
+        Ok(!self.is_mended
+            && !self.dropped.contains_key(family)
+            && !self.too_large.contains(family))
+    }
+
+    /// Now and then, repeats the last message of each family that the broker drops.
+    pub fn retest(&mut self) -> Result<()> {
+        if Instant::now() >= self.retest_at {
+            self.retest_at = Instant::now() + RETEST;
+            for sent in Vec::from_iter(self.dropped.values().cloned()) {
+                self.send(sent, false)?;
+            }
         }
         Ok(())
     }
 
-    /// Retains one of the many topics under `family`. The first on this connection is watched for all.
-    pub fn retain_under(&mut self, family: &str, number: u64, payload: Vec<u8>) -> Result<()> {
-        let topic = format!("{family}/{number}");
-        if self.echoes.keys().any(|it| it.starts_with(family)) {
-            return self.publish(&topic, true, payload);
+    /// A topic of each family that has lost a message.
+    pub fn dropped(&self) -> impl Iterator<Item = &str> {
+        let last = self.dropped.values().map(|it| &it.0);
+        last.chain(&self.too_large).map(String::as_str)
+    }
+
+    fn wait_until(&mut self, otherwise: &str, is_done: impl Fn(&Self) -> bool) -> Result<()> {
+        // On a slow link, the answer may lie behind a long backlog.
+        while !is_done(self) {
+            let before = self.inbox.len();
+            ensure!(
+                self.listen(PATIENCE, &is_done)? || self.inbox.len() > before + WINDOW,
+                "{otherwise}"
+            );
         }
-        self.subscribe(&topic, QoS::AtMostOnce)?;
-        self.publish_watched(&topic, true, payload)
-    }
-
-    /// The watched topics on which nothing has come back.
-    pub fn dropped(&self) -> Vec<&str> {
-        Vec::from_iter(self.echoes.iter().filter(|it| !it.1).map(|it| &**it.0))
-    }
-
-    /// Returns once the broker has all that was published.
-    pub fn flush(&mut self) -> Result<()> {
-        self.wait_until("it acknowledges nothing", |it| it.unacknowledged == 0)
-    }
-
-    /// Lets the broker forget a message of the inbox.
-    pub fn acknowledge(&self, message: &Publish) -> Result<()> {
-        Ok(self.client.ack(message)?)
-    }
-
-    pub fn wait_until(&mut self, otherwise: &str, is_done: impl Fn(&Self) -> bool) -> Result<()> {
-        ensure!(self.listen(PATIENCE, is_done)?, "{otherwise}");
         Ok(())
     }
 
@@ -152,37 +196,59 @@ impl Link {
     pub fn listen(&mut self, wait: Duration, is_done: impl Fn(&Self) -> bool) -> Result<bool> {
         let began = Instant::now();
         while !is_done(self) {
-            let event = match self
-                .events
-                .recv_timeout(wait.saturating_sub(began.elapsed()))
-            {
-                Err(mpsc::RecvTimeoutError::Timeout) => return Ok(false),
-                event => event??,
-            };
-            let Event::Incoming(packet) = event else {
-                continue;
-            };
-            match packet {
-                Packet::ConnAck(ack) => self.has_session = Some(ack.session_present),
-                Packet::PubAck(_) => self.unacknowledged -= 1,
-                Packet::Publish(message) => {
-                    (self.echoes.get_mut(&message.topic).into_iter())
-                        .for_each(|it| *it |= !message.retain);
-                    self.inbox.push_back(message)
+            match self.wire.hear(wait.saturating_sub(began.elapsed())) {
+                Ok(None) => return Ok(false),
+                Ok(Some(heard)) => self.take(heard)?,
+                Err(error) => {
+                    if let Some(sent) = self
+                        .unacknowledged
+                        .front()
+                        .filter(|_| error.is::<TooLarge>())
+                    {
+                        self.broker.too_large.fetch_min(sent.1.len(), Relaxed);
+                    }
+                    return Err(error);
                 }
-                Packet::SubAck(ack) if ack.return_codes.contains(&SubscribeReasonCode::Failure) => {
-                    bail!("it refuses a subscription: see its access list")
-                }
-                _ => {}
             }
         }
         Ok(true)
     }
-}
 
-impl Drop for Link {
-    fn drop(&mut self) {
-        // It fails only if the connection is ending anyway.
-        let _ = self.client.try_disconnect();
+    fn take(&mut self, heard: Heard) -> Result<()> {
+        match heard {
+            Heard::Accepted(_) => {}
+            Heard::Subscribed { is_refused } => {
+                ensure!(
+                    !is_refused,
+                    "it refuses a subscription: see its access list"
+                );
+                self.subscribing = self.subscribing.saturating_sub(1);
+            }
+            Heard::Published { is_refused } => {
+                if let Some(sent) = self.unacknowledged.pop_front().filter(|_| is_refused)
+                    && self.stop_awaiting(|it| *it == sent)
+                {
+                    self.dropped.insert(family(&sent.0).into(), sent);
+                }
+            }
+            Heard::Message(message) => {
+                let is_echo = |it: &Sent| it.0 == message.topic && it.1 == message.payload;
+                let family = family(&message.topic);
+                if !message.is_replay
+                    && !self.stop_awaiting(is_echo)
+                    && self.dropped.get(family).is_some_and(is_echo)
+                {
+                    self.dropped.remove(family);
+                    self.is_mended = true;
+                }
+                self.inbox.push(message);
+            }
+        }
+        Ok(())
+    }
+
+    fn stop_awaiting(&mut self, is_it: impl Fn(&Sent) -> bool) -> bool {
+        let place = self.unechoed.iter().position(is_it);
+        place.and_then(|it| self.unechoed.remove(it)).is_some()
     }
 }

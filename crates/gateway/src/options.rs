@@ -3,18 +3,15 @@
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use quiet_mesh_client::{API_LOCK, SOCKET};
 use rumqttc::Transport;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
-use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::link::Broker;
+use crate::probe::Prober;
+use crate::tls;
 
 /// What `quiet-mesh gateway` takes.
 #[derive(Debug, clap::Args)]
@@ -112,56 +109,30 @@ impl Options {
             log::warn!("whoever hears the link to {host} can read the results: use mqtts://");
         }
         let password = self.mqtt_password_file.as_deref().map(secret).transpose()?;
+        let identity = self.mqtt_cert.as_deref().zip(self.mqtt_key.as_deref());
         Ok(Some(Broker {
             host: host.to_owned(),
             port,
             lock: Default::default(),
+            prober: Prober::new()?,
+            too_large: usize::MAX.into(),
             prefix: prefix.to_owned(),
             login: self
                 .mqtt_user
                 .clone()
                 .zip(Some(password.unwrap_or_default())),
             transport: match has_tls {
-                true => Transport::tls_with_config(self.client_tls()?.into()),
+                true => Transport::tls_with_config(
+                    tls::client(self.mqtt_ca.as_deref(), identity)?.into(),
+                ),
                 false => Transport::Tcp,
             },
         }))
     }
 
-    fn client_tls(&self) -> Result<ClientConfig> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(match &self.mqtt_ca {
-            Some(file) => certificates(file)?,
-            None => rustls_native_certs::load_native_certs().certs,
-        });
-        ensure!(
-            !roots.is_empty(),
-            "there is no authority to trust: give one as --mqtt-ca"
-        );
-        let config = ClientConfig::builder_with_provider(ciphers());
-        let config = config
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots);
-        Ok(match (&self.mqtt_cert, &self.mqtt_key) {
-            (Some(chain), Some(key)) => config
-                .with_client_auth_cert(certificates(chain)?, private_key(key)?)
-                .context("--mqtt-key does not suit --mqtt-cert")?,
-            _ => config.with_no_client_auth(),
-        })
-    }
-
     pub(crate) fn server_tls(&self) -> Result<Option<TlsAcceptor>> {
-        let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) else {
-            return Ok(None);
-        };
-        let config = ServerConfig::builder_with_provider(ciphers());
-        let config = config
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth();
-        let config = config.with_single_cert(certificates(chain)?, private_key(key)?);
-        Ok(Some(
-            Arc::new(config.context("--tls-key does not suit --tls-cert")?).into(),
-        ))
+        let identity = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
+        identity.map(tls::server).transpose()
     }
 }
 
@@ -170,44 +141,9 @@ pub(crate) fn is_loopback(host: &str) -> bool {
     host.eq_ignore_ascii_case("localhost") || address.is_ok_and(|it: IpAddr| it.is_loopback())
 }
 
-/// `ring` has no post-quantum key exchange, but every station loads this program, and AWS-LC is far larger.
-#[allow(deprecated)]
-fn ciphers() -> Arc<CryptoProvider> {
-    ring::default_provider().into()
-}
-
 /// A file's text, less the end of its line.
 pub(crate) fn secret(file: &Path) -> Result<String> {
     let text =
         fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     Ok(text.trim_end_matches(['\r', '\n']).to_owned())
-}
-
-fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let all: Result<Vec<_>, _> = CertificateDer::pem_file_iter(file).and_then(Iterator::collect);
-    let all = (all.map_err(without_content))
-        .with_context(|| format!("cannot read {}", file.display()))?;
-    ensure!(
-        !all.is_empty(),
-        "{} holds no PEM certificate",
-        file.display()
-    );
-    Ok(all)
-}
-
-/// The parser's own errors quote the file, which may hold a key.
-fn without_content(error: pem::Error) -> anyhow::Error {
-    match error {
-        pem::Error::Io(error) => error.into(),
-        pem::Error::NoItemsFound => anyhow!("it holds none, or only one that needs a passphrase"),
-        _ => {
-            anyhow!("it is not well-formed PEM: it may be cut short, or have lost its line breaks")
-        }
-    }
-}
-
-fn private_key(file: &Path) -> Result<PrivateKeyDer<'static>> {
-    PrivateKeyDer::from_pem_file(file)
-        .map_err(without_content)
-        .with_context(|| format!("cannot read a PEM key from {}", file.display()))
 }

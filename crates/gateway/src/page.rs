@@ -20,6 +20,8 @@ pub(crate) fn render(view: &View) -> Result<String, minijinja::Error> {
         "status": view.status,
         "alarms": view.alarms(),
         "census": census,
+        "last_run": view.status.as_ref().and_then(|it| it.last_run).max(view.aborted.last().copied()),
+        "aborted": view.aborted.len(),
         "ends": [view.season().next().map(end), census.map(end)],
         "curves": [
             curve(view, "Samples this season", |it| it.season_sum.unwrap_or(it.sum)),
@@ -86,6 +88,20 @@ mod tests {
         );
         let missing = json!(view.missing());
         assert_eq!([&missing[0]["since"], &missing[1]["since"]], [2, 5]);
+    }
+
+    #[test]
+    fn a_census_that_aborts_have_followed_is_shown_as_old() {
+        let view = &mut View::default();
+        note(view, 27, &[], 5);
+        assert!(!render(view).unwrap().contains("role=\"alert\""));
+        for run in [28, 29] {
+            view.note(&from_value(json!({"station": 0, "run": run, "status": "aborted"})).unwrap());
+        }
+        let page = render(view).unwrap();
+        assert!(
+            page.contains("2 have aborted") && page.contains("Not known. Nobody was in run 27.")
+        );
     }
 
     #[test]

@@ -5,20 +5,26 @@ use std::time::Duration;
 use quiet_mesh_client::{
     Client, Delivery, Error, Fate, NewOrder, OrderId, OrderStatus, Run, Submission,
 };
-use quiet_mesh_core::Input;
+use quiet_mesh_core::{Input, Receipt, Resend, Stamp};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 /// The station's own limits.
-const MAX_BYTES: usize = 8192;
+pub(crate) const MAX_BYTES: usize = 8192;
 const MAX_KEY_BYTES: usize = 256;
+
+/// A refusal's message may quote the request.
+const MAX_MESSAGE_CHARS: usize = 400;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// This refusal is no verdict on a request, which waits until the station is mended.
 const DAMAGED: &str = "store-damaged";
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// Nor is this one, on a request that the hardware which now has the id may have too.
+const SHUT_OUT: &str = "shut-out";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Kind {
     Input,
@@ -46,23 +52,54 @@ pub(crate) struct Request {
     delivery: Option<Delivery>,
     /// An order's id while the station holds it, and its `given` from then on.
     order: (Option<OrderId>, Option<u64>),
+    /// No gateway can have sent it earlier than this.
+    #[serde(default)]
+    pub since: Option<Stamp>,
+    /// The earliest that a correction can have been published, or when an order was taken.
+    #[serde(default)]
+    date: Option<Stamp>,
+    /// Whether it comes from the store, which may be a backup, and has not been sent since.
+    #[serde(skip)]
+    is_loaded: bool,
 }
 
+/// What a sender is told. It repeats the request, since two can come with one key.
+#[derive(Debug)]
+pub(crate) struct Answer(Value);
+
 pub(crate) fn refusal(error: &str, message: &str) -> Value {
+    let message = match message.char_indices().nth(MAX_MESSAGE_CHARS) {
+        Some((end, _)) => format!("{}…", &message[..end]),
+        None => message.to_owned(),
+    };
     json!({"fate": "refused", "error": error, "message": message})
 }
 
-/// What a sender is told. It repeats the `request`, since two can come with one key.
-pub(crate) fn answer(kind: Kind, request: Value, mut news: Value, is_final: bool) -> String {
-    (news["kind"], news["key"]) = (json!(kind), json!(request["key"].as_str()));
-    (news["request"], news["final"]) = (request, is_final.into());
-    news.to_string()
+impl Answer {
+    fn new(kind: Kind, request: Value, mut news: Value, is_final: bool) -> Self {
+        let key = request["key"]
+            .as_str()
+            .filter(|it| it.len() <= MAX_BYTES / 8);
+        (news["kind"], news["key"]) = (json!(kind), json!(key));
+        (news["request"], news["final"]) = (request, is_final.into());
+        Answer(news)
+    }
+
+    /// Its text, without the request if there is no `room` for that.
+    pub fn within(mut self, room: usize) -> String {
+        let whole = self.0.to_string();
+        if whole.len() <= room {
+            return whole;
+        }
+        self.0["request"] = Value::Null;
+        self.0.to_string()
+    }
 }
 
 impl Request {
     /// The request in a message, or the answer that refuses it.
-    pub fn parse(kind: Kind, message: &[u8]) -> Result<Self, String> {
-        let refuse = |json, error, why: String| answer(kind, json, refusal(error, &why), true);
+    pub fn parse(kind: Kind, message: &[u8]) -> Result<Self, Answer> {
+        let refuse = |json, error, why: String| Answer::new(kind, json, refusal(error, &why), true);
         if message.len() > MAX_BYTES {
             let why = format!("a message has at most {MAX_BYTES} bytes");
             return Err(refuse(Value::Null, "too-large", why));
@@ -81,7 +118,14 @@ impl Request {
             Kind::Order => serde_path_to_error::deserialize(fields).map(Body::Order),
         };
         let mut body = body.map_err(|it| bad(it.to_string()))?;
-        let own = ["unanswered", "epoch", "replaces", "receipt", "given"];
+        let own = [
+            "unanswered",
+            "epoch",
+            "replaces",
+            "receipt",
+            "date",
+            "given",
+        ];
         if let Some(field) = own.iter().find(|it| !json[it].is_null()) {
             return Err(bad(format!(
                 "the gateway does the resending: leave out `{field}`"
@@ -99,19 +143,139 @@ impl Request {
             is_over: false,
             delivery: None,
             order: (None, None),
+            since: None,
+            date: None,
+            is_loaded: false,
         })
     }
 
-    /// An earlier gateway may have sent this input, for run `since` or a later one.
-    pub fn resume(&mut self, since: Run) {
-        if let Body::Input(mut submission) = self.body.clone() {
-            submission.unanswered = Some(since);
-            self.delivery = Some(Delivery::new(submission));
+    /// Its key first came at `since`.
+    pub fn arrive(&mut self, since: Stamp, date: Stamp) {
+        self.since = Some(since);
+        self.date = (self.is_correction() || self.kind == Kind::Order).then_some(date);
+    }
+
+    /// It comes from the store. If that is a backup, it has been sent since, perhaps more than once.
+    pub fn load(&mut self) {
+        self.is_loaded = true;
+    }
+
+    /// An earlier gateway took it, and may have sent it before or after any other.
+    pub fn resume(&mut self) {
+        let since = self.since.unwrap_or_default();
+        match self.delivery() {
+            Some(it) => it.may_have_been_sent(&sent(since, Some(Receipt::sent(since)))),
+            None => self.order.1 = Some(since.run),
         }
     }
 
-    pub fn answer(&self) -> String {
-        answer(self.kind, json!(self.body), self.news.clone(), self.is_over)
+    fn delivery(&mut self) -> Option<&mut Delivery> {
+        let Body::Input(submission) = &self.body else {
+            return None;
+        };
+        let date = self.date.map(|it| Receipt::sent(it).into());
+        let new = || {
+            Delivery::new(Submission {
+                date,
+                ..submission.clone()
+            })
+        };
+        Some(self.delivery.get_or_insert_with(new))
+    }
+
+    /// Has it say how long it has waited, and that it may have been sent: by a later state of this
+    /// gateway, or in a later epoch by other hardware's. No order before it was given after `last_given`.
+    pub fn date(
+        &mut self,
+        station: &Client,
+        now: Stamp,
+        last_given: Option<Run>,
+    ) -> Result<(), Error> {
+        let since = self.since.unwrap_or_default();
+        let given = self.date.map(|it| it.run);
+        let is_new = self.delivery.is_none() && self.order.1.is_none();
+        let has_waited = match self.kind {
+            Kind::Input => since.epoch != now.epoch,
+            Kind::Order => given.is_some_and(|it| it < now.run),
+        };
+        if !(self.is_loaded || is_new && has_waited) {
+            return Ok(());
+        }
+        // A log that takes it vouches that this is its first sending, so a reading keeps its place in the queue.
+        let date = match is_new && self.reading().is_some() {
+            true => station
+                .now(false)
+                .and(station.status())?
+                .resend
+                .and_then(|it| it.date),
+            false => None,
+        };
+        match self.delivery() {
+            Some(it) if it.receipt().is_none() && it.submission().unanswered.is_some() => {}
+            Some(it) => it.may_have_been_sent(&sent(since, date)),
+            None => self.order.1 = self.order.1.or(given.and(last_given.max(given))),
+        }
+        self.is_loaded = false;
+        Ok(())
+    }
+
+    pub fn answer(&self) -> Answer {
+        self.answer_with(self.news.clone(), self.is_over)
+    }
+
+    pub fn answer_with(&self, news: Value, is_final: bool) -> Answer {
+        Answer::new(self.kind, json!(self.body), news, is_final)
+    }
+
+    fn submission(&self) -> Option<&Submission> {
+        match &self.body {
+            Body::Input(submission) => Some(submission),
+            Body::Order(_) => None,
+        }
+    }
+
+    pub fn is_correction(&self) -> bool {
+        self.submission()
+            .and_then(|it| it.add)
+            .is_some_and(i64::is_negative)
+    }
+
+    /// The field that it sets, if it is a reading.
+    pub fn reading(&self) -> Option<&str> {
+        self.submission()
+            .filter(|it| it.add.is_none())?
+            .field
+            .as_deref()
+    }
+
+    fn may_have_been_sent(&self) -> bool {
+        self.delivery
+            .as_ref()
+            .is_some_and(|it| it.submission().unanswered.is_some())
+    }
+
+    /// An order's `given`.
+    pub fn given(&self) -> Option<Run> {
+        self.order.1
+    }
+
+    /// Whether the station has called it lost, and has yet to take it again.
+    pub fn is_lost(&self) -> bool {
+        self.is_unsent()
+            && matches!(
+                self.delivery.as_ref().and_then(Delivery::fate),
+                Some(Fate::Lost { .. })
+            )
+    }
+
+    /// Whether it is an addition that a run before `next_run` could count. It may be about to be called lost.
+    pub fn is_overdue(&self, next_run: Run) -> bool {
+        let receipt = self.delivery.as_ref().and_then(Delivery::receipt);
+        self.submission()
+            .and_then(|it| it.add)
+            .is_some_and(i64::is_positive)
+            && !self.is_over
+            && receipt.is_some_and(|it| it.first_run < next_run)
     }
 
     /// Whether its next step is to be sent, and not to be asked after.
@@ -119,28 +283,34 @@ impl Request {
         self.order.0.is_none() && self.delivery.as_ref().and_then(Delivery::receipt).is_none()
     }
 
-    /// An input that is about to be sent, as it stands if the gateway dies before it saves the answer.
+    /// A reading that is about to be sent, as it stands if the gateway dies before it saves the answer.
     pub fn unanswered(&self, station: &Client) -> Result<Option<Self>, Error> {
-        let (Body::Input(submission), true) = (&self.body, self.is_unsent()) else {
+        let (mut request, is_unsent) = (self.clone(), self.is_unsent() && self.reading().is_some());
+        let Some(delivery) = request.delivery().filter(|_| is_unsent) else {
             return Ok(None);
         };
-        let mut request = self.clone();
-        let delivery = (request.delivery).get_or_insert(Delivery::new(submission.clone()));
-        let now = station.now(delivery.submission().unanswered.is_some())?;
-        delivery.sending(now);
+        let now = station.prepare(delivery)?;
         delivery.unanswered(now.run);
         Ok(Some(request))
     }
 
-    /// Sends it or asks after it, once.
-    pub fn advance(&mut self, station: &Client) -> Result<(), Error> {
+    /// Sends it or asks after it, once. A correction that does not fit waits if its tally `may_grow`.
+    pub fn advance(&mut self, station: &Client, may_grow: impl Fn() -> bool) -> Result<(), Error> {
         let is_unsent = self.is_unsent();
         let news = match self.body.clone() {
-            Body::Input(submission) => self.advance_input(submission, station),
+            Body::Input(_) => self.advance_input(station),
             Body::Order(order) => self.advance_order(order, station),
         };
         (self.news, self.is_over) = match news {
-            Err(Error::Refused(it)) if is_unsent && !it.retry && it.error != DAMAGED => {
+            Err(Error::Refused(it)) if it.error == "underflow" && may_grow() => {
+                return Err(it.into());
+            }
+            Err(Error::Refused(it))
+                if is_unsent
+                    && !it.retry
+                    && it.error != DAMAGED
+                    && !(it.error == SHUT_OUT && self.may_have_been_sent()) =>
+            {
                 (refusal(&it.error, &it.message), true)
             }
             news => news?.unwrap_or((json!({"fate": "queued"}), false)),
@@ -148,8 +318,8 @@ impl Request {
         Ok(())
     }
 
-    fn advance_input(&mut self, submission: Submission, station: &Client) -> News {
-        let delivery = self.delivery.get_or_insert(Delivery::new(submission));
+    fn advance_input(&mut self, station: &Client) -> News {
+        let delivery = self.delivery().expect("it is an input");
         station.advance(delivery, Duration::ZERO)?;
         // A sender that is told `lost` might send it again under another key.
         let fate = (delivery.fate()).filter(|it| !matches!(it, Fate::Lost { .. }));
@@ -167,6 +337,14 @@ impl Request {
         let mut news = json!(report);
         news["fate"] = json!(news.as_object_mut().and_then(|it| it.remove("status")));
         Ok(is_held.then_some((news, report.status.is_over())))
+    }
+}
+
+fn sent(since: Stamp, date: Option<Receipt>) -> Resend {
+    Resend {
+        unanswered: since.run,
+        epoch: since.epoch,
+        date,
     }
 }
 

@@ -8,15 +8,15 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use quiet_mesh_client::{Client, Error};
+use quiet_mesh_client::{Client, Error, Run, StationId, Status};
+use quiet_mesh_core::Stamp;
 use serde_json::{Value, json};
 
-use crate::Gateway;
-use crate::request::{Body, Request, answer, refusal};
+use crate::keys::Keys;
+use crate::request::{Kind, Request};
 use crate::store::Store;
 use crate::view::Part;
-
-const MAX_OPEN: usize = 10_000;
+use crate::{Gateway, ROVER, next_run};
 
 /// A fate can change while the status stays, as when a slow disk saves an outcome.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -38,8 +38,17 @@ fn name(shelf: &str, request: &Request) -> String {
 
 impl Requests {
     pub fn open(store: Arc<Store>) -> Result<Self> {
-        let open = store.under::<Request>("open/")?.into_iter();
-        let open = Mutex::new(open.map(|it| (it.place, it)).collect());
+        let fleet = store
+            .get::<(String, StationId)>(ROVER)?
+            .unwrap_or_default()
+            .0;
+        let (keys, mut open) = (Keys::load(&store, fleet, BTreeMap::new())?, BTreeMap::new());
+        for mut request in store.under::<Request>("open/")? {
+            request.since = request.since.or(keys.since(&request));
+            request.load();
+            open.insert(request.place, request);
+        }
+        let open = Mutex::new(open);
         Ok(Requests { store, open })
     }
 
@@ -47,28 +56,24 @@ impl Requests {
         self.open.lock().expect("a panic ends the gateway")
     }
 
-    /// Opens a request. If it does not, as for a repeat, this returns the answer.
-    pub fn take(&self, mut request: Request) -> Result<Option<String>> {
+    /// The request that first came with the same key.
+    pub fn first(&self, request: &Request) -> Result<Option<Request>> {
+        let find = |shelf| self.store.get::<Request>(&name(shelf, request));
+        Ok(find("open")?.or(find("closed")?))
+    }
+
+    /// Opens `new` requests, in one write.
+    pub fn take(&self, mut new: Vec<Request>, keys: &mut Keys) -> Result<()> {
         let mut open = self.lock();
-        let refuse = |news, is_final| answer(request.kind, json!(request.body), news, is_final);
-        let find = |shelf| self.store.get::<Request>(&name(shelf, &request));
-        Ok(Some(match find("open")?.or(find("closed")?) {
-            Some(first) if first.body == request.body => first.answer(),
-            Some(_) => {
-                let why = "this key came before with another body, which stands";
-                refuse(refusal("key-reused", why), true)
-            }
-            None if open.len() >= MAX_OPEN => {
-                let why = format!("{MAX_OPEN} requests are open: send this again later");
-                refuse(refusal("busy", &why), false)
-            }
-            None => {
-                request.place = open.last_key_value().map_or(0, |it| it.0 + 1);
-                self.store.set(&name("open", &request), &request)?;
-                open.insert(request.place, request);
-                return Ok(None);
-            }
-        }))
+        let next = open.last_key_value().map_or(0, |it| it.0 + 1);
+        (next..)
+            .zip(&mut new)
+            .for_each(|(place, it)| it.place = place);
+        let entries = new.iter().map(|it| (name("open", it), json!(it)));
+        self.store
+            .change(entries.chain([keys.have_arrived(&new)]))?;
+        open.extend(new.into_iter().map(|it| (it.place, it)));
+        Ok(())
     }
 
     /// The broker has the last answers of the requests in these `places`.
@@ -92,12 +97,34 @@ impl Requests {
         Ok(())
     }
 
+    /// Whether it is a lost reading, and so is a later one of its field. The station may be unable to put
+    /// those in order, and then keeps the first that it gets.
+    fn yields(&self, request: &Request) -> bool {
+        let is_rival =
+            |it: &Request| it.reading() == request.reading() && it.is_lost() && !it.is_over;
+        request.reading().is_some()
+            && request.is_lost()
+            && self
+                .lock()
+                .range(request.place + 1..)
+                .any(|it| is_rival(it.1))
+    }
+
     /// Takes one step with each request, or only with the queued ones. Returns whether any has moved,
     /// and why one could not.
     ///
-    /// Each sending has a write of its own before it. So a death leaves one input at most in doubt,
-    /// and only that can end as `unknown` if the rover's disk is lost too.
-    fn advance(&self, station: &Client, asks: bool) -> Result<(bool, Option<Error>)> {
+    /// A reading has a write of its own before it is sent, so that any later sending has its date.
+    fn advance(
+        &self,
+        station: &Client,
+        status: &Status,
+        asks: bool,
+    ) -> Result<(bool, Option<Error>)> {
+        // With no clock, any time may have passed.
+        let now = Stamp {
+            epoch: status.epoch,
+            run: next_run(status).unwrap_or(Run::MAX),
+        };
         let is_due = |it: &&Request| !it.is_over && (asks || it.news["fate"] == "queued");
         let due = Vec::from_iter(self.lock().values().filter(is_due).map(|it| it.place));
         let (mut changed, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
@@ -116,22 +143,38 @@ impl Requests {
                 continue;
             }
             let mut request = self.lock()[&place].clone();
+            if self.yields(&request) {
+                continue;
+            }
             let mut saved = request.clone();
-            let in_doubt = request.unanswered(station);
+            let last_given = (was_unsent && kind == Kind::Order).then(|| {
+                let open = self.lock();
+                let earlier = open.range(..place).map(|it| it.1).chain(&changed);
+                earlier.filter_map(Request::given).max()
+            });
+            let in_doubt = (request.date(station, now, last_given.flatten()))
+                .and_then(|()| request.unanswered(station));
             if let Ok(Some(in_doubt)) = &in_doubt {
                 saved = in_doubt.clone();
                 changed.push(saved.clone());
             }
-            if was_unsent || changed.len() >= BATCH {
+            if was_unsent && request.reading().is_some() || changed.len() >= BATCH {
                 self.save(&mut changed)?;
             }
-            let error = in_doubt.and_then(|_| request.advance(station)).err();
+            let may_grow = || {
+                let next_run = station.now(true).map_or(Run::MAX, |it| it.run);
+                self.lock()
+                    .range(..place)
+                    .any(|it| it.1.is_overdue(next_run))
+            };
+            let error = in_doubt
+                .and_then(|_| request.advance(station, may_grow))
+                .err();
             has_moved |= error.is_none() && (was_unsent || request.is_unsent());
             trouble = error.or(trouble);
             // A lost correction waits for the input that it corrects, which may come after it.
-            let is_correction =
-                matches!(&request.body, Body::Input(it) if it.add.is_some_and(i64::is_negative));
-            if request.is_unsent() && !request.is_over && !is_correction {
+            let awaits_input = request.is_correction() && request.is_lost();
+            if request.is_unsent() && !request.is_over && !awaits_input {
                 held_up.push(request.kind);
             }
             changed.extend((request != saved).then_some(request));
@@ -157,7 +200,7 @@ pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
             let state = Some((it.clock.map(|it| it.run), it.last_run, it.recovering));
             let began = Instant::now();
             let asks = asked_in != state || began > ask_at;
-            (has_moved, trouble) = gateway.requests.advance(&gateway.station, asks)?;
+            (has_moved, trouble) = gateway.requests.advance(&gateway.station, &it, asks)?;
             if asks {
                 // Thousands of open inputs must not keep a rover busy until its next run.
                 (asked_in, ask_at) = (state, began + ASK_AGAIN + 10 * began.elapsed());
@@ -169,39 +212,5 @@ pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
         if !has_moved {
             std::thread::sleep(PAUSE);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::request::Kind;
-
-    #[test]
-    fn a_key_opens_one_request_through_restarts_and_a_bad_message_none() {
-        let folder = tempfile::tempdir().unwrap();
-        let start = || Requests::open(Arc::new(Store::open(folder.path()).unwrap())).unwrap();
-        let take = |text: &str| {
-            Request::parse(Kind::Input, text.as_bytes())
-                .map_or_else(Some, |it| start().take(it).unwrap())
-        };
-        assert_eq!(take(r#"{"add": 5, "key": "a"}"#), None);
-        for (message, words) in [
-            (r#"{"key": "a", "field": "tally", "add": 5}"#, "queued"),
-            (r#"{"add": 6, "key": "a"}"#, "key-reused"),
-            (r#"{"add": 5}"#, "needs a `key`"),
-            (r#"[5, "b"]"#, "needs a `key`"),
-            (r#"{"key": "b"}"#, "either `add` or `set`"),
-            (r#"{"add": 1.5, "key": "b"}"#, "add: invalid type"),
-            (r#"{"add": 1, "add": 2, "key": "b"}"#, "duplicate field"),
-            (r#"{"ad": 5, "key": "b"}"#, "unknown field"),
-            (r#"{"add": 5, "key": "b", "replaces": 1}"#, "leave out"),
-            ("five", "not JSON"),
-            (&" ".repeat(8193), "too-large"),
-        ] {
-            let answer = take(message).unwrap();
-            assert!(answer.contains(words), "{answer}");
-        }
-        assert_eq!(start().lock().len(), 1);
     }
 }

@@ -1,11 +1,12 @@
 //! What the gateway keeps on its disk: JSON by name. Each change is synced before it returns.
 
 use std::fs::File;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_private::{create_private_folder, open_private};
-use redb::{Database, DatabaseError, ReadableDatabase, TableDefinition};
+use redb::{Database, DatabaseError, ReadableDatabase, StorageError, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -17,18 +18,36 @@ const TABLE: TableDefinition<&str, &str> = TableDefinition::new("gateway");
 #[error("{0}")]
 pub(crate) struct Fatal(pub String);
 
-pub(crate) struct Store(Database);
+pub(crate) struct Store {
+    database: Database,
+    path: PathBuf,
+    /// The device and the inode of the file that is open.
+    file: (u64, u64),
+}
+
+fn file_at(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|it| (it.dev(), it.ino()))
+}
 
 impl Store {
     pub fn open(folder: &Path) -> Result<Self> {
         create_private_folder(folder)?;
-        let file = folder.join("gateway.redb");
-        open_private(&file, File::options().write(true).create(true))?;
-        let store = match Database::builder().set_cache_size(1 << 20).create(file) {
+        let path = folder.join("gateway.redb");
+        open_private(&path, File::options().write(true).create(true))?;
+        let database = match Database::builder().set_cache_size(1 << 20).create(&path) {
             Err(DatabaseError::DatabaseAlreadyOpen) => {
                 bail!("another gateway uses it: stop that, or give --state and another broker")
             }
-            database => Store(database?),
+            Err(DatabaseError::Storage(StorageError::Corrupted(why))) => bail!(
+                "gateway.redb is damaged ({why}): move it away, and send again each input and order that has no final answer"
+            ),
+            database => database?,
+        };
+        let file = file_at(&path).context("gateway.redb was removed")?;
+        let store = Store {
+            database,
+            path,
+            file,
         };
         store.change([])?;
         for folder in [folder, &folder.join("..")] {
@@ -39,7 +58,11 @@ impl Store {
 
     pub fn get<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
         or_fatal(|| {
-            let json = self.0.begin_read()?.open_table(TABLE)?.get_owned(name)?;
+            let json = self
+                .database
+                .begin_read()?
+                .open_table(TABLE)?
+                .get_owned(name)?;
             Ok(json
                 .map(|it| serde_json::from_str(it.value()))
                 .transpose()?)
@@ -49,7 +72,7 @@ impl Store {
     /// The values of all the names that begin with `prefix`.
     pub fn under<T: DeserializeOwned>(&self, prefix: &str) -> Result<Vec<T>> {
         or_fatal(|| {
-            let (table, mut values) = (self.0.begin_read()?.open_table(TABLE)?, Vec::new());
+            let (table, mut values) = (self.database.begin_read()?.open_table(TABLE)?, Vec::new());
             for entry in redb::ReadableTable::range(&table, prefix..)? {
                 let (name, json) = entry?;
                 if !name.value().starts_with(prefix) {
@@ -68,7 +91,9 @@ impl Store {
     /// Makes all the `changes` or none. Null removes a name.
     pub fn change(&self, changes: impl IntoIterator<Item = (String, Value)>) -> Result<()> {
         or_fatal(|| {
-            let transaction = self.0.begin_write()?;
+            let mut transaction = self.database.begin_write()?;
+            // In one phase, damage to the last write would pass for a power cut, and undo that write.
+            transaction.set_two_phase_commit(true);
             let mut table = transaction.open_table(TABLE)?;
             for (name, value) in changes {
                 match value {
@@ -77,7 +102,13 @@ impl Store {
                 };
             }
             drop(table);
-            Ok(transaction.commit()?)
+            transaction.commit()?;
+            // What is written to a file that has lost its name is gone at the next start.
+            ensure!(
+                file_at(&self.path) == Some(self.file),
+                "it was removed or replaced while the gateway ran: start the gateway again"
+            );
+            Ok(())
         })
     }
 }

@@ -1,16 +1,18 @@
 //! What the gateway knows of the fleet: the source of the page, the metrics and the topics of state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
 use quiet_mesh_client::{
-    Battery, FenceReport, RosterEntry, Rows, Run, RunReport, StationId, Status, Timestamp,
+    Battery, FenceReport, RosterEntry, Rows, Run, RunReport, RunStatus, StationId, Status,
+    Timestamp,
 };
 use quiet_mesh_core::{Place, Role};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::loss::{LOSSES, Losses};
 use crate::store::Store;
 use crate::{Gateway, archive};
 
@@ -40,6 +42,9 @@ pub(crate) struct View {
     pub rows: Option<Rows>,
     /// The runs that had members.
     censuses: BTreeMap<Run, Census>,
+    /// The runs that have aborted since the last with a result.
+    pub aborted: BTreeSet<Run>,
+    pub losses: Losses,
     /// Each part that has been tried, with what is wrong with it.
     parts: BTreeMap<Part, Option<String>>,
 }
@@ -80,6 +85,7 @@ impl View {
         let mut view = View::default();
         (view.roster, view.rows, view.fence, view.batteries) =
             store.get(LAST_WORD)?.unwrap_or_default();
+        view.losses = store.get(LOSSES)?.unwrap_or_default();
         for from in (0..archive::end(store)?.0).step_by(BATCH) {
             let reports = archive::read(store, from, BATCH)?;
             reports.iter().for_each(|it| view.note(it));
@@ -115,13 +121,19 @@ impl View {
     }
 
     /// The gateway's own, and those that the station last gave.
-    pub fn alarms(&self) -> Vec<&String> {
+    pub fn alarms(&self) -> Vec<String> {
         let of_station = self.status.iter().flat_map(|it| &it.alarms);
-        self.parts.values().flatten().chain(of_station).collect()
+        let lasting = self.parts.values().flatten().chain(of_station).cloned();
+        lasting.chain(self.losses.alarms()).collect()
     }
 
     /// A run with no members has a sum of 0, which says nothing of the tallies. It is no census.
     pub fn note(&mut self, report: &RunReport) {
+        match report.status {
+            _ if report.decision().is_some() => self.aborted.retain(|&it| it > report.run),
+            RunStatus::Aborted => _ = self.aborted.insert(report.run),
+            _ => _ = self.aborted.remove(&report.run),
+        }
         if let Some((excluded, result)) = report.decision()
             && let Ok(mut census) = Census::deserialize(result)
             && census.count > 0
@@ -208,13 +220,37 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
     let (mut events, mut has_news) = (station.run_events(&archive::end(store)?.1)?, true);
     loop {
         let status = gateway.status()?;
+        // A station that goes back from a wrong clock takes back the aborts that it told by that.
+        if status.clock.is_some() {
+            let next = status.last_run.map_or(0, |it| it + 1);
+            let ahead = Vec::from_iter(gateway.view().aborted.range(next..).copied());
+            for run in ahead {
+                let report = station.run(run)?;
+                if report.status == RunStatus::Pending {
+                    gateway.view().note(&report);
+                    archive::append(store, &[report], events.cursor())?;
+                }
+            }
+        }
         let gist = |it: &Status| (it.last_run, it.epoch, it.alarms.clone());
         if has_news || gateway.view().status.as_ref().map(gist) != Some(gist(&status)) {
             let (roster, rows) = (station.roster()?, station.rows()?);
             let (fence, batteries) = (station.fence()?, station.batteries()?);
             let mut view = gateway.view();
             (view.status, view.roster) = (Some(status), roster);
-            (view.rows, view.fence) = (rows.or(view.rows.take()), fence.or(view.fence.take()));
+            // A station whose store was put back has older ones.
+            view.rows = view
+                .rows
+                .take()
+                .into_iter()
+                .chain(rows)
+                .max_by_key(|it| it.run);
+            view.fence = view
+                .fence
+                .take()
+                .into_iter()
+                .chain(fence)
+                .max_by_key(|it| it.run);
             view.take_batteries(batteries);
             view.report(Part::Station, None);
             view.edition += 1;
@@ -222,6 +258,9 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
             drop(view);
             store.set(LAST_WORD, &last_word)?;
         }
+        let mut view = gateway.view();
+        view.edition += u64::from(view.losses.expire(Timestamp::now()));
+        drop(view);
         let (mut reports, mut wait) = (Vec::new(), Duration::from_secs(1));
         while reports.len() < BATCH
             && let Some(report) = events.next(wait)?

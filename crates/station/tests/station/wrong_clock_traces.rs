@@ -326,5 +326,7 @@ fn a_wrong_clock_neither_ages_an_order_nor_calls_one_too_late() {
     site.play_through(1);
     site.stop(3);
     let _air = wrong_air(&mut site, 500, None);
+    let told = site.client(3).inbox(0).unwrap().remove(0);
+    assert_eq!((told.age, told.expired, told.stale), (Some(2), false, true));
     assert_eq!(problem(site.client(3).order(&until_40(0))), "no-time-lock");
 }

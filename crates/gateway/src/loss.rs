@@ -1,0 +1,64 @@
+//! Signs that inputs or orders may have been lost before they reached the station. Only their senders
+//! can tell, so each sign is an alarm for a day, through any restart.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quiet_mesh_client::Timestamp;
+use serde::{Deserialize, Serialize};
+
+/// Their name in the store.
+pub(crate) const LOSSES: &str = "losses";
+
+const LASTS: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Loss {
+    Queue,
+    Session,
+    State,
+}
+
+/// When each was last seen.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Losses(BTreeMap<Loss, Timestamp>);
+
+impl Losses {
+    pub fn note(&mut self, loss: Loss, now: Timestamp) {
+        let before = self.0.insert(loss, now).map(|it| alarm(loss, it));
+        if before != Some(alarm(loss, now)) {
+            log::error!("{}", alarm(loss, now));
+        }
+    }
+
+    /// Returns whether any has ended.
+    pub fn expire(&mut self, now: Timestamp) -> bool {
+        let len = self.0.len();
+        self.0
+            .retain(|_, &mut it| now.duration_since(it).unsigned_abs() < LASTS);
+        self.0.len() < len
+    }
+
+    pub fn alarms(&self) -> impl Iterator<Item = String> {
+        self.0.iter().map(|(&loss, &at)| alarm(loss, at))
+    }
+}
+
+fn alarm(loss: Loss, at: Timestamp) -> String {
+    let why = match loss {
+        Loss::Queue => {
+            "the broker dropped messages for the gateway, as it does when its queue is full (Mosquitto's max_queued_messages)"
+        }
+        Loss::Session => {
+            "the broker had forgotten the gateway, and so kept nothing for it (Mosquitto's persistence)"
+        }
+        Loss::State => {
+            "the gateway's state was lost or put back, and lacks keys that the broker has"
+        }
+    };
+    let at = at.strftime("%Y-%m-%d %H:%M UTC");
+    format!(
+        "inputs or orders from before {at} may be lost: {why}. Send again each that has no final answer, with its key"
+    )
+}

@@ -1,0 +1,168 @@
+//! Finds out whether the broker has dropped inputs.
+//!
+//! A broker whose queue for the gateway is full acknowledges a message to its sender, drops it, and tells
+//! nobody. That queue stays full until the gateway takes from it. So before it does, it sends itself a
+//! numbered *probe* through the same queue. A probe that a later one overtakes was dropped.
+
+use std::collections::VecDeque;
+use std::io::ErrorKind;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use serde_json::json;
+
+use crate::link::{Broker, ECHO_PATIENCE, Link};
+use crate::store::Fatal;
+use crate::wire::{Heard, Message, PATIENCE, Wire};
+
+/// How long a probe may be away before another follows it.
+const PAUSE: Duration = Duration::from_secs(2);
+
+/// What Mosquitto queues by default. It stands in for a probe that could not be sent.
+const USUAL_QUEUE: usize = 1000;
+
+/// What outlasts a connection.
+pub(crate) struct Prober {
+    /// Names this process in its probes, and is the name of a socket for as long as it lives.
+    name: String,
+    _socket: UnixDatagram,
+    sent: AtomicU64,
+    /// Whether a probe waits in the queue. Connections that fail must not fill that with more.
+    has_knocked: AtomicBool,
+}
+
+/// One connection's probes.
+pub(crate) struct Probes<'a> {
+    prober: &'a Prober,
+    pub topic: String,
+    /// The probe that was sent before the session was resumed, and whether it has come back.
+    knock: Option<(u64, bool)>,
+    /// The later probes that have yet to come back.
+    away: VecDeque<(u64, Instant)>,
+    /// How many requests the broker had queued, until the end of those.
+    backlog: Option<usize>,
+    last_message: Instant,
+}
+
+/// A broker gives a session to whoever comes last. A rover's gateways are all on its machine, so a
+/// socket's name there keeps the second away, and goes with its process.
+pub(crate) fn lock(name: &str) -> Result<UnixDatagram> {
+    let name = blake3::hash(name.as_bytes());
+    match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name.as_bytes())?) {
+        Err(error) if error.kind() == ErrorKind::AddrInUse => bail!(Fatal(
+            "another gateway of this rover uses that broker: stop it, or give another --mqtt-prefix".into()
+        )),
+        bound => Ok(bound?),
+    }
+}
+
+impl Prober {
+    pub fn new() -> Result<Self> {
+        let name = uuid::Uuid::new_v4().simple().to_string();
+        Ok(Prober {
+            _socket: lock(&name)?,
+            name,
+            sent: AtomicU64::new(0),
+            has_knocked: AtomicBool::new(false),
+        })
+    }
+
+    fn next(&self) -> (u64, Vec<u8>) {
+        let number = self.sent.fetch_add(1, Relaxed);
+        (number, json!([self.name, number]).to_string().into())
+    }
+}
+
+impl<'a> Probes<'a> {
+    /// Resuming the session empties its queue, so the first probe goes ahead of that, as the client `id`.
+    pub fn knock(broker: &'a Broker, id: &str, topic: String) -> Self {
+        let prober = &broker.prober;
+        let knock = || {
+            let ((wire, _), (number, probe)) = (Wire::open(broker, id, None).ok()?, prober.next());
+            prober.has_knocked.store(true, Relaxed);
+            wire.publish(&topic, false, probe);
+            let is_sent = matches!(
+                wire.hear(PATIENCE).ok()??,
+                Heard::Published { is_refused: false }
+            );
+            is_sent.then_some((number, false))
+        };
+        Probes {
+            prober,
+            knock: (!prober.has_knocked.load(Relaxed)).then(knock).flatten(),
+            topic,
+            away: VecDeque::new(),
+            backlog: Some(0),
+            last_message: Instant::now(),
+        }
+    }
+
+    /// Whether a message that comes now may have waited at the broker since the last connection.
+    pub fn is_in_backlog(&self) -> bool {
+        self.backlog.is_some() && !self.are_denied()
+    }
+
+    /// Whether none comes back, though the queue is empty.
+    pub fn are_denied(&self) -> bool {
+        let since = self.away.front().map(|it| it.1.max(self.last_message));
+        since.is_some_and(|it| it.elapsed() > ECHO_PATIENCE)
+    }
+
+    /// Sends one if the gateway `is_about_to_take` from the queue, or the last has not come back.
+    pub fn send_if_due(&mut self, link: &mut Link, is_about_to_take: bool) -> Result<()> {
+        // Another name of the same broker gets past the lock. The last gateway's probe is retained.
+        let is_last = |it: &&Message| it.is_replay && it.topic == self.topic;
+        if let Some((name, _)) = link.inbox.iter().find(is_last).and_then(read)
+            && name != self.prober.name
+        {
+            lock(&name)?;
+        }
+        let is_first = self.backlog.is_some() && self.away.is_empty();
+        if is_first || is_about_to_take || self.away.back().is_some_and(|it| it.1.elapsed() > PAUSE)
+        {
+            let (number, probe) = self.prober.next();
+            // The oldest is enough to show a loss.
+            if self.are_denied() {
+                self.away.truncate(1);
+            }
+            self.away.push_back((number, Instant::now()));
+            link.send((self.topic.clone(), probe), is_first)?;
+            link.confirm()?;
+        }
+        Ok(())
+    }
+
+    pub fn hear_request(&mut self) {
+        self.backlog = self.backlog.map(|it| it + 1);
+        if !self.are_denied() {
+            self.last_message = Instant::now();
+        }
+    }
+
+    /// Takes a message on its topic. Returns whether that shows the broker to have dropped one.
+    pub fn hear(&mut self, message: &Message) -> bool {
+        let Some((_, number)) = read(message).filter(|it| it.0 == self.prober.name) else {
+            return false;
+        };
+        if let Some((knock, is_back)) = &mut self.knock {
+            *is_back |= *knock == number;
+        }
+        let Some(overtaken) = self.away.iter().position(|it| it.0 == number) else {
+            return false;
+        };
+        self.away.drain(..=overtaken);
+        self.prober.has_knocked.store(false, Relaxed);
+        let was_full = self.backlog.take().is_some_and(|backlog| match self.knock {
+            Some((_, is_back)) => !is_back && backlog > 0,
+            None => backlog >= USUAL_QUEUE,
+        });
+        overtaken > 0 || was_full
+    }
+}
+
+fn read(message: &Message) -> Option<(String, u64)> {
+    serde_json::from_slice(&message.payload).ok()
+}

@@ -1,0 +1,324 @@
+//! One network connection to the broker, in MQTT 5 or, for a broker that lacks it, 3.1.1.
+//!
+//! A message is acknowledged only once it is on the disk. Under 3.1.1 the broker chooses how many may
+//! wait for that, often 20, and drops what overflows its queue behind them. Under 5 the client chooses.
+
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rumqttc::v5::mqttbytes::{self as bytes5, v5 as packet5};
+use rumqttc::{NetworkOptions, QoS, v5};
+use tokio::sync::oneshot;
+
+use crate::link::Broker;
+use crate::{request, tls};
+
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Well over the requests that can be open, so that the rest of a burst is at least refused.
+const MAX_UNACKNOWLEDGED: u16 = 30_000;
+
+/// Under MQTT 5 the broker keeps back any longer packet.
+const MAX_PACKET_BYTES: u32 = 4 << 20;
+
+/// 3.1.1 has only its own limit. Under a lower one, a long message would end each connection that it came on.
+const MAX_OLD_PACKET_BYTES: usize = 1 << 28;
+
+/// The packets that may wait for the connection's thread.
+const WAITING_PACKETS: usize = 64;
+
+/// The reason code `Packet too large`, which Mosquitto also puts in a PUBACK.
+const TOO_LARGE: u8 = 0x95;
+
+pub(crate) struct Message {
+    pub topic: String,
+    pub payload: Vec<u8>,
+    /// Whether the broker had retained it, and gives it to a new subscription.
+    pub is_replay: bool,
+    /// What to acknowledge, at QoS 1.
+    id: Option<u16>,
+}
+
+pub(crate) enum Heard {
+    Accepted(Terms),
+    /// The answer to the oldest message that had none. Under 3.1.1 it never says that it is refused.
+    Published {
+        is_refused: bool,
+    },
+    Subscribed {
+        is_refused: bool,
+    },
+    Message(Message),
+}
+
+pub(crate) struct Terms {
+    /// Whether the broker had kept the subscriptions, and so what was published to them.
+    pub has_session: bool,
+    pub max_packet_bytes: Option<u32>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("it takes no message as long as the last")]
+pub(crate) struct TooLarge;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the connection has failed")]
+struct Unintelligible;
+
+enum Client {
+    New(v5::Client),
+    Old(rumqttc::Client),
+}
+
+/// Dropping it closes the socket with no DISCONNECT, so the broker publishes the last will.
+pub(crate) struct Wire {
+    client: Client,
+    heard: Receiver<Result<Heard>>,
+    _is_open: oneshot::Sender<()>,
+}
+
+impl Wire {
+    /// Resumes the session `id`. When the connection ends, the broker retains `false` as `online`.
+    pub fn open(broker: &Broker, id: &str, online: Option<&str>) -> Result<(Self, Terms)> {
+        match Self::dial_5(broker, id, online).accepted() {
+            Err(error) if error.is::<Unintelligible>() => {
+                Self::dial_3(broker, id, online).accepted()
+            }
+            answer => answer,
+        }
+        .map_err(tls::explain)
+    }
+
+    fn accepted(self) -> Result<(Self, Terms)> {
+        match self.hear(PATIENCE)? {
+            Some(Heard::Accepted(terms)) => Ok((self, terms)),
+            _ => bail!("it does not answer"),
+        }
+    }
+
+    fn dial_5(broker: &Broker, id: &str, online: Option<&str>) -> Self {
+        let mut options = v5::MqttOptions::new(id, broker.bare_host(), broker.port);
+        options
+            .set_transport(broker.transport.clone())
+            .set_network_options(network())
+            .set_connection_timeout(PATIENCE.as_secs() / 2)
+            .set_clean_start(false)
+            .set_session_expiry_interval(Some(u32::MAX))
+            .set_manual_acks(true)
+            .set_keep_alive(PATIENCE / 2)
+            .set_receive_maximum(Some(MAX_UNACKNOWLEDGED))
+            .set_max_packet_size(Some(MAX_PACKET_BYTES));
+        if let Some(topic) = online {
+            let will = packet5::LastWill::new(topic, "false", bytes5::QoS::AtLeastOnce, true, None);
+            options.set_last_will(will);
+        }
+        if let Some((user, password)) = &broker.login {
+            options.set_credentials(user, password);
+        }
+        let (client, connection) = v5::Client::new(options, WAITING_PACKETS);
+        let mut events = connection.eventloop;
+        Self::start(Client::New(client), async move || {
+            match events.poll().await {
+                Ok(v5::Event::Incoming(packet)) => Ok(heard_5(packet)),
+                Ok(v5::Event::Outgoing(_)) => Ok(None),
+                Err(error) => Err(error_5(error)),
+            }
+        })
+    }
+
+    fn dial_3(broker: &Broker, id: &str, online: Option<&str>) -> Self {
+        let mut options = rumqttc::MqttOptions::new(id, broker.bare_host(), broker.port);
+        options
+            .set_transport(broker.transport.clone())
+            .set_clean_session(false)
+            .set_manual_acks(true)
+            .set_keep_alive(PATIENCE / 2)
+            .set_max_packet_size(MAX_OLD_PACKET_BYTES, MAX_OLD_PACKET_BYTES);
+        if let Some(topic) = online {
+            options.set_last_will(rumqttc::LastWill::new(
+                topic,
+                "false",
+                QoS::AtLeastOnce,
+                true,
+            ));
+        }
+        if let Some((user, password)) = &broker.login {
+            options.set_credentials(user, password);
+        }
+        let (client, connection) = rumqttc::Client::new(options, WAITING_PACKETS);
+        let mut events = connection.eventloop;
+        events.set_network_options(network());
+        Self::start(Client::Old(client), async move || {
+            match events.poll().await? {
+                rumqttc::Event::Incoming(packet) => Ok(heard_3(packet)),
+                rumqttc::Event::Outgoing(_) => Ok(None),
+            }
+        })
+    }
+
+    fn start(
+        client: Client,
+        poll: impl AsyncFnMut() -> Result<Option<Heard>> + Send + 'static,
+    ) -> Self {
+        let ((sender, heard), (_is_open, closed)) = (mpsc::channel(), oneshot::channel());
+        thread::spawn(move || pump(poll, sender, closed));
+        Wire {
+            client,
+            heard,
+            _is_open,
+        }
+    }
+
+    /// What the broker sends next, or none after a silence of `wait`.
+    pub fn hear(&self, wait: Duration) -> Result<Option<Heard>> {
+        match self.heard.recv_timeout(wait) {
+            Err(RecvTimeoutError::Timeout) => Ok(None),
+            heard => heard.context("the connection has ended")?.map(Some),
+        }
+    }
+
+    // These fail only once the connection has, and `hear` then says why.
+
+    pub fn publish(&self, topic: &str, retain: bool, payload: Vec<u8>) {
+        match &self.client {
+            Client::New(it) => drop(it.publish(topic, bytes5::QoS::AtLeastOnce, retain, payload)),
+            Client::Old(it) => drop(it.publish(topic, QoS::AtLeastOnce, retain, payload)),
+        }
+    }
+
+    pub fn subscribe(&self, topic: &str, qos: QoS) {
+        match (&self.client, qos) {
+            (Client::New(it), QoS::AtMostOnce) => {
+                drop(it.subscribe(topic, bytes5::QoS::AtMostOnce))
+            }
+            (Client::New(it), _) => drop(it.subscribe(topic, bytes5::QoS::AtLeastOnce)),
+            (Client::Old(it), _) => drop(it.subscribe(topic, qos)),
+        }
+    }
+
+    pub fn unsubscribe(&self, topic: &str) {
+        match &self.client {
+            Client::New(it) => drop(it.unsubscribe(topic)),
+            Client::Old(it) => drop(it.unsubscribe(topic)),
+        }
+    }
+
+    /// Lets the broker forget a message.
+    pub fn acknowledge(&self, message: &Message) {
+        let Some(pkid) = message.id else { return };
+        match &self.client {
+            Client::New(it) => {
+                let blank = packet5::Publish::new("", bytes5::QoS::AtLeastOnce, "", None);
+                drop(it.ack(&packet5::Publish { pkid, ..blank }))
+            }
+            Client::Old(it) => {
+                let blank = rumqttc::Publish::new("", QoS::AtLeastOnce, "");
+                drop(it.ack(&rumqttc::Publish { pkid, ..blank }))
+            }
+        }
+    }
+}
+
+fn network() -> NetworkOptions {
+    let mut network = NetworkOptions::new();
+    network.set_tcp_nodelay(true);
+    network.set_connection_timeout(PATIENCE.as_secs() / 2);
+    network
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn pump(
+    mut poll: impl AsyncFnMut() -> Result<Option<Heard>>,
+    sender: Sender<Result<Heard>>,
+    closed: oneshot::Receiver<()>,
+) {
+    let failure = async {
+        loop {
+            match poll().await {
+                Ok(Some(heard)) => drop(sender.send(Ok(heard))),
+                Ok(None) => {}
+                Err(error) => return error,
+            }
+        }
+    };
+    tokio::select! {
+        error = failure => drop(sender.send(Err(error))),
+        _ = closed => {}
+    }
+}
+
+/// Of a request that is too long, it keeps only enough to show that.
+fn message(topic: String, payload: &[u8], is_replay: bool, id: u16) -> Heard {
+    let len = match topic.ends_with("/input") || topic.ends_with("/order") {
+        true => payload.len().min(request::MAX_BYTES + 1),
+        false => payload.len(),
+    };
+    Heard::Message(Message {
+        topic,
+        payload: payload[..len].to_vec(),
+        is_replay,
+        id: Some(id).filter(|&it| it != 0),
+    })
+}
+
+fn heard_5(packet: packet5::Packet) -> Option<Heard> {
+    use packet5::{Packet, PubAckReason, SubscribeReasonCode};
+    Some(match packet {
+        Packet::ConnAck(it) => Heard::Accepted(Terms {
+            has_session: it.session_present,
+            max_packet_bytes: it.properties.and_then(|it| it.max_packet_size),
+        }),
+        Packet::PubAck(it) => Heard::Published {
+            is_refused: !matches!(
+                it.reason,
+                PubAckReason::Success | PubAckReason::NoMatchingSubscribers
+            ),
+        },
+        Packet::SubAck(it) => Heard::Subscribed {
+            is_refused: !matches!(it.return_codes[..], [SubscribeReasonCode::Success(_)]),
+        },
+        Packet::Publish(it) => {
+            let topic = String::from_utf8_lossy(&it.topic).into_owned();
+            message(topic, &it.payload, it.retain, it.pkid)
+        }
+        _ => return None,
+    })
+}
+
+fn heard_3(packet: rumqttc::Packet) -> Option<Heard> {
+    use rumqttc::{Packet, SubscribeReasonCode};
+    Some(match packet {
+        Packet::ConnAck(it) => Heard::Accepted(Terms {
+            has_session: it.session_present,
+            max_packet_bytes: None,
+        }),
+        Packet::PubAck(_) => Heard::Published { is_refused: false },
+        Packet::SubAck(it) => Heard::Subscribed {
+            is_refused: it.return_codes.contains(&SubscribeReasonCode::Failure),
+        },
+        Packet::Publish(it) => message(it.topic, &it.payload, it.retain, it.pkid),
+        _ => return None,
+    })
+}
+
+fn error_5(error: v5::ConnectionError) -> anyhow::Error {
+    use packet5::{ConnectReturnCode, DisconnectReasonCode};
+    use v5::ConnectionError::{ConnectionRefused, MqttState};
+    use v5::StateError::{Deserialization, ServerDisconnect};
+    match error {
+        MqttState(
+            Deserialization(bytes5::Error::InvalidConnectReturnCode(TOO_LARGE))
+            | ServerDisconnect {
+                reason_code: DisconnectReasonCode::PacketTooLarge,
+                ..
+            },
+        ) => TooLarge.into(),
+        MqttState(ServerDisconnect { .. }) => error.into(),
+        MqttState(_) | ConnectionRefused(ConnectReturnCode::UnsupportedProtocolVersion) => {
+            anyhow::Error::from(error).context(Unintelligible)
+        }
+        _ => error.into(),
+    }
+}

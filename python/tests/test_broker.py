@@ -1,0 +1,226 @@
+"""What a broker may do within the rules of MQTT, and what the gateway then has to do."""
+
+import json
+import resource
+import shutil
+import signal
+import socket
+import socketserver
+import threading
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import pytest
+from conftest import FATE, HOST, OWN, PORT, Camp, Subscriber, until
+
+
+class OldBroker(socketserver.BaseRequestHandler):
+    """Stands before the broker, and refuses MQTT 5 as one that has only 3.1.1 must."""
+
+    def handle(self) -> None:
+        def copy(source: socket.socket, sink: socket.socket) -> None:
+            with suppress(OSError):
+                while data := source.recv(1 << 16):
+                    sink.sendall(data)
+            with suppress(OSError):
+                sink.shutdown(socket.SHUT_RDWR)
+
+        if b"MQTT\x04" not in (connect := self.request.recv(1 << 16)):
+            self.request.sendall(b"\x20\x02\x00\x01")
+            return
+        with socket.create_connection((HOST, PORT)) as broker:
+            broker.sendall(connect)
+            threading.Thread(target=copy, args=[broker, self.request], daemon=True).start()
+            copy(self.request, broker)
+
+
+@pytest.fixture(params=["5", "3.1.1"])
+def mqtt(request: pytest.FixtureRequest) -> Iterator[str]:
+    """The option that leads to a broker with this version of the protocol."""
+    if request.param == "5":
+        yield f"--mqtt {HOST}:{PORT}"
+        return
+    with socketserver.ThreadingTCPServer((HOST, 0), OldBroker) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"--mqtt {HOST}:{server.server_address[1]}"
+        server.shutdown()
+
+
+def send_at_once(crew: Subscriber, keys: range) -> None:
+    topic = f"quiet-mesh/{OWN}/input"
+    sent = [crew.client.publish(topic, json.dumps({"add": 1, "key": str(it)}), 1) for it in keys]
+    for it in sent:
+        it.wait_for_publish(150)
+
+
+def await_open_requests(camp: Camp, url: str, count: int) -> None:
+    until(lambda: f"_open_requests {count}\n" in camp.get(f"{url}metrics"))
+
+
+def test_no_input_of_a_burst_is_lost(camp: Camp) -> None:
+    camp.broker()
+    crew, url = camp.subscribe(), camp.gateway()
+    crew.client.unsubscribe("quiet-mesh/#")
+    camp.logged("gateway", "broker is connected")
+    send_at_once(crew, range(10_000))
+    await_open_requests(camp, url, 10_000)
+
+    def has_taken(count: int) -> bool:
+        status = json.loads(camp.run("status fleet/station-0 --json"))
+        return any((it["value"] or 0) >= count for it in status["input"])
+
+    for count in range(500, 10_001, 500):
+        until(partial(has_taken, count))
+    assert camp.play()["sum"] == 10_000 and "may be lost" not in camp.get(url)
+
+
+def test_a_queue_that_overflowed_is_an_alarm_whatever_its_length(camp: Camp, mqtt: str) -> None:
+    camp.broker("allow_anonymous true\nmax_queued_messages 50")
+    crew = camp.subscribe()
+    crew.client.unsubscribe("quiet-mesh/#")
+    camp.gateway(mqtt)
+    camp.logged("gateway", "drops no topic")
+    camp.kill("gateway")
+    until(lambda: camp.subscribe().texts(f"{OWN}/online") == ["false"])
+    send_at_once(crew, range(40))
+    await_open_requests(camp, url := camp.gateway(mqtt), 40)
+    send_at_once(crew, range(40, 41))
+    await_open_requests(camp, url, 41)
+    assert "may be lost" not in camp.get(url)
+    camp.kill("gateway")
+    until(lambda: camp.subscribe().texts(f"{OWN}/online") == ["false"])
+    send_at_once(crew, range(100, 160))
+    for _ in range(2):
+        url = camp.gateway(mqtt)
+        camp.await_page(url, "max_queued_messages")
+        camp.kill("gateway")
+
+
+def test_a_broker_that_forgot_the_gateway_is_an_alarm(camp: Camp) -> None:
+    camp.broker()
+    url = camp.gateway()
+    camp.logged("gateway", "broker is connected")
+    assert "may be lost" not in camp.get(url)
+    camp.kill("broker")
+    camp.broker()
+    camp.await_page(url, "had forgotten the gateway")
+
+
+def test_what_a_reloaded_access_list_dropped_is_published_again(camp: Camp, mqtt: str) -> None:
+    def allow(rights: str) -> None:
+        Path("acl").write_text(f"user gateway\ntopic {rights} #\nuser crew\ntopic readwrite #\n")
+
+    allow("readwrite")
+    camp.broker("allow_anonymous true\nacl_file acl")
+    crew, url = camp.subscribe(), camp.gateway(f"{mqtt} --mqtt-user gateway")
+    camp.play()
+    crew.wait(f"{OWN}/runs/0")
+    crew.send("input", '{"add": 5, "key": "a"}')
+    crew.wait(FATE, key="a", fate="waiting")
+    allow("read")
+    camp.processes["broker"].send_signal(signal.SIGHUP)
+    camp.logged("broker", "Reloading config")
+    camp.play(2)
+    camp.await_page(url, "drops topics: .*fate.*runs")
+    allow("readwrite")
+    camp.processes["broker"].send_signal(signal.SIGHUP)
+    crew.wait(FATE, key="a", fate="counted")
+    for run in [1, 2]:
+        assert crew.wait("result", run=run) == crew.wait(f"{OWN}/runs/{run}")
+    until(lambda: "drops topics" not in camp.get(url))
+
+
+@pytest.mark.parametrize("limit", ["max_packet_size 6200", "message_size_limit 6100"])
+def test_an_answer_that_is_too_long_holds_nothing_up(camp: Camp, mqtt: str, limit: str) -> None:
+    camp.broker(f"allow_anonymous true\n{limit}")
+    crew = camp.subscribe()
+    camp.gateway(mqtt)
+    camp.logged("gateway", "broker is connected")
+    crew.send("input", json.dumps({"add": "7," * 2000, "key": "long"}))
+    crew.wait(FATE, key="long", error="bad-request")
+    crew.send("input", json.dumps({"add": "7," * 3000, "key": "longer"}))
+    crew.send("input", '{"add": 5, "key": "a"}')
+    crew.wait(FATE, key="a", fate="waiting")
+    camp.play()
+    assert crew.wait("result")["result"]["sum"] == 5
+
+
+def test_a_huge_message_takes_no_memory(camp: Camp) -> None:
+    camp.broker()
+    crew, url = camp.subscribe(), camp.gateway()
+    crew.client.unsubscribe("quiet-mesh/#")
+    camp.logged("gateway", "broker is connected")
+    crew.send("input", " " * 100_000_000)
+    crew.send("input", '{"add": 5, "key": "a"}')
+    await_open_requests(camp, url, 1)
+    status = Path(f"/proc/{camp.processes['gateway'].pid}/status").read_text()
+    assert int(status.split("VmHWM:")[1].split()[0]) < 90_000
+
+
+def test_a_retained_input_does_not_count_in_the_next_fleet(camp: Camp) -> None:
+    camp.broker()
+    crew = camp.subscribe()
+    camp.gateway()
+    camp.logged("gateway", "broker is connected")
+    crew.send("input", '{"add": 5, "key": "a"}', retain=True)
+    crew.wait(FATE, key="a", fate="waiting")
+    assert camp.play()["sum"] == 5
+    camp.kill("gateway", "air", *"0123")
+    for folder in ["fleet", "air"]:
+        shutil.rmtree(folder)
+    camp.last_run = -1
+    camp.fleet("--unfenced")
+    crew = camp.subscribe()
+    camp.gateway()
+    assert crew.wait(FATE, key="a").get("error") == "retained"
+    assert camp.play()["sum"] == 0
+
+
+def test_a_gateway_that_exits_is_not_online(camp: Camp) -> None:
+    camp.broker()
+    for key in range(4):
+        crew = camp.subscribe()
+        camp.gateway()
+        camp.logged("gateway", "drops no topic")
+        resource.prlimit(camp.processes["gateway"].pid, resource.RLIMIT_FSIZE, (0, 0))
+        crew.send("input", json.dumps({"add": 1, "key": str(key)}))
+        assert camp.processes.pop("gateway").wait(150) > 0
+        until(lambda: camp.subscribe().texts(f"{OWN}/online") == ["false"])
+
+
+def test_a_second_gateway_exits_though_it_has_another_name_for_the_broker(camp: Camp) -> None:
+    camp.broker(f"allow_anonymous true\nlistener {PORT + 1} {HOST}")
+    crew = camp.subscribe()
+    camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    second = f"gateway fleet/station-0 --state second --listen {HOST}:0 --mqtt {HOST}:{PORT + 1}"
+    assert "another gateway of this rover" in camp.run(second, code=2)
+    crew.send("input", '{"add": 5, "key": "a"}')
+    crew.wait(FATE, key="a", fate="waiting")
+
+
+def test_a_certificate_that_will_not_do_is_explained(camp: Camp) -> None:
+    def sign(name: str, more: str = "") -> None:
+        key = f"-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout {name}.key"
+        names = f"-subj /CN={name} -addext subjectAltName=IP:{HOST},IP:::ffff:{HOST}"
+        camp.run(f"req -x509 {key} {names} -out {name}.pem {more}", "openssl")
+
+    sign("plain")
+    sign("advised", "-addext basicConstraints=CA:FALSE")
+    first, second = (f"certfile {it}.pem\nkeyfile {it}.key" for it in ["plain", "advised"])
+    camp.broker(f"allow_anonymous true\n{first}\nlistener {PORT + 1} {HOST}\n{second}")
+    camp.gateway(f"--mqtt {HOST}:{PORT} --mqtt-ca plain.pem")
+    camp.logged("gateway", "self-signed.*basicConstraints=CA:FALSE")
+    camp.kill("gateway")
+    camp.gateway(f"--mqtt [::ffff:{HOST}]:{PORT + 1} --mqtt-ca advised.pem")
+    camp.logged("gateway", "broker is connected")
+    camp.run("req -new -key plain.key -subj /CN=old -out old.csr", "openssl")
+    camp.run("x509 -req -in old.csr -CA plain.pem -CAkey plain.key -out old.pem", "openssl")
+    line = "gateway fleet/station-1 --tls-cert {}.pem --tls-key plain.key"
+    assert "does not suit" in camp.run(line.format("advised"), code=2)
+    # From 3.2 on, OpenSSL makes no version 1.
+    if "Version: 1" in camp.run("x509 -in old.pem -noout -text", "openssl"):
+        assert "version 3" in camp.run(line.format("old"), code=2)

@@ -1,0 +1,223 @@
+"""A gateway whose state, or whose rover's log, is old, damaged or gone."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from conftest import FATE, HOST, OWN, PORT, Camp, Subscriber, until
+
+ROVER = Path("fleet/station-0")
+
+
+@pytest.fixture
+def crew(camp: Camp) -> Subscriber:
+    """Hears a gateway that is connected, after two runs."""
+    camp.broker()
+    crew = camp.subscribe()
+    camp.gateway()
+    camp.play(2)
+    crew.wait("rows", run=1)
+    return crew
+
+
+def send(crew: Subscriber, key: str, fate: str, kind: str = "input", **body: object) -> None:
+    crew.send(kind, json.dumps(body | {"key": key}))
+    crew.wait(FATE, key=key, fate=fate)
+
+
+def last_word(camp: Camp, crew: Subscriber, key: str) -> str:
+    """Plays until there is one."""
+
+    def find() -> str | None:
+        camp.play()
+        finals = (it for it in map(json.loads, crew.texts(FATE)) if it["final"])
+        return next((it.get("error", it["fate"]) for it in finals if it["key"] == key), None)
+
+    return until(find)
+
+
+def back_up(camp: Camp) -> None:
+    camp.run(f"-a {ROVER} backup", "cp")
+
+
+def put_back() -> None:
+    shutil.rmtree(ROVER)
+    Path("backup").rename(ROVER)
+
+
+def test_a_backup_repeats_no_input_and_retains_no_old_run(camp: Camp, crew: Subscriber) -> None:
+    camp.kill("0")
+    send(crew, "a", "queued", add=5)
+    camp.kill("gateway")
+    back_up(camp)
+    camp.stations(0)
+    camp.gateway()
+    send(crew, "later", "waiting", add=10)
+    assert last_word(camp, crew, "later") == "counted"
+    camp.play(2)
+    newest = crew.wait("rows", run=camp.last_run)["run"]
+    crew.wait("result", run=newest)
+    camp.kill("gateway", "0")
+    put_back()
+    camp.stations(0)
+    crew, url = camp.subscribe(), camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    late = camp.subscribe()
+    assert [late.wait(topic)["run"] for topic in ["result", "rows"]] == [newest] * 2
+    assert last_word(camp, crew, "a") == "unknown" and camp.play(2)["sum"] == 15
+    camp.await_page(url, "state was lost or put back")
+
+
+def test_a_gateway_whose_file_is_replaced_takes_no_input(camp: Camp, crew: Subscriber) -> None:
+    camp.kill("0")
+    until(lambda: "out of reach" in str(crew.texts(f"{OWN}/alarms")))
+    back_up(camp)
+    put_back()
+    crew.send("input", '{"add": 5, "key": "a"}')
+    camp.logged("gateway", "replaced while the gateway ran")
+    camp.kill("gateway")
+    camp.stations(0)
+    camp.gateway()
+    assert last_word(camp, crew, "a") == "counted" and camp.play()["sum"] == 5
+
+
+def test_a_damaged_last_write_does_not_pass_for_none(camp: Camp, crew: Subscriber) -> None:
+    camp.kill("0")
+    until(lambda: "out of reach" in str(crew.texts(f"{OWN}/alarms")))
+    send(crew, "a", "queued", add=1000)
+    camp.kill("gateway")
+    file = ROVER / "gateway/gateway.redb"
+    file.write_bytes(file.read_bytes().replace(b'"add":1000', b'"add":9000'))
+    assert "is damaged" in camp.run(f"gateway {ROVER} --listen {HOST}:0", code=2)
+
+
+def test_readings_that_wait_through_a_restart_keep_their_order(
+    camp: Camp, crew: Subscriber
+) -> None:
+    send(crew, "a", "waiting", field="priority", set=10)
+    camp.kill("0")
+    send(crew, "b", "queued", field="priority", set=20)
+    send(crew, "c", "queued", field="priority", set=30)
+    camp.kill("gateway")
+    camp.play()
+    camp.stations(0)
+    camp.gateway()
+    assert last_word(camp, crew, "c") == "counted"
+    assert json.loads(camp.report(camp.last_run))["counted"]["priority"] == 30
+
+
+def test_what_is_lost_with_the_log_is_resent_in_its_order(camp: Camp, crew: Subscriber) -> None:
+    send(crew, "older", "waiting", field="priority", set=10)
+    camp.kill("0")
+    camp.stations(0)
+    send(crew, "newer", "waiting", field="priority", set=20)
+    send(crew, "sample", "waiting", add=100)
+    camp.wipe_rover_0()
+    send(crew, "fix", "queued", add=-36)
+    camp.stations(0)
+    assert [last_word(camp, crew, key) for key in ["fix", "newer"]] == ["counted"] * 2
+    last_word(camp, crew, "older")
+    assert json.loads(camp.report(camp.last_run))["counted"] == {"tally": 64, "priority": 20}
+
+
+def test_a_repeated_key_keeps_its_place_after_a_lost_disk(camp: Camp, crew: Subscriber) -> None:
+    send(crew, "older", "waiting", field="priority", set=10)
+    send(crew, "north", "waiting", "order", text="Go north", to=2)
+    camp.kill("gateway")
+    camp.wipe_rover_0()
+    shutil.rmtree(ROVER / "gateway")
+    camp.stations(0)
+    camp.gateway()
+    camp.play(2)
+    send(crew, "newer", "waiting", field="priority", set=20)
+    send(crew, "return", "waiting", "order", text="Return", to=2)
+    assert last_word(camp, crew, "newer") == "counted"
+    crew.send("input", '{"field": "priority", "set": 10, "key": "older"}')
+    crew.send("order", '{"text": "Go north", "to": 2, "key": "north"}')
+    assert last_word(camp, crew, "older") == "superseded"
+    assert camp.subscribe().wait(f"{OWN}/runs/1")["status"] == "committed"
+    assert [last_word(camp, crew, key) for key in ["north", "return"]] == ["delivered"] * 2
+    camp.report(camp.last_run, station=2)
+    assert json.loads(camp.run("inbox fleet/station-2 --json"))[-1]["text"] == "Return"
+
+
+@pytest.mark.parametrize("away", ["0", "gateway"])
+def test_a_correction_that_waited_takes_from_no_later_season(
+    camp: Camp, crew: Subscriber, away: str
+) -> None:
+    send(crew, "typo", "waiting", add=40)
+    camp.run("provision mesh --out next --after fleet --first-run 5 --new-season --unfenced")
+    for rover in range(4):
+        camp.run(f"rekey fleet/station-{rover} --from next")
+    camp.play()
+    crew.wait(FATE, key="typo", fate="counted")
+    camp.kill(away)
+    crew.send("input", '{"add": -36, "key": "fix"}')
+    if away == "0":
+        crew.wait(FATE, key="fix", fate="queued")
+        camp.kill("gateway")
+        camp.stations(0)
+    camp.play(5)
+    camp.run("submit fleet/station-0 --add 100")
+    camp.gateway()
+    assert last_word(camp, crew, "fix") == "superseded" and camp.play()["sum"] == 100
+
+
+def test_an_older_result_does_not_make_a_gateway_forget_the_newest(
+    camp: Camp, crew: Subscriber
+) -> None:
+    camp.start("ahead", f"gateway fleet/station-1 --listen {HOST}:0 --mqtt {HOST}:{PORT}")
+    camp.kill("0")
+    camp.play(2)
+    crew.wait("result", run=3)
+    camp.kill("ahead")
+    crew.client.publish("quiet-mesh/result", camp.report(0, station=2), 1).wait_for_publish()
+    for key in "ab":
+        send(crew, key, "queued", add=1)
+    assert camp.subscribe().wait("result")["run"] == 3
+
+
+def test_an_order_that_waited_for_its_station_keeps_its_age(camp: Camp, crew: Subscriber) -> None:
+    camp.kill("0")
+    send(crew, "north", "queued", "order", text="North", to=2)
+    camp.play(2)
+    camp.run("order fleet/station-1 Return --to 2")
+    camp.play(2)
+    camp.stations(0)
+    assert last_word(camp, crew, "north") == "delivered"
+    inbox = json.loads(camp.run("inbox fleet/station-2 --json"))
+    assert [(it["text"], it["given"]) for it in inbox] == [("North", 2), ("Return", 4)]
+
+
+def test_an_abort_on_a_wrong_clock_is_taken_back(camp: Camp, crew: Subscriber) -> None:
+    at = {"run": 499, "slot": json.loads(camp.report(1))["end_slot"]}
+    camp.kill("0")
+    Path("wrong").mkdir()
+    Path("wrong/clock.json").write_text(json.dumps({"version": 1, "resume_at": {"At": at}}))
+    camp.start("wrong", "channel mesh --dir wrong --hold --clock virtual")
+    camp.start("0", f"station {ROVER} --channel wrong")
+    until(lambda: '"clock":{' in camp.run(f"status {ROVER} --json", code=None))
+    camp.run("steer wrong hold 500 --wait")
+    crew.wait(f"{OWN}/runs/500", status="aborted")
+    camp.kill("0", "wrong")
+    camp.stations(0)
+    camp.play(2)
+    crew.wait(f"{OWN}/runs/500", status="pending")
+
+
+def test_the_state_that_0_10_0_wrote_opens_whole(site: Camp) -> None:
+    """Its gateway had +1 counted and +20 waiting, and had queued +300, -10 and an order."""
+    shutil.copy(Path(__file__).with_name("camp-0.10.0.tar.xz"), "camp.tar.xz")
+    site.run("-xf camp.tar.xz", "tar")
+    site.last_run = 1
+    site.start("air", "channel mesh --dir air --hold --clock virtual")
+    site.stations(*range(4))
+    site.broker()
+    crew = site.subscribe()
+    site.gateway()
+    assert crew.wait(f"{OWN}/runs/1")["result"]["sum"] == 1
+    send(crew, "counted", "counted", add=1)
+    for key in ["waiting", "queued", "fix"]:
+        assert last_word(site, crew, key) == "counted"
+    assert last_word(site, crew, "order") == "delivered" and site.play()["sum"] == 311
