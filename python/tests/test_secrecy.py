@@ -46,6 +46,14 @@ def test_a_copy_that_kept_no_modes_is_closed_again(camp: Camp) -> None:
     assert mode(ROVER) == mode(ROVER / "gateway/gateway.redb") == 0o700
 
 
+def test_a_folder_that_lets_the_group_pass_shows_it_nothing(camp: Camp) -> None:
+    camp.kill("0")
+    ROVER.chmod(0o710)
+    (ROVER / "names.json").chmod(0o644)
+    camp.stations(0)
+    assert [mode(ROVER), mode(ROVER / "names.json")] == [0o710, 0o600]
+
+
 def test_no_error_quotes_a_key(camp: Camp) -> None:
     new_key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem"
     camp.run(f"req -x509 {new_key} -subj /CN=camp -out cert.pem", "openssl")

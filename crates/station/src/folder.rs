@@ -168,9 +168,20 @@ impl Folder {
         let is_entrance =
             |it: &&PathBuf| it.parent() == self.identity().parent() || it.is_symlink();
         (self.parts().iter().filter(is_entrance)).try_for_each(|path| close(path))?;
-        // The folder may be another user's, as a mounted volume often is.
-        let others = [NAMES_FILE, SPOT_FILE, "gateway"].map(|name| self.0.join(name));
-        close(&self.0).or_else(|_| others.iter().try_for_each(|path| close(path)))
+        // Its owner may have let others pass, to a folder of `--api` in it. Or it may be another user's, as
+        // a mounted volume often is.
+        let is_open_to_all = fs::metadata(&self.0)?.mode() & 0o006 != 0;
+        drop(is_open_to_all.then(|| close(&self.0)));
+        if fs::metadata(&self.0)?.mode() & 0o077 != 0 {
+            for entry in fs::read_dir(&self.0)? {
+                let entry = entry?;
+                let name = entry.file_name();
+                if name == "gateway" || entry.file_type()?.is_file() && name != "battery" {
+                    close(&entry.path())?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A number that a copy of the folder does not have, unless the whole disk was copied: when its
