@@ -10,7 +10,7 @@
 
 **Cause.** A broker may acknowledge what it denies. The gateway knew that, but checked only the first message of each topic on a connection. It answered a message before it acknowledged it. It did not look at the flag that marks a replayed message. And it said goodbye with a DISCONNECT, which cancels the last will.
 
-**Fix.** Every message must now come back before a cursor moves past it or a request is closed. A topic that loses one is named in an alarm and tried every three seconds, and once it works, all is published again from the store. Messages are acknowledged before they are answered, a refusal's text is cut to 400 characters, and an answer that the broker cannot take leaves its request out. A replayed message with an unknown key is refused as `retained`, unless no gateway has ever used the topics. The gateway closes its socket with no DISCONNECT.
+**Fix.** Every message must now come back before a cursor moves past it or a request is closed. A topic that loses one is named in an alarm and tried every three seconds, and once it works, all is published again from the store. A list that denies reading loses inputs, so every three seconds the gateway asks for a retained message, and raises an alarm if none comes. Messages are acknowledged before they are answered, a refusal's text is cut to 400 characters, and an answer that the broker cannot take leaves its request out. A replayed message with an unknown key is refused as `retained`, unless no gateway has ever used the topics. The gateway closes its socket with no DISCONNECT.
 
 Two gateways of one rover also fought for ever if they had two names for their broker. Each now retains its own random name there, and holds a socket of that name. One that finds the last name alive on its machine exits.
 

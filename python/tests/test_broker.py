@@ -131,6 +131,10 @@ def test_what_a_reloaded_access_list_dropped_is_published_again(camp: Camp, mqtt
     for run in [1, 2]:
         assert crew.wait("result", run=run) == crew.wait(f"{OWN}/runs/{run}")
     until(lambda: "drops topics" not in camp.get(url))
+    assert "may be lost" not in camp.get(url)
+    allow("write")
+    camp.processes["broker"].send_signal(signal.SIGHUP)
+    camp.await_page(url, "may be lost: the broker did not let the gateway read")
 
 
 @pytest.mark.parametrize("limit", ["max_packet_size 6200", "message_size_limit 6100"])

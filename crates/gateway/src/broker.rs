@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use quiet_mesh_client::{Run, RunReport, RunStatus};
@@ -36,6 +36,9 @@ const BATCH: usize = 64;
 
 /// How long subscribers get to come back to a broker that has forgotten them.
 const GRACE: Duration = Duration::from_secs(3);
+
+/// How often the gateway makes sure that it may still read.
+const READ_TEST: Duration = Duration::from_secs(3);
 
 const IDLE: Duration = Duration::from_millis(100);
 
@@ -152,6 +155,7 @@ impl<'a> Session<'a> {
         }
         self.share(&mut keys)?;
         self.gateway.view().report(Part::Broker, None);
+        let mut read_at = Instant::now();
         while !self.link.is_mended {
             self.take_messages(&mut keys)?;
             self.publish_fates()?;
@@ -164,6 +168,13 @@ impl<'a> Session<'a> {
             let advice =
                 format!("{dropped}. Mend its access list, or its limit on a message's length");
             (self.gateway.view()).report(Part::Topics, (!dropped.is_empty()).then_some(advice));
+            if read_at.elapsed() > READ_TEST {
+                if !self.link.can_read(self.topic("online"))? {
+                    self.gateway.note_loss(Loss::Access)?;
+                    self.say_again(&self.topic("online"));
+                }
+                read_at = Instant::now();
+            }
             let wait = if is_behind { Duration::ZERO } else { IDLE };
             self.link.listen(wait, |it| !it.inbox.is_empty())?;
         }
@@ -332,13 +343,20 @@ impl<'a> Session<'a> {
             return Some(());
         }
         let said = self.said.get(&message.topic)?;
-        let heard: Value = serde_json::from_slice(&message.payload).ok()?;
-        // The last will of an earlier connection may come late.
-        if heard == false || said["run"].as_u64()? > heard["run"].as_u64()? {
-            self.said.remove(&message.topic);
-            self.view_edition = None;
+        let heard: Value = serde_json::from_slice(&message.payload).unwrap_or_default();
+        // An empty message clears the topic. The last will of an earlier connection may come late.
+        if message.payload.is_empty()
+            || heard == false
+            || said["run"].as_u64()? > heard["run"].as_u64()?
+        {
+            self.say_again(&message.topic);
         }
         Some(())
+    }
+
+    fn say_again(&mut self, topic: &str) {
+        self.said.remove(topic);
+        self.view_edition = None;
     }
 
     /// The newest run that is published, if it is later than `report`. Last year's fleet has a higher

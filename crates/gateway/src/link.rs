@@ -163,6 +163,15 @@ impl<'a> Link<'a> {
             && !self.too_large.contains(family))
     }
 
+    /// Whether the broker gives what it has retained on `topic`. It need not say that it denies a reader.
+    pub fn can_read(&mut self, topic: String) -> Result<bool> {
+        let before = self.inbox.len();
+        self.subscribe(std::slice::from_ref(&topic), QoS::AtMostOnce)?;
+        self.listen(ECHO_PATIENCE, |it| {
+            it.inbox[before..].iter().any(|it| it.topic == topic)
+        })
+    }
+
     /// Now and then, repeats the last message of each family that the broker drops.
     pub fn retest(&mut self) -> Result<()> {
         if Instant::now() >= self.retest_at {

@@ -18,6 +18,7 @@ pub(crate) enum Loss {
     Queue,
     Session,
     State,
+    Access,
 }
 
 /// When each was last seen.
@@ -53,6 +54,7 @@ fn alarm(loss: Loss, at: Timestamp) -> String {
         Loss::Session => {
             "the broker had forgotten the gateway, and so kept nothing for it (Mosquitto's persistence)"
         }
+        Loss::Access => "the broker did not let the gateway read its topics (see its access list)",
         Loss::State => {
             "the gateway's state was lost or put back, and lacks keys that the broker has"
         }
