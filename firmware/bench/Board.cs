@@ -85,7 +85,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         readonly int[] erasures = new int[Flash.Pages], writes = new int[Flash.Pages * Flash.PageLen / 4];
         uint mode;
         long now = SwitchedOnAt, changesLeft = -1, erasuresLeft = -1;
-        bool isDead;
+        bool isDead, hasFix = true;
 
         public Board(IMachine machine, Flash flash, CPU.CortexM cpu, Wireless.NRF52840_Radio radio,
             UART.NRF52840_UART uart, GPIOPort.NRF52840_GPIO gpio, Timers.NRF52840_Timer timer, Ppi ppi)
@@ -172,7 +172,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
                 EmulationManager.Instance.CurrentEmulation.RunFor(TimeInterval.FromMicroseconds((ulong)step));
                 now += step;
                 if (isDead) Restart();
-                else if (now % Second == 0)
+                else if (hasFix && now % Second == 0)
                 {
                     ppi.Raise(PinEvent);
                     gpio.OnGPIO(3, false);
@@ -197,6 +197,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
                 var rest = string.Join(" ", words.Skip(1));
                 switch (words[0])
                 {
+                    case "fix": hasFix = rest == "found"; break;
                     case "until": RunUntil(long.Parse(rest)); break;
                     case "wait": RunUntil(now + long.Parse(rest)); break;
                     case "air":

@@ -6,6 +6,7 @@ import json
 import math
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -27,6 +28,11 @@ CLASS = {
 
 # A rover is left out of about one run in a hundred, and takes about ten to learn a missed epoch.
 MOST_RUNS = 30
+
+KEPT_RESULTS = 33
+
+# So many short ones fill a run.
+ORDERS_A_RUN = 28
 
 
 class Breach(Exception):
@@ -57,6 +63,7 @@ class Board:
     def __init__(self, bench: "subprocess.Popen[str]") -> None:
         self.bench = bench
         self.cuts = 0
+        self.answers: list[Any] = []
 
     def tell(self, line: str) -> Any:
         """Returns any JSON that came in answer."""
@@ -71,6 +78,7 @@ class Board:
                 self.cuts += 1
             else:
                 answer = json.loads(said)
+                self.answers.append(answer)
         return answer
 
     def ask(self, line: str) -> Any:
@@ -99,8 +107,8 @@ class Board:
 class Survey:
     """What clients were told, held against every run."""
 
-    def __init__(self, board: Board, own: int, peer: int) -> None:
-        self.board, self.own, self.peer = board, own, peer
+    def __init__(self, board: Board, own: int, peer: int, farthest: int) -> None:
+        self.board, self.own, self.peer, self.farthest = board, own, peer, farthest
         self.acks: list[tuple[int, int, int]] = []
         self.committed: dict[int, Any] = {}
         self.runs = 0
@@ -150,9 +158,15 @@ class Survey:
         is_counted = any(also() & self.play() for _ in range(MOST_RUNS))
         require(is_counted, f"the firmware was not counted in {MOST_RUNS} runs")
 
+    def recall(self) -> None:
+        for run, result in self.committed.items():
+            if run >= self.runs - KEPT_RESULTS:
+                told = self.board.ask(f"result {run}")["committed"]
+                require(told == result, f"run {run} was forgotten")
 
-def story(survey: Survey, stolen: int, is_away: bool) -> None:
-    board = survey.board
+
+def story(survey: Survey, is_away: bool) -> None:
+    board, stolen = survey.board, survey.farthest
     survey.add()
     survey.play_until_counted()
     require(survey.runs <= 5, "the firmware was deaf in the runs whose sync words are checked")
@@ -186,8 +200,7 @@ def story(survey: Survey, stolen: int, is_away: bool) -> None:
     report(board.ask("usage"), board.tell("wear")["erasures"], survey.runs)
 
     board.restart(board.dump("now"))
-    for run, result in survey.committed.items():
-        require(board.ask(f"result {run}")["committed"] == result, f"run {run} was forgotten")
+    survey.recall()
     survey.play_until_counted()
 
     print("The control: a flash that loses an acknowledged input")
@@ -203,6 +216,86 @@ def story(survey: Survey, stolen: int, is_away: bool) -> None:
     print(f"PASS: every sum was right, through {board.cuts} losses of power in mid-write")
 
 
+def backlog(survey: Survey) -> None:
+    """A client writes more lines than can wait."""
+    board, keys = survey.board, [f"backlog-{nth}" for nth in range(60)]
+    board.answers.clear()
+    for nth, key in enumerate(keys):
+        board.tell(f"type add 3 {key}")
+        board.tell(f"wait {50_000 if nth > 50 else 0}")
+    board.tell("wait 20000000")
+    require(len(board.answers) == len(keys), f"only {len(board.answers)} lines got an answer")
+    taken = [(key, it) for key, it in zip(keys, board.answers, strict=True) if "error" not in it]
+    require(0 < len(taken) < len(keys), f"{len(taken)} lines were obeyed")
+    require(all(it["key"] == key for key, it in taken), "an answer is for another line")
+    survey.acks += [(survey.own, 3, it["first_run"]) for _, it in taken]
+
+
+def no_time(survey: Survey) -> None:
+    """It is asked for its latest commit after a restart, before the receiver has a fix."""
+    board, run = survey.board, max(survey.committed)
+    board.tell("fix lost")
+    board.restart(board.dump("now"))
+    board.tell(f"type result {run}")
+    told = board.tell("wait 2000000")
+    require("error" in told, f"with no time, run {run} is told as {told}")
+    board.tell("fix found")
+    board.tell("wait 2000000")
+
+
+def wrong_time(survey: Survey) -> None:
+    """One line from the receiver is a year ahead."""
+    survey.board.tell(f"type time {365 * 86_400}")
+    survey.board.tell("wait 4000000")
+
+
+def take_back(survey: Survey) -> None:
+    """An epoch replaces the rover by mistake, and is taken back once it and three more have begun."""
+
+    def announce(last: str, out: str, *changes: object) -> None:
+        via = f"fleet/station-{survey.peer}"
+        when = ["--first-run", survey.runs + 3, "--over-the-air", "--via", via]
+        command("provision", "canyon", "--after", last, "--out", out, *when, *changes)
+        command("rekey", via, "--from", out)
+        for _ in range(4):
+            survey.play()
+
+    announce("fleet", "wrong-0", "--replace", survey.own)
+    for nth in range(3):
+        announce(f"wrong-{nth}", f"wrong-{nth + 1}")
+    require(survey.board.ask("status")["shut_out"], "the rover was not shut out")
+    for nth in range(4):
+        shutil.rmtree(f"wrong-{nth}")
+    announce("fleet", "right")
+
+
+def long_results(survey: Survey) -> None:
+    """Every result that it keeps is full of orders. An epoch begins, and then the power fails."""
+    peer = f"fleet/station-{survey.peer}"
+    for left in reversed(range(KEPT_RESULTS + 4)):
+        for _ in range(ORDERS_A_RUN):
+            command("order", peer, "go", "--timeout", 600)
+        if left == 4:
+            command("fleet", "stolen", "fleet", survey.farthest, "--via", peer)
+        survey.play()
+    survey.board.restart(survey.board.dump("now"))
+    survey.board.tell("wait 10000000")
+
+
+MISHAPS = {it.__name__: it for it in (backlog, no_time, wrong_time, take_back, long_results)}
+
+
+def suffer(survey: Survey, mishaps: list[str]) -> None:
+    survey.play_until_counted()
+    for name in mishaps:
+        print(MISHAPS[name].__doc__)
+        MISHAPS[name](survey)
+        survey.recall()
+        survey.play_until_counted()
+    report(survey.board.ask("usage"), survey.board.tell("wear")["erasures"], survey.runs)
+    print("PASS: it kept its results and was counted after each")
+
+
 def report(usage: Any, erasures: list[int], runs: int) -> None:
     for name, (used, size) in usage["memory"].items():
         print(f"{name}: {used / 1024:.0f} of {size / 1024:.0f} KiB")
@@ -214,11 +307,11 @@ def report(usage: Any, erasures: list[int], runs: int) -> None:
         print(f"{name:6}{phase or 'deadline':18}{count:6}{total // count:10}{worst:10}")
 
 
-def lay_out(rovers: int) -> list[int]:
+def lay_out(rovers: int, algorithms: list[str]) -> list[int]:
     """Provisions a fleet. Returns its rovers, from the nearest to a listener."""
     command("generate", "canyon", "--stations", rovers, "--faults", 0, "--out", "canyon")
     settings = Path("canyon/scenario.toml")
-    for key, value in CLASS.items():
+    for key, value in {**CLASS, "algorithms": json.dumps(algorithms)}.items():
         settings.write_text(re.sub(f"(?m)^{key} = .*", f"{key} = {value}", settings.read_text()))
     command("provision", "canyon", "--out", "fleet")
     places: dict[str, dict[int, tuple[float, float]]] = {"rover": {}, "relay": {}}
@@ -234,6 +327,9 @@ def main(stack: ExitStack) -> None:
     parser.add_argument("--rovers", type=int, default=800, help="with the firmware (800)")
     parser.add_argument("--mips", type=int, default=64, help="its instructions a µs (64)")
     parser.add_argument("--away", action="store_true", help="have it miss the announcement")
+    parser.add_argument(
+        "--mishaps", nargs="*", choices=MISHAPS, help="play these instead, with orders (all)"
+    )
     options = parser.parse_args()
     if options.rovers < 3 or options.mips < 1:
         parser.error("--rovers must be at least 3, and --mips at least 1")
@@ -247,7 +343,8 @@ def main(stack: ExitStack) -> None:
         stack.callback(os.killpg, child.pid, signal.SIGKILL)
         return child
 
-    own, peer, *_, stolen = lay_out(options.rovers)
+    algorithms = ["census"] if options.mishaps is None else ["census", "orders"]
+    own, peer, *_, farthest = lay_out(options.rovers, algorithms)
     subprocess.run([BENCH, "image", f"fleet/station-{own}", "flash"], check=True)
     others = [it for it in Path("fleet").glob("station-*") if it.name != f"station-{own}"]
     print(f"Rover {own} is the firmware, among {len(others)} processes")
@@ -280,7 +377,11 @@ def main(stack: ExitStack) -> None:
         != []
     ):
         time.sleep(0.2)
-    story(Survey(board, own, peer), stolen, options.away)
+    survey = Survey(board, own, peer, farthest)
+    if options.mishaps is None:
+        story(survey, options.away)
+    else:
+        suffer(survey, options.mishaps or list(MISHAPS))
 
 
 if __name__ == "__main__":

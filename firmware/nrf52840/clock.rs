@@ -22,6 +22,14 @@ static SECOND: AtomicI32 = AtomicI32::new(0);
 static HAS_PULSE: AtomicBool = AtomicBool::new(false);
 static IS_NAMED: AtomicBool = AtomicBool::new(false);
 
+/// The pulses keep the count, so it gives way only to so many lines in a row that agree. Runs that a
+/// wrong time has passed can never be played.
+const WITNESSES: i32 = 3;
+
+/// By how much the latest lines were ahead of the count, and how many they were. It has no time meanwhile.
+static LEAD: AtomicI32 = AtomicI32::new(0);
+static DISSENTING: AtomicI32 = AtomicI32::new(0);
+
 pub fn start() {
     CLOCK.tasks_hfclkstart().write_value(1);
     while CLOCK.events_hfclkstarted().read() == 0 {}
@@ -75,6 +83,14 @@ pub fn since_pulse() -> u32 {
 /// Says which second the last pulse began.
 pub fn name(second: i32) {
     since_pulse();
+    let lead = second.wrapping_sub(SECOND.load(Relaxed));
+    if LEAD.swap(lead, Relaxed) != lead {
+        DISSENTING.store(0, Relaxed);
+    }
+    if lead != 0 && IS_NAMED.load(Relaxed) && DISSENTING.fetch_add(1, Relaxed) + 1 < WITNESSES {
+        return;
+    }
+    DISSENTING.store(0, Relaxed);
     SECOND.store(second, Relaxed);
     IS_NAMED.store(HAS_PULSE.load(Relaxed), Relaxed);
 }
@@ -82,7 +98,8 @@ pub fn name(second: i32) {
 pub fn now() -> Option<i64> {
     cortex_m::interrupt::free(|_| {
         let us = i64::from(since_pulse());
-        (IS_NAMED.load(Relaxed)).then(|| i64::from(SECOND.load(Relaxed)) * SECOND_US + us)
+        let is_sure = IS_NAMED.load(Relaxed) && DISSENTING.load(Relaxed) == 0;
+        is_sure.then(|| i64::from(SECOND.load(Relaxed)) * SECOND_US + us)
     })
 }
 

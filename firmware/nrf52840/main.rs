@@ -49,10 +49,13 @@ fn main() -> ! {
                 continue;
             }
             match player.is_between_runs().then(serial::line).flatten() {
-                Some(line) if line.trim() == "usage" => {
+                Some(Ok(line)) if line.trim() == "usage" => {
                     serial::say(json!({ "memory": memory::usage(), "time": player.usage() }));
                 }
-                Some(line) => serial::say(rover.answer(&line)),
+                Some(Ok(line)) => serial::say(rover.answer(&line)),
+                Some(Err(serial::NoRoom)) => {
+                    serial::say(r#"{"error":"too many lines were waiting: send this one again"}"#);
+                }
                 // It returns at once if an interrupt has come since the last time.
                 None => cortex_m::asm::wfe(),
             }

@@ -14,11 +14,26 @@ use crate::clock;
 
 const LONGEST_LINE: usize = 80;
 
-/// Any more get no answer.
-const MOST_LINES: usize = 8;
+/// Any more are refused, each in its turn.
+const MOST_LINES: usize = 32;
 
 static LINE: Mutex<RefCell<Vec<u8>>> = Mutex::new(RefCell::new(Vec::new()));
-static LINES: Mutex<RefCell<VecDeque<String>>> = Mutex::new(RefCell::new(VecDeque::new()));
+static LINES: Mutex<RefCell<Lines>> = Mutex::new(RefCell::new(Lines {
+    waiting: VecDeque::new(),
+    received: 0,
+    answered: 0,
+}));
+
+/// Every line gets one answer, in order.
+struct Lines {
+    /// Those for which there was room, each with the count of all lines before it.
+    waiting: VecDeque<(u64, String)>,
+    received: u64,
+    answered: u64,
+}
+
+/// A line that came while [`MOST_LINES`] were waiting.
+pub struct NoRoom;
 
 pub fn start() {
     let pins = UART0.psel();
@@ -58,15 +73,23 @@ pub fn receive() {
     match line.trim().strip_prefix("time ").map(str::parse) {
         Some(Ok(second)) => clock::name(second),
         _ => free(|lock| {
-            let mut lines = LINES.borrow(lock).borrow_mut();
-            lines.push_back(line);
-            lines.truncate(MOST_LINES);
+            let lines = &mut *LINES.borrow(lock).borrow_mut();
+            if lines.waiting.len() < MOST_LINES {
+                lines.waiting.push_back((lines.received, line));
+            }
+            lines.received += 1;
         }),
     }
 }
 
-pub fn line() -> Option<String> {
-    free(|lock| LINES.borrow(lock).borrow_mut().pop_front())
+pub fn line() -> Option<Result<String, NoRoom>> {
+    free(|lock| {
+        let lines = &mut *LINES.borrow(lock).borrow_mut();
+        let nth = (lines.answered < lines.received).then_some(lines.answered)?;
+        lines.answered += 1;
+        let line = lines.waiting.pop_front_if(|it| it.0 == nth);
+        Some(line.map(|it| it.1).ok_or(NoRoom))
+    })
 }
 
 pub fn say(line: impl fmt::Display) {

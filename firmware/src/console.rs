@@ -3,39 +3,69 @@
 use alloc::string::ToString;
 use alloc::vec::Vec;
 
-use quiet_mesh_core::{Event, Input};
+use quiet_mesh_core::{Event, Input, Refusal, Run};
 use serde_json::{Value, json};
 
 use crate::{Error, Nor, Rover};
 
+const UNSAVED: &str = "the input is not saved yet, and may still count: send it again with its key";
+
+const BUSY: &str = "the rover has no room for more inputs today, or must first recover from a restart: \
+    send it again later";
+
 impl<F: Nor> Rover<F> {
-    /// Call it only between runs.
+    /// Call it only between runs. An answer names the `key` or the `run` of its line, since a restart
+    /// leaves the lines that were waiting unanswered.
     pub fn answer(&mut self, line: &str) -> Value {
-        (self.obey(line)).unwrap_or_else(|error| json!({ "error": error.to_string() }))
+        let words = Vec::from_iter(line.split_ascii_whitespace());
+        let mut answer =
+            (self.obey(&words)).unwrap_or_else(|error| json!({ "error": error.to_string() }));
+        match words[..] {
+            ["add", _, key] => answer["key"] = key.into(),
+            ["result", run] => answer["run"] = run.parse::<Run>().ok().into(),
+            _ => {}
+        }
+        answer
     }
 
-    fn obey(&mut self, line: &str) -> Result<Value, Error> {
-        match Vec::from_iter(line.split_ascii_whitespace())[..] {
+    fn obey(&mut self, words: &[&str]) -> Result<Value, Error> {
+        match *words {
             ["add", amount, key] => self.submit(&Input::add(amount.parse()?).key(key)),
-            ["result", run] => {
-                let (node, run) = (&self.node, run.parse()?);
-                let committed = node.outcome(run, &self.store)?.and_then(|it| it.decision);
-                Ok(json!({ "committed": committed, "learned": node.learned(run, &self.store)? }))
-            }
+            ["result", run] => self.result(run.parse()?),
             ["status"] => Ok(json!({ "shut_out": self.is_shut_out, "node": self.node.status() })),
             _ => Err("say `add AMOUNT KEY`, `result RUN` or `status`".into()),
         }
+    }
+
+    /// It has no `committed` only if the rover never did commit the run, and never will.
+    fn result(&self, run: Run) -> Result<Value, Error> {
+        let (node, store) = (&self.node, &self.store);
+        if !node.is_over(run) || node.is_saving(run) {
+            return Err("the rover does not know that run to be over: ask again".into());
+        }
+        let committed = node.outcome(run, store)?.map(|it| it.decision);
+        if committed.is_none() && store.may_have_erased(run)? {
+            return Err("the rover no longer keeps that run".into());
+        }
+        Ok(json!({ "committed": committed.flatten(), "learned": node.learned(run, store)? }))
     }
 
     fn submit(&mut self, input: &Input) -> Result<Value, Error> {
         if self.is_shut_out {
             return Err("the rover is shut out of its fleet".into());
         }
-        self.node.submit(0, input, &self.store);
+        let own = (self.random)();
+        self.node.submit(own, input, &self.store);
         self.save();
         loop {
-            if let Event::Answer { answer, .. } = self.node.poll_event().ok_or("no answer")? {
-                return Ok(json!(answer?));
+            match self.node.poll_event().ok_or(UNSAVED)? {
+                Event::Answer { ticket, answer } if ticket == own => {
+                    return match answer {
+                        Err(Refusal::Busy) => Err(BUSY.into()),
+                        answer => Ok(json!(answer?)),
+                    };
+                }
+                _ => {}
             }
         }
     }

@@ -145,8 +145,17 @@ impl Identity {
         let links = Vec::from_iter(self.held.iter().map(|it| it.link.clone()));
         let is_kept =
             |it: &Epoch| *it == links[place] || is_wanted(it, &links, links[place].start.ns);
-        let ended = self.held.extract_if(.., |it| !is_kept(&it.link));
-        let ended = Vec::from_iter(ended.map(|it| ((PAPERS, it.link.number.into()), &[][..])));
+        let mut ended = Vec::from_iter(self.held.extract_if(.., |it| !is_kept(&it.link)));
+        // One between two others that shut it out tells nothing, and would take the room of a take-back.
+        let is_shut_out = |epochs: &[Held]| epochs.iter().all(|it| it.keys.is_none());
+        while let Some(first) = self.held.windows(3).position(is_shut_out) {
+            ended.push(self.held.remove(first + 1));
+        }
+        let ended = Vec::from_iter(
+            ended
+                .iter()
+                .map(|it| ((PAPERS, it.link.number.into()), &[][..])),
+        );
         vault.save(self)?;
         if !ended.is_empty() {
             // Papers that stay cost only room.

@@ -18,7 +18,8 @@ use crate::{Error, FlashStore, Nor, Vault};
 pub struct Rover<F: Nor> {
     pub(crate) node: Box<Node>,
     pub(crate) store: FlashStore<F>,
-    /// Whether the fleet has gone on to an epoch whose keys it lacks.
+    /// Whether the fleet has gone on to an epoch whose keys it lacks. It then only listens for notices,
+    /// since that epoch may be taken back.
     pub(crate) is_shut_out: bool,
     vault: Vault<F>,
     identity: Identity,
@@ -26,7 +27,7 @@ pub struct Rover<F: Nor> {
     /// It only listens, for the notice of an epoch that was missed.
     courier: Courier,
     catalog: Catalog,
-    random: fn() -> u64,
+    pub(crate) random: fn() -> u64,
 }
 
 impl<F: Nor> Rover<F> {
@@ -117,16 +118,13 @@ impl<F: Nor> Rover<F> {
         let due = in_force(held.iter().map(|it| &it.link), ns);
         let place = (held.iter().position(|it| Some(&it.link) == due)).unwrap_or(0);
         self.is_shut_out = held[place].keys.is_none();
-        if place == 0 {
-            return Ok(false);
-        }
-        let run = start.run_at(&held[1].link.start).saturating_sub(1);
-        let (slot, keys) = (timing.slots_per_run, held[place].keys.clone());
-        self.node.end_epoch(Time::At { run, slot });
-        self.save();
-        let Some(keys) = keys else {
+        let Some(keys) = held[place].keys.as_ref().filter(|_| place > 0).cloned() else {
             return Ok(false);
         };
+        let run = start.run_at(&held[1].link.start).saturating_sub(1);
+        let slot = timing.slots_per_run;
+        self.node.end_epoch(Time::At { run, slot });
+        self.save();
         self.identity
             .save_from(place, &mut self.vault, &self.store)?;
         let papers = self.identity.held[0].papers(&self.store)?;
@@ -159,7 +157,7 @@ impl<F: Nor> Host for Rover<F> {
         if self.identity.held.len() > 1 {
             let has_changed = self.change_over(now).expect("the next epoch opens");
             // The time was the old calendar's, so the board reads it anew.
-            if has_changed || self.is_shut_out {
+            if has_changed {
                 return;
             }
         }
@@ -184,7 +182,8 @@ impl<F: Nor> Host for Rover<F> {
     }
 
     fn plan(&mut self, _: Run, block: u64, _: Option<Fix>) -> Option<Plan> {
-        self.node.plan(block)
+        let plan = self.node.plan(block)?;
+        (!self.is_shut_out || plan.transmit.iter().all(|&it| it == 0)).then_some(plan)
     }
 
     fn sync_words(&mut self, _: Run) -> Option<SyncWords> {
@@ -203,7 +202,7 @@ impl<F: Nor> Host for Rover<F> {
     }
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {
-        match self.node.opens(slot) {
+        match !self.is_shut_out && self.node.opens(slot) {
             true => self.node.hear(slot, frame),
             false => self.courier.hear(self.node.keys(), slot, frame),
         }

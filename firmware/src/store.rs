@@ -11,7 +11,8 @@ use ekv::flash::{Flash, PageID};
 use ekv::{Config, Database, ReadError};
 use embassy_futures::block_on;
 use embassy_sync::blocking_mutex::raw::NoopRawMutex;
-use quiet_mesh_core::{LEARNABLE_RUNS, Record, Run, Store, StoreError, Write};
+use quiet_mesh_core::{LEARNABLE_RUNS, Outcome, Record, Run, Store, StoreError, Write};
+use serde::{Deserialize, Serialize};
 
 use crate::{Nor, PAGE_LEN, STORE_PAGES};
 
@@ -21,8 +22,38 @@ type Key = (u8, u64);
 /// The kind of an epoch's papers.
 pub(crate) const PAPERS: u8 = 128;
 
-/// The latest run with a result. Every other result is of the [`LEARNABLE_RUNS`] before that.
+/// Release 0.10.0 noted only its latest run, and kept the [`LEARNABLE_RUNS`] before that.
 const LATEST: Key = (129, 0);
+
+const KEPT: Key = (130, 0);
+
+/// The runs that have records, in ascending order. A wrong clock can make any number of aborts, so
+/// only a later result displaces a result.
+#[derive(Default, Serialize, Deserialize)]
+struct Kept {
+    results: Vec<Run>,
+    aborts: Vec<Run>,
+    /// No result of this run or a later one has been erased.
+    whole_from: Run,
+}
+
+impl Kept {
+    /// Returns the run that must give way.
+    fn add(&mut self, run: Run, has_result: bool) -> Option<Run> {
+        let has_result = has_result || self.results.contains(&run);
+        self.aborts.retain(|&it| it != run);
+        let runs = match has_result {
+            true => &mut self.results,
+            false => &mut self.aborts,
+        };
+        runs.insert(runs.binary_search(&run).err()?, run);
+        let oldest = (runs.len() as Run > LEARNABLE_RUNS + 1).then(|| runs.remove(0))?;
+        if has_result {
+            self.whole_from = self.whole_from.max(oldest + 1);
+        }
+        Some(oldest)
+    }
+}
 
 pub struct FlashStore<F: Nor>(Box<Database<Pages<F>, NoopRawMutex>>);
 
@@ -56,6 +87,25 @@ impl<F: Nor> FlashStore<F> {
         }
     }
 
+    /// Whether it may once have held a result of `run`, if it holds none.
+    pub(crate) fn may_have_erased(&self, run: Run) -> Result<bool, StoreError> {
+        Ok(run < self.kept()?.whole_from)
+    }
+
+    fn kept(&self) -> Result<Kept, StoreError> {
+        if let Some(bytes) = self.read(KEPT)? {
+            return postcard::from_bytes(&bytes).map_err(failed);
+        }
+        let latest = self.read(LATEST)?.and_then(|it| it.try_into().ok());
+        let end = latest.map_or(0, |it| Run::from_le_bytes(it) + 1);
+        let whole_from = end.saturating_sub(LEARNABLE_RUNS + 1);
+        Ok(Kept {
+            results: (whole_from..end).collect(),
+            aborts: Vec::new(),
+            whole_from,
+        })
+    }
+
     /// An empty value erases its key.
     pub(crate) fn commit(&self, changes: BTreeMap<Key, &[u8]>) -> Result<(), StoreError> {
         let mut transaction = block_on(self.0.write_transaction());
@@ -76,23 +126,26 @@ impl<F: Nor> Store for FlashStore<F> {
     }
 
     fn put(&mut self, write: &Write) -> Result<(), StoreError> {
-        let mut changes = BTreeMap::from_iter(write.iter().map(|it| (it.0.key(), &it.1[..])));
-        let runs = write.iter().filter_map(|it| match it.0 {
-            Record::Outcome(run) | Record::Learned(run) => Some(run),
-            _ => None,
-        });
-        let Some(newest) = runs.clone().max() else {
-            return self.commit(changes);
-        };
-        let saved = self.read(LATEST)?.and_then(|it| it.try_into().ok());
-        let saved = saved.map_or(newest, Run::from_le_bytes);
-        let latest = saved.max(newest);
-        let held = (saved.saturating_sub(LEARNABLE_RUNS)..=saved).chain(runs);
-        for run in held.filter(|it| it + LEARNABLE_RUNS < latest) {
-            changes.extend([Record::Outcome, Record::Learned].map(|it| (it(run).key(), &[][..])));
+        let (mut changes, mut kept) = (BTreeMap::new(), None);
+        for (record, bytes) in write {
+            changes.insert(record.key(), &bytes[..]);
+            let is_abort = |it: Outcome| it.decision.is_none();
+            let (run, has_result) = match *record {
+                Record::Outcome(run) => (run, !record.decode(bytes).is_ok_and(is_abort)),
+                Record::Learned(run) => (run, true),
+                _ => continue,
+            };
+            let kept = match &mut kept {
+                Some(kept) => kept,
+                none => none.insert(self.kept()?),
+            };
+            if let Some(run) = kept.add(run, has_result) {
+                changes
+                    .extend([Record::Outcome, Record::Learned].map(|it| (it(run).key(), &[][..])));
+            }
         }
-        let latest = latest.to_le_bytes();
-        changes.insert(LATEST, &latest);
+        let kept = kept.map(|it| postcard::to_allocvec(&it).expect("plain data"));
+        changes.extend(kept.as_deref().map(|it| (KEPT, it)));
         self.commit(changes)
     }
 }

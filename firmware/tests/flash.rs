@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use quiet_mesh_core::{Record, Store};
+use quiet_mesh_core::{Decision, Outcome, Record, Run, Store, Write};
 use quiet_mesh_firmware::{FlashStore, Nor, PAGE_LEN, PAGES, Vault};
 use rand::prelude::*;
 
@@ -123,6 +123,45 @@ fn the_vault_keeps_one_key_and_no_trace_of_another() {
         vault.save(&[nth; 8]).unwrap();
         saved.replace(nth);
     }
+}
+
+fn outcomes(runs: std::ops::Range<Run>, are_committed: bool) -> Write {
+    let outcome = |run| Outcome {
+        run,
+        decision: are_committed.then(|| Decision {
+            excluded: Vec::new(),
+            result: run.into(),
+        }),
+        ..Outcome::default()
+    };
+    let record = |run| {
+        (
+            Record::Outcome(run),
+            Record::Outcome(run).encode(&outcome(run)),
+        )
+    };
+    runs.map(record).collect()
+}
+
+/// A clock that jumps ahead saves an abort for each run that it passes.
+#[test]
+fn only_later_results_displace_a_result() {
+    let image = &blank().0;
+    FlashStore::new(image, 0).format().unwrap();
+    let held_after = |runs, are_committed| {
+        let mut store = FlashStore::new(image, 0);
+        store.put(&outcomes(runs, are_committed)).unwrap();
+        Vec::from_iter((0..300).filter(|&it| store.get(Record::Outcome(it)).unwrap().is_some()))
+    };
+    held_after(0..4, true);
+    assert_eq!(
+        held_after(4..133, false),
+        Vec::from_iter((0..4).chain(100..133))
+    );
+    assert_eq!(
+        held_after(200..231, true),
+        Vec::from_iter((2..4).chain(100..133).chain(200..231))
+    );
 }
 
 #[derive(Clone, Copy)]

@@ -8,6 +8,7 @@ use serde_json::Value;
 
 use crate::StationId;
 use crate::algorithms::RELAYS_DOWN;
+use crate::basics::IS_SMALL;
 use crate::basics::set::StationSet;
 use crate::fleet::lengths::room::MAX_RESULT_LEN;
 
@@ -56,6 +57,9 @@ fn missing_digits(value: &Value) -> usize {
         _ => MOST_DIGITS.saturating_sub(value.to_string().len()),
     }
 }
+
+/// A station holds every recent result in memory. A microcontroller leaves long ones to its neighbours.
+const LONGEST_PASSED_ON: usize = if IS_SMALL { 512 } else { MAX_RESULT_LEN };
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PackedDecision {
@@ -107,9 +111,10 @@ impl Ids {
 impl PackedDecision {
     /// None if the decision is too long to pass on.
     pub fn of(decision: &Decision) -> Option<Self> {
-        let json = serde_json::to_vec(&decision.result).expect("plain data");
+        let mut json = serde_json::to_vec(&decision.result).expect("plain data");
+        json.shrink_to_fit();
         let excluded = Ids::of(&decision.excluded);
-        (json.len() <= MAX_RESULT_LEN).then_some(PackedDecision { excluded, json })
+        (json.len() <= LONGEST_PASSED_ON).then_some(PackedDecision { excluded, json })
     }
 
     /// None unless this is a decision for a roster of `stations`.

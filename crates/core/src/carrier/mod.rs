@@ -10,6 +10,7 @@ use alloc::vec::Vec;
 use core::hash::Hasher;
 
 use self::gossip::Gossiper;
+use crate::book::decision::PackedDecision;
 use crate::book::{Book, Bundle, Entry, Motion};
 use crate::fence::{Gauges, Index};
 use crate::{Decision, Fleet, Keys, Plan, Received, Role, Run, RunReport, Slot, StationId};
@@ -38,8 +39,9 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// Gives it the newest book that the station holds: at boot, and after each run with a motion.
     fn hold_book(&mut self, book: Arc<Book>);
 
-    /// Gives it the decision of a recent run, to pass on. It asks for those that it is not given.
-    fn hold_decision(&mut self, run: Run, decision: &Decision);
+    /// Gives it the decision of a recent run, to pass on, or None if that is too long. It asks for those
+    /// that it is not given.
+    fn hold_decision(&mut self, run: Run, decision: Option<PackedDecision>);
 
     /// Tells it the first recent run that the station has a record of, committed or not.
     fn seek_from(&mut self, _run: Run) {}

@@ -6,6 +6,7 @@ use core::ops::RangeInclusive;
 
 use super::Node;
 use crate::account::Account;
+use crate::book::decision::PackedDecision;
 use crate::carrier::carrier_of;
 use crate::chain::Heading;
 use crate::{
@@ -15,16 +16,21 @@ use crate::{
 /// The decisions that a station passes on to those who missed them.
 pub struct Recent {
     runs: Option<RangeInclusive<Run>>,
-    decisions: Vec<(Run, Decision)>,
+    /// Each is packed as it is read, since a microcontroller has no room for them all as values.
+    decisions: Vec<(Run, Option<PackedDecision>)>,
     /// The first that the store has a record of.
     first: Option<Run>,
+}
+
+fn packed((run, decision): (Run, Decision)) -> (Run, Option<PackedDecision>) {
+    (run, PackedDecision::of(&decision))
 }
 
 impl Recent {
     /// Adds those that are saved.
     pub fn read(&mut self, store: &dyn Store) -> Result<(), StoreError> {
         for run in self.runs.take().into_iter().flatten() {
-            (self.decisions).extend(Decision::known(run, store)?.map(|it| (run, it)));
+            (self.decisions).extend(Decision::known(run, store)?.map(|it| packed((run, it))));
             if self.first.is_none()
                 && (self.decisions.last().is_some_and(|it| it.0 == run)
                     || store.get(crate::Record::Outcome(run))?.is_some())
@@ -53,7 +59,7 @@ impl Node {
         let kept = self.fleet.fence().map_or(LEARNABLE_RUNS, |_| KEPT_RUNS);
         Recent {
             runs: latest.map(|run| run.saturating_sub(kept)..=run),
-            decisions: self.account.saver.unsaved_decisions().collect(),
+            decisions: self.account.saver.unsaved_decisions().map(packed).collect(),
             first: None,
         }
     }
@@ -208,8 +214,8 @@ impl Node {
             carrier.hold_book(self.account.book.clone());
             recent.first.inspect(|&it| carrier.seek_from(it));
             recent.decisions.sort_by_key(|it| it.0);
-            for (run, decision) in &recent.decisions {
-                carrier.hold_decision(*run, decision);
+            for (run, decision) in recent.decisions {
+                carrier.hold_decision(run, decision);
             }
         }
     }

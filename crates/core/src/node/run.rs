@@ -5,6 +5,7 @@ use alloc::sync::Arc;
 use super::{Event, Node, Worked};
 use crate::account::Decided;
 use crate::book::Motion;
+use crate::book::decision::PackedDecision;
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
 use crate::{Decision, Run, Slot, Time};
 
@@ -102,7 +103,7 @@ impl Node {
             Some(motion) => {
                 decision
                     .iter()
-                    .for_each(|it| carrier.hold_decision(run, it));
+                    .for_each(|it| carrier.hold_decision(run, PackedDecision::of(it)));
                 self.prove(motion);
                 self.last_commit = motion.book.heading().copied();
                 if is_disk_late {
@@ -138,7 +139,8 @@ impl Node {
         }
         let proven = self.unproven.prove(&self.fleet, decided);
         for (run, decision) in &proven {
-            (self.carrier.iter_mut()).for_each(|it| it.hold_decision(*run, decision));
+            (self.carrier.iter_mut())
+                .for_each(|it| it.hold_decision(*run, PackedDecision::of(decision)));
         }
         if self.fleet.is_rover(self.id) {
             self.account.saver.save_proven(proven);

@@ -28,7 +28,8 @@ pub(super) struct Ask {
 
 #[derive(Clone, Default)]
 pub(super) struct Archive {
-    decisions: BTreeMap<Run, PackedDecision>,
+    /// None is one that the rover has, but that is too long to pass on.
+    decisions: BTreeMap<Run, Option<PackedDecision>>,
     /// Each with the runs in which it was asked for in vain.
     sought: BTreeMap<Run, u8>,
     /// The first of which its store has a record.
@@ -87,7 +88,7 @@ impl Archive {
     }
 
     pub fn get(&self, run: Run) -> Option<&PackedDecision> {
-        self.decisions.get(&run)
+        self.decisions.get(&run)?.as_ref()
     }
 
     pub fn seeks(&self, run: Run) -> bool {
@@ -97,7 +98,7 @@ impl Archive {
     /// A decision that is too long to pass on is None.
     pub fn keep(&mut self, run: Run, decision: Option<PackedDecision>) {
         self.sought.remove(&run);
-        self.decisions.extend(decision.map(|it| (run, it)));
+        self.decisions.insert(run, decision);
     }
 
     /// The latest stretch of the runs that it has asked for least.

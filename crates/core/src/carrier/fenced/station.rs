@@ -326,9 +326,9 @@ impl Carrier for Fenced {
         }
     }
 
-    fn hold_decision(&mut self, run: Run, decision: &Decision) {
+    fn hold_decision(&mut self, run: Run, decision: Option<PackedDecision>) {
         if let Some(member) = &mut self.member {
-            member.archive.keep(run, PackedDecision::of(decision));
+            member.archive.keep(run, decision);
         }
     }
 

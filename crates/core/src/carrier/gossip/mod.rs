@@ -15,6 +15,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use self::round::Round;
+use crate::book::decision::PackedDecision;
 use crate::book::{Book, Bundle, Entry, Motion, WhyNot};
 use crate::carrier::gossip::catch_up::{CatchUp, Topic};
 use crate::carrier::{Carrier, Progress};
@@ -73,7 +74,7 @@ impl Carrier for Gossiper {
         self.book = book;
     }
 
-    fn hold_decision(&mut self, run: Run, decision: &Decision) {
+    fn hold_decision(&mut self, run: Run, decision: Option<PackedDecision>) {
         self.catch_up.keep(run, decision);
     }
 

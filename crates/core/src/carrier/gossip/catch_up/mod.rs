@@ -86,9 +86,9 @@ impl CatchUp {
     }
 
     /// Holds a decision that the station has committed.
-    pub fn keep(&mut self, run: Run, decision: &Decision) {
+    pub fn keep(&mut self, run: Run, decision: Option<PackedDecision>) {
         self.known.push(run);
-        if let Some(packed) = PackedDecision::of(decision) {
+        if let Some(packed) = decision {
             self.hold(Topic::Decision(run), &packed);
         }
     }
