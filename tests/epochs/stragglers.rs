@@ -1,7 +1,13 @@
 //! Stations on a fence that have missed an epoch, and come back at a bad time.
 
-use rustix::process::{Pid, Signal, kill_process};
+use std::ops::Range;
+use std::process::Command;
 
+use quiet_mesh_testing::wait_until;
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use serde_json::json;
+
+use crate::common::process::Process;
 use crate::fleet::{Fleet, ROVERS};
 use crate::history::AIR;
 
@@ -59,4 +65,55 @@ fn a_rover_that_sleeps_between_runs_gathers_an_announcement_that_takes_several_n
     };
     let back = (14..24).find(is_back).expect("it catches up");
     assert!(back > 15, "one notice was enough");
+}
+
+/// Has every write of these stations fail, or work again.
+fn fill_disks(fleet: &Fleet, ids: Range<usize>, are_full: bool) {
+    for id in ids {
+        let pid = Pid::from_child(&fleet.stations[&id].0);
+        let (current, maximum) = (are_full.then_some(0), None);
+        prlimit(Some(pid), Resource::Fsize, Rlimit { current, maximum }).unwrap();
+    }
+}
+
+#[test]
+fn stations_whose_disks_are_full_follow_each_epoch_and_save_it_once_they_can() {
+    let mut fleet = counted(|_| ());
+    let (last, relay) = (fleet.stations.len(), ROVERS);
+    for id in 7..last {
+        // A write past the limit must fail, and not end the process.
+        let line = format!(
+            "trap '' XFSZ; exec \"$0\" station fleet/station-{id} --channel air 2>/dev/null"
+        );
+        let mut command = Command::new("sh");
+        command.args(["-c", &line, env!("CARGO_BIN_EXE_quiet-mesh")]);
+        fleet.stations.remove(&id);
+        let process = Process(command.current_dir(fleet.dir()).spawn().unwrap());
+        fleet.stations.insert(id, process);
+        wait_until(|| {
+            fleet
+                .shown(&format!("fleet/station-{id}"))
+                .contains("attached")
+        });
+    }
+    fill_disks(&fleet, 7..last, true);
+    for (epoch, runs) in [(1, 1..=3), (2, 4..=6)] {
+        fleet.change(&format!("stolen fleet {epoch}"));
+        fleet.stations.remove(&epoch);
+        fleet.play(runs.clone());
+        fleet.await_all_in(epoch as u32);
+        assert_eq!(fleet.result(0, *runs.end())["relays_down"], json!([]));
+    }
+    assert!(fleet.alarms(relay).contains("only in memory"));
+    let has =
+        |fleet: &Fleet, id, epoch| fleet.has(&format!("fleet/station-{id}/identity/epoch-{epoch}"));
+    assert!(has(&fleet, 7, 0) && !has(&fleet, 7, 2));
+
+    // It starts in the epoch on its disk, and catches up.
+    fleet.restart(7);
+    fill_disks(&fleet, relay..last, false);
+    wait_until(|| has(&fleet, relay, 2) && !has(&fleet, relay, 0));
+    fleet.restart(relay);
+    assert_eq!(fleet.status(relay)["epoch"], 2);
+    fleet.play_until(7..11, |run| fleet.result(0, run)["sum"] == 255 - 6);
 }

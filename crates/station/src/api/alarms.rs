@@ -6,7 +6,7 @@ use quiet_mesh_core::{Role, Stall};
 use quiet_mesh_radio::LinkState;
 
 use crate::daemon::{Duty, Shared, State, hearing};
-use crate::fleet::BY_HAND;
+use crate::fleet::{BY_HAND, unsaved};
 
 /// Lost frames may shut a cell for fewer runs in a row.
 const RUNS_SHUT: u32 = 3;
@@ -60,7 +60,7 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
     let files = identity.files().map(|name| identity.path.join(name));
     let is_missing = |file: &PathBuf| file.try_exists().is_ok_and(|exists| !exists);
     let lost_files = files
-        .filter(|file| !is_ending && is_missing(file))
+        .filter(|file| !is_ending && !unsaved::has(&identity.path) && is_missing(file))
         .map(|file| {
             let file = file.display();
             format!("{file} is missing, so the station cannot start again: {BY_HAND}")

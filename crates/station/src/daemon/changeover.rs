@@ -12,8 +12,10 @@ use super::faults::Duty;
 use super::former::StepBack;
 use super::gate::Gate;
 use super::{Shared, State, random_salt};
-use crate::fleet::{Identity, Offer, Outlook, ShutOut, Unwanted, epochs, signed_serial};
-use crate::{Folder, install_announcement};
+use crate::Folder;
+use crate::fleet::{
+    Identity, Offer, Outlook, ShutOut, Unwanted, epochs, install_heard, signed_serial,
+};
 
 impl Disk {
     pub(super) fn take_announcement(&self, shared: &Shared, heard: &[u8]) -> Result<()> {
@@ -42,7 +44,7 @@ impl Disk {
         {
             courier.pass_on(offer.fountain, offer.allowance.runs);
         }
-        let installed = install_announcement(&self.folder, bytes, &self.catalog);
+        let installed = install_heard(&self.folder, bytes, &self.catalog);
         self.find_next_epoch(shared)?;
         match installed.map_err(|error| error.downcast::<ShutOut>()) {
             Ok(_) => Ok(()),

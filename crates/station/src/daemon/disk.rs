@@ -9,7 +9,7 @@ use super::last_run::LastRun;
 use super::state::Chore;
 use super::{Notice, Shared};
 use crate::Folder;
-use crate::fleet::KeyFile;
+use crate::fleet::{KeyFile, epochs};
 
 pub(super) struct Disk {
     pub folder: Folder,
@@ -47,7 +47,8 @@ impl Disk {
                         shared.gate().former.clear();
                         erased = erased.and(self.erase_ended());
                     }
-                    report(shared, Duty::EraseKeys, erased);
+                    let saved = epochs::save_all(&self.folder);
+                    report(shared, Duty::EraseKeys, erased.and(saved));
                 }
                 // Without the note, a restarted station only waits for the clock.
                 Chore::NoteLastRun(run) => {

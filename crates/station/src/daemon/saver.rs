@@ -8,6 +8,7 @@ use quiet_mesh_core::{Run, Stall};
 
 use super::saves::Save;
 use super::{Shared, State};
+use crate::fleet::unsaved;
 use crate::store::{Fault, Notes, RunNote};
 
 impl State {
@@ -63,7 +64,10 @@ pub(super) fn serve(shared: &Shared) {
             runs: runs.filter_map(|run| notes.remove_entry(&run)).collect(),
             taken_back_from: prepared.taken_back_from(),
         };
+        let epoch = shared.lock().identity.path.clone();
+        let unsaved = unsaved::save(&epoch).err();
         let error = match prepared.write() {
+            _ if unsaved.is_some() => unsaved.map(|it| format!("its epoch is not saved: {it}")),
             Ok(write) => shared
                 .store
                 .save_noted(write, &notes)

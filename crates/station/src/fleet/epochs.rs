@@ -1,5 +1,6 @@
 //! The epochs in one station's folder, and how they get there and go.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use quiet_mesh_radio::PublicFleet;
 use super::courier::UNSPREAD;
 use super::identity::{BY_HAND, Card, ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
+use super::unsaved::{self, Files};
 use super::{Identity, Roster};
 use crate::Folder;
 use crate::folder::{absent_is_fine, create_private_folder, give_to_owner_of, replace_file, sync};
@@ -72,7 +74,7 @@ pub(crate) fn return_to(folder: &Folder, running: &Identity) {
     let _turn = lock(folder);
     let all = numbers(folder).unwrap_or_default();
     for epoch in all.into_iter().filter(|&it| it > running.fleet.epoch()) {
-        drop(fs::remove_file(folder.epoch(epoch).join(ENTERED)));
+        drop(unsaved::remove(&folder.epoch(epoch).join(ENTERED)));
     }
 }
 
@@ -211,6 +213,26 @@ impl<'a> Epochs<'a> {
         })
     }
 
+    /// Holds the epoch of `roster` in memory, after the disk has refused its `files`. Returns whether it can.
+    pub fn keep_unsaved(&self, roster: &Roster, files: Files, catalog: &Catalog) -> bool {
+        let path = self.folder.epoch(roster.epoch);
+        if self.all().any(|it| roster.displaces(&it.card.roster)) || path.exists() {
+            return false;
+        }
+        unsaved::keep(path.clone(), files);
+        let new = Identity::load(&path, catalog);
+        if new
+            .and_then(|it| self.in_force.check_successor(&it))
+            .is_err()
+        {
+            unsaved::forget(&path);
+            return false;
+        }
+        // One that is cancelled is never played, even if it stays on the disk.
+        drop(self.discard_if(|it| roster.cancels(it)));
+        true
+    }
+
     fn put_in_place(&self, new: &Identity) -> Result<()> {
         let roster = &new.card.roster;
         let is_displaced = |it: &Roster| roster.displaces(it) && it.serial() != roster.serial();
@@ -243,7 +265,7 @@ pub(super) fn holds_only(folder: &Folder, running: &Identity) -> bool {
 
 /// The announcements that the station could not join, whether or not they still count.
 pub(super) fn refused_in(folder: &Folder) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
-    let files = entries(folder).unwrap_or_default().into_iter();
+    let files = entries(&folder.identity()).unwrap_or_default().into_iter();
     (files.filter(|(name, path)| name.starts_with(REFUSED) && path.extension().is_none()))
         .filter_map(|(_, path)| fs::read(&path).ok().map(|bytes| (path, bytes)))
 }
@@ -300,9 +322,7 @@ fn bring_in(
     place: impl FnOnce(&Identity) -> Result<()>,
 ) -> Result<()> {
     let home = folder.identity();
-    erase_incoming(folder);
-    // Under a name of its own, since what another user has left may be out of reach.
-    let incoming = home.join(format!("{INCOMING}-{:x}", getrandom::u64()?));
+    let incoming = incoming(&home)?;
     let install = || {
         create_private_folder(&incoming)
             .and_then(|()| give_to_owner_of(&home, &incoming))
@@ -313,7 +333,14 @@ fn bring_in(
         new.sync().with_context(|| cannot_write(folder))?;
         place(&new)
     };
-    install().inspect_err(|_| erase_incoming(folder))
+    install().inspect_err(|_| erase_incoming(&home))
+}
+
+/// Where to make an epoch. It has a name of its own, since what another user has left may be out of reach.
+pub(super) fn incoming(home: &Path) -> io::Result<PathBuf> {
+    erase_incoming(home);
+    let name = getrandom::u64().map_err(io::Error::other)?;
+    Ok(home.join(format!("{INCOMING}-{name:x}")))
 }
 
 fn put(folder: &Folder, new: &Identity) -> io::Result<()> {
@@ -340,10 +367,12 @@ pub(crate) fn hold(folder: &Folder, epoch: &Identity) -> io::Result<Option<File>
 
 /// Erases every epoch before `running`. After a failure it can be called again.
 pub(crate) fn retire_before(folder: &Folder, running: u32) -> Result<()> {
+    let saved = unsaved::save(&folder.epoch(running));
     let _turn = lock(folder)?;
-    erase_incoming(folder);
+    erase_incoming(&folder.identity());
     let mut ended = numbers(folder)?;
-    ended.retain(|&epoch| epoch < running);
+    ended.retain(|&epoch| epoch < running && !unsaved::forget(&folder.epoch(epoch)));
+    saved.with_context(|| only_in_memory(folder))?;
     // A station that could not mark its epoch starts in its earliest, which must not be one that it skipped.
     ended.sort_by_key(|&epoch| (is_entered(folder, epoch), epoch));
     let discarded = ended.iter().try_for_each(|&it| discard(folder, it));
@@ -353,13 +382,26 @@ pub(crate) fn retire_before(folder: &Folder, running: u32) -> Result<()> {
     Ok(discarded.and_then(|()| finish_retiring(folder))?)
 }
 
+/// Saves each epoch that waits in memory.
+pub(crate) fn save_all(folder: &Folder) -> Result<()> {
+    let all = unsaved::epochs_in(&folder.identity());
+    (all.iter().try_for_each(|it| unsaved::save(it))).with_context(|| only_in_memory(folder))
+}
+
+fn only_in_memory(folder: &Folder) -> String {
+    format!(
+        "a later epoch is only in memory, since the station {}",
+        cannot_write(folder)
+    )
+}
+
 /// Erases what a crash while an epoch was erased has left.
 pub(crate) fn finish_retiring(folder: &Folder) -> io::Result<()> {
     erase(&folder.identity().join(OUTGOING))
 }
 
 fn is_entered(folder: &Folder, epoch: u32) -> bool {
-    folder.epoch(epoch).join(ENTERED).exists()
+    unsaved::exists(&folder.epoch(epoch).join(ENTERED))
 }
 
 fn is_erased(folder: &Folder, epoch: u32) -> bool {
@@ -368,11 +410,18 @@ fn is_erased(folder: &Folder, epoch: u32) -> bool {
 }
 
 fn lock(folder: &Folder) -> io::Result<File> {
-    let handle = File::open(folder.identity())?;
+    lock_home(&folder.identity())
+}
+
+pub(super) fn lock_home(home: &Path) -> io::Result<File> {
+    let handle = File::open(home)?;
     handle.lock().map(|()| handle)
 }
 
 fn discard(folder: &Folder, epoch: u32) -> io::Result<()> {
+    if unsaved::forget(&folder.epoch(epoch)) {
+        return Ok(());
+    }
     finish_retiring(folder)?;
     fs::rename(folder.epoch(epoch), folder.identity().join(OUTGOING))?;
     sync(&folder.identity())?;
@@ -380,8 +429,8 @@ fn discard(folder: &Folder, epoch: u32) -> io::Result<()> {
 }
 
 /// Erases what it can of any epochs that were never put in place.
-fn erase_incoming(folder: &Folder) {
-    let all = entries(folder).unwrap_or_default();
+pub(super) fn erase_incoming(home: &Path) {
+    let all = entries(home).unwrap_or_default();
     for (_, path) in all.iter().filter(|it| it.0.starts_with(INCOMING)) {
         if let Err(error) = erase(path) {
             log::warn!("cannot erase {}: {error}", path.display());
@@ -403,14 +452,18 @@ fn overwrite_keys(epoch: &Path) -> io::Result<()> {
     (files.iter()).try_for_each(|it| absent_is_fine(overwrite(it)))
 }
 
-fn entries(folder: &Folder) -> io::Result<Vec<(String, PathBuf)>> {
-    let named = |it: fs::DirEntry| (it.file_name().to_string_lossy().into(), it.path());
-    (fs::read_dir(folder.identity())?.map(|it| it.map(named))).collect()
+fn entries(home: &Path) -> io::Result<Vec<(String, PathBuf)>> {
+    let mut paths = BTreeSet::from_iter(unsaved::epochs_in(home));
+    for entry in fs::read_dir(home)? {
+        paths.insert(entry?.path());
+    }
+    let named = |it: PathBuf| Some((it.file_name()?.to_string_lossy().into(), it));
+    Ok(paths.into_iter().filter_map(named).collect())
 }
 
 /// In ascending order.
 fn numbers(folder: &Folder) -> Result<Vec<u32>> {
-    let all = entries(folder);
+    let all = entries(&folder.identity());
     let all = all.with_context(|| format!("cannot read {}", folder.identity().display()))?;
     let number = |(name, _): &(String, _)| name.strip_prefix("epoch-")?.parse().ok();
     let mut numbers = Vec::from_iter(all.iter().filter_map(number));

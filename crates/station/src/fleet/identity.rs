@@ -17,6 +17,7 @@ use serde_json::Value;
 use zeroize::Zeroizing;
 
 use super::roster::FORMAT;
+use super::unsaved::{self, Files};
 use super::{KeyFile, Roster};
 use crate::folder::{create_private_file, create_private_folder, replace_file, sync};
 
@@ -66,7 +67,9 @@ impl Card {
     /// The card in an epoch's folder, and its text.
     pub fn load(epoch: &Path, catalog: &Catalog) -> Result<(Self, Vec<u8>)> {
         let path = epoch.join(CARD);
-        let text = fs::read(&path).with_context(|| unusable(&path))?;
+        let text = unsaved::read(&path)
+            .with_context(|| unusable(&path))?
+            .to_vec();
         let parse = || -> Result<_> {
             let mut card = parse_versioned(&text)?;
             card["roster"] = convert_roster(card["roster"].take(), catalog)?;
@@ -106,9 +109,9 @@ impl Identity {
                 FENCE => card.roster.class.schedule == ScheduleKind::Cells,
                 _ => false,
             };
-            match fs::read(path.join(name)) {
+            match unsaved::read(&path.join(name)) {
                 Err(error) if error.kind() == ErrorKind::NotFound && !is_needed => {}
-                read => _ = extras.insert(name, Zeroizing::new(read.with_context(damaged(name))?)),
+                read => _ = extras.insert(name, read.with_context(damaged(name))?),
             }
         }
         let binding = binding(&text, &extras);
@@ -152,7 +155,7 @@ impl Identity {
     /// One of [`EXTRAS`], if this identity has it.
     pub(super) fn read(&self, name: &str) -> Result<Option<Zeroizing<Vec<u8>>>> {
         let path = self.path.join(name);
-        let bytes = (self.extras.contains(&name)).then(|| fs::read(&path).map(Zeroizing::new));
+        let bytes = (self.extras.contains(&name)).then(|| unsaved::read(&path));
         bytes.transpose().with_context(|| unusable(&path))
     }
 
@@ -164,7 +167,7 @@ impl Identity {
     /// Whether its folder is still there, and holds no other epoch of the same number.
     pub(super) fn is_on_disk(&self) -> io::Result<bool> {
         let is_own = |card: Value| card["key_id"] == self.card.key_id;
-        match fs::read(self.path.join(CARD)) {
+        match unsaved::read(&self.path.join(CARD)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
             text => Ok(parse_versioned(&text?).is_ok_and(is_own)),
         }
@@ -182,7 +185,10 @@ impl Identity {
 
     /// Has every start from now on be in this epoch. A disk that cannot take the mark takes no epoch either.
     pub fn mark_entered(&self) {
-        drop(create_private_file(&self.path.join(ENTERED), &[]));
+        let mark = self.path.join(ENTERED);
+        if !unsaved::write(&mark, &[]) {
+            drop(create_private_file(&mark, &[]));
+        }
     }
 
     /// Notes that `folder` is this station's, if the disk allows.
@@ -194,7 +200,7 @@ impl Identity {
     }
 
     pub fn is_entered(&self) -> bool {
-        self.path.join(ENTERED).exists()
+        unsaved::exists(&self.path.join(ENTERED))
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -274,14 +280,15 @@ pub(super) fn write(
     extras: &Extras<&[u8]>,
     keys: &Keys,
 ) -> io::Result<()> {
-    create_private_folder(path)?;
+    unsaved::write_folder(path, &files(card, extras, keys)?)
+}
+
+pub(super) fn files(card: &Card, extras: &Extras<&[u8]>, keys: &Keys) -> io::Result<Files> {
     let card = serde_json::to_vec_pretty(card)?;
-    create_private_file(&path.join(CARD), &card)?;
-    for (name, content) in extras {
-        create_private_file(&path.join(name), content)?;
-    }
     let keys = KeyFile::image(keys, &binding(&card, extras));
-    create_private_file(&path.join(KEYS), &keys).map(drop)
+    let extras = extras.iter().map(|(&name, it)| (name, it.to_vec().into()));
+    let all = extras.chain([(CARD, card.into()), (KEYS, keys)]);
+    Ok(all.map(|(name, it)| (name.into(), it)).collect())
 }
 
 /// The files that say where a fleet works.

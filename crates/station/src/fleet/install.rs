@@ -1,7 +1,6 @@
 //! Takes a new epoch into a station's folder, from another folder or from an announcement.
 
-use std::fs;
-use std::path::Path;
+use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{
@@ -15,8 +14,8 @@ use super::epochs::{self, Epochs};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::roster::FORMAT;
+use super::unsaved::{Files, write_folder};
 use super::{Identity, Roster};
-use crate::folder::create_private_file;
 use crate::{DiskStore, FileVolume, Folder};
 
 /// An epoch that the station would never play.
@@ -130,6 +129,31 @@ pub(super) fn install_marked(
     mark: Option<&str>,
     catalog: &Catalog,
 ) -> Result<Installed> {
+    open_announcement(folder, bytes, catalog, |epochs, _, mut files| {
+        files.extend(mark.map(|it| (it.into(), Vec::new().into())));
+        epochs.install(catalog, |path| write_folder(path, &files))
+    })
+}
+
+/// The same for a running station, which keeps in memory an epoch that its disk does not take.
+pub(crate) fn install_heard(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
+    open_announcement(folder, bytes, catalog, |epochs, roster, files| match epochs
+        .install(catalog, |path| write_folder(path, &files))
+    {
+        Err(error) if error.is::<io::Error>() && epochs.keep_unsaved(roster, files, catalog) => {
+            Ok(())
+        }
+        installed => installed,
+    })
+}
+
+/// Has `keep` take the files of the announced epoch, unless the station holds that already.
+fn open_announcement(
+    folder: &Folder,
+    bytes: &[u8],
+    catalog: &Catalog,
+    keep: impl FnOnce(&Epochs, &Roster, Files) -> Result<()>,
+) -> Result<Installed> {
     let epochs = Epochs::lock(folder, catalog)?;
     let (last, announced) = epochs.verify(bytes)?;
     let mut roster = announced.roster(&last.card.roster);
@@ -185,20 +209,8 @@ pub(super) fn install_marked(
         key_id: announced.enclosure.key_id,
         ..last.card.clone()
     };
-    let write = |path: &Path| {
-        erasing_stack(|| {
-            identity::write(
-                path,
-                &card,
-                &extras,
-                &card.roster.keys_of(card.station, &keys),
-            )
-        })?;
-        mark.map_or(Ok(()), |it| {
-            create_private_file(&path.join(it), &[]).map(drop)
-        })
-    };
-    epochs.install(catalog, write).map(|()| installed)
+    let files = || identity::files(&card, &extras, &card.roster.keys_of(card.station, &keys));
+    keep(&epochs, &card.roster, erasing_stack(files)?).map(|()| installed)
 }
 
 /// Whether `roster` has given the id of the station in `folder` to other hardware.

@@ -3,7 +3,7 @@
 //! A power cut tears at most one copy. Unlike a rename, this leaves no old key in a freed block,
 //! and works on a full disk.
 
-use std::fs::{File, OpenOptions};
+use std::fs::OpenOptions;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -12,6 +12,8 @@ use anyhow::{Context, Result};
 use quiet_mesh_core::{Keys, Run};
 use serde::Serialize;
 use zeroize::Zeroizing;
+
+use super::unsaved;
 
 /// Each copy has a disk page to itself.
 const COPY_LEN: usize = 4096;
@@ -41,12 +43,10 @@ impl KeyFile {
 
     /// Reads the later of the whole copies.
     pub fn open(path: &Path, binding: [u8; 32]) -> Result<(Self, Keys)> {
-        let file = File::open(path)?;
+        let file = unsaved::read(path)?;
         let read = |copy: usize| {
-            let mut bytes = Zeroizing::new(vec![0; COPY_LEN]);
-            let offset = (copy * COPY_LEN) as u64;
-            file.read_exact_at(&mut bytes, offset).ok()?;
-            let (keys, rest): (Keys, _) = postcard::take_from_bytes(&bytes).ok()?;
+            let bytes = file.chunks_exact(COPY_LEN).nth(copy)?;
+            let (keys, rest): (Keys, _) = postcard::take_from_bytes(bytes).ok()?;
             let (content, rest) = bytes.split_at(LEAST_LEN.max(bytes.len() - rest.len()));
             let sum = rest.get(..blake3::OUT_LEN)?;
             (blake3::keyed_hash(&binding, content) == *sum).then_some((copy, keys))
@@ -70,9 +70,12 @@ impl KeyFile {
         if self.both_at == Some(keys.run()) {
             return Ok(());
         }
+        let image = Self::image(keys, &self.binding);
+        if unsaved::write(&self.path, &image) {
+            return Ok(());
+        }
         // Opened each time, since a disk that was read-only may have been mended.
         let file = OpenOptions::new().write(true).open(&self.path)?;
-        let image = Self::image(keys, &self.binding);
         for _ in 0..2 {
             let offset = (self.spare * COPY_LEN) as u64;
             file.write_all_at(&image[..COPY_LEN], offset)?;

@@ -21,6 +21,7 @@ mod shares;
 mod succession;
 mod timeliness;
 mod turn;
+pub(crate) mod unsaved;
 
 pub use ancestry::WITH_OLD_FOLDERS;
 pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of};
@@ -28,7 +29,7 @@ pub(crate) use identity::{BY_HAND, Identity};
 pub use install::{
     Installed, install_announcement, install_epoch, is_replaced_in, replace_lost_epochs,
 };
-pub(crate) use install::{ShutOut, Unwanted, signed_serial};
+pub(crate) use install::{ShutOut, Unwanted, install_heard, signed_serial};
 pub(crate) use key_file::KeyFile;
 pub use operator::OperatorFolder;
 pub(crate) use outlook::{Offer, Outlook};
