@@ -109,14 +109,9 @@ fn an_erased_doubling_blocks_no_theft() {
 fn a_rover_whose_retirement_is_twice_taken_back_keeps_its_vote() {
     let mut fleet = in_the_field();
     for (after, out, first_run) in [("fleet", "first", 4), ("first", "second", 10)] {
-        fleet.make(
-            "draft",
-            after,
-            first_run,
-            &format!("{AIR} {VIA} --retire 4"),
-        );
+        fleet.make("draft", after, first_run, "--over-the-air --retire 4");
         fleet.erase("draft");
-        fleet.make(out, after, first_run, &format!("{AIR} {VIA}"));
+        fleet.make(out, after, first_run, AIR);
         fleet.give([0], out);
         fleet.stations.retain(|id, _| !(5..ROVERS).contains(id));
         fleet.play(first_run - 2..=first_run + 3);

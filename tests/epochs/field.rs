@@ -392,17 +392,56 @@ fn known_issue_hardware_that_has_left_with_a_cancelled_epoch_does_not_begin_that
 }
 
 #[test]
-fn a_change_that_leaves_no_quorum_on_the_air_says_so() {
+fn a_replacement_that_leaves_no_quorum_on_the_air_is_refused_and_a_theft_says_so() {
     let fleet = in_the_field();
-    let warns = |id| {
-        let output = crate::common::run(fleet.dir(), &format!("fleet replace fleet {id} {VIA}"));
+    let warns = |change| {
+        let output = crate::common::run(fleet.dir(), &format!("fleet {change} {VIA}"));
         assert!(output.status.success());
         String::from_utf8_lossy(&output.stderr).contains("will abort until 1 of")
     };
     fleet.run("steer air cut 5 6 7");
     fleet.play_through(2);
     assert_eq!(fleet.result(0, 2)["count"], 5);
-    assert_eq!([7, 4].map(warns), [false, true]);
+    fleet.refuses(
+        &format!("fleet replace fleet 4 {VIA}"),
+        "will abort until 1 of",
+    );
+    assert_eq!(
+        ["replace fleet 7", "stolen fleet 4"].map(warns),
+        [false, true]
+    );
+}
+
+#[test]
+fn a_long_change_takes_force_once_the_only_station_that_has_it_is_back() {
+    let fleet = in_the_field();
+    fleet.write("ground.csv", "x_m,y_m\n0,0\n7000,0\n");
+    let first_run = fleet.change("move fleet --ground ground.csv")["first_run"]
+        .as_u64()
+        .unwrap();
+    assert!(first_run > 4);
+    fleet.run("steer air cut 0");
+    fleet.play(2..=first_run);
+    assert_eq!(fleet.status(0)["epoch"], 0, "it began alone");
+    fleet.run("steer air heal");
+    let run = fleet.play_until(first_run + 1..3 * first_run, |run| {
+        assert_eq!(fleet.result(7, run)["sum"], 255);
+        fleet.status(7)["last_commit"]["epoch"] == 1
+    });
+    assert_eq!(fleet.result(0, run)["sum"], 255);
+}
+
+#[test]
+fn a_relay_shows_who_has_the_vote() {
+    let fleet = in_the_field();
+    for (id, run) in (3..ROVERS).zip((2..).step_by(3)) {
+        wait_until(|| fleet.status(ROVERS)["last_run"] == run - 1);
+        fleet.run(&format!(
+            "fleet stolen fleet {id} --via fleet/station-{ROVERS}"
+        ));
+        fleet.play(run..=run + 2);
+    }
+    assert_eq!(fleet.result(0, 16)["sum"], 7);
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod hiding;
 mod history;
 mod interrupted;
 mod lost_files;
+mod mishaps;
 mod missed;
 mod moves;
 mod old_fence;

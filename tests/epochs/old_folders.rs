@@ -8,7 +8,7 @@ const LACKS: &str = "lacks this station's epoch 1";
 
 impl Fleet {
     /// Puts `fleet` back as it was provisioned, after its `epochs` were made.
-    fn lose(&self, epochs: &[&str]) {
+    pub fn lose(&self, epochs: &[&str]) {
         epochs.iter().for_each(|it| self.erase(it));
         self.write(
             "fleet/history",

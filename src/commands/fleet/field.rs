@@ -14,7 +14,7 @@ use super::issue::{Edit, Via, announcement};
 use super::outcome::{Outcome, await_commit};
 use super::provision::{SCENARIO, site_of};
 use super::request::{self, Request};
-use super::via::{have_all_followed, unseen_since};
+use super::via::{have_all_followed, lost_quorum, unseen_since};
 
 /// A run can begin while an epoch is being written, which makes that too soon. Another then takes its place.
 const TRIES: u32 = 8;
@@ -61,7 +61,7 @@ pub struct Target {
     /// The fleet's scenario, if a release that kept no copy provisioned it
     #[arg(long, value_name = "DIR")]
     scenario: Option<PathBuf>,
-    /// Return only once a run has committed with the change, or via a relay, once most of the fence has it in force
+    /// Return only once a run has committed with the change
     #[arg(long)]
     wait: bool,
     /// Print JSON
@@ -334,6 +334,15 @@ impl Change {
             place.edit.warnings.push(format!(
                 "epoch {epoch} was to go by hand, and is erased. Any station that was given it refuses this change, and needs another epoch by hand"
             ));
+        }
+        if let Change::Replace { .. } = self {
+            let lost = |roster| lost_quorum(&via.folder, &via.status, roster);
+            let trial = via.trial(&place.edit)?;
+            if let Some(loss) = lost(&trial).filter(|it| lost(&last.roster).as_ref() != Some(it)) {
+                bail!(
+                    "without that rover, {loss}. Bring those on the air first. If its hardware is stolen, say `fleet stolen`"
+                );
+            }
         }
         // An epoch that the station lacks may be on its way, so its changes stay. But a season cannot be undone.
         ensure!(

@@ -5,13 +5,13 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{Role, Run, StationId};
+use quiet_mesh_core::{Run, StationId};
 use quiet_mesh_station::{Folder, OperatorFolder, Roster};
 use serde_json::json;
 
 use super::changes::EpochDifference;
 use super::issue::{Edit, Via};
-use super::via::{has_most_relays, lost_quorum};
+use super::via::lost_quorum;
 use super::warnings::warnings;
 use crate::commands::terminal::print;
 
@@ -111,14 +111,6 @@ pub(super) fn await_commit(via: &Via, with_change: impl Fn() -> Result<Vec<Roste
                     status.epoch
                 )
             })?;
-        // A blind relay sees no commit, only that the fence has changed over.
-        let has_fence = |run| run >= awaited.first_run && has_most_relays(&client, run);
-        if status.role == Role::Relay
-            && has_change(status.epoch)
-            && status.last_run.is_some_and(has_fence)
-        {
-            return Ok(());
-        }
         let from = awaited.first_run.max(via.status.last_run.unwrap_or(0));
         ensure!(
             status.last_run < Some(from + RUNS_AWAITED),

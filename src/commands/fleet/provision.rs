@@ -118,6 +118,7 @@ impl Provision {
         let (mut changes, mut difference) = Default::default();
         if let Some(folder @ OperatorFolder { roster: last, .. }) = &last {
             changes = self.changes(last, via)?;
+            changes.keep_season |= folder.is_adopted() && !self.new_season;
             roster = folder.followed_by(roster, &changes, catalog)?;
             difference = EpochDifference::between(last, &roster)?;
             let successors = folder.successors()?;
@@ -192,9 +193,9 @@ impl Provision {
             "that station has epoch {epoch}, which these folders do not know of: {WITH_OLD_FOLDERS}"
         );
         notes.push(format!(
-            "These folders lack epoch {epoch}, so this one goes on from that station's record of it."
+            "These folders lack epoch {epoch}, so this one goes on from that station's record of it. It brings no season forward."
         ));
-        Ok(last.adopt(held))
+        Ok(last.adopt(held, &seen.held))
     }
 
     fn read_scenario(&self, last: Option<&OperatorFolder>, catalog: &Catalog) -> Result<Scenario> {

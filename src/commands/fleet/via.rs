@@ -77,7 +77,7 @@ pub(super) fn last_run_with_fleet(folder: &Folder) -> Option<Run> {
 }
 
 /// Whether the station has heard of most of a fence in `last_run`, or in one that has ended since.
-pub(super) fn has_most_relays(client: &Client, last_run: Run) -> bool {
+fn has_most_relays(client: &Client, last_run: Run) -> bool {
     let report = client.fence().ok().flatten();
     report.is_some_and(|FenceReport { run, upkeep }| {
         run >= last_run && 2 * (upkeep.down.len() + upkeep.cut_off.len()) < upkeep.relays
@@ -115,14 +115,14 @@ pub(super) fn unseen_since(
 
 /// A warning, if `next` keeps no quorum of the members of the last run that the rover `via` committed.
 pub(super) fn lost_quorum(via: &Folder, status: &Status, next: &Roster) -> Option<String> {
-    let last = status.last_commit.filter(|it| it.epoch < next.epoch)?;
+    let last = status.last_commit.filter(|it| it.epoch <= next.epoch)?;
     let (excluded, link) = (via.client().run(last.run).ok()?.excluded?, next.link());
     let members = link.ids().filter(|id| !excluded.contains(id));
     let lacking = -link.margin(last.joining.unwrap_or(last.voters), members);
     (lacking > 0).then(|| {
         format!(
-            "every run from {} on will abort until {lacking} of the rovers that were not in run {} are on the air: {excluded:?}",
-            next.first_run, last.run
+            "every run will abort until {lacking} of the rovers that were not in run {} are on the air: {excluded:?}",
+            last.run
         )
     })
 }

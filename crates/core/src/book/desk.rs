@@ -110,6 +110,12 @@ impl Desk {
         });
     }
 
+    /// The heading of the last run's motion, if that was decided.
+    pub fn decided_heading(&self) -> Option<crate::chain::Heading> {
+        let latest = self.latest.as_ref().filter(|_| self.is_decided)?;
+        latest.book.heading().copied()
+    }
+
     /// What rovers could work out the state of a motion's book from, if none of them held it.
     fn state_after(&self, SealedMotion { motion, enclosures }: &SealedMotion) -> SealedState {
         use SealedState::{Missing, Settled, Unsettled};

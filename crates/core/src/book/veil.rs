@@ -249,7 +249,7 @@ fn aliases(fleet: &Fleet, key: &RowKey) -> [Vec<StationId>; 2] {
     let tenure = |id: StationId| {
         fleet.link().rovers[usize::from(id)]
             .as_ref()
-            .map(|it| (it.since, it.gap.start, it.gap.end))
+            .map(|it| (it.since, it.gap))
     };
     ids.sort_by_key(|&id| tenure(id));
     // A microcontroller has no room for every rover's whole lot.

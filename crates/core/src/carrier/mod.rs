@@ -71,6 +71,11 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// Whether a quorum has voted for [`motion`](Self::motion).
     fn is_decided(&self) -> bool;
 
+    /// The heading of the run that has ended, if a blind relay saw that decided.
+    fn decided_heading(&self) -> Option<crate::chain::Heading> {
+        None
+    }
+
     /// Whether an entry under this station's id has come from someone else.
     fn has_foreign_own_entry(&self) -> bool;
 

@@ -9,6 +9,6 @@ mod epoch;
 mod heading;
 mod operator;
 
-pub use epoch::{Electorate, Epoch, Start, Tenure, in_force, is_wanted, quorum_of};
+pub use epoch::{Electorate, Epoch, Gap, Start, Tenure, in_force, is_wanted, quorum_of};
 pub use heading::{Disk, Edition, Entrant, Heading, may_enter};
 pub use operator::{Allowance, Chain, Change, Holder, TooFewLeft};

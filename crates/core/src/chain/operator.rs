@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use super::{Electorate, Epoch, Heading, Start, Tenure, in_force, is_wanted};
+use super::{Electorate, Epoch, Gap, Heading, Start, Tenure, in_force, is_wanted};
 use crate::Run;
 
 /// Every epoch that was ever made for a fleet, in the order of their numbers. Any may begin somewhere.
@@ -18,8 +18,6 @@ pub struct Allowance {
     pub alone: Run,
     /// The fewest with which a station passes on one that was forced on it.
     pub forced: Run,
-    /// Whether all stations get it in the same run, so that it splits no fleet even if it is late.
-    pub arrives_at_once: bool,
 }
 
 /// The machine that is to be the rover of an id.
@@ -109,9 +107,9 @@ impl Chain {
         let tenure = |(id, holder): (usize, &Option<Holder>)| match (*holder)? {
             Holder::New => Some(Tenure {
                 since: number,
-                gap: 0..0,
+                gap: Gap::default(),
             }),
-            Holder::AsIn(epoch) => self.tenure(id, epoch, floor),
+            Holder::AsIn(epoch) => self.tenure(id, epoch),
         };
         let mut next = Epoch {
             number,
@@ -154,19 +152,13 @@ impl Chain {
     }
 
     /// That in the next epoch of the machine which was rover `id` in `epoch`.
-    fn tenure(&self, id: usize, epoch: u32, floor: Electorate) -> Option<Tenure> {
+    fn tenure(&self, id: usize, epoch: u32) -> Option<Tenure> {
         let held = |it: &Epoch| it.rovers.get(id)?.clone();
         let since = held(self.0.iter().find(|it| it.number == epoch)?)?.since;
         let its_own = |it: &Epoch| Some((it.number, held(it).filter(|it| it.since == since)?.gap));
         let (last_in, mut gap) = self.0.iter().rev().find_map(its_own)?;
         if last_in < self.last().number {
-            // No voters before the floor are counted, so a gap there need not cost the votes since.
-            let start = if gap.is_empty() || gap.end <= floor.epoch {
-                last_in + 1
-            } else {
-                gap.start
-            };
-            gap = start..self.last().number + 1;
+            gap = gap.and(last_in + 1, self.last().number + 1);
         }
         Some(Tenure { since, gap })
     }

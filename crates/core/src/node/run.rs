@@ -90,6 +90,7 @@ impl Node {
         let endorsed = (motion.is_none() && carrier.may_have_endorsed()).then_some(run);
         self.endorsed.close(endorsed, &mut self.account.saver);
         carrier.end_run();
+        self.last_commit = carrier.decided_heading().or(self.last_commit);
         let memos = settled.as_ref().map(|it| it.memos).unwrap_or_default();
         let (book, decision) = settled.map(|it| (Arc::new(it.book), it.decision)).unzip();
         let decision = decision.flatten();

@@ -19,7 +19,6 @@ impl Allowance {
                 runs,
                 alone: if least == 1 { 1 } else { runs },
                 forced: runs,
-                arrives_at_once: runs == 2,
             };
         }
         let timing = fleet.timing();
@@ -32,7 +31,6 @@ impl Allowance {
             runs,
             alone: runs,
             forced: if is_roomy { to_send } else { runs },
-            arrives_at_once: false,
         }
     }
 }

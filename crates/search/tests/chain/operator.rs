@@ -14,7 +14,7 @@ impl Story {
         let tenure = |id| {
             (self.ids(self.rosters[0]).any(|it| it == id)).then_some(Tenure {
                 since: 0,
-                gap: 0..0,
+                gap: Default::default(),
             })
         };
         let quorum = quorum_of(self.rosters[0].count_ones() as usize) as u16;
@@ -86,7 +86,7 @@ impl Story {
                 tenure.since = 0;
             }
             if is_released || self.breaks(ReturningHardwareHasAllVotes) {
-                tenure.gap = 0..0;
+                tenure.gap = Default::default();
             }
         }
         Ok(epoch)

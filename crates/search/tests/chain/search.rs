@@ -92,7 +92,6 @@ impl Story {
             runs: RUNS_TO_SPREAD,
             alone: self.runs_alone(fleet.epochs.len()),
             forced: RUNS_TO_SPREAD,
-            arrives_at_once: true,
         };
         let starts = match self.bounds.calm {
             _ if fleet.epochs.len() == self.rosters.len() => return,

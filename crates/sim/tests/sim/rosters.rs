@@ -28,7 +28,7 @@ fn begin(sim: &mut Sim, is_new_era: bool, season: u32) {
     );
     let new = Tenure {
         since: fleet.epoch(),
-        gap: 0..0,
+        gap: Default::default(),
     };
     let mut link = fleet.link().clone();
     link.rovers = Vec::from_iter(

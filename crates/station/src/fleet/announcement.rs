@@ -102,7 +102,7 @@ impl Roster {
     fn of_charter(it: Charter) -> Roster {
         let (roles, tenures): (Vec<_>, Vec<_>) = it.ids().cloned().unzip();
         let joined = (0..).zip(tenures.iter().map(|it| it.since));
-        let gaps = (0..).zip(tenures.iter().map(|it| it.gap.clone()));
+        let gaps = (0..).zip(tenures.iter().map(|it| it.gap));
         Roster {
             epoch: it.epoch,
             issued_ms: it.issued_ms,

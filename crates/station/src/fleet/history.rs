@@ -249,14 +249,14 @@ impl History {
                 history.unfinished.insert(place, roster.rank());
             }
         }
-        if last.is_adopted {
-            history.adopt(&last.roster)?;
+        if !last.adopted.is_empty() {
+            history.adopt(&last.roster, &last.adopted)?;
         }
         Ok(history)
     }
 
-    /// Records an epoch that a station holds. What was made in ignorance of it is no part of its chain.
-    fn adopt(&mut self, held: &Roster) -> Result<()> {
+    /// Records `all` that a station holds. What was made in ignorance of the highest is no part of its chain.
+    fn adopt(&mut self, held: &Roster, all: &[Roster]) -> Result<()> {
         let is_astray = |made: &Rank| *made > held.rank() || made.1 >= held.epoch;
         if let Some((path, _)) = self.folders.iter().find(|it| is_astray(it.1)) {
             bail!(
@@ -272,8 +272,9 @@ impl History {
                 .filter(is_astray)
                 .map(Note::NeverBegun),
         );
-        self.records
-            .insert(held.rank(), Record::of(held, Path::new("")));
+        for it in all {
+            (self.records.entry(it.rank())).or_insert_with(|| Record::of(it, Path::new("")));
+        }
         // Any hardware that the lost epochs shut out may have been stolen.
         let shut_out = held
             .retired

@@ -19,8 +19,8 @@ pub struct OperatorFolder {
     pub(super) path: PathBuf,
     /// Whether it was picked from all the fleet's, so that it is no slip if a later one is still there.
     pub(super) is_chosen: bool,
-    /// Whether the roster is a station's, of an epoch that the folders lack.
-    pub(super) is_adopted: bool,
+    /// The epochs that a station holds, if the folders lack the highest. The roster is then that one.
+    pub(super) adopted: Vec<Roster>,
     /// The epoch's roster.
     pub roster: Roster,
 }
@@ -50,13 +50,13 @@ impl OperatorFolder {
             roster: read().with_context(|| format!("cannot read the roster {}", file.display()))?,
             path: file.with_file_name(""),
             is_chosen: false,
-            is_adopted: false,
+            adopted: Vec::new(),
         })
     }
 
-    /// Goes on from an epoch that a station `held`, and that these folders lack. Its key tree is lost with
+    /// Goes on from the highest of `all` that a station `held`, which these folders lack. Its key tree is lost with
     /// its folder, so the next epoch must go by hand.
-    pub fn adopt(self, held: &Roster) -> Self {
+    pub fn adopt(self, held: &Roster, all: &[Roster]) -> Self {
         let has_its_name = |id| held.renamed.get(&id) == self.roster.renamed.get(&id);
         let name = |id| {
             self.roster
@@ -71,10 +71,15 @@ impl OperatorFolder {
         };
         OperatorFolder {
             roster,
-            is_adopted: true,
+            adopted: all.into(),
             is_chosen: true,
             ..self
         }
+    }
+
+    /// Whether its roster is a station's.
+    pub fn is_adopted(&self) -> bool {
+        !self.adopted.is_empty()
     }
 
     /// The site of a fleet on apertures.

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::cells::Layout;
-use quiet_mesh_core::chain::{Electorate, Epoch, Start, Tenure};
+use quiet_mesh_core::chain::{Electorate, Epoch, Gap, Start, Tenure};
 use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::{
     Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Readers, Role, Run, Serial,
@@ -64,7 +64,7 @@ pub struct Roster {
     pub joined: BTreeMap<StationId, u32>,
     /// The epochs for which a rover was shut out, if it has been let in again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(crate) gaps: BTreeMap<StationId, Range<u32>>,
+    pub(crate) gaps: BTreeMap<StationId, Gap>,
     /// The oldest rovers that can still have the vote.
     pub floor: Electorate,
     /// Whether an epoch that is on no record may have begun, so that a store may have other fields.
@@ -251,7 +251,7 @@ impl Roster {
     pub(super) fn tenure(&self, id: StationId) -> Tenure {
         Tenure {
             since: self.joined.get(&id).copied().unwrap_or(0),
-            gap: self.gaps.get(&id).cloned().unwrap_or_default(),
+            gap: self.gaps.get(&id).copied().unwrap_or_default(),
         }
     }
 

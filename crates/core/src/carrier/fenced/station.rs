@@ -433,6 +433,10 @@ impl Carrier for Fenced {
             && (self.round.as_ref()).is_some_and(|it| either!(&it.player, it => it.is_decided()))
     }
 
+    fn decided_heading(&self) -> Option<crate::chain::Heading> {
+        self.office.as_ref()?.desk.decided_heading()
+    }
+
     fn has_foreign_own_entry(&self) -> bool {
         matches!(self.player(), Some(Player::Rover(it)) if it.has_heard_clone())
     }
