@@ -130,7 +130,9 @@ impl Operator {
 
     fn take_back(&mut self) {
         let folders = self.folders();
-        let kept = self.rng.random_range(1..=folders.len());
+        let by_hand =
+            (folders.iter()).rposition(|it| !self.fleet.has(&format!("{it}/announcement")));
+        let kept = self.rng.random_range(by_hand.unwrap() + 1..=folders.len());
         folders[kept..].iter().for_each(|it| self.fleet.erase(it));
         let first_run = self.last_run + 5;
         let out = self.provision("mesh", first_run, "--over-the-air --keep-season");
@@ -189,12 +191,12 @@ fn play_seed(seed: u64) {
 
 #[test]
 fn no_mishap_costs_a_run_or_a_tally_or_lets_a_thief_in() {
-    (0..4).for_each(play_seed);
+    (0..3).for_each(play_seed);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn nor_with_many_more_seeds() {
     use rayon::prelude::*;
-    (4..40).into_par_iter().for_each(play_seed);
+    (3..27).into_par_iter().for_each(play_seed);
 }

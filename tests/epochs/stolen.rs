@@ -176,3 +176,35 @@ fn a_rover_that_was_retired_by_its_role_is_replaced() {
     let run = fleet.see_through(5, &fleet.change("replace fleet 3"));
     fleet.play_until(run + 1..run + 4, |run| fleet.result(0, run)["sum"] == 255);
 }
+
+#[test]
+fn a_rover_is_stolen_by_the_name_that_a_waiting_epoch_takes_from_it() {
+    let fleet = in_the_field();
+    for (name, out, after, first_run) in [
+        ("Ada", "named", "fleet", 4),
+        ("Eve", "renamed", "named", 500),
+    ] {
+        fleet.change_scenario(|it| it.stations[3].name = Some(name.into()));
+        fleet.make(out, after, first_run, "--over-the-air --replace id:3");
+        fleet.give([0], out);
+    }
+    fleet.play(2..=4);
+    assert_eq!(
+        fleet.change("stolen fleet Ada")["changes"]["retired"],
+        json!([3])
+    );
+}
+
+#[test]
+#[should_panic(expected = "one of the runs does it")]
+fn known_issue_a_rover_that_missed_an_epoch_by_hand_being_brought_forward_catches_up() {
+    let fleet = in_the_field();
+    fleet.make("hand", "fleet", 500, "");
+    fleet.give(0..fleet.stations.len(), "hand");
+    fleet.run("steer air cut 7");
+    fleet.make("sooner", "hand", 4, AIR);
+    fleet.give([0], "sooner");
+    fleet.play(2..=4);
+    fleet.run("steer air heal");
+    fleet.play_until(5..20, |run| fleet.result(0, run)["count"] == ROVERS);
+}

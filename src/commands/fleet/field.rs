@@ -64,6 +64,9 @@ pub struct Target {
     /// Return only once a run has committed with the change
     #[arg(long)]
     wait: bool,
+    /// Let runs overlap the last epoch's if they must. A station that misses this one then exposes cells
+    #[arg(long)]
+    share_air: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -100,11 +103,29 @@ impl Change {
         fleet
     }
 
-    pub(super) fn run(self, catalog: &Catalog) -> Result<()> {
-        let target = self.target();
-        let home = &OperatorFolder::open(&target.fleet)?;
+    pub(super) fn run(mut self, catalog: &Catalog) -> Result<()> {
+        let home = &OperatorFolder::open(&self.target().fleet)?;
         let turn = home.take_turn()?;
-        let via = &Via::open(&target.via, home, catalog)?;
+        let via = &Via::open(&self.target().via, home, catalog)?;
+        if let Change::Stolen { id, .. } | Change::Replace { id, .. } = &mut self {
+            // An epoch that waits may give the id another name.
+            let in_force = via
+                .all
+                .iter()
+                .find(|it| it.roster.epoch == via.status.epoch);
+            let found = in_force.and_then(|it| it.roster.find(id).ok());
+            let is_renamed = |&it: &_| {
+                in_force.and_then(|own| own.roster.name(it)) != via.latest().roster.name(it)
+            };
+            *id = format!(
+                "id:{}",
+                via.latest()
+                    .roster
+                    .find(id)
+                    .or_else(|error| found.filter(is_renamed).ok_or(error))?
+            );
+        }
+        let target = self.target();
         let links = Vec::from_iter(via.all.iter().map(|it| it.roster.link()));
         let is_planned = |it: &&OperatorFolder| is_wanted(&it.roster.link(), &links, i128::MIN);
         let planned = Vec::from_iter(via.all.iter().filter(is_planned));
@@ -468,6 +489,7 @@ impl Change {
         let mut changes = RosterChanges {
             committed: status.last_commit,
             aired: status.epoch,
+            share_air: self.target().share_air,
             sighting: Some(via.seen.clone()),
             have_all_followed: have_all_followed(&last.roster, &self.target().via),
             ..Default::default()

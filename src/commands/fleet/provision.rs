@@ -185,6 +185,18 @@ impl Provision {
         notes: &mut Vec<String>,
     ) -> Result<OperatorFolder> {
         let Some(held) = last.lacks(&seen.held)? else {
+            let highest = seen
+                .held
+                .iter()
+                .max_by_key(|it| it.epoch)
+                .unwrap_or(&last.roster);
+            ensure!(
+                !self.over_the_air
+                    || highest.epoch < last.roster.epoch
+                    || highest.has_operator_key_of(&last.roster),
+                "that station has had an epoch by hand since epoch {}, and takes no earlier operator key: take it back by hand",
+                last.roster.epoch
+            );
             return Ok(last);
         };
         let epoch = held.epoch;
@@ -377,7 +389,10 @@ fn brought_forward(last: &OperatorFolder, roster: &Roster) -> Result<Vec<String>
     planned.season = planned.season.min(roster.season);
     let lines = EpochDifference::between(&before, &planned)?.lines(&before, &planned);
     let from = |line| format!("brought forward from run {}: {line}", planned.first_run);
-    Ok(lines.into_iter().map(from).collect())
+    let lacks_notice = (!before.has_operator_key_of(&planned)).then(|| {
+        format!("A station that is out of reach until run {} cannot catch up over the air before run {}: give it this epoch with `rekey --catch-up`.", roster.first_run, planned.first_run)
+    });
+    Ok(lines.into_iter().map(from).chain(lacks_notice).collect())
 }
 
 /// When `roster` begins by the count of a station, if that has another number for the time.

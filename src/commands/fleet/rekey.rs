@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Error;
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{
-    Folder, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread,
+    Folder, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread, epoch_of,
     hand_announcement, install_epoch, is_replaced_in, replace_lost_epochs, station_of,
 };
 use serde_json::json;
@@ -37,6 +37,7 @@ impl Rekey {
             let running = (folder.client().status().ok()).map(|it| (it.fleet, it.station));
             replace_lost_epochs(&folder, &Folder::new(&from), running, catalog)?;
         }
+        let was_in = epoch_of(&folder).unwrap_or(0);
         let (next, advice) = if from.is_file() {
             let next = self.install_announcement(&folder, &from, catalog);
             let (next, spreading) =
@@ -57,7 +58,7 @@ impl Rekey {
             let next = install_epoch(&folder, &Folder::new(&from), catalog)?;
             (next, format!("Erase {} now", from.display()))
         };
-        tell_station(&folder, &next)?;
+        tell_station(&folder, &next, was_in)?;
         let beside = from.parent().filter(|_| from.is_file());
         (folder.take_names(beside.unwrap_or(&from), catalog))
             .context("the epoch is installed, but not its names")?;
@@ -118,10 +119,12 @@ impl Rekey {
     }
 }
 
-fn tell_station(folder: &Folder, next: &Installed) -> Result<()> {
+fn tell_station(folder: &Folder, next: &Installed, was_in: u32) -> Result<()> {
     match folder.client().reload() {
         Ok(status) => {
-            if status.clock.and_then(|it| it.run).max(status.last_run) >= Some(next.first_run) {
+            if was_in < next.epoch
+                && status.clock.and_then(|it| it.run).max(status.last_run) >= Some(next.first_run)
+            {
                 let run = next.first_run;
                 eprintln!(
                     "warning: run {run} has started already, so the station changes over now"
