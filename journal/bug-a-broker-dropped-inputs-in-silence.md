@@ -12,6 +12,8 @@ No client can keep a queue from overflowing while it is down, but it can find ou
 
 MQTT 5 also lets a client refuse long packets, so a message of 200 MB no longer takes that much memory.
 
+**What the first fix broke.** It was tested on Mosquitto 2.0.11. Version 2.0.20 also limits the packets that wait for a socket, and beyond 1,000 it leaves out any, even its own acknowledgements. Behind a slow link, a burst of 13 MB left the gateway waiting for an answer that never came. The messages stay in the session, though. So the gateway now watches for a gap in the packets' ids, or a missing answer in a flood. It saves what came before the gap and connects again, which brings the rest in its order.
+
 **What was rejected.**
 
 - Acknowledging before the write is fast, and loses inputs in a crash.
@@ -19,6 +21,6 @@ MQTT 5 also lets a client refuse long packets, so a message of 200 MB no longer 
 - A second subscription at QoS 0 is not held to 20, but the broker may drop that too on a slow link.
 - Calling any backlog of 1,000 an overflow is wrong for every other setting. It is used only if the probe could not be sent.
 
-**Tests.** The first three in `python/tests/test_broker.py`, and `test_a_huge_message_takes_no_memory`. The burst has 10,000 inputs. The overflow has a queue of 50, and a backlog of 40 as its control.
+**Tests.** The first four in `python/tests/test_broker.py`, and `test_a_huge_message_takes_no_memory`. The burst has 10,000 inputs. The overflow has a queue of 50, and a backlog of 40 as its control.
 
 **Cost.** One more topic, `probe`, and a second client id. A broker that drops its oldest message in place of the newest gets past the probe, and so does one that crashes back to an old copy of its queue. A sender that repeats until it has a final answer is safe from both.

@@ -1,5 +1,6 @@
 """What a broker may do within the rules of MQTT, and what the gateway then has to do."""
 
+import itertools
 import json
 import resource
 import shutil
@@ -8,7 +9,7 @@ import socket
 import socketserver
 import threading
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -16,37 +17,51 @@ import pytest
 from conftest import FATE, HOST, OWN, PORT, Camp, Subscriber, until
 
 
-class OldBroker(socketserver.BaseRequestHandler):
-    """Stands before the broker, and refuses MQTT 5 as one that has only 3.1.1 must."""
+def copy(chunks: Iterator[bytes], sink: socket.socket) -> None:
+    with suppress(OSError):
+        for data in chunks:
+            sink.sendall(data)
+    with suppress(OSError):
+        sink.shutdown(socket.SHUT_RDWR)
 
-    def handle(self) -> None:
-        def copy(source: socket.socket, sink: socket.socket) -> None:
-            with suppress(OSError):
-                while data := source.recv(1 << 16):
-                    sink.sendall(data)
-            with suppress(OSError):
-                sink.shutdown(socket.SHUT_RDWR)
 
-        if b"MQTT\x04" not in (connect := self.request.recv(1 << 16)):
-            self.request.sendall(b"\x20\x02\x00\x01")
-            return
-        with socket.create_connection((HOST, PORT)) as broker:
-            broker.sendall(connect)
-            threading.Thread(target=copy, args=[broker, self.request], daemon=True).start()
-            copy(self.request, broker)
+def packets(source: socket.socket) -> Iterator[bytes]:
+    with source.makefile("rb") as stream:
+        while len(head := stream.read(2)) == 2:
+            while head[-1] & 0x80:
+                head += stream.read(1) or b"\0"
+            yield head + stream.read(sum((it & 0x7F) << 7 * at for at, it in enumerate(head[1:])))
+
+
+@contextmanager
+def proxy(refuses_5: bool = False, left_out: range = range(0)) -> Iterator[str]:
+    """Stands before the broker, and gives the option that leads there."""
+    numbers = itertools.count()
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            sent = packets(self.request)
+            if b"MQTT\x05" in (connect := next(sent, b"")) and refuses_5:
+                self.request.sendall(b"\x20\x02\x00\x01")
+                return
+            with socket.create_connection((HOST, PORT)) as broker:
+                broker.sendall(connect)
+                kept = (it for it in packets(broker) if next(numbers) not in left_out)
+                threading.Thread(target=copy, args=[kept, self.request], daemon=True).start()
+                copy(sent, broker)
+
+    with socketserver.ThreadingTCPServer((HOST, 0), Handler) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"--mqtt {HOST}:{server.server_address[1]}"
+        server.shutdown()
 
 
 @pytest.fixture(params=["5", "3.1.1"])
 def mqtt(request: pytest.FixtureRequest) -> Iterator[str]:
     """The option that leads to a broker with this version of the protocol."""
-    if request.param == "5":
-        yield f"--mqtt {HOST}:{PORT}"
-        return
-    with socketserver.ThreadingTCPServer((HOST, 0), OldBroker) as server:
-        server.daemon_threads = True
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        yield f"--mqtt {HOST}:{server.server_address[1]}"
-        server.shutdown()
+    with proxy(refuses_5=request.param != "5") as option:
+        yield option
 
 
 def send_at_once(crew: Subscriber, keys: range) -> None:
@@ -97,6 +112,22 @@ def test_a_queue_that_overflowed_is_an_alarm_whatever_its_length(camp: Camp, mqt
         url = camp.gateway(mqtt)
         camp.await_page(url, "max_queued_messages")
         camp.kill("gateway")
+
+
+def test_what_a_broker_leaves_out_of_a_flood_is_fetched_in_its_order(camp: Camp) -> None:
+    camp.broker()
+    crew = camp.subscribe()
+    crew.client.unsubscribe("quiet-mesh/#")
+    camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    camp.kill("gateway", "0")
+    send_at_once(crew, range(600))
+    crew = camp.subscribe()
+    with proxy(left_out=range(300, 400)) as mqtt:
+        await_open_requests(camp, camp.gateway(mqtt), 600)
+        crew.wait(FATE, key="599")
+    keys = dict.fromkeys(int(json.loads(it)["key"]) for it in crew.texts(FATE))
+    assert list(keys) == list(range(600))
 
 
 def test_a_broker_that_forgot_the_gateway_is_an_alarm(camp: Camp) -> None:

@@ -105,10 +105,12 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         run: it.run + 1,
     });
     let heard = gateway.store.get(&heard_mark)?.or(after_results);
+    let resume = || Link::open(broker, &id, &format!("{own}/online"));
+    let (probes, link) = Probes::knock(broker, &probe_id, format!("{own}/probe"), resume)?;
     let mut session = Session {
         gateway,
-        probes: Probes::knock(broker, &probe_id, format!("{own}/probe")),
-        link: Link::open(broker, &id, &format!("{own}/online"))?,
+        probes,
+        link,
         fleet: &broker.prefix,
         own,
         is_first: true,
@@ -163,6 +165,10 @@ impl<'a> Session<'a> {
             self.publish_state()?;
             self.link.retest()?;
             self.link.confirm()?;
+            ensure!(
+                !self.link.has_gap,
+                "it has left out messages, which the next connection brings"
+            );
             let probes = self.probes.are_denied().then_some(&*self.probes.topic);
             let dropped = Vec::from_iter(self.link.dropped().chain(probes)).join(", ");
             let advice =

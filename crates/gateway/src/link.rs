@@ -2,6 +2,9 @@
 //!
 //! A broker may acknowledge what its access list drops, and may reload that list at any time. So the
 //! gateway subscribes to all that it publishes, and a message has arrived only once it has come back.
+//!
+//! While a connection is far behind, Mosquitto leaves out packets of every kind. It keeps the messages
+//! among them for the next connection. So a gap in a flood ends this one, once what came before is saved.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::unix::net::UnixDatagram;
@@ -23,6 +26,9 @@ pub(crate) const ECHO_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How often a topic that the broker drops is tried again.
 const RETEST: Duration = Duration::from_secs(3);
+
+/// So many messages in a row may have filled what the broker buffers for a connection.
+const FLOOD: usize = 200;
 
 /// The most that a packet adds to its topic and its payload.
 const HEADER_BYTES: usize = 10;
@@ -57,6 +63,11 @@ pub(crate) struct Link<'a> {
     pub has_session: bool,
     max_packet_bytes: usize,
     pub inbox: Vec<Message>,
+    /// The id of the last message, and how many have had consecutive ones.
+    streak: (u16, usize),
+    /// Whether a message was left out. None after it is taken, since readings depend on their order.
+    pub has_gap: bool,
+    has_answered: bool,
     subscribing: usize,
     unacknowledged: VecDeque<Sent>,
     unechoed: VecDeque<Sent>,
@@ -80,12 +91,15 @@ impl<'a> Link<'a> {
     /// Connects as `id`. When the connection ends, the broker publishes `false` as `online`.
     pub fn open(broker: &'a Broker, id: &str, online: &str) -> Result<Self> {
         let (wire, terms) = Wire::open(broker, id, Some(online))?;
-        Ok(Link {
+        let mut link = Link {
             broker,
             wire,
             has_session: terms.has_session,
             max_packet_bytes: terms.max_packet_bytes.map_or(usize::MAX, |it| it as usize),
             inbox: Vec::new(),
+            streak: (0, 0),
+            has_gap: false,
+            has_answered: false,
             subscribing: 0,
             unacknowledged: VecDeque::new(),
             unechoed: VecDeque::new(),
@@ -93,7 +107,18 @@ impl<'a> Link<'a> {
             retest_at: Instant::now(),
             is_mended: false,
             too_large: BTreeSet::new(),
-        })
+        };
+        // The backlog may crowd out the first answers, so it asks something harmless until one comes.
+        let began = Instant::now();
+        while !link.has_answered {
+            ensure!(
+                began.elapsed() < PATIENCE || link.inbox.len() >= FLOOD,
+                "it does not answer"
+            );
+            link.wire.unsubscribe(online);
+            link.listen(RETEST, |it| it.has_answered)?;
+        }
+        Ok(link)
     }
 
     /// Returns once the broker has granted them all.
@@ -190,15 +215,27 @@ impl<'a> Link<'a> {
     }
 
     fn wait_until(&mut self, otherwise: &str, is_done: impl Fn(&Self) -> bool) -> Result<()> {
-        // On a slow link, the answer may lie behind a long backlog.
-        while !is_done(self) {
-            let before = self.inbox.len();
-            ensure!(
-                self.listen(PATIENCE, &is_done)? || self.inbox.len() > before + WINDOW,
-                "{otherwise}"
-            );
+        let queued = |it: &Self| it.inbox.iter().filter(|it| it.id.is_some()).count();
+        let progress = |it: &Self| (it.streak, it.unacknowledged.len(), it.subscribing);
+        let mut silence = Duration::ZERO;
+        loop {
+            let before = progress(self);
+            if self.listen(RETEST, &is_done)? {
+                return Ok(());
+            }
+            // On a slow link, the answer may lie behind a long backlog. After a flood, it may be left out.
+            silence = if progress(self) == before {
+                silence + RETEST
+            } else {
+                Duration::ZERO
+            };
+            let patience = if queued(self) >= FLOOD {
+                RETEST
+            } else {
+                PATIENCE
+            };
+            ensure!(silence < patience, "{otherwise}");
         }
-        Ok(())
     }
 
     /// Takes what the broker sends until it `is_done`, or for `wait`. Returns whether it is.
@@ -226,6 +263,8 @@ impl<'a> Link<'a> {
     fn take(&mut self, heard: Heard) -> Result<()> {
         match heard {
             Heard::Accepted(_) => {}
+            Heard::Unsubscribed => self.has_answered = true,
+            Heard::Message(Message { id: Some(id), .. }) if self.follows_gap(id) => {}
             Heard::Subscribed { is_refused } => {
                 ensure!(
                     !is_refused,
@@ -254,6 +293,14 @@ impl<'a> Link<'a> {
             }
         }
         Ok(())
+    }
+
+    fn follows_gap(&mut self, id: u16) -> bool {
+        let (last, len) = self.streak;
+        let is_next = id == last.checked_add(1).unwrap_or(1);
+        self.has_gap |= !is_next && len >= FLOOD;
+        self.streak = (id, if is_next { len + 1 } else { 1 });
+        self.has_gap
     }
 
     fn stop_awaiting(&mut self, is_it: impl Fn(&Sent) -> bool) -> bool {

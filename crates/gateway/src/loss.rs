@@ -49,7 +49,7 @@ impl Losses {
 fn alarm(loss: Loss, at: Timestamp) -> String {
     let why = match loss {
         Loss::Queue => {
-            "the broker dropped messages for the gateway, as it does when its queue is full (Mosquitto's max_queued_messages)"
+            "the broker dropped a message for the gateway, as it does when its queue is full (Mosquitto's max_queued_messages)"
         }
         Loss::Session => {
             "the broker had forgotten the gateway, and so kept nothing for it (Mosquitto's persistence)"

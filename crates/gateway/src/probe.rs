@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -30,20 +31,26 @@ pub(crate) struct Prober {
     name: String,
     _socket: UnixDatagram,
     sent: AtomicU64,
-    /// Whether a probe waits in the queue. Connections that fail must not fill that with more.
-    has_knocked: AtomicBool,
+    /// Until it has been taken whole. Connections that fail must not fill the queue with more probes.
+    backlog: Mutex<Option<Backlog>>,
+}
+
+/// What the broker queued while the gateway was away.
+#[derive(Default)]
+struct Backlog {
+    requests: usize,
+    /// The probe that was sent before the session was resumed, until it comes back.
+    knock: Option<u64>,
+    /// Whether one was sent at the end of the gateway's last absence.
+    is_tested: bool,
 }
 
 /// One connection's probes.
 pub(crate) struct Probes<'a> {
     prober: &'a Prober,
     pub topic: String,
-    /// The probe that was sent before the session was resumed, and whether it has come back.
-    knock: Option<(u64, bool)>,
-    /// The later probes that have yet to come back.
+    /// Those that have yet to come back.
     away: VecDeque<(u64, Instant)>,
-    /// How many requests the broker had queued, until the end of those.
-    backlog: Option<usize>,
     last_message: Instant,
 }
 
@@ -66,8 +73,12 @@ impl Prober {
             _socket: lock(&name)?,
             name,
             sent: AtomicU64::new(0),
-            has_knocked: AtomicBool::new(false),
+            backlog: Mutex::default(),
         })
+    }
+
+    fn backlog(&self) -> MutexGuard<'_, Option<Backlog>> {
+        self.backlog.lock().expect("a panic ends the gateway")
     }
 
     fn next(&self) -> (u64, Vec<u8>) {
@@ -77,32 +88,52 @@ impl Prober {
 }
 
 impl<'a> Probes<'a> {
-    /// Resuming the session empties its queue, so the first probe goes ahead of that, as the client `id`.
-    pub fn knock(broker: &'a Broker, id: &str, topic: String) -> Self {
+    /// To `resume` the session empties its queue, so the first probe goes ahead of that, as the client `id`.
+    pub fn knock(
+        broker: &'a Broker,
+        id: &str,
+        topic: String,
+        resume: impl FnOnce() -> Result<Link<'a>>,
+    ) -> Result<(Self, Link<'a>)> {
         let prober = &broker.prober;
-        let knock = || {
+        let send = || {
             let ((wire, _), (number, probe)) = (Wire::open(broker, id, None).ok()?, prober.next());
-            prober.has_knocked.store(true, Relaxed);
             wire.publish(&topic, false, probe);
-            let is_sent = matches!(
-                wire.hear(PATIENCE).ok()??,
-                Heard::Published { is_refused: false }
+            let is_tested = matches!(
+                wire.hear(PATIENCE),
+                Ok(Some(Heard::Published { is_refused: false }))
             );
-            is_sent.then_some((number, false))
+            Some(Backlog {
+                requests: 0,
+                knock: is_tested.then_some(number),
+                is_tested,
+            })
         };
-        Probes {
-            prober,
-            knock: (!prober.has_knocked.load(Relaxed)).then(knock).flatten(),
-            topic,
-            away: VecDeque::new(),
-            backlog: Some(0),
-            last_message: Instant::now(),
-        }
+        let earlier = prober.backlog().take();
+        *prober.backlog() = earlier
+            .map(|it| Backlog {
+                is_tested: false,
+                ..it
+            })
+            .or_else(send);
+        let link = resume()?;
+        let mut backlog = prober.backlog();
+        let backlog = backlog.get_or_insert_default();
+        backlog.knock.take_if(|_| !link.has_session);
+        Ok((
+            Probes {
+                prober,
+                topic,
+                away: VecDeque::new(),
+                last_message: Instant::now(),
+            },
+            link,
+        ))
     }
 
     /// Whether a message that comes now may have waited at the broker since the last connection.
     pub fn is_in_backlog(&self) -> bool {
-        self.backlog.is_some() && !self.are_denied()
+        self.prober.backlog().is_some() && !self.are_denied()
     }
 
     /// Whether none comes back, though the queue is empty.
@@ -120,7 +151,7 @@ impl<'a> Probes<'a> {
         {
             lock(&name)?;
         }
-        let is_first = self.backlog.is_some() && self.away.is_empty();
+        let is_first = self.prober.backlog().is_some() && self.away.is_empty();
         if is_first || is_about_to_take || self.away.back().is_some_and(|it| it.1.elapsed() > PAUSE)
         {
             let (number, probe) = self.prober.next();
@@ -136,7 +167,10 @@ impl<'a> Probes<'a> {
     }
 
     pub fn hear_request(&mut self) {
-        self.backlog = self.backlog.map(|it| it + 1);
+        self.prober
+            .backlog()
+            .iter_mut()
+            .for_each(|it| it.requests += 1);
         if !self.are_denied() {
             self.last_message = Instant::now();
         }
@@ -147,17 +181,14 @@ impl<'a> Probes<'a> {
         let Some((_, number)) = read(message).filter(|it| it.0 == self.prober.name) else {
             return false;
         };
-        if let Some((knock, is_back)) = &mut self.knock {
-            *is_back |= *knock == number;
-        }
+        let mut backlog = self.prober.backlog();
+        (backlog.iter_mut()).for_each(|it| _ = it.knock.take_if(|it| *it == number));
         let Some(overtaken) = self.away.iter().position(|it| it.0 == number) else {
             return false;
         };
         self.away.drain(..=overtaken);
-        self.prober.has_knocked.store(false, Relaxed);
-        let was_full = self.backlog.take().is_some_and(|backlog| match self.knock {
-            Some((_, is_back)) => !is_back && backlog > 0,
-            None => backlog >= USUAL_QUEUE,
+        let was_full = backlog.take().is_some_and(|it| {
+            it.knock.is_some() && it.requests > 0 || !it.is_tested && it.requests >= USUAL_QUEUE
         });
         overtaken > 0 || was_full
     }

@@ -38,7 +38,7 @@ pub(crate) struct Message {
     /// Whether the broker had retained it, and gives it to a new subscription.
     pub is_replay: bool,
     /// What to acknowledge, at QoS 1.
-    id: Option<u16>,
+    pub id: Option<u16>,
 }
 
 pub(crate) enum Heard {
@@ -50,6 +50,7 @@ pub(crate) enum Heard {
     Subscribed {
         is_refused: bool,
     },
+    Unsubscribed,
     Message(Message),
 }
 
@@ -279,6 +280,7 @@ fn heard_5(packet: packet5::Packet) -> Option<Heard> {
         Packet::SubAck(it) => Heard::Subscribed {
             is_refused: !matches!(it.return_codes[..], [SubscribeReasonCode::Success(_)]),
         },
+        Packet::UnsubAck(_) => Heard::Unsubscribed,
         Packet::Publish(it) => {
             let topic = String::from_utf8_lossy(&it.topic).into_owned();
             message(topic, &it.payload, it.retain, it.pkid)
@@ -298,6 +300,7 @@ fn heard_3(packet: rumqttc::Packet) -> Option<Heard> {
         Packet::SubAck(it) => Heard::Subscribed {
             is_refused: it.return_codes.contains(&SubscribeReasonCode::Failure),
         },
+        Packet::UnsubAck(_) => Heard::Unsubscribed,
         Packet::Publish(it) => message(it.topic, &it.payload, it.retain, it.pkid),
         _ => return None,
     })
