@@ -7,7 +7,7 @@ In each of these, `fleet stolen` exited 0 or could not be used, and the stolen r
 | How it showed | Cause | Fix |
 |---|---|---|
 | A take-back of an earlier epoch let the rover in again | `history` did not tell a theft from a retirement | It notes that the id's hardware from before that epoch is stolen. Every later epoch shuts such hardware out by itself, and none that has any is recorded |
-| During a round by hand, the visited stations refused the announcement | The command refused only if the station of `--via` had had its visit | It refuses whenever the theft would need an earlier operator key than the latest epoch's |
+| During a round by hand, the visited stations refused the announcement | The command refused only if the station of `--via` had had its visit | It refuses whenever the theft would need an earlier operator key than the latest epoch's. `rekey` notes in the history that a round has begun, so erasing its folder does not hide that. If the stations' folders were first moved away, only a warning is left |
 | The advice for that brought a planned season forward by 493 runs, unsaid | Changes were listed against the waiting epoch | `provision` lists what it brings forward, and the advice has `--keep-season` |
 | A rover that was cut off took the change | Only a relay was asked whether it hears its fleet | A rover is asked too |
 | A station that was cut off just after it got a change of over 1,500 bytes began it alone, and the fleet never heard | Only a short announcement waited until it had spread | On a fence every one does |

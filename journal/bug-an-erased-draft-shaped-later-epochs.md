@@ -22,6 +22,6 @@ We first refused every epoch after an erased period with no `--via`. That broke 
 Three small faults of the same commands went with these. `fleet replace` refused an id whose row said `retired`, and now gives the row its role back. `fleet add` numbered a file's rows from 0 in its warning, and ignored free ids.
 A run that outgrew its period halved the number of runs unsaid, and is now listed.
 
-**Tests:** `tests/epochs/drafts.rs`, and `mishaps.rs`, which mixes drafts, take-backs, kills, overlaps and lost folders at random.
+**Tests:** `tests/epochs/drafts.rs`, and `mishaps.rs`, which mixes drafts, take-backs, kills, overlaps and lost folders at random. That found one more: a distant epoch that had been cancelled counted as begun once a later one had, and barred every first run before its own.
 
 **Cost.** Two kinds of take-back need `--via`. If an erased announcement was given to a station that is cut off, and spreads later, the fleet may wait for its run numbers. No result depends on that.

@@ -156,3 +156,18 @@ fn added_rovers_keep_free_ids_and_are_told_any_other() {
     );
     assert_eq!(fleet.roster("fleet/epoch-1").name(free as u16), Some("Bo"));
 }
+
+#[test]
+fn an_epoch_that_was_cancelled_bars_no_first_run_before_its_own() {
+    let fleet = in_the_field();
+    fleet.make("distant", "fleet", 1000, AIR);
+    fleet.make("sooner", "distant", 4, AIR);
+    fleet.give([0], "sooner");
+    fleet.play(2..=4);
+    fleet.erase("sooner");
+    fleet.refuses(
+        &format!("provision mesh --after distant --out back --first-run 4 {VIA}"),
+        "after run 4",
+    );
+    fleet.make("back", "distant", 9, VIA);
+}

@@ -454,3 +454,26 @@ fn known_issue_with_no_fence_a_rover_that_is_cut_off_waits_with_its_change() {
     fleet.play_through(first_run.as_u64().unwrap());
     assert_eq!(fleet.status(0)["epoch"], 0, "it began alone");
 }
+
+#[test]
+#[should_panic(expected = "one of the runs does it")]
+fn known_issue_with_no_fence_a_missed_epoch_reaches_a_long_row_within_five_runs() {
+    let mut fleet = Fleet::empty();
+    let rows = String::from_iter((0..32).map(|id| format!("{id},{},0\n", 200 * id)));
+    fleet
+        .dir
+        .write("mesh/stations.csv", &format!("id,x_m,y_m\n{rows}"));
+    let class = "schedule = \"one-speaker\"\nstations = 32\nmax_diameter = 31\nmin_degree = 1\nmax_degree = 2";
+    fleet.write(
+        "mesh/scenario.toml",
+        &format!("range_m = 250\nruns = 1\n[class]\n{class}"),
+    );
+    fleet.run("provision mesh --out fleet --unfenced");
+    fleet.make("next", "fleet", 1, AIR);
+    fleet.start("virtual");
+    fleet.play_through(0);
+    fleet.give(0..20, "next --catch-up");
+    fleet.play(1..=2);
+    assert!(fleet.result(0, 2)["count"].as_u64() >= Some(20));
+    fleet.play_until(3..8, |run| fleet.result(0, run)["count"] == 32);
+}

@@ -208,3 +208,18 @@ fn known_issue_a_rover_that_missed_an_epoch_by_hand_being_brought_forward_catche
     fleet.run("steer air heal");
     fleet.play_until(5..20, |run| fleet.result(0, run)["count"] == ROVERS);
 }
+
+#[test]
+fn an_erased_epoch_by_hand_bars_a_theft_only_if_a_station_has_it() {
+    let fleet = in_the_field();
+    fleet.make("hand", "fleet", 40, "");
+    fleet.erase("hand");
+    fleet.change("stolen fleet 3");
+    fleet.make("hand", "fleet/epoch-2", 40, "");
+    fleet.give([ROVERS], "hand");
+    fleet.erase("hand");
+    fleet.refuses(
+        &format!("fleet stolen fleet 4 {VIA}"),
+        "Take it back by hand",
+    );
+}

@@ -349,9 +349,14 @@ impl Change {
                     .any(|it| it.has_operator_key_of(&last.roster)),
             "an epoch goes by hand, and that station has not begun it: finish that round first. If no station has it yet, erase its folder"
         );
-        for Roster { epoch, .. } in (latest.successors()?.iter())
+        for erased @ Roster { epoch, .. } in (latest.successors()?.iter())
             .filter(|it| !it.has_operator_key_of(&last.roster) && !via.seen.has_missed(it))
         {
+            ensure!(
+                !latest.was_handed_out(erased)?,
+                "epoch {epoch} is erased, but stations have been given it by hand, and take no earlier operator key. Take it back by hand, with this change: `provision --after {}`. If only a few have it, --over-the-air does, and leaves those out",
+                latest.path().display()
+            );
             place.edit.warnings.push(format!(
                 "epoch {epoch} was to go by hand, and is erased. Any station that was given it refuses this change, and needs another epoch by hand"
             ));

@@ -84,7 +84,8 @@ impl<'a> Via<'a> {
 
     /// The roster of `edit`, at no particular time.
     pub fn trial(&self, edit: &Edit) -> Result<Roster> {
-        let last = edit.last.roster.start();
+        let starts = [&edit.last.roster, self.seen.in_force()].map(Roster::start);
+        let last = std::cmp::max_by_key(starts[0], starts[1], |it| it.ns);
         self.roster(edit, last.ns_of(last.run + 1))
     }
 

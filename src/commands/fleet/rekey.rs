@@ -56,6 +56,8 @@ impl Rekey {
             (next, advice.to_owned())
         } else {
             let next = install_epoch(&folder, &Folder::new(&from), catalog)?;
+            // The operator's folder may be elsewhere, or read-only.
+            drop(OperatorFolder::open(&from.join("..")).and_then(|it| it.note_handed_out()));
             (next, format!("Erase {} now", from.display()))
         };
         tell_station(&folder, &next, was_in)?;

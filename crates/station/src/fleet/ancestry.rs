@@ -43,7 +43,7 @@ impl Ancestry {
         let named = self
             .0
             .iter()
-            .filter(|it| it.0 >= oldest.max(roster.reached));
+            .filter(|it| it.0 >= oldest.max(roster.reached.min(roster.floor.epoch)));
         Ancestry(named.copied().collect())
     }
 

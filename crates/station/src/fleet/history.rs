@@ -62,6 +62,8 @@ pub(super) enum Note {
     Unfinished(Rank),
     /// That epoch was taken back, and the fleet was seen to lack it.
     NeverBegun(Rank),
+    /// A station has been given its folder of that epoch.
+    HandedOut(Rank),
 }
 
 /// What is known of a fleet's epochs.
@@ -194,6 +196,22 @@ impl OperatorFolder {
     /// What `id` was until it was retired.
     pub fn former_role(&self, id: StationId) -> Result<Option<Role>> {
         Ok(History::around(self)?.role_until(&self.roster, id))
+    }
+
+    /// Records that a station has been given its folder of this epoch.
+    pub fn note_handed_out(&self) -> Result<()> {
+        let mut history = History::around(self)?;
+        match history.notes.insert(Note::HandedOut(self.roster.rank())) {
+            true => history.save(self, u32::MAX),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether that is on record for `epoch`. A folder that was first moved away leaves no such note.
+    pub fn was_handed_out(&self, epoch: &Roster) -> Result<bool> {
+        Ok(History::around(self)?
+            .notes
+            .contains(&Note::HandedOut(epoch.rank())))
     }
 
     /// Records that the hardware which had `id` `before` that epoch is stolen, though it is shut out already.

@@ -160,6 +160,18 @@ impl Roster {
         if changes.keep_season {
             self.season = before.season;
         }
+        let begun = changes.reached.max(changes.committed.map(|it| it.epoch));
+        if let Some((begun, _)) = all
+            .iter()
+            .rfind(|it| Some(it.0.epoch) == begun && !history.was_never_begun(it.0))
+        {
+            ensure!(
+                start_ns > begun.start().ns,
+                "the first run must come after run {}, with which epoch {} began",
+                begun.first_run,
+                begun.epoch
+            );
+        }
         let start = self.take_link(start_ns, (history, prospects), [last, before], changes)?;
         self.keep_time(start, (&all, prospects), [last, before], changes.share_air)?;
         assert!(
@@ -258,14 +270,6 @@ impl Roster {
         ensure!(
             self.first_run > 0 || changes.start_ns.is_some(),
             "the first run must come after run 0, with which the fleet began"
-        );
-        ensure!(
-            changes
-                .start_ns
-                .map_or(self.first_run > last.first_run, |it| it > last.start().ns)
-                || changes.reached.max(changes.committed.map(|it| it.epoch)) < Some(last.epoch),
-            "the first run must come after run {}, with which epoch {epoch} began",
-            last.first_run
         );
         if let Some(name) = (last.algorithms.iter()).find(|it| !self.algorithms.contains(it)) {
             bail!("epoch {epoch} ran {name:?}: an epoch can add algorithms, but drop none");
