@@ -12,7 +12,7 @@
 
 **Fix.** Every message must now come back before a cursor moves past it or a request is closed. A topic that loses one is named in an alarm and tried every three seconds, and once it works, all is published again from the store. A list that denies reading loses inputs, so every three seconds the gateway asks for a retained message, and raises an alarm if none comes. Messages are acknowledged before they are answered, a refusal's text is cut to 400 characters, and an answer that the broker cannot take leaves its request out. A replayed message with an unknown key is refused as `retained`, unless no gateway has ever used the topics. The gateway closes its socket with no DISCONNECT.
 
-Two gateways of one rover also fought for ever if they had two names for their broker. Each now retains its own random name there, and holds a socket of that name. One that finds the last name alive on its machine exits.
+Two gateways of one rover also fought for ever if they had two names for their broker. Each now retains its own random name there, and holds a socket of that name. One that finds the last name alive on its machine exits. The same message has the epoch of its station's last commit, so the gateway of replaced hardware, on another machine, leaves the broker alone until its own station has reached that epoch.
 
 **An attempt that would have failed.** Mosquitto's `message_size_limit` is not announced to a client, and under MQTT 5 it is reported with a code that the library cannot parse, which ends the connection. So the gateway learns the limit from that, and does not send so long a message again.
 

@@ -237,6 +237,31 @@ def test_a_second_gateway_exits_though_it_has_another_name_for_the_broker(camp: 
     crew.wait(FATE, key="a", fate="waiting")
 
 
+def test_a_gateway_leaves_the_broker_to_hardware_of_a_later_epoch(camp: Camp) -> None:
+    camp.broker()
+    camp.play()
+    camp.report(0)
+    crew = camp.subscribe()
+    camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    camp.kill("gateway")
+    # What the gateway of a spare retains, from another machine.
+    fleet = json.loads(camp.run("status fleet/station-0 --json"))["fleet"]
+    crew.send("probe", json.dumps({"gateway": "spare", "number": 1, "tenure": [fleet, 1]}), True)
+    crew.send("input", '{"add": 5, "key": "a"}')
+    camp.await_page(camp.gateway(), "left to the hardware")
+    assert not crew.texts(FATE)
+    camp.run("provision mesh --out next --after fleet --first-run 3 --unfenced")
+    for rover in range(4):
+        camp.run(f"rekey fleet/station-{rover} --from next")
+    camp.play(3)
+    crew.wait("rows", run=3)
+    crew.send("input", '{"add": 1, "key": "b"}')
+    crew.wait(FATE, key="a")
+    crew.wait(FATE, key="b")
+    assert json.loads(crew.texts(f"{OWN}/probe")[-1])["tenure"] == [fleet, 1]
+
+
 def test_a_certificate_that_will_not_do_is_explained(camp: Camp) -> None:
     def sign(name: str, more: str = "") -> None:
         key = f"-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout {name}.key"

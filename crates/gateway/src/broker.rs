@@ -99,6 +99,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
             .lock
             .set(lock(&format!("{id} {host} {}", broker.port))?);
     }
+    broker.prober.give_way(gateway.now().epoch)?;
     let results: Results = gateway.store.get(&mark)?.unwrap_or_default();
     let after_results = (results.newest.as_ref()).map(|it| Stamp {
         epoch: 0,
@@ -149,6 +150,8 @@ impl<'a> Session<'a> {
         (self.link.is_mended, self.has_retained, self.view_edition) = (false, false, None);
         (self.said, self.answered) = Default::default();
         let mut next_run = self.greet()?;
+        self.gateway.ask_the_time()?;
+        self.probes.heed_last(&self.link, fleet, self.now().epoch)?;
         self.said.insert(self.topic("online"), true.into());
         let mut keys = self.keys(fleet.to_owned())?;
         // A fleet with no session may be new here, and the keys another's.
@@ -271,7 +274,10 @@ impl<'a> Session<'a> {
         if has_requests {
             self.gateway.ask_the_time()?;
         }
-        self.probes.send_if_due(&mut self.link, has_requests)?;
+        let tenure = (self.gateway.view().status.as_ref())
+            .and_then(|it| Some((it.fleet.clone(), it.last_commit.as_ref()?.epoch)));
+        self.probes
+            .send_if_due(&mut self.link, has_requests, tenure)?;
         let messages = std::mem::take(&mut self.link.inbox);
         for message in &messages {
             self.compare(message);

@@ -8,11 +8,12 @@ use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::link::{Broker, ECHO_PATIENCE, Link};
@@ -25,12 +26,24 @@ const PAUSE: Duration = Duration::from_secs(2);
 /// What Mosquitto queues by default. It stands in for a probe that could not be sent.
 const USUAL_QUEUE: usize = 1000;
 
+#[derive(Serialize, Deserialize)]
+struct Probe {
+    gateway: String,
+    number: u64,
+    tenure: Option<Tenure>,
+}
+
+/// The station's fleet, and the epoch of its last commit.
+pub(crate) type Tenure = (String, u32);
+
 /// What outlasts a connection.
 pub(crate) struct Prober {
     /// Names this process in its probes, and is the name of a socket for as long as it lives.
     name: String,
     _socket: UnixDatagram,
     sent: AtomicU64,
+    /// The latest epoch in which other hardware is known to have had the station's id.
+    rival_epoch: AtomicU32,
     /// Until it has been taken whole. Connections that fail must not fill the queue with more probes.
     backlog: Mutex<Option<Backlog>>,
 }
@@ -73,6 +86,7 @@ impl Prober {
             _socket: lock(&name)?,
             name,
             sent: AtomicU64::new(0),
+            rival_epoch: AtomicU32::new(0),
             backlog: Mutex::default(),
         })
     }
@@ -81,9 +95,26 @@ impl Prober {
         self.backlog.lock().expect("a panic ends the gateway")
     }
 
-    fn next(&self) -> (u64, Vec<u8>) {
+    /// Fails while the station, which is in `epoch`, may have been replaced. Both machines' gateways would
+    /// take the session from each other, and this one would refuse inputs that the other can count.
+    pub fn give_way(&self, epoch: u32) -> Result<()> {
+        let rival = self.rival_epoch.load(Relaxed);
+        ensure!(
+            rival <= epoch,
+            "it is left to the hardware that had this station's id in epoch {rival}, until this station reaches that"
+        );
+        Ok(())
+    }
+
+    fn next(&self, tenure: Option<Tenure>) -> (u64, Vec<u8>) {
         let number = self.sent.fetch_add(1, Relaxed);
-        (number, json!([self.name, number]).to_string().into())
+        let gateway = self.name.clone();
+        let probe = Probe {
+            gateway,
+            number,
+            tenure,
+        };
+        (number, json!(probe).to_string().into())
     }
 }
 
@@ -97,7 +128,8 @@ impl<'a> Probes<'a> {
     ) -> Result<(Self, Link<'a>)> {
         let prober = &broker.prober;
         let send = || {
-            let ((wire, _), (number, probe)) = (Wire::open(broker, id, None).ok()?, prober.next());
+            let ((wire, _), (number, probe)) =
+                (Wire::open(broker, id, None).ok()?, prober.next(None));
             wire.publish(&topic, false, probe);
             let is_tested = matches!(
                 wire.hear(PATIENCE),
@@ -142,19 +174,32 @@ impl<'a> Probes<'a> {
         since.is_some_and(|it| it.elapsed() > ECHO_PATIENCE)
     }
 
-    /// Sends one if the gateway `is_about_to_take` from the queue, or the last has not come back.
-    pub fn send_if_due(&mut self, link: &mut Link, is_about_to_take: bool) -> Result<()> {
-        // Another name of the same broker gets past the lock. The last gateway's probe is retained.
+    /// Heeds the probe that the last gateway has retained. The station is in `epoch` of `fleet`.
+    pub fn heed_last(&self, link: &Link, fleet: &str, epoch: u32) -> Result<()> {
         let is_last = |it: &&Message| it.is_replay && it.topic == self.topic;
-        if let Some((name, _)) = link.inbox.iter().find(is_last).and_then(read)
-            && name != self.prober.name
+        if let Some(last) = link.inbox.iter().find(is_last).and_then(read)
+            && last.gateway != self.prober.name
         {
-            lock(&name)?;
+            // Another name of the same broker gets past the first lock.
+            lock(&last.gateway)?;
+            if let Some((_, rival)) = last.tenure.filter(|it| it.0 == fleet) {
+                self.prober.rival_epoch.fetch_max(rival, Relaxed);
+            }
         }
+        self.prober.give_way(epoch)
+    }
+
+    /// Sends one if the gateway `is_about_to_take` from the queue, or the last has not come back.
+    pub fn send_if_due(
+        &mut self,
+        link: &mut Link,
+        is_about_to_take: bool,
+        tenure: Option<Tenure>,
+    ) -> Result<()> {
         let is_first = self.prober.backlog().is_some() && self.away.is_empty();
         if is_first || is_about_to_take || self.away.back().is_some_and(|it| it.1.elapsed() > PAUSE)
         {
-            let (number, probe) = self.prober.next();
+            let (number, probe) = self.prober.next(tenure);
             // The oldest is enough to show a loss.
             if self.are_denied() {
                 self.away.truncate(1);
@@ -178,7 +223,8 @@ impl<'a> Probes<'a> {
 
     /// Takes a message on its topic. Returns whether that shows the broker to have dropped one.
     pub fn hear(&mut self, message: &Message) -> bool {
-        let Some((_, number)) = read(message).filter(|it| it.0 == self.prober.name) else {
+        let Some(Probe { number, .. }) = read(message).filter(|it| it.gateway == self.prober.name)
+        else {
             return false;
         };
         let mut backlog = self.prober.backlog();
@@ -194,6 +240,6 @@ impl<'a> Probes<'a> {
     }
 }
 
-fn read(message: &Message) -> Option<(String, u64)> {
+fn read(message: &Message) -> Option<Probe> {
     serde_json::from_slice(&message.payload).ok()
 }
