@@ -39,7 +39,9 @@ impl Sender {
         };
         let Some(fate) = node.order_fate(self.order.id) else {
             return match sim.order(station, self.order.clone()) {
-                Ok(()) | Err(OrderRefusal::NoTimeLock | OrderRefusal::Busy) => {}
+                Ok(())
+                | Err(OrderRefusal::NoTimeLock | OrderRefusal::UnprovenTime | OrderRefusal::Busy) =>
+                    {}
                 Err(OrderRefusal::TooLate(_) | OrderRefusal::NotARover(_)) => self.is_open = false,
                 Err(refusal) => witness.flaw(station, format!("refused an order: {refusal}")),
             };
