@@ -24,5 +24,6 @@ mod stolen;
 mod stragglers;
 mod taken_back;
 mod theft;
+mod twins;
 mod upgrade;
 mod wrong_clock;

@@ -364,3 +364,31 @@ fn posts_are_searched_for_two_given_meshes() {
         assert!((1..=4).contains(&found), "{found} posts");
     }
 }
+
+#[test]
+fn meshes_with_other_links_between_their_relays_get_no_pass() {
+    let folder = &Scratch::with(&["canyon --stations 20 --length 1000 --faults 0 --out a"]);
+    folder.write("a/posts.csv", "id,x_m,y_m\n0,500,-300\n");
+    let places = folder.load("a").positions();
+    let pairs = (0..places.len()).flat_map(|b| (0..b).map(move |a| (a, b)));
+    let links = Vec::from_iter(pairs.filter(|&(a, b)| places[a].distance(places[b]) <= 250.0));
+    let list = |lossy: Option<&(usize, usize)>| {
+        let row =
+            |it: &(usize, usize)| format!("{},{},{}\n", it.0, it.1, u8::from(Some(it) == lossy));
+        format!("a,b,loss\n{}", String::from_iter(links.iter().map(row)))
+    };
+    folder.write("a/links.csv", &list(None));
+    for (name, blocked) in [("rovers", links.first()), ("relays", links.last())] {
+        for file in ["scenario.toml", "stations.csv", "ground.csv", "posts.csv"] {
+            folder.write(
+                &format!("{name}/{file}"),
+                &folder.read(&format!("a/{file}")),
+            );
+        }
+        folder.write(&format!("{name}/links.csv"), &list(blocked));
+        let (_, kept) = folder.report(&format!(
+            "a {name} --train 100 --test 1500 --out {name}-audit"
+        ));
+        assert_eq!(kept, name == "rovers");
+    }
+}

@@ -289,3 +289,27 @@ fn a_crew_s_soundings_reach_the_fence_and_the_stand_in() {
     folder.write("planned/soundings.csv", "a,b,margin_db\n3,31,9");
     folder.refuses("plan planned", "two stations of the fence");
 }
+
+#[test]
+fn the_fence_of_an_area_in_degrees_does_not_follow_the_rovers() {
+    let folder = &Scratch::new();
+    let area = "lat,lon\n38.5,-109.6\n38.5,-109.585\n38.501,-109.585\n38.501,-109.6\n";
+    let settings = "range_m = 250\nruns = 1\n[class]\nstations = 9\nmax_diameter = 9\nmin_degree = 1\nmax_degree = 9\n";
+    folder.write("area.csv", area);
+    let [west, east] = [("west", -109.6), ("east", -109.59)].map(|(name, from)| {
+        let row = |id: i32| format!("{id},38.5005,{:.6}\n", from + 0.0005 * f64::from(id));
+        let rovers = format!("id,lat,lon\n{}", String::from_iter((0..9).map(row)));
+        folder.write(&format!("{name}/stations.csv"), &rovers);
+        folder.write(&format!("{name}/scenario.toml"), settings);
+        folder.plan(format!(
+            "{name}/stations.csv --range 250 --area area.csv --out {name}-0"
+        ));
+        folder.plan(format!("{name} --area area.csv --out {name}-1"));
+        folder.write(&format!("{name}/areas.csv"), area);
+        folder.plan(format!("{name} --out {name}-2"));
+        [0, 1, 2]
+            .map(|it| folder.load(&format!("{name}-{it}")))
+            .map(|it| (it.origin, it.fence()))
+    });
+    assert!(west == east);
+}

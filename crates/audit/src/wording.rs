@@ -108,7 +108,7 @@ impl Comparison {
                 "The meshes' runs keep different times, so one run tells them apart."
             }
             Finding::Inconclusive if self.obstacle == Some(Obstacle::UnplayedTurns) => {
-                "These runs leave out the relays' turns, which may differ: the meshes need one fence, the same posts, and the same shadowing and failures."
+                "These runs leave out the relays' turns, which may differ: the meshes need one fence with the same links, the same posts, and the same shadowing and failures."
             }
             Finding::Inconclusive if self.obstacle == Some(Obstacle::NothingHeard) => {
                 "No post heard a frame, so these runs show nothing."

@@ -42,6 +42,18 @@ impl EpochDifference {
                 _ => format!("`{key}` was {} and is {value}", was[key]),
             }));
         }
+        let is_fixed = |it: &Roster, id| {
+            it.fence
+                .iter()
+                .flat_map(|it| &it.stations)
+                .any(|it| it.id == id)
+        };
+        let freed = next.ids().filter(|&id| {
+            next.role(id) == Role::Rover && is_fixed(last, id) && !is_fixed(next, id)
+        });
+        (difference.settings).extend(freed.map(|id| {
+            format!("{} leaves the fence. Before it drives, take a relay's mast and power from it, or posts will hear it beyond the covers", next.describe(id))
+        }));
         let [was_s, is_s] = [last, next].map(|it| it.start().period_ns / 1_000_000_000);
         if was_s != is_s && is_s != next.class.period_s {
             (difference.settings).push(format!(

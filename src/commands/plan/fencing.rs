@@ -34,7 +34,7 @@ pub(super) struct Fencing {
     survey_error: Option<f64>,
     /// Polygons of floor that the rovers work, such as camps, beside the folder's: GeoJSON, GPX, or corners as CSV
     #[arg(long, value_name = "FILE")]
-    area: Option<PathBuf>,
+    pub(super) area: Option<PathBuf>,
     /// Polygons in which no relay can be put, beside the folder's
     #[arg(long, value_name = "FILE")]
     keep_out: Option<PathBuf>,

@@ -194,7 +194,7 @@ impl PlanOptions {
     }
 
     fn survey(&self, catalog: &Catalog) -> Result<Survey> {
-        let path = &self.scenario;
+        let (path, area) = (&self.scenario, self.fencing.area.as_deref());
         let shown = path.display();
         let unreadable = || format!("cannot read {shown}");
         if !path.metadata().with_context(unreadable)?.is_dir() {
@@ -203,13 +203,13 @@ impl PlanOptions {
             let no_range = || format!("{shown} is a file of positions, so --range is needed");
             let range_m = self.range.with_context(no_range)?;
             let ground = self.ground.as_deref().map(|it| (it, self.floor_width));
-            return Survey::of_positions(path, self.links.as_deref(), ground, range_m);
+            return Survey::of_positions_in(area, path, self.links.as_deref(), ground, range_m);
         }
         ensure!(
             self.links.is_none() && self.ground.is_none(),
             "--links and --ground go with a file of positions; a folder has links.csv and ground.csv"
         );
-        Survey::to_plan(path, self.algorithms.is_empty().then_some(catalog))
+        Survey::to_plan_in(area, path, self.algorithms.is_empty().then_some(catalog))
     }
 
     /// Applies the options that override the scenario.

@@ -188,12 +188,17 @@ impl Subject {
         let turns = |subject: &Subject| {
             let (scenario, it) = (&subject.scenario, &subject.conditions);
             let posts = Vec::from_iter(scenario.posts.iter().map(|post| post.place));
-            let mut paths = subject.earshots(&mut subject.mesh(0), &posts);
+            let mut mesh = subject.mesh(0);
+            // Those between relays set their steps of power, and who takes whose turns.
+            let from_each = mesh.paths().into_iter().zip(&scenario.stations);
+            let mut paths =
+                Vec::from_iter(from_each.filter(|it| it.1.is_in_fence()).map(|it| it.0));
+            paths.extend(subject.earshots(&mut mesh, &posts));
             for paths in &mut paths {
                 paths.retain(|path| scenario.stations[usize::from(path.station)].is_in_fence());
             }
             let conditions = (it.down, it.failing, it.sudden, it.receiver, it.swing);
-            let channel = (scenario.impairments.shadowing, subject.powers_add());
+            let channel = (scenario.impairments.shadowing, scenario.impairments.channel);
             (scenario.fence(), paths, channel, conditions)
         };
         turns(self) == turns(other)

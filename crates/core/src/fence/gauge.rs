@@ -110,6 +110,12 @@ pub struct Gauges {
     /// The listeners that then heard it and said so. Its other gauges have not followed the drift.
     #[serde(skip)]
     fresh: Vec<Index>,
+    /// The run after the last that it has played from its start, and whether it was heard badly in that.
+    /// Both bear on its plans, so they outlive an epoch, or posts would hear one begin.
+    #[serde(skip)]
+    pub(crate) senior_in: Option<crate::Run>,
+    #[serde(skip)]
+    pub(crate) was_heard_badly: bool,
 }
 
 impl Gauges {
@@ -135,6 +141,8 @@ impl Gauges {
             is_deaf: false,
             has_moved: false,
             fresh: Vec::new(),
+            senior_in: None,
+            was_heard_badly: false,
             gauges: listeners.map(|(it, _)| (it, gauge(it))).collect(),
         }
     }

@@ -87,6 +87,16 @@ pub struct FenceShape {
     pub retired: usize,
 }
 
+impl FenceShape {
+    /// How many retired ids follow a relay's, with no rover between. Roles do not say what those were, so
+    /// whoever knows gives a retired rover as a rover. Its theft then changes no run.
+    pub fn retired_among(roles: &[Role]) -> usize {
+        let rows = roles.split(|&it| it == Role::Rover).skip(1);
+        let ids = rows.flat_map(|row| row.iter().skip_while(|&&it| it != Role::Relay));
+        ids.filter(|&&it| it == Role::Retired).count()
+    }
+}
+
 /// All that is public about a fleet. [`Timing`](crate::Timing) follows from it alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Class {
@@ -155,14 +165,13 @@ impl Class {
     pub fn set_fence(&mut self, layout: &Layout, roles: &[Role]) {
         let stations = layout.fence().stations.iter();
         let parked = stations.filter(|it| roles.get(usize::from(it.id)) == Some(&Role::Rover));
-        // A roster does not say what a retired id was, but rovers come first and relays in a row.
-        let rows = roles.split(|&it| it == Role::Rover).skip(1);
-        let ids = rows.flat_map(|row| row.iter().skip_while(|&&it| it != Role::Relay));
+        // The operator knows which retired ids were rovers.
+        let stated = self.fence.map_or(usize::MAX, |it| it.retired);
         self.schedule = ScheduleKind::Cells;
         self.fence = Some(FenceShape {
             shape: layout.shape(),
             parked: parked.count(),
-            retired: ids.filter(|&&it| it == Role::Retired).count(),
+            retired: FenceShape::retired_among(roles).min(stated),
         });
     }
 

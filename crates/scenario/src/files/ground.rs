@@ -38,10 +38,14 @@ pub enum Width {
     StatedOrFitted,
 }
 
-/// The middle of a ground that is given in degrees, to about a kilometre, so that a small change
+/// The middle of a floor that is given in degrees, to about a kilometre, so that a small change
 /// to the ground seldom moves it. [`read`] gives the file's warnings.
-pub fn middle(file: &Source) -> Result<Option<Origin>> {
-    let table = formats::shapes(&Source::new(&file.path), SCHEMA, Shapes::Lines, false)?;
+pub fn middle((file, shapes): (&Source, Shapes)) -> Result<Option<Origin>> {
+    let schema = match shapes {
+        Shapes::Outlines => super::polygons::SCHEMA,
+        _ => SCHEMA,
+    };
+    let table = formats::shapes(&Source::new(&file.path), schema, shapes, false)?;
     if !has_degrees(&table) {
         return Ok(None);
     }

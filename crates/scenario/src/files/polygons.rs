@@ -20,7 +20,7 @@ use super::text::numbers::label;
 use crate::Scenario;
 use crate::geometry::{bounds, coord, place, polygon};
 
-const SCHEMA: Schema = Schema::of_places(&[ID, NAME, LINE], 10_000, "corners");
+pub(super) const SCHEMA: Schema = Schema::of_places(&[ID, NAME, LINE], 10_000, "corners");
 /// An outline that is walked or clicked shut may have loops up to this many square ranges, and up
 /// to this share of its area.
 const LOOP: (f64, f64) = (0.01, 0.02);

@@ -52,13 +52,13 @@ impl Roster {
         file: &Source,
         ids: Ids,
         origin: Option<Origin>,
-        ground: Option<&Source>,
+        floor: Option<(&Source, formats::Shapes)>,
         range_m: f64,
     ) -> Result<Self> {
         let table = formats::points(file, STATIONS)?;
         ensure!(table.len() > 0, "{table}: no station follows");
         summaries::check(&table, ID)?;
-        let middle = || ground.map_or(Ok(None), ground::middle);
+        let middle = || floor.map_or(Ok(None), ground::middle);
         let frame = Frame::of(&table, origin, middle, range_m)?;
         let places = frame.places(&table)?;
         frame.check_units(&table, &places)?;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{Catalog, Class, ClassError, ScheduleKind};
 
 use super::folder::Folder;
+use super::formats::Shapes;
 use super::formats::{LINKS, PLACES, TABLES};
 use super::ground::{self, Width};
 use super::ids::Ids;
@@ -76,6 +77,11 @@ impl Survey {
     /// As [`Self::of_folder`], for a scenario whose fence may yet have to be laid or mended.
     /// Call [`Self::check_floor`] once it has all its areas.
     pub fn to_plan(path: &Path, catalog: Option<&Catalog>) -> Result<Self> {
+        Self::to_plan_in(None, path, catalog)
+    }
+
+    /// The same for one that is to get the polygons of the file `area`.
+    pub fn to_plan_in(area: Option<&Path>, path: &Path, catalog: Option<&Catalog>) -> Result<Self> {
         let whole = Source::new(path);
         let folder = Folder::list(&whole)?;
         if let Some(places) = folder.find("places", PLACES)? {
@@ -89,7 +95,9 @@ impl Survey {
         let ground_file = folder.find("ground", PLACES)?;
         let (origin, range_m) = (settings.keys.origin, settings.keys.range_m);
         let floor = ground_file.as_ref();
-        let roster = Roster::read(&stations, Ids::FromZero, origin, floor, range_m)?;
+        let area = folder.find("areas", PLACES)?.or(area.map(Source::new));
+        let middle = surveyed(floor, area.as_ref());
+        let roster = Roster::read(&stations, Ids::FromZero, origin, middle, range_m)?;
         let width = match settings.is_saved() {
             true => Width::Saved,
             false => Width::Stated,
@@ -155,10 +163,23 @@ impl Survey {
         ground: Option<(&Path, Option<f64>)>,
         range_m: f64,
     ) -> Result<Self> {
+        Self::of_positions_in(None, path, links, ground, range_m)
+    }
+
+    /// The same for a fleet that is to get the polygons of the file `area`.
+    pub fn of_positions_in(
+        area: Option<&Path>,
+        path: &Path,
+        links: Option<&Path>,
+        ground: Option<(&Path, Option<f64>)>,
+        range_m: f64,
+    ) -> Result<Self> {
         ensure!(RANGE_M.contains(&range_m), "the range {RANGE_RULE}");
         let file = Source::new(path);
         let floor = ground.map(|it| file.beside(it.0));
-        let roster = Roster::read(&file, Ids::Any, None, floor.as_ref(), range_m)?;
+        let area = area.map(Source::new);
+        let middle = surveyed(floor.as_ref(), area.as_ref());
+        let roster = Roster::read(&file, Ids::Any, None, middle, range_m)?;
         let mut scenario = Scenario::new(Class::new(roster.stations.len(), 1, 1, 1), range_m, []);
         scenario.stations.clone_from(&roster.stations);
         scenario.origin = roster.frame.origin;
@@ -191,4 +212,12 @@ impl Survey {
         self.warnings.extend(file.take_warnings());
         Ok(())
     }
+}
+
+/// The file of the floor at whose middle degrees are laid on a plane.
+fn surveyed<'a>(
+    ground: Option<&'a Source>,
+    area: Option<&'a Source>,
+) -> Option<(&'a Source, Shapes)> {
+    (ground.zip(Some(Shapes::Lines))).or(area.zip(Some(Shapes::Outlines)))
 }

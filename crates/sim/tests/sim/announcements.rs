@@ -126,7 +126,7 @@ fn a_run_tells_who_holds_the_announcement_and_takes_no_other_for_it() {
 
 /// A hash of the plans of all fixed stations, and the slots in which rovers listen to a delivery.
 #[derive(Default)]
-struct Plans(blake3::Hasher, u32);
+pub struct Plans(pub blake3::Hasher, u32);
 
 impl Probe for Plans {
     fn plans(&mut self, block: Block<'_>) {

@@ -1,12 +1,13 @@
 //! An epoch's first run, in which relays lack the book and stations have forgotten what was delivered.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use quiet_mesh_core::{Catalog, Fleet, Serial, StationId};
+use quiet_mesh_core::{Algorithm, Catalog, Census, Fleet, PhaseKind, Serial, StationId};
 use quiet_mesh_sim::{Sim, player};
 
-use crate::announcements::noise;
-use crate::fence::{canyon, decision};
+use crate::announcements::{Plans, noise};
+use crate::fence::{canyon, decision, fleet, play_until, relays};
 use crate::fleets::{order, resolve, rovers};
 
 /// So many that a rover with a parcel of its own may leave the book to others.
@@ -19,11 +20,15 @@ fn in_a_new_epoch(camp: usize, algorithms: &str) -> Sim {
     scenario.class.fit(&*algorithm);
     let mut sim = Sim::new(&player::setup(&scenario, algorithm.clone(), 1).unwrap());
     assert_counts_nearly_all(&mut sim);
-    let (old, roles) = (sim.fleet(), scenario.roles());
+    change_over(&mut sim, algorithm);
+    sim
+}
+
+fn change_over(sim: &mut Sim, algorithm: Arc<dyn Algorithm>) {
+    let (old, roles) = (sim.fleet(), sim.fleet().roles().to_vec());
     let (class, layout) = (old.class().clone(), old.fence().unwrap().clone());
     sim.begin_epoch(Fleet::fenced(class, 1, roles, algorithm, layout).unwrap());
-    rovers(&sim).for_each(|id| sim.succeed(id).unwrap());
-    sim
+    rovers(sim).for_each(|id| sim.succeed(id).unwrap());
 }
 
 #[track_caller]
@@ -73,5 +78,24 @@ fn a_new_announcement_spreads_in_that_run_beside_the_one_that_all_hold() {
         assert_counts_nearly_all(&mut sim);
         let lacking = all.filter(|&id| !sim[id].node.take_announcements().contains(&new));
         assert_eq!(Vec::from_iter(lacking), [first]);
+    }
+}
+
+#[test]
+fn relays_plan_an_epoch_s_first_run_like_any_other_whichever_has_just_restarted() {
+    let scenario = canyon(12, 1_200.0, 1);
+    for relay in relays(&scenario) {
+        let [plain, changed] = [false, true].map(|changes| {
+            let (mut sim, mut plans) = (fleet(&scenario), Plans::default());
+            (0..2).for_each(|_| _ = sim.play_run(&mut ()));
+            if changes {
+                change_over(&mut sim, Arc::new(Census));
+            }
+            sim.restart(relay).unwrap();
+            play_until(&mut sim, PhaseKind::Launch);
+            sim.step(&mut plans);
+            plans.0.finalize()
+        });
+        assert_eq!(plain, changed, "relay {relay}");
     }
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::chain::{Heading, TooFewLeft};
-use quiet_mesh_core::{Catalog, Field, FieldKind, Role, ScheduleKind, StationId, dropped_field};
+use quiet_mesh_core::{
+    Catalog, FenceShape, Field, FieldKind, Role, ScheduleKind, StationId, dropped_field,
+};
 
 use super::history::{Gap, History};
 use super::prospects::{Prospects, Sighting};
@@ -132,7 +134,17 @@ impl Roster {
         self.relays.retain(stays);
         if let Some(mut fence) = self.fence.take() {
             fence.stations.retain(|relay| stays(&relay.id));
+            self.class.fence = None;
             self = (self.fenced(fence)).context("the fence does not hold without the retired")?;
+            let as_was = |id| match self.role(id) {
+                Role::Retired if history.role_until(last, id) == Some(Role::Rover) => Role::Rover,
+                role => role,
+            };
+            let relays = FenceShape::retired_among(&Vec::from_iter(self.ids().map(as_was)));
+            self.class
+                .fence
+                .iter_mut()
+                .for_each(|it| it.retired = relays);
         }
         for &id in &changes.replace {
             let is_retired = [last.role(id), self.role(id)].contains(&Role::Retired);

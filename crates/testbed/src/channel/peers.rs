@@ -61,6 +61,8 @@ pub(crate) struct Beat {
     pub newcomers: Vec<(StationId, Spot)>,
     /// Its relays that an epoch has moved.
     pub moved: Vec<(StationId, Place)>,
+    /// The ranges of its rovers that one has parked or freed.
+    pub refitted: Vec<(StationId, f64)>,
 }
 
 #[derive(Serialize, Deserialize)]

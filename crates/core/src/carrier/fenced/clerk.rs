@@ -39,9 +39,6 @@ pub(super) struct Office {
     pub desk: Desk,
     pub battery: u8,
     run: Run,
-    /// The run after the last that it has played from its start.
-    senior_in: Option<Run>,
-    was_heard_badly: bool,
     /// The parcels that had arrived by the offers.
     bundles: Vec<(StationId, Vec<u8>)>,
     has_deliveries: bool,
@@ -76,8 +73,6 @@ impl Office {
             desk: Desk::new(fleet.clone()),
             battery: 0,
             run: 0,
-            senior_in: None,
-            was_heard_badly: false,
             bundles: Vec::new(),
             has_deliveries: false,
             announcement: 0,
@@ -87,12 +82,12 @@ impl Office {
 
     pub fn start_run(&mut self, run: Run, salt: u64, under_way_at_boot: bool) -> Option<Relay> {
         let (layout, timetable) = (self.fleet.fence()?.clone(), self.timetable.clone());
-        let (own, gauges) = ((self.index, salt), self.gauges.clone());
+        let (own, mut gauges) = ((self.index, salt), self.gauges.clone());
+        gauges.senior_in = (!under_way_at_boot).then_some(run + 1);
         let mut relay = Relay::new(layout, timetable, own, run, gauges, under_way_at_boot);
         (self.run, relay.holdings.book) = (run, key_of(self.desk.edition()));
-        (relay.was_heard_badly, relay.battery) = (self.was_heard_badly, self.battery);
-        relay.is_senior = self.senior_in == Some(run);
-        self.senior_in = (!under_way_at_boot).then_some(run + 1);
+        (relay.was_heard_badly, relay.battery) = (self.gauges.was_heard_badly, self.battery);
+        relay.is_senior = self.gauges.senior_in == Some(run);
         Some(relay)
     }
 
@@ -119,7 +114,7 @@ impl Office {
 
     pub fn end_run(&mut self, relay: &Relay) {
         self.gauges = relay.gauges().clone();
-        self.was_heard_badly = relay.steadiness < 0;
+        self.gauges.was_heard_badly = relay.steadiness < 0;
         let motion = match relay.text() {
             Some(Text::Motion(text)) => Preface::split(text).map(|it| it.1),
             _ => None,

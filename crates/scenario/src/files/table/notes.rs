@@ -45,26 +45,47 @@ impl Note {
     }
 
     pub fn is_poor(self, heading: &str, cell: &str, bound_m: f64) -> bool {
-        // As in `±12 ft`.
-        let digits = cell.trim_matches(|it: char| !it.is_ascii_digit() && it != '.');
-        let number = digits.replace(',', ".").parse().unwrap_or(0.0);
+        let figures = figures(cell);
+        let any = |is_poor: &dyn Fn(f64) -> bool| figures.iter().any(|it| is_poor(it.0));
         let (word, most_hdop) = (fold(cell), FAIR_HDOP.max(bound_m));
         let is_no_fix = word.starts_with("2d") || is_among(&word, POOR_FIXES);
         match self {
             Note::Fix => is_no_fix,
             Note::Quality => is_no_fix || ["6", "7", "8"].contains(&cell),
             // Some programs write 0 for what they do not know.
-            Note::Satellites => number > 0.0 && number < LEAST_SATELLITES,
-            Note::Hdop => number > most_hdop,
+            Note::Satellites => any(&|it| it > 0.0 && it < LEAST_SATELLITES),
+            Note::Hdop => any(&|it| it > most_hdop),
             // It counts the height too, which is usually the larger part.
-            Note::Pdop => number > 2.0 * most_hdop,
-            Note::Error => number * unit_m(cell).or(unit_m(heading)).unwrap_or(1.0) > bound_m,
+            Note::Pdop => any(&|it| it > 2.0 * most_hdop),
+            Note::Error => figures.iter().any(|(number, after)| {
+                let usual_m = words(heading).filter_map(|it| unit_m(&it)).last();
+                let unit_m = words(after).find_map(|it| unit_m(&it)).or(usual_m);
+                number * unit_m.unwrap_or(1.0) > bound_m
+            }),
         }
     }
 }
 
-fn unit_m(text: &str) -> Option<f64> {
-    match words(text).last()?.as_str() {
+/// Each number of a cell such as `±12 ft`, with the text after it. A confidence, as in `CEP95` or `95%`, is none.
+fn figures(cell: &str) -> Vec<(f64, &str)> {
+    let (mut figures, mut rest) = (Vec::new(), cell);
+    while let Some(start) = rest.find(|it: char| it.is_ascii_digit() || it == '.') {
+        let (before, from) = rest.split_at(start);
+        let parsed = |len| Some((from.get(..len)?.replace(',', ".").parse().ok()?, len));
+        let longest = (1..=from.len().min(32)).rev().find_map(parsed);
+        rest = &from[longest.map_or(1, |it| it.1)..];
+        let is_label = ["cep", "ce", "r"]
+            .iter()
+            .any(|it| before.to_lowercase().ends_with(it));
+        if !is_label && !rest.trim_start().starts_with('%') {
+            figures.extend(longest.map(|it| (it.0, rest)));
+        }
+    }
+    figures
+}
+
+fn unit_m(word: &str) -> Option<f64> {
+    match word {
         "m" => Some(1.0),
         "cm" => Some(0.01),
         "mm" => Some(0.001),

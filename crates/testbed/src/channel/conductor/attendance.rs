@@ -72,9 +72,7 @@ impl Conductor {
             // A station that keeps restarting must not keep the fleet waiting.
             self.last_newcomer = self.seats.now;
         }
-        if let Some(place) = hello.place {
-            self.take_claim(id, place);
-        }
+        self.take_claim(id, hello.place);
         self.seats[id].is_strict = self.is_strict(&hello.fleet.timing, pid.is_some());
         let seat = &mut self.seats[id];
         (seat.connection, seat.boot, seat.pid) = (Some(connection), Some(hello.boot), pid);

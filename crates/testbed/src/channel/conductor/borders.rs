@@ -284,6 +284,9 @@ impl Conductor {
             reckoned,
             awaits_stations,
             newcomers: self.newcomers.clone(),
+            refitted: Vec::from_iter(
+                (self.refitted.clone().into_iter()).filter(|it| self.territory.has(it.0)),
+            ),
             moved: Vec::from_iter(
                 self.moved
                     .clone()

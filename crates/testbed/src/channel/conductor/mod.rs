@@ -76,6 +76,8 @@ pub(crate) struct Conductor {
     first_places: BTreeMap<StationId, Place>,
     /// Where epochs have moved relays since, at any shard.
     moved: BTreeMap<StationId, Place>,
+    /// The ranges of rovers that epochs have parked or freed.
+    refitted: BTreeMap<StationId, f64>,
     /// The seats that may be astray.
     strays: BTreeSet<StationId>,
     offered: Option<Offered>,
@@ -155,6 +157,7 @@ impl Conductor {
             newcomers: Vec::new(),
             first_places,
             moved: BTreeMap::new(),
+            refitted: BTreeMap::new(),
             strays: BTreeSet::new(),
             offered: None,
             pledges: Pledges::default(),

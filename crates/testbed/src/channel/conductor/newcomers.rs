@@ -35,12 +35,35 @@ impl Conductor {
     pub(super) fn follow_roster_of(&mut self, shard: usize, beat: &Beat) {
         self.take_in(beat.fleet.timing.stations, &beat.newcomers, shard);
         (beat.moved.iter()).for_each(|&(id, place)| self.follow_move(id, place));
+        (beat.refitted.iter()).for_each(|&(id, range_m)| self.follow_range(id, range_m));
     }
 
     /// A relay stands where the scenario has it, whatever it believes, until an epoch changes its place.
-    pub(super) fn take_claim(&mut self, id: StationId, place: Place) {
+    /// A rover gets a relay's reach as an epoch parks it, and loses that as one frees it.
+    pub(super) fn take_claim(&mut self, id: StationId, place: Option<Place>) {
+        let range_m = self.mesh.range_m;
+        let Some(place) = place else {
+            if self.first_places.contains_key(&id) {
+                self.follow_range(id, range_m);
+            }
+            return;
+        };
+        if self.mesh.full_range_m(id.into()) == range_m {
+            let reach_m = self.mesh.ranges_m.iter().copied().fold(range_m, f64::max);
+            self.follow_range(id, reach_m);
+        }
         if *self.first_places.entry(id).or_insert(place) != place || self.moved.contains_key(&id) {
             self.follow_move(id, place);
+        }
+    }
+
+    fn follow_range(&mut self, id: StationId, range_m: f64) {
+        let known_m = self.mesh.ranges_m.get_mut(usize::from(id));
+        let is_sound = range_m.is_finite() && range_m > 0.0;
+        if let Some(known_m) = known_m.filter(|it| is_sound && **it != range_m) {
+            *known_m = range_m;
+            self.refitted.insert(id, range_m);
+            self.lay_the_air_anew();
         }
     }
 
@@ -97,11 +120,15 @@ impl Conductor {
             (self.seats[id].is_retired, has_changed) = (false, true);
         }
         if has_changed {
-            self.peers.last_beat = None;
-            let mut stage = self.resolver.stage();
-            stage.medium = Medium::with_loss_key(mesh.clone(), self.loss_key);
-            stage.medium.set_cuts(&self.steered.cuts);
-            stage.territory = territory.clone();
+            self.lay_the_air_anew();
         }
+    }
+
+    fn lay_the_air_anew(&mut self) {
+        self.peers.last_beat = None;
+        let mut stage = self.resolver.stage();
+        stage.medium = Medium::with_loss_key(self.mesh.clone(), self.loss_key);
+        stage.medium.set_cuts(&self.steered.cuts);
+        stage.territory = self.territory.clone();
     }
 }
