@@ -20,6 +20,7 @@ mod over_the_air;
 mod periods;
 mod restore;
 mod seasons;
+mod skips;
 mod stolen;
 mod stragglers;
 mod taken_back;

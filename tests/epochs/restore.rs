@@ -56,3 +56,37 @@ fn the_first_start_after_an_upgrade_puts_the_book_beside_the_identity() {
     let recovered = store().with_log(file("identity/own-entry")).unwrap();
     assert!(recovered.get(Record::Book).unwrap() == Some(book));
 }
+
+/// One rover is off, so the fleet cannot wait for all.
+#[test]
+fn stores_that_are_lost_between_two_epochs_stop_no_run() {
+    let mut fleet = Fleet::counted_fence();
+    fleet.make("next", "fleet", 5, crate::history::AIR);
+    fleet.give([0], "next");
+    fleet.play(1..=4);
+    fleet.await_all_in(1);
+    fleet.stations.remove(&GONE);
+    for id in 3..GONE {
+        fleet.stations.remove(&id);
+        fleet.erase(&format!("fleet/station-{id}/state"));
+        fleet.start_station(id);
+    }
+    fleet.play(5..=8);
+    assert_eq!(fleet.result(0, 8)["count"], GONE);
+    assert_eq!(fleet.result(0, 8)["season_sum"], 255);
+}
+
+/// Rover 0 changes over in time. The others play run 2 in the old epoch, and only then get the new one.
+#[test]
+fn but_a_rover_that_got_the_epoch_late_may_have_voted_since() {
+    let mut fleet = Fleet::huddled();
+    fleet.make("next", "fleet", 2, "--unfenced");
+    fleet.give([0], "next");
+    fleet.play_through(1);
+    fleet.stations.remove(&0);
+    fleet.play_through(2);
+    assert_eq!(fleet.result(GONE, 2)["count"], ROVERS - 1);
+    fleet.give(1..GONE, "next");
+    let has_mark = |id| fleet.has(&format!("fleet/station-{id}/identity/epoch-1/in-time"));
+    assert_eq!(Vec::from_iter((0..GONE).filter(|&id| has_mark(id))), [0]);
+}

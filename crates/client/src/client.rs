@@ -229,6 +229,7 @@ impl Client {
             station: status.station,
             roster: self.roster()?,
             last_run: status.last_run,
+            skipped: status.skipped,
             runs,
         })
     }

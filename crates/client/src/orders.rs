@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::{OrderId, Run, StationId};
+use quiet_mesh_core::{Numbering, OrderId, Run, StationId};
 use serde::{Deserialize, Serialize};
 
 use crate::client::RETRY_PAUSE;
@@ -124,15 +124,15 @@ impl CarriedOrder {
             place: 0,
             last_run: None,
             stale: false,
-            ..self.clone().aged(None)
+            ..self.clone().aged(None, &Numbering::default())
         }
     }
 
     /// With its age once `last_run` has ended.
-    pub fn aged(self, last_run: Option<Run>) -> Self {
+    pub fn aged(self, last_run: Option<Run>, numbering: &Numbering) -> Self {
         let age = self.given.zip(last_run);
         CarriedOrder {
-            age: age.map(|(given, last)| (last + 1).saturating_sub(given)),
+            age: age.map(|(given, last)| numbering.count(given..last + 1).0),
             expired: self.last_run.is_some() && self.last_run < last_run,
             ..self
         }
@@ -233,9 +233,10 @@ impl Client {
         orders.sort_by_key(|order| (order.given.unwrap_or(order.run), order.place));
         let mut seen = HashSet::new();
         orders.retain(|order| seen.insert(order.identity()));
+        let numbering = self.status()?.skipped;
         let aged = |order: CarriedOrder| CarriedOrder {
             stale,
-            ..order.aged(last_run)
+            ..order.aged(last_run, &numbering)
         };
         Ok(orders.into_iter().map(aged).collect())
     }

@@ -125,6 +125,8 @@ pub struct RunHistory {
     pub roster: Vec<RosterEntry>,
     /// The latest run whose deadline the station has seen pass.
     pub last_run: Option<Run>,
+    /// The numbers that it knows no run to have had.
+    pub skipped: quiet_mesh_core::Numbering,
     /// The runs that it has an outcome of or has learned, in ascending order.
     pub runs: Vec<RunReport>,
 }

@@ -51,6 +51,9 @@ pub struct Status {
     pub resend: Option<Resend>,
     /// The latest run whose deadline the station has seen pass.
     pub last_run: Option<Run>,
+    /// The numbers that it knows no run to have had.
+    #[serde(default)]
+    pub skipped: quiet_mesh_core::Numbering,
     /// Whether the station has yet to commit a run that shows it to own its row.
     pub recovering: bool,
     /// Whether the last write failed, or the store can take no more.

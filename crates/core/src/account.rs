@@ -33,6 +33,8 @@ pub(crate) struct Account {
     caveat: Option<Caveat>,
     /// The runs that it has entered in a row, in one epoch, while it was behind.
     entered_behind: Range<Run>,
+    /// See [`Node::vouch_for_changeover`](crate::Node::vouch_for_changeover).
+    pub has_changed_in_time: bool,
     /// Its folder's name, until it holds a motion there.
     new_home: Option<u64>,
     /// With every change made, and as the disk has it.
@@ -42,7 +44,7 @@ pub(crate) struct Account {
     pub committed: Option<Run>,
     /// The values of the memo fields. They are hints, and a restart forgets them.
     memos: Values,
-    /// Its last commit, if it was a member and no order was carried.
+    /// Its last commit, if no order was carried, or it was no member, whose orders no run carries.
     idle_run: Option<Run>,
 }
 
@@ -91,6 +93,7 @@ impl Account {
         let mut account = Account {
             caveat: is_behind.then_some(Caveat::Behind(0)),
             entered_behind: 0..0,
+            has_changed_in_time: false,
             new_home: None,
             book: Arc::new(book),
             saved_outbox: outbox.clone(),
@@ -180,6 +183,10 @@ impl Account {
         self.caveat = Some(Caveat::Copied);
     }
 
+    pub fn is_disk_sound(&self) -> bool {
+        self.caveat.is_none()
+    }
+
     pub fn saved_at(&self) -> Option<Time> {
         self.saver.lineage.saved_at
     }
@@ -215,6 +222,7 @@ impl Account {
         self.memos = rearranged(&self.memos, &places(fields, next.fields()));
         self.saver.step(Step::Adopt(next.clone(), salt));
         (self.fleet, self.entered_behind) = (next, 0..0);
+        self.has_changed_in_time = false;
         Ok(())
     }
 
@@ -249,11 +257,15 @@ impl Account {
             let runs = &mut self.entered_behind;
             *runs = if runs.end == run { runs.start } else { run }..run + 1;
             entry.tell_idle_runs(fleet, run - runs.start);
+            // An earlier epoch may have had its vote in a run of this number, or of a later one.
+            if run > 0 && run == fleet.link().start.run && !self.has_changed_in_time {
+                (entry.caveat, *runs) = (Some(Caveat::Copied), 0..0);
+            }
         }
         let mut bundle = (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.book);
         let coin = mix(run, self.id.into()) & 1 == 1;
-        // A rover that commits nothing may be heard, and not hear who asks for its bundle.
-        let is_deaf = fleet.fence().is_none() && count(self.committed) < run;
+        // A rover that commits nothing may be heard, and not hear who asks for its bundle, or has carried it.
+        let is_deaf = count(self.committed) < run;
         let idle_run = if is_deaf { Some(run) } else { self.idle_run };
         (bundle.iter_mut()).for_each(|it| it.give_way(idle_run, run, coin));
         if let Some((field, bundle)) = bid_field(fleet).zip(bundle.as_ref()) {
@@ -372,7 +384,7 @@ impl Account {
         self.outbox.miss_receipts(&self.book, self.committed);
         self.committed = Some(run);
         let is_idle = bid_field(&self.fleet).is_some() && motion.leaves_orders_room();
-        self.idle_run = row.name.run.filter(|&it| it == run && is_idle);
+        self.idle_run = (is_idle || row.name.run != Some(run)).then_some(run);
         if decided.decision.is_some() {
             self.memos = decided.memos;
         }

@@ -33,6 +33,7 @@ pub use algorithms::{
     Algorithm, Catalog, CatalogError, Census, Field, FieldKind, MAX_FIELDS, MAX_STATE_LEN, Member,
     RunContext, Stateful,
 };
+pub use basics::numbering::{Numbering, RunCount};
 pub use basics::origin::{FarFromOrigin, Origin};
 pub use basics::place::{FULL_RANGE, Place};
 pub use basics::station::{MAX_STATIONS, NotOneStation, Role, StationId, find_station};

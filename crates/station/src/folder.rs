@@ -141,6 +141,18 @@ impl Folder {
         self.hold(handle.with_context(|| format!("cannot open {}", path.display()))?)
     }
 
+    /// Whether a station runs here. It takes no lock, since that could keep one from starting.
+    pub fn is_in_use(&self) -> bool {
+        let is_listed = |it: fs::Metadata| {
+            let (inode, locks) = (format!(":{} ", it.ino()), fs::read_to_string("/proc/locks"));
+            locks.is_ok_and(|all| {
+                all.lines()
+                    .any(|it| it.contains("FLOCK") && it.contains(&inode))
+            })
+        };
+        self.0.metadata().is_ok_and(is_listed)
+    }
+
     fn hold(&self, handle: File) -> Result<Lock> {
         match handle.try_lock() {
             Err(TryLockError::WouldBlock) => {

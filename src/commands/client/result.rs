@@ -1,10 +1,10 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use quiet_mesh_client::{AbortReport, Client, RunReport, RunStatus};
-use quiet_mesh_core::{Catalog, Run, Stall, StationId};
-use quiet_mesh_station::{Folder, first_run_of_fleet};
+use quiet_mesh_core::{Catalog, Numbering, Run, Stall, StationId};
+use quiet_mesh_station::{Folder, first_run_of_fleet, read_history};
 use serde_json::Value;
 
 use super::names::Names;
@@ -60,22 +60,58 @@ impl Outcomes {
         }
         ensure!(self.folders.len() == 1, "several folders need --all");
         let limit = Limit::after(self.timeout);
-        let (client, _) = match self.wait {
+        let (client, status) = match self.wait {
             true => connect_within(&self.folders[0], limit)?,
-            false => connect(&self.folders[0])?,
+            false => match connect(&self.folders[0]) {
+                Err(error) => return self.read_folder(catalog, error),
+                Ok(connected) => connected,
+            },
         };
         let report = match self.run {
             _ if self.wait => self.wait(&client, limit)?,
             Some(run) => client.run(run)?,
             None => client.latest_run()?,
         };
+        self.show(report, &status.skipped, || Ok(Names(client.roster()?)))
+    }
+
+    /// A station whose disk is read-only has no socket. What it has saved can still be told.
+    fn read_folder(&self, catalog: &Catalog, error: anyhow::Error) -> Result<ExitCode> {
+        let folder = Folder::new(&self.folders[0]);
+        if !folder.is_in_use() {
+            return Err(error);
+        }
+        eprintln!("warning: the station runs and does not answer, so its folder is read");
+        let history = read_history(&folder, catalog, self.run.unwrap_or(0))?;
+        let run = (self.run.or(history.last_run)).context("the station has saved no run")?;
+        let status = match Some(run) > history.last_run {
+            true => RunStatus::Pending,
+            false => RunStatus::NoRecord,
+        };
+        let saved = history.runs.into_iter().find(|it| it.run == run);
+        let mut report = saved.unwrap_or(RunReport::without_outcome(history.station, run, status));
+        report.stale = self.run.is_none();
+        self.show(report, &history.skipped, || Ok(Names(history.roster)))
+    }
+
+    fn show(
+        &self,
+        report: RunReport,
+        numbering: &Numbering,
+        names: impl FnOnce() -> Result<Names>,
+    ) -> Result<ExitCode> {
         if self.csv {
             if report.stale {
                 eprintln!("warning: {STALE}");
             }
-            export::print_csv(std::slice::from_ref(&report), &Names(client.roster()?))?;
+            export::print_csv(std::slice::from_ref(&report), &names()?)?;
         } else if self.json {
             print_json(&report)?;
+        } else if report.status == RunStatus::NoRecord && numbering.skips(report.run) {
+            print(format!(
+                "no run had the number {}: a new epoch skipped it",
+                report.run
+            ))?;
         } else {
             print(describe(&report))?;
         }
@@ -177,6 +213,9 @@ fn reason(abort: &AbortReport) -> String {
         Stall::MotionTooLong => ": its rows and orders took more room than a run has",
         Stall::TooFewVotes => ": too few votes arrived",
         Stall::AlgorithmFailed => ": the algorithm failed on its inputs",
+        Stall::NotSaved => {
+            ": the fleet decided it, but this station's disk did not save it in time"
+        }
     });
     if let Some(heard) = abort.rovers_heard {
         text += &format!(

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
-use quiet_mesh_client::{Client, RunHistory, RunReport, RunStatus};
-use quiet_mesh_core::{Catalog, Run, StationId};
+use anyhow::{Context, Result, ensure};
+use quiet_mesh_client::{Client, Error, RunHistory, RunReport, RunStatus};
+use quiet_mesh_core::{Catalog, Numbering, Run, StationId};
 use quiet_mesh_station::{Folder, read_history};
 
 use super::names::Names;
@@ -22,6 +22,7 @@ pub(super) struct Season {
     station: StationId,
     from: Run,
     last_run: Option<Run>,
+    numbering: Numbering,
 }
 
 impl Season {
@@ -36,6 +37,7 @@ impl Season {
             station: first.station,
             from,
             last_run: None,
+            numbering: Numbering::default(),
         };
         season.merge(first)?;
         for folder in &folders[1..] {
@@ -65,8 +67,9 @@ impl Season {
         let ends = (self.reports.keys().map(|run| run.checked_sub(1))).chain([self.last_run]);
         let gaps = starts
             .zip(ends)
-            .filter_map(|(start, end)| Some(start..=end?));
-        gaps.filter(|gap| !gap.is_empty()).collect()
+            .filter_map(|(start, end)| Some(start..end? + 1));
+        let gaps = gaps.flat_map(|it| self.numbering.stretches(it));
+        gaps.map(|it| it.start..=it.end - 1).collect()
     }
 
     /// The runs whose outcomes a folder has, and cannot show yet.
@@ -100,6 +103,7 @@ impl Season {
             (self.names, self.named_in) = (names, history.last_run);
         }
         self.last_run = self.last_run.max(history.last_run);
+        self.numbering.merge(history.skipped);
         for report in history.runs {
             let known = self
                 .reports
@@ -131,14 +135,19 @@ impl Season {
 }
 
 fn history(folder: &Path, catalog: &Catalog, from: Run) -> Result<RunHistory> {
-    let client = Client::new(folder);
-    match client.status() {
-        Err(error) if is_down(&error) => read_history(&Folder::new(folder), catalog, from),
-        status => {
-            if warn_of_version(status?).clock.is_none() {
-                eprintln!("warning: {}: {STALE}", folder.display());
-            }
-            Ok(client.history(from)?)
+    let (client, name) = (Client::new(folder), folder.display());
+    let told = client.status().and_then(|status| {
+        if warn_of_version(status).clock.is_none() {
+            eprintln!("warning: {name}: {STALE}");
         }
+        client.history(from)
+    });
+    match told {
+        Err(error) if is_down(&error) => {}
+        Err(error @ Error::NoAnswer(_)) => {
+            eprintln!("warning: {name}: {error}, so its folder is read")
+        }
+        told => return told.with_context(|| name.to_string()),
     }
+    read_history(&Folder::new(folder), catalog, from)
 }

@@ -24,7 +24,7 @@ pub(super) const RESULT_KEYS: [&str; 6] = [
 pub(crate) const RELAYS_DOWN: &str = "relays_down";
 
 /// The key of the run that a result builds on.
-pub(super) const FOLLOWS: &str = "follows";
+pub(crate) const FOLLOWS: &str = "follows";
 
 pub(crate) const TALLY_FIELD: &str = "tally";
 

@@ -112,6 +112,10 @@ impl Motion {
         self.letters.is_empty() && dispatches.all(|it| Some(it.run) != self.follows)
     }
 
+    pub fn follows(&self) -> Option<Run> {
+        self.follows
+    }
+
     pub fn relays_down(&self) -> &[StationId] {
         &self.relays_down
     }

@@ -8,12 +8,15 @@ use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::Hasher;
+use core::ops::Range;
 
 use self::gossip::Gossiper;
 use crate::book::decision::PackedDecision;
 use crate::book::{Book, Bundle, Entry, Motion};
 use crate::fence::{Gauges, Index};
-use crate::{Decision, Fleet, Keys, Plan, Received, Role, Run, RunReport, Slot, StationId};
+use crate::{
+    Decision, Fleet, Keys, Numbering, Plan, Received, Role, Run, RunReport, Slot, StationId,
+};
 
 /// How a run stands at one station.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,6 +48,17 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
 
     /// Tells it the first recent run that the station has a record of, committed or not.
     fn seek_from(&mut self, _run: Run) {}
+
+    /// Tells it which numbers were no runs: before its first run, and when that changes.
+    fn hold_numbering(&mut self, numbering: &Numbering);
+
+    /// The decisions that others have asked for, and that it is to offer in the next run.
+    fn asks(&self) -> &[Range<Run>] {
+        &[]
+    }
+
+    /// Gives it those, before its first run.
+    fn hold_asks(&mut self, _asks: &[Range<Run>]) {}
 
     /// The decisions of earlier runs that have arrived since the last call.
     fn take_learned(&mut self) -> Vec<(Run, Decision)>;

@@ -28,6 +28,8 @@ pub enum Stall {
     TooFewVotes,
     /// A quorum voted, but the algorithm gave no result. No carrier says this.
     AlgorithmFailed,
+    /// A quorum voted, but the station's disk had not saved the motion. No carrier says this either.
+    NotSaved,
 }
 
 /// How far a run got, as one station heard.

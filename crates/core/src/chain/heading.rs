@@ -51,8 +51,9 @@ pub enum Disk {
     /// It has every motion that the rover has voted for, as far as the rover can tell.
     Sound,
     /// Its store is gone or old, but it is sure to have voted in none of so many runs before this one.
+    /// If those reach the epoch's first run, it has voted in no run from that number on in an earlier epoch.
     Behind(u16),
-    /// Its folder is a copy, and the original may be voting.
+    /// Its folder is a copy, and the original may be voting. Or it is behind, and cannot say even that much.
     Copied,
 }
 
@@ -91,9 +92,11 @@ impl Epoch {
         let (voters, joining) = self.voters_after(base, entrants);
 
         // A rover that is behind may have voted for a newer book, unless it has been idle since this one, or
-        // nobody is left to hold it. Another epoch may have had any run, so only this one's show the former.
-        let own = base.filter(|it| it.epoch == self.number);
-        let is_newest = |idle: u16| own.is_some_and(|it| it.run + 1 + Run::from(idle) >= run);
+        // nobody is left to hold it. An earlier epoch may have had any run, so of its books only the one just
+        // before this epoch's first run shows the former.
+        let adjoins = |it: &Heading| it.run + 1 == self.start.run && self.edition(it).is_current;
+        let telling = base.filter(|it| it.epoch == self.number || adjoins(it));
+        let is_newest = |idle: u16| telling.is_some_and(|it| it.run + 1 + Run::from(idle) >= run);
         let are_all_here = entrants.len() == self.ids().count();
         let counts = |it: &&Entrant| match it.disk {
             Disk::Sound => true,

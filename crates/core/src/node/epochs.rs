@@ -2,7 +2,7 @@
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use core::ops::RangeInclusive;
+use core::ops::Range;
 
 use super::Node;
 use crate::account::Account;
@@ -10,12 +10,13 @@ use crate::book::decision::PackedDecision;
 use crate::carrier::carrier_of;
 use crate::chain::Heading;
 use crate::{
-    Decision, Fleet, KEPT_RUNS, Keys, LEARNABLE_RUNS, Run, StationId, Store, StoreError, Time,
+    Decision, Fleet, KEPT_RUNS, Keys, LEARNABLE_RUNS, Run, RunCount, StationId, Store, StoreError,
+    Time,
 };
 
 /// The decisions that a station passes on to those who missed them.
 pub struct Recent {
-    runs: Option<RangeInclusive<Run>>,
+    runs: Vec<Range<Run>>,
     /// Each is packed as it is read, since a microcontroller has no room for them all as values.
     decisions: Vec<(Run, Option<PackedDecision>)>,
     /// The first that the store has a record of.
@@ -29,7 +30,7 @@ fn packed((run, decision): (Run, Decision)) -> (Run, Option<PackedDecision>) {
 impl Recent {
     /// Adds those that are saved.
     pub fn read(&mut self, store: &dyn Store) -> Result<(), StoreError> {
-        for run in self.runs.take().into_iter().flatten() {
+        for run in core::mem::take(&mut self.runs).into_iter().flatten() {
             (self.decisions).extend(Decision::known(run, store)?.map(|it| packed((run, it))));
             if self.first.is_none()
                 && (self.decisions.last().is_some_and(|it| it.0 == run)
@@ -57,8 +58,13 @@ impl Node {
     pub fn recent(&self) -> Recent {
         let latest = self.account.saved_at().and_then(Time::run);
         let kept = self.fleet.fence().map_or(LEARNABLE_RUNS, |_| KEPT_RUNS);
+        let (sure, likely) = (self.numbering(), self.skips.likely());
+        let runs = latest.into_iter().flat_map(|run| {
+            let [first, first_likely] = [sure, &likely].map(|it| it.back(run, RunCount(kept)));
+            (likely.stretches(first_likely..first)).chain(sure.stretches(first..run + 1))
+        });
         Recent {
-            runs: latest.map(|run| run.saturating_sub(kept)..=run),
+            runs: runs.collect(),
             decisions: self.account.saver.unsaved_decisions().map(packed).collect(),
             first: None,
         }
@@ -85,6 +91,7 @@ impl Node {
         // An epoch that arrives late ends the run under way.
         self.close();
         self.account.succeed(next.clone(), salt)?;
+        self.note_skip(next.link());
         let measured = self.measured();
         let slots = next.timing().slots_per_run;
         let now = self.now.and_then(Time::run).map(|run| {
@@ -108,6 +115,8 @@ impl Node {
             worked: _,
             unproven: _,
             endorsed: _,
+            skips: _,
+            asks: _,
             last_commit: _,
             ended_before_boot: _,
             may_have_lost_commit: _,
@@ -137,6 +146,19 @@ impl Node {
             .max(newest_book)
             .max(playing)
             .max(self.endorsed.last)
+    }
+
+    /// Whether the station is sure to have been in no run from `run` on.
+    pub fn has_kept_below(&self, run: Run) -> bool {
+        let by_clock = self.now.max(self.saved_at()).and_then(Time::run);
+        self.account.is_disk_sound() && by_clock.max(self.heard_run()) < Some(run)
+    }
+
+    /// Says that the station held its epoch while it [had kept below](Self::has_kept_below) the first run,
+    /// and the epoch before ended there. The driver keeps that apart from the store, and says it after each
+    /// start and change of epoch. It lets a rover whose store is lost count toward that run's quorum.
+    pub fn vouch_for_changeover(&mut self) {
+        self.account.has_changed_in_time = true;
     }
 
     /// The heading of the last motion that the station has seen decided since it started.
@@ -180,10 +202,12 @@ impl Node {
             carrier: _,
             held_off_until: _,
             playing: _,
+            skips: _,
             // It has the time of each run, and keeps those of a wrong clock.
             endorsed: _,
             // No clock moves these.
             id: _,
+            asks: _,
             unproven: _,
             last_commit: _,
             may_have_lost_commit: _,
@@ -212,6 +236,8 @@ impl Node {
     pub(super) fn load_carrier(&mut self, mut recent: Recent) {
         if let Some(carrier) = &mut self.carrier {
             carrier.hold_book(self.account.book.clone());
+            carrier.hold_numbering(&self.skips.sure);
+            carrier.hold_asks(&self.asks);
             recent.first.inspect(|&it| carrier.seek_from(it));
             recent.decisions.sort_by_key(|it| it.0);
             for (run, decision) in recent.decisions {

@@ -3,6 +3,7 @@ mod clients;
 pub(crate) mod epochs;
 pub(crate) mod host;
 mod run;
+mod skips;
 pub(crate) mod status;
 pub(crate) mod understudy;
 pub(crate) mod work;
@@ -10,7 +11,9 @@ pub(crate) mod work;
 use alloc::boxed::Box;
 use alloc::collections::VecDeque;
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
+use core::ops::Range;
 
 use self::status::{Event, NodeStatus};
 use self::work::Worked;
@@ -22,6 +25,7 @@ use crate::crypto::seal::fill;
 use crate::storage::endorsements::Endorsements;
 use crate::storage::log::keeper::Standing;
 use crate::storage::saver::{After, Prepared, Save};
+use crate::storage::store::load;
 use crate::storage::unproven::Unproven;
 use crate::{
     Fleet, Keys, Outcome, Received, Record, Run, Slot, StationId, Store, StoreError, Time, Write,
@@ -73,6 +77,9 @@ pub struct Node {
     worked: Option<Worked>,
     unproven: Unproven,
     endorsed: Endorsements,
+    skips: skips::Skips,
+    /// [`Record::Asks`].
+    asks: Vec<Range<Run>>,
     /// That of the last motion which the station has seen decided since it started.
     last_commit: Option<Heading>,
     /// The run of the last write before this start, if that had saved its outcome.
@@ -132,6 +139,8 @@ impl Node {
             worked: None,
             unproven: Unproven::load(store)?,
             endorsed: Endorsements::load(store)?,
+            skips: load(store, Record::Skips)?.unwrap_or_default(),
+            asks: load(store, Record::Asks)?.unwrap_or_default(),
             last_commit: None,
             ended_before_boot: None,
             may_have_lost_commit: has_run,
@@ -241,7 +250,7 @@ impl Node {
     }
 
     /// The others that the last run on a fence has brought. Nothing has checked them.
-    pub fn take_announcements(&mut self) -> alloc::vec::Vec<alloc::vec::Vec<u8>> {
+    pub fn take_announcements(&mut self) -> Vec<Vec<u8>> {
         (self.carrier.as_mut()).map_or(vec![], |it| it.take_announcements())
     }
 
@@ -256,7 +265,7 @@ impl Node {
     }
 
     /// The stations that the last run on a fence heard to hold an `announcement`. A relay knows of no rover.
-    pub fn holders(&self, announcement: &[u8]) -> alloc::vec::Vec<StationId> {
+    pub fn holders(&self, announcement: &[u8]) -> Vec<StationId> {
         (self.carrier.as_ref()).map_or(vec![], |it| it.holders(announcement))
     }
 

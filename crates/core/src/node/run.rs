@@ -4,10 +4,12 @@ use alloc::sync::Arc;
 
 use super::{Event, Node, Worked};
 use crate::account::Decided;
+use crate::algorithms::FOLLOWS;
 use crate::book::Motion;
 use crate::book::decision::PackedDecision;
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
-use crate::{Decision, Run, Slot, Time};
+use crate::storage::store::encode;
+use crate::{Decision, Record, Run, Slot, Time};
 
 impl Node {
     pub(super) fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
@@ -15,7 +17,7 @@ impl Node {
         if let Some(before) = before.filter(|_| self.fleet.is_rover(self.id)) {
             let missed = before.next_run()..run + Run::from(slot >= self.fleet.timing().guard_slot);
             let recent = run.saturating_sub(MAX_UNSAVED_OUTCOMES as Run / 2);
-            for run in missed.start.max(recent)..run {
+            for run in missed.start.max(recent).max(self.fleet.link().start.run)..run {
                 self.account.skip(run);
             }
             // One run is enough for a copy, or for the machine that this is a snapshot of, to be counted.
@@ -32,7 +34,9 @@ impl Node {
         // The slot alone cannot tell, since an upgrade may change the length of a run.
         let may_have_outcome = self.ended_before_boot == Some(run)
             || under_way_at_boot && slot >= self.fleet.timing().guard_slot;
-        if let Some(carrier) = self.carrier.as_mut().filter(|_| !may_have_outcome) {
+        // An epoch's clock begins at the deadline of the number before its first run, which may be skipped.
+        let plays = !may_have_outcome && run >= self.fleet.link().start.run;
+        if let Some(carrier) = self.carrier.as_mut().filter(|_| plays) {
             carrier.start_run(&self.keys, under_way_at_boot);
             self.playing = Some(run);
             // This reading closes the run too, so no driver could rehearse it away from the node.
@@ -91,6 +95,11 @@ impl Node {
         self.endorsed.close(endorsed, &mut self.account.saver);
         carrier.end_run();
         self.last_commit = carrier.decided_heading().or(self.last_commit);
+        // They are answered in the next run, and the rover may be switched off until then.
+        if carrier.asks() != self.asks {
+            self.asks = carrier.asks().to_vec();
+            (self.account.saver).save_record(encode(Record::Asks, &self.asks));
+        }
         let memos = settled.as_ref().map(|it| it.memos).unwrap_or_default();
         let (book, decision) = settled.map(|it| (Arc::new(it.book), it.decision)).unzip();
         let decision = decision.flatten();
@@ -106,6 +115,7 @@ impl Node {
                     .iter()
                     .for_each(|it| carrier.hold_decision(run, PackedDecision::of(it)));
                 self.prove(motion);
+                motion.follows().inspect(|&it| self.prove_skip(run, it));
                 self.last_commit = motion.book.heading().copied();
                 if is_disk_late {
                     decision.into_iter().for_each(|it| self.learn(run, it));
@@ -126,6 +136,13 @@ impl Node {
         let has_failed = decided.as_ref().is_some_and(|it| it.decision.is_none());
         (self.events).extend(has_failed.then_some(Event::AlgorithmFailed(run)));
         self.account.close(run, decided, heard_copy);
+    }
+
+    /// Whether the last run is `run`, was decided, and is on its way to the disk as an abort.
+    pub fn aborts_decided(&self, run: Run) -> bool {
+        let report = self.carrier.as_ref().and_then(|it| it.last_report());
+        report.is_some_and(|it| it.run == run && it.stall.is_none())
+            && (self.account.saver.unsaved()).any(|it| it.run == run && it.decision.is_none())
     }
 
     pub(super) fn hold_unproven(&mut self, motion: &Motion, decision: Option<&Decision>) {
@@ -158,6 +175,7 @@ impl Node {
 
     pub(super) fn learn(&mut self, run: Run, decision: Decision) {
         self.unproven.forget(run);
+        (decision.result[FOLLOWS].as_u64()).inspect(|&it| self.prove_skip(run, it));
         if self.fleet.is_rover(self.id) {
             self.account.saver.save_learned(run, decision);
         }

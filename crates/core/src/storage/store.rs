@@ -38,6 +38,10 @@ pub enum Record {
     Gauges,
     /// The runs in which the rover may have endorsed a motion that it never held.
     Endorsed,
+    /// The numbers that no run had.
+    Skips,
+    /// The runs whose results others asked for in the last run.
+    Asks,
     /// An input, by its place in the log.
     Input(u64),
     /// The places of the inputs that an earlier session took, by its id.
@@ -55,6 +59,8 @@ impl Record {
             Record::Head => (0, 0),
             Record::Book => (26, 0),
             Record::Gauges => (40, 0),
+            Record::Skips => (41, 0),
+            Record::Asks => (42, 0),
             Record::Outcome(run) => (3, run),
             Record::Learned(run) => (4, run),
             Record::Outbox => (17, 0),
@@ -75,7 +81,7 @@ impl Record {
         use Record::*;
         let numbered = [Outcome, Learned, Held, Input, Session, Key].map(|kind| kind(key.1));
         let single = [
-            Head, Book, Gauges, Outbox, Adopted, Unproven, Handovers, Endorsed, Log,
+            Head, Book, Gauges, Outbox, Adopted, Unproven, Handovers, Endorsed, Skips, Asks, Log,
         ];
         (numbered.into_iter().chain(single)).find(|it| it.key() == key)
     }

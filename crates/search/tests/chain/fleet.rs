@@ -37,6 +37,8 @@ pub struct Machine {
     pub backup: Option<Book>,
     pub disk: Disk,
     pub endorsed: Option<Run>,
+    /// The same, whatever becomes of its store. It stands for the mark beside the identity.
+    pub reached: Option<Run>,
     pub is_on: bool,
 }
 
@@ -68,6 +70,7 @@ impl Fleet {
             backup: None,
             disk: Disk::Sound,
             endorsed: None,
+            reached: None,
             is_on: crates >> it & 1 == 0,
         };
         Fleet {
@@ -191,7 +194,18 @@ impl Fleet {
             book
         };
         let entrant = |machine: usize| {
-            let Machine { book, disk, .. } = self.machines[machine];
+            let Machine {
+                book,
+                mut disk,
+                reached,
+                ..
+            } = self.machines[machine];
+            let vouches = reached < Some(epoch.start.run)
+                || story.breaks(LateRoversVouch)
+                || story.breaks(AnyEpochsLastRunIsNewest);
+            if disk != Disk::Sound && self.now == epoch.start.ns && !vouches {
+                disk = Disk::Copied;
+            }
             Entrant {
                 id: story.id(machine),
                 book: book.map(|it| epoch.edition(&read(it.heading))),
@@ -301,6 +315,10 @@ impl Fleet {
         }
         for machine in members(endorsers | savers) {
             self.machines[machine].endorsed = Some(heading.run);
+            let reached = &mut self.machines[machine].reached;
+            *reached = (story.bounds.lost_stores > 0)
+                .then_some(heading.run)
+                .max(*reached);
         }
         for machine in members(savers) {
             self.machines[machine].book = Some(Book {
@@ -341,6 +359,7 @@ impl Fleet {
             self.machines[machine]
                 .endorsed
                 .take_if(|it| *it < lowest_run);
+            (self.machines[machine].reached).take_if(|it| *it < lowest_run);
         }
     }
 

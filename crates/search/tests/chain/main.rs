@@ -71,6 +71,9 @@ cases! {
         BehindRoversCount => TwoResults | RunUndone,
         AnyEpochsLastRunIsNewest => TwoResults | RunUndone
     ]
+    stores_are_lost_at_a_change_on_a_false_word: ROUGH ["abcd", "abcd", "abcd?"] { lost_stores: 2 } [
+        LateRoversVouch => TwoResults | RunUndone
+    ]
     a_season_is_cancelled: ROUGH ["abcd", "abcd*", "abcd"] { leads: &[0, 1], hears_early: true } [
         SeasonsFall => SeasonFell
     ]

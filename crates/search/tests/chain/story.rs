@@ -54,6 +54,7 @@ pub enum Broken {
     NoBookMeansOwnVoters,
     BehindRoversCount,
     AnyEpochsLastRunIsNewest,
+    LateRoversVouch,
     EndorsementsAreForgotten,
     ErasAreEqual,
     SeasonsFall,

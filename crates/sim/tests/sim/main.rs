@@ -7,6 +7,7 @@ mod census;
 mod changeovers;
 mod crowds;
 mod fence;
+mod fenced_orders;
 mod fleets;
 mod floors;
 mod gaps;

@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 use std::str::FromStr;
 
 use quiet_mesh_client::{CarriedOrder, RunReport, RunStatus};
-use quiet_mesh_core::{KEPT_RUNS, Run, StoreError};
+use quiet_mesh_core::{KEPT_RUNS, Numbering, Run, RunCount, StoreError};
 use serde::Serialize;
 
 use super::records::{Bearings, Records, count};
@@ -14,7 +14,7 @@ use super::records::{Bearings, Records, count};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Cursor {
     next: Run,
-    /// Bit `i` is set if run `next - 1 - i` had no result, which the station may yet learn.
+    /// Bit `i` is set if the run that is `i + 1` runs before `next` had no result, which the station may yet learn.
     open: Open,
     /// The first of the runs with no result that have left those bits since the last with one.
     /// However long ago a station voted for a run, it learns it once a committed run follows it.
@@ -105,9 +105,11 @@ impl Cursor {
     /// Returns to `next` from a wrong clock. The runs that went by meanwhile may yet be learned, and
     /// the bits no longer say which those are, so every run is open that the station did not commit.
     fn go_back(&mut self, next: Run, records: &Records) -> Result<(), StoreError> {
-        let unproven_from = self.unproven_from.filter(|it| it + WINDOW < next);
+        let numbering = records.numbering();
+        let oldest = numbering.back(next, RunCount(WINDOW));
+        let unproven_from = self.unproven_from.filter(|&it| it < oldest);
         let mut open = Open::default();
-        for run in next.saturating_sub(WINDOW)..next {
+        for run in numbering.runs(oldest..next) {
             open.push(records.report(run)?.status != RunStatus::Committed);
         }
         (self.next, self.open, self.unproven_from) = (next, open, unproven_from);
@@ -115,10 +117,14 @@ impl Cursor {
     }
 
     /// Moves past `run`, and past any before it that the station has no record of.
-    fn pass(&mut self, run: Run, has_result: bool) {
-        for passed in (self.next..=run).take(WINDOW as usize) {
+    fn pass(&mut self, run: Run, has_result: bool, numbering: &Numbering) {
+        for passed in numbering
+            .runs(self.next..run)
+            .chain([run])
+            .take(WINDOW as usize)
+        {
             let was_open = self.open.push(true);
-            let leaving = passed.checked_sub(WINDOW).filter(|_| was_open);
+            let leaving = was_open.then(|| numbering.back(passed, RunCount(WINDOW)));
             self.unproven_from = leaving.map(|it| self.unproven_from.unwrap_or(it));
         }
         if has_result {
@@ -140,9 +146,10 @@ impl Cursor {
     }
 
     fn take_news(&mut self, records: &Records) -> Result<Option<RunReport>, StoreError> {
+        let numbering = records.numbering();
         for age in (0..self.next.min(WINDOW)).rev() {
             if self.open.has(age) {
-                let report = records.report(self.next - 1 - age)?;
+                let report = records.report(numbering.back(self.next, RunCount(age + 1)))?;
                 if report.decision().is_some() {
                     self.open.close(age);
                     return Ok(Some(report));
@@ -158,14 +165,15 @@ impl Cursor {
         {
             return Ok(Some(proven));
         }
-        Ok(report.inspect(|it| self.pass(it.run, it.decision().is_some())))
+        Ok(report.inspect(|it| self.pass(it.run, it.decision().is_some(), &numbering)))
     }
 
     /// The next run that was learned after it had left the bits.
     fn take_proven(&mut self, records: &Records) -> Result<Option<RunReport>, StoreError> {
+        let oldest = records.numbering().back(self.next, RunCount(WINDOW));
         while let Some(from) = self.unproven_from {
             let report = records.first_from(from)?;
-            let report = report.filter(|it| it.run < self.next.saturating_sub(WINDOW));
+            let report = report.filter(|it| it.run < oldest);
             self.unproven_from = report.as_ref().map(|it| it.run + 1);
             if report.as_ref().is_some_and(|it| it.decision().is_some()) {
                 return Ok(report);
@@ -240,7 +248,7 @@ impl Events {
         let (read, last_run) = (records.last_run(), records.sure_last_run());
         let orders = orders.map(|it| CarriedOrder {
             stale: !is_current || last_run < read,
-            ..it.aged(last_run)
+            ..it.aged(last_run, &records.numbering())
         });
         let orders = orders.map(|order| event("order", &order, before));
         orders.chain([event("run", &report, self.cursor)]).collect()
@@ -260,9 +268,17 @@ mod tests {
     fn an_id_remembers_a_missed_run_for_as_long_as_it_can_be_learned() {
         let mut cursor: Cursor = "3-4".parse().unwrap();
         for run in 3..=KEPT_RUNS {
-            cursor.pass(run, true);
+            cursor.pass(run, true, &Numbering::default());
             cursor = cursor.to_string().parse().unwrap();
             assert!((0..WINDOW).all(|age| cursor.open.has(age) == (age == run)));
         }
+    }
+
+    #[test]
+    fn skipped_numbers_push_no_missed_run_out_of_an_id() {
+        let (mut cursor, mut numbering) = ("3-4".parse::<Cursor>().unwrap(), Numbering::default());
+        numbering.skip(3..5000);
+        cursor.pass(5000, true, &numbering);
+        assert_eq!(cursor.to_string(), "5001-8");
     }
 }

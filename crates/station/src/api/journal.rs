@@ -20,6 +20,8 @@ pub(super) struct Journal {
     pub has_panicked: bool,
     /// The aborts since the last commit, and the first of them.
     aborts: Option<(u64, Run)>,
+    /// The last run that those take in. A start may both recall an outcome and be told of it.
+    counted_through: Option<Run>,
     clone_heard: Option<Run>,
     /// The first run that showed a lost disk.
     loss: Option<Run>,
@@ -43,20 +45,28 @@ impl Journal {
             Event::Answer { .. } => self.refused += 1,
             Event::Outcome(ref outcome) if outcome.decision.is_some() => {
                 self.committed += 1;
-                self.aborts = None;
+                self.count_aborts(outcome);
                 self.algorithm_failed.take_if(|&mut run| run < outcome.run);
                 self.excluded += u64::from(outcome.counted.is_none());
                 self.overflowed.take_if(|_| outcome.recovery.is_some());
             }
             Event::Outcome(ref outcome) => {
                 self.aborted += 1;
-                self.aborts.get_or_insert((0, outcome.run)).0 += 1;
+                self.count_aborts(outcome);
             }
             Event::Learned(_) => self.learned += 1,
             Event::CloneHeard(run) => self.clone_heard = Some(run),
             Event::RecoveryOverflow(run) => self.overflowed = Some(run),
             Event::AlgorithmFailed(run) => self.algorithm_failed = Some(run),
             Event::KeysAdvanced | Event::OrdersSaved | Event::DroppedSettled(_) => {}
+        }
+    }
+
+    pub fn count_aborts(&mut self, outcome: &Outcome) {
+        let is_new = self.counted_through.replace(outcome.run) != Some(outcome.run);
+        match outcome.decision {
+            Some(_) => self.aborts = None,
+            None => self.aborts.get_or_insert((0, outcome.run)).0 += u64::from(is_new),
         }
     }
 

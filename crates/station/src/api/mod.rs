@@ -16,6 +16,7 @@ mod listener;
 mod lobby;
 mod metrics;
 mod orders;
+mod recall;
 mod records;
 mod room;
 mod server;

@@ -6,8 +6,8 @@ use quiet_mesh_client::{
     DroppedInput, DroppedPage, Row, Rows, RunPage, RunReport, RunStatus, Submission,
 };
 use quiet_mesh_core::{
-    Decision, Dropped, Fate, FieldKind, Input, Inquiry, Outcome, Receipt, Run, Screened, Store,
-    StoreError, Tracked,
+    Decision, Dropped, Fate, FieldKind, Input, Inquiry, Numbering, Outcome, Receipt, Run, Screened,
+    Store, StoreError, Tracked,
 };
 
 use crate::DiskStore;
@@ -128,6 +128,10 @@ impl<'a> Records<'a> {
         state
             .last_run
             .map(|it| if it > proven + 1 { proven } else { it })
+    }
+
+    pub fn numbering(&self) -> Numbering {
+        self.shared.lock().node.numbering().clone()
     }
 
     pub fn page(&self, mut from: Run) -> Result<RunPage, StoreError> {

@@ -43,6 +43,7 @@ pub(super) fn of(state: &State) -> Status {
         clock: node.time.map(Into::into),
         resend: state.node.resend(),
         last_run: state.last_run,
+        skipped: state.node.numbering().clone(),
         recovering: node.recovering,
         disk_failing: state.faults.any(),
         input: (filled.map(|(field, value)| FieldValue {

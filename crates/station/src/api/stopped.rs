@@ -3,7 +3,7 @@
 use anyhow::Result;
 use quiet_mesh_client::{RunHistory, RunReport, RunStatus};
 use quiet_mesh_core::{
-    Boot, Catalog, Inquiry, Node, Receipt, Run, StationId, Store, Time, taken_back_from,
+    Boot, Catalog, Inquiry, Node, Numbering, Receipt, Run, StationId, Store, Time, taken_back_from,
 };
 
 use super::records::saved_report;
@@ -36,6 +36,7 @@ pub fn read_history(folder: &Folder, catalog: &Catalog, from: Run) -> Result<Run
         station: identity.id(),
         roster: roster(folder, &identity),
         last_run: noted.max(ended.map(|it| it.run)),
+        skipped: Numbering::load(&store).unwrap_or_default(),
         runs,
     })
 }

@@ -82,10 +82,17 @@ impl Disk {
         };
         let next = (!outlook.waiting.is_empty()).then(|| open(outlook.waiting.remove(0)));
         let next = next.transpose()?;
-        shared.update(|state| {
+        let coming = shared.update(|state| {
             follow(outlook, next, state, &mut shared.gate());
             state.end_epoch_if_due();
+            let next = state.next.clone().filter(|it| it.fleet.is_rover(it.id()))?;
+            let ends_in_time = current.run_at_start_of(&next) <= next.first_run();
+            Some((
+                ends_in_time && state.node.has_kept_below(next.first_run()),
+                next,
+            ))
         });
+        coming.inspect(|(is_sure, next)| next.mark_in_time(current.fleet.epoch(), *is_sure));
         Ok(())
     }
 
@@ -102,9 +109,13 @@ impl Disk {
         drop(turn);
         self.unerased_before = Some(next.fleet.epoch());
         let erased = former.map_or_else(|| self.erase_ended(), |_| Ok(()));
+        let is_in_time = next.was_held_in_time();
         shared.update(|state| {
             let salt = shared.gate().draws.salt;
             state.begin_epoch((keys.clone(), salt), recent, courier, next)?;
+            if is_in_time {
+                state.node.vouch_for_changeover();
+            }
             let now = shared.gate().clock.reading();
             now.into_iter().for_each(|now| state.advance(now));
             anyhow::Ok(())

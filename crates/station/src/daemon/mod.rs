@@ -50,7 +50,7 @@ use former::Former;
 use gate::Gate;
 pub(crate) use last_run::LastRun;
 pub(crate) use shared::Shared;
-pub(crate) use state::{Notice, State};
+pub(crate) use state::{FenceNews, Notice, State};
 use timekeeper::RunStart;
 
 /// What one thread raises to wake another's event loop.
@@ -115,6 +115,9 @@ impl Daemon {
         let mut state = State::new(node, salt, (identity.clone(), former), seen_through);
         state.report(Duty::Save, save_error.map(|it| it.to_string()));
         state.has_lost_store = has_lost_store;
+        if identity.was_held_in_time() {
+            state.node.vouch_for_changeover();
+        }
         let last = (state.node.taken_back_from()).map_or(Run::MAX, |run| run.saturating_sub(1));
         let last_note = store.last_note(0..=last).ok().flatten();
         state.run_start = last_note.and_then(|(run, note)| {

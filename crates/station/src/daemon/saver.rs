@@ -37,6 +37,7 @@ impl State {
         let report = self.node.status().last_run.filter(|it| it.run == run);
         let stall = report.as_ref().and_then(|it| it.stall);
         let reason = stall.or(has_algorithm_failed.then_some(Stall::AlgorithmFailed));
+        let reason = reason.or(self.node.aborts_decided(run).then_some(Stall::NotSaved));
         let fleet = &self.identity.fleet;
         let abort = reason.map(|reason| AbortReport {
             reason,

@@ -159,6 +159,11 @@ impl Shared {
         answer.await.ok()?
     }
 
+    /// The latest run to have started, by a reading that the node may have yet to take.
+    pub fn started_run(&self) -> Option<Run> {
+        self.gate().clock.now()?.run()
+    }
+
     pub(super) fn questions(&self) -> MutexGuard<'_, Vec<Question>> {
         self.questions.lock().expect(NO_PANIC)
     }

@@ -88,6 +88,24 @@ pub(crate) struct FenceNews {
     pub needs_mending: bool,
 }
 
+impl FenceNews {
+    /// That of `run`, unless the word `before` is as late.
+    pub fn after(
+        before: Option<&Self>,
+        run: Run,
+        layout: &Arc<Layout>,
+        unheard: Vec<StationId>,
+    ) -> Option<Self> {
+        let was_unheard = |id: &_| before.is_some_and(|it| it.unheard.binary_search(id).is_ok());
+        before.is_none_or(|it| it.run < run).then(|| FenceNews {
+            run,
+            layout: layout.clone(),
+            needs_mending: unheard.iter().any(was_unheard),
+            unheard,
+        })
+    }
+}
+
 /// What has happened since the process started.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Counts {
@@ -277,16 +295,7 @@ impl State {
 
     fn fence_news(&self) -> Option<FenceNews> {
         let (layout, report) = (self.identity.fleet.fence()?, self.node.status().last_run?);
-        let before = self.fence.as_ref();
-        let unheard =
-            (report.relays_down).filter(|_| before.is_none_or(|it| it.run < report.run))?;
-        let was_unheard = |id| before.is_some_and(|it| it.unheard.binary_search(id).is_ok());
-        Some(FenceNews {
-            run: report.run,
-            layout: layout.clone(),
-            needs_mending: unheard.iter().any(was_unheard),
-            unheard,
-        })
+        FenceNews::after(self.fence.as_ref(), report.run, layout, report.relays_down?)
     }
 
     fn time_run(&mut self, Reading { time, start, .. }: Reading) {

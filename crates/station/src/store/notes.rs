@@ -49,6 +49,16 @@ impl DiskStore {
         Ok(frame)
     }
 
+    /// Those of `runs` that the station has played to their ends.
+    pub(crate) fn ended_runs(&self, runs: RangeInclusive<Run>) -> Result<Vec<Run>, StoreError> {
+        let mut ended = Vec::new();
+        self.find(NOTES, runs, |run, _| {
+            ended.push(run);
+            None::<()>
+        })?;
+        Ok(ended)
+    }
+
     /// The last of `runs` that has a note, and that note.
     pub(crate) fn last_note(
         &self,

@@ -1,5 +1,6 @@
 //! Real daemons on threads, with real folders, sockets and a real channel.
 
+mod alarms;
 mod api;
 mod cache;
 mod changeover;
@@ -17,6 +18,7 @@ mod replays;
 mod runs;
 mod script;
 mod slow_algorithm;
+mod stalled_clock;
 mod store;
 mod upgrade;
 mod wrong_clock;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::book::decision::PackedDecision;
 use crate::wire::bits::{BitReader, BitWriter, number_len};
-use crate::{KEPT_RUNS, LEARNABLE_RUNS, Run};
+use crate::{KEPT_RUNS, LEARNABLE_RUNS, Numbering, Run, RunCount};
 
 /// An ask that so many runs leave unanswered gives way to any other, and is then made half as often.
 /// Mostly its runs have aborted everywhere.
@@ -19,7 +19,7 @@ const PATIENCE: u8 = 4;
 /// But it is made at least once in 2 to this power of runs.
 const MOST_DOUBLINGS: u8 = 4;
 
-/// So many runs in a row, of which the first is `age` runs before the one under way.
+/// So many runs in a row, of which the first has a number that is `age` below that of the one under way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Ask {
     age: u16,
@@ -35,6 +35,7 @@ pub(super) struct Archive {
     /// The first of which its store has a record.
     pub first_run: Option<Run>,
     now: Option<Run>,
+    numbering: Numbering,
     /// The runs that it has begun, up to 255.
     runs: u8,
 }
@@ -74,16 +75,32 @@ impl Ask {
 }
 
 impl Archive {
-    /// A new or wiped rover seeks only those that it is owed at its start, and any later.
     pub fn start_run(&mut self, now: Run) {
-        let owed = now.saturating_sub(LEARNABLE_RUNS);
+        self.runs = self.runs.saturating_add(1);
+        self.seek(now);
+        while self.decisions.range(..now).count() > KEPT_RUNS as usize {
+            self.decisions.pop_first();
+        }
+    }
+
+    /// A skip that is proven late brings earlier runs back within reach.
+    pub fn hold_numbering(&mut self, numbering: &Numbering) {
+        self.numbering = numbering.clone();
+        self.sought.retain(|&run, _| !numbering.skips(run));
+        self.now.take().inspect(|&now| self.seek(now));
+    }
+
+    /// A new or wiped rover seeks only those that it is owed at its start, and any later.
+    fn seek(&mut self, now: Run) {
+        let [owed, oldest] =
+            [LEARNABLE_RUNS, KEPT_RUNS].map(|it| self.numbering.back(now, RunCount(it)));
         let given = self.first_run.map_or(owed, |it| it.min(owed));
-        let oldest = now.saturating_sub(KEPT_RUNS);
-        for run in self.now.replace(now).unwrap_or(given).max(oldest)..now {
+        // No ask can name a run before this.
+        let oldest = oldest.max(now.saturating_sub(u16::MAX.into()));
+        let first = self.now.replace(now).unwrap_or(given).max(oldest);
+        for run in self.numbering.runs(first..now) {
             (self.sought).extend((!self.decisions.contains_key(&run)).then_some((run, 0)));
         }
-        self.runs = self.runs.saturating_add(1);
-        self.decisions = self.decisions.split_off(&oldest);
         self.sought = self.sought.split_off(&oldest);
     }
 

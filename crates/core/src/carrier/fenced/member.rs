@@ -38,7 +38,7 @@ pub(super) struct Member {
     /// Whether the deputies have a newer book. It then needs another rover to hand in that one's state.
     lacks_state: bool,
     /// The decisions that others have asked for, and those that it offers in this run.
-    asked: Vec<Range<Run>>,
+    pub asked: Vec<Range<Run>>,
     answered: Vec<Run>,
     /// Those that were delivered after the asks were made.
     delivered: Vec<Run>,
@@ -183,12 +183,21 @@ impl Member {
             }
             Kind::Book => most - 1 - age.min(BOOK_GRADES - 1),
             Kind::Announcement => most - BOOK_GRADES - u64::from(!has_waited),
-            _ if self.lacks_state && !self.has_many_cells() => 0,
+            _ if self.leaves_parcels_for_state(label.kind, wait) => 0,
             Kind::Orders => (3 + wait).min(most - BOOK_GRADES - 2),
             // Nearly all who have anything else have the state too.
             Kind::Results => 2,
             Kind::State => 1,
         }) as u8
+    }
+
+    /// Its own cell may be the only one that can bring the state that it lacks, and so let it commit. But
+    /// orders that a run with its entry has passed over go first, or they might `wait` for ever.
+    fn leaves_parcels_for_state(&self, kind: Kind, wait: u64) -> bool {
+        let last_counted = self.book.row(self.id).name.run;
+        let is_overdue =
+            kind == Kind::Orders && last_counted.is_some_and(|it| it + wait > self.run);
+        self.lacks_state && !self.has_many_cells() && !is_overdue
     }
 
     /// Takes the results that have arrived, and the `asks` that the deputies have repeated.

@@ -5,6 +5,7 @@ use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
+use core::ops::Range;
 
 use super::archive::Ask;
 use super::clerk::{Office, Preface, rovers};
@@ -330,6 +331,18 @@ impl Carrier for Fenced {
         if let Some(member) = &mut self.member {
             member.archive.keep(run, decision);
         }
+    }
+
+    fn hold_numbering(&mut self, numbering: &crate::Numbering) {
+        (self.member.iter_mut()).for_each(|it| it.archive.hold_numbering(numbering));
+    }
+
+    fn asks(&self) -> &[Range<Run>] {
+        self.member.as_ref().map_or(&[], |it| &it.asked)
+    }
+
+    fn hold_asks(&mut self, asks: &[Range<Run>]) {
+        (self.member.iter_mut()).for_each(|it| it.asked = asks.to_vec());
     }
 
     fn seek_from(&mut self, run: Run) {

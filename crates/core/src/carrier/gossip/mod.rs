@@ -78,6 +78,10 @@ impl Carrier for Gossiper {
         self.catch_up.keep(run, decision);
     }
 
+    fn hold_numbering(&mut self, numbering: &crate::Numbering) {
+        self.catch_up.numbering = numbering.clone();
+    }
+
     fn take_learned(&mut self) -> Vec<(Run, Decision)> {
         self.catch_up.take_learned()
     }

@@ -43,6 +43,11 @@ impl Hash for Screened {
 }
 
 impl Screened {
+    /// Whether its answer needs no clock.
+    pub fn is_repeat(&self) -> bool {
+        self.repeat.is_some()
+    }
+
     pub(crate) fn new(input: Input) -> Self {
         Screened {
             input,

@@ -45,6 +45,9 @@ impl Handlers {
     }
 
     async fn offer(&self, ticket: u64, input: Screened) -> Answer {
+        if !input.is_repeat() {
+            self.confirm_run_if_due().await?;
+        }
         self.shared.update(|state| {
             let first_run = state.shut_out.as_ref().map(|it| it.first_run);
             let season = state.identity.fleet.season();

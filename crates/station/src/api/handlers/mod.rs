@@ -1,5 +1,6 @@
 //! What the station answers to each call. Nothing here knows of connections.
 
+mod clock;
 mod inputs;
 mod orders;
 mod runs;
@@ -7,10 +8,10 @@ mod runs;
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quiet_mesh_client::{FenceReport, OrderStatus, Status};
-use quiet_mesh_core::{Ack, Event, StoreError};
+use quiet_mesh_core::{Ack, Event, Run, StoreError};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 
@@ -21,6 +22,7 @@ use super::events::{Cursor, Events};
 use super::http::{Feed, Response};
 use super::journal::Journal;
 use super::lobby::Lobby;
+use super::recall::recall;
 use super::records::Records;
 use super::room::Room;
 use super::turns::Turns;
@@ -47,6 +49,8 @@ pub(super) struct Handlers {
     server_alarms: RefCell<Vec<String>>,
     journal: RefCell<Journal>,
     batteries: RefCell<Batteries>,
+    /// The latest run to have started, and when that was first seen.
+    run_seen: Cell<Option<(Run, Instant)>>,
     last_ticket: Cell<u64>,
     /// The clients that wait for the disk, by ticket.
     saving: RefCell<HashMap<u64, oneshot::Sender<Answer>>>,
@@ -59,11 +63,12 @@ pub(super) struct Handlers {
 impl Handlers {
     pub fn new(shared: Arc<Shared>, folder: Folder, room: Room) -> Self {
         Handlers {
+            journal: recall(&shared).into(),
             shared,
             folder,
             room,
             server_alarms: RefCell::default(),
-            journal: RefCell::default(),
+            run_seen: Cell::default(),
             batteries: RefCell::default(),
             last_ticket: Cell::new(0),
             saving: RefCell::default(),
@@ -314,6 +319,7 @@ impl Handlers {
             status.battery = batteries.own;
             status.alarms.extend(batteries.alarms(&state));
         }
+        status.alarms.extend(self.clock_alarm());
         status.alarms.extend(self.server_alarms.borrow().clone());
         status.alarms.extend(self.journal.borrow().alarms());
         if self.journal.borrow_mut().log_status(&status) {

@@ -25,12 +25,16 @@ impl Handlers {
         }
         let is_unsaved = |status| status == OrderStatus::NoRecord;
         if has_key {
+            if !self.shared.lock().node.has_order(id) {
+                self.confirm_run().await?;
+            }
             self.shared.update(|state| state.node.order(order))?;
             return self.saved_order(id, is_unsaved).await;
         }
         // Nothing would tell its client's next attempt from a second order, and a write that has
         // begun may land. So it is refused before it is taken, or not at all.
         self.try_disk().await?;
+        self.confirm_run().await?;
         self.shared.update(|state| state.node.order(order))?;
         loop {
             match orders::report(&self.shared.lock().node, id) {

@@ -69,6 +69,17 @@ impl Topic {
 }
 
 impl Message {
+    /// The same with another `number` for each decision's run. On the air, no number is skipped.
+    pub(super) fn renumbered(mut self, number: impl Fn(Run) -> Option<Run>) -> Option<Self> {
+        if let Ask::Rest(Topic::Decision(run), _) = &mut self.ask {
+            *run = number(*run)?;
+        }
+        if let Some((Topic::Decision(run), _)) = &mut self.share {
+            *run = number(*run)?;
+        }
+        Some(self)
+    }
+
     pub fn write(&self, bits: &mut BitWriter<'_>) {
         match self.ask {
             Ask::Nothing => bits.put(0, KIND_BITS),

@@ -5,7 +5,7 @@
 
 mod message;
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
@@ -20,7 +20,7 @@ use crate::carrier::gossip::urgency::Urgency;
 use crate::fleet::lengths::gossip::piece_len;
 use crate::wire::bits::BitReader;
 use crate::wire::blob::{Blob, GENERATION, Share};
-use crate::{Decision, Fleet, LEARNABLE_RUNS, Run, Slot};
+use crate::{Decision, Fleet, LEARNABLE_RUNS, Numbering, Run, Slot};
 
 /// The most neighbours that a station answers at a time.
 const MAX_ASKERS: usize = 8;
@@ -40,6 +40,10 @@ pub(crate) struct CatchUp {
     /// How long an ask stands: about the time between two frames from one neighbour.
     patience: Slot,
     run: Run,
+    pub numbering: Numbering,
+    /// The runs that can be learned, by age. A blob's label has its run, so a neighbour that counts
+    /// otherwise can pass none for another.
+    recent: Vec<Run>,
     blobs: BTreeMap<Topic, Blob>,
     /// The recent decisions that are not whole, as in [`Ask::Decisions`].
     lacking: u32,
@@ -52,7 +56,7 @@ pub(crate) struct CatchUp {
     askers: Vec<Asker>,
     learned: Vec<(Run, Decision)>,
     /// The recent runs whose decision the station has committed or learned.
-    known: Vec<Run>,
+    known: BTreeSet<Run>,
 }
 
 /// What the run under way needs, and how much of each such blob has arrived.
@@ -75,11 +79,17 @@ impl CatchUp {
     }
 
     pub fn start_run(&mut self, run: Run) {
-        let oldest = run.saturating_sub(LEARNABLE_RUNS);
-        (self.blobs).retain(|topic, _| matches!(topic, Topic::Decision(it) if *it >= oldest));
-        self.known.retain(|&it| it >= oldest);
-        let lacking = (oldest..run).filter(|it| !self.known.contains(it));
-        self.lacking = lacking.fold(0, |ages, it| ages | 1 << (run - 1 - it));
+        let most = LEARNABLE_RUNS as usize;
+        self.recent = self.numbering.runs(0..run).rev().take(most).collect();
+        while self.known.range(..run).count() > most {
+            self.known.pop_first();
+        }
+        let is_kept = |run| self.recent.contains(&run) || self.known.contains(&run);
+        (self.blobs).retain(|topic, _| matches!(*topic, Topic::Decision(it) if is_kept(it)));
+        let lacking = (0..)
+            .zip(&self.recent)
+            .filter(|it| !self.known.contains(it.1));
+        self.lacking = lacking.fold(0, |ages, (age, _)| ages | 1 << age);
         (self.run, self.news) = (run, None);
         self.needed.clear();
         self.askers.clear();
@@ -87,7 +97,7 @@ impl CatchUp {
 
     /// Holds a decision that the station has committed.
     pub fn keep(&mut self, run: Run, decision: Option<PackedDecision>) {
-        self.known.push(run);
+        self.known.insert(run);
         if let Some(packed) = decision {
             self.hold(Topic::Decision(run), &packed);
         }
@@ -138,16 +148,20 @@ impl CatchUp {
         let offer = (self.offer(slot, true, which)).or_else(|| self.offer(slot, false, which));
         let share =
             |(topic, generation)| Some((topic, self.blobs.get(&topic)?.share(generation, part)?));
-        Message {
+        let message = Message {
             run: self.run,
             ask: self.ask(ask),
             share: offer.and_then(share),
-        }
+        };
+        let message = message.renumbered(|run| Some(self.run - 1 - self.age(run)? as Run));
+        message.expect("it asks for and answers only recent runs")
     }
 
     /// Reads the message in a frame from `sender`.
     pub fn hear(&mut self, sender: CallSign, slot: Slot, bits: &mut BitReader<'_>) {
-        let Some(Message { ask, share, .. }) = Message::read(bits, self.run, self.piece_len) else {
+        let by_age = |run| self.recent.get((self.run - 1 - run) as usize).copied();
+        let message = Message::read(bits, self.run, self.piece_len);
+        let Some(Message { ask, share, .. }) = message.and_then(|it| it.renumbered(by_age)) else {
             return;
         };
         self.askers
@@ -167,9 +181,18 @@ impl CatchUp {
         }
     }
 
+    fn age(&self, run: Run) -> Option<usize> {
+        self.recent.iter().position(|&it| it == run)
+    }
+
+    /// Its bit in [`Ask::Decisions`], if it has one.
+    fn bit(&self, run: Run) -> u32 {
+        self.age(run).map_or(0, |age| 1 << age)
+    }
+
     fn lacks(&self, topic: Topic) -> bool {
         match topic {
-            Topic::Decision(run) => self.lacking >> (self.run - 1 - run) & 1 == 1,
+            Topic::Decision(run) => self.lacking & self.bit(run) != 0,
             _ => self.needed.contains(&topic),
         }
     }
@@ -189,8 +212,8 @@ impl CatchUp {
                 let Some(decision) = packed.and_then(|it| it.unpack(self.stations)) else {
                     return blob.reject();
                 };
-                self.lacking &= !(1 << (self.run - 1 - run));
-                self.known.push(run);
+                self.lacking &= !self.bit(run);
+                self.known.insert(run);
                 self.learned.push((run, decision));
             }
             _ if blob.unpack::<()>(&label).is_none() => blob.reject(),
@@ -225,7 +248,7 @@ impl CatchUp {
         let answers = askers.filter_map(|asker| match asker.ask {
             Ask::Decisions(ages) if !is_urgent => {
                 let ages = (0..LEARNABLE_RUNS).filter(|age| ages >> age & 1 == 1);
-                let runs = ages.filter_map(|age| self.run.checked_sub(age + 1));
+                let runs = ages.filter_map(|age| self.recent.get(age as usize).copied());
                 let held = runs.map(Topic::Decision).filter(|&it| is_ahead(it, 0));
                 Some((pick(held, which >> 32)?, 0))
             }

@@ -1,0 +1,85 @@
+//! The run numbers that changes of epoch have skipped.
+//!
+//! The operator cannot know them: a first run is numbered above those of every epoch that the fleet may be
+//! in. A station sees which its own calendars leave out, but may have missed an epoch that played them.
+
+use core::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::Node;
+use crate::chain::Epoch;
+use crate::storage::store::encode;
+use crate::{Numbering, Record, Run};
+
+/// [`Record::Skips`].
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Skips {
+    pub sure: Numbering,
+    /// The last numbers that the station has left out, if the fleet may have played them.
+    unproven: Option<Range<Run>>,
+}
+
+impl Skips {
+    /// The numbering, if the fleet has left out all that the station has.
+    pub fn likely(&self) -> Numbering {
+        let mut numbering = self.sure.clone();
+        numbering.skip(self.unproven.clone().unwrap_or_default());
+        numbering
+    }
+}
+
+impl Numbering {
+    /// That of a stopped station.
+    pub fn load(store: &dyn crate::Store) -> Result<Self, crate::StoreError> {
+        let skips: Option<Skips> = crate::storage::store::load(store, Record::Skips)?;
+        Ok(skips.unwrap_or_default().sure)
+    }
+}
+
+impl Node {
+    /// The numbers that the station knows no run to have had.
+    pub fn numbering(&self) -> &Numbering {
+        &self.skips.sure
+    }
+
+    /// Notes the numbers between its epoch and the `next`, which is no later one after a wrong clock.
+    pub(super) fn note_skip(&mut self, next: &Epoch) {
+        let (own, mut skips) = (self.fleet.link(), self.skips.clone());
+        skips.sure.forget_from(next.start.run);
+        skips.unproven.take_if(|it| it.end > next.start.run);
+        let numbers = own.start.run_at(&next.start).max(own.start.run)..next.start.run;
+        if next.number > own.number && !numbers.is_empty() {
+            // The fleet was in this epoch, and another had either no number or no time to come between.
+            let book = self.account.book.heading();
+            let is_sure = book.filter(|it| it.epoch == own.number).is_some_and(|it| {
+                next.number == own.number + 1 || own.start.ns_of(it.run + 1) == next.start.ns
+            });
+            // An epoch that comes late may find the fleet to have played on.
+            match is_sure && self.has_kept_below(numbers.start) {
+                true => skips.sure.skip(numbers),
+                false => skips.unproven = Some(numbers),
+            }
+        }
+        self.save_skips(skips);
+    }
+
+    /// Takes the word of a committed `run` that none lies between it and the one that it `follows`.
+    pub(super) fn prove_skip(&mut self, run: Run, follows: Run) {
+        let is_between = |it: &Range<Run>| follows < it.start && it.end <= run;
+        if self.skips.unproven.as_ref().is_some_and(is_between) {
+            let (sure, unproven) = (self.skips.likely(), None);
+            (self.carrier.iter_mut()).for_each(|it| it.hold_numbering(&sure));
+            self.save_skips(Skips { sure, unproven });
+        }
+    }
+
+    fn save_skips(&mut self, skips: Skips) {
+        if skips != self.skips {
+            self.account
+                .saver
+                .save_record(encode(Record::Skips, &skips));
+            self.skips = skips;
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Whether the station's last reading is the present. A radio's line may hang, and a process be paused.
+
+use std::time::{Duration, Instant};
+
+use jiff::Timestamp;
+use tokio::time::{sleep, timeout};
+
+use super::Handlers;
+use crate::api::cause::{Cause, Failure};
+use crate::daemon::State;
+
+/// How long a radio may take to tell the time, before its clock is taken to stand.
+const RADIO_PATIENCE: Duration = Duration::from_secs(10);
+
+/// No notice tells that the node has taken a reading.
+const READING_PAUSE: Duration = Duration::from_millis(2);
+
+impl Handlers {
+    /// Waits until the node is in the run that a fresh reading shows, or knows that it has no clock.
+    pub(super) async fn confirm_run(&self) -> Result<(), Failure> {
+        if !self.shared.lock().in_step {
+            return Ok(());
+        }
+        let confirmed = async {
+            let (ended, started) = (self.shared.ask_last_run().await, self.shared.started_run());
+            let is_behind = |state: &State| {
+                let own = state.node.status().time.and_then(|it| it.run());
+                state.in_step && own < started.max(ended)
+            };
+            while is_behind(&self.shared.lock()) {
+                sleep(READING_PAUSE).await;
+            }
+        };
+        (timeout(RADIO_PATIENCE, confirmed).await)
+            .map_err(|_| Cause::NoTimeLock.because("the radio does not confirm the time"))
+    }
+
+    /// The same, but only if by the computer's clock a later run is due. Inputs are many.
+    pub(super) async fn confirm_run_if_due(&self) -> Result<(), Failure> {
+        let is_due = is_next_run_due(&self.shared.lock());
+        match is_due {
+            true => self.confirm_run().await,
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn clock_alarm(&self) -> Option<String> {
+        let state = self.shared.lock();
+        // An epoch's first run may be a whole period of the last epoch away.
+        let run = state.node.status().time.and_then(|it| it.run());
+        if state.clock_waits || run < Some(state.identity.first_run()) {
+            self.run_seen.set(None);
+            return None;
+        }
+        let known = self.run_seen.get().filter(|it| Some(it.0) == run);
+        let (run, since) = known.unwrap_or((run?, Instant::now()));
+        self.run_seen.set(Some((run, since)));
+        (since.elapsed() > 2 * period(&state) + RADIO_PATIENCE).then(|| {
+            format!("the radio's clock has stood since run {run}: look at the radio and its line")
+        })
+    }
+}
+
+fn period(state: &State) -> Duration {
+    Duration::from_nanos(state.identity.fleet.timing().period_ns)
+}
+
+fn is_next_run_due(state: &State) -> bool {
+    let age = |at| Duration::try_from(Timestamp::now().duration_since(at));
+    let is_recent = |at| age(at).is_ok_and(|it| it < period(state));
+    !state.clock_waits && !state.run_start.is_some_and(|it| is_recent(it.at))
+}

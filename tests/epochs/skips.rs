@@ -1,0 +1,90 @@
+//! Run numbers that an epoch skips.
+
+use serde_json::json;
+
+use crate::common::{json, run};
+use crate::fleet::{Fleet, ROVERS};
+use crate::history::AIR;
+
+const AWAY: usize = ROVERS - 1;
+
+/// Runs 5 to 11 take a day each, and run 11 carries an order while one rover is out of reach. With
+/// `has_draft`, an epoch that was erased lies between. Returns the fleet, and the number of the next run.
+fn after_daily_runs(fleet: Fleet, has_draft: bool) -> (Fleet, u64) {
+    let mut fleet = fleet.with_seeded_keys();
+    fleet.start_channel("virtual");
+    (0..fleet.scenario().stations.len()).for_each(|id| fleet.start_station(id));
+    fleet.change_scenario(|it| it.class.period_s = 86_400);
+    fleet.make("slow", "fleet", 5, AIR);
+    fleet.give([0], "slow");
+    fleet.play(0..=4);
+    fleet.await_all_in(1);
+    fleet.play_through(5);
+    fleet.change_scenario(|it| it.class.period_s = 600);
+    if has_draft {
+        fleet.make("draft", "slow", 12, AIR);
+        fleet.erase("draft");
+    }
+    let first = fleet.make("fast", "slow", 12, AIR)["first_run"].as_u64();
+    assert!(first > Some(1000));
+    fleet.give([0], "fast");
+    fleet.play(6..=10);
+    fleet.run(&format!("steer air cut {AWAY}"));
+    fleet.run("order fleet/station-3 return");
+    fleet.play_through(11);
+    fleet.await_all_in(2 + u32::from(has_draft));
+    (fleet, first.unwrap())
+}
+
+fn assert_nothing_counts_them(fleet: Fleet, has_draft: bool) {
+    let (mut fleet, first) = after_daily_runs(fleet, has_draft);
+    fleet.play_through(first);
+    let metrics = fleet.run("status fleet/station-0 --metrics");
+    assert!(metrics.contains("\nquiet_mesh_runs_aborted_total{station=\"0\"} 0\n"));
+    (0..ROVERS).for_each(|id| fleet.restart(id));
+    fleet.run("steer air heal");
+    fleet.play(first + 1..=first + 6);
+
+    for id in [0, AWAY] {
+        let inbox = json(fleet.dir(), &format!("inbox fleet/station-{id}"));
+        assert_eq!(
+            (&inbox[0]["run"], &inbox[0]["age"]),
+            (&json!(11), &json!(8))
+        );
+        let export = run(
+            fleet.dir(),
+            &format!("result fleet/station-{id} --all --csv"),
+        );
+        assert_eq!(String::from_utf8(export.stderr).unwrap(), "");
+        assert_eq!(
+            String::from_utf8(export.stdout).unwrap().lines().count(),
+            1 + 12 + 7
+        );
+    }
+    let told = run(fleet.dir(), "result fleet/station-0 --run 12").stdout;
+    assert!(String::from_utf8(told).unwrap().contains("no run had"));
+    fleet.stations.remove(&0);
+    assert_eq!(
+        fleet
+            .run("result fleet/station-0 --all --csv")
+            .lines()
+            .count(),
+        1 + 12 + 7
+    );
+}
+
+#[test]
+fn skipped_numbers_are_no_runs_on_a_fence() {
+    for has_draft in [false, true] {
+        assert_nothing_counts_them(Fleet::unprovisioned_fence(&["census", "orders"]), has_draft);
+    }
+}
+
+#[test]
+fn skipped_numbers_are_no_runs_with_no_fence() {
+    for has_draft in [false, true] {
+        let fleet = Fleet::unprovisioned_huddle();
+        fleet.change_scenario(|it| it.algorithms = vec!["census".into(), "orders".into()]);
+        assert_nothing_counts_them(fleet, has_draft);
+    }
+}
