@@ -117,7 +117,7 @@ impl Node {
             endorsed: _,
             skips: _,
             asks: _,
-            last_commit: _,
+            last_commits: _,
             ended_before_boot: _,
             may_have_lost_commit: _,
             after_write: _,
@@ -161,9 +161,11 @@ impl Node {
         self.account.has_changed_in_time = true;
     }
 
-    /// The heading of the last motion that the station has seen decided since it started.
+    /// The heading of the last motion that the station has seen decided since it started. Like an
+    /// outcome, it shows only from its deadline on.
     pub fn last_commit(&self) -> Option<Heading> {
-        self.last_commit
+        let is_under_way = |run| self.now.and_then(Time::run) == Some(run) && !self.is_over(run);
+        (self.last_commits.into_iter().flatten()).find(|it| !is_under_way(it.run))
     }
 
     /// Says that the clock is proven to have reached `run`, though the station may have held no motion
@@ -209,7 +211,7 @@ impl Node {
             id: _,
             asks: _,
             unproven: _,
-            last_commit: _,
+            last_commits: _,
             may_have_lost_commit: _,
             after_write: _,
             events: _,

@@ -80,8 +80,8 @@ pub struct Node {
     skips: skips::Skips,
     /// [`Record::Asks`].
     asks: Vec<Range<Run>>,
-    /// That of the last motion which the station has seen decided since it started.
-    last_commit: Option<Heading>,
+    /// Those of the last two motions which the station has seen decided since it started, newest first.
+    last_commits: [Option<Heading>; 2],
     /// The run of the last write before this start, if that had saved its outcome.
     ended_before_boot: Option<Run>,
     /// Whether an earlier start, whose store is lost, may have committed the run that is under way at this
@@ -141,7 +141,7 @@ impl Node {
             endorsed: Endorsements::load(store)?,
             skips: load(store, Record::Skips)?.unwrap_or_default(),
             asks: load(store, Record::Asks)?.unwrap_or_default(),
-            last_commit: None,
+            last_commits: [None; 2],
             ended_before_boot: None,
             may_have_lost_commit: has_run,
             after_write: None,

@@ -116,7 +116,7 @@ impl Node {
                     .for_each(|it| carrier.hold_decision(run, PackedDecision::of(it)));
                 self.prove(motion);
                 motion.follows().inspect(|&it| self.prove_skip(run, it));
-                self.last_commit = motion.book.heading().copied();
+                self.last_commits = [motion.book.heading().copied(), self.last_commits[0]];
                 if is_disk_late {
                     decision.into_iter().for_each(|it| self.learn(run, it));
                 } else {

@@ -194,3 +194,15 @@ fn a_station_that_is_stopped_before_it_has_noted_a_deadline_notes_it_then() {
     let history = read_history(&site.folder(0), &Default::default(), 0).unwrap();
     assert_eq!(history.runs[0].status, RunStatus::Committed);
 }
+
+#[test]
+fn the_status_names_a_commit_only_from_its_deadline_on() {
+    let mut site = Site::start(&rovers(3));
+    let last_commit = |site: &Site| site.status(0).last_commit.map(|it| it.run);
+    for run in 0..3 {
+        site.play_to(run, site.timing().guard_slot);
+        assert_eq!(last_commit(&site), run.checked_sub(1));
+        site.play_through(run);
+        assert_eq!(last_commit(&site), Some(run));
+    }
+}
