@@ -349,6 +349,8 @@ impl Fleet {
     pub fn tick(&mut self, story: &Story) {
         self.now += 1;
         let lowest_run = self.lowest_run_after(self.now);
+        // An epoch that is yet to be made on a false word may have lower numbers still.
+        let may_fall = (self.epochs.len()..story.rosters.len()).any(|it| story.is_marked(it, '?'));
         for machine in 0..self.machines.len() {
             let is_kept = |&it: &usize| {
                 is_wanted(&self.epochs[it], self.folder(machine), self.now)
@@ -359,7 +361,7 @@ impl Fleet {
             self.machines[machine]
                 .endorsed
                 .take_if(|it| *it < lowest_run);
-            (self.machines[machine].reached).take_if(|it| *it < lowest_run);
+            (self.machines[machine].reached).take_if(|it| *it < lowest_run && !may_fall);
         }
     }
 
