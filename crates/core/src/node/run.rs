@@ -94,7 +94,10 @@ impl Node {
         let endorsed = (motion.is_none() && carrier.may_have_endorsed()).then_some(run);
         self.endorsed.close(endorsed, &mut self.account.saver);
         carrier.end_run();
-        self.last_commit = carrier.decided_heading().or(self.last_commit);
+        let heading = motion.as_ref().and_then(|it| it.book.heading().copied());
+        if let Some(heading) = heading.filter(|_| is_decided).or(carrier.decided_heading()) {
+            self.last_commits = [Some(heading), self.last_commits[0]];
+        }
         // They are answered in the next run, and the rover may be switched off until then.
         if carrier.asks() != self.asks {
             self.asks = carrier.asks().to_vec();
@@ -116,7 +119,6 @@ impl Node {
                     .for_each(|it| carrier.hold_decision(run, PackedDecision::of(it)));
                 self.prove(motion);
                 motion.follows().inspect(|&it| self.prove_skip(run, it));
-                self.last_commits = [motion.book.heading().copied(), self.last_commits[0]];
                 if is_disk_late {
                     decision.into_iter().for_each(|it| self.learn(run, it));
                 } else {
