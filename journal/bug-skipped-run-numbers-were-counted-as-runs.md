@@ -22,7 +22,7 @@ The operator cannot sign which numbers are skipped, since not knowing the fleet'
 | It holds the book of the period just before the new epoch | No other epoch had time to play |
 | A committed run after the skip follows one before it | None committed between. The station may commit that run, or learn it |
 
-Until then the numbers count as runs with no record. Results are kept by their count, so none is dropped while the proof is awaited.
+Until then the numbers count as runs with no record. Results are kept by their count, so none is dropped while the proof is awaited. At first the absent rover asked for the oldest 255 of those numbers, and so never for the run that had the proof. A stretch that is too long for one ask is now split at the epoch's first run.
 
 **Not built.** The book could list the skips, so that a new or wiped rover had them too. That lengthens every motion and needs a migration, and such a rover has no records from before the skip anyway.
 

@@ -36,3 +36,5 @@ Going on would undo a run that the added rover has committed and still holds. Wi
 **Cost.** One small file for each epoch at each rover. A rover that got the epoch late, or whose store was lost already when it did, waits as before. So does the firmware, which keeps no such mark.
 
 **Tests.** `stores_that_are_lost_between_two_epochs_stop_no_run` and the one after it, in `tests/epochs/restore.rs`. The model check `stores_are_lost_at_a_change_on_a_false_word` finds no breach under the rule, and finds one if late rovers vouch too.
+
+That check first gave two false breaches. To save states, the model forgot a rover's last run once no epoch could have that number again, though an epoch that is made later on a false word can. A station never forgets it, and now the model keeps it too while such an epoch may come.

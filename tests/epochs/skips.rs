@@ -49,7 +49,8 @@ fn assert_nothing_counts_them(fleet: Fleet, has_draft: bool) {
         let inbox = json(fleet.dir(), &format!("inbox fleet/station-{id}"));
         assert_eq!(
             (&inbox[0]["run"], &inbox[0]["age"]),
-            (&json!(11), &json!(8))
+            (&json!(11), &json!(8)),
+            "rover {id}, with a draft: {has_draft}"
         );
         let export = run(
             fleet.dir(),

@@ -360,7 +360,7 @@ impl Fleet {
                 set_of(members(self.machines[machine].held).filter(is_kept));
             self.machines[machine]
                 .endorsed
-                .take_if(|it| *it < lowest_run);
+                .take_if(|it| *it < lowest_run && !may_fall);
             (self.machines[machine].reached).take_if(|it| *it < lowest_run && !may_fall);
         }
     }

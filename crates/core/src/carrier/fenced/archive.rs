@@ -34,6 +34,8 @@ pub(super) struct Archive {
     sought: BTreeMap<Run, u8>,
     /// The first of which its store has a record.
     pub first_run: Option<Run>,
+    /// The first of the epoch.
+    pub epoch_from: Run,
     now: Option<Run>,
     numbering: Numbering,
     /// The runs that it has begun, up to 255.
@@ -127,6 +129,9 @@ impl Archive {
             .rev()
             .take_while(|&it| level(it) == level(last))
             .last()?;
+        // One that is too long for an ask may be of skipped numbers, as the results after them would show.
+        let is_split = last - first >= u8::MAX.into() && self.epoch_from <= last;
+        let first = first.max(if is_split { self.epoch_from } else { 0 });
         let ask = Ask {
             age: (self.now? - first).try_into().ok()?,
             count: (last + 1 - first).try_into().unwrap_or(u8::MAX),
@@ -141,7 +146,9 @@ impl Archive {
     fn end_in_turn(&self) -> Option<Run> {
         let (now, latest) = (self.now?, *self.sought.last_key_value()?.0);
         (self.runs <= PATIENCE && latest + Run::from(PATIENCE) < now).then_some(())?;
-        let mut ends = (self.sought.keys().copied()).filter(|it| !self.seeks(it + 1));
+        let may_split = self.sought.len() > u8::MAX.into();
+        let is_end = |it: &Run| !self.seeks(it + 1) || may_split && it + 1 == self.epoch_from;
+        let mut ends = self.sought.keys().copied().filter(is_end);
         let count = ends.clone().count() as Run;
         // The order shifts with each round, so that no regular sleep misses one stretch for good.
         ends.nth(((now + now / count) % count) as usize)

@@ -74,6 +74,7 @@ impl Member {
             self.number = rovers(&self.fleet).position(|it| it == alias)? as u16;
         }
         (self.run, self.row, self.bundle) = (keys.run(), None, None);
+        self.archive.epoch_from = self.fleet.link().start.run;
         self.archive.start_run(self.run);
         Some(())
     }
