@@ -26,8 +26,8 @@ Until then the numbers count as runs with no record. Results are kept by their c
 
 **Not built.** The book could list the skips, so that a new or wiped rover had them too. That lengthens every motion and needs a migration, and such a rover has no records from before the skip anyway.
 
-**Cost.** One optional record in the store, and `skipped` in the status. Frames are as they were. In gossip two neighbours that count ages differently waste frames, but a blob's check covers its run, so neither learns anything false.
+**Cost.** One optional record in the store, and `skipped` in the status. Frames are as long as they were. An ask on a fence names a run by the difference of the numbers, which even a wiped rover can read, and by a count of runs only beyond 32,767. In gossip two neighbours that count ages differently waste frames, but a blob's check covers its run, so neither learns anything false.
 
-**What still goes by number.** An ask on a fence reaches 65,535 numbers back, which is 455 days at 600 s. The lags in an entry and a claim, and an order's wait, saturate across a long skip, as they do after a long stop. The firmware erases saved results by number.
+**What still goes by number.** The lags in an entry and a claim, and an order's wait, saturate across a long skip, as they do after a long stop. The firmware erases saved results by number.
 
 **Tests.** `tests/epochs/skips.rs` plays daily runs on real processes, with and without a fence, through a restart of every rover. With an erased epoch between, the absent rover needs the third proof.

@@ -37,14 +37,28 @@ pub(super) struct Archive {
     /// The first of the epoch.
     pub epoch_from: Run,
     now: Option<Run>,
-    numbering: Numbering,
+    pub numbering: Numbering,
     /// The runs that it has begun, up to 255.
     runs: u8,
 }
 
 impl Ask {
-    pub fn runs(self, now: Run) -> Range<Run> {
-        let first = now.saturating_sub(self.age.into());
+    /// Only a skip makes an age this great. What it has beyond is a count of runs, for those who know of that.
+    const FAR: Run = 1 << (u16::BITS - 1);
+
+    fn age_of(first: Run, now: Run, numbering: &Numbering) -> Option<u16> {
+        let age = match now - first {
+            near @ ..Self::FAR => near,
+            _ => Self::FAR + numbering.count(first..now).0,
+        };
+        age.try_into().ok()
+    }
+
+    pub fn runs(self, now: Run, numbering: &Numbering) -> Range<Run> {
+        let first = match Run::from(self.age).checked_sub(Self::FAR) {
+            Some(count) => numbering.back(now, RunCount(count)),
+            None => now.saturating_sub(self.age.into()),
+        };
         first..first + Run::from(self.count)
     }
 
@@ -97,8 +111,6 @@ impl Archive {
         let [owed, oldest] =
             [LEARNABLE_RUNS, KEPT_RUNS].map(|it| self.numbering.back(now, RunCount(it)));
         let given = self.first_run.map_or(owed, |it| it.min(owed));
-        // No ask can name a run before this.
-        let oldest = oldest.max(now.saturating_sub(u16::MAX.into()));
         let first = self.now.replace(now).unwrap_or(given).max(oldest);
         for run in self.numbering.runs(first..now) {
             (self.sought).extend((!self.decisions.contains_key(&run)).then_some((run, 0)));
@@ -133,7 +145,7 @@ impl Archive {
         let is_split = last - first >= u8::MAX.into() && self.epoch_from <= last;
         let first = first.max(if is_split { self.epoch_from } else { 0 });
         let ask = Ask {
-            age: (self.now? - first).try_into().ok()?,
+            age: Ask::age_of(first, self.now?, &self.numbering)?,
             count: (last + 1 - first).try_into().unwrap_or(u8::MAX),
         };
         // A long result needs several runs in a row.

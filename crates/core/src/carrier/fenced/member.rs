@@ -115,7 +115,7 @@ impl Member {
     /// Answers a neighbour in the run of its `ask`, unless others have waited since the last.
     pub fn answer(&mut self, ask: Ask, freight: &mut Freight) {
         if self.answered.is_empty() {
-            self.asked = Vec::from([ask.runs(self.run)]);
+            self.asked = Vec::from([ask.runs(self.run, &self.archive.numbering)]);
             self.offer_results(freight);
         }
     }
@@ -204,7 +204,10 @@ impl Member {
     /// Takes the results that have arrived, and the `asks` that the deputies have repeated.
     pub fn end_run(&mut self, freight: &Freight, asks: &[Ask]) -> Option<()> {
         if let Some(ask) = self.archive.ask().filter(|it| asks.contains(it)) {
-            let (runs, coming) = (ask.runs(self.run), freight.first(Kind::Results));
+            let (runs, coming) = (
+                ask.runs(self.run, &self.archive.numbering),
+                freight.first(Kind::Results),
+            );
             // It may have waited behind older ones.
             if coming <= Some(results_from(runs.start, (1 << RESULTS_SHIFT) - 1).key) {
                 let is_coming = coming >= Some(results_from(runs.end - 1, 0).key);
@@ -213,7 +216,10 @@ impl Member {
         }
         self.delivered = core::mem::take(&mut self.answered);
         (self.delivered).retain(|_| freight.has_delivered(Kind::Results));
-        self.asked = asks.iter().map(|it| it.runs(self.run)).collect();
+        self.asked = asks
+            .iter()
+            .map(|it| it.runs(self.run, &self.archive.numbering))
+            .collect();
         self.asked.sort_by_key(|it| it.start);
         for (_, bytes) in freight.whole(Kind::Results) {
             let mut rest = &bytes[..];
