@@ -292,7 +292,10 @@ def suffer(survey: Survey, mishaps: list[str]) -> None:
         MISHAPS[name](survey)
         survey.recall()
         survey.play_until_counted()
-    report(survey.board.ask("usage"), survey.board.tell("wear")["erasures"], survey.runs)
+    usage = survey.board.ask("usage")
+    report(usage, survey.board.tell("wear")["erasures"], survey.runs)
+    used, size = usage["memory"]["heap"]
+    require(2 * used < size, "too little of the heap is left for a large fleet")
     print("PASS: it kept its results and was counted after each")
 
 

@@ -1,4 +1,4 @@
-//! An announcement as an endless stream of pieces, any few of which give it back (RaptorQ).
+//! An announcement as an endless stream of pieces, any few of which give it back.
 //!
 //! A station on old keys cannot ask for the pieces that it lacks, so none may matter more than
 //! another.
@@ -11,8 +11,15 @@ use raptorq::{
     SourceBlockEncoder,
 };
 
+use super::polynomial;
+use crate::basics::IS_SMALL;
+
 /// The longest announcement.
 pub const MAX_ANNOUNCEMENT_LEN: usize = u16::MAX as usize;
+
+/// One that is no longer is a [`polynomial`], whose work grows with the square of the length. Any other is
+/// in RaptorQ, whose decoder takes 80 times the length in memory, which no microcontroller has.
+const LONGEST_POLYNOMIAL: u16 = 8 << 10;
 
 /// Pieces are small, so that frames of any length are filled with whole ones.
 pub(super) const PIECE_LEN: usize = 14;
@@ -20,7 +27,7 @@ pub(super) const PIECE_LEN: usize = 14;
 /// A piece as it is sent: its number, and then its bytes.
 pub(super) type Piece = [u8; 2 + PIECE_LEN];
 
-/// With one piece more than the announcement fills, decoding fails once in 10,000 times.
+/// With one piece more than the announcement fills, RaptorQ fails once in 10,000 times.
 const EXTRA_PIECES: usize = 1;
 
 /// Orders a fleet's announcements. A later one has a higher serial.
@@ -33,7 +40,13 @@ pub struct Fountain {
     /// The length of the announcement.
     pub len: u16,
     pub(super) bytes: Vec<u8>,
-    encoder: SourceBlockEncoder,
+    encoder: Encoder,
+}
+
+enum Encoder {
+    /// The announcement, padded to whole pieces.
+    Polynomial(Vec<u8>),
+    RaptorQ(SourceBlockEncoder),
 }
 
 /// The pieces of one announcement that have arrived.
@@ -50,7 +63,10 @@ impl Fountain {
         let len = announcement.len().try_into().ok().filter(|&len| len > 0)?;
         let mut padded = announcement.to_vec();
         padded.resize(own_pieces(len) * PIECE_LEN, 0);
-        let encoder = SourceBlockEncoder::new(0, &code(len), &padded);
+        let encoder = match len {
+            ..=LONGEST_POLYNOMIAL => Encoder::Polynomial(padded),
+            _ => Encoder::RaptorQ(SourceBlockEncoder::new(0, &code(len), &padded)),
+        };
         Some(Fountain {
             serial,
             len,
@@ -62,8 +78,13 @@ impl Fountain {
     /// Fills `payload`, which is random, with the pieces whose numbers it happens to have.
     pub(super) fn write(&self, payload: &mut [u8]) {
         for piece in payload.as_chunks_mut().0 {
-            let packets = self.encoder.repair_packets(number(piece).into(), 1);
-            piece[2..].copy_from_slice(packets[0].data());
+            let (number, bytes) = (number(piece), &mut piece[2..]);
+            match &self.encoder {
+                Encoder::Polynomial(it) => bytes.copy_from_slice(&polynomial::evaluate(it, number)),
+                Encoder::RaptorQ(it) => {
+                    bytes.copy_from_slice(it.repair_packets(number.into(), 1)[0].data())
+                }
+            }
         }
     }
 }
@@ -78,7 +99,8 @@ impl Pieces {
     }
 
     pub(super) fn add(&mut self, payload: &[u8]) {
-        if !self.are_enough() {
+        let can_decode = !IS_SMALL || self.len <= LONGEST_POLYNOMIAL;
+        if can_decode && !self.are_enough() {
             for piece in payload.as_chunks().0 {
                 self.by_number.entry(number(piece)).or_insert((*piece, 0));
             }
@@ -105,6 +127,12 @@ impl Pieces {
     /// The bytes that were sent. Anybody who holds a station can have sent them, so only their
     /// signature makes them an announcement. This can take longer than a block.
     pub fn decode(self) -> Option<Vec<u8>> {
+        if IS_SMALL || self.len <= LONGEST_POLYNOMIAL {
+            let pieces = self.by_number.into_iter().take(own_pieces(self.len));
+            let bytes =
+                polynomial::interpolate(pieces.map(|(number, ([_, _, it @ ..], _))| (number, it)));
+            return bytes.get(..self.len.into()).map(Vec::from);
+        }
         // Numbers below this name the announcement's own pieces, which are never sent.
         let first = own_pieces(self.len) as u32;
         let packet = |(number, (piece, _)): (u16, (Piece, _))| {

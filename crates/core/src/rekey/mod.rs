@@ -13,6 +13,7 @@ mod fountain;
 mod header;
 mod inbox;
 mod pace;
+mod polynomial;
 mod roll;
 pub(crate) mod terrain;
 
