@@ -655,6 +655,30 @@ fn a_rover_whose_replacement_was_counted_has_its_uncounted_input_sent_again() {
 }
 
 #[test]
+fn a_dropped_correction_that_nothing_covers_holds_up_no_later_input() {
+    fn correct(fleet: &Fleet, key: &str) {
+        let tally = &fleet.status(3)["input"][0]["value"];
+        fleet.run(&format!(
+            "submit fleet/station-3 --add -{tally} --key {key}"
+        ));
+    }
+    let before = |fleet: &Fleet| {
+        correct(fleet, "fix");
+        fleet.run("submit fleet/station-3 --add 1 --key later");
+    };
+    let meanwhile = |fleet: &Fleet| correct(fleet, "fix-again");
+    let (fleet, _) = take_a_replacement_back(9, [before, meanwhile]);
+    let output = run(
+        fleet.dir(),
+        "dropped fleet/station-3 --json --resend --other replacement",
+    );
+    let rows: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
+    let steps = Value::from_iter(rows.iter().map(|it| it["now"].clone()));
+    assert_eq!(steps, json!(["resent", "refused", "resent"]));
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[test]
 fn one_command_sends_dropped_inputs_again_so_that_each_counts_once() {
     let before = |fleet: &Fleet| {
         fleet.run("submit fleet/station-3 --add 1000 --key resent");

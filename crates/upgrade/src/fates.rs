@@ -247,6 +247,14 @@ impl<'a> Evidence<'a> {
         }
     }
 
+    /// The runs that may have been the last of their seasons to count the rover.
+    pub fn last_rows(&self) -> impl Iterator<Item = Run> {
+        let counting = (self.runs.iter()).filter_map(|(&run, it)| it.is_member?.then_some(run));
+        let next = counting.clone().skip(1).chain([Run::MAX]);
+        (counting.zip(next))
+            .filter_map(|(run, next)| self.season_start(run + 1, next).and(Some(run)))
+    }
+
     /// The last of the runs `first..=last` with which a season may have begun. The book knows the latest.
     pub fn season_start(&self, first: Run, last: Run) -> Option<Run> {
         let latest = self.season.from.filter(|&it| it >= first)?;

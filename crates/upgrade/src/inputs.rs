@@ -63,6 +63,7 @@ pub(crate) fn records(evidence: &Evidence, ledger: &Ledger, log: &mut Log) -> Wr
     } = builder;
     log.dropped_places = log.len..log.len;
     log.keys = keys.len() as u64;
+    log.last_rows.extend(evidence.last_rows());
     log.last_rows.sort_unstable();
     log.last_rows.dedup();
     write.extend(keys.into_iter().map(|(record, (_, place))| (record, place)));
@@ -390,7 +391,25 @@ mod tests {
     use crate::head::Head;
     use crate::keys::Takings;
     use crate::ledger::{Batch, Season};
-    use crate::records::{INDEX, Records};
+    use crate::records::{INDEX, OUTCOME, Records};
+
+    #[test]
+    fn the_log_names_a_closed_season_s_last_run_since_the_outcomes_go_with_the_store() {
+        let mut stored = Records::default();
+        for run in 0..6 {
+            let excluded = Vec::from_iter((run == 3).then_some(0));
+            let decision = serde_json::json!({ "excluded": excluded, "result": {} });
+            let counted = excluded.is_empty().then_some([0]);
+            let outcome = serde_json::json!({ "decision": decision, "counted": counted });
+            stored.put(5, (OUTCOME, run), &outcome);
+        }
+        let (head, takings) = (Head::default(), Takings::read(&stored, &[]).unwrap());
+        let (number, from) = (1, Some(3));
+        let evidence = Evidence::read(&stored, (&head, Season { number, from }), &takings);
+        let mut log = Log::default();
+        records(&evidence.unwrap(), &head.ledger, &mut log);
+        assert_eq!(log.last_rows, [2]);
+    }
 
     #[test]
     fn an_input_that_a_recovery_put_in_an_earlier_batch_is_sent_no_later_than_it_is_due() {

@@ -2,9 +2,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use quiet_mesh_client::{DroppedInput, Error, Fate};
-use quiet_mesh_core::Catalog;
+use anyhow::{Context, Result, ensure};
+use quiet_mesh_client::{DroppedInput, Error, Fate, Problem};
+use quiet_mesh_core::{Catalog, Refusal};
 use quiet_mesh_station::{Folder, StoppedLog};
 use serde::Serialize;
 
@@ -88,12 +88,20 @@ impl Dropped {
             let fate = client.track(&input.receipt, None, 0, Duration::ZERO)?.fate;
             let is_lost = matches!(fate, Fate::Lost { .. });
             if now == Step::Resent {
-                match limit().persist(|| client.resend(input.id)) {
+                // No input of this command can cover it any more, and the later ones must not wait.
+                let resend = || match client.resend(input.id) {
+                    Err(Error::Refused(it)) if it.message == Refusal::AwaitsInput.to_string() => {
+                        Err(Problem { retry: false, ..it }.into())
+                    }
+                    sent => sent,
+                };
+                match limit().persist(resend) {
                     Err(Error::Refused(problem)) if !problem.retry => {
-                        remark(problem.message);
+                        remark(format!("{}: {problem}", name(&input)));
                         now = Step::Refused;
                     }
-                    sent => sent?,
+                    sent => sent
+                        .with_context(|| format!("cannot send the input with {}", name(&input)))?,
                 }
             }
             rows.push(Row {
@@ -130,6 +138,10 @@ impl Dropped {
     }
 }
 
+fn name(input: &DroppedInput) -> String {
+    (input.key.as_ref()).map_or("no known key".to_owned(), |it| format!("key {it:?}"))
+}
+
 fn describe(
     Row {
         input,
@@ -137,7 +149,7 @@ fn describe(
         now,
     }: &Row,
 ) -> String {
-    let key = (input.key.as_ref()).map_or("no known key".to_owned(), |it| format!("key {it:?}"));
+    let key = name(input);
     let change = match (input.add, input.set.flatten()) {
         (Some(amount), _) => format!("{amount:+}"),
         (None, Some(value)) => format!("= {value}"),
@@ -150,7 +162,7 @@ fn describe(
         Step::Doubted => {
             ": not sent, since a run may have counted it. Compare your own total with the tally"
         }
-        Step::Refused => ": refused, so it can only be dismissed",
+        Step::Refused => ": refused, so it stays listed",
         Step::Resent => ": sent again",
         Step::CountedElsewhere => ": dismissed, since the other machine had it counted",
         Step::Dismissed => ": dismissed",

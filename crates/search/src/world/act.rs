@@ -237,6 +237,9 @@ impl<D: Drive> World<D> {
         if !keeps_log {
             dossier.machine.disk = dossier.machine.disk.wrapping_add(1);
             self.witness.event(RecordedEvent::Unnoticed { station });
+        } else if kind == RecordedFault::Wipe {
+            // A rollback takes the keys back too, so its identity is not intact.
+            self.witness.event(RecordedEvent::LogKept { station });
         }
     }
 
@@ -260,6 +263,11 @@ impl<D: Drive> World<D> {
         for kind in self.dossiers[usize::from(station)].ailments.drain(..) {
             self.witness.fault(kind, &[station], true);
         }
+        if self.sim.power(station) != Power::Up {
+            // Keys that came with new hardware may be those of a run that has yet to start.
+            let sure_run = self.sim[station].keys.run() + u64::from(self.marked != Some(station));
+            self.dossiers[usize::from(station)].has_leapt = self.sim.time().run() > Some(sure_run);
+        }
         match self.sim.power(station) {
             Power::Up => return,
             Power::Paused => self.sim.resume(station),
@@ -267,9 +275,9 @@ impl<D: Drive> World<D> {
                 if let Err(error) = self.sim.restart(station) {
                     (self.witness).flaw(station, format!("could not boot: {error}"));
                 }
-                // A daemon never goes back to before the end of run 0.
-                if self.sim.time().run().is_some() {
-                    self.sim[station].node.prove_clock(0);
+                // A daemon never goes back to before the end of run 0, and counts on from there.
+                if let Some(run) = self.sim.time().run() {
+                    self.sim[station].node.prove_clock((run == 1).into());
                 }
                 if self.marked == Some(station) {
                     let (fleet, time) = (self.sim.fleet().clone(), self.sim.time());

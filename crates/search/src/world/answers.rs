@@ -17,7 +17,9 @@ impl<D: Drive> World<D> {
             if client.is_cut_off && matches!(client.delivery, Some((_, Manner::Waits))) {
                 client.track(&self.sim[client.offer.station], &mut self.witness);
             }
-            client.send(ticket, &mut self.sim[client.offer.station]);
+            let station = client.offer.station;
+            let has_leapt = self.dossiers[usize::from(station)].has_leapt;
+            client.send(ticket, &mut self.sim[station], has_leapt);
         }
         for sender in &mut self.senders {
             sender.serve(&mut self.sim, &mut self.witness);

@@ -2,7 +2,7 @@
 
 use quiet_mesh_check::RecordedEvent;
 use quiet_mesh_client::{Delivery, Submission};
-use quiet_mesh_core::{Ack, Change, Fate, Input, NodeStatus, Refusal, Run, Stamp, Store};
+use quiet_mesh_core::{Ack, Change, Fate, Input, NodeStatus, Receipt, Refusal, Run, Stamp, Store};
 use quiet_mesh_sim::Host;
 use quiet_mesh_sim::player::Offer;
 
@@ -16,6 +16,8 @@ pub(super) struct Client {
     pub delivery: Option<(Delivery, Manner)>,
     /// Once the judge has heard of an acknowledgement.
     pub first_run: Option<Run>,
+    /// The first acknowledgement's, if it has no delivery.
+    receipt: Option<Receipt>,
     /// Whether it has something to send, or waits for the answer.
     pub is_due: bool,
     /// While it waits for one: the next run when it was sent.
@@ -27,7 +29,7 @@ pub(super) struct Client {
     losses: u32,
     /// Whether a sending of this offer has had no answer.
     was_unanswered: bool,
-    /// Whether the station had yet to prove its clock at the last sending.
+    /// Whether the station's clock had leapt at the last sending, and was yet to be proven.
     was_unproven: bool,
     /// The latest answer on its fate.
     pub fate: Option<Fate>,
@@ -40,6 +42,7 @@ impl Client {
             delivery: manner.map(delivery),
             offer,
             first_run: None,
+            receipt: None,
             is_due: true,
             sent_before: None,
             has_lost_disk: false,
@@ -51,7 +54,7 @@ impl Client {
         }
     }
 
-    pub fn send(&mut self, ticket: u64, host: &mut Host<impl Store>) {
+    pub fn send(&mut self, ticket: u64, host: &mut Host<impl Store>, has_leapt: bool) {
         self.is_due &= (self.delivery.iter()).all(|it| it.0.receipt().is_none());
         if !self.is_due || self.sent_before.is_some() || host.running().is_none() {
             return;
@@ -63,7 +66,8 @@ impl Client {
             (Some((delivery, _)), Some(run)) => {
                 delivery.sending(Stamp { epoch, run });
                 let resend = host.node.resend();
-                self.was_unproven = resend.as_ref().is_some_and(|it| it.unanswered < run);
+                self.was_unproven =
+                    has_leapt && resend.as_ref().is_some_and(|it| it.unanswered < run);
                 delivery.date(resend);
                 delivery.submission().try_into().expect("it is whole")
             }
@@ -81,10 +85,13 @@ impl Client {
         match (answer, &mut self.delivery) {
             (
                 Ok(Ack {
-                    first_run, repeat, ..
+                    first_run,
+                    repeat,
+                    receipt,
                 }),
                 None,
             ) => {
+                self.receipt.get_or_insert(receipt);
                 match self.first_run {
                     None => self.acknowledge(first_run, witness),
                     Some(earlier) if earlier == first_run && repeat => {}
@@ -136,16 +143,20 @@ impl Client {
         }
     }
 
-    /// Asks by key. A disk that fails may fail to read, which is no answer.
+    /// Asks by key, and by its receipt if the station cannot tell from that. A disk that fails may fail to read, which is no answer.
     pub fn ask(&mut self, host: &Host<impl Store>, witness: &mut Witness) -> Option<()> {
         let Offer {
             id, station, input, ..
         } = &self.offer;
         let key = input.key.as_deref();
-        let fate = host
+        let mut fate = host
             .running()?
             .fate(self.first_run?, key, &host.store)
             .ok()?;
+        if let (Fate::Unknown { .. }, true) = (&fate, self.has_lost_disk) {
+            let tracked = (host.node.inquiry(None)).track(self.receipt.clone()?, key, &host.store);
+            fate = tracked.ok()?.fate;
+        }
         if !matches!(fate, Fate::Waiting { .. }) && self.fate.as_ref() != Some(&fate) {
             witness.note(format_args!("station {station}, offer {id}: {fate:?}"));
         }
@@ -196,6 +207,7 @@ impl Client {
                 witness.flaw(station, "could not tell a delivery's fate");
             }
             Fate::Lost { .. } => {
+                self.was_unanswered = false;
                 let Input { field, change, .. } = &self.offer.input;
                 (self.offer, self.first_run) = (witness.offer(station, field, *change), None);
             }

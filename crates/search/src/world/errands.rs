@@ -255,6 +255,14 @@ impl<D: Drive> World<D> {
         let was_sent_once = story.sendings.len() == 1;
         if !errand.delivery.is_over() && !is_by_key {
             errand.delivery.tracked(tracked);
+            (self.witness).count(
+                "marks that end counted",
+                matches!(fate, Fate::Counted { .. }),
+            );
+            (self.witness).count(
+                "marks that end unknown",
+                matches!(fate, Fate::Unknown { .. }),
+            );
             errand.keep_receipt();
         }
         let what = match fate {

@@ -31,6 +31,14 @@ fn an_input_from_before_a_first_commit_may_be_a_copy_s_after_a_lost_log() {
     }
 }
 
+/// A row that kept its owner's salt for the whole term would tell the two apart.
+#[test]
+#[should_panic(expected = "Unknown")]
+fn known_issue_its_own_is_called_counted() {
+    let (fate, _) = taken_before_a_first_commit(false);
+    assert!(matches!(fate, Fate::Counted { .. }), "{fate:?}");
+}
+
 /// X is counted, and loses its log. It or a copy took an input, whose client has kept no receipt.
 fn asked_by_key_after_a_lost_log(of_a_copy: bool) -> (Fate, u64) {
     let (mut fleet, mut copy) = (Fleet::new(), Fleet::new());
@@ -105,4 +113,26 @@ fn a_dropped_input_that_an_operator_resent_is_not_called_lost_after_a_lost_log()
 fn one_that_nobody_resent_is_called_lost() {
     let told = dropped_by_a_lost_log(false);
     assert!(matches!(told, (Fate::Lost { .. }, 100)), "{told:?}");
+}
+
+/// X starts on its files of run 0, reads run 6 on its clock, and takes an input. Either that clock is wrong,
+/// or it is right and the files are an image. X is counted in run 1 and 2, and loses its log.
+#[test]
+fn an_input_from_a_clock_that_has_leapt_may_be_in_an_earlier_run() {
+    let told = [false, true].map(|is_clock_right| {
+        let (mut fleet, mut image) = (Fleet::new(), Fleet::new());
+        let taker = if is_clock_right {
+            &mut image
+        } else {
+            &mut fleet
+        };
+        let receipt = taker.mislead_to(6, |it| it.add(500));
+        fleet.restart(X);
+        fleet.play(2);
+        fleet.0.crash(X);
+        fleet.play(4);
+        fleet.wipe(Lost);
+        (fleet.play(2), fleet.fate(&receipt))
+    });
+    assert_eq!(told, [600, 100].map(|sum| (sum, Fate::Unknown { run: 8 })));
 }

@@ -112,6 +112,19 @@ fn of_two_clients_that_hear_lost_the_late_one_is_listed_and_not_counted() {
 }
 
 #[test]
+fn a_resend_with_no_date_is_taken_after_a_second_lost_log() {
+    let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
+    let receipt = fleet.offer(input.clone()).unwrap().receipt;
+    for is_first in [true, false] {
+        fleet.wipe(Lost);
+        fleet.play(2);
+        assert_eq!(fleet.is_lost(&receipt), is_first);
+    }
+    fleet.offer(again(input, &receipt)).unwrap();
+    assert_eq!(fleet.play(1), 600);
+}
+
+#[test]
 fn a_receipt_from_a_wrong_clock_is_not_lost_once_the_true_time_has_passed_it() {
     let mut fleet = Fleet::new();
     let (receipt, resend) = fleet.mislead_to(6, |it| (it.add(5), it.0[X].node.resend().unwrap()));

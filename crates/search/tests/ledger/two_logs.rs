@@ -1,8 +1,8 @@
 //! A store is put beside a log of which it is no earlier state.
 
-use quiet_mesh_core::Change;
+use quiet_mesh_core::{Change, Refusal};
 
-use crate::{Fleet, Kept, Lost, X};
+use crate::{Fleet, Kept, Lost, X, by};
 
 #[test]
 fn two_logs_in_one_folder_keep_or_list_the_inputs_of_both() {
@@ -32,4 +32,26 @@ fn a_backup_lists_nothing_that_its_log_went_on_to_have_counted() {
     fleet.play(2);
     fleet.put_back(X, &backup, Kept);
     assert_eq!((fleet.play(2), fleet.dropped()), (600, vec![]));
+}
+
+#[test]
+fn a_store_that_is_put_back_beside_a_log_that_was_begun_since_keeps_its_keys() {
+    for runs in 0..3 {
+        let (mut fleet, input) = (Fleet::new(), by(500).key("k"));
+        let first = fleet.offer(input.clone()).unwrap();
+        fleet.play(1);
+        let backup = fleet.0[X].store.clone();
+        fleet.wipe(Lost);
+        fleet.miss_a_run();
+        fleet.add(7);
+        (0..runs).for_each(|_| _ = fleet.play(1));
+        for _ in 0..2 {
+            fleet.put_back(X, &backup, Kept);
+            let ack = fleet.offer(input.clone()).unwrap();
+            assert_eq!((ack.repeat, ack.first_run), (true, first.first_run));
+            assert_eq!(fleet.offer(by(5).key("k")), Err(Refusal::KeyReused));
+            assert_eq!((fleet.play(3), fleet.dropped()), (607, vec![]));
+            assert!(fleet.is_counted(&first.receipt) && fleet.is_counted(&ack.receipt));
+        }
+    }
 }

@@ -19,6 +19,9 @@ use super::{
 use crate::Folder;
 use crate::fleet::Identity;
 
+const NO_OTHER_COPY: &str = "and the store has no copy of it. Put a backup of the store back, or move that file \
+    away: the station then recovers its counted inputs from the mesh, and forgets its keys and any other input";
+
 /// What lies under a file's name.
 enum Found {
     Nothing,
@@ -47,7 +50,7 @@ impl DiskStore {
             let log = scope.spawn(|| find_log(FileVolume(folder.log())));
             (find_store(volume), log.join().expect(NO_PANIC))
         });
-        let ((seat, found), (log_seat, log)) = (store?, log);
+        let ((seat, found), (log_seat, log, damage)) = (store?, log);
         let store = Self::of(seat, found, identity.fleet_id(), |file| {
             let is_older = |file| start_of(file).map(|it| is_older_store(&it));
             if file.map(is_older).transpose()? == Some(false) {
@@ -69,7 +72,7 @@ impl DiskStore {
         })?;
         store.convert_book(&identity.fleet)?;
         store.writer().outdated = folder.taken_keys().into();
-        store.take_log((log_seat, log))
+        store.take_log((log_seat, log, damage))
     }
 
     /// Takes a book that lies under an earlier key. The first write then saves the store afresh.
@@ -102,11 +105,16 @@ impl DiskStore {
 
     fn take_log(
         mut self,
-        (mut seat, found): (Seat, Result<Found, Fault>),
+        (mut seat, found, damage): (Seat, Result<Found, Fault>, Option<Fault>),
     ) -> Result<Self, StoreError> {
         let view = self.view.get_mut().expect(NO_PANIC);
         let writer = self.writer.get_mut().expect(NO_PANIC);
         let has_copy = view.store.get(Record::Log.key())?.is_some();
+        match &damage {
+            Some(damage) if has_copy => log::warn!("{damage}. It will be made again"),
+            Some(damage) => return Err(Fault::Disk(format!("{damage}, {NO_OTHER_COPY}")).into()),
+            None => {}
+        }
         let found = found.or_else(|fault| match has_copy {
             true => {
                 log::warn!("{fault}. It will be made again from the store");
@@ -151,6 +159,7 @@ impl DiskStore {
             }
             forget_folios(&*log.file);
         }
+        seat.tip.take_if(|_| damage.is_some());
         writer.log = Some(seat);
         Ok(self)
     }
@@ -213,13 +222,20 @@ fn find_store(volume: impl Volume) -> Result<(Seat, Found), Fault> {
     }
 }
 
-/// A damaged log counts as far as it is sound, as an old one would. The store has the rest, and
-/// without a store a log that cannot be read is the only copy.
-fn find_log(volume: impl Volume) -> (Seat, Result<Found, Fault>) {
+/// A damaged log counts as far as it is sound, as an old one would, but only beside a store that has a
+/// copy. So this also tells of any damage.
+fn find_log(volume: impl Volume) -> (Seat, Result<Found, Fault>, Option<Fault>) {
     let is_compared = |kind| [OWNER, Record::Log.key(), Record::Book.key()].contains(&(kind, 0));
     let mut seat = Seat::new(volume);
-    let found = find(&mut seat, is_compared).map(|it| it.0);
-    (seat, found.map_err(of_log))
+    let found = find(&mut seat, is_compared);
+    let damaged_at = match &found {
+        Ok((Found::Frames(tape), synced)) => Some(tape.tip.end).filter(|&it| Some(it) < *synced),
+        Ok((_, synced)) => synced.and(Some(PAGE)),
+        Err(_) => None,
+    };
+    let damage =
+        damaged_at.map(|at| Fault::Disk(format!("identity/own-entry is damaged at byte {at}")));
+    (seat, found.map(|it| it.0).map_err(of_log), damage)
 }
 
 impl View {

@@ -114,9 +114,7 @@ impl DiskStore {
         let mut writer = self.writer();
         let mut append = || {
             self.bring_up_to_date(&mut writer)?;
-            let (file, tip) = writer.store.append(&frame)?;
-            // It tells damage from a torn write. The log does too, so it needs no sync of its own.
-            let _ = file.write(0, &frame::head(tip.end));
+            let tip = writer.store.append(&frame)?;
             self.view().store.note(&frame, tip);
             Ok(())
         };
@@ -143,7 +141,11 @@ impl DiskStore {
         if self.condemned().is_none() && (is_crowded || writer.store.is_bloated(all, times)) {
             (self.rewrite(&mut writer)).unwrap_or_else(|fault| self.report(&fault));
         }
-        if (writer.log.as_ref()).is_some_and(|it| it.is_bloated(logged, times)) {
+        // Nothing else reads the log until the store is lost.
+        let is_due = |log: &mut Seat| {
+            log.is_bloated(logged, times) || between_runs && log.is_found_damaged()
+        };
+        if writer.log.as_mut().is_some_and(is_due) {
             // The long file goes on serving.
             let _ = self.rewrite_log(&mut writer);
         }
@@ -188,7 +190,7 @@ impl DiskStore {
     }
 
     /// Gives the log its part of the store's last `frame`, or all that it should have. A log that cannot
-    /// be written raises an alarm, and stops no station.
+    /// be written raises an alarm. The station then goes on, but acknowledges no input.
     fn copy_to_log(&self, writer: &mut Writer, frame: Option<&Frame>) {
         let Some(log) = &mut writer.log else { return };
         let appended = log.tip.and_then(|_| match frame {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use super::frame::Frame;
-use super::tape::{Draft, Tip};
+use super::frame::{Frame, head};
+use super::tape::{Draft, Tape, Tip};
 use super::{Bytes, Fault, Volume};
 
 /// A file is written afresh once its dead records take twice the room of the live ones, and this
@@ -29,6 +29,7 @@ pub(super) struct Seat {
     is_settled: bool,
     /// A full disk must not have every write wait for a long file that cannot be finished.
     rests_until: Instant,
+    next_reading: Instant,
 }
 
 impl Seat {
@@ -40,6 +41,7 @@ impl Seat {
             len: 0,
             is_settled: false,
             rests_until: Instant::now(),
+            next_reading: Instant::now(),
         }
     }
 
@@ -84,7 +86,7 @@ impl Seat {
     }
 
     /// Adds `frame`, and syncs it. After a failure the next frame takes its place.
-    pub fn append(&mut self, frame: &Frame) -> Result<(Arc<dyn Bytes>, Tip), Fault> {
+    pub fn append(&mut self, frame: &Frame) -> Result<Tip, Fault> {
         let file = self.settle()?;
         let tip = self
             .tip
@@ -92,7 +94,26 @@ impl Seat {
             .write(&*file, frame)?;
         file.sync()?;
         self.tip = Some(tip);
-        Ok((file, tip))
+        // It tells damage from a torn write. The other file does too, so it needs no sync of its own.
+        let _ = file.write(0, &head(tip.end));
+        Ok(tip)
+    }
+
+    /// Whether a reading of the whole file shows damage. That takes a thousandth of the time at most.
+    pub fn is_found_damaged(&mut self) -> bool {
+        let began = Instant::now();
+        let Some(tip) = self.tip.filter(|_| began >= self.next_reading) else {
+            return false;
+        };
+        let read = |file: Arc<dyn Bytes>| {
+            forget_folios(&*file);
+            let found = Tape::read(file.clone(), |_| false).map(|it| it.tip);
+            forget_folios(&*file);
+            found
+        };
+        let found = self.find().ok().flatten().map(read);
+        self.next_reading = Instant::now() + 1000 * began.elapsed();
+        found != Some(Ok(tip))
     }
 
     /// Puts another file in its place, whole or not at all. It is read back by `check` first.

@@ -2,13 +2,15 @@
 
 use std::fs;
 use std::io::{Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use quiet_mesh_client::{Delivery, Fate, Submission};
-use quiet_mesh_core::Receipt;
+use quiet_mesh_core::{Catalog, Receipt};
+use quiet_mesh_station::StoppedLog;
 
 use crate::disk::{Faults, volume};
 use crate::fixture::*;
@@ -313,18 +315,51 @@ fn a_store_from_the_end_of_a_recovery_that_is_put_back_at_once_keeps_its_next_in
     assert_eq!(site.fate(2, Some("after")), Fate::Counted { run: 2 });
 }
 
+fn damage_key(log: &Path, key: &str) {
+    let bytes = fs::read(log).unwrap();
+    let at = bytes.windows(key.len()).position(|it| it == key.as_bytes());
+    let file = fs::File::options().write(true).open(log).unwrap();
+    file.write_all_at(b"?", at.unwrap() as u64).unwrap();
+}
+
+#[test]
+fn a_damaged_log_with_no_store_is_named_and_left_as_it_is() {
+    let mut site = Site::start(&rovers(4));
+    site.add(0, 5, "the spot");
+    site.add(0, 10, "later");
+    site.stop(0);
+    damage_key(&log_of(&site), "the spot");
+    fs::remove_file(site.folder(0).store()).unwrap();
+    let opened = StoppedLog::open(&site.folder(0), &Catalog::default());
+    let error = format!("{:#}", opened.map(drop).unwrap_err());
+    assert!(
+        error.contains("identity/own-entry") && error.contains("damaged"),
+        "{error}"
+    );
+}
+
+#[test]
+fn a_running_station_mends_its_damaged_log() {
+    let mut site = Site::start(&rovers(4));
+    site.add(0, 5, "the spot");
+    site.add(0, 10, "later");
+    damage_key(&log_of(&site), "the spot");
+    site.play_through(0);
+    site.report(0, 0);
+    site.add(0, 20, "uncounted");
+    site.lose_store(0);
+    assert!(site.offer(0, 10, Some("later")).unwrap().repeat);
+    site.play_through(2);
+    assert_eq!(site.census(1, 2), (4, 35));
+}
+
 #[test]
 fn a_log_that_is_behind_damaged_or_gone_is_mended_from_the_store() {
     let faults: [fn(&Path, Vec<u8>); 4] = [
         |log, before| fs::write(log, before).unwrap(),
         |log, _| fs::remove_file(log).unwrap(),
         |log, _| fs::write(log, "not a log").unwrap(),
-        |log, _| {
-            let mut bytes = fs::read(log).unwrap();
-            let key = bytes.windows(6).position(|it| it == b"copied").unwrap();
-            bytes[key] ^= 1;
-            fs::write(log, bytes).unwrap();
-        },
+        |log, _| damage_key(log, "copied"),
     ];
     for fault in faults {
         let mut site = Site::start(&rovers(4));
@@ -475,18 +510,16 @@ fn the_uncounted_inputs_of_another_log_s_store_are_listed_and_those_of_an_earlie
 }
 
 #[test]
-fn a_log_that_cannot_be_written_raises_an_alarm_and_is_brought_up_to_date_once_it_can() {
+fn no_input_is_acknowledged_until_a_log_that_cannot_be_written_is_up_to_date_again() {
     let mut site = Site::start(&rovers(4));
     fs::remove_file(log_of(&site)).unwrap();
     fs::create_dir_all(log_of(&site).join("in the way")).unwrap();
-    site.add(0, 5, "k");
+    assert_eq!(problem(site.offer(0, 5, Some("k"))), "not-saved");
     site.start_stations([0]);
     await_alarm(&site.client(0), "own-entry is not up to date");
+    assert_eq!(problem(site.offer(0, 5, Some("k"))), "not-saved");
     fs::remove_dir_all(log_of(&site)).unwrap();
-    wait_until(|| {
-        site.offer(0, 0, None).unwrap();
-        site.status(0).alarms.is_empty()
-    });
+    wait_until(|| site.offer(0, 5, Some("k")).is_ok() && site.status(0).alarms.is_empty());
     site.lose_store(0);
     assert!(site.offer(0, 5, Some("k")).unwrap().repeat);
 }

@@ -75,6 +75,7 @@ impl Inquiry {
                     is_sure &= own.is_within_horizon(input.since)
                         || own.member.is_some_and(|it| it.covers(input.since));
                 }
+                Some(input) if !input.is_dropped() => return Ok(Some(true)),
                 Some(_) => {}
                 None => is_sure &= !log.is_within_horizon(since) || log.has_lost_no_key(),
             }

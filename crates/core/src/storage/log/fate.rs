@@ -171,7 +171,7 @@ impl Inquiry {
         if let Fate::Lost { .. } = fate {
             receipt.forget_lacking();
             let twin = (receipt.key).map_or(Ok(None), |it| self.keeper.log.find(it, store))?;
-            let twin = twin.map(|it| it.1).filter(|it| it.state == State::Held);
+            let twin = twin.map(|it| it.1).filter(|it| !it.is_dropped());
             resend = Some(self.keeper.after_loss(&receipt, twin.map(|it| it.since)));
         }
         Ok(Tracked {
@@ -211,7 +211,7 @@ impl Inquiry {
                 return Ok(Some((it.state, it.due)));
             }
             // An earlier taking speaks for it only while it is held, and the receipt keeps its marks.
-            Some(it) if it.state == State::Held => {
+            Some(it) if !it.is_dropped() => {
                 receipt.mark(self.keeper.standing.writer(), true);
                 return Ok(Some((it.state, self.due_of_twin(&it, receipt.first_run))));
             }
@@ -267,6 +267,10 @@ impl Inquiry {
         let (log, first_run) = (&self.keeper.log, receipt.first_run);
         match state {
             Some((State::Held, due)) => return self.of_held(due, store),
+            Some((State::Counted { run }, _)) if Some(run) <= log.row.run => {
+                return Ok(Fate::Counted { run });
+            }
+            Some((State::Counted { .. }, _)) => return Ok(self.waiting(Vec::new())),
             Some((State::Dropped { run, is_void, .. }, _)) if is_void && run < self.open_run => {
                 return Ok(Fate::Lost { run });
             }

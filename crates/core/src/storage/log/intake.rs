@@ -130,8 +130,8 @@ impl Keeper {
     ) -> Option<Result<Ack, Refusal>> {
         let change = input.resolve(&self.log.fields).map(|it| it.1);
         let is_replaced = Some(known.told.min(known.due)) <= input.replaces;
-        // The horizon then tells whether a row may have it.
-        let follows_loss = input.replaces.is_some();
+        // If the loss is dated, the horizon tells whether a row may have any sending.
+        let follows_loss = is_replaced || input.replaces.and(input.unanswered).is_some();
         // A client that began after this one was taken may have sent its own elsewhere until now.
         let later = input.unanswered.filter(|&it| it > known.due);
         let receipt = Receipt {
@@ -144,7 +144,7 @@ impl Keeper {
             }
             // This log may be a backup from before the loss. Its next commit tells.
             State::Held if is_replaced && Some(known.due) > self.log.row.run => Err(Refusal::Busy),
-            State::Held => Ok(Ack::new(self.receipt(known, receipt), true)),
+            State::Held | State::Counted { .. } => Ok(Ack::new(self.receipt(known, receipt), true)),
             State::Dropped { is_void, .. } if is_void || follows_loss => return None,
             State::Dropped { .. } => Err(Refusal::Unsettled),
         })
@@ -253,12 +253,18 @@ impl Keeper {
             due: run,
             state: State::Held,
         };
-        if let Some(since) = since {
-            // Its client was told that it is lost, and now nobody can tell. Someone has to see to that.
-            if input.replaces.is_some() && dropped.is_none() && self.log.is_within_horizon(since) {
+        let is_in_doubt = |lost| match since {
+            Some(since) => self.log.is_within_horizon(since),
+            None => screened.dropped.is_none() && self.has_changed_hands(lost, dropped),
+        };
+        // Its client was told that it is lost, and now nobody can tell. Someone has to see to that.
+        if input.replaces.is_some_and(is_in_doubt) {
+            if dropped.is_none() {
                 self.log.append_listed(logged, edit);
-                return Err(Refusal::Unsettled);
             }
+            return Err(Refusal::Unsettled);
+        }
+        if let Some(since) = since {
             self.check_earlier_sendings(input, since, now)?;
         }
         // Hardware of an earlier epoch may still be counted. It would take the lost input's receipt for
@@ -308,6 +314,17 @@ impl Keeper {
         };
         receipt.clues.seen = seen;
         Ok(Ack::new(self.receipt(&logged, receipt), false))
+    }
+
+    /// Whether other hardware may have written the row after run `lost`. A client that does not date a loss
+    /// vouches that no other client has its key, but that hardware's operator may have sent it again.
+    fn has_changed_hands(&self, lost: Run, dropped: Option<&Logged>) -> bool {
+        let mut gaps = self.log.gaps.iter().filter(|it| it.row.run > Some(lost));
+        gaps.any(|gap| {
+            gap.is_handover
+                || gap.row.epoch < self.fleet.joined(self.id)
+                || dropped.is_some_and(|it| it.since.epoch < gap.row.epoch)
+        })
     }
 
     /// Refuses an `input` that was first sent at `since`, if a row may have it, or later hardware may. A

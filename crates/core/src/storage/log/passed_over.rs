@@ -9,7 +9,7 @@ use crate::storage::store::{encode, load};
 use crate::{MemoryStore, Record, Store, StoreError, Time, Write, index_of};
 
 /// The records by which the `taken` log lists the uncounted inputs that only the `other` has. They are
-/// dropped, and not entered, since the taken log may have called them lost.
+/// dropped, and not entered, since the taken log may have called them lost. It keeps the counted ones' keys.
 pub fn list_passed_over(taken: &dyn Store, other: &dyn Store) -> Result<Write, StoreError> {
     let head = |store| load::<(Lineage, Log)>(store, Record::Log);
     let mut write = Write::new();
@@ -27,16 +27,18 @@ pub fn list_passed_over(taken: &dyn Store, other: &dyn Store) -> Result<Write, S
         if input.due > next_run {
             (input.due, input.given.run, input.since) = (next_run, 0, Stamp::default());
         }
-        input.state = State::Dropped {
-            run,
-            is_void: matches!(input.state, State::Dropped { is_void: true, .. }),
-            is_settled: false,
-        };
+        if !matches!(input.state, State::Counted { .. }) {
+            input.state = State::Dropped {
+                run,
+                is_void: input.is_void(),
+                is_settled: false,
+            };
+            log.list(log.len, run);
+        }
         let session = Session::of_one(input.number, log.len);
         let record = encode(Record::Input(log.len), &input);
         write.extend(index_of(&record).inspect(|_| log.keys += 1));
         write.extend([record, encode(Record::Session(session.id), &session)]);
-        log.list(log.len, run);
         log.len += 1;
     }
     if !write.is_empty() {
@@ -53,19 +55,18 @@ impl Lineage {
 }
 
 impl Log {
-    /// Its pending and listed inputs that the `taken` log knows by neither number nor key, latest first.
+    /// Its pending, listed and keyed inputs that the `taken` log knows by neither number nor key, latest
+    /// first. Those that a run has are [`State::Counted`].
     fn unknown_to(
         &self,
         store: &dyn Store,
         (taken, taken_store): (&Log, &dyn Store),
     ) -> Result<Vec<Logged>, StoreError> {
         let listed_from = self.dropped_places.clone().next();
-        let first = self
-            .first_pending(store)?
-            .min(listed_from.unwrap_or(self.len));
+        let first = self.kept_from.min(listed_from.unwrap_or(self.len));
         let (sums, mut unknown) = (self.sums(store)?, Vec::new());
         for place in (first..self.len).rev() {
-            let Some(input) = self.get(place, store)? else {
+            let Some(mut input) = self.get(place, store)? else {
                 continue;
             };
             // A sum has a number that no other log has, and stands for inputs of earlier sessions.
@@ -82,12 +83,24 @@ impl Log {
             }
             let is_known = twin.is_some()
                 || (key.map_or(Ok(None), |it| taken.find(it, taken_store))?).is_some();
-            let is_in = |gap: &Gap| {
+            let is_in = |gap: &&Gap| {
                 self.has(gap.row) && Some(input.due) <= gap.row.run
-                    || self.was_owners(*gap, (place, &input))
+                    || self.was_owners(**gap, (place, &input))
             };
-            let is_counted = Some(input.due) <= self.row.run || taken.gaps.iter().any(is_in);
-            if !is_known && (input.is_listed() || input.state == State::Held && !is_counted) {
+            let mut own_rows = self.last_rows.iter().copied().chain(self.row.run);
+            let counted_in = match Some(input.due) <= self.row.run {
+                true => own_rows.find(|&it| it >= input.due),
+                false => taken.gaps.iter().find(is_in).and_then(|it| it.row.run),
+            };
+            if let (State::Held, Some(run)) = (input.state, counted_in) {
+                input.state = State::Counted { run };
+            }
+            let is_wanted = match input.state {
+                State::Held => true,
+                State::Dropped { is_settled, .. } => !is_settled,
+                State::Counted { .. } => key.is_some(),
+            };
+            if is_wanted && !is_known {
                 unknown.push(input);
             }
         }

@@ -69,6 +69,11 @@ pub enum State {
         /// Whether it has been sent again or given up, and so is no longer listed.
         is_settled: bool,
     },
+    /// The log's other copy had it counted, and this one keeps only its key and its number.
+    Counted {
+        /// A run that has it.
+        run: Run,
+    },
 }
 
 /// When an input was first acknowledged.
@@ -318,7 +323,7 @@ impl Log {
     ) -> Result<(), StoreError> {
         // Only what a saved horizon covers is erased, since this write may land and be told as failed.
         for place in self.erased_to..self.kept_from {
-            if let Some(logged) = self.get(place, edit)?.filter(|it| it.state == State::Held) {
+            if let Some(logged) = self.get(place, edit)?.filter(|it| !it.is_dropped()) {
                 edit.erase(Record::Input(place));
                 if let Some(key) = logged.key.hash().map(Record::Key)
                     && load(edit, key)? == Some(place)
@@ -330,7 +335,7 @@ impl Log {
         self.erased_to = self.kept_from;
         let end = self.len.saturating_sub(kept);
         for place in self.keyless_from..end.min(self.keyless_from + most) {
-            if let Some(logged) = self.get(place, edit)?.filter(|it| it.state == State::Held) {
+            if let Some(logged) = self.get(place, edit)?.filter(|it| !it.is_dropped()) {
                 if logged.due >= before || Some(logged.due) > self.row.run {
                     break;
                 } else if logged.key == Key::None {
@@ -343,7 +348,7 @@ impl Log {
             if let Some(logged) = self.get(place, edit)?.filter(|it| it.key != Key::None) {
                 if self.keys <= kept {
                     break;
-                } else if logged.state == State::Held {
+                } else if !logged.is_dropped() {
                     let (epoch, run) = (logged.since.epoch, logged.due);
                     self.raise_horizon(Stamp { epoch, run });
                 }
@@ -356,6 +361,10 @@ impl Log {
 }
 
 impl Logged {
+    pub(crate) fn is_dropped(&self) -> bool {
+        matches!(self.state, State::Dropped { .. })
+    }
+
     pub(crate) fn is_void(&self) -> bool {
         matches!(self.state, State::Dropped { is_void: true, .. })
     }

@@ -72,14 +72,12 @@ impl Input {
         self.receipt.as_ref().filter(|_| self.replaces.is_none())
     }
 
-    /// The earliest sending that a row may have, if there was one before `now`. Whoever else has heard
-    /// of a loss did so after the lost input's first run. A run that is still ahead came from a wrong
-    /// clock, and could have been any.
+    /// The earliest sending that a row may have, if there was one before `now`. A run that is still
+    /// ahead came from a wrong clock, and could have been any.
     pub(super) fn since(&self, now: Stamp) -> Option<Stamp> {
         self.key.as_ref()?;
-        let after_loss = self.replaces.map(|it| it.saturating_add(1).min(now.run));
         let epoch = self.epoch.unwrap_or(0);
-        let told = (self.unanswered.or(after_loss)).map(|run| Stamp { epoch, run });
+        let told = self.unanswered.map(|run| Stamp { epoch, run });
         let since = self.resumed().map(Receipt::since).or(told)?;
         Some(if since.run > now.run {
             Stamp::default()

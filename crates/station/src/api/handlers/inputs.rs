@@ -56,7 +56,17 @@ impl Handlers {
             let input = input.await_proof(|field| state.is_field_unproven(field));
             (state.node).submit_screened(ticket, input.shut_out_from(first_run));
         });
-        self.saved(ticket).await
+        let response = self.saved(ticket).await?;
+        // With one copy of the log, a lost store would lose the input.
+        let Some(error) = self.shared.store.log_error() else {
+            return Ok(response);
+        };
+        // A repeat writes nothing, and only a write tries that copy again.
+        self.shared.update(|state| state.node.save_orders());
+        Err(Cause::NotSaved.because(format!(
+            "{}. identity/own-entry: {error}",
+            Refusal::NotSaved
+        )))
     }
 
     pub(super) async fn settle(&self, settlement: Settlement) -> Answer {
