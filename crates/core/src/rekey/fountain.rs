@@ -13,6 +13,7 @@ use raptorq::{
 
 use super::polynomial;
 use crate::basics::IS_SMALL;
+use crate::wire::pieces::{PIECE_LEN, Piece};
 
 /// The longest announcement.
 pub const MAX_ANNOUNCEMENT_LEN: usize = u16::MAX as usize;
@@ -20,12 +21,6 @@ pub const MAX_ANNOUNCEMENT_LEN: usize = u16::MAX as usize;
 /// One that is no longer is a [`polynomial`], whose work grows with the square of the length. Any other is
 /// in RaptorQ, whose decoder takes 80 times the length in memory, which no microcontroller has.
 const LONGEST_POLYNOMIAL: u16 = 8 << 10;
-
-/// Pieces are small, so that frames of any length are filled with whole ones.
-pub(super) const PIECE_LEN: usize = 14;
-
-/// A piece as it is sent: its number, and then its bytes.
-pub(super) type Piece = [u8; 2 + PIECE_LEN];
 
 /// With one piece more than the announcement fills, RaptorQ fails once in 10,000 times.
 const EXTRA_PIECES: usize = 1;

@@ -1,10 +1,10 @@
 //! What a courier's frame says before its payload.
 
 use super::Serial;
+use crate::wire::pieces::HEADER_LEN;
 
 /// Random bytes come first, to keep apart two senders' frames of one slot.
-const RANDOM_LEN: usize = 5;
-pub(super) const HEADER_LEN: usize = RANDOM_LEN + 11;
+const RANDOM_LEN: usize = HEADER_LEN - 11;
 
 #[derive(Clone, Copy)]
 pub(super) struct Header {

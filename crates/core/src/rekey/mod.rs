@@ -23,13 +23,13 @@ pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
-use self::fountain::{PIECE_LEN, Piece};
-use self::header::{Content, HEADER_LEN, Header};
+use self::header::{Content, Header};
 use self::inbox::Inbox;
 use self::roll::Roll;
 use crate::crypto::keys::Key;
 use crate::crypto::seal::{Cipher, fill};
 use crate::fleet::cells::ANNOUNCEMENT_LEN;
+use crate::wire::pieces::pieces_in;
 use crate::{Keys, PhaseKind, Run, Slot, StationId, TAG_LEN, Timing};
 
 /// Of the frames that go to the next epoch, one in this many carries the roll.
@@ -425,16 +425,6 @@ fn open(cipher: &Cipher, nonce: u64, frame: &[u8]) -> Option<(Header, Vec<u8>)> 
     let mut frame = frame.to_vec();
     let (header, payload) = cipher.open(nonce, &mut frame)?.split_first_chunk()?;
     Some((Header::read(header)?, payload.into()))
-}
-
-/// The pieces that a frame of this length holds.
-fn pieces_in(frame_len: usize) -> usize {
-    frame_len.saturating_sub(HEADER_LEN + TAG_LEN) / size_of::<Piece>()
-}
-
-/// The bytes of an announcement that a frame of this length brings.
-pub(crate) fn announced_in(frame_len: usize) -> usize {
-    pieces_in(frame_len) * PIECE_LEN
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@
 use alloc::vec::Vec;
 use core::array;
 
-use super::fountain::PIECE_LEN;
+use crate::wire::pieces::PIECE_LEN;
 
 const LANES: usize = PIECE_LEN / 2;
 

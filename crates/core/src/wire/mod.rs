@@ -5,6 +5,7 @@ pub(crate) mod blob;
 pub(crate) mod column;
 pub(crate) mod echelon;
 pub(crate) mod mix;
+pub(crate) mod pieces;
 
 /// The bytes of a frame that are its tag.
 pub const TAG_LEN: usize = 16;

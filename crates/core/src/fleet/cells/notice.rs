@@ -5,7 +5,7 @@
 
 use super::{Load, Shape};
 use crate::TAG_LEN;
-use crate::rekey::announced_in;
+use crate::wire::pieces::announced_in;
 
 /// The body of a frame in the least notice, in which only listeners speak.
 const LEAST_LEN: usize = 112;
