@@ -6,7 +6,7 @@
 
 **Cause.** Only the store knew of a withdrawal. A copied folder left the quorums, but trusted its outbox. The log knew an order's place only under the run that its client named, and a new log gave the first place of a period to whichever order came first.
 
-**Fix.** The log, which outlives the store, marks the last 64 withdrawals in a spare bit of their places. It forgets the earliest given first, so it knows which orders it can no longer answer for, and calls those `unknown`. A copy calls its open orders `unknown` at its first start, and only then. The log finds an order by its id alone. A log that may lack earlier orders numbers new ones from 512, and resent ones from 0.
+**Fix.** The log, which outlives the store, marks the last 64 withdrawals in a spare bit of their places. It forgets the earliest given first, so it knows which orders it can no longer answer for, and calls those `unknown`. A start gives it those that an earlier release left in the outbox, which an independent test of the fix found missing. A copy calls its open orders `unknown` at its first start, and only then. The log finds an order by its id alone. A log that may lack earlier orders numbers new ones from 512, and resent ones from 0.
 
 **Tests.** In `crates/station/tests/station/orders.rs`: `no_withdrawn_order_comes_back_…`, `a_copied_folder_offers_only_…` and `an_order_that_is_sent_again_stays_before_a_later_one`.
 

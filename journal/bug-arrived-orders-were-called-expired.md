@@ -6,7 +6,9 @@
 
 **Cause.** The book keeps 64 receipts, and a motion that is short of room keeps fewer. The rest were dropped with no sign. And an order expired by the clock alone, whether or not its sender had seen the run that held its receipt.
 
-**Fix.** Orders that one run carries from one sender to one addressee arrive together, so when receipts are short of room, one stands for them all. If others must still go, the book keeps a mark with the last run that it has forgotten. A sender that comes back after an order's last run, and finds that mark, says `unknown`. An order that is known to have been carried stays `carried` until its sender commits a later run.
+**Fix.** Orders that one run carries from one sender to one addressee arrive together, so when receipts are short of room, one stands for them all. Whenever any goes, the book keeps a mark with the last run that it has forgotten. A sender that comes back after an order's last run, and finds that mark, says `unknown`. An order that is known to have been carried stays `carried` until its sender commits a later run.
+
+The first fix left no mark for a receipt that another stood for. An independent test showed that a sender which dies in the carrying run does not know which orders went together, and still said `expired`.
 
 Raising the 64 was rejected, since a short motion drops receipts however many the book may hold.
 

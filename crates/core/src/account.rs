@@ -87,6 +87,7 @@ impl Account {
         let returns = Vec::from_iter(lineage.went_back.iter().copied().skip(head.version.returns));
         let taken_back = returns.iter().map(|&it| fleet.timing().first_open_run(it));
         let mut outbox = Outbox::load(store)?;
+        outbox.note_withdrawals(&mut lineage);
         (returns.iter()).for_each(|it| outbox.go_back(it.next_run(), 0, &mut lineage));
         let mut saver = Saver::new(keeper, head, lineage);
         saver.take_back_from(taken_back.min());

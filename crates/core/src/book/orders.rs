@@ -228,16 +228,17 @@ pub(super) fn confirm(
         let is_known = committed(it.from) > run && entries.iter().any(is_owner);
         it.unconfirmed.is_some() && !is_known && fleet.is_rover(it.from)
     });
-    let has_twin =
-        |all: &[Dispatch], at: usize| all[at + 1..].iter().any(|it| it.trip() == all[at].trip());
-    while dispatches.len() > MAX_RECEIPTS
-        && let Some(at) = (0..dispatches.len()).find(|&at| has_twin(dispatches, at))
-    {
-        dispatches.remove(at);
-    }
     if dispatches.len() > MAX_RECEIPTS {
-        let excess = dispatches.len() + 1 - MAX_RECEIPTS;
-        forget(dispatches, |at, _| at < excess);
+        let has_twin = |at: usize| {
+            dispatches[at + 1..]
+                .iter()
+                .any(|it| it.trip() == dispatches[at].trip())
+        };
+        let mut places = Vec::from_iter(0..dispatches.len());
+        places.sort_by_key(|&at| (dispatches[at].from != FORGOTTEN, !has_twin(at)));
+        // A sender that missed the carrying run cannot tell twins, so those leave the sign too.
+        places.truncate(dispatches.len() + 1 - MAX_RECEIPTS);
+        forget(dispatches, |at, _| places.contains(&at));
     }
 }
 

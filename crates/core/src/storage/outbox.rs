@@ -328,6 +328,17 @@ impl Outbox {
         }
     }
 
+    /// Gives the log the withdrawals from before it kept any.
+    pub fn note_withdrawals(&self, lineage: &mut Lineage) {
+        let withdrawn = self
+            .ended
+            .iter()
+            .filter(|it| it.fate == OrderFate::Withdrawn);
+        if !withdrawn.clone().any(|it| lineage.was_withdrawn(it.id)) {
+            withdrawn.for_each(|it| lineage.note_withdrawal(it.id, it.span.map_or(0, |it| it.0)));
+        }
+    }
+
     /// Gives up the orders that a later disk has offered to the runs `through` this one. Returns whether
     /// there are any.
     pub fn doubt(&mut self, through: Option<Run>) -> bool {
@@ -381,4 +392,23 @@ impl Summary {
 
 fn is_past(letter: &Letter, run: Run) -> bool {
     letter.last_run.is_some_and(|last| last < run)
+}
+
+#[test]
+fn a_log_that_kept_no_withdrawals_takes_those_of_the_outbox() {
+    let ids = ["withdrawn", "expired"].map(OrderId::of_key);
+    let (mut outbox, mut lineage) = (Outbox::default(), Lineage::default());
+    for (id, fate) in ids
+        .into_iter()
+        .zip([OrderFate::Withdrawn, OrderFate::Expired])
+    {
+        outbox.remember(Summary {
+            id,
+            content: [0; 8],
+            fate,
+            span: Some((3, None)),
+        });
+    }
+    outbox.note_withdrawals(&mut lineage);
+    assert_eq!(ids.map(|id| lineage.was_withdrawn(id)), [true, false]);
 }

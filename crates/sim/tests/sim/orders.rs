@@ -463,7 +463,7 @@ fn an_order_is_not_called_expired_while_its_withdrawal_waits_for_the_disk() {
 }
 
 /// Three rovers each have 25 orders carried, and are then away until the last run of those is long past.
-fn fates_after_75_receipts(to: impl Fn(StationId) -> StationId) -> Vec<OrderFate> {
+fn fates_after_75_receipts(commits: bool, to: impl Fn(StationId) -> StationId) -> Vec<OrderFate> {
     let mut sim = fleet(40, "census orders");
     for (id, index) in (0..3).flat_map(|id| (0..25).map(move |index| (id, index))) {
         let sent = Order {
@@ -472,6 +472,10 @@ fn fates_after_75_receipts(to: impl Fn(StationId) -> StationId) -> Vec<OrderFate
         };
         sim.order(id, sent).unwrap();
         if index == 24 {
+            if !commits {
+                play_until_decided(&mut sim);
+                sim.crash(id);
+            }
             assert_eq!(play(&mut sim)["orders"].as_array().unwrap().len(), 25);
             sim.crash(id);
         }
@@ -486,18 +490,25 @@ fn fates_after_75_receipts(to: impl Fn(StationId) -> StationId) -> Vec<OrderFate
 fn an_order_whose_receipt_had_no_room_is_not_called_expired() {
     let is_delivered = |it: &&OrderFate| matches!(it, OrderFate::Delivered { .. });
     assert_eq!(
-        fates_after_75_receipts(|_| 10)
+        fates_after_75_receipts(true, |_| 10)
             .iter()
             .filter(is_delivered)
             .count(),
         75
     );
-    let fates = fates_after_75_receipts(|index| 10 + index);
+    let fates = fates_after_75_receipts(true, |index| 10 + index);
     let unknown = fates.iter().filter(|&&it| it == OrderFate::Unknown).count();
     assert_eq!(
         (fates.iter().filter(is_delivered).count(), unknown),
         (63, 12)
     );
+}
+
+#[test]
+fn nor_is_one_whose_sender_died_in_the_run_that_carried_it() {
+    let fates = fates_after_75_receipts(false, |_| 10);
+    let unknown = fates.iter().filter(|&&it| it == OrderFate::Unknown).count();
+    assert_eq!((unknown, fates.contains(&OrderFate::Expired)), (12, false));
 }
 
 #[test]
