@@ -137,3 +137,28 @@ fn rovers_on_apertures_keep_their_ground_until_a_move_is_repeated() {
     let repeat = fleet.move_to("1200,0\n1800,0");
     assert_eq!(lines(&repeat), lines(&change)[1..]);
 }
+
+#[test]
+fn a_second_survey_still_asks_for_the_moves_of_the_first() {
+    let fleet = on_a_floor(1_500.0, &[]);
+    let scenario = fleet.scenario();
+    let listeners = (0..)
+        .zip(&scenario.stations)
+        .filter(|it| it.1.colour.is_some());
+    let survey = |count: usize, off_m: f64| {
+        let strays = listeners.clone().skip(4).take(count);
+        let rows = strays
+            .map(|(id, it): (u16, _)| format!("{id},{},{}\n", it.place.x_m, it.place.y_m + off_m));
+        fleet.dir.write(
+            "built.csv",
+            &format!("id,x_m,y_m\n{}", String::from_iter(rows)),
+        );
+        fleet.change("move fleet --built built.csv")["crew"].to_string()
+    };
+    assert!(survey(4, 260.0).contains("Move 4"));
+    let second = survey(1, 0.0);
+    assert!(
+        second.contains("Move 3") && !second.contains("Add"),
+        "{second}"
+    );
+}

@@ -280,7 +280,11 @@ impl Change {
                 }
             }
             Change::Move { to, .. } => {
-                crew = to.lay_fence(&mut survey, &last.roster, &self.target().via)?
+                crew = to.lay_fence(
+                    &mut survey,
+                    &last.roster,
+                    [&self.target().fleet, &self.target().via],
+                )?
             }
         }
         let Survey {

@@ -8,6 +8,7 @@ use quiet_mesh_plan::{CrewWork, ENOUGH_COUNTED, grown_in_use, served_share};
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::{Folder, Roster};
 
+use super::errands::Errands;
 use crate::commands::arguments::metres;
 use crate::commands::plan::fence_text::crew_lines;
 
@@ -44,7 +45,7 @@ impl NewGround {
         &self,
         survey: &mut Survey,
         last: &Roster,
-        via: &Path,
+        [home, via]: [&Path; 2],
     ) -> Result<Vec<String>> {
         let (mut crew, before) = (Vec::new(), survey.scenario.stations.clone());
         for &id in &last.retired {
@@ -56,7 +57,10 @@ impl NewGround {
         }
         if let Some(path) = &self.built {
             survey.take_built(path, None)?;
-            crew = crew_lines(&CrewWork::to_mend(&before, &survey.scenario)?);
+            let errands = Errands::open(home)?;
+            let work = CrewWork::to_mend(&errands.done(&before), &survey.scenario)?;
+            errands.add(&work, &survey.scenario)?;
+            crew = crew_lines(&work);
         }
         if let Some(path) = &self.ground {
             let old = survey.scenario.clone();

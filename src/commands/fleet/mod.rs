@@ -1,6 +1,7 @@
 //! The commands that make a fleet's keys and carry them to its stations.
 
 mod changes;
+mod errands;
 mod field;
 mod ground;
 mod issue;
