@@ -6,7 +6,7 @@
 
 **Fix.** Before it takes a new order, the station asks its radio for the time, and waits until the node has reached that run. With no answer in 10 s it refuses with `no-time-lock`, which clients retry. A repeat of an order that it has needs no clock, and is answered at once.
 
-Inputs are many, so the station asks only when the computer's clock says that the next run of a real clock is due. On a virtual clock it does not ask. An early first run loses nothing there, since the runs between list the rover as excluded.
+Inputs are many, so the station asks only when the computer's clock says that the next run of a real clock is due. After a start between two runs that is a period after its first reading, since asking for every input would slow a rover that has just woken. On a virtual clock it does not ask. An early first run loses nothing there, since the runs between list the rover as excluded.
 
 An alarm says when a real clock has been in one run for two periods and 10 s.
 

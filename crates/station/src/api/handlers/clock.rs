@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
+use quiet_mesh_core::Run;
 use tokio::time::{sleep, timeout};
 
 use super::Handlers;
@@ -37,7 +38,7 @@ impl Handlers {
 
     /// The same, but only if by the computer's clock a later run is due. Inputs are many.
     pub(super) async fn confirm_run_if_due(&self) -> Result<(), Failure> {
-        let is_due = is_next_run_due(&self.shared.lock());
+        let is_due = is_next_run_due(&self.shared.lock(), self.run_seen.get());
         match is_due {
             true => self.confirm_run().await,
             false => Ok(()),
@@ -65,8 +66,12 @@ fn period(state: &State) -> Duration {
     Duration::from_nanos(state.identity.fleet.timing().period_ns)
 }
 
-fn is_next_run_due(state: &State) -> bool {
-    let age = |at| Duration::try_from(Timestamp::now().duration_since(at));
-    let is_recent = |at| age(at).is_ok_and(|it| it < period(state));
-    !state.clock_waits && !state.run_start.is_some_and(|it| is_recent(it.at))
+fn is_next_run_due(state: &State, run_seen: Option<(Run, Instant)>) -> bool {
+    let timed = state.run_start;
+    let age = match run_seen {
+        // A station that has started between two runs knows no earlier moment of the period.
+        Some((run, since)) if timed.map(|it| it.run) < Some(run) => Some(since.elapsed()),
+        _ => timed.and_then(|it| Timestamp::now().duration_since(it.at).try_into().ok()),
+    };
+    !state.clock_waits && age.is_none_or(|it| it >= period(state))
 }
