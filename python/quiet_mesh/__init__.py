@@ -15,15 +15,17 @@ import time
 import warnings
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from pathlib import Path
 from threading import Lock
 from typing import Any
 from urllib.parse import urlencode
 
+from .notes import Line, Note, first_sending
+
 Json = dict[str, Any]
+_NOTE_ERRORS = (OSError, RuntimeError, sqlite3.Error)
 
 
 class Refused(Exception):
@@ -80,7 +82,9 @@ class _Call:
     body: Json
     # What to ask for an input's fate with. While it is empty, the input is to be sent.
     query: Json = field(default_factory=dict)
-    has_noted: bool = False
+    # How many of its key's lines it has seen in the notes, and whether it has yet to add one.
+    noted: int = 0
+    must_note: bool = True
     lock: Lock = field(default_factory=Lock)
 
 
@@ -150,6 +154,7 @@ class Station(Sender):
         query.update(receipt=fate["receipt"], known_exclusions=len(fate.get("excluded_from", [])))
         if fate["fate"] == "lost":
             query.clear()
+            call.must_note = True
             body.update(fate.get("resend") or {"unanswered": None, "epoch": None})
             first_run, was_acknowledged, _ = fate["receipt"].partition("-")
             body["replaces"] = int(first_run.partition(".")[0])
@@ -178,33 +183,36 @@ class Station(Sender):
                 return refusal.receipt or str(sent.get("unanswered", 0))
             if refusal.error != "not-saved" and "unanswered" not in sent:
                 del body["unanswered"], body["epoch"]
+                # A repeat of an input that came too late must keep its date.
+                if not refusal.retry and refusal.error != "superseded":
+                    call.must_note = True
+                    with suppress(*_NOTE_ERRORS):
+                        self._note_of(status, call).append(None, only_after=call.noted)
             raise
         if self.on_saved:
             self.on_saved(ack)
         return str(ack["receipt"])
 
     def _note(self, status: Json, resend: Json, call: _Call) -> Json:
-        """Notes a key. Returns what its first sending knew, if another call has the key too."""
-        name = json.dumps([status["fleet"], status["station"], call.body["key"]])
+        """Notes a key. Returns what its first sending knew, if another call has sent it since."""
+        lines: list[Line] = []
+        unknown: Json = {}
+        added = 0
         try:
-            with closing(self._open_notes()) as keys, keys:
-                first = _note_in(keys, name, None if call.has_noted else resend)
-        except (OSError, RuntimeError, sqlite3.Error) as error:
+            lines = (note := self._note_of(status, call)).read()
+            if call.must_note:
+                lines, added = note.append(resend), 1
+        except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
-            first = {} if call.has_noted else {"unanswered": 0, "epoch": 0}
-        call.has_noted = True
-        return first
+            if call.must_note and "replaces" not in call.body:
+                unknown = {"unanswered": 0, "epoch": 0}
+                unknown |= {"date": "0"} if call.body.get("add", 0) < 0 else {}
+        first = first_sending(lines) if len(lines) > call.noted else {}
+        call.noted, call.must_note = len(lines) + added, False
+        return first or unknown
 
-    def _open_notes(self) -> sqlite3.Connection:
-        home = os.environ.get("XDG_STATE_HOME") or "~/.local/state"
-        folder = Path(self.state or f"{home}/quiet-mesh").expanduser()
-        folder.mkdir(0o700, parents=True, exist_ok=True)
-        path = folder / "keys.sqlite"
-        # This opens no file that is there, which would drop the locks of other threads.
-        path.touch(0o600)
-        if (found := path.stat()).st_mode & 0o007 and found.st_uid == os.geteuid():
-            path.chmod(0o600)
-        return sqlite3.connect(path, timeout=60)
+    def _note_of(self, status: Json, call: _Call) -> Note:
+        return Note(self.state, status["fleet"], status["station"], call.body["key"])
 
     def _order(self, body: Json) -> Json | None:
         report = self.call("/v1/orders", body)

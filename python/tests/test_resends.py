@@ -4,8 +4,10 @@ Each call is a new process, or as good as one. `submit` stands for the Rust clie
 """
 
 import json
+import sqlite3
 import subprocess
 from collections.abc import Callable
+from contextlib import closing
 
 import pytest
 from conftest import PROGRAM, Camp, until
@@ -125,3 +127,43 @@ def test_a_correction_that_got_busy_stays_in_its_season(camp: Camp, senders: Sen
     camp.stations(0)
     camp.run(f"submit {ROVER} --add 50")
     assert (senders.last_word(correction), camp.play(2)["sum"]) == ("refused", 50)
+
+
+def recover_from_a_lost_log(camp: Camp) -> None:
+    camp.play()
+    restart(camp, loses_log=True)
+    camp.play(2)
+    camp.report(camp.last_run)
+
+
+def test_the_clients_share_their_notes_of_what_was_taken_and_refused(camp: Camp) -> None:
+    clients = [Senders(camp, Submit), Senders(camp, lambda: Station(ROVER, 0.3))]
+
+    def add(client: int, amount: int, key: str, field: str = "tally") -> str:
+        senders = clients[client]
+        return senders.last_word(senders.attempt(lambda it: it.add(amount, key=key, field=field)))
+
+    drawn = json.loads(camp.run(f"submit {ROVER} --add 100 --json"))["key"]
+    for it in range(2):
+        assert add(it, 10, f"é {it}") == "counted"
+        assert add(it, 1, f"typo {it}", "taly") == "refused"
+    recover_from_a_lost_log(camp)
+    for it in range(2):
+        assert add(1 - it, 10, f"é {it}") == "unknown"
+        assert add(1 - it, 1, f"typo {it}") == "counted"
+    # The notes can be read, and not added to.
+    line = f'trap "" XFSZ; ulimit -f 0; "$0" submit {ROVER} --add 100 --key {drawn}'
+    subprocess.run(["sh", "-c", line, PROGRAM], capture_output=True, timeout=150, check=False)
+    assert camp.play()["sum"] == 122
+
+
+def test_a_note_of_0_10_0_dates_its_reading(camp: Camp) -> None:
+    camp.play()
+    name = json.dumps([Station(ROVER).call("/v1/status")["fleet"], 0, "older"])
+    with closing(sqlite3.connect("keys.sqlite")) as keys, keys:
+        keys.execute("CREATE TABLE sent (key TEXT PRIMARY KEY, run INTEGER)")
+        keys.execute("INSERT INTO sent VALUES (?, 1)", (name,))
+    camp.run(f"submit {ROVER} --field priority --set 20")
+    senders = Senders(camp, lambda: Station(ROVER, 0.3, state="."))
+    older = senders.attempt(lambda it: it.set("priority", 10, key="older"))
+    assert (senders.last_word(older), value("priority")) == ("refused", 20)

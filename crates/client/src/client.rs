@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Run, Stamp, Time, Tracked};
 use serde::de::DeserializeOwned;
 
-use crate::delivery::Noting;
+use crate::notes::{self, Note, first_sending};
 use crate::{
     Battery, Delivery, Error, FenceReport, MAX_WAIT_S, Pending, Problem, RosterEntry, Rows,
-    RunHistory, RunPage, RunReport, RunStatus, SOCKET, Status, Submission, notes,
+    RunHistory, RunPage, RunReport, RunStatus, SOCKET, Status, Submission,
 };
 
 /// How long a delivery waits before it tries again.
@@ -93,7 +93,8 @@ impl Client {
             delivery.tracked(self.track(receipt, Some(delivery.key()), known, wait)?);
             return Ok(());
         }
-        let now = self.prepare(delivery)?;
+        let status = self.status()?;
+        let now = self.prepare_by(delivery, &status)?;
         match self.submit(delivery.submission()) {
             Ok(ack) => delivery.acknowledged(ack),
             Err(Error::Refused(problem))
@@ -105,6 +106,8 @@ impl Client {
             Err(error) => {
                 if error.may_have_acted() {
                     delivery.unanswered(now.run);
+                } else if frees_key(&error) && delivery.submission().unanswered.is_none() {
+                    self.note_refusal(delivery, &status);
                 }
                 return Err(error);
             }
@@ -114,34 +117,43 @@ impl Client {
 
     /// Readies a delivery for its next sending, which is [now](Self::now). [`Self::advance`] does so itself.
     pub fn prepare(&self, delivery: &mut Delivery) -> Result<Stamp, Error> {
-        let status = self.status()?;
-        self.note(delivery, &status);
-        let now = now_by(&status, delivery.submission().unanswered.is_some())?;
+        self.prepare_by(delivery, &self.status()?)
+    }
+
+    fn prepare_by(&self, delivery: &mut Delivery, status: &Status) -> Result<Stamp, Error> {
+        self.note(delivery, status);
+        let now = now_by(status, delivery.submission().unanswered.is_some())?;
         delivery.sending(now);
-        delivery.date(status.resend);
+        delivery.date(status.resend.clone());
         Ok(now)
     }
 
+    /// Notes the delivery's key, and tells it if another has sent that since it last looked.
     fn note(&self, delivery: &mut Delivery, status: &Status) {
-        let Some(folder) =
-            (self.notes.as_ref()).filter(|_| matches!(delivery.noting, Noting::Due | Noting::Done))
-        else {
-            return;
+        let Some(folder) = &self.notes else { return };
+        let note = Note::of(folder, status, delivery.key());
+        let own = delivery.to_note(status.resend.as_ref());
+        let noting = &mut delivery.noting;
+        let (lines, added) = match own.map(|it| note.append_if(Some(&it), |_| true)) {
+            Some(Ok(earlier)) => (earlier, 1),
+            Some(Err(error)) => {
+                noting.error = Some(format!("{}: {error}", folder.display()));
+                (note.read(), 0)
+            }
+            None => (note.read(), 0),
         };
-        match notes::note(
-            folder,
-            status,
-            delivery.key(),
-            delivery.noting == Noting::Done,
-        ) {
-            Ok(None) if status.resend.is_none() => {}
-            Ok(first) => {
-                delivery.noting = Noting::Done;
-                first.inspect(|it| delivery.may_have_been_sent(it));
-            }
-            Err(error) => {
-                delivery.noting = Noting::Failed(format!("{}: {error}", folder.display()))
-            }
+        let has_news = lines.len() > noting.lines;
+        (noting.lines, noting.is_due) = (lines.len() + added, noting.is_due && added == 0);
+        (first_sending(&lines).filter(|_| has_news)).inspect(|it| delivery.may_have_been_sent(it));
+    }
+
+    /// Frees a key that no station has taken, unless another delivery has come to it.
+    fn note_refusal(&self, delivery: &mut Delivery, status: &Status) {
+        let lines = delivery.noting.lines;
+        if let Some(folder) = self.notes.as_ref().filter(|_| lines > 0) {
+            delivery.noting.is_due = true;
+            // A key that stays noted is only doubted more than it need be.
+            let _ = Note::of(folder, status, delivery.key()).append_if(None, |it| it == lines);
         }
     }
 
@@ -372,4 +384,9 @@ fn now_by(status: &Status, was_sent: bool) -> Result<Stamp, Error> {
     })?;
     let epoch = status.epoch;
     Ok(Stamp { epoch, run })
+}
+
+/// Whether the refusal is final. A repeat of an input that came too late must keep its date.
+fn frees_key(error: &Error) -> bool {
+    matches!(error, Error::Refused(it) if !it.retry && it.error != "superseded")
 }

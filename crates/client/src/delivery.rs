@@ -31,27 +31,28 @@ pub struct Delivery {
     /// What the status gave before that sending.
     #[serde(default)]
     resend: Option<Resend>,
-    #[serde(default)]
+    #[serde(default, rename = "notes")]
     pub(crate) noting: Noting,
 }
 
-/// Whether a delivery's key is in its client's [notes](crate::Client::with_notes).
+/// How a delivery stands with its client's [notes](crate::Client::with_notes).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub(crate) enum Noting {
-    /// The key is random.
-    #[default]
-    Off,
-    Due,
-    Done,
-    Failed(String),
+pub(crate) struct Noting {
+    /// Whether its next sending must be noted.
+    pub is_due: bool,
+    /// How many of its key's lines it has seen.
+    pub lines: usize,
+    pub error: Option<String>,
 }
 
 impl Delivery {
     /// Begins a delivery. A submission with no key gets a random one.
     pub fn new(mut submission: Submission) -> Self {
         let random = || uuid::Uuid::new_v4().simple().to_string();
-        let noting = submission.key.as_ref().map_or(Noting::Off, |_| Noting::Due);
+        let noting = Noting {
+            is_due: submission.key.is_some(),
+            ..Noting::default()
+        };
         submission.key.get_or_insert_with(random);
         Delivery {
             submission,
@@ -117,10 +118,17 @@ impl Delivery {
     /// Why the key could not be [noted](crate::Client::with_notes). Only a [resumed](Self::resume)
     /// delivery can then repeat it safely.
     pub fn unnoted(&self) -> Option<&str> {
-        match &self.noting {
-            Noting::Failed(why) => Some(why),
-            _ => None,
-        }
+        self.noting.error.as_deref()
+    }
+
+    /// What to note before its next sending, for which the status gives `resend`.
+    pub(crate) fn to_note(&self, resend: Option<&Resend>) -> Option<Resend> {
+        let resumed = self.earlier.as_ref().map(|it| Resend {
+            unanswered: it.since().run,
+            epoch: it.since().epoch,
+            date: Some(it.clone()),
+        });
+        resumed.or(resend.cloned()).filter(|_| self.noting.is_due)
     }
 
     /// What to ask for the input's fate with.
@@ -245,10 +253,7 @@ impl Delivery {
                 (resend.map(|it| it.epoch)).filter(|&it| it > 0 && replaced.is_none());
             self.lost = lost.and(Some(receipt)).or(self.lost.take());
             (self.receipt, self.is_held) = (None, false);
-            // Another process may have resumed it.
-            if self.noting == Noting::Off {
-                self.noting = Noting::Due;
-            }
+            self.noting.is_due = true;
         } else {
             self.receipt = Some(receipt);
         }

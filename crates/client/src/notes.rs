@@ -1,10 +1,12 @@
 //! When each key was first sent from this machine, which a rover forgets with its log.
 //!
-//! Keys are spread over 256 files of JSON lines, which are only appended to. A key has one line for
-//! the delivery that first sent it, and a second once any other has taken it up.
+//! The Python client shares these files, and `python/quiet_mesh/notes.py` must read them alike. Keys are
+//! spread over 256 of them, by the last byte of their CRC-32. A delivery appends a line as it first
+//! sends its key, and after each loss: `FLEET/STATION/KEY-IN-HEX`, and a [`Resend`] in JSON. A `null`
+//! in its place says that the station took no earlier sending.
 
-use std::fs::File;
-use std::io::{self, Read, Write};
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use quiet_mesh_core::Resend;
@@ -12,47 +14,62 @@ use quiet_mesh_private::{create_private_folder, open_private};
 
 use crate::Status;
 
-/// The folder in which the user's programs keep their state, and the Python client its notes.
+/// The lines of one key at one station.
+pub(crate) struct Note {
+    path: PathBuf,
+    name: String,
+}
+
+/// The folder in which the user's programs keep their state.
 pub(crate) fn default_folder() -> Option<PathBuf> {
     let named = std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty());
     let in_home = || Some(std::env::home_dir()?.join(".local/state"));
-    Some(
-        named
-            .map(PathBuf::from)
-            .or_else(in_home)?
-            .join("quiet-mesh"),
-    )
+    Some((named.map(PathBuf::from).or_else(in_home))?.join("quiet-mesh"))
 }
 
-/// Notes that a delivery is about to send `key` to the station with this `status`, unless it `has_noted`
-/// that. Returns what the key's first sending knew, if another delivery has the key too.
-pub(crate) fn note(
-    folder: &Path,
-    status: &Status,
-    key: &str,
-    has_noted: bool,
-) -> io::Result<Option<Resend>> {
-    let name = serde_json::to_vec(&(&status.fleet, status.station, key))?;
-    let (name, folder) = (&blake3::hash(&name).to_hex()[..32], folder.join("keys"));
-    create_private_folder(&folder)?;
-    let mut file = open_private(
-        &folder.join(&name[..2]),
-        File::options().read(true).append(true).create(true),
-    )?;
-    file.lock()?;
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
-    // A torn line was never synced, so no sending followed it.
-    let text = String::from_utf8_lossy(&bytes);
-    let lines = text.lines().filter_map(|it| it.strip_prefix(name));
-    let noted: Vec<Resend> = lines.flat_map(serde_json::from_str).collect();
-    let first = noted.first().or(status.resend.as_ref());
-    if let Some(first) = first.filter(|_| !has_noted && noted.len() < 2) {
-        file.write_all(format!("\n{name} {}", serde_json::to_string(first)?).as_bytes())?;
-        file.sync_data()?;
-        if bytes.is_empty() {
-            (folder.ancestors().take(2)).try_for_each(|it| File::open(it)?.sync_all())?;
+/// The earliest sending in `lines` that the station may have taken.
+pub(crate) fn first_sending(lines: &[Option<Resend>]) -> Option<&Resend> {
+    let open = lines.rsplit(Option::is_none).next()?;
+    open.iter().flatten().min_by_key(|it| it.unanswered)
+}
+
+impl Note {
+    pub fn of(folder: &Path, status: &Status, key: &str) -> Self {
+        let hex = String::from_iter(key.bytes().map(|it| format!("{it:02x}")));
+        Note {
+            path: folder.join(format!(
+                "keys/{:02x}",
+                crc32fast::hash(key.as_bytes()) as u8
+            )),
+            name: format!("{}/{}/{hex} ", status.fleet, status.station),
         }
     }
-    Ok((noted.first().cloned()).filter(|_| noted.len() > usize::from(has_noted)))
+
+    /// A torn line is left out. It was never synced, so no sending followed it.
+    pub fn read(&self) -> Vec<Option<Resend>> {
+        let bytes = fs::read(&self.path).unwrap_or_default();
+        let text = String::from_utf8_lossy(&bytes);
+        let lines = text.lines().filter_map(|it| it.strip_prefix(&self.name));
+        lines.flat_map(serde_json::from_str).collect()
+    }
+
+    /// Appends `line` if the number of lines before it `is_right`. Returns those.
+    pub fn append_if(
+        &self,
+        line: Option<&Resend>,
+        is_right: impl FnOnce(usize) -> bool,
+    ) -> io::Result<Vec<Option<Resend>>> {
+        create_private_folder(self.path.parent().expect("it is in a folder"))?;
+        let mut file = open_private(&self.path, File::options().append(true).create(true))?;
+        file.lock()?;
+        let (earlier, is_new) = (self.read(), file.metadata()?.len() == 0);
+        if is_right(earlier.len()) {
+            file.write_all(format!("\n{}{}", self.name, serde_json::to_string(&line)?).as_bytes())?;
+            file.sync_data()?;
+        }
+        for folder in self.path.ancestors().skip(1).take(2).filter(|_| is_new) {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(earlier)
+    }
 }

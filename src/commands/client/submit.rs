@@ -77,7 +77,8 @@ impl Submit {
         };
         let delivery = match self.receipt {
             Some(receipt) => Delivery::resume(submission, receipt),
-            None => Delivery::new(submission),
+            // A random key is printed for a repeat, so it is noted as a chosen one is.
+            None => Delivery::new(Delivery::new(submission).submission().clone()),
         };
         if !has_key {
             remark(format!("offering the input with {}", options(&delivery)));
@@ -90,7 +91,7 @@ impl Submit {
             wait: self.wait,
         };
         (errand.offer(offering)).map_err(|it| advise(it, "not acknowledged", &errand.delivery))?;
-        if let Some(why) = errand.delivery.unnoted() {
+        if let Some(why) = errand.delivery.unnoted().filter(|_| has_key) {
             let options = options(&errand.delivery);
             remark(format!(
                 "warning: cannot note the key in {why}. Set XDG_STATE_HOME, or repeat this only with {options}"

@@ -49,7 +49,7 @@ fn a_correction_that_got_busy_is_taken_later_only_in_its_season() {
 fn a_correction_waits_for_a_new_season_only_if_inputs_that_go_on_cover_it() {
     let mut fleet = Fleet::new();
     fleet.new_season();
-    (fleet.0).play_to(fleet.0.fleet().timing().guard_slot, &mut ());
+    fleet.miss_a_run();
     assert_eq!(fleet.offer(by(-36)), Err(Refusal::SeasonClosed));
     fleet.add(40);
     let mut correction = delivery(by(-36));
@@ -84,6 +84,28 @@ fn two_lost_readings_of_one_run_keep_their_order_across_a_restart() {
         fleet.wipe(Lost);
         fleet.play(2);
         let are_taken = order.map(|it| fleet.offer(readings[it].clone()).is_ok());
+        assert_eq!(are_taken, [true, order[1] == 1]);
+    }
+}
+
+#[test]
+fn two_lost_readings_keep_their_order_though_only_one_was_asked_after_on_a_proven_clock() {
+    for order in [[0, 1], [1, 0]] {
+        let mut fleet = Fleet::new();
+        fleet.0.crash(X);
+        fleet.play(5);
+        fleet.restart(X);
+        let readings = [10, 20].map(|it| priority(it).key(it.to_string()));
+        let mut receipts = readings.clone().map(|it| fleet.offer(it).unwrap().receipt);
+        fleet.0[X].node.prove_clock(5);
+        fleet.track(&mut receipts[0]);
+        fleet.wipe(Lost);
+        fleet.play(2);
+        let are_taken = order.map(|it| {
+            fleet
+                .offer(again(readings[it].clone(), &receipts[it]))
+                .is_ok()
+        });
         assert_eq!(are_taken, [true, order[1] == 1]);
     }
 }

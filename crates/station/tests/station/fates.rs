@@ -413,6 +413,31 @@ fn a_lost_reading_that_is_sent_again_does_not_go_over_a_newer() {
 }
 
 #[test]
+fn a_delivery_that_a_second_process_has_resumed_goes_on_through_two_lost_logs() {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    let (submission, mut first) = (
+        Submission::add(5).key("k"),
+        Delivery::new(Submission::add(5).key("k")),
+    );
+    site.client(0).advance(&mut first, Duration::ZERO).unwrap();
+    let mut delivery = Delivery::resume(submission, first.resume_with().unwrap());
+    for run in [2, 4] {
+        while delivery.ack().is_none() {
+            site.client(0).advance(&mut delivery, LONG).unwrap();
+        }
+        site.restart_wiped(0);
+        site.play_through(run);
+        site.report(0, run);
+        site.client(0).advance(&mut delivery, LONG).unwrap();
+        assert_eq!(delivery.fate(), Some(&Fate::Lost { run }));
+    }
+    site.client(0).advance(&mut delivery, LONG).unwrap();
+    site.play_through(5);
+    assert_eq!(site.census(1, 5), (4, 5));
+}
+
+#[test]
 fn a_noted_key_counts_once_though_the_log_and_its_delivery_are_lost() {
     let mut site = Site::start(&rovers(4));
     let [mut first, mut second] = [0; 2].map(|_| Delivery::new(Submission::add(5).key("k")));

@@ -296,9 +296,16 @@ impl Keeper {
         (logged.told, logged.due) = (log.last_due, log.last_due);
         let mut seen = Vec::new();
         if change.kind() == FieldKind::Reading {
-            let last = log.readings[field]
-                .replace(logged.given)
-                .and_then(|it| it.number);
+            // A reading is held against others by its earliest run, and they against it by its latest.
+            let told = input.receipt.as_ref().filter(|it| it.number.is_some());
+            let run = told
+                .map_or(0, |it| it.first_run.min(run))
+                .max(logged.given.run);
+            let last = log.readings[field].replace(Given {
+                run,
+                ..logged.given
+            });
+            let last = last.and_then(|it| it.number);
             // Numbers order the readings of one session.
             seen.extend(
                 last.filter(|it| it.session != number.session)
@@ -377,6 +384,8 @@ impl Keeper {
             Some(given) => given.follows(last) || input.has_seen(last),
             None => input.date.is_none() || first_sent > Some(last.run) || input.has_seen(last),
         };
+        let dated_in =
+            (input.date.as_ref().filter(|_| given.is_none())).and_then(|it| it.clues.season);
         let pending = log.totals[field].saturating_sub(log.base[field]);
         match input.change {
             _ if has_come(screened.shut_out_from) => Err(Refusal::ShutOut),
@@ -387,6 +396,7 @@ impl Keeper {
             Change::Subtract(_) if is_recovering => Err(Refusal::Busy),
             // Only uncounted inputs go on into the new season, and its first commit tells which those are.
             Change::Subtract(amount) if is_season_over && amount <= pending => Err(Refusal::Busy),
+            Change::Subtract(_) if !is_season_over && dated_in == Some(log.season.into()) => Ok(()),
             Change::Subtract(_)
                 if is_season_over || first_sent.is_some_and(|it| Some(it) <= log.season_from) =>
             {

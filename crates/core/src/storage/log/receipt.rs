@@ -26,6 +26,7 @@ const SPAN: u64 = 1_000_000_000;
 const BODY: u64 = 5;
 const SEEN: u64 = 6;
 const TAKER: u64 = 7;
+const SEASON: u64 = 8;
 
 /// Names one input for good. No other has it, whatever becomes of the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -70,6 +71,8 @@ pub(crate) struct Clues {
     pub body: Option<u64>,
     /// The digests of readings that came before it, which its run may not show, in ascending order.
     pub seen: Vec<u64>,
+    /// In a date: the season that had begun, if the rover had yet to commit a run of it.
+    pub season: Option<u64>,
     /// The term that it [was new to](Receipt::was_new_to), once a claimant's mark hides that.
     taker: Option<Run>,
 }
@@ -207,7 +210,8 @@ impl Receipt {
         };
         let low = (self.clues.body.iter().map(|it| (BODY, it)))
             .chain(self.clues.seen.iter().map(|it| (SEEN, it)))
-            .chain(self.clues.taker.iter().map(|it| (TAKER, it)));
+            .chain(self.clues.taker.iter().map(|it| (TAKER, it)))
+            .chain(self.clues.season.iter().map(|it| (SEASON, it)));
         let low = low.map(|(kind, value)| (kind * SPAN + value, true));
         let parts = values.chain(claims).map(numbered).chain(low);
         parts.chain(self.marks.clone()).collect()
@@ -220,6 +224,7 @@ impl Receipt {
             match (number / SPAN, number % SPAN) {
                 (BODY, digest) => self.clues.body = Some(digest),
                 (SEEN, digest) => self.clues.seen.push(digest),
+                (SEASON, season) => self.clues.season = Some(season),
                 (TAKER, term) => self.clues.taker = Some(term),
                 _ => drop(self.marks.insert(number, holds)),
             }

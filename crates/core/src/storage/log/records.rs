@@ -132,9 +132,10 @@ impl Session {
 impl Given {
     /// Whether it is sure not to have come before `other`.
     pub(crate) fn follows(self, other: Given) -> bool {
-        let numbers = self.number.zip(other.number);
-        let is_later = numbers.is_some_and(|(a, b)| a.session == b.session && a.serial >= b.serial);
-        self.run > other.run || self.run == other.run && is_later
+        match self.number.zip(other.number) {
+            Some((own, other)) if own.session == other.session => own.serial >= other.serial,
+            _ => self.run > other.run,
+        }
     }
 }
 

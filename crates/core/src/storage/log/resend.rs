@@ -29,6 +29,9 @@ impl Keeper {
     pub fn first_sending(&self, next_run: Run, sure_run: Run) -> Resend {
         let (epoch, run) = (self.fleet.epoch(), next_run.min(sure_run));
         let mut date = Receipt::sent(Stamp { epoch, run });
+        // An owner refuses at once any correction that is not of this season's inputs.
+        let awaits_season = self.standing.term().is_some() && self.log.season < self.fleet.season();
+        date.clues.season = awaits_season.then(|| self.fleet.season().into());
         let latest = (self.log.readings.iter().flatten()).filter(|it| it.run >= run);
         for digest in latest.filter_map(|it| it.number).map(digest_of_number) {
             if let Err(at) = date.clues.seen.binary_search(&digest) {

@@ -1,0 +1,84 @@
+"""When each key was first sent from this machine, which a rover forgets with its log.
+
+`quiet-mesh submit` and the Rust client share these files. crates/client/src/notes.rs has their form.
+"""
+
+import fcntl
+import json
+import os
+import sqlite3
+import zlib
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+# What a sending knew, or None once the station has refused every earlier one.
+Line = dict[str, Any] | None
+
+
+class Note:
+    """The lines of one key at one station."""
+
+    def __init__(
+        self, state: str | os.PathLike[str] | None, fleet: str, station: int, key: str
+    ) -> None:
+        home = os.environ.get("XDG_STATE_HOME") or "~/.local/state"
+        self._folder = Path(state or f"{home}/quiet-mesh").expanduser()
+        text = key.encode(errors="replace")
+        self._path = self._folder / "keys" / f"{zlib.crc32(text) & 255:02x}"
+        self._name = f"{fleet}/{station}/{text.hex()} "
+        self._row = json.dumps([fleet, station, key])
+
+    def read(self) -> list[Line]:
+        """A torn line is left out. It was never synced, so no sending followed it."""
+        lines = self._read_database()
+        with suppress(OSError):
+            for line in self._path.read_text(errors="replace").splitlines():
+                if line.startswith(self._name):
+                    with suppress(ValueError):
+                        lines.append(json.loads(line.removeprefix(self._name)))
+        return lines
+
+    def append(self, line: Line, only_after: int | None = None) -> list[Line]:
+        """Appends `line`, perhaps `only_after` so many others. Returns the earlier ones."""
+        folders = [self._folder, self._path.parent]
+        for folder in folders:
+            folder.mkdir(0o700, parents=True, exist_ok=True)
+        with open(self._path, "a", opener=partial(os.open, mode=0o600)) as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            earlier, is_new = self.read(), self._path.stat().st_size == 0
+            if only_after in (None, len(earlier)):
+                file.write(f"\n{self._name}{json.dumps(line)}")
+                file.flush()
+                os.fdatasync(file)
+            if is_new:
+                for folder in folders:
+                    _sync(folder)
+        return earlier
+
+    def _read_database(self) -> list[Line]:
+        """The note of a client up to 0.10.0, which has only a run."""
+        path = self._folder / "keys.sqlite"
+        if not path.exists():
+            return []
+        with closing(sqlite3.connect(path, timeout=60)) as keys:
+            rows = keys.execute("SELECT run FROM sent WHERE key = ?", (self._row,))
+            return [{"unanswered": run, "epoch": 0, "date": str(run)} for (run,) in rows]
+
+
+def first_sending(lines: list[Line]) -> dict[str, Any]:
+    """The earliest sending that the station may have taken. It is empty if there is none."""
+    first: dict[str, Any] = {}
+    for line in lines:
+        if not line or not first or line["unanswered"] < first["unanswered"]:
+            first = line or {}
+    return first
+
+
+def _sync(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
