@@ -130,3 +130,20 @@ fn clients_that_have_hung_up_take_no_place_from_those_that_wait() {
     assert_eq!(stream.through(0), [0]);
     assert!(waiting.finish().unwrap().outcome().is_some());
 }
+
+#[test]
+fn an_event_does_not_age_an_order_by_a_clock_that_is_not_proven() {
+    let mut site = Site::start(&with_orders(rovers(4)));
+    site.order(0, "go", Some(3));
+    site.play_through(1);
+    site.stop(3);
+    let _air = crate::wrong_clock::wrong_air(&mut site, 500, None);
+    let mut stream = Stream::of(&site, 3, "0");
+    let (_, order) = std::iter::repeat_with(|| stream.next())
+        .find(|it| it.0 == "order")
+        .unwrap();
+    assert!(
+        order["stale"] == true && order["age"].as_u64() <= Some(2),
+        "{order}"
+    );
+}

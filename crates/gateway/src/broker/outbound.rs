@@ -1,0 +1,181 @@
+//! What goes to the broker.
+//!
+//! The archive is the queue of results, and two cursors point into it. That of
+//! `result` is in the store, and moves once the broker has sent the results back. That of `runs/N` is retained
+//! at the broker, behind those runs: a broker that forgets them forgets it too, and gets them again.
+//!
+//! Other rovers' gateways share the topics of the fleet. One that is behind leaves them be, and one
+//! that hears an older run there says its own again.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use quiet_mesh_client::{Run, RunReport, RunStatus};
+use rumqttc::QoS;
+use serde_json::{Value, json};
+
+use super::{Session, digest};
+use crate::archive;
+use crate::wire::Message;
+
+/// The most reports that one cursor moves by at a time.
+const BATCH: usize = 64;
+
+impl Session<'_> {
+    /// Sees whether a message on a retained topic is behind this gateway's.
+    pub(super) fn compare(&mut self, message: &Message) -> Option<()> {
+        if message.topic.strip_prefix(self.fleet)? == "/result" {
+            let it: RunReport = serde_json::from_slice(&message.payload).ok()?;
+            if it.status == RunStatus::Committed {
+                let own = self.results.newest.as_ref();
+                self.has_retained &=
+                    own.is_none_or(|own| it.run >= own.run || it.station == own.station);
+                if self.later_run(&it).is_none() {
+                    self.published = Some(it);
+                }
+            }
+            return Some(());
+        }
+        let said = self.said.get(&message.topic)?;
+        let heard: Value = serde_json::from_slice(&message.payload).unwrap_or_default();
+        // An empty message clears the topic. The last will of an earlier connection may come late.
+        if message.payload.is_empty()
+            || heard == false
+            || said["run"].as_u64()? > heard["run"].as_u64()?
+        {
+            self.say_again(&message.topic);
+        }
+        Some(())
+    }
+
+    pub(super) fn say_again(&mut self, topic: &str) {
+        self.said.remove(topic);
+        self.view_edition = None;
+    }
+
+    /// The newest run that is published, if it is later than `report`. Last year's fleet has a higher
+    /// number too, but an earlier time, and a run that this one has yet to reach.
+    pub(super) fn later_run(&self, report: &RunReport) -> Option<Run> {
+        let other = self.published.as_ref().filter(|it| it.run > report.run)?;
+        let is_older = other
+            .started_at
+            .zip(report.started_at)
+            .is_some_and(|it| it.0 < it.1);
+        (!is_older || other.run < self.gateway.now().run).then_some(other.run)
+    }
+
+    pub(super) fn publish_fates(&mut self) -> Result<()> {
+        let open = self.gateway.requests.lock();
+        let news = (open.values()).filter(|it| self.answered.get(&it.place) != Some(&it.news));
+        let (news, mut over) = (Vec::from_iter(news.cloned()), Vec::new());
+        drop(open);
+        for request in news {
+            self.answer(request.answer())?;
+            over.extend(request.is_over.then_some(request.place));
+            self.answered.insert(request.place, request.news);
+        }
+        if !over.is_empty() && self.link.has_all(&self.topic("fate"))? {
+            self.gateway.requests.close(&over)?;
+            over.iter().for_each(|it| _ = self.answered.remove(it));
+        }
+        Ok(())
+    }
+
+    /// Returns whether there may be more.
+    pub(super) fn publish_results(&mut self) -> Result<bool> {
+        let topic = format!("{}/result", self.fleet);
+        let reports = archive::read(&self.gateway.store, self.results.next, BATCH)?;
+        for report in reports.iter().filter(|it| it.decision().is_some()) {
+            // A result that is learned late must not take the place of a newer one.
+            let newest = self.results.newest.as_ref().map(|it| it.run);
+            let is_newest = report.status == RunStatus::Committed && Some(report.run) >= newest;
+            let retain = is_newest && self.later_run(report).is_none();
+            (self.link).publish(&topic, retain, serde_json::to_vec(report)?)?;
+            if is_newest {
+                (self.results.newest, self.has_retained) = (Some(report.clone()), retain);
+            }
+        }
+        if let Some(newest) = self.results.newest.as_ref().filter(|_| !self.has_retained)
+            && self.later_run(newest).is_none()
+        {
+            self.link
+                .publish(&topic, true, serde_json::to_vec(newest)?)?;
+            self.has_retained = true;
+        }
+        self.results.next += reports.len();
+        if !reports.is_empty() && self.link.has_all(&topic)? {
+            self.gateway.store.set(&self.mark, &self.results)?;
+        }
+        Ok(!reports.is_empty())
+    }
+
+    /// Returns whether there may be more.
+    pub(super) fn publish_runs(&mut self, next: &mut usize) -> Result<bool> {
+        let reports = archive::read(&self.gateway.store, *next, BATCH)?;
+        let Some(last) = reports.last() else {
+            return Ok(false);
+        };
+        // A subscription to them all would bring every run that is retained.
+        let runs = self.topic("runs");
+        let topic = |it: &RunReport| format!("{runs}/{}", it.run);
+        let topics = Vec::from_iter(BTreeSet::from_iter(reports.iter().map(topic)));
+        self.link.subscribe(&topics, QoS::AtMostOnce)?;
+        // What is retained there comes before the answer to this.
+        self.link
+            .subscribe(&[self.topic("cursor")], QoS::AtMostOnce)?;
+        for report in &reports {
+            // A rover that has lost its store learns runs that it had committed.
+            let kept = self
+                .link
+                .inbox
+                .iter()
+                .rfind(|it| it.is_replay && it.topic == topic(report));
+            let kept = kept.and_then(|it| serde_json::from_slice::<RunReport>(&it.payload).ok());
+            if report.status == RunStatus::NoRecord
+                && self.link.has_session
+                && kept.is_some_and(|it| {
+                    it.status == RunStatus::Committed && it.decision() == report.decision()
+                })
+            {
+                continue;
+            }
+            self.link
+                .publish(&topic(report), true, serde_json::to_vec(report)?)?;
+        }
+        *next += reports.len();
+        if self.link.has_all(&runs)? {
+            let cursor = json!([*next, digest(last)]).to_string();
+            self.link.publish(&self.topic("cursor"), true, cursor)?;
+        }
+        topics.iter().for_each(|it| self.link.wire.unsubscribe(it));
+        Ok(true)
+    }
+
+    pub(super) fn publish_state(&mut self) -> Result<()> {
+        let view = self.gateway.view();
+        if self.view_edition.replace(view.edition) == Some(view.edition) {
+            return Ok(());
+        }
+        let fence = view.fence.as_ref().map(|fence| {
+            let mut fence = json!(fence);
+            (fence["batteries"], fence["visit"]) = (json!(view.batteries), json!(view.visits()));
+            fence
+        });
+        let state = [
+            (format!("{}/rows", self.fleet), json!(view.rows)),
+            (format!("{}/fence", self.fleet), json!(fence)),
+            (self.topic("alarms"), json!(view.alarms())),
+            (self.topic("online"), true.into()),
+        ];
+        drop(view);
+        let later_run = (self.results.newest.as_ref()).and_then(|it| self.later_run(it));
+        for (topic, value) in state.into_iter().filter(|it| !it.1.is_null()) {
+            let is_old = value["run"].as_u64().is_some_and(|it| Some(it) < later_run);
+            if !is_old && self.said.get(&topic) != Some(&value) {
+                self.link.publish(&topic, true, value.to_string())?;
+                self.said.insert(topic, value);
+            }
+        }
+        Ok(())
+    }
+}
