@@ -10,4 +10,4 @@
 
 **Tests.** In `crates/station/tests/station/orders.rs`: `no_withdrawn_order_comes_back_…`, `a_copied_folder_offers_only_…` and `an_order_that_is_sent_again_stays_before_a_later_one`.
 
-**Cost.** No new format. A folder that is moved to another disk is a copy too, so its open orders end `unknown`. If the log is lost with the store, nothing at the rover differs between an order that was withdrawn and one that was not, and a client that sends it again has it carried.
+**Cost.** No new format. A folder that is moved to another disk is a copy too, so its open orders end `unknown`, and have to be given again under new keys. That cannot be helped: the same bytes start in the same mesh whether the original was deleted, or ran on out of reach and withdrew the order. If the log is lost with the store, nothing at the rover differs between an order that was withdrawn and one that was not, and a client that sends it again has it carried.

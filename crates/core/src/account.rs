@@ -46,6 +46,8 @@ pub(crate) struct Account {
     memos: Values,
     /// Its last commit, if no order was carried, or it was no member, whose orders no run carries.
     idle_run: Option<Run>,
+    /// The last run in which it may have been asked for its orders. They travel only then.
+    pub in_touch: Option<Run>,
 }
 
 /// A run that a quorum is known to have voted for.
@@ -102,6 +104,7 @@ impl Account {
             committed: head.committed,
             memos: Values::default(),
             idle_run: None,
+            in_touch: saver.lineage.saved_at.and_then(Time::run),
             fleet,
             id,
             saver,
@@ -341,8 +344,8 @@ impl Account {
         self.saver.lineage.note_clock(run);
         self.end(run, decided, heard_copy);
         if let Some(last) = self.proven_runs(run + 1).checked_sub(1) {
-            self.outbox
-                .expire(last, self.committed, (&self.book, self.id));
+            let in_doubt = self.in_touch.filter(|&it| Some(it) > self.committed);
+            self.outbox.expire(last, self.committed, in_doubt);
         }
         if self.outbox != outbox {
             self.outbox.veil(run, &outbox);

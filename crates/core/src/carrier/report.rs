@@ -52,6 +52,13 @@ pub struct RunReport {
     pub batteries: Vec<(StationId, u8)>,
 }
 
+impl RunReport {
+    /// Whether the station heard nobody.
+    pub(crate) fn was_alone(&self) -> bool {
+        self.stall == Some(Stall::NoRollCall) || self.rovers_heard.is_some_and(|it| it <= 1)
+    }
+}
+
 impl WhyNot {
     /// The reason, and the rovers that are awaited.
     pub(super) fn into_stall(self) -> (Stall, Vec<StationId>) {

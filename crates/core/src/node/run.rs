@@ -137,6 +137,10 @@ impl Node {
         }
         let has_failed = decided.as_ref().is_some_and(|it| it.decision.is_none());
         (self.events).extend(has_failed.then_some(Event::AlgorithmFailed(run)));
+        let report = self.carrier.as_ref().and_then(|it| it.last_report());
+        if !report.is_some_and(|it| it.run == run && it.was_alone()) {
+            self.account.in_touch = Some(run);
+        }
         self.account.close(run, decided, heard_copy);
     }
 

@@ -266,23 +266,14 @@ impl Outbox {
         });
     }
 
-    /// Gives up the orders whose receipts `run` was the last to bring. One that was carried waits for
-    /// such a run to be `committed` here, since only that shows its receipt.
-    pub fn expire(&mut self, run: Run, committed: Option<Run>, (book, from): (&Book, StationId)) {
-        self.end(
-            OrderFate::Expired,
-            |Open {
-                 letter, carried, ..
-             }| {
-                let was_carried = || {
-                    carried.is_some()
-                        || book
-                            .dispatches(from)
-                            .any(|it| it.content == letter.content())
-                };
-                is_past(letter, run) && (is_past(letter, committed.unwrap_or(0)) || !was_carried())
-            },
-        );
+    /// Gives up the orders whose receipts `run` was the last to bring. One that was carried, or may have
+    /// been by a run up to `in_doubt`, waits for such a run to be `committed` here, which shows its receipt.
+    pub fn expire(&mut self, run: Run, committed: Option<Run>, in_doubt: Option<Run>) {
+        self.end(OrderFate::Expired, |it| {
+            let may_have_arrived = it.carried.is_some() || Some(it.taken) <= in_doubt;
+            is_past(&it.letter, run)
+                && (is_past(&it.letter, committed.unwrap_or(0)) || !may_have_arrived)
+        });
     }
 
     /// Has no order and no fate wait for a run after `next_run`. If this disk is old, a later one may

@@ -558,3 +558,35 @@ fn a_sender_that_hears_nobody_does_not_keep_the_room() {
         Some(OrderFate::Delivered { .. })
     ));
 }
+
+#[test]
+fn an_order_that_arrived_is_never_called_expired_whenever_its_sender_is_cut_off() {
+    let mut told = Vec::new();
+    for blocks in 0..20 {
+        let mut sim = fleet(12, ALL);
+        let last_run = Some(0);
+        sim.order(
+            0,
+            Order {
+                last_run,
+                ..order("a", Some(3), 1)
+            },
+        )
+        .unwrap();
+        if blocks > 0 {
+            let slot = sim.fleet().timing().block_slots * blocks;
+            sim.play_to(slot, &mut ());
+        }
+        sim.medium().set_cuts(&[vec![0]]);
+        (0..4).for_each(|_| _ = sim.play_run(&mut ()));
+        let while_away = fate(&sim, 0, "a");
+        sim.medium().set_cuts(&[]);
+        (0..2).for_each(|_| _ = sim.play_run(&mut ()));
+        told.push((while_away.unwrap(), fate(&sim, 0, "a") == delivered(0, 0)));
+    }
+    assert!(!told.contains(&(OrderFate::Expired, true)), "{told:?}");
+    assert!(
+        told.contains(&(OrderFate::Waiting, true)) && told[0] == (OrderFate::Expired, false),
+        "{told:?}"
+    );
+}
