@@ -6,12 +6,14 @@
 
 With that cured, up to 15% of the old floor was still unserved. A cover stops at each open listener of its colour, even one in a crate, so old cells had come to need the new guards.
 
-**Fix.** A stretch of listeners that are down gets no detour if one unbroken row of live ones passes within reach of all of it. The waves go along that row. A real flood has two shores, and neither is near its other end.
+**Fix.** A stretch of listeners that are down gets no detour if one unbroken row of live ones passes within reach of all of it. The waves go along that row. Neither of a real flood's two shores counts as such a row.
 
 If the old floor would still lose over 1%, `fleet move` gives the new cells colours of their own. The repeat drops the colours that are then unused.
 
 In a sweep of 52 moves, from floors of 0.6 to 9 km, 51 then counted every rover with none, a quarter or half of the new relays up. The last counted 95%.
 
 **Tests.** `a_floor_is_counted_beside_another_whose_relays_are_all_down`, and `every_rover_is_counted_while_the_relays_of_a_floor_beside_are_in_their_crates`.
+
+**What failed.** At first a shore did count. On a bend it can curl round a flood without leading to the other shore, and floods of 1.5 km then lost one run in 64. We saw that as we measured the air time again.
 
 **Cost.** Such a move can double the colours, and nearly the air time, until it is repeated. It never lengthens the period for that.

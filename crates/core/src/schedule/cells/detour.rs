@@ -181,8 +181,13 @@ fn is_flanked(layout: &Layout, gap: &[Index], across_m: f64, down: &[Index]) -> 
     let listeners = (0..layout.shape().colours).flat_map(|it| layout.open(it));
     let up = listeners.copied().filter(|it| !down.contains(it));
     let mut left = Vec::from_iter(up.filter(|&it| gap.iter().any(|&at| is_near(it, at))));
-    let mut rows = core::iter::from_fn(|| take_row(layout, &mut left));
-    rows.any(|row| gap.iter().all(|&at| row.iter().any(|&it| is_near(it, at))))
+    let rows = Vec::from_iter(core::iter::from_fn(|| take_row(layout, &mut left)));
+    let adjoins = |it, at| layout.apart_m(it, at) < ADJOINING * design.range_m;
+    let is_shore = |row: &&Vec<Index>| gap.iter().any(|&at| row.iter().any(|&it| adjoins(it, at)));
+    // On a bend one shore of a flood may curl round it, and still not lead to the other.
+    let has_two_shores = rows.iter().filter(is_shore).count() > 1;
+    let mut flanks = rows.iter().filter(|row| !(has_two_shores && is_shore(row)));
+    flanks.any(|row| gap.iter().all(|&at| row.iter().any(|&it| is_near(it, at))))
 }
 
 /// Takes one of the listeners that are `left`, and all that adjoin it.
