@@ -10,7 +10,9 @@ def play(fleet: Fleet, control: bool) -> tuple[bool, str]:
     id, rules = fleet.rovers[3], fleet.home / "access"
     own = f"quiet-mesh/station/{id}"
     written = [f"quiet-mesh/{it}" for it in ("result", "rows", "fence")]
-    written += [f"{own}/{it}" for it in "runs/+ alarms online cursor keys/+ probe fate".split()]
+    written += [
+        f"{own}/{it}" for it in ["runs/+", "alarms", "online", "cursor", "keys/+", "probe", "fate"]
+    ]
 
     def allow(*topics: str) -> None:
         lines = ["topic readwrite #", "user gateway", *(f"topic readwrite {it}" for it in topics)]

@@ -45,7 +45,7 @@ class Base(Camp):
 
         self.fleet.until(is_back, "the subscriber did not come back")
 
-    def start_old_gateway(self, id: int) -> None:
+    def start_old_gateway(self, id: int, wait: bool = True) -> None:
         self.pages[id], before = a_port(), len(self.heard)
         places = ["--mqtt", f"127.0.0.1:{self.port}", "--listen", f"127.0.0.1:{self.pages[id]}"]
         self.gateways[id] = subprocess.Popen(
@@ -53,7 +53,8 @@ class Base(Camp):
             stderr=subprocess.DEVNULL,
         )
         online = (f"quiet-mesh/station/{id}/online", True)
-        self.fleet.until(lambda: online in self.heard[before:], "no gateway of 0.10.0")
+        if wait:
+            self.fleet.until(lambda: online in self.heard[before:], "no gateway of 0.10.0")
 
     def comes(self, test: Callable[[], object], patience: float) -> bool:
         try:
