@@ -9,6 +9,7 @@
 **Fix.**
 - The answer `lost` now has a date for the resend: the run after the row that is known to lack the key. The horizon then does its usual work. If a gap has come between, the station lists the input as dropped, under the alarm, and answers `unsettled`.
 - That made two mechanisms needless, and both are gone: the check of a resend against the handovers, and the rule by which returned hardware called its inputs `lost`. No dated resend depends on a handover now. One with `replaces` alone is listed if the epochs show that other hardware has written the row since.
+- A station that recovers says `waiting`, since it may be a backup from before a resend.
 - A question with no epoch never gets `lost`. `cluster` and `simulate` ask by receipt.
 
 The search no longer drops a `lost` that is told to a client with an older receipt, skips no question by key, and excuses no refusal.
@@ -16,6 +17,11 @@ The search no longer drops a `lost` that is told to a client with an older recei
 **The attempt that failed** dated a bare `replaces` to the run after the lost one. The fault tests' client follows the steps of 0.10.0, and got `unsettled` after a second wipe, where its input had counted before.
 
 **Cost.** Returned hardware says `unknown` and lists the input, so the operator runs `dropped --resend --other`. Its log is the same whether or not the replacement took the key.
+
+| Share of `unknown` in `search --machines --stations 4 --runs 16 --seeds 2000` | 0.10.0 | With these fixes |
+|---|---|---|
+| Deliveries at rovers that keep their hardware | 0.62% | 0.68% |
+| Last words on marks, which go to any machine. Questions that were skipped now count | 25.1% | 25.9% |
 
 **What is left.** A receipt can have a mark that a term lacked the input. If a second holder of the key then has it counted in that term, and that log is lost too, the first is told `lost`. The project's clients catch this through their notes, so it takes two machines with separate notes, and two lost logs. Ending the term at each resend would cure it, but would leave every resend's receipt with no term, which costs more `unknown` than it saves. `known_issue_clients_that_share_no_notes_count_one_key_once_through_two_lost_logs` shows it.
 

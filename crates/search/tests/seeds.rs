@@ -97,6 +97,12 @@ fn the_seeds_that_once_failed_pass() {
         // These count a key twice if the own entry outlives a store and the log of keys does not.
         ("--own-entries --stations 4", 832_049),
         ("--own-entries --orders --epochs", 820_839),
+        // A correction that a spare dated goes to the machine in service, and is resumed from that date.
+        (MACHINES, 678),
+        // A resumed reading gets a date that has seen a later one.
+        (MACHINES, 860),
+        // A backup is asked after an input that was sent again since.
+        (MACHINES, 888),
         // Only the last deputy holds the newest book, and must propose in time.
         ("--cells", 926),
         // A rover is counted, misses that motion, and is then heard in runs that abort.
@@ -114,6 +120,12 @@ fn the_seeds_that_once_failed_pass() {
 #[should_panic(expected = "kept the others from progress")]
 fn known_issue_rovers_are_heard_beside_five_ailing_relays() {
     passes("--cells --lasting", 5_202_596..5_202_597, &[]);
+}
+
+#[test]
+#[should_panic(expected = "could not tell a delivery's fate")]
+fn known_issue_a_rover_that_is_put_back_again_and_again_tells_each_fate() {
+    passes("", 946..947, &[]);
 }
 
 #[test]

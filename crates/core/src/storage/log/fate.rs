@@ -313,6 +313,10 @@ impl Inquiry {
         if !has_slept && receipt.number.is_some() {
             receipt.mark(self.keeper.standing.writer(), false);
         }
+        // This may be a backup from before it was sent again.
+        if self.is_recovering() {
+            return Ok(self.waiting(Vec::new()));
+        }
         self.when_member(receipt.last(), |run| Fate::Lost { run }, store)
     }
 

@@ -273,6 +273,14 @@ impl Keeper {
         if may_be_spare && input.replaces.is_some() {
             return Err(Refusal::Busy);
         }
+        // Another process may go on from that date, and no row of this epoch would cover it.
+        if input
+            .date
+            .as_ref()
+            .is_some_and(|it| it.since().epoch > epoch)
+        {
+            return Err(Refusal::Busy);
+        }
         if given.is_none() && input.date.is_none() && self.may_be_overtaken(since, field, change) {
             return Err(Refusal::Unsettled);
         }

@@ -105,10 +105,11 @@ impl Input {
         Some(if run > next_run { 0 } else { run })
     }
 
-    /// Whether its date or its receipt shows that the station had that `reading` before it.
+    /// Whether the station had that `reading` before it. A receipt says so best, since a process that resumed
+    /// from it may have a later date.
     pub(super) fn has_seen(&self, reading: Given) -> bool {
-        let known = self.receipt.iter().chain(self.date.as_deref());
-        let mut seen = known.flat_map(|it| &it.clues.seen);
+        let receipt = self.receipt.as_ref().filter(|it| it.number.is_some());
+        let mut seen = (receipt.or(self.date.as_deref()).into_iter()).flat_map(|it| &it.clues.seen);
         seen.any(|&it| reading.number.map(digest_of_number) == Some(it))
     }
 }
