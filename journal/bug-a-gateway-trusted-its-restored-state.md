@@ -19,4 +19,4 @@ The gateway now heeds the newest result that anybody has published, its own rove
 
 **Tests.** `python/tests/test_gateway_state.py`.
 
-**Cost.** If a gateway dies with a queue, its rover is counted, and the rover then loses its log, the whole queue is `unknown`, where one input was. That history cannot be told from a restore. A loaded input also waits for a restarted station's first commit.
+**Cost.** If a gateway dies with a queue, its rover is counted, and the rover then loses its log, the whole queue is `unknown`, where one input was. So is a queue that it took after a start with its station off, if it restarts again and the log is lost, since it has no later run to date that by. The first history cannot be told from a restore. A loaded input also waits for a restarted station's first commit.

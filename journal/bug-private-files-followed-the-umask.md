@@ -6,7 +6,7 @@
 
 **Cause.** Six places each had their own few lines for making a private file, and each forgot something else. The gateway set a mode only on a folder that it made itself. The station closed only two parts of its folder. `history.jsonl` was never private, and an operator's folder that a copy had opened was never closed.
 
-**Fix.** The crate `private` now makes and checks all such files. It closes a file that was there before, reads the mode back, and refuses a file system that keeps none. A folder that the user names, such as that of `--state`, may be shared, so its files are closed and the folder is left alone. An operator's folder is closed whole, and so is a station's that everybody can read. The first fix closed any station's folder, and an independent test showed that this shut the group out of an `--api` folder within it. One that only lets others pass now has its files closed instead.
+**Fix.** The crate `private` now makes and checks all such files. It closes a file that was there before, reads the mode back, and refuses a file system that keeps none. A folder that the user names, such as that of `--state`, may be shared, so its files are closed and the folder is left alone. An operator's folder is closed whole, and so is a station's that everybody can read. The first fix closed any station's folder, and an independent test showed that this shut the group out of an `--api` folder within it. One that only lets others pass now has the station's own files closed instead. Closing every file there let a note of root's keep the station from starting.
 
 **The same mistake elsewhere.**
 

@@ -15,6 +15,8 @@ from pathlib import Path
 
 import pytest
 from conftest import FATE, HOST, OWN, PORT, Camp, Subscriber, until
+from paho.mqtt.client import Client
+from paho.mqtt.enums import CallbackAPIVersion
 
 
 def copy(chunks: Iterator[bytes], sink: socket.socket) -> None:
@@ -33,8 +35,15 @@ def packets(source: socket.socket) -> Iterator[bytes]:
             yield head + stream.read(sum((it & 0x7F) << 7 * at for at, it in enumerate(head[1:])))
 
 
+def refuse_probes(packet: bytes) -> bytes:
+    """The SUBACK with the id 2 answers the first subscription, which is to the probes."""
+    return packet[:-1] + b"\x87" if packet.startswith(b"\x90\x04\x00\x02") else packet
+
+
 @contextmanager
-def proxy(refuses_5: bool = False, left_out: range = range(0)) -> Iterator[str]:
+def proxy(
+    refuses_5: bool = False, left_out: range = range(0), refuses_probes: bool = False
+) -> Iterator[str]:
     """Stands before the broker, and gives the option that leads there."""
     numbers = itertools.count()
 
@@ -47,6 +56,7 @@ def proxy(refuses_5: bool = False, left_out: range = range(0)) -> Iterator[str]:
             with socket.create_connection((HOST, PORT)) as broker:
                 broker.sendall(connect)
                 kept = (it for it in packets(broker) if next(numbers) not in left_out)
+                kept = (refuse_probes(it) if refuses_probes else it for it in kept)
                 threading.Thread(target=copy, args=[kept, self.request], daemon=True).start()
                 copy(sent, broker)
 
@@ -260,6 +270,54 @@ def test_a_gateway_leaves_the_broker_to_hardware_of_a_later_epoch(camp: Camp) ->
     crew.wait(FATE, key="a")
     crew.wait(FATE, key="b")
     assert json.loads(crew.texts(f"{OWN}/probe")[-1])["tenure"] == [fleet, 1]
+    # Its own probe is no spare's, though its station is off.
+    camp.kill("gateway", "0")
+    crew.send("probe", crew.texts(f"{OWN}/probe")[-1], retain=True)
+    camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    camp.kill("broker")
+    camp.broker()
+    camp.subscribe().wait("result")
+
+
+def test_a_session_that_had_no_probes_raises_no_alarm(camp: Camp) -> None:
+    camp.broker()
+    crew = camp.subscribe()
+    camp.gateway(f"--state earlier --mqtt {HOST}:{PORT}")
+    camp.logged("gateway", "drops no topic")
+    camp.kill("gateway")
+    # It is left as an earlier release leaves it.
+    name = camp.logged("broker", r"quietmesh[0-9a-f]{14}")
+    old, answers = Client(CallbackAPIVersion.VERSION2, name, clean_session=False), list[object]()
+    old.on_unsubscribe = lambda *answer: answers.append(answer)
+    old.connect(HOST, PORT)
+    old.unsubscribe(f"quiet-mesh/{OWN}/probe")
+    until(lambda: old.loop() == 0 and answers)
+    old.disconnect()
+    crew.send("probe", "", retain=True)
+    crew.send("input", '{"add": 5, "key": "a"}')
+    url = camp.gateway()
+    crew.wait(FATE, key="a")
+    crew.send("input", '{"add": 5, "key": "b"}')
+    crew.wait(FATE, key="b")
+    assert "may be lost" not in camp.get(url)
+
+
+def test_a_gateway_does_without_its_probes(camp: Camp) -> None:
+    camp.broker()
+    camp.play()
+    with proxy(refuses_probes=True) as mqtt:
+        camp.await_page(camp.gateway(mqtt), "drops topics: .*probe")
+        camp.subscribe().wait("result", run=0)
+
+
+def test_a_limit_on_length_that_is_lifted_is_tried_again(camp: Camp) -> None:
+    camp.broker("allow_anonymous true\nmessage_size_limit 180")
+    camp.play()
+    camp.await_page(camp.gateway(), "drops topics: .*result")
+    camp.kill("broker")
+    camp.broker()
+    camp.subscribe().wait("result", run=0)
 
 
 def test_a_certificate_that_will_not_do_is_explained(camp: Camp) -> None:

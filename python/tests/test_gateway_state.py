@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -164,6 +165,31 @@ def test_a_correction_that_waited_takes_from_no_later_season(
     assert last_word(camp, crew, "fix") == "superseded" and camp.play()["sum"] == 100
 
 
+def test_a_correction_at_the_end_of_an_outage_is_of_the_new_season(
+    camp: Camp, crew: Subscriber
+) -> None:
+    camp.run("provision mesh --out next --after fleet --first-run 4 --new-season --unfenced")
+    for rover in range(4):
+        camp.run(f"rekey fleet/station-{rover} --from next")
+    # Only the gateway's way to the station is cut, so that the outage ends at once.
+    camp.kill("gateway")
+    (way := Path("way")).symlink_to(ROVER)
+    camp.start(
+        "gateway", f"gateway way --state {ROVER}/gateway --listen {HOST}:0 --mqtt {HOST}:{PORT}"
+    )
+    send(crew, "tick", "waiting", add=0)
+    send(crew, "tock", "waiting", add=0)
+    way.unlink()
+    camp.kill("0")
+    camp.stations(0)
+    camp.play(30)
+    send(crew, "sample", "queued", add=100)
+    send(crew, "fix", "queued", add=-30)
+    way.symlink_to(ROVER)
+    until(lambda: sum('"fix"' in it for it in crew.texts(FATE)) > 1)
+    assert last_word(camp, crew, "fix") == "counted" and camp.play()["sum"] == 70
+
+
 def test_an_older_result_does_not_make_a_gateway_forget_the_newest(
     camp: Camp, crew: Subscriber
 ) -> None:
@@ -179,12 +205,17 @@ def test_an_older_result_does_not_make_a_gateway_forget_the_newest(
 
 
 def test_an_order_that_waited_for_its_station_keeps_its_age(camp: Camp, crew: Subscriber) -> None:
+    began = time.monotonic()
+    send(crew, "tick", "waiting", add=1)
     camp.kill("0")
     send(crew, "north", "queued", "order", text="North", to=2)
+    # However slow that was, it is but the start of the outage.
+    time.sleep(9 * (time.monotonic() - began))
     camp.play(2)
     camp.run("order fleet/station-1 Return --to 2")
     camp.play(2)
     camp.stations(0)
+    crew.wait(FATE, key="north", fate="waiting")
     assert last_word(camp, crew, "north") == "delivered"
     inbox = json.loads(camp.run("inbox fleet/station-2 --json"))
     assert [(it["text"], it["given"]) for it in inbox] == [("North", 2), ("Return", 4)]

@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use quiet_mesh_core::{Run, Stamp};
+use quiet_mesh_core::Stamp;
 
+use crate::clock::Reading;
 use crate::keys::Keys;
 use crate::request::{Answer, Kind, Request, refusal};
 use crate::requests::Requests;
@@ -25,18 +26,17 @@ pub(crate) struct Origin {
 pub(crate) struct Batch {
     /// None of them came to the gateway earlier than this.
     now: Stamp,
-    /// By the station's clock, which may be unproven.
-    next_run: Run,
+    reading: Option<Reading>,
     pub new: Vec<Request>,
     places: HashMap<(Kind, String), usize>,
     pub answers: Vec<Answer>,
 }
 
 impl Batch {
-    pub fn new(now: Stamp, next_run: Run) -> Self {
+    pub fn new(now: Stamp, reading: Option<Reading>) -> Self {
         Batch {
             now,
-            next_run,
+            reading,
             ..Batch::default()
         }
     }
@@ -73,11 +73,7 @@ impl Batch {
                 refuse("busy", &format!("{MAX_OPEN} requests are open: send this again later"), false)
             }
             None => {
-                let date = match kind {
-                    Kind::Input => origin.waited_since.unwrap_or(self.now),
-                    Kind::Order => Stamp { run: self.now.run.max(self.next_run), ..self.now },
-                };
-                request.arrive(since.unwrap_or(self.now), date);
+                request.arrive([since.unwrap_or(self.now), self.now], origin.waited_since, self.reading);
                 match since {
                     None => keys.note(&request, self.now),
                     Some(_) if keys.is_arriving(&request) => request.load(),

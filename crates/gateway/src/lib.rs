@@ -7,6 +7,7 @@
 
 mod archive;
 mod broker;
+mod clock;
 mod intake;
 mod keys;
 mod link;
@@ -24,16 +25,16 @@ mod view;
 mod web;
 mod wire;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{panic, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use quiet_mesh_client::{Client, StationId, Status, Timestamp};
-use quiet_mesh_core::{Role, Run, Stamp, Time};
+use quiet_mesh_core::{Role, Stamp};
 use tokio::signal::unix::{SignalKind, signal};
 
+use clock::Reading;
 use loss::{LOSSES, Loss};
 pub use options::Options;
 use requests::Requests;
@@ -56,8 +57,8 @@ struct Gateway {
     view: Mutex<View>,
     /// The station's epoch, and a run that cannot have started before it last answered.
     now: Mutex<Stamp>,
-    /// The next run by its clock at that time, which may be unproven.
-    next_run: AtomicU64,
+    /// The last of its clock.
+    reading: Mutex<Option<Reading>>,
 }
 
 impl Gateway {
@@ -101,12 +102,16 @@ impl Gateway {
         now.epoch = status.epoch;
         now.run = status.resend.as_ref().map_or(now.run, |it| it.unanswered);
         drop(now);
-        next_run(&status).inspect(|&run| self.next_run.store(run, Relaxed));
+        Reading::of(&status).inspect(|&it| *self.reading() = Some(it));
         Ok(status)
     }
 
     fn now(&self) -> MutexGuard<'_, Stamp> {
         self.now.lock().expect("a panic ends the gateway")
+    }
+
+    fn reading(&self) -> MutexGuard<'_, Option<Reading>> {
+        self.reading.lock().expect("a panic ends the gateway")
     }
 
     fn note_loss(&self, loss: Loss) -> Result<()> {
@@ -130,10 +135,6 @@ impl Gateway {
     }
 }
 
-fn next_run(status: &Status) -> Option<Run> {
-    status.clock.map(|it| Time::from(it).next_run())
-}
-
 /// Runs a gateway until SIGINT or SIGTERM. Any other death is just as safe.
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(options: Options) -> Result<()> {
@@ -149,7 +150,7 @@ pub async fn run(options: Options) -> Result<()> {
     let gateway = Arc::new(Gateway {
         station: Client::new(&options.folder).with_notes(None),
         now: Mutex::default(),
-        next_run: AtomicU64::new(0),
+        reading: Mutex::default(),
         requests: Requests::open(store.clone())?,
         view: Mutex::new(View::load(&store)?),
         store,

@@ -27,6 +27,9 @@ pub(crate) const ECHO_PATIENCE: Duration = Duration::from_secs(10);
 /// How often a topic that the broker drops is tried again.
 const RETEST: Duration = Duration::from_secs(3);
 
+/// The same for a limit on length that it does not announce. Each try costs the connection.
+const RETEST_LIMIT: Duration = Duration::from_secs(60);
+
 /// So many messages in a row may have filled what the broker buffers for a connection.
 const FLOOD: usize = 200;
 
@@ -68,12 +71,15 @@ pub(crate) struct Link<'a> {
     /// Whether a message was left out. None after it is taken, since readings depend on their order.
     pub has_gap: bool,
     has_answered: bool,
-    subscribing: usize,
+    subscribing: VecDeque<String>,
+    /// Whether the broker has refused the topic of the probes. The gateway can do without that one.
+    pub refuses_probes: bool,
     unacknowledged: VecDeque<Sent>,
     unechoed: VecDeque<Sent>,
     /// The [families](family) that have lost a message, each with its last, to try it with.
     dropped: BTreeMap<String, Sent>,
     retest_at: Instant,
+    opened_at: Instant,
     /// Whether such a family has come to work. What it has lost is to be published again.
     pub is_mended: bool,
     /// The families with a message that the broker cannot take.
@@ -100,11 +106,13 @@ impl<'a> Link<'a> {
             streak: (0, 0),
             has_gap: false,
             has_answered: false,
-            subscribing: 0,
+            subscribing: VecDeque::new(),
+            refuses_probes: false,
             unacknowledged: VecDeque::new(),
             unechoed: VecDeque::new(),
             dropped: BTreeMap::new(),
             retest_at: Instant::now(),
+            opened_at: Instant::now(),
             is_mended: false,
             too_large: BTreeSet::new(),
         };
@@ -123,9 +131,9 @@ impl<'a> Link<'a> {
 
     /// Returns once the broker has granted them all.
     pub fn subscribe(&mut self, topics: &[String], qos: QoS) -> Result<()> {
-        self.subscribing += topics.len();
+        self.subscribing.extend(topics.iter().cloned());
         topics.iter().for_each(|it| self.wire.subscribe(it, qos));
-        self.wait_until("it does not answer", |it| it.subscribing == 0)
+        self.wait_until("it does not answer", |it| it.subscribing.is_empty())
     }
 
     /// The longest payload that the broker may take on `topic`.
@@ -199,6 +207,10 @@ impl<'a> Link<'a> {
 
     /// Now and then, repeats the last message of each family that the broker drops.
     pub fn retest(&mut self) -> Result<()> {
+        if !self.too_large.is_empty() && self.opened_at.elapsed() > RETEST_LIMIT {
+            self.is_mended |= self.broker.too_large.swap(usize::MAX, Relaxed) < usize::MAX;
+            self.too_large.retain(|_| !self.is_mended);
+        }
         if Instant::now() >= self.retest_at {
             self.retest_at = Instant::now() + RETEST;
             for sent in Vec::from_iter(self.dropped.values().cloned()) {
@@ -216,7 +228,7 @@ impl<'a> Link<'a> {
 
     fn wait_until(&mut self, otherwise: &str, is_done: impl Fn(&Self) -> bool) -> Result<()> {
         let queued = |it: &Self| it.inbox.iter().filter(|it| it.id.is_some()).count();
-        let progress = |it: &Self| (it.streak, it.unacknowledged.len(), it.subscribing);
+        let progress = |it: &Self| (it.streak, it.unacknowledged.len(), it.subscribing.len());
         let mut silence = Duration::ZERO;
         loop {
             let before = progress(self);
@@ -252,6 +264,9 @@ impl<'a> Link<'a> {
                         .filter(|_| error.is::<TooLarge>())
                     {
                         self.broker.too_large.fetch_min(sent.1.len(), Relaxed);
+                    } else {
+                        // It may come back with other settings.
+                        self.broker.too_large.store(usize::MAX, Relaxed);
                     }
                     return Err(error);
                 }
@@ -266,11 +281,13 @@ impl<'a> Link<'a> {
             Heard::Unsubscribed => self.has_answered = true,
             Heard::Message(Message { id: Some(id), .. }) if self.follows_gap(id) => {}
             Heard::Subscribed { is_refused } => {
-                ensure!(
-                    !is_refused,
-                    "it refuses a subscription: see its access list"
-                );
-                self.subscribing = self.subscribing.saturating_sub(1);
+                if let Some(topic) = self.subscribing.pop_front().filter(|_| is_refused) {
+                    ensure!(
+                        topic.ends_with("/probe"),
+                        "it refuses a subscription to {topic}: see its access list"
+                    );
+                    self.refuses_probes = true;
+                }
             }
             Heard::Published { is_refused } => {
                 if let Some(sent) = self.unacknowledged.pop_front().filter(|_| is_refused)

@@ -62,6 +62,8 @@ struct Backlog {
 pub(crate) struct Probes<'a> {
     prober: &'a Prober,
     pub topic: String,
+    /// Whether the session is known to have had this topic. One of an earlier release queues no probe.
+    pub was_subscribed: bool,
     /// Those that have yet to come back.
     away: VecDeque<(u64, Instant)>,
     last_message: Instant,
@@ -156,6 +158,7 @@ impl<'a> Probes<'a> {
             Probes {
                 prober,
                 topic,
+                was_subscribed: false,
                 away: VecDeque::new(),
                 last_message: Instant::now(),
             },
@@ -175,8 +178,9 @@ impl<'a> Probes<'a> {
     }
 
     /// Heeds the probe that the last gateway has retained. The station is in `epoch` of `fleet`.
-    pub fn heed_last(&self, link: &Link, fleet: &str, epoch: u32) -> Result<()> {
+    pub fn heed_last(&mut self, link: &Link, fleet: &str, epoch: u32) -> Result<()> {
         let is_last = |it: &&Message| it.is_replay && it.topic == self.topic;
+        self.was_subscribed |= link.inbox.iter().any(|it| is_last(&it));
         if let Some(last) = link.inbox.iter().find(is_last).and_then(read)
             && last.gateway != self.prober.name
         {
@@ -205,8 +209,10 @@ impl<'a> Probes<'a> {
                 self.away.truncate(1);
             }
             self.away.push_back((number, Instant::now()));
-            link.send((self.topic.clone(), probe), is_first)?;
-            link.confirm()?;
+            if !link.refuses_probes {
+                link.send((self.topic.clone(), probe), is_first)?;
+                link.confirm()?;
+            }
         }
         Ok(())
     }
@@ -234,7 +240,8 @@ impl<'a> Probes<'a> {
         };
         self.away.drain(..=overtaken);
         let was_full = backlog.take().is_some_and(|it| {
-            it.knock.is_some() && it.requests > 0 || !it.is_tested && it.requests >= USUAL_QUEUE
+            let is_dropped = self.was_subscribed && it.knock.is_some() && it.requests > 0;
+            is_dropped || (it.knock.is_some() || !it.is_tested) && it.requests >= USUAL_QUEUE
         });
         overtaken > 0 || was_full
     }

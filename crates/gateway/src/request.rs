@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use quiet_mesh_client::{
-    Client, Delivery, Error, Fate, NewOrder, OrderId, OrderStatus, Run, Submission,
+    Client, Delivery, Error, Fate, NewOrder, OrderId, OrderStatus, Problem, Run, Status,
+    Submission, Timestamp,
 };
-use quiet_mesh_core::{Input, Receipt, Resend, Stamp};
+use quiet_mesh_core::{Input, Receipt, Refusal, Resend, Stamp};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+
+use crate::clock::Reading;
 
 /// The station's own limits.
 pub(crate) const MAX_BYTES: usize = 8192;
@@ -55,9 +58,12 @@ pub(crate) struct Request {
     /// No gateway can have sent it earlier than this.
     #[serde(default)]
     pub since: Option<Stamp>,
-    /// The earliest that a correction can have been published, or when an order was taken.
+    /// The earliest that a correction can have been published.
     #[serde(default)]
     date: Option<Stamp>,
+    /// When an order was taken, and the last reading of the station's clock before that.
+    #[serde(default)]
+    taken: Option<(Timestamp, Reading)>,
     /// Whether it comes from the store, which may be a backup, and has not been sent since.
     #[serde(skip)]
     is_loaded: bool,
@@ -145,14 +151,43 @@ impl Request {
             order: (None, None),
             since: None,
             date: None,
+            taken: None,
             is_loaded: false,
         })
     }
 
-    /// Its key first came at `since`.
-    pub fn arrive(&mut self, since: Stamp, date: Stamp) {
+    /// Its key first came at `since`, and this message no earlier than `now`. At the broker, it may have
+    /// `waited_since` an earlier time.
+    pub fn arrive(
+        &mut self,
+        [since, now]: [Stamp; 2],
+        waited_since: Option<Stamp>,
+        reading: Option<Reading>,
+    ) {
         self.since = Some(since);
-        self.date = (self.is_correction() || self.kind == Kind::Order).then_some(date);
+        self.date = self.is_correction().then(|| waited_since.unwrap_or(now));
+        let is_timed = self.kind == Kind::Order || self.is_correction() && waited_since.is_none();
+        self.taken = reading
+            .filter(|_| is_timed)
+            .map(|it| (Timestamp::now(), it));
+    }
+
+    /// Dates a new correction by this machine's clock. That is no proof, so it must not take more than
+    /// was `added` before it in the same outage, which no closed season has counted.
+    pub fn date_correction(&mut self, status: &Status, added: impl Fn() -> i64) {
+        if let (Some(date), Some((at, before)), None) = (self.date, self.taken, &self.delivery)
+            && let Some(now) = Reading::of(status)
+            && let run = before.next_run_at(at, now).saturating_sub(1)
+            && run > date.run
+            && added() + self.amount() >= 0
+        {
+            self.date = Some(Stamp { run, ..date });
+        }
+    }
+
+    /// What it adds to a tally.
+    pub fn amount(&self) -> i64 {
+        self.submission().and_then(|it| it.add).unwrap_or(0)
     }
 
     /// It comes from the store. If that is a backup, it has been sent since, perhaps more than once.
@@ -188,26 +223,25 @@ impl Request {
     pub fn date(
         &mut self,
         station: &Client,
-        now: Stamp,
+        status: &Status,
         last_given: Option<Run>,
     ) -> Result<(), Error> {
         let since = self.since.unwrap_or_default();
-        let given = self.date.map(|it| it.run);
         let is_new = self.delivery.is_none() && self.order.1.is_none();
-        let has_waited = match self.kind {
-            Kind::Input => since.epoch != now.epoch,
-            Kind::Order => given.is_some_and(|it| it < now.run),
-        };
+        let (mut given, mut has_waited) = (None, since.epoch != status.epoch);
+        if let Some((at, before)) = self.taken.filter(|_| is_new)
+            && let now = Reading::of(status).ok_or_else(no_clock)?
+            && self.kind == Kind::Order
+        {
+            given = Some(before.next_run_at(at, now).max(since.run));
+            has_waited = given < Some(now.next_run);
+        }
         if !(self.is_loaded || is_new && has_waited) {
             return Ok(());
         }
         // A log that takes it vouches that this is its first sending, so a reading keeps its place in the queue.
         let date = match is_new && self.reading().is_some() {
-            true => station
-                .now(false)
-                .and(station.status())?
-                .resend
-                .and_then(|it| it.date),
+            true => station.status()?.resend.ok_or_else(no_clock)?.date,
             false => None,
         };
         match self.delivery() {
@@ -337,6 +371,15 @@ impl Request {
         let mut news = json!(report);
         news["fate"] = json!(news.as_object_mut().and_then(|it| it.remove("status")));
         Ok(is_held.then_some((news, report.status.is_over())))
+    }
+}
+
+fn no_clock() -> Problem {
+    Problem {
+        error: "no-time-lock".into(),
+        message: Refusal::NoTimeLock.to_string(),
+        retry: true,
+        receipt: None,
     }
 }
 

@@ -9,14 +9,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use quiet_mesh_client::{Client, Error, Run, StationId, Status};
-use quiet_mesh_core::Stamp;
 use serde_json::{Value, json};
 
 use crate::keys::Keys;
 use crate::request::{Kind, Request};
 use crate::store::Store;
 use crate::view::Part;
-use crate::{Gateway, ROVER, next_run};
+use crate::{Gateway, ROVER};
 
 /// A fate can change while the status stays, as when a slow disk saves an outcome.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -120,11 +119,6 @@ impl Requests {
         status: &Status,
         asks: bool,
     ) -> Result<(bool, Option<Error>)> {
-        // With no clock, any time may have passed.
-        let now = Stamp {
-            epoch: status.epoch,
-            run: next_run(status).unwrap_or(Run::MAX),
-        };
         let is_due = |it: &&Request| !it.is_over && (asks || it.news["fate"] == "queued");
         let due = Vec::from_iter(self.lock().values().filter(is_due).map(|it| it.place));
         let (mut changed, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
@@ -147,12 +141,20 @@ impl Requests {
                 continue;
             }
             let mut saved = request.clone();
+            request.date_correction(status, || {
+                let open = self.lock();
+                let earlier = open.range(..place).map(|it| it.1);
+                earlier
+                    .filter(|it| it.since == saved.since && !it.is_over)
+                    .map(Request::amount)
+                    .sum()
+            });
             let last_given = (was_unsent && kind == Kind::Order).then(|| {
                 let open = self.lock();
                 let earlier = open.range(..place).map(|it| it.1).chain(&changed);
                 earlier.filter_map(Request::given).max()
             });
-            let in_doubt = (request.date(station, now, last_given.flatten()))
+            let in_doubt = (request.date(station, status, last_given.flatten()))
                 .and_then(|()| request.unanswered(station));
             if let Ok(Some(in_doubt)) = &in_doubt {
                 saved = in_doubt.clone();

@@ -185,12 +185,8 @@ impl Folder {
         let is_open_to_all = fs::metadata(&self.0)?.mode() & 0o006 != 0;
         drop(is_open_to_all.then(|| close(&self.0)));
         if fs::metadata(&self.0)?.mode() & 0o077 != 0 {
-            for entry in fs::read_dir(&self.0)? {
-                let entry = entry?;
-                let name = entry.file_name();
-                if name == "gateway" || entry.file_type()?.is_file() && name != "battery" {
-                    close(&entry.path())?;
-                }
+            for name in [NAMES_FILE, SPOT_FILE, "gateway"] {
+                close(&self.0.join(name))?;
             }
         }
         Ok(())

@@ -1,12 +1,12 @@
 //! The inputs and orders that come from the broker, and when they came.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
 use quiet_mesh_core::{Run, Stamp};
 
 use super::Session;
+use crate::clock::Reading;
 use crate::intake::{Batch, Origin};
 use crate::keys::Keys;
 use crate::loss::Loss;
@@ -76,7 +76,12 @@ impl<'a> Session<'a> {
         for message in &messages {
             self.compare(message);
         }
-        let mut batch = Batch::new(self.now(), self.gateway.next_run.load(Relaxed));
+        let reading = (*self.gateway.reading()).or(self
+            .results
+            .newest
+            .as_ref()
+            .and_then(Reading::at_start_of));
+        let mut batch = Batch::new(self.now(), reading);
         for message in &messages {
             if let Some(kind) = self.kind(message) {
                 self.probes.hear_request();

@@ -84,15 +84,19 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
             .lock
             .set(lock(&format!("{id} {host} {}", broker.port))?);
     }
-    broker.prober.give_way(gateway.now().epoch)?;
     let results: Results = gateway.store.get(&mark)?.unwrap_or_default();
     let after_results = (results.newest.as_ref()).map(|it| Stamp {
         epoch: 0,
         run: it.run + 1,
     });
-    let heard = gateway.store.get(&heard_mark)?.or(after_results);
+    let noted = gateway.store.get(&heard_mark)?;
+    let (heard, has_probed) = (noted.or(after_results), noted.is_some());
+    // The station may be off.
+    let epoch = gateway.now().epoch.max(heard.unwrap_or_default().epoch);
+    broker.prober.give_way(epoch)?;
     let resume = || Link::open(broker, &id, &format!("{own}/online"));
-    let (probes, link) = Probes::knock(broker, &probe_id, format!("{own}/probe"), resume)?;
+    let (mut probes, link) = Probes::knock(broker, &probe_id, format!("{own}/probe"), resume)?;
+    probes.was_subscribed = has_probed;
     let mut session = Session {
         gateway,
         probes,
