@@ -16,7 +16,7 @@ Two gateways of one rover also fought for ever if they had two names for their b
 
 **An attempt that would have failed.** Mosquitto's `message_size_limit` is not announced to a client, and under MQTT 5 it is reported with a code that the library cannot parse, which ends the connection. So the gateway learns the limit from that, and does not send so long a message again.
 
-**What the first fix broke.** An independent test found four things. A broker that refused the subscription to `probe` stopped the gateway, which now goes on under an alarm. The limit that was learned stayed for good, and is now forgotten when the broker goes away, and after a minute. A gateway that restarted while its station was off took its own retained message for a spare's. And the first probe after an upgrade raised a false alarm, since the old session had no subscription to it. It also showed that a list which denies only `input` raises no alarm. That stays: the gateway gets the very same packets as when nobody publishes.
+**What the first fix broke.** An independent test found four things. A broker that refused the subscription to `probe` stopped the gateway, which now goes on under an alarm. The limit that was learned stayed for good, and is now forgotten when the broker goes away, and after a minute. A gateway that restarted while its station was off took its own retained message for a spare's. And the first probe after an upgrade raised a false alarm, since the old session had no subscription to it. The Python client ignored an answer with no request, and a denial of reading at a start raised no alarm; both are mended. It also showed that a list which denies only `input` raises no alarm. That stays: the gateway gets the very same packets as when nobody publishes.
 
 **Tests.** `python/tests/test_broker.py`. The access list and the long answers are played under both versions of the protocol.
 

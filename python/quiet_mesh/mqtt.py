@@ -42,7 +42,9 @@ class Gateway(Sender):
                 if (broker, topic) != (self._broker, self._topic):
                     continue
                 # The answer to another request with this key says nothing of this one.
-                request = dict.fromkeys(body) | answer["request"]
+                # One that was too long for the broker has only the key.
+                quoted = answer["request"] or body | {"key": answer["key"]}
+                request = dict.fromkeys(body) | quoted
                 if answer["final"] and (kind, body) == (answer["kind"], request):
                     answers.put(answer)
 

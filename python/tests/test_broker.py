@@ -17,6 +17,8 @@ import pytest
 from conftest import FATE, HOST, OWN, PORT, Camp, Subscriber, until
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
+from quiet_mesh import Refused
+from quiet_mesh.mqtt import Gateway
 
 
 def copy(chunks: Iterator[bytes], sink: socket.socket) -> None:
@@ -193,6 +195,13 @@ def test_an_answer_that_is_too_long_holds_nothing_up(camp: Camp, mqtt: str, limi
     assert crew.wait("result")["result"]["sum"] == 5
 
 
+def test_python_hears_an_answer_that_has_no_room_for_its_request(camp: Camp) -> None:
+    camp.broker("allow_anonymous true\nmax_packet_size 2100")
+    camp.gateway()
+    with pytest.raises(Refused, match="room for 512"):
+        Gateway(camp.subscribe().client, station=0, timeout=150).order("x" * 2000, key="k")
+
+
 def test_a_huge_message_takes_no_memory(camp: Camp) -> None:
     camp.broker()
     crew, url = camp.subscribe(), camp.gateway()
@@ -212,7 +221,7 @@ def test_a_retained_input_does_not_count_in_the_next_fleet(camp: Camp) -> None:
     camp.logged("gateway", "broker is connected")
     crew.send("input", '{"add": 5, "key": "a"}', retain=True)
     crew.wait(FATE, key="a", fate="waiting")
-    assert camp.play()["sum"] == 5
+    assert camp.play()["sum"] == crew.wait("result")["result"]["sum"] == 5
     camp.kill("gateway", "air", *"0123")
     for folder in ["fleet", "air"]:
         shutil.rmtree(folder)
@@ -221,7 +230,15 @@ def test_a_retained_input_does_not_count_in_the_next_fleet(camp: Camp) -> None:
     crew = camp.subscribe()
     camp.gateway()
     assert crew.wait(FATE, key="a").get("error") == "retained"
-    assert camp.play()["sum"] == 0
+    # Nor does the earlier fleet's result date a key.
+    assert crew.wait("result")["run"] == 0
+    camp.kill("gateway")
+    camp.gateway()
+    crew.send("input", '{"add": 7, "key": "b"}')
+    crew.wait(FATE, key="b", fate="waiting")
+    pages = [json.loads(it.payload) for it in crew.messages if "/keys/" in it.topic]
+    assert {run for page in pages for run in page.values()} == {0}
+    assert camp.play()["sum"] == 7
 
 
 def test_a_gateway_that_exits_is_not_online(camp: Camp) -> None:
@@ -301,6 +318,20 @@ def test_a_session_that_had_no_probes_raises_no_alarm(camp: Camp) -> None:
     crew.send("input", '{"add": 5, "key": "b"}')
     crew.wait(FATE, key="b")
     assert "may be lost" not in camp.get(url)
+
+
+def test_a_list_that_denies_reading_at_a_start_is_an_alarm(camp: Camp) -> None:
+    Path("acl").write_text("topic readwrite #\n")
+    camp.broker("allow_anonymous true\nacl_file acl")
+    camp.play()
+    camp.report(0)
+    camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    camp.kill("gateway")
+    Path("acl").write_text("topic write #\n")
+    camp.processes["broker"].send_signal(signal.SIGHUP)
+    camp.logged("broker", "Reloading config")
+    camp.await_page(camp.gateway(), "did not let the gateway read")
 
 
 def test_a_gateway_does_without_its_probes(camp: Camp) -> None:

@@ -201,7 +201,7 @@ def test_an_older_result_does_not_make_a_gateway_forget_the_newest(
     crew.client.publish("quiet-mesh/result", camp.report(0, station=2), 1).wait_for_publish()
     for key in "ab":
         send(crew, key, "queued", add=1)
-    assert camp.subscribe().wait("result")["run"] == 3
+    until(lambda: camp.subscribe().wait("result")["run"] == 3)
 
 
 def test_an_order_that_waited_for_its_station_keeps_its_age(camp: Camp, crew: Subscriber) -> None:

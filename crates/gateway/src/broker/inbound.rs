@@ -34,17 +34,8 @@ impl<'a> Session<'a> {
     /// The latest time that is known to have come. No wrong clock can have put a committed run too late.
     pub(super) fn now(&self) -> Stamp {
         let told = *self.gateway.now();
-        let published = self.published.as_ref().filter(|_| {
-            (self.results.newest.as_ref()).map_or(self.link.has_session && told.run == 0, |own| {
-                self.later_run(own).is_some()
-            })
-        });
-        let committed = self
-            .results
-            .newest
-            .iter()
-            .chain(published)
-            .map(|it| it.run + 1);
+        // What the broker has retained may be another fleet's, and proves nothing.
+        let committed = self.results.newest.iter().map(|it| it.run + 1);
         Stamp {
             epoch: if told == Stamp::default() {
                 self.heard.epoch

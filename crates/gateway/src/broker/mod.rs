@@ -46,6 +46,8 @@ struct Session<'a> {
     results: Results,
     /// Whether this connection has published the newest result.
     has_retained: bool,
+    /// Whether that crossed a newer one, whose gateway may since have gone.
+    has_displaced: bool,
     /// What this connection has said of each topic of state, and of each open request.
     said: HashMap<String, Value>,
     answered: HashMap<u64, Value>,
@@ -110,6 +112,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         results,
         mark,
         has_retained: false,
+        has_displaced: false,
         said: HashMap::new(),
         answered: HashMap::new(),
         view_edition: None,
@@ -189,6 +192,9 @@ impl<'a> Session<'a> {
         // What it has retained comes before the echo.
         link.publish(online, true, "true")?;
         link.confirm()?;
+        if self.heard != Stamp::default() && link.inbox.iter().all(|it| it.topic != *online) {
+            self.gateway.note_loss(Loss::Access)?;
+        }
         ensure!(
             link.dropped().all(|it| it != online),
             "it drops the gateway's messages: see its access list"

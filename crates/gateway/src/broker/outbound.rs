@@ -32,6 +32,8 @@ impl Session<'_> {
                     own.is_none_or(|own| it.run >= own.run || it.station == own.station);
                 if self.later_run(&it).is_none() {
                     self.published = Some(it);
+                } else if self.has_retained && own.is_some_and(|own| own.station == it.station) {
+                    (self.has_displaced, self.has_retained) = (true, false);
                 }
             }
             return Some(());
@@ -84,6 +86,12 @@ impl Session<'_> {
     /// Returns whether there may be more.
     pub(super) fn publish_results(&mut self) -> Result<bool> {
         let topic = format!("{}/result", self.fleet);
+        if std::mem::take(&mut self.has_displaced)
+            && let Some(newer) = &self.published
+        {
+            self.link
+                .publish(&topic, true, serde_json::to_vec(newer)?)?;
+        }
         let reports = archive::read(&self.gateway.store, self.results.next, BATCH)?;
         for report in reports.iter().filter(|it| it.decision().is_some()) {
             // A result that is learned late must not take the place of a newer one.
