@@ -6,6 +6,8 @@ has the last commit always keeps its store.
 
 import os
 import random
+import time
+from functools import partial
 from itertools import pairwise
 
 from fleet import Fleet, Json, tool
@@ -34,12 +36,16 @@ def play(fleet: Fleet, _: bool) -> tuple[bool, str]:
                 fleet.kill(*lost)
                 for id in lost:
                     fleet.wipe(id)
-                fleet.start(*lost)
+                # The channel refuses those whose epoch it does not play.
+                fleet.start(*lost, wait=False)
+                for id in lost:
+                    fleet.until(partial(fleet.get, id, "/v1/status"), "a rover did not start")
+                time.sleep(0.5)
                 story.append(f"{len(lost)} lost")
             fleet.cut(list({keeper, *rng.sample(fleet.rovers, rng.randrange(2))}))
-        fleet.submit(rng.choice(fleet.rovers), add=1 << run)
+        fleet.call(rng.choice(fleet.rovers), "POST", "/v1/inputs", {"add": 1 << run})
         fleet.play(run)
-        reports = [fleet.report(id, run) for id in fleet.rovers]
+        reports = [fleet.get(id, f"/v1/runs/{run}", wait=1) for id in fleet.rovers]
         if told := [it for it in reports if it["status"] == "committed"]:
             if any(it["result"] != told[0]["result"] for it in told):
                 return False, f"run {run} has two results"
