@@ -22,7 +22,7 @@ A correction in a season's last run is now refused for good. `retry` was true th
 - A date that is only a run refuses the newer of two readings in one period, whenever the newer gets no answer. Periods last ten minutes, so that is common. Hence the digests.
 - Sending every retry as `unanswered` needs no notes of refusals. But on an old image the sure run is old, and a correction that only got `busy` would end `unknown`. The notes say instead whether a second process has had the key.
 - The search first failed with sure runs that lagged: the core learned of the time only from books. It now takes a clock that counts on from a sure run as sure, as the daemon does.
-- An independent test broke the first version three ways. A question on a proven clock moved one receipt's since past a later reading's, so a session's numbers now go before runs. A correction that waited for a new season was refused if its rover had missed that season's first run, so its date now names the season. And Python gave a key from its old notes today's date.
+- An independent test broke the first version three ways. A question on a proven clock moved one receipt's since past a later reading's, so a session's numbers now go before runs. A correction that waited for a new season was refused if its rover had missed that season's first run, so its date now names the season. That alone admitted the repeat of a refused one, so it also says how much the season had. And Python gave a key from its old notes today's date.
 - The search, with its excuses gone, found two more in 2,000 seeds. A resumed reading took a fresh date, which had seen a later reading, so a receipt now goes before a date. And the machine in service took an input that a spare had dated, though no row of its own could cover that date. It says `busy` now.
 
 **Cost.** An input that is taken on an unproven clock, and then lost with its log, is `unknown` if the row is later than the sure run. The same receipt and row come from a wrong clock that was taken back, where the input counts. A resend whose since is past gets `busy` from a recovering station, where it got `unsettled`.

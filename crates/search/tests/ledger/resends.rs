@@ -50,11 +50,13 @@ fn a_correction_waits_for_a_new_season_only_if_inputs_that_go_on_cover_it() {
     let mut fleet = Fleet::new();
     fleet.new_season();
     fleet.miss_a_run();
-    assert_eq!(fleet.offer(by(-36)), Err(Refusal::SeasonClosed));
+    let mut late = delivery(by(-36));
+    assert_eq!(fleet.send(&mut late), Err(Refusal::SeasonClosed));
     fleet.add(40);
     let mut correction = delivery(by(-36));
     assert_eq!(fleet.send(&mut correction), Err(Refusal::Busy));
     fleet.play(1);
+    assert_eq!(fleet.send(&mut late), Err(Refusal::SeasonClosed));
     assert_eq!(fleet.send(&mut correction), Ok(()));
     assert_eq!(fleet.play(1), 4);
 }

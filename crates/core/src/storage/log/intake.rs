@@ -392,9 +392,8 @@ impl Keeper {
             Some(given) => given.follows(last) || input.has_seen(last),
             None => input.date.is_none() || first_sent > Some(last.run) || input.has_seen(last),
         };
-        let dated_in =
-            (input.date.as_ref().filter(|_| given.is_none())).and_then(|it| it.clues.season);
-        let pending = log.totals[field].saturating_sub(log.base[field]);
+        let pending = log.pending(field);
+        let has_waited = |amount| given.is_none() && input.corrects(log.season, field, amount);
         match input.change {
             _ if has_come(screened.shut_out_from) => Err(Refusal::ShutOut),
             _ if screened.is_field_unproven => Err(Refusal::UnprovenField),
@@ -404,7 +403,7 @@ impl Keeper {
             Change::Subtract(_) if is_recovering => Err(Refusal::Busy),
             // Only uncounted inputs go on into the new season, and its first commit tells which those are.
             Change::Subtract(amount) if is_season_over && amount <= pending => Err(Refusal::Busy),
-            Change::Subtract(_) if !is_season_over && dated_in == Some(log.season.into()) => Ok(()),
+            Change::Subtract(amount) if !is_season_over && has_waited(amount) => Ok(()),
             Change::Subtract(_)
                 if is_season_over || first_sent.is_some_and(|it| Some(it) <= log.season_from) =>
             {

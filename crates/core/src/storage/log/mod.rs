@@ -210,6 +210,11 @@ impl Log {
         self.totals[field] = total;
     }
 
+    /// What its pending inputs add to a tally.
+    pub(crate) fn pending(&self, field: usize) -> u32 {
+        self.totals[field].saturating_sub(self.base[field])
+    }
+
     pub(crate) fn place_of(&self, field: &str) -> Option<usize> {
         self.fields.iter().position(|it| it.name == field)
     }

@@ -14,7 +14,7 @@ use super::records::hash_key;
 use crate::book::claim::Salt;
 use crate::book::rows::{Name, RowSalt};
 use crate::wire::mix::mix;
-use crate::{Change, Run, Stamp};
+use crate::{Change, MAX_FIELDS, Run, Stamp};
 
 /// No term is this late. A client may check a receipt's grammar, so all that follows the number is
 /// written as marks are, in ascending order.
@@ -27,6 +27,10 @@ const BODY: u64 = 5;
 const SEEN: u64 = 6;
 const TAKER: u64 = 7;
 const SEASON: u64 = 8;
+const COVER: u64 = 9;
+
+/// Each field's share of the values of [`COVER`].
+pub(crate) const MOST_COVER: u64 = SPAN / MAX_FIELDS as u64;
 
 /// Names one input for good. No other has it, whatever becomes of the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -73,6 +77,8 @@ pub(crate) struct Clues {
     pub seen: Vec<u64>,
     /// In a date: the season that had begun, if the rover had yet to commit a run of it.
     pub season: Option<u64>,
+    /// With that: each tally's place, and how much of it went on into that season, if any did.
+    pub covers: Vec<(u64, u64)>,
     /// The term that it [was new to](Receipt::was_new_to), once a claimant's mark hides that.
     taker: Option<Run>,
 }
@@ -212,6 +218,12 @@ impl Receipt {
             .chain(self.clues.seen.iter().map(|it| (SEEN, it)))
             .chain(self.clues.taker.iter().map(|it| (TAKER, it)))
             .chain(self.clues.season.iter().map(|it| (SEASON, it)));
+        let covers = self
+            .clues
+            .covers
+            .iter()
+            .map(|(at, it)| (COVER, at * MOST_COVER + it));
+        let low = low.map(|(kind, &value)| (kind, value)).chain(covers);
         let low = low.map(|(kind, value)| (kind * SPAN + value, true));
         let parts = values.chain(claims).map(numbered).chain(low);
         parts.chain(self.marks.clone()).collect()
@@ -225,6 +237,7 @@ impl Receipt {
                 (BODY, digest) => self.clues.body = Some(digest),
                 (SEEN, digest) => self.clues.seen.push(digest),
                 (SEASON, season) => self.clues.season = Some(season),
+                (COVER, it) => self.clues.covers.push((it / MOST_COVER, it % MOST_COVER)),
                 (TAKER, term) => self.clues.taker = Some(term),
                 _ => drop(self.marks.insert(number, holds)),
             }

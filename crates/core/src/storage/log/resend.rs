@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Stamp;
 use super::keeper::Keeper;
-use super::receipt::digest_of_number;
+use super::receipt::{MOST_COVER, digest_of_number};
 use super::records::{Given, hash_key};
 use crate::book::count;
-use crate::{Input, Receipt, Run};
+use crate::{FieldKind, Input, Receipt, Run};
 
 /// Fields to add to an input whenever it is sent again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,9 +29,15 @@ impl Keeper {
     pub fn first_sending(&self, next_run: Run, sure_run: Run) -> Resend {
         let (epoch, run) = (self.fleet.epoch(), next_run.min(sure_run));
         let mut date = Receipt::sent(Stamp { epoch, run });
-        // An owner refuses at once any correction that is not of this season's inputs.
-        let awaits_season = self.standing.term().is_some() && self.log.season < self.fleet.season();
-        date.clues.season = awaits_season.then(|| self.fleet.season().into());
+        if self.standing.term().is_some() && self.log.season < self.fleet.season() {
+            date.clues.season = Some(self.fleet.season().into());
+            for (at, field) in self.log.fields.iter().enumerate() {
+                let cover = u64::from(self.log.pending(at)).min(MOST_COVER - 1);
+                if field.kind == FieldKind::Tally && cover > 0 {
+                    date.clues.covers.push((at as u64, cover));
+                }
+            }
+        }
         let latest = (self.log.readings.iter().flatten()).filter(|it| it.run >= run);
         for digest in latest.filter_map(|it| it.number).map(digest_of_number) {
             if let Err(at) = date.clues.seen.binary_search(&digest) {
@@ -103,6 +109,14 @@ impl Input {
     pub(super) fn dated(&self, next_run: Run) -> Option<Run> {
         let run = self.date.as_ref()?.since().run;
         Some(if run > next_run { 0 } else { run })
+    }
+
+    /// Whether its date shows that it takes `amount` from inputs that `season` had in `field` by then.
+    pub(super) fn corrects(&self, season: u32, field: usize, amount: u32) -> bool {
+        let covers = |it: &(u64, u64)| it.0 == field as u64 && it.1 >= amount.into();
+        (self.date.as_ref()).is_some_and(|it| {
+            it.clues.season == Some(season.into()) && it.clues.covers.iter().any(covers)
+        })
     }
 
     /// Whether the station had that `reading` before it. A receipt says so best, since a process that resumed
