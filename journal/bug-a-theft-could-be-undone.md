@@ -17,6 +17,7 @@ In each of these, `fleet stolen` exited 0 or could not be used, and the stolen r
 
 A first thought was to refuse a take-back that would let a thief in. Two erased thefts would then block each other's repeat, so the epoch shuts them out instead.
 Release 0.10.0 noted no theft. Whatever one of its erased `epoch-N` folders retired, and any relay that it replaced, therefore counts as stolen.
+An independent test of this fix found two faults in it. That guess also took in epochs that were not erased, and so brought planned retirements forward. And a theft passed for a repeat of a `replace` of the same id. Both are mended.
 
 `fleet replace` used only to warn when it left no quorum on the air. It now refuses, while a theft still goes ahead.
 

@@ -17,6 +17,7 @@
 
 **What we did not do.** Dropping a draft from the chain would let a rover vote for a roster that lacked it. Ruling out an epoch that is late but not erased would stall a fleet whose slow round by hand shortens the period, so such an epoch only stops counting as the calendar.
 Forgetting a gap before the floor mended the vote only for an operator who gives `--via`.
+We also ruled out any erased announcement that the station lacked. An independent test handed one to another station a moment before, and the fleet stalled for 14 runs. It is now ruled out only once it is too late to hand over.
 We first refused every epoch after an erased period with no `--via`. That broke plain take-backs, which harm nothing if they come early or late, so only a season or a shut-out is refused.
 
 Three small faults of the same commands went with these. `fleet replace` refused an id whose row said `retired`, and now gives the row its role back. `fleet add` numbered a file's rows from 0 in its warning, and ignored free ids.

@@ -36,7 +36,10 @@ fn an_erased_period_moves_neither_a_theft_nor_a_season() {
             ("fleet/epoch-4", 106),
         ] {
             let start = fleet.roster(epoch).link().start;
-            assert_eq!((start.run, start.ns), (run, i128::from(run) * PERIOD_NS));
+            assert_eq!(start.ns, i128::from(run) * PERIOD_NS);
+            // Until the theft cancels it, a draft that is still to come may be on its way.
+            let may_come = (epoch, period_s, draft_run) == ("season", 60, 20);
+            assert_eq!(start.run, if may_come { 880 } else { run });
         }
     }
 }
@@ -170,4 +173,18 @@ fn an_epoch_that_was_cancelled_bars_no_first_run_before_its_own() {
         "after run 4",
     );
     fleet.make("back", "distant", 9, VIA);
+}
+
+#[test]
+fn a_take_back_allows_for_an_epoch_that_has_had_no_time_to_spread() {
+    let fleet = in_the_field();
+    fleet.change_scenario(|it| it.class.period_s = 200);
+    fleet.make("wrong", "fleet", 5, AIR);
+    fleet.give([1], "wrong");
+    fleet.erase("wrong");
+    fleet.change_scenario(|it| it.class.period_s = 600);
+    assert_eq!(
+        fleet.make("back", "fleet", 12, &format!("{AIR} {VIA}"))["first_run"],
+        26
+    );
 }

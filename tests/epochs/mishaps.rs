@@ -117,8 +117,9 @@ impl Operator {
         let made = self.provision("mesh", first_run, options);
         made.iter().for_each(|it| self.fleet.erase(it));
         self.fleet.change_scenario(|it| *it = scenario);
-        // Until its first run, no station can show that a round by hand has not begun.
-        while !options.contains(AIR) && self.last_run < first_run {
+        // Until then, no station can show that it is not on its way, and run numbers may skip.
+        let notice = if options.contains(AIR) { 2 } else { 0 };
+        while self.last_run + notice < first_run {
             self.play();
         }
     }

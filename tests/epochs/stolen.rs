@@ -11,28 +11,58 @@ use crate::field::{VIA, in_the_field};
 use crate::fleet::{Fleet, ROVERS};
 use crate::history::AIR;
 
+/// Release 0.10.0 wrote the same history, less its notes and parents.
+fn as_of_0_10_0(fleet: &Fleet, folders: &[&str]) {
+    let as_it_was = |line: &str| {
+        let mut record: serde_json::Map<_, _> = serde_json::from_str(line).ok()?;
+        record.remove("parent");
+        record
+            .contains_key("roster")
+            .then(|| format!("{}\n", json!(record)))
+    };
+    for file in folders
+        .iter()
+        .flat_map(|it| ["history", "history-link"].map(|name| format!("{it}/{name}")))
+    {
+        let text = fleet.dir.read(&file);
+        fleet.write(
+            &file,
+            &String::from_iter(text.lines().filter_map(as_it_was)),
+        );
+    }
+}
+
+#[test]
+fn a_retirement_that_0_10_0_planned_is_no_theft() {
+    let fleet = in_the_field();
+    fleet.make("fleet/epoch-1", "fleet", 500, "--over-the-air --retire 7");
+    fleet.give([0], "fleet/epoch-1");
+    as_of_0_10_0(&fleet, &["fleet", "fleet/epoch-1"]);
+    assert_eq!(
+        fleet.change("stolen fleet 3")["changes"]["retired"],
+        json!([3])
+    );
+}
+
+#[test]
+fn a_theft_is_no_repeat_of_a_replacement() {
+    let fleet = in_the_field();
+    for id in [3, ROVERS] {
+        fleet.change(&format!("replace fleet {id}"));
+        assert_eq!(fleet.change(&format!("stolen fleet {id}"))["repeat"], false);
+    }
+}
+
 #[test]
 fn a_take_back_lets_no_stolen_hardware_in() {
-    // Release 0.10.0 wrote the same history, less its notes and parents.
     for is_of_0_10_0 in [false, true] {
         let fleet = in_the_field();
         fleet.change("replace fleet 4");
         fleet.change("stolen fleet 3");
         fleet.change(&format!("stolen fleet {ROVERS}"));
         (1..=3).for_each(|it| fleet.erase(&format!("fleet/epoch-{it}")));
-        for file in ["fleet/history", "fleet/history-link"]
-            .iter()
-            .filter(|_| is_of_0_10_0)
-        {
-            let as_it_was = |line| {
-                let mut record: serde_json::Map<_, _> = serde_json::from_str(line).ok()?;
-                record.remove("parent");
-                record
-                    .contains_key("roster")
-                    .then(|| format!("{}\n", json!(record)))
-            };
-            let text = fleet.dir.read(file);
-            fleet.write(file, &String::from_iter(text.lines().filter_map(as_it_was)));
+        if is_of_0_10_0 {
+            as_of_0_10_0(&fleet, &["fleet"]);
         }
         let changes = fleet.make("back", "fleet", 4, AIR)["changes"].take();
         let told = ["unretired", "retired", "replaced"].map(|it| &changes[it]);

@@ -30,9 +30,8 @@ impl Change {
     pub(super) fn asked(&self, roster: &Roster) -> Result<Option<String>> {
         Ok(match self {
             Change::Add { positions, .. } => request::with_file("add", positions),
-            Change::Replace { id, .. } | Change::Stolen { id, .. } => {
-                Some(format!("shut out {}", roster.find(id)?))
-            }
+            Change::Replace { id, .. } => Some(format!("replace {}", roster.find(id)?)),
+            Change::Stolen { id, .. } => Some(format!("stolen {}", roster.find(id)?)),
             Change::Move { to, .. } => to.asked(),
         })
     }
@@ -68,6 +67,11 @@ impl Change {
                         .is_ok_and(|id| it.roster.role(id) == Role::Retired)
                 };
                 planned.iter().copied().rev().take_while(is_out).last()
+            }
+            (Change::Stolen { id, .. }, _)
+                if latest.roster.role(latest.roster.find(id)?) == Role::Rover =>
+            {
+                None
             }
             (Change::Move { .. }, Some(made)) => {
                 // A move that has been told is repeated in order to free the old ground's relays.

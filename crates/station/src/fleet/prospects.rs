@@ -56,6 +56,12 @@ impl Sighting {
         self.held.iter().any(|it| it.serial() == epoch.serial())
     }
 
+    /// No station takes an announcement with less than two runs to spread.
+    fn is_too_late_to_announce(&self, epoch: &Roster) -> bool {
+        let period_ns = i128::from(self.in_force().start().period_ns);
+        Some(epoch.start().ns - 2 * period_ns) < self.next_run_ns
+    }
+
     /// Whether the station has played on in an earlier epoch since this one was due.
     pub fn has_missed(&self, epoch: &Roster) -> bool {
         epoch.epoch > self.in_force().epoch && Some(epoch.start().ns) < self.next_run_ns
@@ -79,8 +85,11 @@ impl<'a> Prospects<'a> {
                 _ if roster.epoch == reached => Prospect::Meant,
                 _ if history.was_never_begun(roster) => Prospect::Never,
                 Some(seen) if is_taken_back && roster.epoch > seen.in_force().epoch => {
-                    // The air brings an epoch to all, but a round by hand may not have come here yet.
-                    let may_come = history.is_by_hand(roster) && !seen.has_missed(roster);
+                    // It may have been handed to another station a moment ago, while there is time for that.
+                    let may_come = match history.is_by_hand(roster) {
+                        true => !seen.has_missed(roster),
+                        false => !seen.is_too_late_to_announce(roster),
+                    };
                     match seen.is_with_fleet && !may_come && !roster.is_unlinked {
                         true => Prospect::Never,
                         false => Prospect::Lacked,

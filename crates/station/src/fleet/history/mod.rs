@@ -315,9 +315,11 @@ impl History {
             }
             _ => None,
         });
-        // Releases up to 0.10.0 noted no theft, so whatever `fleet stolen` may have done counts as one.
+        // Releases up to 0.10.0 noted no theft, so whatever `fleet stolen` may have done is not taken back.
+        let kept = self.kept(last);
         let is_by_old_command = |it: &&Record| {
-            it.parent.is_none()
+            !kept.contains(&it.roster.rank())
+                && it.parent.is_none()
                 && !it.is_by_hand
                 && it.place.ends_with(&format!("/epoch-{}", it.roster.epoch))
         };
