@@ -10,10 +10,13 @@ With that cured, up to 15% of the old floor was still unserved. A cover stops at
 
 If the old floor would still lose over 1%, `fleet move` gives the new cells colours of their own. The repeat drops the colours that are then unused.
 
-In a sweep of 52 moves, from floors of 0.6 to 9 km, 51 then counted every rover with none, a quarter or half of the new relays up. The last counted 95%.
+In a sweep of 52 moves, from floors of 0.6 to 9 km and before the rule for shores, 51 then counted every rover with none, a quarter or half of the new relays up. The last counted 95%.
 
 **Tests.** `a_floor_is_counted_beside_another_whose_relays_are_all_down`, and `every_rover_is_counted_while_the_relays_of_a_floor_beside_are_in_their_crates`.
 
-**What failed.** At first a shore did count. On a bend it can curl round a flood without leading to the other shore, and floods of 1.5 km then lost one run in 64. We saw that as we measured the air time again.
+**What failed.** At first a shore did count. On a bend it can curl round a flood without leading to the other shore, and floods of 1.5 km then lost one run in 64. We saw that as we measured the air time again, and `nor_does_a_flood_that_one_shore_curls_round` now shows it.
 
 **Cost.** Such a move can double the colours, and nearly the air time, until it is repeated. It never lengthens the period for that.
+
+**Left.** A crew that fences a side canyon from its far end makes a real gap. Once the far half has the root and just reaches the old fence, its naming crosses that gap and the entries do not. Runs then abort until the crew has come within about 1.5 km.
+`known_issue_so_it_is_while_a_side_canyon_is_fenced_from_its_far_end` shows it, and `fleet move` asks the crew to work outward. A floor that leaves the old one at a slant can also fail its trial, and that move is then refused.

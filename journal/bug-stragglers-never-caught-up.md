@@ -25,7 +25,7 @@ A longer notice must not move the runs of a fleet that is upgraded. So it takes 
 
 The same stress then committed all 21 runs, of which 6 had aborted. It left out 8 sound rovers at most, and 1.2 on average.
 
-**Cost.** About 33 ms of air for 800 rovers on the reference radio, and a new layout of frames.
+**Cost.** About 35 ms of air for 800 rovers on the reference radio, and a new layout of frames.
 
 **Left.** An announcement of over 8 KiB takes two notices at a fence's end, and one of over 16 KiB does so everywhere. So does a shorter one on a slow radio, or in a period that the run fills. Such a station catches up in the first gap of that many runs between two epochs.
 

@@ -120,7 +120,7 @@ fn step(
     }
     let has_grown = scenario.stations.len() > old.stations.len();
     let repeat = keeps_old.then_some("The old ground keeps its fence for now. Once the new relays are up and the rovers are among them, repeat this command.");
-    let survey = has_grown.then_some("The fence hides rovers only if each relay stands where the fleet believes. Survey those that are new, and give that to `fleet move --built`.");
+    let survey = has_grown.then_some("Put the new relays up from the old fence outward. The fence hides rovers only if each relay stands where the fleet believes. Survey those that are new, and give that to `fleet move --built`.");
     Ok(repeat.into_iter().chain(survey).map(String::from).collect())
 }
 

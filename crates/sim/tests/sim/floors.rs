@@ -6,7 +6,7 @@ use quiet_mesh_core::{Role, StationId};
 use quiet_mesh_scenario::{Colours, Scenario};
 use serde_json::json;
 
-use crate::fence::{counted, fleet, relays};
+use crate::fence::{counted, decision, fleet, relays};
 use crate::gaps::fenced;
 use crate::roots::impair;
 
@@ -85,4 +85,37 @@ fn a_floor_is_counted_beside_another_whose_relays_are_all_down() {
     let mut sim = fleet(&scenario);
     (standing..scenario.stations.len()).for_each(|id| sim.cut_power(id as StationId));
     (0..3).for_each(|_| _ = counted(&mut sim, &scenario.rovers()));
+}
+
+/// The root is then in the far half, which the old floor only just hears.
+#[test]
+#[should_panic(expected = "it commits")]
+fn known_issue_so_it_is_while_a_side_canyon_is_fenced_from_its_far_end() {
+    let rovers = Vec::from_iter((0..15).map(|it| (f64::from(50 + 100 * it), 0.0)));
+    let mut scenario = fenced(
+        &[&[(0.0, 0.0), (1_500.0, 0.0)]],
+        100.0,
+        &rovers,
+        "reference",
+    );
+    let (standing, lines) = (
+        scenario.stations.len(),
+        &mut scenario.ground.as_mut().unwrap().lines,
+    );
+    lines.push(lines[0].clone());
+    (
+        lines[1][0].place.x_m,
+        lines[1][1].place.x_m,
+        lines[1][1].place.y_m,
+    ) = (750.0, 750.0, 3e3);
+    scenario.grow_fence(Colours::Shared).unwrap();
+    for reached in standing..scenario.stations.len() {
+        let mut sim = fleet(&scenario);
+        (reached..scenario.stations.len()).for_each(|id| sim.cut_power(id as StationId));
+        let run = sim.play_run(&mut ());
+        assert!(
+            (0..15).any(|id| decision(&sim, id, run).is_some()),
+            "it commits"
+        );
+    }
 }

@@ -158,7 +158,10 @@ fn known_issue_nor_does_one_in_the_spread() {
 }
 
 fn floods_before(phase: PhaseKind) {
-    let scenario = canyon(600, 7_500.0, 1);
+    floods_on(canyon(600, 7_500.0, 1), phase);
+}
+
+fn floods_on(scenario: Scenario, phase: PhaseKind) {
     let block = first_block(&scenario, phase);
     let station = |id: StationId| &scenario.stations[usize::from(id)];
     let mut listeners = relays(&scenario);
@@ -203,4 +206,19 @@ fn a_long_turnaround_costs_no_members_though_rows_fill_many_frames_and_some_are_
         let share = share_counted(&scenario, 1, turnaround);
         assert!(share >= 0.99, "{turnaround}: {share}");
     }
+}
+
+#[test]
+fn nor_does_a_flood_that_one_shore_curls_round() {
+    let recipe = generate::CanyonRecipe {
+        ground_seed: 10_102,
+        length_m: 12_000.0,
+        winding: true,
+        ..generate::CanyonRecipe::new(600)
+    };
+    let mut scenario = canyon(600, 500.0, 1);
+    scenario.set_ground(Some(recipe.ground()));
+    generate::scatter(&mut scenario, 1, 1);
+    scenario.lay_fence().unwrap();
+    floods_on(scenario, PhaseKind::Silence);
 }
