@@ -16,3 +16,11 @@ A repeat that comes before the new relays are up changes nothing, and says why. 
 **Cost.** A few simulated runs for each move. A move needs spare relays for the new floor, since it no longer takes any from the old.
 
 **What failed.** At first a repeat was any move whose lines the ground had already. But two lines that meet are read back as one, so a move to the next stretch could never be repeated. The epoch's scenario now notes the unfinished move.
+
+An independent test of this fix, by a model, found three more faults, each of which now has a test in that file:
+
+- A `move` that was killed while it waited, and run again, counted as the repeat. A repeat now waits until the last change has begun, and until 98% of the new floor is served.
+- The repeat stranded rovers that were parked on the old floor. It now names them, and refuses if a quorum needs them.
+- For a fleet on an area, a move with no width fitted the floor to the rovers, so the fence showed where they stood. It now asks for a width.
+
+The test of the parked rovers showed a fourth. A short new floor could just miss its aim without the old relays, and the repeat then freed none. It now holds that floor to the aim that it was laid for.

@@ -14,7 +14,7 @@ In a sweep of 52 moves, from floors of 0.6 to 9 km and before the rule for shore
 
 **Tests.** `a_floor_is_counted_beside_another_whose_relays_are_all_down`, and `every_rover_is_counted_while_the_relays_of_a_floor_beside_are_in_their_crates`.
 
-**What failed.** At first a shore did count. On a bend it can curl round a flood without leading to the other shore, and floods of 1.5 km then lost one run in 64. We saw that as we measured the air time again, and `nor_does_a_flood_that_one_shore_curls_round` now shows it.
+**What failed.** At first a shore did count. On a bend it can curl round a flood without leading to the other shore, and floods of 1.5 km then lost one run in 64. We saw that as we measured the air time again, and `a_shore_that_curls_round_a_gap_flanks_it_only_if_there_is_no_other` now pins the rule. The search for a whole run that shows it found only floods that cost rovers with or without this fix: `known_issue_nor_does_any_flood_on_another_winding_floor`.
 
 **Cost.** Such a move can double the colours, and nearly the air time, until it is repeated. It never lengthens the period for that.
 

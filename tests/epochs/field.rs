@@ -211,10 +211,12 @@ fn a_move_is_repeated_in_announcements_until_every_station_has_followed() {
 
 #[test]
 fn a_fleet_can_be_changed_after_its_floor_has_left_the_rovers_first_places() {
-    let fleet = in_the_field();
+    let mut fleet = in_the_field();
     fs::write(fleet.dir().join("on.csv"), "x_m,y_m\n650,0\n700,0\n").unwrap();
     // The first keeps the old ground.
-    (0..2).for_each(|_| _ = fleet.change("move fleet --ground on.csv"));
+    let run = fleet.see_through(2, &fleet.change("move fleet --ground on.csv"));
+    fleet.play_through(run + 1);
+    fleet.change("move fleet --ground on.csv");
     let theft = fleet.change("stolen fleet 3");
     assert_eq!(theft["changes"]["retired"], json!([3]));
 

@@ -33,6 +33,14 @@ impl Fleet {
         self.change("move fleet --ground new.csv")
     }
 
+    fn put_relays_up(&mut self, change: &Value) {
+        for folder in change["folders"].as_array().unwrap() {
+            let id = folder.as_str().unwrap().rsplit('-').next().unwrap();
+            self.field_hardware(id.parse().unwrap(), change["out"].as_str().unwrap());
+            self.start_station(id.parse().unwrap());
+        }
+    }
+
     fn scenario_of(&self, change: &Value) -> Scenario {
         let out = self.dir().join(change["out"].as_str().unwrap());
         (Survey::of_fleet(&out.join("scenario"), &Default::default()))
@@ -73,11 +81,7 @@ fn relays_after_a_whole_move(mut fleet: Fleet) -> Vec<quiet_mesh_scenario::Stati
     let early = fleet.move_to("2000,0\n2600,0");
     assert_eq!(early["epoch"], change["epoch"], "no new relay is up");
 
-    for folder in change["folders"].as_array().unwrap() {
-        let id = folder.as_str().unwrap().rsplit('-').next().unwrap();
-        fleet.field_hardware(id.parse().unwrap(), change["out"].as_str().unwrap());
-        fleet.start_station(id.parse().unwrap());
-    }
+    fleet.put_relays_up(&change);
     (0..ROVERS).for_each(|id| _ = fleet.run(&format!("steer air move {id} {} 0", 2_000 + 80 * id)));
     let run = fleet.count_all_through(run, &change);
     let repeat = fleet.move_to("2000,0\n2600,0");
@@ -109,7 +113,10 @@ fn enough_of_them_stay_to_join_a_camp_to_the_new_floor() {
 #[test]
 fn a_floor_that_shrinks_keeps_its_fence_until_the_move_is_repeated() {
     let fleet = on_a_floor(3_000.0, &[]);
-    let [first, repeat] = [(); 2].map(|()| fleet.move_to("0,0\n600,0"));
+    let [first, retry] = [(); 2].map(|()| fleet.move_to("0,0\n600,0"));
+    assert_eq!(retry["epoch"], first["epoch"], "that has not begun");
+    fleet.count_all_through(1, &first);
+    let repeat = fleet.move_to("0,0\n600,0");
     assert_eq!(fleet.scenario_of(&first).fence(), fleet.scenario().fence());
     assert_ne!(repeat["changes"]["retired"], json!([]));
 }
@@ -134,6 +141,8 @@ fn rovers_on_apertures_keep_their_ground_until_a_move_is_repeated() {
     let change = fleet.move_to("1200,0\n1800,0");
     let lines = |change| fleet.scenario_of(change).ground.unwrap().lines;
     assert_eq!(lines(&change)[0], fleet.scenario().ground.unwrap().lines[0]);
+    fleet.play(0..=change["first_run"].as_u64().unwrap());
+    fleet.await_epoch(0, 1);
     let repeat = fleet.move_to("1200,0\n1800,0");
     assert_eq!(lines(&repeat), lines(&change)[1..]);
 }
@@ -160,5 +169,43 @@ fn a_second_survey_still_asks_for_the_moves_of_the_first() {
     assert!(
         second.contains("Move 3") && !second.contains("Add"),
         "{second}"
+    );
+}
+
+#[test]
+fn a_repeat_that_would_strand_a_quorum_s_parked_rovers_is_refused() {
+    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
+    fleet.change_scenario(|it| {
+        it.stations.truncate(ROVERS);
+        it.class.period_s = 600;
+        (4..8).for_each(|id| it.park(id));
+        it.lay_fence().unwrap();
+    });
+    fleet.run("provision mesh --out fleet");
+    fleet.count_each();
+    let change = fleet.move_to("3000,0\n3600,0");
+    let run = fleet.count_all_through(1, &change);
+    fleet.put_relays_up(&change);
+    fleet.count_all_through(run, &change);
+    fleet.refuses(
+        "fleet move fleet --ground new.csv --via fleet/station-0",
+        "parked",
+    );
+}
+
+#[test]
+fn a_move_from_an_area_takes_no_width_from_the_rovers() {
+    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
+    fleet.change_scenario(|it| {
+        let corners = [[0.0, -25.0], [650.0, -25.0], [650.0, 25.0], [0.0, 25.0]];
+        it.areas = vec![corners.map(|[x_m, y_m]| Place { x_m, y_m }).into()];
+        (it.ground, it.class.period_s) = (None, 600);
+    });
+    fleet.run("provision mesh --out fleet");
+    fleet.count_each();
+    fleet.dir.write("new.csv", "x_m,y_m\n0,0\n900,0\n");
+    fleet.refuses(
+        "fleet move fleet --ground new.csv --via fleet/station-0",
+        "--floor-width",
     );
 }

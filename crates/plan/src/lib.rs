@@ -29,6 +29,6 @@ pub use options::{FenceOption, RadioOption};
 pub use prices::Price;
 pub use questions::{Instead, PlanQuestions};
 pub use radio::{DutyLimit, RadioReach, power_span_db};
-pub use rehearsal::{ENOUGH_COUNTED, counted_share, grown_in_use, served_share};
+pub use rehearsal::{ENOUGH_COUNTED, counted_share, grown_in_use};
 pub use report::{GroundSummary, PlanReport, cover_backoff};
 pub use splits::{Splits, WeakSpot};

@@ -51,7 +51,7 @@ pub fn counted_share(scenario: &Scenario, absent: &[StationId]) -> Result<f64> {
 }
 
 /// The same, but no more than the share of the floor that is still invited. A few rovers can all miss a hole.
-pub fn served_share(scenario: &Scenario, absent: &[StationId]) -> Result<f64> {
+fn served_share(scenario: &Scenario, absent: &[StationId]) -> Result<f64> {
     Ok(counted_share(scenario, absent)?.min(1.0 - scenario.share_lost_without(absent)?))
 }
 

@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use quiet_mesh_core::{Role, ScheduleKind, StationId};
-use quiet_mesh_plan::{CrewWork, ENOUGH_COUNTED, grown_in_use, served_share};
+use anyhow::{Result, ensure};
+use quiet_mesh_client::Client;
+use quiet_mesh_core::{Role, ScheduleKind, StationId, quorum_of};
+use quiet_mesh_plan::{CrewWork, ENOUGH_COUNTED, counted_share, grown_in_use};
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::{Folder, Roster};
 
@@ -14,6 +15,9 @@ use crate::commands::plan::fence_text::crew_lines;
 
 /// A line that is saved and read again may move by this share of its floor.
 const SLIVER: f64 = 0.005;
+
+/// With more of the new floor unserved, its relays are not up yet.
+const MOST_LOST: f64 = 0.02;
 
 #[derive(Debug, clap::Args)]
 pub struct NewGround {
@@ -63,13 +67,16 @@ impl NewGround {
             crew = crew_lines(&work);
         }
         if let Some(path) = &self.ground {
-            let old = survey.scenario.clone();
+            let (old, client) = (survey.scenario.clone(), Folder::new(via).client());
             survey.take_ground(path, self.floor_width)?;
             crew = step(
                 &mut survey.scenario,
                 old,
                 self.mark(),
-                &unheard_relays(last, via)?,
+                (
+                    &unheard_relays(last, &client)?,
+                    client.status()?.epoch >= last.epoch,
+                ),
             )?;
         }
         Ok(crew)
@@ -82,10 +89,14 @@ fn step(
     scenario: &mut Scenario,
     old: Scenario,
     mark: u32,
-    absent: &[StationId],
+    (absent, has_begun): (&[StationId], bool),
 ) -> Result<Vec<String>> {
     let adds_floor = old.share_off_the_floor(scenario) > SLIVER;
     let is_repeat = scenario.relays.unfinished_move.take() == Some(mark) && !adds_floor;
+    if is_repeat && !has_begun {
+        *scenario = old;
+        return Ok(vec!["The old ground stays, since the last change has not begun. Once it has, and the rovers are on the new ground, repeat this command.".into()]);
+    }
     let mut both = old.ground.clone().unwrap_or_default();
     let mut new = scenario.ground.clone().unwrap_or_default().lines;
     new.retain(|it| adds_floor && !both.lines.contains(it));
@@ -100,14 +111,7 @@ fn step(
     }
     let keeps_old = scenario.has_idle_listener();
     if keeps_old && is_repeat {
-        scenario.free_relays()?;
-        if served_share(scenario, absent)? < ENOUGH_COUNTED {
-            *scenario = old;
-            return Ok(vec![format!(
-                "No relay is freed yet, since runs on the new ground would abort or leave rovers out. These relays have not been heard: {absent:?}. Repeat this command once they are up."
-            )]);
-        }
-        return Ok(Vec::new());
+        return free_relays(scenario, old, absent);
     }
     let falls_short = scenario
         .fence()
@@ -124,9 +128,43 @@ fn step(
     Ok(repeat.into_iter().chain(survey).map(String::from).collect())
 }
 
-/// The fixed stations of `last` that the station `via` has not heard of in its latest run.
-fn unheard_relays(last: &Roster, via: &Path) -> Result<Vec<StationId>> {
-    let client = Folder::new(via).client();
+/// Lets the fence of the `old` floor go, if the new one can do without it.
+fn free_relays(
+    scenario: &mut Scenario,
+    old: Scenario,
+    absent: &[StationId],
+) -> Result<Vec<String>> {
+    scenario.free_relays()?;
+    let off = Vec::from_iter(
+        absent
+            .iter()
+            .copied()
+            .filter(|&id| scenario.station(id).is_in_fence()),
+    );
+    if scenario.share_lost_without(&off)? > MOST_LOST
+        || counted_share(scenario, &off)? < ENOUGH_COUNTED
+    {
+        *scenario = old;
+        return Ok(vec![format!(
+            "No relay is freed yet, since runs on the new ground would abort or leave rovers out. These relays have not been heard: {off:?}. Repeat this command once they are up."
+        )]);
+    }
+    // A parked rover could not drive over. One that is switched off may have been carried there.
+    let mut stranded = scenario.free_rovers();
+    stranded.retain(|id| old.station(*id).is_in_fence() && !absent.contains(id));
+    let rovers = scenario.rovers().len();
+    ensure!(
+        rovers - stranded.len() >= quorum_of(rovers),
+        "rovers {stranded:?} are parked on the old ground, and no run commits without them: switch them off, carry them to the new ground, and repeat this command --via a relay"
+    );
+    let fetch = format!(
+        "Rovers {stranded:?} are parked on the old ground. No run counts them until they are on the new one."
+    );
+    Ok(Vec::from_iter((!stranded.is_empty()).then_some(fetch)))
+}
+
+/// The fixed stations of `last` that a station has not heard of in its latest run.
+fn unheard_relays(last: &Roster, client: &Client) -> Result<Vec<StationId>> {
     let ids = Vec::from_iter((last.fence.iter().flat_map(|it| &it.stations)).map(|it| it.id));
     let joined = |id: &StationId| last.joined.get(id).copied().unwrap_or(0);
     let epoch = client.status()?.epoch;

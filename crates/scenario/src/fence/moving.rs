@@ -49,11 +49,15 @@ impl Scenario {
         };
         let allowed = SLACK * self.shortfall(&fence);
         let reach_m = fence.design.reach_m;
-        let mut choices = [self.range_m, reach_m]
-            .map(|it| self.pruned(&fence, it))
-            .into_iter();
-        let kept = choices.find(|it| *it == fence || self.shortfall(it) <= allowed.min(0.5));
-        let kept = kept.unwrap_or(fence.clone());
+        let choices = [self.range_m, reach_m].map(|it| self.pruned(&fence, it));
+        let is_as_good = |it: &&Fence| **it == fence || self.shortfall(it) <= allowed.min(0.5);
+        // A small floor has a stricter aim than the two that its relays were laid for, and may just miss it.
+        let is_good = |it: &&Fence| {
+            self.shortfall(it) <= SLACK * (1.0 - self.aim().served_share)
+                && !self.terrain().is_exposed(it)
+        };
+        let kept = (choices.iter().find(is_as_good)).or_else(|| choices.last().filter(is_good));
+        let kept = kept.unwrap_or(&fence);
         for &Station { id, .. } in &fence.stations {
             let station = &mut self.stations[usize::from(id)];
             match kept.stations.iter().find(|it| it.id == id) {

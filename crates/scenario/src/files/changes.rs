@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use geo::{Euclidean, InterpolateLine, Length, LineString};
 use quiet_mesh_core::Role;
 
@@ -56,6 +56,9 @@ impl Survey {
         let ground = match (width_m, old.map(|it| it.width_m).reduce(f64::max)) {
             (Some(width_m), _) => read(Width::Given(width_m)),
             (None, Some(old_m)) => read(Width::StatedOr(old_m)),
+            // A fence is public, so its floor must not follow from where the rovers stand.
+            (None, None) if scenario.has_fence() => read(Width::Stated)
+                .context("the fleet has no ground to take a width from, so the file needs `width_m`, or give --floor-width"),
             (None, None) => read(Width::StatedOrFitted),
         };
         let schedule = scenario.class.schedule;

@@ -200,3 +200,25 @@ fn take_row(layout: &Layout, left: &mut Vec<Index>) -> Option<Vec<Index>> {
     }
     Some(row)
 }
+
+#[test]
+fn a_shore_that_curls_round_a_gap_flanks_it_only_if_there_is_no_other() {
+    use crate::fence::{Design, Fence, Station};
+
+    let gap = (1..8).map(|it| (150 * it, 0));
+    let bend = (0..5).map(|it| (0, 150 * it));
+    let places = gap.chain(bend).chain((1..5).map(|it| (150 * it, 600)));
+    for other_shore in [None, Some((1_200, 0))] {
+        let station = |(id, (x, y)): (u16, (i32, i32))| {
+            let (x_m, y_m) = (x.into(), y.into());
+            Station::new(id, crate::Place { x_m, y_m }, Some(id as u8))
+        };
+        let stations = (0..).zip(places.clone().chain(other_shore)).map(station);
+        let layout = Layout::new(Fence::new(Design::default(), stations.collect()), 1);
+        let gap = Vec::from_iter(0..7);
+        assert_eq!(
+            is_flanked(&layout, &gap, 900.0, &gap),
+            other_shore.is_none()
+        );
+    }
+}
