@@ -36,7 +36,8 @@ def play(fleet: Fleet, control: bool) -> tuple[bool, str]:
             "--catch-up",
             "--from",
             fleet.roster / "epoch-1/announcement",
-        ]
+        ],
+        check=False,
     )
     opened = []
     for _, _, seal in map(chains, files(stray)):
