@@ -12,4 +12,4 @@
 
 **Not taken.** A smaller solver for RaptorQ needs the library's matrices, which it exports only with `std`. Decoding at a restart, on an empty heap, would stop at about 2 KB.
 
-**Left.** One rover of 800 has not been seen to catch up with this code. In two plays it ran out of heap earlier, in the run after a loss of power in mid-save, and that has not been traced.
+One rover of 800 first ran out of heap [for another reason](bug-a-wider-tenure-filled-the-firmware-s-heap.md). With that fixed, it catches up.

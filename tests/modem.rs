@@ -533,6 +533,8 @@ fn with_one_station(period_s: u64, test: impl FnOnce(&mut Modem, Client, Time)) 
     let (mut modem, now) = (Modem::plug_in(&dir.join("tty0")), Time::At { run: 0, slot });
     modem.send(FromModem::Clock(Some(now)));
     folder.client().wait_for_run(0, LONG).unwrap();
+    // The outcome can be told before the status has stopped saying that there is no modem.
+    wait_until(|| folder.client().status().unwrap().radio == RadioState::Attached);
     test(&mut modem, folder.client(), now);
     stop();
 }

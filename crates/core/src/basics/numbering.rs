@@ -43,6 +43,14 @@ impl Numbering {
         self.0.retain(|it| it.end <= run);
     }
 
+    /// Notes that a run had this `number` after all, and so had those before it in its skip.
+    pub fn note_played(&mut self, number: Run) {
+        for skip in self.0.iter_mut().filter(|it| it.contains(&number)) {
+            skip.start = number + 1;
+        }
+        self.0.retain(|it| !it.is_empty());
+    }
+
     /// Whether no run had this `number`.
     pub fn skips(&self, number: Run) -> bool {
         self.0.iter().any(|it| it.contains(&number))

@@ -57,12 +57,16 @@ pub struct Tenure {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
+#[repr(C, packed(4))]
 pub struct Gap {
     start: u32,
     /// Its high half has a bit for each of those 32, from the latest. With none set, this is stored as the
     /// plain range that releases up to 0.10.0 had.
     end: u64,
 }
+
+// A microcontroller holds one for every station, and two while it changes epoch.
+const _: () = assert!(size_of::<Option<Tenure>>() <= 20);
 
 impl Gap {
     /// Whether the machine was never shut out.

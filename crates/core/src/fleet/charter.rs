@@ -40,12 +40,14 @@ impl Charter {
     pub fn link(&self) -> Epoch {
         let period_ns = Timing::of(&self.class).period_ns;
         let tenure = |(role, it): &(Role, Tenure)| (*role == Role::Rover).then(|| it.clone());
+        let mut rovers = Vec::with_capacity(self.ids().count());
+        rovers.extend(self.ids().map(tenure));
         Epoch {
             number: self.epoch,
             start: Start::new(self.first_run, self.shift_ns - self.offset_ns, period_ns),
             season: self.season,
             floor: self.floor,
-            rovers: self.ids().map(tenure).collect(),
+            rovers,
         }
     }
 

@@ -66,11 +66,15 @@ impl Node {
 
     /// Takes the word of a committed `run` that none lies between it and the one that it `follows`.
     pub(super) fn prove_skip(&mut self, run: Run, follows: Run) {
-        let is_between = |it: &Range<Run>| follows < it.start && it.end <= run;
-        if self.skips.unproven.as_ref().is_some_and(is_between) {
-            let (sure, unproven) = (self.skips.likely(), None);
-            (self.carrier.iter_mut()).for_each(|it| it.hold_numbering(&sure));
-            self.save_skips(Skips { sure, unproven });
+        let mut skips = self.skips.clone();
+        let is_between = |it: &mut Range<Run>| follows < it.end && it.end <= run;
+        let proven = skips.unproven.take_if(is_between);
+        skips.sure.skip(proven.unwrap_or_default());
+        // The fleet may have left the old epoch later than this station.
+        skips.sure.note_played(follows);
+        if skips != self.skips {
+            (self.carrier.iter_mut()).for_each(|it| it.hold_numbering(&skips.sure));
+            self.save_skips(skips);
         }
     }
 
