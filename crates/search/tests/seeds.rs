@@ -122,10 +122,11 @@ fn known_issue_rovers_are_heard_beside_five_ailing_relays() {
     passes("--cells --lasting", 5_202_596..5_202_597, &[]);
 }
 
+/// An old image starts, and its disk fails, so a sending gets no answer on a clock that is not proven.
 #[test]
 #[should_panic(expected = "could not tell a delivery's fate")]
-fn known_issue_a_rover_that_is_put_back_again_and_again_tells_each_fate() {
-    passes("", 946..947, &[]);
+fn known_issue_an_input_that_an_old_image_could_not_save_is_sent_again() {
+    passes(MACHINES, 1201..1202, &[]);
 }
 
 #[test]

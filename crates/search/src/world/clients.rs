@@ -29,7 +29,7 @@ pub(super) struct Client {
     losses: u32,
     /// Whether a sending of this offer has had no answer.
     was_unanswered: bool,
-    /// Whether the station's clock had leapt at the last sending, and was yet to be proven.
+    /// Whether the station's clock had leapt at the sending that dates it, and was yet to be proven.
     was_unproven: bool,
     /// The latest answer on its fate.
     pub fate: Option<Fate>,
@@ -66,8 +66,11 @@ impl Client {
             (Some((delivery, _)), Some(run)) => {
                 delivery.sending(Stamp { epoch, run });
                 let resend = host.node.resend();
-                self.was_unproven =
-                    has_leapt && resend.as_ref().is_some_and(|it| it.unanswered < run);
+                // A sending with no answer dates all later ones.
+                if !self.was_unanswered {
+                    self.was_unproven =
+                        has_leapt && resend.as_ref().is_some_and(|it| it.unanswered < run);
+                }
                 delivery.date(resend);
                 delivery.submission().try_into().expect("it is whole")
             }
