@@ -133,11 +133,15 @@ impl Operator {
         let folders = self.folders();
         let by_hand =
             (folders.iter()).rposition(|it| !self.fleet.has(&format!("{it}/announcement")));
-        let kept = self.rng.random_range(by_hand.unwrap() + 1..=folders.len());
+        let kept = self.rng.random_range(1..=folders.len());
         folders[kept..].iter().for_each(|it| self.fleet.erase(it));
         let first_run = self.last_run + 5;
         let out = self.provision("mesh", first_run, "--over-the-air --keep-season");
-        self.fleet.give([0], &out.unwrap());
+        if Some(kept) > by_hand {
+            return self.fleet.give([0], &out.unwrap());
+        }
+        assert!(out.unwrap_err().contains("take it back by hand"));
+        self.go_by_hand(self.last_run + 3, "--keep-season");
     }
 
     /// The backup is as the fleet was provisioned.
@@ -156,7 +160,11 @@ impl Operator {
                 .refuses("rekey fleet/station-0 --from fleet/astray", "epoch");
             self.fleet.erase(out);
         }
-        let out = self.provision("mesh", first_run, "").unwrap();
+        self.go_by_hand(first_run, "");
+    }
+
+    fn go_by_hand(&mut self, first_run: u64, options: &str) {
+        let out = self.provision("mesh", first_run, options).unwrap();
         let ids = self.fleet.stations.keys().copied();
         self.fleet
             .give(ids.filter(|it| !(STAYING..ROVERS).contains(it)), &out);
@@ -192,12 +200,12 @@ fn play_seed(seed: u64) {
 
 #[test]
 fn no_mishap_costs_a_run_or_a_tally_or_lets_a_thief_in() {
-    (0..3).for_each(play_seed);
+    (0..4).for_each(play_seed);
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn nor_with_many_more_seeds() {
     use rayon::prelude::*;
-    (3..27).into_par_iter().for_each(play_seed);
+    (4..40).into_par_iter().for_each(play_seed);
 }
