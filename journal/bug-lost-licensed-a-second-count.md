@@ -9,12 +9,13 @@
 **Fix.**
 - The answer `lost` now has a date for the resend: the run after the row that is known to lack the key. The horizon then does its usual work. If a gap has come between, the station lists the input as dropped, under the alarm, and answers `unsettled`.
 - That made two mechanisms needless, and both are gone: the check of a resend against the handovers, and the rule by which returned hardware called its inputs `lost`. No dated resend depends on a handover now. One with `replaces` alone is listed if the epochs show that other hardware has written the row since.
-- A station that recovers says `waiting`, since it may be a backup from before a resend.
 - A question with no epoch never gets `lost`. `cluster` and `simulate` ask by receipt.
 
 The search no longer drops a `lost` that is told to a client with an older receipt, skips no question by key, and excuses no refusal.
 
 **The attempt that failed** dated a bare `replaces` to the run after the lost one. The fault tests' client follows the steps of 0.10.0, and got `unsettled` after a second wipe, where its input had counted before.
+
+A second had a recovering station hold back `lost`, since it may be a backup from before the resend, as in seed 888 of `--machines`. The fault tests caught it hiding exclusions, and it also takes back a last word at each restart. So such a backup still repeats its `lost`, with a date that makes the resend safe.
 
 **Cost.** Returned hardware says `unknown` and lists the input, so the operator runs `dropped --resend --other`. Its log is the same whether or not the replacement took the key.
 

@@ -270,7 +270,9 @@ impl Inquiry {
             Some((State::Counted { run }, _)) if Some(run) <= log.row.run => {
                 return Ok(Fate::Counted { run });
             }
-            Some((State::Counted { .. }, _)) => return Ok(self.waiting(Vec::new())),
+            Some((State::Counted { .. }, due)) => {
+                return Ok(self.waiting(self.runs(due, self.open_run, store)?.excluded_from));
+            }
             Some((State::Dropped { run, is_void, .. }, _)) if is_void && run < self.open_run => {
                 return Ok(Fate::Lost { run });
             }
@@ -312,10 +314,6 @@ impl Inquiry {
         let has_slept = self.is_stale && !self.keeper.is_fresh();
         if !has_slept && receipt.number.is_some() {
             receipt.mark(self.keeper.standing.writer(), false);
-        }
-        // This may be a backup from before it was sent again.
-        if self.is_recovering() {
-            return Ok(self.waiting(Vec::new()));
         }
         self.when_member(receipt.last(), |run| Fate::Lost { run }, store)
     }

@@ -401,6 +401,12 @@ impl Keeper {
             // A log that may be old cannot tell whether it fits. But nothing else ends an overflow.
             Change::Subtract(_) if self.is_overflowing => Ok(()),
             Change::Subtract(_) if is_recovering => Err(Refusal::Busy),
+            // It is more than either season has, which is refused in its turn.
+            Change::Subtract(amount)
+                if is_season_over && first_sent.is_none() && amount > log.totals[field] =>
+            {
+                Ok(())
+            }
             // Only uncounted inputs go on into the new season, and its first commit tells which those are.
             Change::Subtract(amount) if is_season_over && amount <= pending => Err(Refusal::Busy),
             Change::Subtract(amount) if !is_season_over && has_waited(amount) => Ok(()),
