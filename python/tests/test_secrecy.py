@@ -50,8 +50,10 @@ def test_a_folder_that_lets_the_group_pass_shows_it_nothing(camp: Camp) -> None:
     camp.kill("0")
     ROVER.chmod(0o710)
     (ROVER / "names.json").chmod(0o644)
+    (ROVER / "notes.txt").touch()
+    (ROVER / "notes.txt").chmod(0o644)
     camp.stations(0)
-    assert [mode(ROVER), mode(ROVER / "names.json")] == [0o710, 0o600]
+    assert [mode(ROVER / it) for it in [".", "names.json", "notes.txt"]] == [0o710, 0o600, 0o644]
 
 
 def test_no_error_quotes_a_key(camp: Camp) -> None:

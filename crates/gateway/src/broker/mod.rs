@@ -155,8 +155,9 @@ impl<'a> Session<'a> {
         let mut read_at = Instant::now();
         while !self.link.is_mended {
             self.take_messages(&mut keys)?;
-            self.publish_fates()?;
-            let is_behind = self.publish_results()? | self.publish_runs(&mut next_run)?;
+            let is_behind = self.publish_fates()?
+                | self.publish_results()?
+                | self.publish_runs(&mut next_run)?;
             self.publish_state()?;
             self.link.retest()?;
             self.link.confirm()?;

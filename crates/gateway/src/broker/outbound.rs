@@ -18,7 +18,7 @@ use super::{Session, digest};
 use crate::archive;
 use crate::wire::Message;
 
-/// The most reports that one cursor moves by at a time.
+/// The most reports that one cursor moves by at a time, and the most answers between them.
 const BATCH: usize = 64;
 
 impl Session<'_> {
@@ -66,11 +66,13 @@ impl Session<'_> {
         (!is_older || other.run < self.gateway.now().run).then_some(other.run)
     }
 
-    pub(super) fn publish_fates(&mut self) -> Result<()> {
+    /// Returns whether there may be more. Thousands of answers must not hold up a result.
+    pub(super) fn publish_fates(&mut self) -> Result<bool> {
         let open = self.gateway.requests.lock();
         let news = (open.values()).filter(|it| self.answered.get(&it.place) != Some(&it.news));
-        let (news, mut over) = (Vec::from_iter(news.cloned()), Vec::new());
+        let (news, mut over) = (Vec::from_iter(news.take(BATCH).cloned()), Vec::new());
         drop(open);
+        let is_behind = news.len() == BATCH;
         for request in news {
             self.answer(request.answer())?;
             over.extend(request.is_over.then_some(request.place));
@@ -80,7 +82,7 @@ impl Session<'_> {
             self.gateway.requests.close(&over)?;
             over.iter().for_each(|it| _ = self.answered.remove(it));
         }
-        Ok(())
+        Ok(is_behind)
     }
 
     /// Returns whether there may be more.
