@@ -92,21 +92,25 @@ fn skipped_numbers_are_no_runs_with_no_fence() {
 
 #[test]
 fn a_rover_that_changes_over_before_the_fleet_learns_the_runs_that_it_skipped() {
-    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
-    fleet.change_scenario(|it| it.class.period_s = 3600);
-    fleet.run("provision mesh --out fleet");
-    fleet.count_each();
+    let fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.change_scenario(|it| it.class.period_s = 600);
-    let first = fleet.make("fast", "fleet", 4, "")["first_run"]
-        .as_u64()
-        .unwrap();
-    fleet.give([0], "fast/station-0");
-    fleet.play(1..=3);
+    let mut fleet = fleet.with_seeded_keys();
+    fleet.count_each();
+    let give = |id, epoch| fleet.give([id], &format!("{epoch}/station-{id}"));
+    fleet.change_scenario(|it| it.class.period_s = 3600);
+    fleet.make("slow", "fleet", 3, "");
+    (0..fleet.stations.len()).for_each(|id| give(id, "slow"));
+    fleet.play(1..=5);
+    fleet.change_scenario(|it| it.class.period_s = 600);
+    let first = fleet.make("fast", "slow", 8, "")["first_run"].as_u64();
+    let first = first.filter(|&it| it > 20).expect("numbers are skipped");
+    give(0, "fast");
+    fleet.play(6..=7);
     fleet.run("steer air cut 0");
-    fleet.play(4..=5);
-    assert_eq!(fleet.result(1, 5)["follows"], 4);
-    (1..fleet.stations.len()).for_each(|id| fleet.give([id], &format!("fast/station-{id}")));
+    fleet.play(8..=9);
+    assert_eq!(fleet.result(1, 9)["follows"], 8);
+    (1..fleet.stations.len()).for_each(|id| give(id, "fast"));
     fleet.run("steer air heal");
     let has_learned = |run| json!(fleet.client(0).run(run).unwrap())["learned"].is_object();
-    fleet.play_until(first + 12..first + 30, |_| has_learned(4) && has_learned(5));
+    fleet.play_until(first + 12..first + 30, |_| has_learned(8) && has_learned(9));
 }
