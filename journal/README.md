@@ -281,9 +281,11 @@ These apply to a fleet with no fence.
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
 - [A backup from a second recovery lost an input that it held, and called it counted](bug-a-backup-from-a-second-recovery-lost-its-input.md)
+- [A backup from a wrong clock counted an input twice](bug-a-backup-from-a-wrong-clock-counted-twice.md)
 - [A backup from 0.3.0 vouched for an input that it lacked](bug-a-backup-of-format-5-vouched-for-a-later-input.md)
 - [A bad antenna jammed its neighbours](bug-a-bad-antenna-jammed-its-neighbours.md)
 - [A disk that had failed was not tried again, so old keys stayed and a mended rover stayed out](bug-a-bad-disk-was-not-tried-again.md)
+- [A broker dropped inputs in silence](bug-a-broker-dropped-inputs-in-silence.md)
 - [A fleet in one camp lost the run when two of its cells closed](bug-a-camp-lost-both-its-seats.md)
 - [A child kept a stopped station's lock](bug-a-child-kept-a-stopped-station-s-lock.md)
 - [After a lost store, an input of a closed season was called counted by a run of the new one](bug-a-closed-seasons-input-named-a-new-run.md)
@@ -296,14 +298,21 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Damage to the last commit undid it in silence](bug-a-damaged-last-commit.md)
 - [A caller that died after the roll call shut its neighbours' cells](bug-a-dead-caller-shut-its-cells.md)
 - [With no fence, a deaf rover took most of its neighbours' frames, and runs aborted](bug-a-deaf-rover-took-its-neighbours-frames.md)
+- [A deaf sender blocked every order](bug-a-deaf-sender-blocked-every-order.md)
+- [A run that the disk aborted had no reason](bug-a-disks-abort-had-no-reason.md)
+- [No run crossed from one floor to another far away](bug-a-distant-floor-was-never-reached.md)
 - [A `rekey` by root that failed barred every later epoch](bug-a-failed-rekey-as-root-barred-epochs.md)
 - [One failed sync and a restart destroyed the store](bug-a-failed-sync-and-a-restart.md)
 - [An announcement from a far guard took a third run](bug-a-far-guard-wasted-a-turn.md)
 - [A fence was laid for an exact survey, and built with a rough one](bug-a-fence-was-laid-for-an-exact-survey.md)
 - [`provision` took a first run just before the book's numbers end](bug-a-first-run-near-the-last.md)
+- [A fleet command was no transaction](bug-a-fleet-command-was-no-transaction.md)
 - [An epoch that was forced with `--catch-up` split the fleet](bug-a-forced-epoch-split-the-fleet.md)
+- [A rover that had been parked was still heard for 1,500 m](bug-a-freed-rover-kept-its-reach.md)
+- [A station with a full disk stayed behind in its epoch](bug-a-full-disk-missed-an-announced-epoch.md)
 - [A run that filled its period gave the entry half the time of any other save](bug-a-full-period-halved-the-entry-s-save.md)
 - [A gap that opened in a loop after the naming excluded every rover behind it](bug-a-gap-in-a-loop-after-the-naming.md)
+- [A gateway trusted its restored state](bug-a-gateway-trusted-its-restored-state.md)
 - [After an upgrade, a fleet waited for ever for rovers that it had retired](bug-a-guessed-quorum-outlived-its-rovers.md)
 - [`check` passed breaches, and failed a sound record](bug-a-judge-that-passed-breaches.md)
 - [A key counted twice once its sender had forgotten it too](bug-a-key-outlived-its-sender.md)
@@ -331,16 +340,22 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A million keys held up the start after a lost store for minutes](bug-a-million-keys-held-up-a-start.md)
 - [A rover that missed the motion that first counted it was excluded from the next run](bug-a-missed-first-motion-cost-a-run.md)
 - [The model check did not repeat, and a breach that it found did not replay](bug-a-model-check-that-did-not-repeat.md)
+- [One bad cell made a move drop every stated width](bug-a-move-dropped-stated-widths.md)
+- [A repeated move gave every relay a new place, or freed none](bug-a-move-uprooted-the-fence.md)
+- [A new fence lost the places that it gave to retired ids](bug-a-new-fence-lost-its-retired-ids.md)
 - [A new rover with a birthmark passed for one without](bug-a-new-rover-with-a-birthmark-passed-for-one-without.md)
 - [A new season took the wrong amount off a tally, and hid it](bug-a-new-season-took-the-wrong-amount-off.md)
+- [A notice exhausted the firmware's heap](bug-a-notice-exhausted-the-firmware-s-heap.md)
 - [The number of an epoch that 0.1.3 had made was given again](bug-a-number-of-0.1.3-was-given-again.md)
 - [A link that worked one way swallowed a stretch's entries](bug-a-one-way-link-swallowed-entries.md)
 - [A page that went bad under a running station made redb panic, and nobody was told](bug-a-page-that-goes-bad-while-running.md)
 - [The spares of a parked rover rested while its algorithm overran](bug-a-parked-rover-s-spares-rested.md)
 - [A root that was paused named every spare as down](bug-a-paused-root-named-every-spare.md)
 - [With spares, a poll has no fixed number of frames](bug-a-poll-has-no-fixed-number-of-frames.md)
+- [A survey passed with a fix of "45 m (95%)"](bug-a-poor-fix-with-a-confidence-passed.md)
 - [New hardware whose epoch was put off dropped the inputs on its sound disk](bug-a-postponed-replacement-dropped-its-inputs.md)
 - [An order with no key was still offered if its station died just after refusing it](bug-a-refused-order-was-still-offered.md)
+- [A rover that the channel refused had no deadlines](bug-a-refused-rover-had-no-deadlines.md)
 - [A station that the channel refused held the whole cluster](bug-a-refused-station-held-the-cluster.md)
 - [A reinstated rover was shut out by the next announcement](bug-a-reinstated-rover-was-shut-out-again.md)
 - [A relay stopped sending entries that no nearer relay had got](bug-a-relay-gave-up-on-a-poor-link.md)
@@ -350,25 +365,36 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`submit` and `order` took the last of a repeated option, and dropped the rest](bug-a-repeated-option-dropped-an-input.md)
 - [`rekey` stopped a sound fleet with an epoch that could never commit](bug-a-replacement-that-could-not-commit.md)
 - [A run that was played twice showed where the rovers had been](bug-a-replayed-run-maps-the-rovers.md)
+- [A request lost its date on the way](bug-a-request-lost-its-date.md)
 - [A resend has two dates, and three answers used the wrong one](bug-a-resend-had-two-dates.md)
+- [A restarted station read an old clock from its modem's line](bug-a-restart-read-an-old-clock-from-the-line.md)
 - [A rover that restarted late in a run said `too-few-rovers`, with a quorum heard](bug-a-restarted-voter-said-too-few-rovers.md)
+- [A modem that kept restarting raised no alarm](bug-a-restarting-modem-raised-no-alarm.md)
+- [Putting back every store lost a retired rover's tally](bug-a-restore-lost-a-retired-rover-s-tally.md)
+- [A restored store lost its keys](bug-a-restored-store-lost-its-keys.md)
 - [`submit --receipt` gave up on a lost input if the store had been lost twice](bug-a-resumed-input-was-dropped-after-two-lost-stores.md)
 - [A retired rover's id came back as a relay, and lost its tally](bug-a-retired-rover-came-back-as-a-relay.md)
 - [A rover that returned to an earlier epoch dropped an input, or crashed](bug-a-return-dropped-an-input.md)
 - [A right clock was doubted after a pause, and a step of one run was followed](bug-a-right-clock-was-doubted-and-a-wrong-one-followed.md)
+- [On the real clock a rover erased its keys one run late](bug-a-rover-erased-its-keys-a-run-late.md)
 - [A rover that ran on as its own replacement called a counted input lost](bug-a-rover-that-was-its-own-replacement.md)
 - [A rover that lacked the book gave a false reason for an abort](bug-a-rover-with-no-book-gave-a-false-reason.md)
 - [A row that was commented out was read as data](bug-a-row-that-was-commented-out-was-read.md)
+- [A run alone names no input, just after a restart](bug-a-run-alone-names-no-input.md)
 - [A run rested on five relays that were named at its start](bug-a-run-rested-on-its-committee.md)
 - [A run was lost if the roots of both its attempts died in it](bug-a-run-was-lost-with-both-its-roots.md)
 - [A season that 0.3.0 had begun was given again](bug-a-season-of-0.3.0-was-given-again.md)
 - [A rover that aborts a season's first run says that it heard no rovers](bug-a-season-s-first-run-hears-no-rovers.md)
 - [An input of a season that 0.3.0 closed was called `counted` by a run of the next](bug-a-season-that-0.3.0-closed.md)
+- [A second survey in the field forgot the errands of the first](bug-a-second-survey-forgot-its-errands.md)
 - [An input was `unknown` if its store was lost after a return to another wrong time](bug-a-second-wrong-clock-left-a-fate-unknown.md)
 - [A fence with a short period could no longer change its timing](bug-a-short-period-had-no-room-for-an-epoch.md)
 - [A station that was shut out never heard that the epoch was taken back](bug-a-shut-out-station-never-heard-of-a-take-back.md)
 - [A station that planned no more runs kept its last schedule's key](bug-a-silent-station-kept-its-last-schedule.md)
 - [A run that a station was away for ran the algorithm under its lock](bug-a-skipped-run-called-the-algorithm.md)
+- [A rover that slept between runs forgot asks and alarms](bug-a-sleeper-forgot-asks-and-alarms.md)
+- [A rover that slept between runs never learned a result from before an abort](bug-a-sleeper-never-learned-past-an-abort.md)
+- [A station that slept between runs never erased its keys again](bug-a-sleeping-station-kept-its-old-keys.md)
 - [A slow algorithm held up every client, and SIGTERM](bug-a-slow-algorithm-held-up-clients.md)
 - [A slow algorithm could silence an epoch's first run](bug-a-slow-algorithm-silenced-an-epoch-s-first-run.md)
 - [A slow disk made an outcome late](bug-a-slow-disk-makes-an-outcome-late.md)
@@ -379,6 +405,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A station chose its next epoch by several rules, which disagreed](bug-a-station-chose-its-next-epoch-by-several-rules.md)
 - [A station did not start on a read-only folder, and never made a removed socket again](bug-a-station-could-lose-its-socket.md)
 - [A station ended when the system had no thread to give](bug-a-station-ended-for-want-of-a-thread.md)
+- [A station that could not answer hid its saved results](bug-a-station-that-could-not-answer-hid-its-results.md)
 - [A station that was off for two epochs by hand never got on the air](bug-a-station-two-epochs-behind-never-attached.md)
 - [A step of the clock of under 150 s was believed](bug-a-step-of-under-150-s-was-believed.md)
 - [On the virtual clock, a stopped station refused a true take-back](bug-a-stopped-station-refused-a-true-take-back.md)
@@ -401,16 +428,21 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A take-back with the same period can start inside the run before it](bug-a-take-back-with-the-same-period-cuts-in.md)
 - [A test of the real clock gave the machine 50 ms to play a run](bug-a-test-gave-the-machine-50-ms.md)
 - [A test of epochs outran a station that the channel had refused](bug-a-test-outran-a-refused-station.md)
+- [A theft could be undone, or never take force](bug-a-theft-could-be-undone.md)
 - [A third machine called an input counted that the first had taken out of reach](bug-a-third-machine-counted-a-shut-out-input.md)
 - [A torn header closed the flash store](bug-a-torn-header-closed-the-flash-store.md)
 - [A guard with a poor antenna split a run between two motions](bug-a-weak-guard-split-the-motion.md)
 - [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
 - [An order that never arrived held up every other](bug-a-weak-sender-blocked-all-orders.md)
 - [With no fence, wide readings fitted no frame and every run aborted](bug-a-wide-entry-fitted-no-frame.md)
+- [A wider tenure filled the firmware's heap](bug-a-wider-tenure-filled-the-firmware-s-heap.md)
+- [The stand-in's `wipe` also took the log](bug-a-wipe-also-took-the-log.md)
+- [A withdrawn order came back](bug-a-withdrawn-order-came-back.md)
 - [One run on a wrong clock expired every order that had a last run](bug-a-wrong-clock-expired-orders.md)
 - [Events and exports kept to a wrong clock that the station had taken back](bug-a-wrong-clock-outlived-its-going-back.md)
 - [A station could not return from two epochs, or from one whose new field had an input](bug-a-wrong-reading-began-two-epochs.md)
 - [One wrong reading of the clock still erased a few keys, or a whole epoch](bug-a-wrong-reading-ended-an-epoch.md)
+- [A wrong time erased the firmware's results](bug-a-wrong-time-erased-the-firmware-s-results.md)
 - [Alarms that the log never had](bug-alarms-that-the-log-never-had.md)
 - [After an upgrade from 0.1.3, `season_sum` had an input that no run had counted](bug-an-aborted-entry-counted-after-an-upgrade.md)
 - [The alarm about decoys outlived the epoch that cured it](bug-an-alarm-outlived-its-epoch.md)
@@ -419,27 +451,38 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The first run that `rekey` named was too early on a thinned fence](bug-an-announcement-came-too-late.md)
 - [`rekey` had a rover pass on an announcement, though it could reach no other station](bug-an-announcement-entered-at-a-stranded-rover.md)
 - [An announcement stayed at its rover while others were under way](bug-an-announcement-stayed-at-its-rover.md)
+- [The fence of an area followed the rovers](bug-an-area-s-fence-followed-the-rovers.md)
 - [The audit gave passes that it had not earned](bug-an-audit-that-passed-unearned.md)
+- [Posts could hear that an epoch had begun](bug-an-epoch-s-first-run-was-heard.md)
 - [An epoch that was put off began all the same](bug-an-epoch-that-was-put-off-began.md)
 - [On a short period an epoch's first run had no plans, and aborted](bug-an-epochs-first-run-had-no-plans.md)
+- [An erased draft shaped later epochs](bug-an-erased-draft-shaped-later-epochs.md)
 - [An export took its names from a relay](bug-an-export-took-its-names-from-a-relay.md)
 - [An image of a machine sent an order again that had been delivered](bug-an-image-sent-a-delivered-order-again.md)
+- [An inbox told orders falsely](bug-an-inbox-told-orders-falsely.md)
 - [A store that two machines ran on counted its inputs twice](bug-an-inherited-store-counted-twice.md)
 - [An input that a restored store took could be dropped, and called counted](bug-an-input-after-a-restore-was-dropped.md)
 - [An input of 0.3.0 is `unknown` after a lost store](bug-an-input-of-0.3.0-is-unknown-after-a-lost-store.md)
 - [An input that returning hardware had kept under 0.6.0 was dropped at its next return, and called counted](bug-an-input-that-0.6.0-kept-was-dropped-unseen.md)
 - [An old disk was told by its totals](bug-an-old-disk-was-told-by-its-totals.md)
+- [An old operator's folder began a second chain](bug-an-old-operator-folder-began-a-second-chain.md)
+- [An old season's input was called counted in the new one](bug-an-old-season-s-input-was-named-in-the-new.md)
 - [After the relays lost power, an older book took the parcels from the newest](bug-an-older-book-took-the-parcels.md)
 - [`--key` with no value took the next option for the key](bug-an-option-was-taken-for-a-key.md)
 - [An order was told as `expired`, and then as `withdrawn`](bug-an-order-expired-and-was-then-withdrawn.md)
+- [An order that was given on a stalled clock was backdated](bug-an-order-on-a-stalled-clock-was-backdated.md)
 - [An order to a rover that only a taken-back epoch had crashed its sender in every run](bug-an-order-to-a-taken-back-rover.md)
+- [A rover that overflowed as it recovered stayed out for good](bug-an-overflow-could-not-be-corrected.md)
 - [A key counted twice if the own entry outlived `taken-keys`](bug-an-own-entry-with-no-log-hid-a-twin.md)
+- [A rover that had missed a season corrected the next one](bug-an-unaware-rover-corrected-the-next-season.md)
 - [A recovery that no client saw made a waiting client's input `unknown`](bug-an-unseen-recovery-hid-a-fate.md)
 - [After a lost store, an unanswered input that it never took was `unknown`](bug-an-untaken-input-was-unknown.md)
 - [An upgrade and a lost store turned a commit into an abort](bug-an-upgrade-and-a-lost-store-turned-a-commit-into-an-abort.md)
 - [An upgrade took relays over Europe's duty limit](bug-an-upgrade-crossed-a-duty-limit.md)
+- [An upgrade doubled an old fence's period](bug-an-upgrade-doubled-an-old-fence-s-period.md)
 - [A fenced station of 0.3.0 did not start if its run had outgrown its period](bug-an-upgraded-fence-did-not-start.md)
 - [Old announcement keys stayed on the stack of a station that had started while shut out](bug-announcement-keys-stayed-on-the-stack.md)
+- [Orders that had arrived were called expired](bug-arrived-orders-were-called-expired.md)
 - [A book of an epoch that had gone on by itself could stand for a later epoch's](bug-books-compared-by-run-alone.md)
 - [A fence that was built in pieces got no report](bug-broken-fence-no-report.md)
 - [`plan --built` gave no spares to a relay that the crew had added](bug-built-gave-no-spares.md)
@@ -449,6 +492,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`check` failed a sound record that spans an epoch with another length of run](bug-check-failed-a-new-length-of-run.md)
 - [`check` called sound results wrong after an epoch](bug-check-knew-one-roster.md)
 - [`check` passed an order that was called delivered to a rover that was down](bug-check-passed-a-delivery-to-a-dead-rover.md)
+- [`check` passed records with breaches](bug-check-passed-breaches.md)
 - [A motion that just fitted with no claim granted none, run after run](bug-claim-put-off-for-good.md)
 - [Clients took the store's descriptors, and the API's thread](bug-clients-starved-the-api-and-the-store.md)
 - [Clients that had hung up kept their places, and pushed live ones out](bug-clients-that-had-gone-kept-their-places.md)
@@ -456,9 +500,13 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [On `802.15.4`, one relay that was down left rovers with no cell](bug-coarse-steps-left-no-spare-guard.md)
 - [`submit` gave up at once on a station that was restarting](bug-commands-gave-up-at-once.md)
 - [Copies of a folder could give a run two results, or displace a counted tally unreported](bug-copies-of-a-folder.md)
+- [`counted` was said with no proof](bug-counted-without-proof.md)
+- [Relays that were still in their crates stopped every run](bug-crated-relays-stopped-every-run.md)
 - [An outline that crossed itself was turned inside out](bug-crossed-outlines.md)
+- [Decoys could not become relays](bug-decoys-could-not-become-relays.md)
 - [A coordinator that had been deposed got its seat back](bug-deposed-coordinator.md)
 - [Two copies of a new folder that entered equal values passed for one](bug-equal-copies-of-a-new-folder.md)
+- [Errors and logs quoted secrets](bug-errors-and-logs-quoted-secrets.md)
 - [Once its oldest keys had expired, a rover called a lost input `unknown`](bug-expired-keys-made-a-lost-input-unknown.md)
 - [An export had a row for every run before the fleet's first](bug-export-had-rows-before-the-first-run.md)
 - [A table left out what the station could not show yet, or could not vouch for](bug-export-hid-pending-and-stale.md)
@@ -469,11 +517,14 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Sound degrees were refused, and three small things were dropped in silence](bug-files-saved-otherwise.md)
 - [A run that was followed could count though nobody ever told its result](bug-followed-run-never-learned.md)
 - [Going back after a wrong clock put inputs in the wrong run](bug-going-back-misplaced-inputs.md)
+- [gpsd's reports named the wrong second, or none](bug-gpsd-named-the-wrong-second-or-none.md)
 - [The error for a GPX file in an undeclared encoding named no cause](bug-gpx-error-named-no-cause.md)
 - [One relay that was down silenced rovers on the quorum's side](bug-guards-beyond-a-break-were-unknown.md)
+- [A fleet stopped for good at its 38th replacement](bug-handovers-filled-the-motion.md)
 - [Hardware that came back with no restart took a key that its replacement had counted](bug-hardware-that-never-stopped-took-an-unanswered-key.md)
 - [`inbox` listed an older order last, and an expired one as live](bug-inbox-order-and-age.md)
 - [Inputs that cancelled made an old image look sound, and one that had counted was called lost](bug-inputs-that-cancel-hid-an-old-image.md)
+- [The guards between two floors were always called down](bug-joining-guards-were-called-down.md)
 - [Keys could reach swap](bug-keys-could-reach-swap.md)
 - [Keys on exFAT were open to all](bug-keys-on-exfat-were-open.md)
 - [Any waypoint whose name began with "new" became a relay](bug-landmark-becomes-relay.md)
@@ -485,10 +536,12 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Longer phases outran the deadline that 0.5.0 had noted](bug-longer-phases-outran-a-noted-deadline.md)
 - [Longer phases ran into the air of an epoch that 0.5.0 had placed](bug-longer-phases-overlapped-the-next-epoch.md)
 - [Rovers that had lost their stores counted toward a quorum, and so undid committed runs](bug-lost-disks-count-toward-a-quorum.md)
+- [`lost` licensed a second count](bug-lost-licensed-a-second-count.md)
 - [`order --to '#5'` was refused as ambiguous when a rover was named "#5"](bug-marked-id-taken-for-a-name.md)
 - [Missed results expired on their way to a rover](bug-missed-results-expired-on-their-way.md)
 - [A rover on a fence could fail to learn a result that it had missed](bug-missed-results-on-a-fence.md)
 - [The modem's driver took it on trust that the modem had the timing, and that its last reading was the time](bug-modem-line-taken-on-trust.md)
+- [Inputs ended `unknown` where the truth could be known](bug-needless-unknowns.md)
 - [New hardware said `waiting` of a lost input until a run after the first question](bug-new-hardware-says-waiting-once-more.md)
 - [New hardware spread an epoch that `rekey` had refused](bug-new-hardware-spread-a-refused-epoch.md)
 - [New hardware that took over a row said that its disk had been wiped](bug-new-hardware-was-called-wiped.md)
@@ -499,8 +552,10 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A run had no room for memos that every rover fills](bug-no-room-for-memos.md)
 - [Old parcels crowded the rows out of the gather](bug-old-parcels-crowded-out-the-rows.md)
 - [`result` said of an old census that it had no members, once rovers were retired](bug-old-result-judged-by-todays-roster.md)
+- [One correction blocked `dropped --resend`](bug-one-correction-blocked-dropped.md)
 - [Returning hardware called its replacement's input lost, if it had the same key for the same run](bug-one-key-for-one-run-on-two-machines.md)
 - [One relay that failed after the naming kept every entry beyond it from the root](bug-one-relay-dams-the-gather.md)
+- [The theft of one particular rover changed the length of a run](bug-one-rover-s-theft-was-heard.md)
 - [One wrong reading of the clock kept a station out for days, and a new epoch did not cure it](bug-one-wrong-reading-kept-a-station-out-for-days.md)
 - [An order's key was taken again with another last run, which was ignored](bug-order-key-took-another-last-run.md)
 - [An order that was sent again could pass for a new one](bug-order-sent-again-was-another.md)
@@ -509,6 +564,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Orders kept entries from the root, and a large state took hours to hand back](bug-orders-crowd-out-entries.md)
 - [Orders were not served longest waiting first, and those to a deaf rover blocked the rest](bug-orders-not-in-turn.md)
 - [`inbox` listed a rover's orders of one period in the wrong order](bug-orders-of-one-period-had-no-order.md)
+- [Orders waited for ever for their cell's parcels](bug-orders-waited-for-a-cells-parcels.md)
 - [Orders went in every other run while an announcement spread](bug-orders-waited-for-an-announcement.md)
 - [A motion put orders off although it had room for them](bug-orders-waited-while-a-motion-had-room.md)
 - [`own-entry` went backward, or lacked the entry that a run had counted](bug-own-entry-went-backward.md)
@@ -517,7 +573,9 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`plan --algorithms` cut a name at its commas](bug-plan-cut-an-algorithm-at-its-commas.md)
 - [`plan` took minutes where powers add](bug-plan-took-minutes-where-powers-add.md)
 - [Planning a folder again dropped its polygons and its span of power](bug-planning-again-forgets.md)
+- [Runs that the fleet had played were called skipped](bug-played-runs-were-called-skipped.md)
 - [Several polygons were read as one, and a walked outline as its landmarks](bug-polygons-run-together.md)
+- [Private files followed the umask](bug-private-files-followed-the-umask.md)
 - [`check` held later epochs to what the first one's fence could serve](bug-progress-was-owed-by-the-first-epoch.md)
 - [`provision` made a fleet that could not be fielded, without a word](bug-provision-said-nothing-of-radio-or-survey.md)
 - [`provision` signed a statistic of `priority` that every station refused](bug-provision-signed-what-stations-refuse.md)
@@ -554,7 +612,9 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Shards with one rover each did not find a lost time](bug-shards-with-one-rover-each-stayed-lost.md)
 - [`fits_radio` was true for a radio that reaches half of the range](bug-short-radio-fits.md)
 - [Shredding the folder of one epoch wiped the history in every folder](bug-shredding-a-folder-wiped-the-history.md)
+- [Hardware that was shut out kept its replacement off the channel](bug-shut-out-hardware-kept-its-seat.md)
 - [`sites` outgrew the room for its state, in a fleet and in `check`](bug-sites-state-and-its-room.md)
+- [Skipped run numbers were counted as runs](bug-skipped-run-numbers-were-counted-as-runs.md)
 - [Sound outlines and grounds were refused, and one that was named by side was cut in two](bug-sound-outlines-were-refused.md)
 - [`plan` and `audit` refused sound requests, and passed an unsound one](bug-sound-plans-refused-and-unsound-ones-passed.md)
 - [Spares hid their relay on the map](bug-spares-hid-their-relay-on-the-map.md)
@@ -562,31 +622,49 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A survey's corrected metres were dropped for its stale degrees](bug-stale-degrees-win.md)
 - [States went back when every voter lost a committed run](bug-states-went-back-with-a-lost-run.md)
 - [Stations doubted a clock that had been moved up for a longer period](bug-stations-doubted-a-moved-up-clock.md)
+- [The status told of a commit before its deadline](bug-status-told-a-commit-early.md)
+- [Stores that were lost between two epochs stopped the fleet](bug-stores-lost-between-two-epochs-stopped-the-fleet.md)
+- [Stations that had missed an epoch never caught up](bug-stragglers-never-caught-up.md)
 - [`submit` could end with its input saved and no way to go on with it](bug-submit-could-not-be-followed.md)
+- [`submit --key` and the Rust client forgot their keys](bug-submit-forgot-its-keys.md)
 - [Taking back a change of the period made the fleet's time leap](bug-taking-back-a-period-made-time-leap.md)
 - [The audit counted on spares that could not be at work](bug-the-audit-counted-on-silent-spares.md)
 - [The audit's model counted spares as rovers](bug-the-audit-counted-spares-as-rovers.md)
+- [The audit passed two meshes that one run told apart](bug-the-audit-passed-a-blocked-relay-link.md)
 - [The audit passed turns that it had not played](bug-the-audit-passed-turns-that-it-had-not-played.md)
 - [The command that `search` gave to replay a seed played another history](bug-the-command-to-replay-lost-its-flags.md)
 - [On poor links the count brought barely a quorum to the centre](bug-the-count-dropped-votes-on-poor-links.md)
+- [The firmware could not start after many orders](bug-the-firmware-could-not-start-after-orders.md)
+- [The firmware denied a commit after a restart](bug-the-firmware-denied-a-commit.md)
+- [The firmware dropped lines in silence](bug-the-firmware-dropped-lines.md)
+- [The firmware stayed shut out after a take-back](bug-the-firmware-stayed-shut-out.md)
+- [The gateway believed the broker's acknowledgements](bug-the-gateway-believed-acknowledgements.md)
+- [The gateway's queue lost its order and its dates](bug-the-gateway-s-queue-lost-its-order.md)
+- [The gateway's words misled](bug-the-gateway-s-words-misled.md)
 - [`check` took a relay that had lost its disk for a rover](bug-the-judge-took-a-wiped-relay-for-a-rover.md)
 - [On the real clock, `cluster` left out the stations whose outcomes came late](bug-the-launcher-left-out-late-outcomes.md)
 - [The live page ended by saying that the posts heard nothing](bug-the-live-page-ended-with-nothing-heard.md)
 - [The live page lost clicks, and painted live relays dead](bug-the-live-page-lost-clicks-and-misnamed-relays.md)
 - [The log of keys lost a key, kept the wrong taking of one, or kept a rover from starting](bug-the-log-of-keys-missed-some.md)
 - [The model check took a settled book for a second motion](bug-the-model-took-a-settled-book-for-a-motion.md)
+- [The manual's table of modems was stale](bug-the-modem-table-was-stale.md)
 - [The order of a tap's rows named the mesh](bug-the-order-of-a-tap-s-rows.md)
 - [Hardware that was about to be replaced called its successor's input lost](bug-the-original-called-a-spare-s-input-lost.md)
 - [The real clock stayed late after its channel was dead, or lost its folder](bug-the-real-clock-stayed-late.md)
 - [The list of relays that are down could make a small fleet's motion too long](bug-the-relays-that-were-down-had-no-room.md)
+- [The log's second copy was taken on trust](bug-the-second-copy-was-taken-on-trust.md)
+- [The test of a station's memory failed by luck](bug-the-test-of-memory-failed-by-luck.md)
 - [The upgrade from 0.1.3 forgot `own-entry`, misdated rows and saw false clones](bug-the-upgrade-from-0.1.3-miscounted.md)
+- [The virtual clock gave refused stations only three seconds](bug-the-virtual-clock-gave-refused-stations-three-seconds.md)
 - [The virtual clock outran the stations that it had refused](bug-the-virtual-clock-outran-refused-stations.md)
 - [`--timeout 2` took 30 s against a paused station](bug-timeout-not-kept.md)
 - [With a surveyed ground, the turns and the run's length followed the median rover](bug-turns-that-followed-the-median-rover.md)
+- [Two changes in a row lost a run](bug-two-changes-lost-a-run.md)
 - [Two copies of one rover change a post's rate](bug-two-copies-led-the-same-rounds.md)
 - [Two rovers that were parked together were taken for kilometres](bug-two-parked-rovers-were-refused.md)
 - [Two replacements with no run between them shared one kept row](bug-two-replacements-shared-one-kept-row.md)
 - [A rover that slept through two runs did not recover if it woke between runs](bug-two-run-sleep.md)
+- [Two stations shared a leaf](bug-two-stations-shared-a-leaf.md)
 - [A card that 0.3.0 tolerated missed its vote in 0.4.0](bug-two-syncs-halved-the-time-for-each.md)
 - [A rover that no run had counted dropped its inputs when its replacement was taken back](bug-uncounted-hardware-dropped-its-inputs.md)
 - [While no run committed, each write grew, and results beyond 256 were never learned](bug-unproven-results-grew-every-write.md)
@@ -595,3 +673,4 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Votes fell due after the count had ended](bug-votes-fell-due-after-the-count.md)
 - [`next_run.starts_at` ignored the next epoch's timing](bug-wake-time-ignored-the-next-epoch.md)
 - [Going back undid a chosen list of things, and the rest kept the wrong time](bug-what-a-wrong-clock-left-behind.md)
+- [Provoking the process tests](provoking-the-process-tests.md)
