@@ -275,6 +275,7 @@ These apply to a fleet with no fence.
 | [Checking the checks](checking-the-checks.md) | Which tool finds each planted bug, and a rare failure that was not found | Record |
 | [What the ledger cannot promise](what-the-ledger-cannot-promise.md) | Why its remaining limits have no fix | Record |
 | [An abort beside a killed channel](an-abort-beside-a-killed-channel.md) | Overload explains it | Record |
+| [What the fixes of 0.11.0 cost](what-the-fixes-of-0.11.0-cost.md) | Time, memory and air, and the tests that are weaker | Record |
 
 ## Bugs
 
