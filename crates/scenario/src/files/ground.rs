@@ -8,6 +8,7 @@ use super::formats::{self, Shapes};
 use super::places::degrees::{has_degrees, middle_in_degrees};
 use super::places::frame::{Frame, MISSING_FIX_M};
 use super::places::runs::{self, LONG_STEP};
+use super::places::units;
 use super::table::columns::LINE;
 use super::table::{Column, Row, Schema, Table};
 use super::text::Source;
@@ -135,6 +136,9 @@ fn lines(
     is_saved: bool,
     width_m: Option<f64>,
 ) -> Result<Vec<Vec<GroundPoint>>> {
+    if width_m.is_none() && table.has(WIDTH) {
+        units::check(table, "widths", &[WIDTH], frame.unit)?;
+    }
     let width_m = |row: Row| width_m.map_or_else(|| row.number(WIDTH, 1.0, MAX_WIDTH_M), Ok);
     let fleet = bounds(stations.iter().map(|it| it.place));
     let mut lines = Vec::new();

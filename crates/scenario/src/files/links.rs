@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Result, bail};
+use quiet_mesh_core::Role;
 
 use super::formats;
 use super::roster::Roster;
@@ -67,7 +68,7 @@ pub fn read(file: &Source, roster: &Roster) -> Result<Vec<Link>> {
     Ok(links)
 }
 
-/// Reads the margins that a crew has measured between relays.
+/// Reads the margins that a crew has measured between relays. Those of a retired one are dropped.
 pub fn soundings(file: &Source, roster: &Roster) -> Result<Soundings> {
     let table = formats::points(file, Schema::unlimited(&[A, B, MARGIN]))?;
     table.require(&[A, B, MARGIN])?;
@@ -75,6 +76,12 @@ pub fn soundings(file: &Source, roster: &Roster) -> Result<Soundings> {
     let mut soundings = Soundings::default();
     for row in table.rows() {
         let [a, b] = [roster.station(row, A)?, roster.station(row, B)?].map(usize::from);
+        if [a, b]
+            .iter()
+            .any(|&it| roster.stations[it].role == Role::Retired)
+        {
+            continue;
+        }
         if a == b || !is_fixed(a) || !is_fixed(b) {
             return Err(row.error(B, "a sounding is between two stations of the fence"));
         }

@@ -5,6 +5,7 @@ mod outlines;
 mod reading;
 mod refusals;
 mod sources;
+mod units;
 
 use std::fs;
 

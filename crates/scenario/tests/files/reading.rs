@@ -338,3 +338,13 @@ fn the_ranges_of_many_posts_do_not_blot_out_the_map() {
         .product();
     assert!(opacities.len() >= 50 && clear > 0.5, "{clear}");
 }
+
+#[test]
+fn the_soundings_of_a_retired_relay_are_dropped() {
+    let fleet = "id,x_m,y_m,role,fence\n0,0,0,rover,\n1,50,0,relay,listener\n2,99,0,relay,guard\n3,9,9,retired,guard\n";
+    let settings = crate::SETTINGS.replace("stations = 3", "stations = 4");
+    let beside = [("stations.csv", fleet), ("scenario.toml", &settings)];
+    let read = |rows| read_beside(&beside, "soundings.csv", format!("a,b,margin_db\n{rows}"));
+    assert_eq!(*read("1,2,30\n1,3,20\n3,2,10\n"), *read("1,2,30\n"));
+    read("0,2,30\n").fails("between two stations of the fence");
+}

@@ -7,6 +7,7 @@ use super::degrees::{
     check_columns, gives_degrees, has_degrees, lat_lon, middle_in_degrees, x_and_y_are_degrees,
 };
 use super::twice;
+use super::units::{self, Unit};
 use crate::files::table::columns::{LAT, X, Y};
 use crate::files::table::{Row, Table};
 use crate::files::text::feet::FOOT_M;
@@ -31,6 +32,8 @@ pub struct Frame {
     pub origin: Option<Origin>,
     /// Metres mean nothing beside an origin that the user never saw.
     pub takes_metres: bool,
+    /// That of the stations' positions. Degrees leave no doubt, and count as metres.
+    pub unit: Unit,
     pub range_m: f64,
 }
 
@@ -47,6 +50,10 @@ impl Frame {
         let mut frame = Frame {
             origin: stated,
             takes_metres: true,
+            unit: match table.rows().all(|it| gives_degrees(&it)) {
+                true => Unit::Metres,
+                false => Unit::of(table, &[X, Y]),
+            },
             range_m,
         };
         if stated.is_some() || !has_degrees(table) {
@@ -71,7 +78,11 @@ impl Frame {
         let has_metres = table.has(X) || table.has(Y);
         match self.origin {
             Some(origin) if has_degrees(table) || !(has_metres || self.takes_metres) => {
-                by_degrees(table, (origin, self.takes_metres), had)
+                let places = by_degrees(table, (origin, self.takes_metres), had)?;
+                if !table.rows().all(|it| gives_degrees(&it)) {
+                    units::check(table, "positions", &[X, Y], self.unit)?;
+                }
+                Ok(places)
             }
             None if has_degrees(table) && !has_metres => bail!(
                 "{table}: the stations are in metres, so these must be too, unless scenario.toml has an `origin`"
@@ -89,12 +100,7 @@ impl Frame {
 
     fn metres(self, table: &Table) -> Result<Vec<Place>> {
         table.require(&[X, Y])?;
-        if !(table.has_unit(X) && table.has_unit(Y)) && table.mentions_feet() {
-            bail!(
-                "{table}: the file speaks of feet, and its positions name no unit; \
-                 call their columns `x_ft` and `y_ft`, or `x_m` and `y_m`"
-            );
-        }
+        units::check(table, "positions", &[X, Y], self.unit)?;
         let places: Vec<Place> = table.rows().map(in_metres).collect::<Result<_>>()?;
         if let Some(row) = missing_fix(&places).and_then(|at| table.rows().nth(at)) {
             let cell = row.at(X);
@@ -126,17 +132,14 @@ impl Frame {
             }
             file.warn("most stations are under a hundredth of the range from another; are the units right?");
         }
-        if table.has(X) && !table.has_unit(X) && !table.rows().all(|it| gives_degrees(&it)) {
-            let advice = "call the columns `x_ft` and `y_ft`, or `x_m` and `y_m`";
+        if self.unit == Unit::Unnamed {
+            let advice = units::advice(&[X, Y]);
             let joined = |range_m| Graph::new(Mesh::of(places, range_m).hearers()).parts()[0].len();
             if 10 * joined(self.range_m) < 9 * all && joined(self.range_m / FOOT_M) == all {
                 bail!(
                     "{table}: as metres these stations are out of each other's range, and as feet they are one mesh; {advice}"
                 );
             }
-            file.warn(format!(
-                "the positions name no unit, and are read as metres; {advice}"
-            ));
         }
         let spot = middle(places);
         let count = places.iter().filter(|&&it| it == spot).count();

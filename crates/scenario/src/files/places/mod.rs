@@ -6,3 +6,4 @@ pub mod precision;
 pub mod runs;
 pub mod summaries;
 mod twice;
+pub mod units;

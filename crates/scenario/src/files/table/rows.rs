@@ -120,7 +120,11 @@ impl Table {
 
     /// Whether a column's heading says metres or feet.
     pub fn has_unit(&self, column: Column) -> bool {
-        self.heading(column).ends_with('m') || self.index(column).is_some_and(|it| self.in_feet[it])
+        self.heading(column).ends_with('m') || self.is_in_feet(column)
+    }
+
+    pub fn is_in_feet(&self, column: Column) -> bool {
+        self.index(column).is_some_and(|it| self.in_feet[it])
     }
 
     /// Whether a title, a heading or a column of units speaks of feet.
