@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use serde::Serialize;
 
 use super::Node;
+use crate::algorithms::shown;
 use crate::{Ack, Outcome, Refusal, Role, Run, RunReport, StationId, Time};
 
 /// What a [`Node`](crate::Node) tells its driver.
@@ -87,10 +88,11 @@ impl Node {
     /// written in an earlier season is left out, as it is of `season_sum`.
     pub fn rows_of(&self, run: Run) -> Option<Vec<(StationId, Vec<u32>)>> {
         let (book, roles) = (&self.account.book, self.fleet.roles());
+        let fields = self.fleet.fields();
         let rovers = (0..).zip(roles).filter(|it| *it.1 != Role::Relay);
         let rows = (rovers.map(|(id, _)| (id, book.row(id))))
             .filter(|(_, row)| row.name.run >= book.season_from())
-            .map(|(id, row)| (id, row.values.to_vec()));
+            .map(|(id, row)| (id, shown(fields, row.values.iter().copied()).collect()));
         (book.run() == Some(run)).then(|| rows.collect())
     }
 }

@@ -235,3 +235,19 @@ fn a_copy_of_an_identity_with_no_store_is_known_for_a_copy_too() {
         std::fs::remove_file(site.folder(0).store()).unwrap();
     }));
 }
+
+#[test]
+fn the_rows_give_each_reading_as_its_rover_s_report_does() {
+    let mut roster = rovers(4);
+    roster.algorithms.push("max".into());
+    let mut site = Site::start(&roster);
+    for (id, value) in [(0, 0), (1, 7)] {
+        let reading = Submission::set("reading", value);
+        site.client(id).submit(&reading).unwrap();
+    }
+    site.play_through(0);
+    site.report(3, 0);
+    let rows = site.client(3).rows().unwrap().unwrap().rows;
+    let readings = Vec::from_iter(rows.iter().map(|it| it.counted["reading"]));
+    assert_eq!(readings, [Some(0), Some(7), None, None]);
+}
