@@ -14,6 +14,10 @@ from .copies import play_copies
 from .merge import KINDS, merge
 from .record import Record
 from .scenario import Scenario, draw_faults, write_faults
+from .season.controls import run_controls as run_season_controls
+from .season.judge import judge
+from .season.record import Record as SeasonRecord
+from .season.seeds import play_seasons
 from .station import stations_in
 from .verdict import Verdict
 from .verify import verify
@@ -84,7 +88,23 @@ def arguments() -> Namespace:
     it = command("copies", "run a copy of a station while the original is away", program)
     it.add_argument("--out", type=Path, required=True)
 
+    season = ArgumentParser(add_help=False, parents=[program])
+    season.add_argument("--out", type=Path, required=True)
+    season.add_argument("--runs", type=int, default=40, help="with faults and changes")
+    season.add_argument("--courier", default="target/debug/examples/courier", help="in Rust")
+    season.add_argument("--spare", nargs="*", default=[], help="kinds or targets of faults")
+    command("season", "play a season from the broker to the result", season).add_argument(
+        "seed", type=int
+    )
+
+    it = command("seasons", "play many, and keep the records of those that fail", season)
+    it.add_argument("--first", type=int, default=random.randrange(10**9), help="seed")
+    it.add_argument("--count", type=int, default=40)
+    it.add_argument("--jobs", type=int, default=4)
+
     for it in (
+        command("judge-season", "judge a season's record again"),
+        command("season-controls", "falsify a sound season, and see that its judge fails"),
         command("collect", "restart the stations that `cluster` left, for their reports", program),
         command("verify", "judge a history"),
         command("controls", "falsify a sound history, and see that `verify` fails"),
@@ -136,6 +156,19 @@ def main(args: Namespace) -> bool:
             return print_verdict(asyncio.run(play_copies(args.program, args.out)))
         case "controls":
             return run_controls(Record.read(args.history))
+        case "season":
+            # Only this command needs paho-mqtt.
+            from .season.play import play
+
+            args.out = args.out.absolute()
+            asyncio.run(play(args))
+            return print_verdict(judge(SeasonRecord.read(args.out)))
+        case "seasons":
+            return play_seasons(args)
+        case "judge-season":
+            return print_verdict(judge(SeasonRecord.read(args.history)))
+        case "season-controls":
+            return run_season_controls(SeasonRecord.read(args.history))
     return True
 
 

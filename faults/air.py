@@ -6,6 +6,7 @@ import socket
 import subprocess
 import time
 from argparse import Namespace
+from pathlib import Path
 from typing import Any
 
 from .backlog import Backlog
@@ -18,17 +19,13 @@ LINGER_S = 2
 
 
 class Channel:
-    def __init__(self, args: Namespace, log: Log) -> None:
-        self.folder = args.dir
-        self.log = log
-        self.arguments = ["channel", args.scenario, "--dir", args.dir, "--hold"]
-        self.arguments += ["--listen", args.listen, "--clock", args.clock, "--patience", "3"]
-        self.arguments += [f"--{it}" for it in args.option]
-        self.stderr = (args.record / "air.log").open("ab")
+    def __init__(self, program: str, folder: Path, options: list[str], record: Path) -> None:
+        self.program = program
+        self.folder = folder
+        self.log = Log(record / "air.jsonl")
+        self.arguments = ["channel", "--dir", str(folder), "--hold", *options]
+        self.stderr = (record / "air.log").open("ab")
         self.last_sample: Line = {}
-        is_upgraded = any(it["type"] == "upgrade" for it in log.earlier)
-        self.program = args.program if is_upgraded else args.previous or args.program
-        self.start()
 
     def start(self) -> None:
         self.log.add("start")
@@ -68,8 +65,13 @@ class Channel:
 
 
 def play(args: Namespace) -> None:
-    log, scenario = Log(args.record / "air.jsonl"), Scenario(args.scenario)
-    channel = Channel(args, log)
+    options = [str(args.scenario), "--listen", args.listen, "--clock", args.clock]
+    options += ["--patience", "3", *(f"--{it}" for it in args.option)]
+    channel = Channel(args.program, args.dir, options, args.record)
+    log, scenario = channel.log, Scenario(args.scenario)
+    if args.previous and not any(it["type"] == "upgrade" for it in log.earlier):
+        channel.program = args.previous
+    channel.start()
     try:
         if not log.earlier:
             log.add("stations", stations=channel.ask("status")["status"]["absent"])

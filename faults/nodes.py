@@ -49,7 +49,7 @@ class Node:
         return sum(it.wait() != 0 for it in self.processes) > 0
 
 
-async def link(ends: list[Node], port: int) -> asyncio.Server:
+async def link(ends: list[Node], port: int, host: str = HERE) -> asyncio.Server:
     """Passes bytes to a port and back, and holds them while either end is partitioned."""
 
     async def pump(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
@@ -63,7 +63,7 @@ async def link(ends: list[Node], port: int) -> asyncio.Server:
     async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(OSError):
             await asyncio.gather(*(it.is_linked.wait() for it in ends))
-            back, onward = await asyncio.open_connection(HERE, port)
+            back, onward = await asyncio.open_connection(host, port)
             await asyncio.gather(pump(reader, onward), pump(back, writer))
         writer.close()
 

@@ -4,10 +4,10 @@ import asyncio
 import json
 import re
 import socket
-import subprocess
 from pathlib import Path
 
 from .log import Line
+from .process import Process
 
 PATIENCE_S = 25
 
@@ -16,36 +16,20 @@ class NoAnswerError(Exception):
     """The request may or may not have reached the station."""
 
 
-class Station:
+class Station(Process):
     def __init__(self, program: str, folder: Path, channel: str, stderr: Path) -> None:
+        super().__init__(program, ["station", str(folder), "--channel", channel], stderr)
         self.id = int(folder.name.removeprefix("station-"))
         self.folder = folder
         self.address = str(folder / "api.sock")
-        self.program = program
-        self.arguments = ["station", str(folder), "--channel", channel]
-        self.stderr = stderr
-        self.prefix: list[str] = []
-        self.process: subprocess.Popen[bytes] | None = None
         self.calls: set[object] = set()
 
     def schedule(self) -> str:
         identity = max(self.folder.glob("identity/epoch-*/station.json")).read_text()
         return str(re.findall(r'"schedule": *"([a-z-]+)"', identity)[0])
 
-    def start(self) -> None:
-        with self.stderr.open("ab") as stderr:
-            command = [*self.prefix, self.program, *self.arguments]
-            self.process = subprocess.Popen(command, stderr=stderr)
-
-    def signal(self, number: int) -> None:
-        if self.process:
-            self.process.send_signal(number)
-
     async def kill(self) -> None:
-        process, self.process = self.process, None
-        if process:
-            process.kill()
-            await asyncio.to_thread(process.wait)
+        await super().kill()
         # Its last answers must be in the log before whatever follows its death.
         under_way = set(self.calls)
         while under_way & self.calls:
@@ -89,20 +73,22 @@ class Station:
                 except NoAnswerError:
                     await asyncio.sleep(0.05)
 
+    async def reports(self, first: int | None = 0) -> list[Line]:
+        reports: list[Line] = []
+        while first is not None:
+            page = await self.insist(f"/v1/runs?from={first}")
+            reports += page["runs"]
+            first = page["next"]
+        return reports
+
     async def reports_after_restart(self) -> list[Line]:
         """Every run's report, as a new process tells it."""
         await self.kill()
         self.start()
-        reports: list[Line] = []
         try:
-            first: int | None = 0
-            while first is not None:
-                page = await self.insist(f"/v1/runs?from={first}")
-                reports += page["runs"]
-                first = page["next"]
+            return await self.reports()
         finally:
             await self.kill()
-        return reports
 
 
 def stations_in(fleet: Path, program: str, channel: str, stderr: Path) -> list[Station]:

@@ -1,0 +1,68 @@
+"""Base camp's link to the broker. It publishes requests, and records all that gateways say."""
+
+import asyncio
+import json
+from collections.abc import Callable
+
+from paho.mqtt.client import Client, MQTTMessage, MQTTv5
+from paho.mqtt.enums import CallbackAPIVersion
+from paho.mqtt.subscribeoptions import SubscribeOptions
+
+from ..log import Line
+from .site import BROKER, LONGEST_WAIT_S, Site
+
+RESULTS = ("result", "rows", "station/+/runs/+")
+FATES, ECHO = "station/+/fate", "echo"
+
+
+def subscriber(topics: tuple[str, ...], hear: Callable[[str, Line, bool], None]) -> Client:
+    """Hears each message's topic, its JSON and whether it is retained. `ECHO` follows old ones."""
+    loop, client = asyncio.get_running_loop(), Client(CallbackAPIVersion.VERSION2, protocol=MQTTv5)
+
+    def on_connect(*_: object) -> None:
+        options = SubscribeOptions(retainAsPublished=True)
+        client.subscribe([(f"quiet-mesh/{it}", options) for it in topics])
+        client.publish(f"quiet-mesh/{ECHO}", "{}")
+
+    def on_message(_client: Client, _data: object, it: MQTTMessage) -> None:
+        topic = it.topic.removeprefix("quiet-mesh/")
+        loop.call_soon_threadsafe(hear, topic, json.loads(it.payload), bool(it.retain))
+
+    client.on_connect, client.on_message = on_connect, on_message
+    client.reconnect_delay_set(1, 1)
+    client.connect_async(*BROKER)
+    client.loop_start()
+    return client
+
+
+class Camp:
+    def __init__(self, site: Site, on_fate: Callable[[Line], None]) -> None:
+        self.site, self.on_fate = site, on_fate
+        self.client = subscriber((*RESULTS, FATES, ECHO), self.hear)
+
+    def hear(self, topic: str, message: Line, is_retained: bool) -> None:
+        if topic.endswith("/fate"):
+            self.on_fate(message)
+        elif topic == ECHO:
+            self.site.note("subscribed")
+        else:
+            self.site.note("published", topic=topic, message=message, is_retained=is_retained)
+
+    def publish(self, station: int, kind: str, body: Line) -> None:
+        if self.client.is_connected():
+            self.client.publish(f"quiet-mesh/station/{station}/{kind}", json.dumps(body), qos=1)
+
+    async def retained(self) -> dict[str, Line]:
+        """What a new subscriber is given."""
+        messages: asyncio.Queue[tuple[str, Line]] = asyncio.Queue()
+        client = subscriber((*RESULTS, ECHO), lambda topic, it, _: messages.put_nowait((topic, it)))
+        found = {}
+        while (it := await asyncio.wait_for(messages.get(), LONGEST_WAIT_S))[0] != ECHO:
+            found[it[0]] = it[1]
+        await close(client)
+        return found
+
+
+async def close(client: Client) -> None:
+    client.disconnect()
+    await asyncio.to_thread(client.loop_stop)

@@ -1,0 +1,46 @@
+"""Delivers one input or order with the Python client, and prints each answer as a line of JSON.
+
+Usage: courier.py FOLDER input|order BODY, or HOST:PORT:STATION in the place of the folder.
+"""
+
+import json
+import sys
+
+from quiet_mesh import Json, Refused, Sender, Station, Unconfirmed
+
+
+def tell(answer: Json) -> None:
+    print(json.dumps(answer), flush=True)
+
+
+def sender(place: str) -> Sender:
+    if ":" not in place:
+        return Station(place, on_saved=lambda ack: tell(ack | {"fate": "waiting"}))
+    # Loading these takes longer than most deliveries.
+    from paho.mqtt.client import Client
+    from paho.mqtt.enums import CallbackAPIVersion
+    from quiet_mesh.mqtt import Gateway
+
+    host, port, station = place.split(":")
+    broker = Client(CallbackAPIVersion.VERSION2)
+    broker.reconnect_delay_set(1, 1)
+    broker.connect_async(host, int(port))
+    broker.loop_start()
+    return Gateway(broker, int(station))
+
+
+def deliver(to: Sender, kind: str, body: Json) -> Json:
+    if kind == "order":
+        return to.order(body["text"], key=body["key"], to=body["to"], last_run=body["last_run"])
+    if "add" in body:
+        return to.add(body["add"], key=body["key"], field=body["field"])
+    return to.set(body["field"], body["set"], key=body["key"])
+
+
+if __name__ == "__main__":
+    try:
+        tell(deliver(sender(sys.argv[1]), sys.argv[2], json.loads(sys.argv[3])))
+    except Refused as refusal:
+        tell({"fate": "refused", "error": refusal.error, "message": str(refusal)})
+    except Unconfirmed as end:
+        tell(end.answer)

@@ -1,0 +1,245 @@
+"""The faults of stations, gateways, clients and the broker. Each is a generator that yields while
+the fault lasts."""
+
+import asyncio
+import random
+import shutil
+import signal
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from ..host import OWN_LOG, STORE
+from .record import LOG_LOSSES, STORE_LOSSES
+from .requests import Requests, notes_of
+from .site import CARELESS, Machine, Site
+
+Fault = AsyncIterator[None]
+OF_RELAYS = ("kill", "pause", "cut", "full-disk", "wipe", "restore")
+OF_ROVERS = (*OF_RELAYS, "kill", "sleep", "power-down", *LOG_LOSSES)
+OF_GATEWAYS = ("kill", "kill", "pause", "cut", "full-disk", "restore", "wipe")
+# The promises allow one of so few rovers to lose its log between two commits.
+COMMITS_BETWEEN_LOSSES = 2
+
+
+class Hazards:
+    def __init__(self, site: Site, requests: Requests, spared: list[str]) -> None:
+        self.site, self.requests, self.spared = site, requests, spared
+        self.cuts: list[list[int]] = []
+        self.last_loss = 0.0
+        # How each rover that is off between runs sleeps, and until when.
+        self.sleepers: dict[Machine, tuple[str, float]] = {}
+
+    async def step(self) -> None:
+        site = self.site
+        for target, share, strike in (
+            ("rover", 0.35, self.strike_rover),
+            ("relay", 0.08, self.strike_relay),
+            ("gateway", 0.15, self.strike_gateway),
+            ("client", 0.4, self.strike_client),
+            ("notes", 0.06, self.strike_notes),
+            ("socket", 0.015, self.strike_socket),
+            ("broker", 0.02, self.strike_broker),
+            ("fleet", 0.025, self.strike_fleet),
+        ):
+            if (draw := site.draw(target)).random() < share and target not in self.spared:
+                await strike(draw, site.at + draw.choice((0, 0, 0.1, 0.1, 1, 2, 4)))
+
+    async def play(self, fault: Fault, until: float, target: str, kind: str, **on: object) -> None:
+        async def heal() -> None:
+            await anext(fault, None)
+            self.site.note("healed", since=began["t"])
+
+        if kind not in self.spared:
+            began = self.site.note("fault", target=target, kind=kind, **on)
+            await anext(fault)
+            self.site.later(until, heal)
+
+    async def strike_rover(self, draw: random.Random, until: float) -> None:
+        site, kind = self.site, draw.choice(OF_ROVERS)
+        # Most faults find a rover that has requests under way.
+        recent = [it.station for it in list(self.requests.all.values())[-4:]]
+        machine = site.holders[draw.choice([*recent, draw.choice(site.rovers()).id])]
+        if kind in LOG_LOSSES:
+            last_commit = max(it.last_commit for it in site.machines)
+            is_due = last_commit >= self.last_loss + COMMITS_BETWEEN_LOSSES
+            if is_due and machine.carries_until < site.at and machine.id not in site.keep_logs:
+                self.last_loss = until
+            else:
+                kind = "wipe"
+        if kind in ("sleep", "power-down"):
+            self.sleepers[machine] = kind, site.at + draw.randrange(2, 7)
+        else:
+            await self.strike_station(machine, kind, until)
+
+    async def put_to_sleep(self) -> None:
+        for machine, (kind, until) in self.sleepers.items():
+            if self.site.at == self.site.next_run < until:
+                await self.strike_station(machine, kind, self.site.at)
+
+    async def strike_relay(self, draw: random.Random, until: float) -> None:
+        if relays := [it for it in self.site.machines if not it.is_rover]:
+            await self.strike_station(draw.choice(relays), draw.choice(OF_RELAYS), until)
+
+    async def strike_fleet(self, draw: random.Random, until: float) -> None:
+        site, kind = self.site, draw.choice(("kill", "restore", "cut"))
+        if kind == "cut":
+            side = draw.sample(sorted(site.holders), len(site.holders) // 2)
+            await self.play(self.cut(side), until, "fleet", kind, stations=side)
+        else:
+            for machine in site.machines:
+                await self.strike_station(machine, kind, site.at)
+
+    async def strike_station(self, machine: Machine, kind: str, until: float) -> None:
+        if not machine.fault and machine in self.site.machines:
+            if kind in ("restore", "image") and not backup_of(machine.station.folder).exists():
+                kind = "kill"
+            fault = self.station_fault(machine, kind)
+            await self.play(fault, until, "station", kind, machine=machine.name, station=machine.id)
+
+    async def station_fault(self, machine: Machine, kind: str) -> Fault:
+        station, machine.fault = machine.station, kind
+        if kind in STORE_LOSSES:
+            machine.last_commit = -1
+        if kind in ("pause", "sleep"):
+            machine.is_paused = True
+            station.signal(signal.SIGSTOP)
+            yield
+            station.signal(signal.SIGCONT)
+            machine.is_paused = False
+        elif kind == "cut":
+            async for _ in self.cut([machine.id]):
+                yield
+        elif kind == "full-disk":
+            await station.insist("/v1/status")
+            station.fill_disk()
+            yield
+            station.fill_disk(False)
+            # It tries again every second, which is no time beside a real period.
+            while machine.answers and (await station.insist("/v1/status"))["disk_failing"]:
+                await asyncio.sleep(0.05)
+        else:
+            await station.kill()
+            yield
+            self.swap_disk(station.folder, kind)
+            if machine in self.site.machines:
+                station.start()
+        machine.fault = None
+
+    def swap_disk(self, folder: Path, kind: str) -> None:
+        match kind:
+            case "wipe" | "wipe-all":
+                shutil.rmtree(folder / "state", ignore_errors=True)
+                if kind == "wipe-all":
+                    (folder / OWN_LOG).unlink(missing_ok=True)
+            case "restore":
+                (folder / "state").mkdir(0o700, exist_ok=True)
+                shutil.copy(backup_of(folder) / STORE, folder / STORE)
+            case "image":
+                copy_folder(backup_of(folder), folder)
+            case "backup" | "kill" if (folder / STORE).exists():
+                copy_folder(folder, backup_of(folder))
+
+    async def back_up(self) -> None:
+        for machine in self.site.machines:
+            await self.strike_station(machine, "backup", self.site.at)
+
+    async def cut(self, side: list[int]) -> Fault:
+        self.cuts.append(side)
+        self.site.channel.ask({"set-cuts": self.cuts})
+        yield
+        self.cuts.remove(side)
+        self.site.channel.ask({"set-cuts": self.cuts})
+
+    async def strike_gateway(self, draw: random.Random, until: float) -> None:
+        machine = draw.choice([it for it in self.site.holders.values() if it.gateway])
+        kind = draw.choice(OF_GATEWAYS)
+        if (
+            kind == "restore"
+            and not backup_of(machine.station.folder.with_name("gateway")).exists()
+        ):
+            kind = "kill"
+        if not machine.gateway_fault:
+            fault = self.gateway_fault(machine, kind)
+            await self.play(fault, until, "gateway", kind, machine=machine.name, station=machine.id)
+
+    async def gateway_fault(self, machine: Machine, kind: str) -> Fault:
+        gateway, machine.gateway_fault = machine.gateway, kind
+        state = machine.station.folder.with_name("gateway")
+        assert gateway
+        if kind == "pause":
+            gateway.signal(signal.SIGSTOP)
+            yield
+            gateway.signal(signal.SIGCONT)
+        elif kind == "cut":
+            machine.uplink.is_linked.clear()
+            yield
+            machine.uplink.is_linked.set()
+        elif kind == "full-disk":
+            gateway.fill_disk()
+            yield
+            gateway.fill_disk(False)
+        else:
+            await gateway.kill()
+            yield
+            if kind == "restore":
+                copy_folder(backup_of(state), state)
+            elif kind == "wipe":
+                shutil.rmtree(state, ignore_errors=True)
+            elif state.exists():
+                copy_folder(state, backup_of(state))
+            if machine in self.site.machines:
+                gateway.start()
+        machine.gateway_fault = None
+
+    async def strike_client(self, draw: random.Random, until: float) -> None:
+        async def fault() -> Fault:
+            self.requests.signal(client, signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
+            yield
+            self.requests.signal(client, signal.SIGCONT)
+
+        if clients := list(self.requests.clients.items()):
+            kind, (client, (request, _)) = draw.choice(("kill", "pause")), draw.choice(clients)
+            await self.play(fault(), until, "client", kind, key=request.key)
+
+    async def strike_notes(self, draw: random.Random, until: float) -> None:
+        async def fault() -> Fault:
+            if kind == "wipe":
+                shutil.rmtree(notes, ignore_errors=True)
+            self.requests.full_disks += kind == "full-disk"
+            yield
+            self.requests.full_disks -= kind == "full-disk"
+
+        kind, notes = draw.choice(("full-disk", "wipe")), notes_of(CARELESS)
+        await self.play(fault(), until + 1, "notes", kind)
+
+    async def strike_socket(self, draw: random.Random, _until: float) -> None:
+        async def fault() -> Fault:
+            Path(machine.station.address).unlink(missing_ok=True)
+            await machine.station.insist("/v1/status")
+            yield
+
+        if (machine := draw.choice(self.site.rovers())).answers:
+            await self.play(fault(), self.site.at, "socket", "cut", machine=machine.name)
+
+    async def strike_broker(self, draw: random.Random, until: float) -> None:
+        async def fault() -> Fault:
+            # One that is killed comes back with what it saved when it was last stopped.
+            if kind == "stop" and broker.process:
+                broker.signal(signal.SIGTERM)
+                await asyncio.to_thread(broker.process.wait)
+            await broker.kill()
+            yield
+            broker.start()
+
+        broker, kind = self.site.broker, "kill" if self.site.is_broker_forgetful else "stop"
+        if broker.process:
+            await self.play(fault(), until, "broker", kind)
+
+
+def backup_of(folder: Path) -> Path:
+    return "backups" / folder
+
+
+def copy_folder(source: Path, target: Path) -> None:
+    shutil.rmtree(target, ignore_errors=True)
+    shutil.copytree(source, target, ignore=shutil.ignore_patterns("*.sock"))

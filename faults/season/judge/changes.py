@@ -1,0 +1,74 @@
+"""Each change of the fleet does what its command said, when it said, and nothing else."""
+
+from itertools import pairwise
+
+from ...log import Line
+from ...verdict import Verdict
+from ..record import Record, epoch_of, id_of
+
+SHUTS_OUT = ("stolen", "retire", "replace")
+
+
+def judge_changes(record: Record, verdict: Verdict) -> None:
+    verdict.figures["changes"] = len(record.of_type["changed"])
+    for run, members in record.members.items():
+        decision, roster = record.decisions[run], record.roster(run)
+        is_right = decision.result["count"] == len(members) and decision.excluded <= roster.keys()
+        verdict.require(is_right, "roster", None, run, f"the rovers are not {sorted(roster)}")
+    starts = [it["began"] for it in record.changes if it["kind"] == "season"]
+    for last, run in pairwise(it for it in record.rows if it in record.epochs):
+        began = record.rows[last]["season_from"] != record.rows[run]["season_from"]
+        is_due = any(last < it <= run for it in starts)
+        verdict.require(began == is_due, "season", None, run, "began" if began else "did not begin")
+    for change in record.changes:
+        judge_start(record, change, verdict)
+        if change["kind"] in SHUTS_OUT:
+            judge_shutting_out(record, change, verdict)
+    for it in record.of_type["unchanged"]:
+        verdict.figures["changes refused"] += 1
+        verdict.require(may_refuse(record, it), "commands", it["station"], it["at"], it["errors"])
+    judge_last_state(record, verdict)
+
+
+def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
+    """It is late only if the station that was given it could not pass it on."""
+    first_run, via = change["first_run"], id_of(change["via"])
+    late = [it for it in record.epochs if first_run <= it < change["began"]]
+    faults = record.faults_of("station", via, change["at"], first_run)
+    faults += record.faults_of("fleet", None, change["at"], first_run)
+    verdict.require(not late or bool(faults), "in-force", via, first_run, f"late: {change}")
+
+
+def judge_shutting_out(record: Record, change: Line, verdict: Verdict) -> None:
+    read = [(it.get("machine"), it["run"]) for it, _ in record.tellings()]
+    read += [
+        (it["machine"], it["last_commit"]["run"])
+        for it in record.of_type["status"]
+        if it["last_commit"]
+    ]
+    for machine, run in read:
+        if machine and id_of(machine) == change["station"] and machine not in change["hardware"]:
+            is_out = epoch_of(machine) < change["epoch"] and run >= change["began"]
+            verdict.require(not is_out, "shut-out", id_of(machine), run, f"{machine} has read it")
+
+
+def may_refuse(record: Record, refusal: Line) -> bool:
+    """While an epoch waits for a run of the operator's choice, only `stolen` has to work."""
+    chosen = (
+        it for it in record.of_type["changed"] if it["kind"] in ("season", "retire", "take-back")
+    )
+    is_waiting = any(it["t"] < refusal["t"] and refusal["at"] < it["first_run"] for it in chosen)
+    return is_waiting and refusal["kind"] in ("add", "replace", "move")
+
+
+def judge_last_state(record: Record, verdict: Verdict) -> None:
+    latest = max(record.epochs.values(), default=0)
+    holders = {it["station"]: it["machine"] for it in record.of_type["holder"]}
+    for change in record.changes:
+        if change["kind"] in SHUTS_OUT and epoch_of(holders[change["station"]]) < change["epoch"]:
+            holders[change["station"]] = next(iter(change["hardware"]), "none@0")
+    for it in record.last_words["disk"]:
+        station, at = it["station"], it["at"]
+        verdict.require(not it["open"], "secret", station, at, f"others can read {it['open']}")
+        is_current = it["epochs"] == [latest] or it["machine"] != holders.get(station)
+        verdict.require(is_current, "caught-up", station, at, f"has keys of epochs {it['epochs']}")

@@ -1,0 +1,70 @@
+"""Rovers that no fault touches commit each run as members, whatever changes are under way."""
+
+from ...log import Line
+from ...verdict import Verdict
+from ..record import STORE_LOSSES, Record, epoch_of, id_of
+
+
+def judge_progress(record: Record, verdict: Verdict) -> None:
+    began, ended = record.of_type["season"][0]["at"], record.of_type["closing"][-1]["at"]
+    # The clock starts within the fleet's first run.
+    for run in range(int(began) + 1, int(ended)):
+        owed = owed_in(record, run)
+        verdict.figures["owed runs"] += bool(owed)
+        for machine in owed:
+            has_committed = machine in record.commits.get(run, ())
+            is_member = id_of(machine) in record.members.get(run, ()) or run in record.season_starts
+            what = "is excluded" if has_committed else "did not commit"
+            verdict.require(has_committed and is_member, "progress", id_of(machine), run, what)
+    last = int(ended) - 1
+    is_whole = record.members.get(last) == record.roster(last).keys()
+    verdict.require(is_whole, "caught-up", None, last, "the last run lacks a rover")
+
+
+def owed_in(record: Record, run: int) -> set[str]:
+    """The sound rovers, if they are a quorum of each recent roster, and one relay at most is not."""
+    faults = [it for it in record.faults if hinders(record, it, run)]
+    unsound = {it.get("machine") for it in faults}
+    sound = {it["machine"] for it in record.of_type["on"] if it["at"] <= run}
+    for change in (it for it in record.changes if it["first_run"] <= run):
+        earlier = (
+            it for it in sound if epoch_of(it) < change["epoch"] and it not in change["hardware"]
+        )
+        sound -= {it for it in earlier if id_of(it) == change["station"]}
+        if run <= change["began"] + 1:
+            unsound |= change["hardware"].keys()
+    relays = {it["machine"] for it in record.of_type["on"] if not it["is_rover"]}
+    if any(it["target"] == "fleet" for it in faults) or len(relays & unsound) > 1:
+        return set()
+    sound = {it for it in sound - unsound - relays if has_joined(record, it, run)}
+    quorum = 0
+    for it in record.of_type["status"]:
+        if run - 1 <= it["at"] <= run + 1 and it["machine"] in sound and it["last_commit"]:
+            quorum = max(quorum, it["quorum"], it["last_commit"]["voters"]["quorum"])
+    recent = [it for it in record.commits if it < run][-3:]
+    rosters = (set(record.roster(it).values()) for it in (*recent, run))
+    return sound if all(len(it & sound) >= quorum for it in rosters) else set()
+
+
+def hinders(record: Record, fault: Line, run: int) -> bool:
+    """A fault that ends between two runs costs neither, unless it takes the store or an epoch."""
+    if fault["target"] not in ("station", "fleet") or fault["at"] >= run + 1:
+        return False
+    has_lost_store = fault["kind"] in STORE_LOSSES
+    if has_lost_store and fault["machine"] in record.roster(run).values():
+        return not has_committed(record, fault["machine"], fault["until"], run)
+    # It catches up from the notice of its first whole run.
+    starts = (it["first_run"] for it in record.changes)
+    has_missed_epoch = any(fault["at"] < it < fault["until"] + 1 for it in starts)
+    return bool(run < fault["until"] + (has_lost_store or has_missed_epoch))
+
+
+def has_joined(record: Record, machine: str, run: int) -> bool:
+    """New hardware sits out one committed run, and so does every rover in a new season."""
+    since = record.season_of(run - 1)
+    return (machine.endswith("@0") and not since) or has_committed(record, machine, since, run)
+
+
+def has_committed(record: Record, machine: str, since: float, before: int) -> bool:
+    runs = (run for run, machines in record.commits.items() if machine in machines)
+    return any(since <= it < before for it in runs)

@@ -1,0 +1,53 @@
+"""Results are the same everywhere, exact over the rows, kept, and never undone."""
+
+from ...log import Line
+from ...verdict import Verdict
+from ..record import STORE_LOSSES, Record
+
+
+def judge_runs(record: Record, verdict: Verdict) -> None:
+    verdict.figures["committed runs"] = len(record.commits)
+    for it in record.of_type["exit"]:
+        # A gateway whose store fails stops, for its supervisor to start it again.
+        faults = record.faults_of("gateway", None, it["at"] - 1, it["at"])
+        full = {f"{fault['machine']}-gateway" for fault in faults if fault["kind"] == "full-disk"}
+        verdict.require(it["process"] in full, "stays-up", None, it["at"], f"{it['process']} ended")
+    for report, decision in record.tellings():
+        is_agreed = decision == record.decisions[report["run"]]
+        verdict.require(is_agreed, "agreement", report["station"], report["run"], "other result")
+    for it in record.of_type["rows"]:
+        is_agreed = filled(it) == filled(record.rows[it["run"]])
+        verdict.require(is_agreed, "agreement", it["station"], it["run"], "other rows")
+    judge_outcomes(record, verdict)
+    for run, decision in record.decisions.items():
+        last = max((it for it in record.commits if it < run), default=0)
+        is_kept = (decision.result["follows"] or 0) >= last
+        verdict.require(is_kept, "follows", None, run, f"undoes run {last}")
+    for run in record.members.keys() & record.rows.keys():
+        result, members = record.decisions[run].result, record.members[run]
+        tallies = {it["station"]: it["counted"]["tally"] for it in record.rows[run]["rows"]}
+        sums = sum(tallies.get(it, 0) for it in members), sum(tallies.values())
+        is_exact = (result["sum"], result["season_sum"]) == sums
+        verdict.require(is_exact, "exact", None, run, f"the rows add up to {sums}")
+
+
+def filled(rows: Line) -> list[Line]:
+    """A rover that no run has counted may be listed or not."""
+    return [it for it in rows["rows"] if any(it["counted"].values())]
+
+
+def judge_outcomes(record: Record, verdict: Verdict) -> None:
+    first: dict[tuple[str, int], Line] = {}
+    for it in record.of_type["report"]:
+        station, run, status = it["station"], it["run"], it["status"]
+        if status in ("committed", "aborted"):
+            verdict.require(run + 1 <= it["at"], "on-time", station, run, "told before its end")
+            first[it["machine"], run] = earlier = first.get((it["machine"], run), it)
+            verdict.require(earlier["status"] == status, "write-once", station, run, status)
+        elif (told := first.get((it["machine"], run))) and told["status"] == "committed":
+            faults = record.faults_of("station", station, told["at"], it["at"])
+            is_lost = any(fault["kind"] in STORE_LOSSES for fault in faults)
+            verdict.require(is_lost, "kept", station, run, f"a commit is now {status}")
+        if "counted" in it and run in record.rows:
+            is_same = it["counted"] == record.counted(run, station)
+            verdict.require(is_same, "rows", station, run, f"its row is not {it['counted']}")

@@ -1,0 +1,74 @@
+"""Records what the stations tell of runs, rows and themselves."""
+
+import asyncio
+import json
+from pathlib import Path
+
+from ..log import Line
+from .site import Machine, Site
+
+# After each deadline, so many earlier runs are asked for again. At the end they all are.
+RUNS_REREAD = 12
+STATUS = ("epoch", "last_commit", "quorum", "silent", "radio", "dropped", "skipped", "alarms")
+
+
+class Readers:
+    def __init__(self, site: Site) -> None:
+        self.site = site
+        self.reports: dict[tuple[str, int], Line] = {}
+
+    async def read_all(self) -> None:
+        site = self.site
+        for it in site.processes:
+            if it.process and (code := it.process.poll()) is not None:
+                site.note("exit", process=it.stderr.stem, code=code)
+                it.start()
+        first = max(site.first_run, site.next_run - RUNS_REREAD)
+        await asyncio.gather(*(self.read(it, first) for it in site.machines if it.answers))
+
+    async def read(self, machine: Machine, first: int) -> None:
+        if machine.is_rover:
+            await self.read_runs(machine, first)
+        status = await machine.station.insist("/v1/status")
+        told = {it: status.get(it) for it in STATUS}
+        self.site.note("status", machine=machine.name, station=machine.id, **told)
+
+    async def read_runs(self, machine: Machine, first: int) -> None:
+        site, station, last = self.site, machine.station, self.site.next_run - 1
+        about = {"machine": machine.name, "station": machine.id}
+        status = await station.insist("/v1/status")
+        if status["radio"] == "attached" and not status["silent"] and not machine.fault:
+            await station.insist(f"/v1/runs/{last}?wait=20")
+        reports = {it["run"]: it for it in await station.reports(first)}
+        for run in range(first, last + 1):
+            report = reports.get(run, {"run": run, "status": "no-record"})
+            if self.reports.get((machine.name, run)) != report:
+                self.reports[machine.name, run] = report
+                site.note("report", **report | about)
+            if report["status"] == "committed":
+                machine.last_commit = max(machine.last_commit, run)
+        for run in reports.keys() - range(last + 1):
+            site.note("report", **reports[run] | about)
+        if machine.last_commit == last and "rows" in (rows := await station.insist("/v1/rows")):
+            site.note("rows", **about, **rows)
+            site.season_from = rows["season_from"] or site.first_run
+
+    async def read_last(self) -> None:
+        site = self.site
+        for machine in site.machines:
+            about, folder = {"machine": machine.name, "station": machine.id}, machine.station.folder
+            await self.read(machine, site.first_run)
+            epochs = [int(it.name[6:]) for it in folder.glob("identity/epoch-*")]
+            site.note("disk", **about, epochs=epochs, open=open_to_others(folder.parent))
+            for listing in ("inbox", "dropped") if machine.is_rover else ():
+                _, out, errors = await site.command(listing, folder, "--json")
+                assert out, errors
+                site.note(listing, **about, items=json.loads(out))
+
+
+def open_to_others(path: Path) -> list[str]:
+    """The files there that another user can read."""
+    if not path.is_dir():
+        return [str(path)] if path.is_file() and path.stat().st_mode & 0o044 else []
+    inside = path.iterdir() if path.stat().st_mode & 0o011 else ()
+    return [file for it in inside for file in open_to_others(it)]

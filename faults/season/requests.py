@@ -1,0 +1,184 @@
+"""Sends each input and order by one of the project's ways, and goes on until its answer is final."""
+
+import asyncio
+import json
+import os
+import random
+import re
+import signal
+import sys
+from asyncio.subprocess import PIPE, Process
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ..log import Line
+from .camp import Camp
+from .record import BY_BROKER, FINAL
+from .site import BROKER, CARELESS, Machine, Site
+
+# `command` is `submit` or `order` with --wait, and `poll` repeats them without.
+LOCAL = ("command", "poll", "rust", "python")
+TAKE_RECEIPTS = ("command", "poll", "rust")
+PYTHON_CLIENT = Path(__file__).resolve().parents[2] / "python"
+COURIER = [sys.executable, "-P", str(Path(__file__).resolve().with_name("courier.py"))]
+# The errors of a command that are no refusal.
+TRY_AGAIN = "safe to|cannot reach|did not answer|no station is running"
+TOLD = ("fate", "run", "receipt", "given", "unconfirmed", "error", "message")
+
+
+@dataclass(eq=False)
+class Request:
+    station: int
+    kind: str
+    body: Line
+    way: str
+    # What a new process goes on with.
+    receipts: list[str] = field(default_factory=list)
+    given: int | None = None
+    # The latest answer, and whether the latest asking has had a final one.
+    answer: Line = field(default_factory=dict)
+    is_over: bool = False
+    is_withdrawn: bool = False
+
+    @property
+    def key(self) -> str:
+        return str(self.body["key"])
+
+
+class Requests:
+    def __init__(self, site: Site, rust_courier: str, tasks: asyncio.TaskGroup) -> None:
+        self.site, self.rust_courier, self.tasks = site, rust_courier, tasks
+        self.camp = Camp(site, self.hear_gateway)
+        self.full_disks = 0
+        self.all: dict[str, Request] = {}
+        self.pursuits: set[asyncio.Task[None]] = set()
+        self.clients: dict[Process, tuple[Request, Machine]] = {}
+
+    def send(self, station: int, kind: str, body: Line, way: str) -> Request:
+        request = self.all[body["key"]] = Request(station, kind, body, way)
+        self.site.note("request", station=station, kind=kind, way=way, **body)
+        self.pursue(request)
+        return request
+
+    def pursue(self, request: Request) -> None:
+        request.is_over = False
+        self.pursuits.add(task := self.tasks.create_task(self.insist(request)))
+        task.add_done_callback(self.pursuits.remove)
+
+    async def insist(self, request: Request) -> None:
+        site = self.site
+        while not request.is_over:
+            draw = site.draw(request.key)
+            # Some come while the clock is held, and some while it goes.
+            await asyncio.sleep(draw.choice((0, draw.random() / 4)))
+            if request.way == "mqtt":
+                self.camp.publish(request.station, request.kind, request.body)
+            elif request.station not in site.retired:
+                await self.attempt(request, draw)
+            for _ in range(6 if request.way == "mqtt" else 1):
+                if not request.is_over:
+                    await site.stepped.wait()
+            if request.way in LOCAL and request.kind == "input" and draw.random() < 0.3:
+                request.way = draw.choice(LOCAL)
+
+    async def attempt(self, request: Request, draw: random.Random) -> None:
+        """One process of a client."""
+        machine, way = self.site.holders[request.station], request.way
+        receipt = None
+        if request.receipts and way in TAKE_RECEIPTS:
+            # A client that is restored from a backup has an old receipt, or none.
+            receipt = draw.choice([None, request.receipts[0], *request.receipts[-1:] * 3])
+        began = self.site.note(
+            "attempt", key=request.key, way=way, machine=machine.name, receipt=receipt
+        )
+        notes = notes_of(request.station)
+        settings = os.environ | {"XDG_STATE_HOME": str(notes), "PYTHONPATH": str(PYTHON_CLIENT)}
+        words = self.words(request, str(machine.station.folder), receipt)
+        words = ["prlimit", "--fsize=0"] * (
+            request.station == CARELESS and self.full_disks > 0
+        ) + words
+        client = await asyncio.create_subprocess_exec(
+            *words,
+            stdout=PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+            env=settings,
+            restore_signals=False,
+        )
+        self.clients[client] = request, machine
+        try:
+            assert client.stdout
+            async for line in client.stdout:
+                # A client that is killed may leave half a line.
+                if answer := line.endswith(b"\n") and answer_in(line.decode()):
+                    self.hear(request, answer, way, began["t"])
+                else:
+                    self.site.note("remark", key=request.key, text=line.decode())
+        finally:
+            self.signal(client, signal.SIGKILL)
+            del self.clients[client]
+            await client.wait()
+
+    def words(self, request: Request, folder: str, receipt: str | None) -> list[str]:
+        body, kind = request.body, request.kind
+        match request.way:
+            case "python":
+                return [*COURIER, folder, kind, json.dumps(body)]
+            case "python-mqtt":
+                place = f"{BROKER[0]}:{BROKER[1]}:{request.station}"
+                return [*COURIER, place, kind, json.dumps(body)]
+        body = body | ({"given": request.given} if kind == "order" else {})
+        if request.way == "rust":
+            return [self.rust_courier, folder, kind, json.dumps(body), *filter(None, [receipt])]
+        options = {it: value for it, value in (body | {"receipt": receipt}).items() if it != "text"}
+        words = ["order", folder, body["text"]] if kind == "order" else ["submit", folder]
+        words += [
+            f"--{it.replace('_', '-')}={options[it]}" for it in options if options[it] is not None
+        ]
+        patience = "--wait" if request.way == "command" else "--timeout=1"
+        return [self.site.program, *words, "--json", patience]
+
+    def hear_gateway(self, answer: Line) -> None:
+        self.hear(self.all[answer["key"]], answer, "mqtt", None)
+
+    def hear(self, request: Request, answer: Line, way: str, attempt: float | None) -> None:
+        told = {it: answer[it] for it in TOLD if it in answer}
+        if told != request.answer or way not in BY_BROKER:
+            self.site.note("answer", key=request.key, way=way, attempt=attempt, **told)
+        request.answer = told
+        request.receipts += filter(None, [told.get("receipt")])
+        request.given = request.given or told.get("given")
+        # Hardware that is shut out speaks only for itself, so its successor is asked.
+        is_final = told["fate"] in FINAL and told.get("error") != "shut-out"
+        request.is_over |= is_final and (way, request.way) != ("mqtt", "python-mqtt")
+
+    def signal(self, client: Process, number: int) -> None:
+        # `send_signal` would reap the process behind the event loop's back.
+        if client.returncode is None:
+            with suppress(ProcessLookupError):
+                os.kill(client.pid, number)
+
+    def follow_hardware(self) -> None:
+        for client, (request, machine) in self.clients.items():
+            if self.site.holders[request.station] is not machine:
+                self.signal(client, signal.SIGKILL)
+
+
+def notes_of(station: int) -> Path:
+    return Path(f"notes/{station}").absolute()
+
+
+def answer_in(line: str) -> Line | None:
+    if line.startswith("{"):
+        answer: Line = json.loads(line)
+        return {"fate": answer.get("status", "waiting")} | answer
+    if found := re.match(r"if this is cut short.* --receipt (\S+)", line):
+        return {"fate": "waiting", "receipt": found[1]}
+    if found := re.search(r" saved order .* --given (\d+)", line):
+        return {"fate": "waiting", "given": int(found[1])}
+    if re.match("error: ", line) and not re.search(TRY_AGAIN, line):
+        error = (
+            "shut-out" if re.search("shuts this station out|retired or replaced", line) else "other"
+        )
+        return {"fate": "refused", "error": error, "message": line.strip()}
+    return None

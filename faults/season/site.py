@@ -1,0 +1,190 @@
+"""The processes of a season, its clock and its record. They live in the working directory."""
+
+import asyncio
+import json
+import math
+import os
+import random
+import socket
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from ..air import Channel
+from ..log import Line, Log
+from ..nodes import HERE, Node, link
+from ..process import Process
+from ..station import Station
+from .record import CAMPS
+
+# No other process has this loopback address, and Linux hands out no port so low by itself.
+BROKER = socket.inet_ntoa((0x7F800000 | os.getpid()).to_bytes(4, "big")), 11883
+# Only ends a play that would hang.
+LONGEST_WAIT_S = 300
+ROVERS = 9
+# The rover whose clients have full disks, and lose their notes.
+CARELESS = 0
+
+
+@dataclass(eq=False)
+class Machine:
+    """One piece of hardware. Several may have had one station's id."""
+
+    name: str
+    station: Station
+    is_rover: bool
+    gateway: Process | None = None
+    uplink: Node = field(default_factory=Node)
+    # The fault that its station is under, and its gateway.
+    fault: str | None = None
+    gateway_fault: str | None = None
+    is_paused: bool = False
+    last_commit: int = -1
+    # Until when it may be the only one to hold a change of the fleet.
+    carries_until: float = 0
+
+    @property
+    def id(self) -> int:
+        return self.station.id
+
+    @property
+    def answers(self) -> bool:
+        return self.station.process is not None and not self.is_paused
+
+
+class Site:
+    def __init__(self, program: str, seed: int, first_run: int, is_fenced: bool) -> None:
+        self.program, self.seed, self.first_run = program, seed, first_run
+        self.is_fenced = is_fenced
+        self.log = Log(Path("record.jsonl"))
+        # Where the clock was last held, in runs. The deadline of run 7 is 8.0.
+        self.at = float(first_run)
+        self.stepped = asyncio.Event()
+        self.errands: list[tuple[float, Callable[[], Awaitable[None]]]] = []
+        # The hardware that is in the field, and for each id the one that its clients use.
+        self.machines: list[Machine] = []
+        self.holders: dict[int, Machine] = {}
+        self.retired: set[int] = set()
+        self.season_from = first_run
+        # A key that every disk has lost is a new input. So where the clients' notes or the broker's
+        # messages get lost, the rover keeps its log and its hardware.
+        self.is_broker_forgetful = seed % 3 == 0
+        self.keep_logs = {CARELESS, *CAMPS * self.is_broker_forgetful}
+        options = ["scenario", "--clock", "virtual", "--patience", str(LONGEST_WAIT_S // 10)]
+        self.channel = Channel(program, Path("air"), options, Path("logs"))
+        self.broker = Process("mosquitto", ["-c", "broker.conf"], Path("logs/broker.log"))
+        self.processes = [self.broker]
+
+    @property
+    def next_run(self) -> int:
+        return math.ceil(self.at)
+
+    def note(self, kind: str, /, **fields: object) -> Line:
+        return self.log.add(kind, at=self.at, **fields)
+
+    def draw(self, purpose: str) -> random.Random:
+        """Each moment has its own draws, so that a race in one leaves the later ones as they are."""
+        return random.Random(f"{self.seed} {self.at} {purpose}")
+
+    def rovers(self) -> list[Machine]:
+        return [it for it in self.holders.values() if it.is_rover and it.id not in self.retired]
+
+    def start(self) -> None:
+        Path("air").mkdir()
+        clock = {"version": 1, "resume_at": {"At": {"run": self.first_run, "slot": 0}}}
+        Path("air/clock.json").write_text(json.dumps(clock))
+        self.channel.start()
+        Path("broker.conf").write_text(
+            f"user root\nlistener {BROKER[1]} {BROKER[0]}\nallow_anonymous true\npersistence true\n"
+        )
+        self.broker.start()
+
+    async def stop(self) -> None:
+        self.channel.kill()
+        await asyncio.gather(*(it.kill() for it in self.processes))
+
+    async def unpack(self, folder: Path) -> Machine:
+        """Moves a folder that an epoch gave out to new hardware."""
+        roster = json.loads((folder.parent / "roster.json").read_text())
+        name = f"{folder.name.removeprefix('station-')}@{roster['epoch']}"
+        home = Path("machines", name)
+        home.mkdir(parents=True)
+        folder = folder.rename(home / folder.name)
+        station = Station(self.program, folder, "air", Path(f"logs/{name}.log"))
+        machine = Machine(name, station, station.id not in roster.get("relays", []))
+        self.processes.append(station)
+        if station.id in CAMPS:
+            port = (await link([machine.uplink], BROKER[1], BROKER[0])).sockets[0].getsockname()[1]
+            words = ["gateway", str(folder), "--state", str(home / "gateway")]
+            words += ["--mqtt", f"{HERE}:{port}", "--listen", f"{HERE}:0"]
+            machine.gateway = Process(self.program, words, Path(f"logs/{name}-gateway.log"))
+            self.processes.append(machine.gateway)
+        return machine
+
+    async def switch_on(self, machine: Machine) -> None:
+        self.note("on", machine=machine.name, station=machine.id, is_rover=machine.is_rover)
+        self.machines.append(machine)
+        machine.station.start()
+
+    async def switch_off(self, machine: Machine) -> None:
+        self.note("off", machine=machine.name, station=machine.id)
+        self.machines.remove(machine)
+        await machine.station.kill()
+        if machine.gateway:
+            await machine.gateway.kill()
+
+    async def hand_over(self, machine: Machine) -> None:
+        """The clients of its id move to it, and the hardware that they used is taken away."""
+        if (old := self.holders.get(machine.id)) and old in self.machines:
+            await self.switch_off(old)
+        self.note("holder", machine=machine.name, station=machine.id)
+        self.holders[machine.id] = machine
+        self.retired.discard(machine.id)
+        if machine.gateway:
+            machine.gateway.start()
+
+    def later(self, at: float, errand: Callable[[], Awaitable[None]]) -> None:
+        self.errands.append((at, errand))
+        self.errands.sort(key=lambda it: it[0])
+
+    async def do_errands(self) -> None:
+        while self.errands and self.errands[0][0] <= self.at:
+            await self.errands.pop(0)[1]()
+
+    async def command(self, *words: object, prefix: tuple[str, ...] = ()) -> tuple[int, str, str]:
+        """The program's exit code, output and errors."""
+        pipe = asyncio.subprocess.PIPE
+        process = await asyncio.create_subprocess_exec(
+            *prefix, self.program, *map(str, words), stdout=pipe, stderr=pipe, restore_signals=False
+        )
+        try:
+            out, errors = await asyncio.wait_for(process.communicate(), LONGEST_WAIT_S)
+        finally:
+            with suppress(ProcessLookupError):
+                process.kill()
+        return await process.wait(), out.decode(), errors.decode()
+
+    async def await_radios(self) -> None:
+        """A station takes far less than a run to start, however slow this machine is."""
+        for machine in (it for it in self.machines if it.answers):
+            end = time.monotonic() + LONGEST_WAIT_S
+            while (status := await machine.station.insist("/v1/status"))["clock"] is None:
+                if status["radio"] == "refused" or status["silent"]:
+                    break
+                assert time.monotonic() < end, f"{machine.name} finds no radio"
+                await asyncio.sleep(0.02)
+
+    async def play_to(self, at: float) -> None:
+        await self.await_radios()
+        run = math.ceil(at) - 1
+        slots = (await asyncio.to_thread(self.channel.sample))["slots"]
+        # An epoch may change the length of this run, so its deadline is given as the last slot.
+        moment = {"At": {"run": run, "slot": int(slots * (at - run)) if at % 1 else 2**64 - 1}}
+        self.channel.ask({"hold-at": moment})
+        wait = {"wait-until": {"time": moment, "timeout_ms": LONGEST_WAIT_S * 1000}}
+        assert await asyncio.to_thread(self.channel.ask, wait) == "done", "the clock stands"
+        self.at = at
+        self.stepped.set()
+        self.stepped.clear()
