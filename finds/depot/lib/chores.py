@@ -11,6 +11,7 @@ import random
 import shutil
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -32,7 +33,7 @@ class Operator:
         self.breaches: list[str] = []
         self.former: list[Path] = []
         self.backups: dict[Path, bytes] = {}
-        self.seasons = 0
+        self.seasons, self.delay, self.restored = 0, 3, -1
         self.back_up()
 
     def epochs(self) -> list[Path]:
@@ -60,9 +61,9 @@ class Operator:
                 f.start_channel()
                 f.start(*ids, wait=False)
                 time.sleep(2)
-            run = tick(f)
-            for id in f.rovers + list(self.thieves):
-                self.note(id, f.ask(id, f"/v1/runs/{run}"))
+            for run in range(f.now()[0] + 1, tick(f) + 1):
+                for id in f.rovers + list(self.thieves):
+                    self.note(id, f.ask(id, f"/v1/runs/{run}"))
 
     def note(self, id: int, report: Json) -> None:
         if report.get("status") == "committed":
@@ -85,7 +86,7 @@ class Operator:
 
     def change(self, verb: str, what: object, but: int = -1) -> Json:
         args = ["fleet", verb, self.f.roster, what, "--json", "--via"]
-        self.maybe_kill([*args, self.via(but)], 3)
+        self.maybe_kill([*args, self.via(but)], self.delay)
         return json.loads(self.f.do(*args, self.via(but)))
 
     def provision(self, lead: int, *more: object, **keys: object) -> tuple[Path, int]:
@@ -146,12 +147,50 @@ class Operator:
         return {"period_s": rng.choice([300, 600, 1200])} if rng.random() < 0.4 else {}
 
     def season(self) -> None:
-        self.provision(rng.randint(7, 11), "--over-the-air", "--new-season", **self.keys())
+        self.provision(rng.randint(7, 14), "--over-the-air", "--new-season", **self.keys())
         self.seasons += 1
+        self.run(3)
+        self.delay = 0  # A later repeat meets waiting-season-blocks-a-repeated-theft.
         for _ in range(rng.randrange(3)):
             self.run(rng.randrange(4))
             rng.choice([self.steal, self.steal_relay])()
+        self.delay = 3
         self.until(json.loads((self.epochs()[-1] / "roster.json").read_text())["first_run"])
+
+    def overtake(self) -> None:
+        self.provision(rng.randint(7, 12), "--over-the-air", period_s=rng.choice([300, 1200]))
+        for _ in range(2):
+            self.run(rng.randrange(5))
+            rng.choice([self.steal, self.steal_relay])()
+        self.until(json.loads((self.epochs()[-1] / "roster.json").read_text())["first_run"])
+
+    def burst(self) -> None:
+        """Commands overlap at several stations, one of which dies. Then all are repeated."""
+        f, (thief, worn, *vias) = self.f, rng.sample(self.f.rovers, 5)
+        if len(f.rovers) < 8 or self.is_old:
+            return
+        asked = [("stolen", thief), ("replace", worn)]
+        asked += [("stolen", id) for id in rng.sample(f.relays, min(1, len(f.relays)))]
+        rng.shuffle(asked)
+
+        def ask(what: tuple[str, int], via: int) -> Json:
+            return f.change(*what, via=via)
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(ask, asked, vias))
+        dead, is_cut = vias.pop(rng.randrange(3)), bool(f.relays) and rng.random() < 0.5
+        print(f"station {dead} is {'cut off' if is_cut else 'killed'}")
+        f.cut([dead]) if is_cut else f.kill(dead)
+        self.run(rng.randrange(5), inputs=False)
+        changes = [ask(it, rng.choice(vias)) for it in asked]
+        self.run(rng.randrange(3), inputs=False)
+        f.cut() if is_cut else f.start(dead, wait=False)
+        self.thieves[thief] = changes[asked.index(("stolen", thief))]["first_run"]
+        f.rovers.remove(thief)
+        self.until(max(it["first_run"] for it in changes), inputs=False)
+        for folder in {folder for it in changes for folder in it["folders"]}:
+            f.join(Path(folder))
+        time.sleep(1)
 
     def by_hand(self) -> None:
         self.until(self.provision(rng.randint(1, 3), **self.keys())[1])
@@ -187,6 +226,7 @@ class Operator:
     def stores(self) -> None:
         f = self.f
         ids = rng.sample(f.rovers + f.relays, rng.choice([2, 5, len(f.rovers + f.relays)]))
+        self.restored = f.now()[0] if len(ids) > 5 else self.restored
         f.stop(*ids)
         for store in map(f.store, ids):
             store.write_bytes(self.backups.setdefault(store, store.read_bytes()))
@@ -225,7 +265,8 @@ class Operator:
             rows = csv.DictReader(self.f.do("result", *folders, "--all", "--csv").splitlines())
             told = {int(it["run"]): it["sum"] or it["status"] for it in rows}
             sums = {run: str(it[1]["sum"]) for run, it in self.results.items()}
-            if wrong := {run: told.get(run) for run in sums if told.get(run) != sums[run]}:
+            kept = [run for run in sums if run > self.restored]
+            if wrong := {run: told.get(run) for run in kept if told.get(run) != sums[run]}:
                 self.breaches.append(f"the export has {wrong}")
             print("other rows:", {run: it for run, it in told.items() if run not in sums})
             self.f.stop(*list(self.f.procs))
@@ -235,6 +276,7 @@ def play(f: Crew, _: bool) -> tuple[bool, str]:
     it = Operator(f)
     it.run(3)
     chores = [it.steal, it.steal_relay, it.replace, it.add, it.season, it.season, it.by_hand]
+    chores += [it.overtake, it.burst] * 2
     chores += [it.take_back, it.back_up, it.lose_folders, it.stores, it.stores]
     for chore in rng.choices(chores, k=10):
         print(f"== {chore.__name__} after run {f.now()[0]}")

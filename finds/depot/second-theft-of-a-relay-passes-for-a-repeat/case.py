@@ -26,7 +26,7 @@ def play(f: Crew, control: bool) -> tuple[bool, str]:
     f.step(19)
     down = f.report(1, 19)["result"]["relays_down"]
     return relay in down, (
-        f"relay {relay} was reported stolen again after run 12, and `repeat` is {second['repeat']}."
+        f"relay {relay} was reported stolen again after run 12, and `repeat` is {second.get('repeat')}."
         f" With the stolen hardware switched on, run 19 has `relays_down` {down}"
     )
 
