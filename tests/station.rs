@@ -11,7 +11,7 @@ use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use common::fleet::{CHANNEL, await_log, play_through, start_fleet, start_fleet_with};
-use common::process::Process;
+use common::process::{Process, test_build};
 use common::{Scratch, json, printed, run};
 use quiet_mesh_client::{Submission, Timestamp};
 use quiet_mesh_core::fence::Station;
@@ -317,20 +317,38 @@ fn a_station_names_the_relay_to_mend_and_says_why_runs_abort() {
 
 #[test]
 fn over_1000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys() {
-    memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(1000);
+    memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(1000, || uncached(test_build()));
+}
+
+/// Most of a station's memory is its code, so only the build that users get can be held to a size.
+#[test]
+#[ignore = "run by .ci/steps/memory"]
+fn a_station_of_the_release_build_fits_in_16_mib() {
+    let release = || uncached(Command::new(std::env::var_os("QUIET_MESH").unwrap()));
+    let peak_kib = memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(1000, release);
+    // Half a MiB is left for the caches.
+    assert!(peak_kib <= (16 << 10) - 512);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn over_5000_runs_memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys() {
-    memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(5000);
+    memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(5000, || uncached(test_build()));
 }
 
-fn memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(runs: u64) {
+/// glibc's caches of freed blocks are bounded, but fill slowly and at random, and would hide a leak.
+fn uncached(mut program: Command) -> Command {
+    program.env("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0");
+    program
+}
+
+/// Returns the peak, in KiB.
+fn memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(
+    runs: u64,
+    program: fn() -> Command,
+) -> u64 {
     let dir = &Scratch::new();
-    // glibc's caches of freed blocks are bounded, but fill slowly and at random, and would hide a leak.
-    let no_caches = [("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0")];
-    let processes = common::fleet::start_fleet_in(&no_caches, dir, "");
+    let processes = common::fleet::start_fleet_as(program, dir, "");
     let folder = Folder::new(dir.join("fleet/station-0"));
     let mut marks = Vec::new();
     // The keys in memory stop growing at 2,048, before the first mark that is judged.
@@ -347,10 +365,9 @@ fn memory_stays_flat_and_the_disk_grows_by_outcomes_and_keys(runs: u64) {
     }
     let (half, end) = (marks[marks.len() / 2 - 1], marks[marks.len() - 1]);
     assert!(end.0 <= half.0 + 32 * runs / 1000);
-    // Half a MiB is left for those caches.
-    assert!(end.1 <= (16 << 10) - 512);
     // With the room that is left in their pages, a run's records take 630 bytes, and a key 120.
     assert!(end.2 - half.2 <= runs / 2 * (630 + 5 * 120) * 5 / 4 / 1024);
+    end.1
 }
 
 #[test]

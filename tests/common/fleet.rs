@@ -1,5 +1,7 @@
 //! Four rovers as real processes, on a clock that the test steps.
 
+use std::process::Command;
+
 use quiet_mesh_testing::wait_until;
 use serde_json::Value;
 
@@ -20,11 +22,11 @@ pub fn start_fleet(dir: &Scratch) -> Vec<Process> {
 
 /// The same, with more `options` for `provision`.
 pub fn start_fleet_with(dir: &Scratch, options: &str) -> Vec<Process> {
-    start_fleet_in(&[], dir, options)
+    start_fleet_as(super::process::test_build, dir, options)
 }
 
 /// The same, with more variables in the stations' `environment`.
-pub fn start_fleet_in(environment: &[(&str, &str)], dir: &Scratch, options: &str) -> Vec<Process> {
+pub fn start_fleet_as(program: fn() -> Command, dir: &Scratch, options: &str) -> Vec<Process> {
     let settings = "range_m = 100\nruns = 1\nalgorithms = [\"census\", \"min\"]\n\
                     [class]\nstations = 4\nmax_diameter = 1\nmin_degree = 3\nmax_degree = 3\n\
                     save_ms = 1\n";
@@ -34,7 +36,7 @@ pub fn start_fleet_in(environment: &[(&str, &str)], dir: &Scratch, options: &str
     let provision = format!("provision mesh --out fleet --unfenced {options}");
     assert_eq!(json(dir, provision.trim_end())["rovers"], STATIONS);
     let channel = Process::start(dir, CHANNEL, "air.log");
-    let stations = (0..STATIONS).map(|id| Process::station_in(environment, dir, id));
+    let stations = (0..STATIONS).map(|id| Process::station_as(program(), dir, id));
     stations.chain([channel]).collect()
 }
 

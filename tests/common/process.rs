@@ -7,20 +7,22 @@ use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
 use super::run;
 
+pub fn test_build() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_quiet-mesh"))
+}
+
 /// Killed with SIGKILL when it is dropped.
 pub struct Process(pub Child);
 
 impl Process {
     pub fn start(dir: &Path, line: &str, log: &str) -> Self {
-        Self::start_in(&[], dir, line, log)
+        Self::start_as(test_build(), dir, line, log)
     }
 
-    fn start_in(environment: &[(&str, &str)], dir: &Path, line: &str, log: &str) -> Self {
+    fn start_as(mut command: Command, dir: &Path, line: &str, log: &str) -> Self {
         let log = File::create(dir.join(log)).unwrap();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"));
         command.args(line.split(' ')).current_dir(dir);
         command.env("XDG_STATE_HOME", dir);
-        command.envs(environment.iter().copied());
         Process(
             command
                 .stdout(log.try_clone().unwrap())
@@ -31,12 +33,12 @@ impl Process {
     }
 
     pub fn station(dir: &Path, id: usize) -> Self {
-        Self::station_in(&[], dir, id)
+        Self::station_as(test_build(), dir, id)
     }
 
-    pub fn station_in(environment: &[(&str, &str)], dir: &Path, id: usize) -> Self {
+    pub fn station_as(program: Command, dir: &Path, id: usize) -> Self {
         let line = format!("station fleet/station-{id} --channel air --debuggable");
-        let process = Process::start_in(environment, dir, &line, &format!("{id}.log"));
+        let process = Process::start_as(program, dir, &line, &format!("{id}.log"));
         let status = format!("status fleet/station-{id}");
         wait_until(|| String::from_utf8_lossy(&run(dir, &status).stdout).contains("attached"));
         process

@@ -80,7 +80,7 @@ macro_rules! cases {
 cases! {
     #[cfg(test)]
     a_fence_with_one_cut: FENCE {}
-    deputies_that_sleep_through_a_gather: FENCE { talks: 0, lapses: 1, restarts: 1, sights: &[Commit, Abort] }
+    deputies_that_sleep_through_a_gather: FENCE { talks: 0, lapses: 2, restarts: 1, sights: &[Commit, Abort] }
     three_rovers_in_every_order_of_messages: ONE_RUN { rovers: 3, frail: 0 }
     four_rovers_with_a_restart: ONE_RUN { air: Groups, frail: 1, talks: 2, restarts: 1 }
     four_rovers_with_two_proposals: ONE_RUN {

@@ -295,17 +295,26 @@ fn orders_in_every_run_leave_room_to_hand_results_back() {
 /// Relays keep none, so a long one takes as many runs as rovers need to hand it in.
 #[test]
 fn a_rover_learns_thirty_long_results() {
-    for (result_len, loss, runs) in [(3_000, 0.0, 48), (16_000, 0.1, 160)] {
-        let mut scenario = canyon(12, 1_000.0, 1);
-        let mut sim = fleet(&mut scenario, bulk(0, result_len));
-        sim.medium().set_cuts(&[vec![0]]);
-        (0..30).for_each(|_| _ = sim.play_run(&mut ()));
-        sim.medium().set_cuts(&[]);
-        impair(&mut sim, &scenario, |_, _| loss);
-        (0..runs).for_each(|_| _ = sim.play_run(&mut ()));
-        let lost = Vec::from_iter((0..30).filter(|&run| !has_learned(&sim, 0, run)));
-        assert_eq!(lost, [0; 0], "of {result_len} bytes, with {loss} lost");
-    }
+    learns_thirty_results(3_000, 0.0, 32);
+    learns_thirty_results(16_000, 0.1, 160);
+}
+
+#[test]
+#[should_panic(expected = "of 16000 bytes")]
+fn known_issue_it_learns_the_longest_in_32_runs() {
+    learns_thirty_results(16_000, 0.1, 32);
+}
+
+fn learns_thirty_results(result_len: usize, loss: f64, runs: Run) {
+    let mut scenario = canyon(12, 1_000.0, 1);
+    let mut sim = fleet(&mut scenario, bulk(0, result_len));
+    sim.medium().set_cuts(&[vec![0]]);
+    (0..30).for_each(|_| _ = sim.play_run(&mut ()));
+    sim.medium().set_cuts(&[]);
+    impair(&mut sim, &scenario, |_, _| loss);
+    (0..runs).for_each(|_| _ = sim.play_run(&mut ()));
+    let lost = Vec::from_iter((0..30).filter(|&run| !has_learned(&sim, 0, run)));
+    assert_eq!(lost, [0; 0], "of {result_len} bytes, with {loss} lost");
 }
 
 #[test]

@@ -41,28 +41,44 @@ pub fn share_counted(scenario: &Scenario, blocks: u64, seed: u64) -> f64 {
     members(scenario, &failing).len() as f64 / scenario.rovers().iter().filter(is_up).count() as f64
 }
 
+fn under(rule: FenceRule) -> Scenario {
+    let mut scenario = canyon(120, 3_750.0, 1);
+    scenario.relays.rule = Some(rule);
+    scenario.lay_fence().unwrap();
+    scenario
+}
+
+/// Stations fail in the first `blocks` of each run, among rovers in camps of `camp`.
+fn counts_at_least(least: f64, scenario: &mut Scenario, camp: usize, blocks: u64) {
+    generate::scatter(scenario, camp, 1);
+    // In twelve runs one camp that no cell serves would be 3%.
+    let runs = if camp > 1 { 48 } else { 12 };
+    let shares = (0..runs).map(|seed| share_counted(scenario, blocks, seed));
+    let share = shares.sum::<f64>() / runs as f64;
+    assert!(share >= least, "too few count: {camp}, {blocks}: {share}");
+}
+
 #[test]
 fn rovers_are_counted_with_stations_down_or_dying_and_frames_lost() {
-    // The plain rule shuts a cell whose caller dies before it acknowledges.
-    for (rule, least) in [(FenceRule::Muffled, 0.99), (FenceRule::Plain, 0.98)] {
-        let mut scenario = canyon(120, 3_750.0, 1);
-        scenario.relays.rule = Some(rule);
-        scenario.lay_fence().unwrap();
-        for (camp, blocks) in [(1, 1), (1, 80), (40, 1)] {
-            generate::scatter(&mut scenario, camp, 1);
-            // In twelve runs one camp that no cell serves would be 3%.
-            let runs = if camp > 1 { 48 } else { 12 };
-            let shares = (0..runs).map(|seed| share_counted(&scenario, blocks, seed));
-            let share = shares.sum::<f64>() / runs as f64;
-            assert!(share >= least, "{rule:?}, {camp}, {blocks}: {share}");
-        }
+    for (rule, least_as_they_die) in [(FenceRule::Muffled, 0.99), (FenceRule::Plain, 0.98)] {
+        let mut scenario = under(rule);
+        counts_at_least(0.99, &mut scenario, 1, 1);
+        counts_at_least(least_as_they_die, &mut scenario, 1, 80);
+        counts_at_least(0.99, &mut scenario, 40, 1);
         // Each camp is just out of the last one's range, so a cell may have two to itself.
         let mut spots = scenario.draw_from_floor(2_000, &mut StdRng::seed_from_u64(0));
         spots.sort_by(|a, b| a.x_m.total_cmp(&b.x_m));
         spots.dedup_by(|next, last| next.distance(*last) < 255.0);
         (0..120).for_each(|it| scenario.stations[it].place = spots[it / 40]);
-        assert!(members(&scenario, &[]).len() >= 114);
+        assert_eq!(members(&scenario, &[]).len(), 120);
     }
+}
+
+/// It shuts a cell whose caller dies before it acknowledges.
+#[test]
+#[should_panic(expected = "too few count")]
+fn known_issue_the_plain_rule_counts_99_in_100_as_stations_die() {
+    counts_at_least(0.99, &mut under(FenceRule::Plain), 1, 80);
 }
 
 /// Under the plain rule each relay in turn dies before `phase`. That must cost no rover that is served without it.
@@ -128,7 +144,7 @@ fn a_fence_that_was_sounded_serves_rough_ground_from_its_first_run() {
         decision(&unsounded, 0, 19).unwrap().excluded.len(),
     );
     assert!(
-        owed >= 114 && 100 * (120 - left_out) >= 97 * owed,
+        owed >= 114 && 100 * (120 - left_out) >= 99 * owed,
         "{owed}, {left_out}"
     );
 }
@@ -136,6 +152,15 @@ fn a_fence_that_was_sounded_serves_rough_ground_from_its_first_run() {
 /// The motion of so many rovers needs a quarter of the slots at a flood's guard.
 #[test]
 fn a_flood_costs_no_rover_that_a_cell_still_serves() {
+    let floods = floods_on(canyon(600, 7_500.0, 1), PhaseKind::Silence);
+    each_counts(97, &floods);
+    let all = (floods.iter()).fold([0, 0], |all, it| [all[0] + it[0], all[1] + it[1]]);
+    each_counts(99, &[all]);
+}
+
+#[test]
+#[should_panic(expected = "the flood has cost rovers")]
+fn known_issue_nor_does_one_near_the_floor_s_end_in_a_first_run() {
     floods_before(PhaseKind::Silence);
 }
 
@@ -158,28 +183,41 @@ fn known_issue_nor_does_one_in_the_spread() {
 }
 
 fn floods_before(phase: PhaseKind) {
-    floods_on(canyon(600, 7_500.0, 1), phase);
+    each_counts(99, &floods_on(canyon(600, 7_500.0, 1), phase));
 }
 
-fn floods_on(scenario: Scenario, phase: PhaseKind) {
+fn each_counts(percent: usize, floods: &[[usize; 2]]) {
+    let is_enough = |&[counted, owed]: &[usize; 2]| owed > 300 && 100 * counted >= percent * owed;
+    assert!(
+        floods.iter().all(is_enough),
+        "the flood has cost rovers: {floods:?}"
+    );
+}
+
+/// For each flood of 1.5 km: how many of the rovers that are owed the run are counted, and how many those are.
+fn floods_on(scenario: Scenario, phase: PhaseKind) -> Vec<[usize; 2]> {
     let block = first_block(&scenario, phase);
     let station = |id: StationId| &scenario.stations[usize::from(id)];
     let mut listeners = relays(&scenario);
     listeners.retain(|&id| station(id).duty == Some(FenceDuty::Listener));
-    for &middle in listeners[8..listeners.len() - 8].iter().step_by(4) {
+    let flood = |&middle: &StationId| {
         let mut down = listeners.clone();
         down.retain(|&id| station(id).place.distance(station(middle).place) < 750.0);
-        let counted = members(
+        let members = members(
             &scenario,
             &Vec::from_iter(down.iter().map(|&id| (id, block))),
-        )
-        .len();
-        let owed = served(&scenario, &down).len();
-        assert!(
-            owed > 300 && counted >= owed * 97 / 100,
-            "the flood has cost rovers at {middle}: {counted} of {owed}"
         );
-    }
+        let owed = served(&scenario, &down);
+        [
+            owed.iter().filter(|it| members.contains(it)).count(),
+            owed.len(),
+        ]
+    };
+    listeners[8..listeners.len() - 8]
+        .iter()
+        .step_by(4)
+        .map(flood)
+        .collect()
 }
 
 #[test]
@@ -221,5 +259,5 @@ fn known_issue_nor_does_any_flood_on_another_winding_floor() {
     scenario.set_ground(Some(recipe.ground()));
     generate::scatter(&mut scenario, 1, 1);
     scenario.lay_fence().unwrap();
-    floods_on(scenario, PhaseKind::Silence);
+    each_counts(99, &floods_on(scenario, PhaseKind::Silence));
 }

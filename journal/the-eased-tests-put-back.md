@@ -1,0 +1,29 @@
+# The eased tests, put back
+
+**Found by** an independent reading of the tests that changed between 0.7.0 and 0.10.0. This entry has those of the simulator and the model. Each was first played at its old bound, to see what the easing hid.
+
+| Test | Eased to | At the old bound | Now |
+|---|---|---|---|
+| Three camps, with nothing down | 114 of 120 | 120 count | All 120 |
+| Unsounded rough ground, in run 19 | 97% of those owed | All count | 99% |
+| The plain rule, with stations down from the start | 98% | 99.6%, and 99.2% in camps | 99% |
+| The same, as they die in mid-run | 98% | **98.3%** | 98%, and 99% is expected to fail |
+| Ten floods before a run | 97% each | **One counts 97.0%** | 99% of all ten, and 99% of each is expected to fail |
+| Ten floods in mid-run | 97% each | All pass | 99% each |
+| Thirty missed results of 3 KB | 48 runs | They come in 32 | 32 |
+| Those of 16 KB | 160 runs | **15 come in 32** | 160, and 32 is expected to fail |
+| The model's deputies sleep through a gather | One lapse | 12,387 states, with no breach | Two |
+
+The test of floods had a second fault. It counted every member against the rovers that were owed, so one that was counted by luck made up for one that was left out. It now counts only those that are owed.
+
+## Floods
+
+Each flood is played in a fleet's first run, with a tenth of the frames lost. We played the three worst for three more runs.
+
+| Flood | Left out of run 0 | Of runs 1 to 3 |
+|---|---|---|
+| Near the end of a floor, with two listeners beyond it | 14 are not members | 0, 2, 0 |
+| At a bend of the winding floor | 123 do not commit: the last 2.5 km | None |
+| At the bend before it | 4 do not commit: the last 50 m | 3, 4, 5 |
+
+So the large loss is that of a first run alone. The small one lasts, and is at the far end from the centre, so the motion probably arrives there too late after its detour. Neither is fixed.
