@@ -1,6 +1,7 @@
 """Usage: chores.py SEED [fence|ground|bare] [RELEASE]. A random operator, and a checker.
 
-Half of the commands are killed at a random system call, and repeated up to three runs later.
+Half of the commands are killed, or find the disk full, at a random system call. They are
+repeated up to three runs later.
 With a RELEASE the fleet begins under that, and is upgraded with a change under way.
 The checker holds every rover's reports, and an export, against the acknowledged inputs.
 """
@@ -15,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
 
-from depot import go_round, kill_at, release, tick, upgrade
+from depot import go_round, release, strike, tick, upgrade
 from fleet import Json, NoAnswer
 from upkeep import Crew, case
 
@@ -81,7 +82,8 @@ class Operator:
         call, most = rng.choice([("fsync", 40), ("rename", 4), ("write", 80), ("mkdir", 6)])
         nth = rng.randint(1, most)
         if not self.is_old and rng.random() < 0.6:
-            print(f"{args[0]} killed at {call} {nth}: {kill_at(call, nth, *args)}")
+            fault = rng.choice([f"signal=KILL:when={nth}", f"error=ENOSPC:when={nth}+"])
+            print(f"{args[0]} with {call}:{fault} exits {strike(call, fault, *args)}")
             self.run(rng.randint(0, runs), inputs=False)
 
     def change(self, verb: str, what: object, but: int = -1) -> Json:
@@ -172,6 +174,7 @@ class Operator:
         asked = [("stolen", thief), ("replace", worn)]
         asked += [("stolen", id) for id in rng.sample(f.relays, min(1, len(f.relays)))]
         rng.shuffle(asked)
+        began = f.now()[0]
 
         def ask(what: tuple[str, int], via: int) -> Json:
             return f.change(*what, via=via)
@@ -185,9 +188,11 @@ class Operator:
         changes = [ask(it, rng.choice(vias)) for it in asked]
         self.run(rng.randrange(3), inputs=False)
         f.cut() if is_cut else f.start(dead, wait=False)
-        self.thieves[thief] = changes[asked.index(("stolen", thief))]["first_run"]
-        f.rovers.remove(thief)
         self.until(max(it["first_run"] for it in changes), inputs=False)
+        f.rovers.remove(thief)
+        sizes = {run: len(out) + it["count"] for run, (out, it) in self.results.items()}
+        without = [run for run, it in sizes.items() if run > began and it == len(f.rovers)]
+        self.thieves[thief] = min([changes[asked.index(("stolen", thief))]["first_run"], *without])
         for folder in {folder for it in changes for folder in it["folders"]}:
             f.join(Path(folder))
         time.sleep(1)

@@ -76,8 +76,8 @@ def kill_when(path: Path, *args: object) -> None:
         raise SetupError(f"{args[0]} did not make {path.name}")
 
 
-def kill_at(call: str, nth: int, *args: object) -> bool:
-    """Has strace kill a command at that system call. Returns whether it got so far."""
-    trace = ["strace", "-o", os.devnull, "-e", f"trace={call}"]
-    trace += ["-e", f"inject={call}:signal=KILL:when={nth}", "quiet-mesh", *map(str, args)]
-    return subprocess.run(trace, capture_output=True, timeout=100, check=False).returncode < 0
+def strike(call: str, fault: str, *args: object) -> int:
+    """Has strace put a fault into a command's system call. Returns the exit code."""
+    trace = ["strace", "-o", os.devnull, "-e", f"trace={call}", "-e", f"inject={call}:{fault}"]
+    words = [*trace, "quiet-mesh", *map(str, args)]
+    return subprocess.run(words, capture_output=True, timeout=100, check=False).returncode

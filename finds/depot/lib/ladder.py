@@ -3,7 +3,8 @@
 Before the upgrade one rover is replaced, one retired and one switched off, and inputs and an order
 wait. After it come repeats of every key, a theft, and a new season. The flags are `season`, which
 leaves one announced, `away`, which leaves the upgrade of rover 3 until after the theft, and
-`restore`, which puts back the stores from before the upgrade.
+`restore`, which puts back the stores from before the upgrade. With `parked`, four rovers stand in the
+old fence.
 """
 
 import csv
@@ -11,6 +12,7 @@ import json
 import shutil
 import sys
 import time
+from pathlib import Path
 
 from depot import go_round, release, tick, upgrade
 from upkeep import Crew, case
@@ -36,6 +38,11 @@ def lay_again(f: Crew, after: object, first_run: int) -> None:
     ids = [int(it.name[8:]) for it in out.glob("station-*")]
     print(go_round(f, out, [id for id in ids if id in f.folders]))
     f.folders = {id: f.folders.get(id) or f.take(out / f"station-{id}") for id in ids}
+
+
+def park(scenario: Path) -> None:
+    file = scenario / "stations.csv"
+    file.write_text(file.read_text().replace(",relay", ",rover", 4 * ("parked" in FLAGS)))
 
 
 def play(f: Crew, _: bool) -> tuple[bool, str]:
@@ -104,10 +111,11 @@ def play(f: Crew, _: bool) -> tuple[bool, str]:
     f.is_shown = False
     rows = csv.DictReader(f.do("result", f.folders[0], "--all", "--csv").splitlines())
     print([it["season_sum"] or it["status"] for it in rows], f.told(range(39), [0, 3, 4]))
+    has_order = len(inbox) == 1 or "restore" in FLAGS
     total = sum(int(str(body["add"])) for _, body in inputs)
-    return seen == [([], total), ([], 9)] and len(inbox) == 1, f"{seen}, with {total} due"
+    return seen == [([], total), ([], 9)] and has_order, f"{seen}, with {total} due"
 
 
 with release(RELEASE):
     shapes = {"fence": [], "ground": ["--fence", "none"], "bare": ["--no-ground"]}
-    case(play, rovers=10, generate=shapes[KIND], algorithms=["census", "orders"])
+    case(play, rovers=10, prepare=park, generate=shapes[KIND], algorithms=["census", "orders"])
