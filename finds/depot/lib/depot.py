@@ -25,7 +25,10 @@ def release(version: str) -> Iterator[None]:
         print(f"could not set the case up: quiet-mesh-{version} is not on PATH")
         raise SystemExit(2)
     with tempfile.TemporaryDirectory() as old:
-        (Path(old) / "quiet-mesh").symlink_to(program)
+        # 0.1.3 needs no `--unfenced`, and refuses it.
+        words = "${@/--unfenced}" if version == "0.1.3" else '"$@"'
+        (Path(old) / "quiet-mesh").write_text(f'#!/bin/bash\nexec "{program}" {words}\n')
+        (Path(old) / "quiet-mesh").chmod(0o700)
         os.environ["PATH"] = f"{old}:{PATH}"
         yield
 

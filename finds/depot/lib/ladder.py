@@ -4,7 +4,7 @@ Before the upgrade one rover is replaced, one retired and one switched off, and 
 wait. After it come repeats of every key, a theft, and a new season. The flags are `season`, which
 leaves one announced, `away`, which leaves the upgrade of rover 3 until after the theft, and
 `restore`, which puts back the stores from before the upgrade. With `parked`, four rovers stand in the
-old fence.
+old fence. With `folders`, the operator then goes on from a backup of the old fence's epoch.
 """
 
 import csv
@@ -75,6 +75,7 @@ def play(f: Crew, _: bool) -> tuple[bool, str]:
     upgrade(f)
     stores = {id: f.store(id).read_bytes() for id in f.folders if f.store(id).exists()}
     if KIND == "fence" and MINOR < 9:
+        shutil.copytree(after, f.home / "safe" / "backup")
         lay_again(f, after, 12)
     f.start_channel()
     f.start(*[id for id in f.folders if id != 3 or "away" not in FLAGS], wait=False)
@@ -82,6 +83,14 @@ def play(f: Crew, _: bool) -> tuple[bool, str]:
     f.step(15)
     show(f, "upgraded")
     f.step(f.change("stolen", 6, "--scenario", f.scenario)["first_run"] + 1)
+    if "folders" in FLAGS:
+        for it in (f.roster, after, f.home / "next"):
+            shutil.rmtree(it)
+        way = ["--via", f.folders[0], "--out", f.roster, "--first-run", f.now()[0] + 1]
+        f.do("provision", f.scenario, "--after", f.home / "safe" / "backup", *way)
+        print(go_round(f, f.roster, list(f.procs)))
+        tick(f, 2)
+        f.change("stolen", 7)
     if "away" in FLAGS:
         f.start(3, wait=False)
     if "restore" in FLAGS:
@@ -93,7 +102,7 @@ def play(f: Crew, _: bool) -> tuple[bool, str]:
     time.sleep(2)
     f.step(27)
     for (id, body), ack in zip(inputs, acks, strict=True):
-        if id not in (5, 6) and (id, body["key"]) != (4, "a"):
+        if id not in (5, 6, 7) and (id, body["key"]) != (4, "a"):
             fate = f.ask(id, f"/v1/fate?receipt={ack.get('receipt')}")
             again = f.call(id, "POST", "/v1/inputs", body)[1]
             if fate.get("fate") != "counted" or not again.get("repeat"):
