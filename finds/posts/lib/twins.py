@@ -104,6 +104,10 @@ def season(home: Path, mesh: Path, is_busy: bool) -> list[tuple[list[str], set[R
                     if kind == "wipe":
                         fleet.wipe(id)
         fleet.play(run)
+        # A pause across an epoch's start is known to be heard.
+        for id in fleet.paused & {*fence} if "changes" in OPTIONS else ():
+            fleet.resume(id)
+            time.sleep(0.3)
         played.append((phases, sound(fleet, run), events))
         up = [it for it in fleet.rovers if not is_down(it)]
         reports = [fleet.call(it, "GET", f"/v1/runs/{run}")[1] for it in up]
@@ -149,6 +153,7 @@ def play(home: Path) -> tuple[bool, str]:
         if a != b:
             differing += 1
             print(run, dict(collections.Counter(phases[it[0]] for it in sorted(a ^ b))))
+            print("  slots:", *(sorted({it[0] for it in side})[:12] for side in (a - b, b - a)))
             print("  before:", idle[run - 1][2][-8:], "\n  in it:", events)
     return not differing, f"seed {SEED} {OPTIONS}: {differing} of {RUNS} runs differ"
 
