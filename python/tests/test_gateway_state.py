@@ -70,6 +70,33 @@ def test_a_backup_repeats_no_input_and_retains_no_old_run(camp: Camp, crew: Subs
     camp.await_page(url, "state was lost or put back")
 
 
+@pytest.mark.parametrize(
+    ("meanwhile", "word"),
+    [("nothing", "counted"), ("a copy", "unknown"), ("another machine", "unknown")],
+)
+def test_a_queue_counts_after_a_lost_log_unless_it_may_have_been_sent(
+    camp: Camp, crew: Subscriber, meanwhile: str, word: str
+) -> None:
+    camp.kill("0")
+    send(crew, "a", "queued", add=5)
+    camp.kill("gateway")
+    camp.stations(0)
+    if meanwhile == "a copy":
+        camp.run(f"-a {ROVER}/gateway copy", "cp")
+        camp.gateway(f"--state copy --mqtt {HOST}:{PORT}")
+        assert last_word(camp, crew, "a") == "counted"
+        camp.kill("gateway")
+    elif meanwhile == "another machine":
+        crew.send("probe", json.dumps({"gateway": "far", "number": 1, "marks": "other"}), True)
+        camp.run(f"submit {ROVER} --add 5 --key a")
+    camp.play(3)
+    camp.wipe_rover_0()
+    camp.stations(0)
+    crew = camp.subscribe()
+    camp.gateway()
+    assert last_word(camp, crew, "a") == word and camp.play()["sum"] == 5
+
+
 def test_a_gateway_whose_file_is_replaced_takes_no_input(camp: Camp, crew: Subscriber) -> None:
     camp.kill("0")
     until(lambda: "out of reach" in str(crew.texts(f"{OWN}/alarms")))

@@ -21,6 +21,7 @@ mod request;
 mod requests;
 mod store;
 mod tls;
+mod unsent;
 mod view;
 mod web;
 mod wire;
@@ -151,7 +152,7 @@ pub async fn run(options: Options) -> Result<()> {
         station: Client::new(&options.folder).with_notes(None),
         now: Mutex::default(),
         reading: Mutex::default(),
-        requests: Requests::open(store.clone())?,
+        requests: Requests::open(store.clone(), unsent::MEMORY.as_ref())?,
         view: Mutex::new(View::load(&store)?),
         store,
     });
@@ -164,6 +165,8 @@ pub async fn run(options: Options) -> Result<()> {
     start(Part::Delivery, Box::new(requests::deliver));
     if let Some(broker) = broker {
         start(Part::Broker, Box::new(move |it| broker::serve(it, &broker)));
+    } else {
+        gateway.requests.vouch_for_marks(false)?;
     }
     tokio::select! {
         Some(error) = failures.recv() => Err(error),

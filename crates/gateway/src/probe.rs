@@ -31,6 +31,8 @@ struct Probe {
     gateway: String,
     number: u64,
     tenure: Option<Tenure>,
+    /// The name of its [marks](crate::unsent).
+    marks: Option<String>,
 }
 
 /// The station's fleet, and the epoch of its last commit.
@@ -64,6 +66,7 @@ pub(crate) struct Probes<'a> {
     pub topic: String,
     /// Whether the session is known to have had this topic. One of an earlier release queues no probe.
     pub was_subscribed: bool,
+    pub marks: Option<String>,
     /// Those that have yet to come back.
     away: VecDeque<(u64, Instant)>,
     last_message: Instant,
@@ -108,13 +111,14 @@ impl Prober {
         Ok(())
     }
 
-    fn next(&self, tenure: Option<Tenure>) -> (u64, Vec<u8>) {
+    fn next(&self, tenure: Option<Tenure>, marks: Option<String>) -> (u64, Vec<u8>) {
         let number = self.sent.fetch_add(1, Relaxed);
         let gateway = self.name.clone();
         let probe = Probe {
             gateway,
             number,
             tenure,
+            marks,
         };
         (number, json!(probe).to_string().into())
     }
@@ -131,7 +135,7 @@ impl<'a> Probes<'a> {
         let prober = &broker.prober;
         let send = || {
             let ((wire, _), (number, probe)) =
-                (Wire::open(broker, id, None).ok()?, prober.next(None));
+                (Wire::open(broker, id, None).ok()?, prober.next(None, None));
             wire.publish(&topic, false, probe);
             let is_tested = matches!(
                 wire.hear(PATIENCE),
@@ -159,6 +163,7 @@ impl<'a> Probes<'a> {
                 prober,
                 topic,
                 was_subscribed: false,
+                marks: None,
                 away: VecDeque::new(),
                 last_message: Instant::now(),
             },
@@ -193,6 +198,13 @@ impl<'a> Probes<'a> {
         self.prober.give_way(epoch)
     }
 
+    /// Whether a message is the retained probe of a gateway that had the same marks as this one.
+    pub fn shares_marks(&self, message: &Message) -> bool {
+        message.is_replay
+            && message.topic == self.topic
+            && read(message).is_some_and(|it| it.marks == self.marks)
+    }
+
     /// Sends one if the gateway `is_about_to_take` from the queue, or the last has not come back.
     pub fn send_if_due(
         &mut self,
@@ -203,7 +215,9 @@ impl<'a> Probes<'a> {
         let is_first = self.prober.backlog().is_some() && self.away.is_empty();
         if is_first || is_about_to_take || self.away.back().is_some_and(|it| it.1.elapsed() > PAUSE)
         {
-            let (number, probe) = self.prober.next(tenure);
+            let (number, probe) = self
+                .prober
+                .next(tenure, self.marks.clone().filter(|_| is_first));
             // The oldest is enough to show a loss.
             if self.are_denied() {
                 self.away.truncate(1);

@@ -174,10 +174,10 @@ impl Request {
 
     /// Dates a new correction by this machine's clock. That is no proof, so it must not take more than
     /// was `added` before it in the same outage, which no closed season has counted.
-    pub fn date_correction(&mut self, status: &Status, added: impl Fn() -> i64) {
+    pub fn date_correction(&mut self, now: Option<Reading>, added: impl Fn() -> i64) {
         if let (Some(date), Some((at, before)), None) = (self.date, self.taken, &self.delivery)
-            && let Some(now) = Reading::of(status)
-            && let run = before.next_run_at(at, now).saturating_sub(1)
+            && let Some(now) = now
+            && let run = before.next_run_at(at, now)
             && run > date.run
             && added() + self.amount() >= 0
         {
@@ -193,6 +193,25 @@ impl Request {
     /// It comes from the store. If that is a backup, it has been sent since, perhaps more than once.
     pub fn load(&mut self) {
         self.is_loaded = true;
+    }
+
+    /// Whether it is an input of which no sending can have reached a log.
+    pub fn is_untouched(&self) -> bool {
+        self.kind == Kind::Input && !self.is_loaded && self.has_no_sending()
+    }
+
+    /// Whether the store, which may be a backup, is all that says so.
+    pub fn is_in_doubt(&self) -> bool {
+        self.kind == Kind::Input && self.is_loaded && self.has_no_sending()
+    }
+
+    fn has_no_sending(&self) -> bool {
+        self.is_unsent() && !self.is_over && !self.is_lost() && !self.may_have_been_sent()
+    }
+
+    /// No gateway of this machine has sent it. In a later `epoch` than its own, other hardware's may have.
+    pub fn clear_doubt(&mut self, epoch: u32) {
+        self.is_loaded &= !self.is_in_doubt() || self.since.is_none_or(|it| it.epoch != epoch);
     }
 
     /// An earlier gateway took it, and may have sent it before or after any other.
@@ -393,3 +412,18 @@ fn sent(since: Stamp, date: Option<Receipt>) -> Resend {
 
 /// The station's word of a request that it has taken, and whether that is the last.
 type News = Result<Option<(Value, bool)>, Error>;
+
+#[test]
+fn a_correction_in_an_outage_has_the_next_run_of_its_time_if_additions_cover_it() {
+    let reading = |next_run: Run, minutes_ago: u64| {
+        let at = Timestamp::now() - Duration::from_secs(60 * minutes_ago);
+        serde_json::from_value(json!({"next_run": next_run, "at": at})).ok()
+    };
+    let date = |added| {
+        let mut it = Request::parse(Kind::Input, br#"{"add": -30, "key": "a"}"#).unwrap();
+        it.arrive([Stamp { epoch: 0, run: 6 }; 2], None, reading(6, 30));
+        it.date_correction(reading(9, 0), || added);
+        it.date.unwrap().run
+    };
+    assert_eq!([30, 29].map(date), [9, 6]);
+}

@@ -4,6 +4,7 @@
 //! broker has its last answer, and its key is kept for good, so no repeat reaches the station.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -11,9 +12,11 @@ use anyhow::Result;
 use quiet_mesh_client::{Client, Error, Run, StationId, Status};
 use serde_json::{Value, json};
 
+use crate::clock::Reading;
 use crate::keys::Keys;
 use crate::request::{Kind, Request};
 use crate::store::Store;
+use crate::unsent::{Marks, Rover};
 use crate::view::Part;
 use crate::{Gateway, ROVER};
 
@@ -25,10 +28,16 @@ const BATCH: usize = 64;
 
 const PAUSE: Duration = Duration::from_millis(100);
 
+/// How long after a start queued inputs wait to hear which gateway the broker had last.
+const GREETING: Duration = Duration::from_secs(20);
+
 pub(crate) struct Requests {
     store: Arc<Store>,
     /// By place. The store has the same, under `open/`.
     open: Mutex<BTreeMap<u64, Request>>,
+    pub marks: Marks,
+    /// Until when the marks from before the start wait to be [vouched for](Self::vouch_for_marks).
+    vouch_by: Mutex<Option<Instant>>,
 }
 
 fn name(shelf: &str, request: &Request) -> String {
@@ -36,7 +45,7 @@ fn name(shelf: &str, request: &Request) -> String {
 }
 
 impl Requests {
-    pub fn open(store: Arc<Store>) -> Result<Self> {
+    pub fn open(store: Arc<Store>, memory: &Path) -> Result<Self> {
         let fleet = store
             .get::<(String, StationId)>(ROVER)?
             .unwrap_or_default()
@@ -48,7 +57,34 @@ impl Requests {
             open.insert(request.place, request);
         }
         let open = Mutex::new(open);
-        Ok(Requests { store, open })
+        Ok(Requests {
+            store,
+            open,
+            marks: Marks::open(memory),
+            vouch_by: Mutex::new(Some(Instant::now() + GREETING)),
+        })
+    }
+
+    fn rover(&self) -> Result<Rover> {
+        Ok(self.store.get(ROVER)?.unwrap_or_default())
+    }
+
+    fn vouch_by(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.vouch_by.lock().expect("a panic ends the gateway")
+    }
+
+    /// A copy of the store may have been sent from another machine. So the marks from before the start
+    /// stay only if they `were_shared` by the last gateway that the broker had. The first call decides.
+    pub fn vouch_for_marks(&self, were_shared: bool) -> Result<()> {
+        let mut vouch_by = self.vouch_by();
+        if vouch_by.is_some() && !were_shared {
+            let rover = self.rover()?;
+            for request in self.lock().values().filter(|it| it.is_in_doubt()) {
+                self.marks.remove(&rover, request)?;
+            }
+        }
+        *vouch_by = None;
+        Ok(())
     }
 
     pub fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, Request>> {
@@ -71,6 +107,8 @@ impl Requests {
         let entries = new.iter().map(|it| (name("open", it), json!(it)));
         self.store
             .change(entries.chain([keys.have_arrived(&new)]))?;
+        let rover = self.rover()?;
+        (new.iter().filter(|it| it.is_untouched())).for_each(|it| self.marks.add(&rover, it));
         open.extend(new.into_iter().map(|it| (it.place, it)));
         Ok(())
     }
@@ -112,13 +150,18 @@ impl Requests {
     /// Takes one step with each request, or only with the queued ones. Returns whether any has moved,
     /// and why one could not.
     ///
-    /// A reading has a write of its own before it is sent, so that any later sending has its date.
+    /// A reading has a write of its own before it is sent, so that any later sending has its date. The
+    /// answer to an input's sending is saved before the next, so that a death leaves one at most in doubt.
     fn advance(
         &self,
         station: &Client,
         status: &Status,
         asks: bool,
     ) -> Result<(bool, Option<Error>)> {
+        if self.vouch_by().is_some_and(|it| it < Instant::now()) {
+            self.vouch_for_marks(false)?;
+        }
+        let (rover, awaits_greeting) = (self.rover()?, self.vouch_by().is_some());
         let is_due = |it: &&Request| !it.is_over && (asks || it.news["fate"] == "queued");
         let due = Vec::from_iter(self.lock().values().filter(is_due).map(|it| it.place));
         let (mut changed, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
@@ -140,8 +183,16 @@ impl Requests {
             if self.yields(&request) {
                 continue;
             }
+            if awaits_greeting && request.is_in_doubt() {
+                held_up.push(kind);
+                continue;
+            }
             let mut saved = request.clone();
-            request.date_correction(status, || {
+            let had_mark = was_unsent && self.marks.remove(&rover, &request)?;
+            if had_mark {
+                request.clear_doubt(status.epoch);
+            }
+            request.date_correction(Reading::of(status), || {
                 let open = self.lock();
                 let earlier = open.range(..place).map(|it| it.1);
                 earlier
@@ -179,7 +230,13 @@ impl Requests {
             if request.is_unsent() && !request.is_over && !awaits_input {
                 held_up.push(request.kind);
             }
+            if had_mark && request.is_untouched() {
+                self.marks.add(&rover, &request);
+            }
             changed.extend((request != saved).then_some(request));
+            if was_unsent && kind == Kind::Input {
+                self.save(&mut changed)?;
+            }
             if !matches!(trouble, None | Some(Error::Refused(_))) {
                 break;
             }

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use quiet_mesh_client::RunReport;
+use quiet_mesh_client::{RunReport, StationId};
 use quiet_mesh_core::Stamp;
 use rumqttc::QoS;
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,12 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
     let Some((fleet, station)) = gateway.rover()? else {
         return Ok(());
     };
+    let end = connect(gateway, broker, fleet, station);
+    gateway.requests.vouch_for_marks(false)?;
+    end
+}
+
+fn connect(gateway: &Gateway, broker: &Broker, fleet: String, station: StationId) -> Result<()> {
     let own = format!("{}/station/{station}", broker.prefix);
     // Every broker takes an id of 23 letters and digits.
     let hash = blake3::hash(format!("{fleet} {own}").as_bytes()).to_hex();
@@ -99,6 +105,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
     let resume = || Link::open(broker, &id, &format!("{own}/online"));
     let (mut probes, link) = Probes::knock(broker, &probe_id, format!("{own}/probe"), resume)?;
     probes.was_subscribed = has_probed;
+    probes.marks = gateway.requests.marks.name();
     let mut session = Session {
         gateway,
         probes,
@@ -144,6 +151,8 @@ impl<'a> Session<'a> {
         let mut next_run = self.greet()?;
         self.gateway.ask_the_time()?;
         self.probes.heed_last(&self.link, fleet, self.now().epoch)?;
+        let were_shared = (self.link.inbox.iter()).any(|it| self.probes.shares_marks(it));
+        self.gateway.requests.vouch_for_marks(were_shared)?;
         self.said.insert(self.topic("online"), true.into());
         let mut keys = self.keys(fleet.to_owned())?;
         // A fleet with no session may be new here, and the keys another's.

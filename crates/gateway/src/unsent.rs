@@ -1,0 +1,93 @@
+//! Proof that a queued input has never been sent.
+//!
+//! The store cannot give that, since it may be a backup. So each such input has an empty file in the
+//! machine's memory, which no backup holds and no image of a disk brings back. Any gateway removes that
+//! mark before it sends the input. A mark that is missing only leaves the input in doubt.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use quiet_mesh_client::StationId;
+use quiet_mesh_private::{create_private_folder, open_private};
+use rustix::process::geteuid;
+use serde_json::json;
+
+use crate::request::Request;
+
+pub(crate) const MEMORY: &str = "/dev/shm";
+
+pub(crate) struct Marks {
+    /// None if it cannot be made, or is another user's.
+    folder: Option<PathBuf>,
+}
+
+/// A fleet, and a station of it.
+pub(crate) type Rover = (String, StationId);
+
+impl Marks {
+    pub fn open(memory: &Path) -> Self {
+        let user = geteuid().as_raw();
+        let folder = memory.join(format!("quiet-mesh-unsent-{user}"));
+        let is_own = create_private_folder(&folder)
+            .and_then(|()| folder.symlink_metadata())
+            .is_ok_and(|it| it.is_dir() && it.uid() == user && it.mode() & 0o077 == 0);
+        Marks {
+            folder: is_own.then_some(folder),
+        }
+    }
+
+    /// Gateways that give the same name remove each other's marks.
+    pub fn name(&self) -> Option<String> {
+        let folder = self.folder.as_ref()?.metadata().ok()?;
+        let boot = procfs::sys::kernel::random::boot_id().ok()?;
+        Some(hash(json!([boot, folder.dev(), folder.ino()])))
+    }
+
+    fn path(&self, rover: &Rover, input: &Request) -> Option<PathBuf> {
+        let name = hash(json!([rover, input.kind, input.key]));
+        Some(self.folder.as_ref()?.join(name))
+    }
+
+    pub fn add(&self, rover: &Rover, input: &Request) {
+        if let Some(path) = self.path(rover, input) {
+            drop(open_private(
+                &path,
+                File::options().write(true).create(true),
+            ));
+        }
+    }
+
+    /// Returns whether it had one.
+    pub fn remove(&self, rover: &Rover, input: &Request) -> Result<bool> {
+        let Some(path) = self.path(rover, input) else {
+            return Ok(false);
+        };
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            removed => (removed.map(|()| true))
+                .with_context(|| format!("cannot remove {}", path.display())),
+        }
+    }
+}
+
+fn hash(value: serde_json::Value) -> String {
+    blake3::hash(value.to_string().as_bytes()).to_hex()[..32].to_owned()
+}
+
+#[test]
+fn a_mark_serves_one_sending_and_a_folder_that_others_can_write_serves_none() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let memory = tempfile::tempdir().unwrap();
+    let input = Request::parse(crate::request::Kind::Input, br#"{"add": 5, "key": "a"}"#).unwrap();
+    let [own, copy] = [(); 2].map(|()| Marks::open(memory.path()));
+    let remove = |marks: &Marks, id| marks.remove(&(String::new(), id), &input).unwrap();
+    own.add(&Rover::default(), &input);
+    assert!(!remove(&copy, 1) && remove(&copy, 0) && !remove(&own, 0));
+    own.add(&Rover::default(), &input);
+    fs::set_permissions(own.folder.unwrap(), fs::Permissions::from_mode(0o777)).unwrap();
+    assert!(!remove(&Marks::open(memory.path()), 0));
+}
