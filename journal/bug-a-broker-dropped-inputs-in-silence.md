@@ -23,4 +23,4 @@ MQTT 5 also lets a client refuse long packets, so a message of 200 MB no longer 
 
 **Tests.** The first four in `python/tests/test_broker.py`, and `test_a_huge_message_takes_no_memory`. The burst has 10,000 inputs. The overflow has a queue of 50, and a backlog of 40 as its control.
 
-**Cost.** One more topic, `probe`, and a second client id. A broker that drops its oldest message in place of the newest gets past the probe, and so does one that crashes back to an old copy of its queue. A sender that repeats until it has a final answer is safe from both.
+**Cost.** One more topic, `probe`, and a second client id. A broker that drops its oldest message got past the probe, and so did one that crashed back to an old copy of its queue. [Those came later](bug-a-broker-s-other-losses-were-silent.md).

@@ -8,6 +8,7 @@ import signal
 import socket
 import socketserver
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -44,10 +45,20 @@ def refuse_probes(packet: bytes) -> bytes:
 
 @contextmanager
 def proxy(
-    refuses_5: bool = False, left_out: range = range(0), refuses_probes: bool = False
+    refuses_5: bool = False,
+    left_out: range = range(0),
+    refuses_probes: bool = False,
+    oldest_dropped: list[int] | None = None,
 ) -> Iterator[str]:
     """Stands before the broker, and gives the option that leads there."""
     numbers = itertools.count()
+
+    def is_dropped(packet: bytes) -> bool:
+        """Each item that the test adds to `oldest_dropped` costs the next PUBLISH."""
+        if packet[0] >> 4 != 3 or not oldest_dropped:
+            return False
+        oldest_dropped.pop()
+        return True
 
     class Handler(socketserver.BaseRequestHandler):
         def handle(self) -> None:
@@ -58,6 +69,7 @@ def proxy(
             with socket.create_connection((HOST, PORT)) as broker:
                 broker.sendall(connect)
                 kept = (it for it in packets(broker) if next(numbers) not in left_out)
+                kept = (it for it in kept if not is_dropped(it))
                 kept = (refuse_probes(it) if refuses_probes else it for it in kept)
                 threading.Thread(target=copy, args=[kept, self.request], daemon=True).start()
                 copy(sent, broker)
@@ -124,6 +136,102 @@ def test_a_queue_that_overflowed_is_an_alarm_whatever_its_length(camp: Camp, mqt
         url = camp.gateway(mqtt)
         camp.await_page(url, "max_queued_messages")
         camp.kill("gateway")
+
+
+def test_a_burst_beyond_the_queue_of_3_1_1_is_taken_in_its_order(camp: Camp) -> None:
+    camp.broker()
+    crew = camp.subscribe()
+    with proxy(refuses_5=True) as mqtt:
+        url = camp.gateway(mqtt)
+        camp.logged("gateway", "broker is connected")
+        camp.kill("0")
+        until(lambda: len(crew.texts(f"{OWN}/input")) > 1)
+        crew.client.unsubscribe("quiet-mesh/#")
+        crew.client.subscribe(f"quiet-mesh/{FATE}")
+        # However fast the gateway is, the queue overflows.
+        camp.processes["gateway"].send_signal(signal.SIGSTOP)
+        send_at_once(crew, range(1500))
+        camp.processes["gateway"].send_signal(signal.SIGCONT)
+        await_open_requests(camp, url, 1500)
+        camp.await_page(url, "max_queued_messages")
+        camp.stations(0)
+        crew.wait(FATE, key="1499", fate="waiting")
+    keys = dict.fromkeys(int(json.loads(it)["key"]) for it in crew.texts(FATE) if "waiting" in it)
+    assert list(keys) == list(range(1500))
+
+
+@pytest.mark.parametrize("dropped", [0, 10])
+def test_a_queue_that_lost_its_oldest_is_an_alarm(camp: Camp, dropped: int) -> None:
+    camp.broker()
+    crew = camp.subscribe()
+    with proxy(oldest_dropped=(to_drop := list[int]())) as mqtt:
+        camp.gateway(mqtt)
+        until(lambda: len(crew.texts(f"{OWN}/input")) > 1)
+        camp.kill("gateway")
+        crew.wait(f"{OWN}/probe", gone="gateway")
+        send_at_once(crew, range(20))
+        to_drop.extend(range(dropped))
+        url = camp.gateway(mqtt)
+        for key in range(20, 23):
+            send_at_once(crew, range(key, key + 1))
+            crew.wait(FATE, key=str(key))
+        assert ("may be lost" in camp.get(url)) == bool(dropped)
+
+
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL])
+def test_a_broker_that_went_back_to_an_old_queue_is_an_alarm(camp: Camp, end: int) -> None:
+    settings = "allow_anonymous true\npersistence true\nsys_interval 1"
+    camp.broker(settings)
+    crew = camp.subscribe()
+    camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    camp.kill("gateway")
+    until(lambda: "false" in crew.texts(f"{OWN}/online"))
+    camp.processes["broker"].send_signal(signal.SIGUSR1)
+    until(Path("mosquitto.db").exists)
+    crew.send("input", '{"add": 5, "key": "a"}')
+    # An uptime dates a start only to within some seconds.
+    time.sleep(6)
+    camp.processes["broker"].send_signal(end)
+    camp.processes.pop("broker").wait()
+    camp.broker(settings)
+    crew, url = camp.subscribe(), camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    crew.client.subscribe("$SYS/broker/uptime")
+    until(lambda: any(it.topic[0] == "$" and not it.retain for it in crew.messages))
+    crew.send("input", '{"add": 5, "key": "b"}')
+    crew.wait(FATE, key="b")
+    is_lost = not any('"a"' in it for it in crew.texts(FATE))
+    assert ("may be lost" in camp.get(url)) == is_lost == (end == signal.SIGKILL)
+
+
+@pytest.mark.parametrize("denied", ["input", "order"])
+def test_a_list_that_denies_only_requests_is_an_alarm(camp: Camp, mqtt: str, denied: str) -> None:
+    Path("acl").write_text(rules := "user crew\ntopic #\nuser gateway\ntopic #\n")
+    camp.broker("allow_anonymous true\nacl_file acl")
+    crew, url = camp.subscribe(), camp.gateway(f"{mqtt} --mqtt-user gateway")
+    until(lambda: len(crew.texts(f"{OWN}/{denied}")) > 1)
+    assert "may be lost" not in camp.get(url)
+    Path("acl").write_text(f"{rules}topic deny quiet-mesh/{OWN}/{denied}\n")
+    camp.processes["broker"].send_signal(signal.SIGHUP)
+    camp.await_page(url, f"drops topics: [^ ]*{denied}. Mend")
+    Path("acl").write_text(rules)
+    camp.processes["broker"].send_signal(signal.SIGHUP)
+    until(lambda: "drops topics" not in camp.get(url))
+    assert "may be lost" in camp.get(url) and not crew.texts(FATE)
+
+
+def test_last_year_s_result_gives_way_though_its_clock_was_ahead(camp: Camp) -> None:
+    camp.broker()
+    camp.play()
+    old = json.loads(camp.report(0, station=1)) | {"run": 900, "started_at": "2999-01-01T00:00:00Z"}
+    crew = camp.subscribe()
+    crew.client.publish("quiet-mesh/result", json.dumps(old), 1, True).wait_for_publish()
+    camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    camp.play()
+    crew.wait("result", run=1)
+    assert camp.subscribe().wait("result")["run"] == 1
 
 
 def test_what_a_broker_leaves_out_of_a_flood_is_fetched_in_its_order(camp: Camp) -> None:
@@ -286,10 +394,10 @@ def test_a_gateway_leaves_the_broker_to_hardware_of_a_later_epoch(camp: Camp) ->
     crew.send("input", '{"add": 1, "key": "b"}')
     crew.wait(FATE, key="a")
     crew.wait(FATE, key="b")
-    assert json.loads(crew.texts(f"{OWN}/probe")[-1])["tenure"] == [fleet, 1]
+    assert json.loads(own := crew.texts(f"{OWN}/probe")[-1])["tenure"] == [fleet, 1]
     # Its own probe is no spare's, though its station is off.
     camp.kill("gateway", "0")
-    crew.send("probe", crew.texts(f"{OWN}/probe")[-1], retain=True)
+    crew.send("probe", own, retain=True)
     camp.gateway()
     camp.logged("gateway", "drops no topic")
     camp.kill("broker")

@@ -131,7 +131,9 @@ def test_a_message_counts_once_and_a_bad_one_is_answered(camp: Camp) -> None:
 
 
 @pytest.mark.parametrize("loses_log", [False, True])
-def test_a_death_in_mid_sending_leaves_one_input_at_most_in_doubt(camp: Camp, loses_log: bool) -> None:
+def test_a_death_in_mid_sending_leaves_one_input_at_most_in_doubt(
+    camp: Camp, loses_log: bool
+) -> None:
     camp.broker()
     crew, station = camp.subscribe(), Station("fleet/station-0")
     camp.gateway()

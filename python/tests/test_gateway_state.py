@@ -97,6 +97,41 @@ def test_a_queue_counts_after_a_lost_log_unless_it_may_have_been_sent(
     assert last_word(camp, crew, "a") == word and camp.play()["sum"] == 5
 
 
+@pytest.mark.parametrize("state", ["backup", "empty"])
+def test_a_refusal_outlasts_the_state(camp: Camp, crew: Subscriber, state: str) -> None:
+    camp.kill("0")
+    send(crew, "typo", "queued", add=-400)
+    camp.kill("gateway")
+    shutil.copytree(ROVER / "gateway", "backup")
+    camp.stations(0)
+    camp.gateway()
+    assert last_word(camp, crew, "typo") == "underflow"
+    send(crew, "more", "waiting", add=1000)
+    camp.kill("gateway")
+    crew = camp.subscribe()
+    camp.gateway(f"--state {state} --mqtt {HOST}:{PORT}")
+    crew.send("input", '{"add": -400, "key": "typo"}')
+    assert last_word(camp, crew, "typo") == "underflow" and camp.play()["sum"] == 1000
+
+
+@pytest.mark.parametrize("body", [{"add": 5}, {"field": "priority", "set": 5}])
+def test_a_lost_state_costs_no_input_that_came_after_the_log_s_gap(
+    camp: Camp, crew: Subscriber, body: dict[str, object]
+) -> None:
+    camp.wipe_rover_0()
+    camp.stations(0)
+    camp.play(3)
+    crew.wait("rows", run=4)
+    camp.kill("0")
+    send(crew, "a", "queued", "input", **body)
+    camp.kill("gateway")
+    shutil.rmtree(ROVER / "gateway")
+    camp.stations(0)
+    camp.gateway()
+    crew.send("input", json.dumps(body | {"key": "a"}))
+    assert last_word(camp, crew, "a") == "counted"
+
+
 def test_a_gateway_whose_file_is_replaced_takes_no_input(camp: Camp, crew: Subscriber) -> None:
     camp.kill("0")
     until(lambda: "out of reach" in str(crew.texts(f"{OWN}/alarms")))

@@ -2,7 +2,7 @@
 //! while the rover is off, and after it has lost its disk.
 
 use anyhow::Result;
-use quiet_mesh_client::RunReport;
+use quiet_mesh_client::{Run, RunReport, RunStatus};
 use serde_json::json;
 
 use crate::store::Store;
@@ -20,6 +20,17 @@ pub(crate) fn read(store: &Store, from: usize, count: usize) -> Result<Vec<RunRe
     numbers
         .map_while(|it| store.get(&name(it)).transpose())
         .collect()
+}
+
+/// The run of the last report of a commit.
+pub(crate) fn last_commit(store: &Store) -> Result<Option<Run>> {
+    for number in (0..end(store)?.0).rev() {
+        let report = store.get::<RunReport>(&name(number))?;
+        if let Some(report) = report.filter(|it| it.status == RunStatus::Committed) {
+            return Ok(Some(report.run));
+        }
+    }
+    Ok(None)
 }
 
 pub(crate) fn append(store: &Store, reports: &[RunReport], cursor: &str) -> Result<()> {

@@ -79,6 +79,7 @@ impl Batch {
                     Some(_) if keys.is_arriving(&request) => request.load(),
                     Some(_) => request.resume(),
                 }
+                keys.refusal(&request).inspect(|it| request.refuse_again(it));
                 self.places.insert(name, self.new.len());
                 self.new.push(request);
                 return Ok(());

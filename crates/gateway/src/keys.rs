@@ -14,6 +14,9 @@ use crate::store::Store;
 
 const ARRIVING: &str = "arriving";
 
+/// The refusals that a later sending might not get, since they depend on the tally.
+const PASSING: [&str; 2] = ["underflow", "overflow"];
+
 /// The hashes with the same first byte, each with the earliest time at which it can have been sent.
 pub(crate) type Page = BTreeMap<String, Since>;
 
@@ -93,8 +96,35 @@ impl<'a> Keys<'a> {
             Kind::Input => json!([self.fleet, request.key]),
             Kind::Order => json!([self.fleet, request.key, request.kind]),
         };
-        let hash = blake3::hash(named.to_string().as_bytes());
-        (hash.as_bytes()[0], hash.to_hex()[2..16].to_owned())
+        place_of(&named)
+    }
+
+    fn hash_of_refusal(&self, request: &Request, error: &str) -> (u8, String) {
+        place_of(&json!([self.fleet, request.key, request.kind, error]))
+    }
+
+    /// Keeps a request's refusal, if a restored store could otherwise undo it. Returns whether it does.
+    pub fn note_refusal(&mut self, request: &Request) -> bool {
+        let Some(error) = PASSING.into_iter().find(|&it| request.news["error"] == it) else {
+            return false;
+        };
+        let (number, hash) = self.hash_of_refusal(request, error);
+        self.pages
+            .entry(number)
+            .or_default()
+            .insert(hash, Since::Run(0));
+        self.changed.insert(number);
+        true
+    }
+
+    /// The `error` of that refusal.
+    pub fn refusal(&self, request: &Request) -> Option<&'static str> {
+        PASSING.into_iter().find(|error| {
+            let (number, hash) = self.hash_of_refusal(request, error);
+            self.pages
+                .get(&number)
+                .is_some_and(|it| it.contains_key(&hash))
+        })
     }
 
     /// When a request's key first came, if it is known.
@@ -140,6 +170,11 @@ impl<'a> Keys<'a> {
         }
         (ARRIVING.into(), json!(self.arriving))
     }
+}
+
+fn place_of(named: &Value) -> (u8, String) {
+    let hash = blake3::hash(named.to_string().as_bytes());
+    (hash.as_bytes()[0], hash.to_hex()[2..16].to_owned())
 }
 
 #[cfg(test)]

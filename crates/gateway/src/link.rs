@@ -16,13 +16,13 @@ use anyhow::{Result, ensure};
 use rumqttc::{QoS, Transport};
 
 use crate::probe::Prober;
-use crate::wire::{Heard, Message, PATIENCE, TooLarge, Wire};
+use crate::wire::{Heard, Message, PATIENCE, Purpose, TooLarge, Wire};
 
 /// The most messages that wait for the broker's acknowledgement.
 const WINDOW: usize = 16;
 
 /// How long after its acknowledgements a broker may take to send a message back.
-pub(crate) const ECHO_PATIENCE: Duration = Duration::from_secs(10);
+const ECHO_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How often a topic that the broker drops is tried again.
 const RETEST: Duration = Duration::from_secs(3);
@@ -60,7 +60,7 @@ impl Broker {
 type Sent = (String, Vec<u8>);
 
 pub(crate) struct Link<'a> {
-    broker: &'a Broker,
+    pub broker: &'a Broker,
     pub wire: Wire,
     /// Whether the broker had kept the gateway's subscriptions.
     pub has_session: bool,
@@ -96,7 +96,7 @@ fn family(topic: &str) -> &str {
 impl<'a> Link<'a> {
     /// Connects as `id`. When the connection ends, the broker publishes `false` as `online`.
     pub fn open(broker: &'a Broker, id: &str, online: &str) -> Result<Self> {
-        let (wire, terms) = Wire::open(broker, id, Some(online))?;
+        let (wire, terms) = Wire::open(broker, id, Purpose::Session, (online, "false"))?;
         let mut link = Link {
             broker,
             wire,
@@ -281,7 +281,9 @@ impl<'a> Link<'a> {
             Heard::Unsubscribed => self.has_answered = true,
             Heard::Message(Message { id: Some(id), .. }) if self.follows_gap(id) => {}
             Heard::Subscribed { is_refused } => {
-                if let Some(topic) = self.subscribing.pop_front().filter(|_| is_refused) {
+                // The gateway can do without the broker's own topics.
+                let is_missed = |it: &String| is_refused && !it.starts_with('$');
+                if let Some(topic) = self.subscribing.pop_front().filter(is_missed) {
                     ensure!(
                         topic.ends_with("/probe"),
                         "it refuses a subscription to {topic}: see its access list"
@@ -310,6 +312,13 @@ impl<'a> Link<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Under 3.1.1, messages that are `taken` a few at a time are no flood. A gap after them is an overflow.
+    pub fn end_streak(&mut self, taken: &[Message]) {
+        if self.wire.is_old() && taken.iter().filter(|it| it.id.is_some()).count() < FLOOD {
+            self.streak.1 = 0;
+        }
     }
 
     fn follows_gap(&mut self, id: u16) -> bool {

@@ -16,12 +16,18 @@ use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::link::{Broker, ECHO_PATIENCE, Link};
+use crate::link::{Broker, Link};
 use crate::store::Fatal;
-use crate::wire::{Heard, Message, PATIENCE, Wire};
+use crate::wire::{Heard, Message, PATIENCE, Purpose, Wire};
 
 /// How long a probe may be away before another follows it.
 const PAUSE: Duration = Duration::from_secs(2);
+
+/// How often the queue is found empty before a message that should have come through it is given up.
+pub(crate) const EMPTY_ROUNDS: u32 = 3;
+
+/// The will of the first probe's connection. Mosquitto publishes it as it stops, and forgets it in a crash.
+pub(crate) const STOPPED: &str = r#"{"gone":"broker"}"#;
 
 /// What Mosquitto queues by default. It stands in for a probe that could not be sent.
 const USUAL_QUEUE: usize = 1000;
@@ -48,6 +54,8 @@ pub(crate) struct Prober {
     rival_epoch: AtomicU32,
     /// Until it has been taken whole. Connections that fail must not fill the queue with more probes.
     backlog: Mutex<Option<Backlog>>,
+    /// The probes that lay behind a gap. Unless the backlog has them, the gap was an overflow.
+    owed: Mutex<Vec<u64>>,
 }
 
 /// What the broker queued while the gateway was away.
@@ -69,7 +77,9 @@ pub(crate) struct Probes<'a> {
     pub marks: Option<String>,
     /// Those that have yet to come back.
     away: VecDeque<(u64, Instant)>,
-    last_message: Instant,
+    /// How often the queue has been found empty since the oldest of those was sent.
+    pub empty_rounds: u32,
+    last_back: Option<u64>,
 }
 
 /// A broker gives a session to whoever comes last. A rover's gateways are all on its machine, so a
@@ -93,11 +103,16 @@ impl Prober {
             sent: AtomicU64::new(0),
             rival_epoch: AtomicU32::new(0),
             backlog: Mutex::default(),
+            owed: Mutex::default(),
         })
     }
 
     fn backlog(&self) -> MutexGuard<'_, Option<Backlog>> {
         self.backlog.lock().expect("a panic ends the gateway")
+    }
+
+    fn owed(&self) -> MutexGuard<'_, Vec<u64>> {
+        self.owed.lock().expect("a panic ends the gateway")
     }
 
     /// Fails while the station, which is in `epoch`, may have been replaced. Both machines' gateways would
@@ -134,8 +149,10 @@ impl<'a> Probes<'a> {
     ) -> Result<(Self, Link<'a>)> {
         let prober = &broker.prober;
         let send = || {
-            let ((wire, _), (number, probe)) =
-                (Wire::open(broker, id, None).ok()?, prober.next(None, None));
+            let ((wire, _), (number, probe)) = (
+                Wire::open(broker, id, Purpose::Knock, (&topic, STOPPED)).ok()?,
+                prober.next(None, None),
+            );
             wire.publish(&topic, false, probe);
             let is_tested = matches!(
                 wire.hear(PATIENCE),
@@ -165,7 +182,8 @@ impl<'a> Probes<'a> {
                 was_subscribed: false,
                 marks: None,
                 away: VecDeque::new(),
-                last_message: Instant::now(),
+                empty_rounds: 0,
+                last_back: None,
             },
             link,
         ))
@@ -178,8 +196,22 @@ impl<'a> Probes<'a> {
 
     /// Whether none comes back, though the queue is empty.
     pub fn are_denied(&self) -> bool {
-        let since = self.away.front().map(|it| it.1.max(self.last_message));
-        since.is_some_and(|it| it.elapsed() > ECHO_PATIENCE)
+        !self.away.is_empty() && self.empty_rounds >= EMPTY_ROUNDS
+    }
+
+    /// The next connection must bring those that are away.
+    pub fn await_in_backlog(&self) {
+        let away = self.away.iter().filter(|_| !self.are_denied());
+        self.prober.owed().extend(away.map(|it| it.0));
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.prober.sent.load(Relaxed)
+    }
+
+    /// Whether all that the broker had queued before the probe with this `number` has come.
+    pub fn has_passed(&self, number: u64) -> bool {
+        self.last_back >= Some(number) || self.are_denied()
     }
 
     /// Heeds the probe that the last gateway has retained. The station is in `epoch` of `fleet`.
@@ -205,22 +237,24 @@ impl<'a> Probes<'a> {
             && read(message).is_some_and(|it| it.marks == self.marks)
     }
 
-    /// Sends one if the gateway `is_about_to_take` from the queue, or the last has not come back.
+    /// Sends one if it `is_due`, as before the gateway takes from the queue, or if the last has not come back.
     pub fn send_if_due(
         &mut self,
         link: &mut Link,
-        is_about_to_take: bool,
+        is_due: bool,
         tenure: Option<Tenure>,
     ) -> Result<()> {
         let is_first = self.prober.backlog().is_some() && self.away.is_empty();
-        if is_first || is_about_to_take || self.away.back().is_some_and(|it| it.1.elapsed() > PAUSE)
-        {
+        if is_first || is_due || self.away.back().is_some_and(|it| it.1.elapsed() > PAUSE) {
             let (number, probe) = self
                 .prober
                 .next(tenure, self.marks.clone().filter(|_| is_first));
             // The oldest is enough to show a loss.
             if self.are_denied() {
                 self.away.truncate(1);
+            }
+            if self.away.is_empty() {
+                self.empty_rounds = 0;
             }
             self.away.push_back((number, Instant::now()));
             if !link.refuses_probes {
@@ -236,9 +270,6 @@ impl<'a> Probes<'a> {
             .backlog()
             .iter_mut()
             .for_each(|it| it.requests += 1);
-        if !self.are_denied() {
-            self.last_message = Instant::now();
-        }
     }
 
     /// Takes a message on its topic. Returns whether that shows the broker to have dropped one.
@@ -247,17 +278,19 @@ impl<'a> Probes<'a> {
         else {
             return false;
         };
+        self.prober.owed().retain(|&it| it != number);
         let mut backlog = self.prober.backlog();
         (backlog.iter_mut()).for_each(|it| _ = it.knock.take_if(|it| *it == number));
         let Some(overtaken) = self.away.iter().position(|it| it.0 == number) else {
             return false;
         };
         self.away.drain(..=overtaken);
+        (self.last_back, self.empty_rounds) = (Some(number), 0);
         let was_full = backlog.take().is_some_and(|it| {
             let is_dropped = self.was_subscribed && it.knock.is_some() && it.requests > 0;
             is_dropped || (it.knock.is_some() || !it.is_tested) && it.requests >= USUAL_QUEUE
         });
-        overtaken > 0 || was_full
+        self.prober.owed().drain(..).count() + overtaken > 0 || was_full
     }
 }
 

@@ -214,6 +214,17 @@ impl Request {
         self.is_loaded &= !self.is_in_doubt() || self.since.is_none_or(|it| it.epoch != epoch);
     }
 
+    /// Whether it comes from the store, and is about to be sent.
+    pub fn is_loaded_unsent(&self) -> bool {
+        self.kind == Kind::Input && self.is_loaded && self.is_unsent() && !self.is_over
+    }
+
+    /// Its sender has been told that it is refused for good, with this `error`.
+    pub fn refuse_again(&mut self, error: &str) {
+        let why = "the station has refused this key before: use a new one";
+        (self.news, self.is_over) = (refusal(error, why), true);
+    }
+
     /// An earlier gateway took it, and may have sent it before or after any other.
     pub fn resume(&mut self) {
         let since = self.since.unwrap_or_default();

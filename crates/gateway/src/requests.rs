@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use quiet_mesh_client::{Client, Error, Run, StationId, Status};
+use quiet_mesh_client::{Client, Error, Run, Status};
 use serde_json::{Value, json};
 
 use crate::clock::Reading;
@@ -18,7 +18,7 @@ use crate::request::{Kind, Request};
 use crate::store::Store;
 use crate::unsent::{Marks, Rover};
 use crate::view::Part;
-use crate::{Gateway, ROVER};
+use crate::{Gateway, ROVER, archive};
 
 /// A fate can change while the status stays, as when a slow disk saves an outcome.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -46,23 +46,51 @@ fn name(shelf: &str, request: &Request) -> String {
 
 impl Requests {
     pub fn open(store: Arc<Store>, memory: &Path) -> Result<Self> {
-        let fleet = store
-            .get::<(String, StationId)>(ROVER)?
-            .unwrap_or_default()
-            .0;
-        let (keys, mut open) = (Keys::load(&store, fleet, BTreeMap::new())?, BTreeMap::new());
-        for mut request in store.under::<Request>("open/")? {
-            request.since = request.since.or(keys.since(&request));
-            request.load();
-            open.insert(request.place, request);
-        }
-        let open = Mutex::new(open);
-        Ok(Requests {
-            store,
-            open,
+        let requests = Requests {
+            store: store.clone(),
+            open: Mutex::default(),
             marks: Marks::open(memory),
             vouch_by: Mutex::new(Some(Instant::now() + GREETING)),
-        })
+        };
+        let (rover, mut changed) = (requests.rover()?, Vec::new());
+        let keys = Keys::load(&store, rover.0.clone(), BTreeMap::new())?;
+        let after_commit = archive::last_commit(&store)?.map_or(0, |it| it + 1);
+        for mut request in store.under::<Request>("open/")? {
+            let later = requests.marks.answered(&rover, &request);
+            let has_changed = later.is_some() || request.since.is_none();
+            request = later.unwrap_or(request);
+            request.load();
+            if request.since.is_none() {
+                // The releases that saved no date saved each sending before they made it.
+                let mut since = keys.since(&request).unwrap_or_default();
+                if request.is_in_doubt() {
+                    since.run = since.run.max(after_commit);
+                }
+                request.since = Some(since);
+            }
+            changed.extend(has_changed.then(|| request.clone()));
+            requests.lock().insert(request.place, request);
+        }
+        requests.save(&mut changed)?;
+        Ok(requests)
+    }
+
+    /// Ends the loaded inputs that a later state of the store has told as refused. None is being sent
+    /// until the marks are vouched for.
+    pub fn recall_refusals(&self, keys: &Keys) -> Result<()> {
+        let (vouch_by, mut refused) = (self.vouch_by(), Vec::new());
+        for request in self
+            .lock()
+            .values()
+            .filter(|it| vouch_by.is_some() && it.is_loaded_unsent())
+        {
+            if let Some(error) = keys.refusal(request) {
+                let mut request = request.clone();
+                request.refuse_again(error);
+                refused.push(request);
+            }
+        }
+        self.save(&mut refused)
     }
 
     fn rover(&self) -> Result<Rover> {
@@ -129,6 +157,10 @@ impl Requests {
     fn save(&self, changed: &mut Vec<Request>) -> Result<()> {
         if !changed.is_empty() {
             (self.store).change(changed.iter().map(|it| (name("open", it), json!(it))))?;
+            let rover = self.rover()?;
+            changed
+                .iter()
+                .for_each(|it| self.marks.forget_answer(&rover, it));
             (self.lock()).extend(changed.drain(..).map(|it| (it.place, it)));
         }
         Ok(())
@@ -150,8 +182,7 @@ impl Requests {
     /// Takes one step with each request, or only with the queued ones. Returns whether any has moved,
     /// and why one could not.
     ///
-    /// A reading has a write of its own before it is sent, so that any later sending has its date. The
-    /// answer to an input's sending is saved before the next, so that a death leaves one at most in doubt.
+    /// A reading has a write of its own before it is sent, so that any later sending has its date.
     fn advance(
         &self,
         station: &Client,
@@ -183,7 +214,7 @@ impl Requests {
             if self.yields(&request) {
                 continue;
             }
-            if awaits_greeting && request.is_in_doubt() {
+            if awaits_greeting && request.is_loaded_unsent() {
                 held_up.push(kind);
                 continue;
             }
@@ -232,11 +263,10 @@ impl Requests {
             }
             if had_mark && request.is_untouched() {
                 self.marks.add(&rover, &request);
+            } else if was_unsent && kind == Kind::Input && request != saved {
+                self.marks.keep_answer(&rover, &request);
             }
             changed.extend((request != saved).then_some(request));
-            if was_unsent && kind == Kind::Input {
-                self.save(&mut changed)?;
-            }
             if !matches!(trouble, None | Some(Error::Refused(_))) {
                 break;
             }
@@ -271,5 +301,28 @@ pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
         if !has_moved {
             std::thread::sleep(PAUSE);
         }
+    }
+}
+
+#[test]
+fn an_undated_input_that_was_never_sent_is_dated_after_its_store_s_last_commit() {
+    use quiet_mesh_client::{RunReport, RunStatus};
+
+    let folder = tempfile::tempdir().unwrap();
+    let store = Arc::new(Store::open(folder.path()).unwrap());
+    let queued = Request::parse(Kind::Input, br#"{"add": 5, "key": "a"}"#).unwrap();
+    let mut sent = Request::parse(Kind::Input, br#"{"add": 5, "key": "b"}"#).unwrap();
+    sent.place = 1;
+    sent.resume();
+    store
+        .change([queued, sent].map(|it| (name("open", &it), json!(it))))
+        .unwrap();
+    // A later commit must not move the date, since this release saves no sending ahead.
+    for run in [10, 20] {
+        let report = RunReport::without_outcome(0, run, RunStatus::Committed);
+        archive::append(&store, &[report], "0").unwrap();
+        let requests = Requests::open(store.clone(), folder.path()).unwrap();
+        let runs = Vec::from_iter(requests.lock().values().map(|it| it.since.unwrap().run));
+        assert_eq!(runs, [11, 0]);
     }
 }

@@ -3,15 +3,17 @@
 //! The store cannot give that, since it may be a backup. So each such input has an empty file in the
 //! machine's memory, which no backup holds and no image of a disk brings back. Any gateway removes that
 //! mark before it sends the input. A mark that is missing only leaves the input in doubt.
+//!
+//! The station's answer waits there too until the store has it, so a death loses one receipt at most.
 
-use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::fs;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use quiet_mesh_client::StationId;
-use quiet_mesh_private::{create_private_folder, open_private};
+use quiet_mesh_private::{create_private, create_private_folder};
 use rustix::process::geteuid;
 use serde_json::json;
 
@@ -52,12 +54,30 @@ impl Marks {
     }
 
     pub fn add(&self, rover: &Rover, input: &Request) {
-        if let Some(path) = self.path(rover, input) {
-            drop(open_private(
-                &path,
-                File::options().write(true).create(true),
-            ));
+        drop(self.path(rover, input).map(|it| create_private(&it)));
+    }
+
+    fn answer_path(&self, rover: &Rover, input: &Request) -> Option<PathBuf> {
+        Some(self.path(rover, input)?.with_extension("sent"))
+    }
+
+    /// Keeps an input as it stands after its sending.
+    pub fn keep_answer(&self, rover: &Rover, input: &Request) {
+        if let Some(Ok(mut file)) = self.answer_path(rover, input).map(|it| create_private(&it)) {
+            drop(file.write_all(json!(input).to_string().as_bytes()));
         }
+    }
+
+    /// That later state of a saved input.
+    pub fn answered(&self, rover: &Rover, input: &Request) -> Option<Request> {
+        let text = fs::read(self.answer_path(rover, input)?).ok()?;
+        let later: Request = serde_json::from_slice(&text).ok()?;
+        (input.is_unsent() && (later.place, &later.body) == (input.place, &input.body))
+            .then_some(later)
+    }
+
+    pub fn forget_answer(&self, rover: &Rover, input: &Request) {
+        drop(self.answer_path(rover, input).map(fs::remove_file));
     }
 
     /// Returns whether it had one.

@@ -8,6 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use quiet_mesh_client::Timestamp;
 use rumqttc::v5::mqttbytes::{self as bytes5, v5 as packet5};
 use rumqttc::{NetworkOptions, QoS, v5};
 use tokio::sync::oneshot;
@@ -32,6 +33,23 @@ const WAITING_PACKETS: usize = 64;
 /// The reason code `Packet too large`, which Mosquitto also puts in a PUBACK.
 const TOO_LARGE: u8 = 0x95;
 
+/// A delay that only the broker's own stop ends.
+const UNTIL_STOP_S: u32 = 1 << 28;
+
+/// What a connection is for, which decides when the broker publishes its last will.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    /// When the connection ends, and retained. The broker keeps the subscriptions.
+    Session,
+    /// When the connection ends. The broker keeps nothing.
+    Sentry,
+    /// When the broker stops in good order, unless the id has connected again. Under 3.1.1 it has none.
+    Knock,
+}
+
+/// A last will's topic and payload.
+type Will<'a> = (&'a str, &'a str);
+
 pub(crate) struct Message {
     pub topic: String,
     pub payload: Vec<u8>,
@@ -39,6 +57,8 @@ pub(crate) struct Message {
     pub is_replay: bool,
     /// What to acknowledge, at QoS 1.
     pub id: Option<u16>,
+    /// When it came.
+    pub at: Timestamp,
 }
 
 pub(crate) enum Heard {
@@ -81,15 +101,20 @@ pub(crate) struct Wire {
 }
 
 impl Wire {
-    /// Resumes the session `id`. When the connection ends, the broker retains `false` as `online`.
-    pub fn open(broker: &Broker, id: &str, online: Option<&str>) -> Result<(Self, Terms)> {
-        match Self::dial_5(broker, id, online).accepted() {
+    /// Connects as the client `id`.
+    pub fn open(broker: &Broker, id: &str, purpose: Purpose, will: Will) -> Result<(Self, Terms)> {
+        match Self::dial_5(broker, id, purpose, will).accepted() {
             Err(error) if error.is::<Unintelligible>() => {
-                Self::dial_3(broker, id, online).accepted()
+                Self::dial_3(broker, id, purpose, will).accepted()
             }
             answer => answer,
         }
         .map_err(tls::explain)
+    }
+
+    /// Whether it speaks 3.1.1.
+    pub fn is_old(&self) -> bool {
+        matches!(self.client, Client::Old(_))
     }
 
     fn accepted(self) -> Result<(Self, Terms)> {
@@ -99,22 +124,29 @@ impl Wire {
         }
     }
 
-    fn dial_5(broker: &Broker, id: &str, online: Option<&str>) -> Self {
+    fn dial_5(broker: &Broker, id: &str, purpose: Purpose, (topic, words): Will) -> Self {
         let mut options = v5::MqttOptions::new(id, broker.bare_host(), broker.port);
         options
             .set_transport(broker.transport.clone())
             .set_network_options(network())
             .set_connection_timeout(PATIENCE.as_secs() / 2)
-            .set_clean_start(false)
-            .set_session_expiry_interval(Some(u32::MAX))
+            .set_clean_start(purpose == Purpose::Sentry)
+            .set_session_expiry_interval((purpose != Purpose::Sentry).then_some(u32::MAX))
             .set_manual_acks(true)
             .set_keep_alive(PATIENCE / 2)
             .set_receive_maximum(Some(MAX_UNACKNOWLEDGED))
             .set_max_packet_size(Some(MAX_PACKET_BYTES));
-        if let Some(topic) = online {
-            let will = packet5::LastWill::new(topic, "false", bytes5::QoS::AtLeastOnce, true, None);
-            options.set_last_will(will);
-        }
+        let delay = (purpose == Purpose::Knock).then(|| packet5::LastWillProperties {
+            delay_interval: Some(UNTIL_STOP_S),
+            payload_format_indicator: None,
+            message_expiry_interval: None,
+            content_type: None,
+            response_topic: None,
+            correlation_data: None,
+            user_properties: Vec::new(),
+        });
+        let (qos, retain) = (bytes5::QoS::AtLeastOnce, purpose == Purpose::Session);
+        options.set_last_will(packet5::LastWill::new(topic, words, qos, retain, delay));
         if let Some((user, password)) = &broker.login {
             options.set_credentials(user, password);
         }
@@ -129,21 +161,17 @@ impl Wire {
         })
     }
 
-    fn dial_3(broker: &Broker, id: &str, online: Option<&str>) -> Self {
+    fn dial_3(broker: &Broker, id: &str, purpose: Purpose, (topic, words): Will) -> Self {
         let mut options = rumqttc::MqttOptions::new(id, broker.bare_host(), broker.port);
         options
             .set_transport(broker.transport.clone())
-            .set_clean_session(false)
+            .set_clean_session(purpose == Purpose::Sentry)
             .set_manual_acks(true)
             .set_keep_alive(PATIENCE / 2)
             .set_max_packet_size(MAX_OLD_PACKET_BYTES, MAX_OLD_PACKET_BYTES);
-        if let Some(topic) = online {
-            options.set_last_will(rumqttc::LastWill::new(
-                topic,
-                "false",
-                QoS::AtLeastOnce,
-                true,
-            ));
+        if purpose != Purpose::Knock {
+            let (qos, retain) = (QoS::AtLeastOnce, purpose == Purpose::Session);
+            options.set_last_will(rumqttc::LastWill::new(topic, words, qos, retain));
         }
         if let Some((user, password)) = &broker.login {
             options.set_credentials(user, password);
@@ -261,6 +289,7 @@ fn message(topic: String, payload: &[u8], is_replay: bool, id: u16) -> Heard {
         payload: payload[..len].to_vec(),
         is_replay,
         id: Some(id).filter(|&it| it != 0),
+        at: Timestamp::now(),
     })
 }
 

@@ -2,17 +2,20 @@
 
 mod inbound;
 mod outbound;
+mod sentry;
+mod vigil;
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use quiet_mesh_client::{RunReport, StationId};
+use anyhow::{Result, bail, ensure};
+use quiet_mesh_client::{RunReport, StationId, Timestamp};
 use quiet_mesh_core::Stamp;
 use rumqttc::QoS;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use self::vigil::{UPTIME, Vigil};
 use crate::link::{Broker, Link};
 use crate::loss::Loss;
 use crate::probe::{Probes, lock};
@@ -22,15 +25,13 @@ use crate::{Gateway, archive};
 /// How long subscribers get to come back to a broker that has forgotten them.
 const GRACE: Duration = Duration::from_secs(3);
 
-/// How often the gateway makes sure that it may still read.
-const READ_TEST: Duration = Duration::from_secs(3);
-
 const IDLE: Duration = Duration::from_millis(100);
 
 struct Session<'a> {
     gateway: &'a Gateway,
     link: Link<'a>,
     probes: Probes<'a>,
+    vigil: Vigil,
     /// What the topics of the fleet begin with, and those of this station.
     fleet: &'a str,
     own: String,
@@ -41,6 +42,8 @@ struct Session<'a> {
     heard_mark: String,
     /// The newest committed result that any gateway has published. This one's state may be a backup.
     published: Option<RunReport>,
+    /// When that run was first heard of.
+    published_at: Timestamp,
     /// The name in the store of `results`.
     mark: String,
     results: Results,
@@ -84,7 +87,7 @@ fn connect(gateway: &Gateway, broker: &Broker, fleet: String, station: StationId
         format!("quietmesh{hash:.14}"),
         format!("quietmesh{hash:.13}p"),
     );
-    let [mark, heard_mark] = ["result", "heard"]
+    let [mark, heard_mark, vigil_mark] = ["result", "heard", "vigil"]
         .map(|it| format!("{it}/{}:{}/{}", broker.host, broker.port, broker.prefix));
     if broker.lock.get().is_none() {
         let host = broker.host.replace("localhost", "127.0.0.1");
@@ -106,7 +109,9 @@ fn connect(gateway: &Gateway, broker: &Broker, fleet: String, station: StationId
     let (mut probes, link) = Probes::knock(broker, &probe_id, format!("{own}/probe"), resume)?;
     probes.was_subscribed = has_probed;
     probes.marks = gateway.requests.marks.name();
+    let sentry_id = format!("quietmesh{hash:.13}s");
     let mut session = Session {
+        vigil: Vigil::load(&gateway.store, vigil_mark, sentry_id, link.has_session)?,
         gateway,
         probes,
         link,
@@ -116,6 +121,7 @@ fn connect(gateway: &Gateway, broker: &Broker, fleet: String, station: StationId
         heard: heard.unwrap_or_default(),
         heard_mark,
         published: None,
+        published_at: Timestamp::MAX,
         results,
         mark,
         has_retained: false,
@@ -133,6 +139,7 @@ fn connect(gateway: &Gateway, broker: &Broker, fleet: String, station: StationId
     // The backlog comes before the answer, and so does not crowd out what the greeting asks for.
     let queued = ["probe", "input", "order"].map(|it| session.topic(it));
     session.link.subscribe(&queued, QoS::AtLeastOnce)?;
+    session.link.subscribe(&[UPTIME.into()], QoS::AtMostOnce)?;
     loop {
         session.publish_from_store(&fleet)?;
     }
@@ -152,40 +159,41 @@ impl<'a> Session<'a> {
         self.gateway.ask_the_time()?;
         self.probes.heed_last(&self.link, fleet, self.now().epoch)?;
         let were_shared = (self.link.inbox.iter()).any(|it| self.probes.shares_marks(it));
-        self.gateway.requests.vouch_for_marks(were_shared)?;
         self.said.insert(self.topic("online"), true.into());
         let mut keys = self.keys(fleet.to_owned())?;
+        self.gateway.requests.recall_refusals(&keys)?;
+        self.gateway.requests.vouch_for_marks(were_shared)?;
         // A fleet with no session may be new here, and the keys another's.
         if keys.forgotten > 0 && self.link.has_session {
             self.gateway.note_loss(Loss::State)?;
         }
         self.share(&mut keys)?;
         self.gateway.view().report(Part::Broker, None);
-        let mut read_at = Instant::now();
         while !self.link.is_mended {
             self.take_messages(&mut keys)?;
-            let is_behind = self.publish_fates()?
+            self.test_reading()?;
+            let is_behind = self.publish_fates(&mut keys)?
                 | self.publish_results()?
                 | self.publish_runs(&mut next_run)?;
             self.publish_state()?;
             self.link.retest()?;
             self.link.confirm()?;
-            ensure!(
-                !self.link.has_gap,
-                "it has left out messages, which the next connection brings"
-            );
-            let probes = self.probes.are_denied().then_some(&*self.probes.topic);
-            let dropped = Vec::from_iter(self.link.dropped().chain(probes)).join(", ");
-            let advice =
-                format!("{dropped}. Mend its access list, or its limit on a message's length");
-            (self.gateway.view()).report(Part::Topics, (!dropped.is_empty()).then_some(advice));
-            if read_at.elapsed() > READ_TEST {
-                if !self.link.can_read(self.topic("online"))? {
-                    self.gateway.note_loss(Loss::Access)?;
-                    self.say_again(&self.topic("online"));
-                }
-                read_at = Instant::now();
+            if self.link.has_gap {
+                self.probes.await_in_backlog();
+                bail!("it has left out messages, which the next connection brings");
             }
+            let probes = self.probes.are_denied().then_some(&*self.probes.topic);
+            let unread = self.unread();
+            let dropped = self
+                .link
+                .dropped()
+                .chain(probes)
+                .chain(unread.iter().map(|it| &**it));
+            let dropped = Vec::from_iter(dropped).join(", ");
+            let advice = format!(
+                "{dropped}. Mend its access list, so that the gateway can write and read them, or its limit on a message's length"
+            );
+            (self.gateway.view()).report(Part::Topics, (!dropped.is_empty()).then_some(advice));
             let wait = if is_behind { Duration::ZERO } else { IDLE };
             self.link.listen(wait, |it| !it.inbox.is_empty())?;
         }

@@ -10,12 +10,13 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use quiet_mesh_client::{Run, RunReport, RunStatus};
+use quiet_mesh_client::{Run, RunReport, RunStatus, Timestamp};
 use rumqttc::QoS;
 use serde_json::{Value, json};
 
 use super::{Session, digest};
 use crate::archive;
+use crate::keys::Keys;
 use crate::wire::Message;
 
 /// The most reports that one cursor moves by at a time, and the most answers between them.
@@ -31,6 +32,13 @@ impl Session<'_> {
                 self.has_retained &=
                     own.is_none_or(|own| it.run >= own.run || it.station == own.station);
                 if self.later_run(&it).is_none() {
+                    if self
+                        .published
+                        .as_ref()
+                        .is_none_or(|last| last.run != it.run)
+                    {
+                        self.published_at = message.at;
+                    }
                     self.published = Some(it);
                 } else if self.has_retained && own.is_some_and(|own| own.station == it.station) {
                     (self.has_displaced, self.has_retained) = (true, false);
@@ -56,23 +64,29 @@ impl Session<'_> {
     }
 
     /// The newest run that is published, if it is later than `report`. Last year's fleet has a higher
-    /// number too, but an earlier time, and a run that this one has yet to reach.
+    /// number too, but an earlier time, and a run that this one has yet to reach. Its clock may have been
+    /// another, but no run of this fleet starts after a later one has been heard of.
     pub(super) fn later_run(&self, report: &RunReport) -> Option<Run> {
         let other = self.published.as_ref().filter(|it| it.run > report.run)?;
         let is_older = other
             .started_at
             .zip(report.started_at)
-            .is_some_and(|it| it.0 < it.1);
+            .is_some_and(|it| it.0 < it.1)
+            || (report.started_at)
+                .is_some_and(|it| (self.published_at..Timestamp::now()).contains(&it));
         (!is_older || other.run < self.gateway.now().run).then_some(other.run)
     }
 
     /// Returns whether there may be more. Thousands of answers must not hold up a result.
-    pub(super) fn publish_fates(&mut self) -> Result<bool> {
+    pub(super) fn publish_fates(&mut self, keys: &mut Keys) -> Result<bool> {
         let open = self.gateway.requests.lock();
         let news = (open.values()).filter(|it| self.answered.get(&it.place) != Some(&it.news));
         let (news, mut over) = (Vec::from_iter(news.take(BATCH).cloned()), Vec::new());
         drop(open);
         let is_behind = news.len() == BATCH;
+        if news.iter().filter(|it| keys.note_refusal(it)).count() > 0 {
+            self.share(keys)?;
+        }
         for request in news {
             self.answer(request.answer())?;
             over.extend(request.is_over.then_some(request.place));
@@ -90,6 +104,7 @@ impl Session<'_> {
         let topic = format!("{}/result", self.fleet);
         if std::mem::take(&mut self.has_displaced)
             && let Some(newer) = &self.published
+            && (self.results.newest.as_ref()).is_none_or(|own| own.run < newer.run)
         {
             self.link
                 .publish(&topic, true, serde_json::to_vec(newer)?)?;
