@@ -394,7 +394,8 @@ def test_a_gateway_leaves_the_broker_to_hardware_of_a_later_epoch(camp: Camp) ->
     crew.send("input", '{"add": 1, "key": "b"}')
     crew.wait(FATE, key="a")
     crew.wait(FATE, key="b")
-    assert json.loads(own := crew.texts(f"{OWN}/probe")[-1])["tenure"] == [fleet, 1]
+    own = crew.texts(f"{OWN}/probe")[-1]
+    assert json.loads(own)["tenure"] == [fleet, 1]
     # Its own probe is no spare's, though its station is off.
     camp.kill("gateway", "0")
     crew.send("probe", own, retain=True)
