@@ -79,7 +79,6 @@ class Rover:
     troubled_in: set[int] = field(default_factory=set)
     unreached_in: set[int] = field(default_factory=set)
     restarted_in: set[int] = field(default_factory=set)
-    started_in: set[int] = field(default_factory=set)
     new_disks_in: set[int] = field(default_factory=set)
     open_faults: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
     first_bad_disk: float = math.inf
@@ -153,7 +152,6 @@ def note_fault(rover: Rover, event: Line) -> None:
         struck_in.append(run)
     if kind in ("crash", "wipe", "rollback") or (kind == "pause" and run - since >= 2):
         rover.restarted_in.add(run)
-        rover.started_in.update([run] * is_healed)
     is_in_one_run = event["at"]["slot"] > 0 and event.get("earliest_run", run) == run
     if kind in ("wipe", "rollback"):
         rover.new_disks_in.add(run)

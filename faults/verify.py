@@ -282,13 +282,10 @@ def judge_progress(
                 continue
             figures["commits owed"] += 1
             figures["commits made"] += status == "committed"
-            # A restart on a sound disk excuses nothing, short of the third with no commit between.
-            commits = (it for it, told in rover.outcomes.items() if told == "committed")
-            since = max((it for it in commits if it < run), default=-1)
-            is_restless = sum(since <= it < run for it in rover.started_in) >= 3
+            # A restart on a sound disk excuses nothing.
             new_disk = max((it for it in rover.new_disks_in if it <= run), default=None)
             has_recovered = new_disk is None or last_commit.get(station, new_disk) > new_disk
-            if has_recovered and not is_restless:
+            if has_recovered:
                 figures["memberships owed"] += 1
                 is_member = run in decisions and station not in decisions[run].excluded
                 figures["memberships made"] += is_member

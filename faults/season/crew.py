@@ -171,7 +171,14 @@ class Crew:
         draw = site.draw(f"errands {change['kind']} {station}")
         new = [await site.unpack(Path(it)) for it in told.get("folders", [])]
         hardware = {it.name: it.is_rover for it in new}
-        site.note("changed", **change, epoch=told["epoch"], first_run=first_run, hardware=hardware)
+        site.note(
+            "changed",
+            **change,
+            epoch=told["epoch"],
+            first_run=first_run,
+            hardware=hardware,
+            crew=told.get("crew"),
+        )
         if change.get("is_draft"):
             return
         self.last_first_run = max(self.last_first_run, first_run)

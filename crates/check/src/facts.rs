@@ -115,6 +115,13 @@ impl StationFacts {
         self.outcomes.get(&run) == Some(&ToldStatus::Committed)
     }
 
+    /// How often it has come back between its last commit and `run`.
+    pub fn starts_since_commit(&self, run: Run) -> usize {
+        let last_commit = self.outcomes.range(..run).rfind(|it| self.committed(*it.0));
+        let since = last_commit.map_or(i64::MIN, |it| *it.0 as i64);
+        self.starts.range(since..run as i64).count()
+    }
+
     /// Whether it is known not to have committed `run`: it says so, or was down for all of it.
     pub fn missed(&self, run: Run) -> bool {
         let at = run as i64;

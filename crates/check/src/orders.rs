@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use crate::facts::{Facts, SentOrder};
+use crate::facts::{Facts, SentOrder, StationFacts};
 use crate::{ClockReading, Report, Rule, Run, StationId, ToldOrder};
 
 /// An order as a result shows it.
@@ -95,7 +95,27 @@ fn untruth(
         ToldOrder::Withdrawn if kept_disk && carriers.iter().any(|&run| run as i64 > at.run) => {
             Some("a later run carried it")
         }
-        ToldOrder::Unknown if !was_lost && !looks_old => Some("its disk was sound"),
+        ToldOrder::Unknown if !was_lost && !looks_old => {
+            let was_away = |last| may_have_missed_receipts(facts, sender, last, at);
+            (!sent.last_run.is_some_and(was_away)).then_some("its disk was sound")
+        }
         _ => None,
     }
+}
+
+/// The book has room for only so many receipts. So a sender can miss one if it was away after a run that
+/// carried orders, and came back too late to offer its own again.
+fn may_have_missed_receipts(
+    facts: &Facts,
+    sender: &StationFacts,
+    last_run: Run,
+    at: ClockReading,
+) -> bool {
+    let commits = sender.outcomes.keys().filter(|&&it| sender.committed(it));
+    let mut left = 0;
+    commits.take_while(|&&it| it as i64 <= at.run).any(|&back| {
+        let away = std::mem::replace(&mut left, back)..back;
+        let mut runs = facts.decisions.range(away).filter(|it| it.0 + 1 < back);
+        back >= last_run && runs.any(|it| it.1.result["orders"].get(0).is_some())
+    })
 }

@@ -137,7 +137,11 @@ fn shares(facts: &Facts, by_run: &Joined, min_percent: f64) -> Progress {
         for (station, own) in owed(facts, run, joined) {
             commits.count(own.committed(run));
             if !may_be_recovering(facts, by_run, station, run) {
-                members.count(decision.is_some_and(|decision| decision.counts(station)));
+                let is_member = decision.is_some_and(|decision| decision.counts(station));
+                members.count(is_member);
+                if own.starts_since_commit(run) >= 3 {
+                    progress.after_third_starts.count(is_member);
+                }
             }
         }
         if !commits.reaches(min_percent) || !members.reaches(min_percent) {
@@ -152,15 +156,9 @@ fn shares(facts: &Facts, by_run: &Joined, min_percent: f64) -> Progress {
 }
 
 /// A rover that has lost a disk sits out until it has stayed joined for a whole run and committed it. A
-/// new season asks as much of every rover. A restart on a sound disk excuses nothing, unless it is
-/// the third with no commit between, since a claim has room to name only one earlier start.
+/// new season asks as much of every rover. A restart on a sound disk excuses nothing.
 fn may_be_recovering(facts: &Facts, joined: &Joined, station: StationId, run: Run) -> bool {
     let own = &facts.stations[&station];
-    let last_commit = own.outcomes.range(..run).rfind(|it| own.committed(*it.0));
-    let since = last_commit.map_or(i64::MIN, |it| *it.0 as i64);
-    if own.starts.range(since..run as i64).count() >= 3 {
-        return true;
-    }
     let old_season = facts.season_start(run).checked_sub(1).map(|it| it as i64);
     let restart = own.new_disks.range(..=run as i64).next_back().copied();
     let Some(restart) = restart.max(old_season) else {

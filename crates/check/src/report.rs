@@ -138,6 +138,8 @@ pub struct Progress {
     pub commits: Share,
     /// Memberships of those of them that were not recovering from a lost disk.
     pub members: Share,
+    /// Those of the memberships that follow three starts with no commit between. They are owed like any other.
+    pub after_third_starts: Share,
     /// The relays that were down for a whole committed run, and that its result names.
     pub relays_named: Share,
     /// The relays that were up and joined for a whole committed run, and that it does not name.
@@ -229,6 +231,10 @@ impl fmt::Display for Progress {
         let shares = |commits, members| format!("commits {commits}, members {members}");
         let owed = shares(self.commits, self.members);
         writeln!(f, "progress: {verdict}; {owed}")?;
+        if !self.after_third_starts.reaches(100.0) {
+            let share = self.after_third_starts;
+            writeln!(f, "  members after a third start with no commit: {share}")?;
+        }
         let (down, up, short) = (self.relays_named, self.relays_heard, &self.short_runs);
         if down.owed + up.owed > 0 {
             writeln!(f, "  relays told truly: down {down}, up {up}")?;

@@ -27,8 +27,10 @@ pub struct Failure {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Calm {
     pub commits: Share,
-    /// Memberships of rovers that were not recovering.
+    /// Memberships of rovers that were not recovering, but for the next.
     pub members: Share,
+    /// Those after three starts with no commit between. They are expected to fall short.
+    pub after_third_starts: Share,
     /// Relays that results did not call down.
     pub relays: Share,
     /// The first few seeds in which any fell short.
@@ -81,11 +83,14 @@ impl Sweep {
             Ok(verdict) => {
                 let failures = verdict.failures();
                 let it = verdict.report.progress;
-                let (commits, members, relays) = (it.commits, it.members, it.relays_heard);
                 let mut calm = Calm {
-                    commits,
-                    members,
-                    relays,
+                    commits: it.commits,
+                    members: Share {
+                        done: it.members.done - it.after_third_starts.done,
+                        owed: it.members.owed - it.after_third_starts.owed,
+                    },
+                    after_third_starts: it.after_third_starts,
+                    relays: it.relays_heard,
                     short_seeds: Vec::new(),
                 };
                 (calm.short_seeds).extend((!calm.suffices()).then_some(trial.seed));
@@ -120,6 +125,7 @@ impl Sweep {
             let total = self.progress.entry(design).or_default();
             total.commits += calm.commits;
             total.members += calm.members;
+            total.after_third_starts += calm.after_third_starts;
             total.relays += calm.relays;
             total.short_seeds.extend(calm.short_seeds);
             total.short_seeds.truncate(MAX_SHORT_SEEDS);
@@ -139,6 +145,10 @@ impl fmt::Display for Sweep {
         for (design, calm) in &self.progress {
             let shares = format!("commits {}, members {}", calm.commits, calm.members);
             writeln!(f, "after the faults, {design}: {shares}")?;
+            if !calm.after_third_starts.reaches(MIN_PROGRESS) {
+                let share = calm.after_third_starts;
+                writeln!(f, "  KNOWN FAILURE: members after a third start: {share}")?;
+            }
             if calm.relays.owed > 0 {
                 writeln!(f, "  relays heard of: {}", calm.relays)?;
             }

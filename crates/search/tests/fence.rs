@@ -1,6 +1,6 @@
 //! No run on the fence waits on one station, and none needs what a relay remembers.
 
-use quiet_mesh_core::{Change, StationId};
+use quiet_mesh_core::{Change, PhaseKind, StationId};
 use quiet_mesh_search::Action::{self, *};
 use quiet_mesh_search::{World, fenced, refit};
 
@@ -51,6 +51,23 @@ fn a_run_commits_whenever_its_root_dies() {
         assert_eq!(aborting(&mut world), [0; 0], "before block {block}");
         world.heal();
         assert!(world.play_calm_run());
+    }
+    world.assert_sound();
+}
+
+#[test]
+fn a_deputy_that_has_missed_the_entries_is_not_the_author() {
+    let mut world = world(0, 1);
+    let timing = world.sim().fleet().timing().clone();
+    let start_of = |kind| (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
+    for relay in world.relays().to_vec() {
+        world.play_to(start_of(PhaseKind::Gather).unwrap());
+        world.act(Deafen(vec![relay]));
+        world.play_to(start_of(PhaseKind::Offers).unwrap());
+        world.heal();
+        let run = world.play_run();
+        let decision = world.sim()[0].decision(run);
+        assert_eq!(decision.map(|it| it.excluded), Some(vec![]), "{relay}");
     }
     world.assert_sound();
 }

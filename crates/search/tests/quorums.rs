@@ -88,3 +88,21 @@ fn a_rover_that_restarts_before_its_first_run_has_lost_nothing() {
     world.act_all([0, 1, 2, 3, 4].map(Start));
     assert!(next_run_at(&mut world, 4).is_some());
 }
+
+/// With one rover dead no run counts all, so the search's judge must go by those that were added.
+#[test]
+fn a_quorum_of_the_old_roster_decides_nothing_once_the_added_rovers_have_come() {
+    let mut world: World = World::new(&clique(ROVERS.len()));
+    for actions in [
+        vec![NewEpoch(vec![5, 6, 7])],
+        vec![Crash(0), NewEpoch(vec![])],
+    ] {
+        world.act_all(actions);
+        let decisions = [(); 4].map(|()| next_run_at(&mut world, 4));
+        assert!(decisions[3].is_some());
+    }
+    world.act_all([5, 6, 7].map(Crash));
+    let decision = next_run_at(&mut world, 4);
+    world.assert_sound();
+    assert_eq!(decision, None);
+}

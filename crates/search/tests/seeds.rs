@@ -135,6 +135,13 @@ fn known_issue_an_input_that_an_old_image_could_not_save_is_sent_again() {
 }
 
 #[test]
+#[should_panic(expected = "members after a third start")]
+fn known_issue_rovers_are_members_after_storms_of_restarts() {
+    let sweep = Sweep::of::<MemoryStore>(trial(""), 0..30, || ());
+    assert!(!sweep.to_string().contains("KNOWN FAILURE"), "{sweep}");
+}
+
+#[test]
 fn the_daemons_store_keeps_them_through_torn_writes() {
     let sweep = Sweep::of::<TornStore>(trial("--stations 4 --own-entries"), 0..30, || ());
     assert_eq!(sweep.failed, 0, "{sweep}");

@@ -43,7 +43,9 @@ def is_true_of(record: Record, order: Line, answer: Line, carriers: list[int]) -
             has_receipt = any(has_shown_receipt(record, order["to"], it) for it in carriers)
             return answer["at"] >= last_run and (has_lost_it or not has_receipt)
         case "refused":
-            return answer["at"] >= last_run and (has_lost_it or not carriers)
+            changes = (it for it in record.changes if it["kind"] in ("stolen", "retire"))
+            is_gone = any(it["station"] == order["to"] and it["t"] < answer["t"] for it in changes)
+            return (is_gone or answer["at"] >= last_run) and (has_lost_it or not carriers)
     return has_lost_it
 
 

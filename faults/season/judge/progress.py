@@ -1,5 +1,7 @@
 """Rovers that no fault touches commit each run as members, whatever changes are under way."""
 
+import math
+
 from ...log import Line
 from ...verdict import Verdict
 from ..record import STORE_LOSSES, Record, epoch_of, id_of
@@ -37,10 +39,11 @@ def owed_in(record: Record, run: int) -> set[str]:
     if any(it["target"] == "fleet" for it in faults) or len(relays & unsound) > 1:
         return set()
     sound = {it for it in sound - unsound - relays if has_joined(record, it, run)}
-    quorum = 0
+    quorum = 1
     for it in record.of_type["status"]:
-        if run - 1 <= it["at"] <= run + 1 and it["machine"] in sound and it["last_commit"]:
-            quorum = max(quorum, it["quorum"], it["last_commit"]["voters"]["quorum"])
+        if run - 3 <= it["at"] <= run + 1 and it["machine"] in sound:
+            voters = it["last_commit"]["voters"] if it["last_commit"] else it
+            quorum = max(quorum, it["quorum"], voters["quorum"])
     recent = [it for it in record.commits if it < run][-3:]
     rosters = (set(record.roster(it).values()) for it in (*recent, run))
     return sound if all(len(it & sound) >= quorum for it in rosters) else set()
@@ -53,10 +56,22 @@ def hinders(record: Record, fault: Line, run: int) -> bool:
     has_lost_store = fault["kind"] in STORE_LOSSES
     if has_lost_store and fault["machine"] in record.roster(run).values():
         return not has_committed(record, fault["machine"], fault["until"], run)
-    # It catches up from the notice of its first whole run.
-    starts = (it["first_run"] for it in record.changes)
-    has_missed_epoch = any(fault["at"] < it < fault["until"] + 1 for it in starts)
-    return bool(run < fault["until"] + (has_lost_store or has_missed_epoch))
+    return bool(run < fault["until"] + has_lost_store) or lacks_epoch(record, fault, run)
+
+
+def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
+    """One that was away as an epoch began catches up from the notice of its next whole run."""
+    starts = (at for it in record.changes for at in (it["first_run"], it["began"]))
+    if not any(fault["at"] < it < fault["until"] + 1 for it in starts):
+        return False
+    later = range(math.ceil(fault["until"]), run)
+    own = [
+        it
+        for it in record.faults
+        if it["target"] == "fleet"
+        or (it["target"], it.get("machine")) == ("station", fault.get("machine"))
+    ]
+    return all(any(it["at"] < whole + 1 and whole < it["until"] for it in own) for whole in later)
 
 
 def has_joined(record: Record, machine: str, run: int) -> bool:

@@ -236,6 +236,16 @@ fn a_sender_is_told_the_truth_about_its_order() {
     let back = |to| missed(to).heal(Crash, 2).event(no_record.clone());
     let too_soon = sent(None).tell(Unknown).run(&[], 0);
     let expired = Story::new().order(None, Some(0)).run(&[], 0);
+    // The sender misses so many runs after the one that carries its order.
+    let away = |last_run, runs| {
+        let miss = |id, run| match id {
+            0 => abort(id, run),
+            _ => commit(id, run, &[], census(0, 3, 0)),
+        };
+        let carried = Story::new().order(None, last_run).carry(None);
+        let story = (0..runs).fold(carried, |story, _| story.play(miss));
+        story.run(&[], 0).tell(Unknown)
+    };
     let bad_disk = || sent(None).fault(Disk, 0);
     for (story, is_true) in [
         (missed(Some(1)).delivered(0, 0), true),
@@ -247,6 +257,10 @@ fn a_sender_is_told_the_truth_about_its_order() {
         (sent(None).fault(Rollback, 0).tell(Unknown), true),
         (bad_disk().fault(Crash, 0).tell(Unknown), true),
         (bad_disk().tell(Unknown), false),
+        (away(Some(1), 1), true),
+        (away(Some(1), 0), false),
+        (away(Some(9), 1), false),
+        (away(None, 1), false),
         (too_soon.fault(Rollback, 0), false),
         (sent(Some(1)).carry(None), false),
         (expired.carry(None), false),
@@ -329,10 +343,11 @@ fn progress_is_owed_to_the_joined() {
         1 => abort(id, run),
         _ => commit(id, run, &[1], census(0, 2, 0)),
     };
-    for (unseen, owed) in [(1, 3), (2, 2)] {
+    for unseen in 1..4 {
         let crash = |story: Story, run| story.play(away).joined(run, &[]).fault(Crash, 1);
-        let report = (1..=unseen).fold(restarted(), crash).run(&[], 0).report();
-        assert_eq!(report.progress.members.owed, 3 + owed);
+        let restless = || (1..=unseen).fold(restarted(), crash);
+        assert_eq!(restless().run(&[], 0).report().progress.members.owed, 6);
+        assert!(!restless().run(&[1], 0).report().passed);
     }
     let recovering = || Story::new().fault(Wipe, 1).run(&[1], 0);
     assert!(recovering().run(&[], 0).report().passed);
