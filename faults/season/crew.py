@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+import re
 import shutil
 from functools import partial
 from pathlib import Path
@@ -42,7 +43,8 @@ class Crew:
     def via(self, draw: random.Random) -> Machine | None:
         last = int(self.site.at) - 1
         sound = [it for it in self.site.rovers() if not it.fault and it.last_commit == last]
-        free = [it for it in sound if self.is_free(it.id) and it.answers]
+        leaving = self.draft and self.draft["station"]
+        free = [it for it in sound if self.is_free(it.id) and it.answers and it.id != leaving]
         if via := draw.choice(free) if free else None:
             # It alone has the change until it has passed it on.
             self.busy_until[via.id] = via.carries_until = self.site.at + 3
@@ -128,6 +130,9 @@ class Crew:
         line = ["fleet", kind, FLEET, *words, "--via", via.station.folder, "--share-air"]
         if told := await self.command(change, line, draw):
             await self.carry_out(change, told)
+            for errand in told["crew"]:
+                if rekey := re.search("To hand it over: quiet-mesh (.*)", errand):
+                    await self.command(change, [*rekey[1].split()], draw)
 
     async def provision(
         self,

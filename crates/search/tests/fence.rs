@@ -57,7 +57,9 @@ fn a_run_commits_whenever_its_root_dies() {
 
 #[test]
 fn a_deputy_that_has_missed_the_entries_is_not_the_author() {
-    let mut world = world(0, 1);
+    // On a shorter fence, every deputy hears each cell's entries from its listener.
+    let mut world: World = World::new(&fenced(ROVERS.into(), 0, 4000.0, 1));
+    assert!(world.play_calm_run());
     let timing = world.sim().fleet().timing().clone();
     let start_of = |kind| (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
     for relay in world.relays().to_vec() {

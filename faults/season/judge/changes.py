@@ -54,12 +54,15 @@ def judge_shutting_out(record: Record, change: Line, verdict: Verdict) -> None:
 
 def may_refuse(record: Record, refusal: Line) -> bool:
     """While an epoch waits for a run of the operator's choice, only `stolen` has to work. None has
-    to on the small side of a cut."""
+    to on the small side of a cut, and `replace` does not take the quorum off the air."""
     chosen = (
         it for it in record.of_type["changed"] if it["kind"] in ("season", "retire", "take-back")
     )
     is_waiting = any(it["t"] < refusal["t"] and refusal["at"] < it["first_run"] for it in chosen)
     is_cut_off = bool(record.faults_of("fleet", None, refusal["at"] - 1, refusal["at"]))
+    last = max(it for it in record.decisions if it + 1 <= refusal["at"])
+    if refusal["kind"] == "replace" and "every run will abort" in refusal["errors"]:
+        return bool(record.decisions[last].excluded)
     return is_cut_off or is_waiting and refusal["kind"] in ("add", "replace", "move")
 
 
