@@ -92,6 +92,7 @@ def arguments() -> Namespace:
     season.add_argument("--out", type=Path, required=True)
     season.add_argument("--runs", type=int, default=40, help="with faults and changes")
     season.add_argument("--courier", default="target/debug/examples/courier", help="in Rust")
+    season.add_argument("--min-progress", type=float, default=100, help="percent of what is owed")
     season.add_argument("--spare", nargs="*", default=[], help="kinds or targets of faults")
     command("season", "play a season from the broker to the result", season).add_argument(
         "seed", type=int

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from ..log import Line
 from .judge import judge
 from .judge.progress import owed_in
-from .record import CAMPS, Record, id_of
+from .record import Record, id_of
 
 # What was falsified, the rule that must break, and the false record's lines.
 Falsification = tuple[str, str, list[Line]]
@@ -241,12 +241,12 @@ class Forger:
             if not record.faults_of("station", it["station"], it["at"], it["at"]):
                 yield "a forgotten commit", "kept", self.adding(bare | {"status": "no-record"})
             if it["machine"] in owed_in(record, run):
-                own = [
-                    told
-                    for told in record.of_type["report"]
-                    if (told["machine"], told["run"]) == (it["machine"], run)
-                ]
-                yield "a lost run", "progress", self.changing(own.__contains__, status="aborted")
+                reports = [told for told in record.of_type["report"] if told["run"] == run]
+                yield (
+                    "a lost run",
+                    "progress",
+                    self.changing(reports.__contains__, status="aborted"),
+                )
         last = max(record.commits)
         yield (
             "commits that are undone",
@@ -261,14 +261,15 @@ class Forger:
 
     def of_the_broker(self) -> Iterator[Falsification]:
         (retained,) = self.record.last_words["retained"]
-        if CAMPS & self.record.roster(self.end["at"]).keys():
+        if self.record.settings["camps"] & self.record.roster(self.end["at"]).keys():
             topics = {name: it for name, it in retained["topics"].items() if it["run"] % 2}
             yield (
                 "runs that never reach the broker",
                 "published",
                 self.replacing(retained, topics=topics),
             )
-        for it in self.one("published", lambda it: it["topic"] == "result" and it["is_retained"]):
+        results = self.one("published", lambda it: it["topic"] == "result" and it["is_retained"])
+        for it in results if len(self.record.settings["camps"]) == 1 else ():
             old = it | {"message": {"station": it["message"]["station"], "run": 0}}
             yield "an old result that is retained", "retained", self.adding(it, old)
 

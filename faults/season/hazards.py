@@ -210,7 +210,7 @@ class Hazards:
             self.requests.full_disks -= kind == "full-disk"
 
         kind, notes = draw.choice(("full-disk", "wipe")), notes_of(CARELESS)
-        await self.play(fault(), until + 1, "notes", kind)
+        await self.play(fault(), until + 1, "notes", kind, station=CARELESS)
 
     async def strike_socket(self, draw: random.Random, _until: float) -> None:
         async def fault() -> Fault:

@@ -4,7 +4,7 @@ import json
 import random
 
 from ..log import Line
-from .record import BURST_FIELD, BY_BROKER, CAMPS
+from .record import BURST_FIELD, BY_BROKER
 from .requests import LOCAL, Request, Requests
 from .site import CARELESS, ROVERS, Site
 
@@ -24,7 +24,7 @@ class Load:
         for number in range(round(draw.expovariate(1 / REQUESTS_A_STEP))):
             self.send_one(f"{self.site.at - self.site.first_run:.2f}/{number}")
         if draw.random() < 0.02:
-            self.burst(draw.choice(CAMPS), draw.choice(BURSTS))
+            self.burst(draw.choice(self.site.camps), draw.choice(BURSTS))
         repeats, withdraws = draw.random() < 0.5, draw.random() < 0.15
         singles = [it for it in self.requests.all.values() if it.body.get("field") != BURST_FIELD]
         if repeats and singles:
@@ -37,7 +37,7 @@ class Load:
         site, draw = self.site, self.site.draw(key)
         rovers = sorted(it.id for it in site.rovers())
         (station,) = draw.choices(rovers, [self.busyness(it) for it in rovers])
-        way = draw.choice([*LOCAL, *(BY_BROKER + ("mqtt",)) * 2 * (station in CAMPS)])
+        way = draw.choice([*LOCAL, *(BY_BROKER + ("mqtt",)) * 2 * (station in self.site.camps)])
         own = [it for it in self.requests.all.values() if it.station == station]
         if sum(not it.is_over and it.body.get("field") != BURST_FIELD for it in own) >= MOST_OPEN:
             return
@@ -59,7 +59,7 @@ class Load:
 
     def busyness(self, station: int) -> float:
         share = random.Random(f"{self.site.seed} {station}").paretovariate(1.2)
-        return min(share, 8) + 3 * (station in (*CAMPS, CARELESS))
+        return min(share, 8) + 3 * (station in (*self.site.camps, CARELESS))
 
     def covers(self, own: list[Request], amount: int) -> bool:
         """Whether what this season is known to have counted covers one more correction."""

@@ -32,7 +32,10 @@ async def play(args: Namespace) -> None:
     if task := asyncio.current_task():
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     first_run = GPS_RUN + random.Random(args.seed).randrange(100_000)
-    site = Site(program, args.seed, first_run, is_fenced=args.seed % 4 != 0)
+    site = Site(program, args.seed, first_run)
+    site.note(
+        "season", seed=site.seed, rovers=ROVERS, camps=site.camps, min_progress=args.min_progress
+    )
     await provision(site)
     try:
         site.start()
@@ -67,7 +70,6 @@ async def provision(site: Site) -> None:
     settings.write_text(settings.read_text().replace('"census"', algorithms))
     unfenced = ["--unfenced"] * (not site.is_fenced)
     await run("provision", "scenario", "--out", FLEET, "--first-run", site.first_run, *unfenced)
-    site.note("season", seed=site.seed, rovers=ROVERS, is_fenced=site.is_fenced)
 
 
 class Season:

@@ -16,8 +16,6 @@ BY_BROKER = ("mqtt", "python-mqtt")
 # A rover loses both copies of its log, or its whole folder is put back.
 LOG_LOSSES = ("wipe-all", "image")
 STORE_LOSSES = ("wipe", "restore", *LOG_LOSSES)
-# The rovers that have a gateway.
-CAMPS = (1, 2)
 # Each input of a burst adds 1 to this tally.
 BURST_FIELD = "burst_tally"
 
@@ -35,6 +33,10 @@ class Record:
     @cached_property
     def of_type(self) -> dict[str, list[Line]]:
         return grouped(self.lines, "type")
+
+    @property
+    def settings(self) -> Line:
+        return self.of_type["season"][0]
 
     @cached_property
     def answers(self) -> dict[str, list[Line]]:
@@ -106,7 +108,7 @@ class Record:
 
     def roster(self, run: float) -> dict[int, str]:
         """The machine of each rover, by what the operator was told."""
-        roster = {it: f"{it}@0" for it in range(self.of_type["season"][0]["rovers"])}
+        roster = {it: f"{it}@0" for it in range(self.settings["rovers"])}
         for change in (it for it in self.changes if it["began"] <= run):
             roster.pop(change["station"], None)
             roster |= {id_of(it): it for it, is_rover in change["hardware"].items() if is_rover}

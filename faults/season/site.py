@@ -17,7 +17,6 @@ from ..log import Line, Log
 from ..nodes import HERE, Node, link
 from ..process import Process
 from ..station import Station
-from .record import CAMPS
 
 # No other process has this loopback address, and Linux hands out no port so low by itself.
 BROKER = socket.inet_ntoa((0x7F800000 | os.getpid()).to_bytes(4, "big")), 11883
@@ -55,9 +54,9 @@ class Machine:
 
 
 class Site:
-    def __init__(self, program: str, seed: int, first_run: int, is_fenced: bool) -> None:
+    def __init__(self, program: str, seed: int, first_run: int) -> None:
         self.program, self.seed, self.first_run = program, seed, first_run
-        self.is_fenced = is_fenced
+        self.is_fenced = seed % 4 != 0
         self.log = Log(Path("record.jsonl"))
         # Where the clock was last held, in runs. The deadline of run 7 is 8.0.
         self.at = float(first_run)
@@ -68,10 +67,12 @@ class Site:
         self.holders: dict[int, Machine] = {}
         self.retired: set[int] = set()
         self.season_from = first_run
+        # The rovers that have a gateway.
+        self.camps = (1, 2) if seed % 5 > 1 else (1,)
         # A key that every disk has lost is a new input. So where the clients' notes or the broker's
         # messages get lost, the rover keeps its log and its hardware.
         self.is_broker_forgetful = seed % 3 == 0
-        self.keep_logs = {CARELESS, *CAMPS * self.is_broker_forgetful}
+        self.keep_logs = {CARELESS, *self.camps * self.is_broker_forgetful}
         options = ["scenario", "--clock", "virtual", "--patience", str(LONGEST_WAIT_S // 10)]
         self.channel = Channel(program, Path("air"), options, Path("logs"))
         self.broker = Process("mosquitto", ["-c", "broker.conf"], Path("logs/broker.log"))
@@ -115,7 +116,7 @@ class Site:
         station = Station(self.program, folder, "air", Path(f"logs/{name}.log"))
         machine = Machine(name, station, station.id not in roster.get("relays", []))
         self.processes.append(station)
-        if station.id in CAMPS:
+        if station.id in self.camps:
             port = (await link([machine.uplink], BROKER[1], BROKER[0])).sockets[0].getsockname()[1]
             words = ["gateway", str(folder), "--state", str(home / "gateway")]
             words += ["--mqtt", f"{HERE}:{port}", "--listen", f"{HERE}:0"]

@@ -1,14 +1,15 @@
 """The broker has every run that a gateway's rover has committed, and retains the newest."""
 
 from ...verdict import Verdict
-from ..record import CAMPS, Record
+from ..record import Record
 
 
 def judge_broker(record: Record, verdict: Verdict) -> None:
+    camps = record.settings["camps"]
     (last,) = record.last_words["retained"]
     topics, roster = last["topics"], record.roster(last["at"])
     own = (it for it in record.of_type["report"] if it["machine"] == roster.get(it["station"]))
-    reports = {(it["station"], it["run"]): it for it in own if it["station"] in CAMPS}
+    reports = {(it["station"], it["run"]): it for it in own if it["station"] in camps}
     for (station, run), report in reports.items():
         if report["status"] == "committed":
             kept = topics.get(f"station/{station}/runs/{run}", {})
@@ -16,13 +17,18 @@ def judge_broker(record: Record, verdict: Verdict) -> None:
                 "run", 0
             )
             verdict.require(is_there, "published", station, run, "the broker lacks it")
-    # Two gateways race for the topic, so each is held to its own order.
-    newest: dict[int, int] = {}
+    # Two gateways race for the topic, and can only mend it afterwards.
+    if len(camps) == 1:
+        judge_order(record, verdict)
+
+
+def judge_order(record: Record, verdict: Verdict) -> None:
+    newest = 0
     for it in record.lines:
         if it["type"] == "subscribed":
-            newest = {}
+            newest = 0
         elif it["type"] == "published" and it["topic"] == "result" and it["is_retained"]:
             station, run = it["message"]["station"], it["message"]["run"]
-            is_newest = newest.get(station, run) <= run
+            is_newest = newest <= run
             verdict.require(is_newest, "retained", station, run, "took the place of a later run")
-            newest[station] = run
+            newest = run

@@ -10,7 +10,7 @@ SHUTS_OUT = ("stolen", "retire", "replace")
 
 
 def judge_changes(record: Record, verdict: Verdict) -> None:
-    verdict.figures["changes"] = len(record.of_type["changed"])
+    verdict.figures.update(it["kind"] for it in record.of_type["changed"])
     for run, members in record.members.items():
         decision, roster = record.decisions[run], record.roster(run)
         is_right = decision.result["count"] == len(members) and decision.excluded <= roster.keys()

@@ -28,7 +28,9 @@ def may_count(record: Record, request: Line, answer: Line) -> bool:
         return False
     if request["station"] not in record.members.get(run, [request["station"]]):
         return False
-    return request.get("add", 0) >= 0 or stays_in_season(record, request, record.season_of(run))
+    if request.get("add", 0) >= 0 or lacks_notes(record, request, answer):
+        return True
+    return stays_in_season(record, request, record.season_of(run))
 
 
 def stays_in_season(record: Record, correction: Line, season: int) -> bool:
@@ -56,9 +58,25 @@ def may_refuse(record: Record, request: Line, answer: Line) -> bool:
         )
         return any(it > request["t"] for it in ends) or bool(record.gaps(station, *span))
     seasons = (it for it in record.changes if it["kind"] == "season")
+    closing = (it for it in seasons if it["first_run"] - 1 <= answer["at"])
     return request["add"] < 0 and any(
-        request["at"] < it["began"] + 1 and it["first_run"] - 2 <= answer["at"] for it in seasons
+        may_predate(record, request, answer, it["began"]) for it in closing
     )
+
+
+def may_predate(record: Record, correction: Line, answer: Line, season: float) -> bool:
+    """Whether its client can have failed to show that it was first sent in that season."""
+    if answer["way"] in BY_BROKER:
+        own = f"station/{correction['station']}/runs/"
+        reports = (it for it in record.of_type["published"] if it["topic"].startswith(own))
+        return not any(
+            it["t"] < correction["t"] and it["message"]["run"] >= season for it in reports
+        )
+    return correction["at"] < season + 1 or lacks_notes(record, correction, answer)
+
+
+def lacks_notes(record: Record, request: Line, answer: Line) -> bool:
+    return bool(record.faults_of("notes", request["station"], request["at"], answer["at"]))
 
 
 def may_doubt(record: Record, request: Line, answer: Line) -> bool:

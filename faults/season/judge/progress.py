@@ -8,16 +8,19 @@ from ..record import STORE_LOSSES, Record, epoch_of, id_of
 
 
 def judge_progress(record: Record, verdict: Verdict) -> None:
-    began, ended = record.of_type["season"][0]["at"], record.of_type["closing"][-1]["at"]
+    began, ended = record.settings["at"], record.of_type["closing"][-1]["at"]
     # The clock starts within the fleet's first run.
-    for run in range(int(began) + 1, int(ended)):
-        owed = owed_in(record, run)
-        verdict.figures["owed runs"] += bool(owed)
-        for machine in owed:
-            has_committed = machine in record.commits.get(run, ())
-            is_member = id_of(machine) in record.members.get(run, ()) or run in record.season_starts
-            what = "is excluded" if has_committed else "did not commit"
-            verdict.require(has_committed and is_member, "progress", id_of(machine), run, what)
+    owed = [(run, it) for run in range(int(began) + 1, int(ended)) for it in owed_in(record, run)]
+    verdict.figures["owed commits"] = len(owed)
+    missed = []
+    for run, machine in owed:
+        if machine not in record.commits.get(run, ()):
+            missed.append((id_of(machine), run, "did not commit"))
+        elif id_of(machine) not in record.members.get(run, ()) and run not in record.season_starts:
+            missed.append((id_of(machine), run, "is excluded"))
+    is_enough = 100 * (len(owed) - len(missed)) >= record.settings["min_progress"] * len(owed)
+    for it in missed:
+        verdict.require(is_enough, "progress", *it)
     last = int(ended) - 1
     is_whole = record.members.get(last) == record.roster(last).keys()
     verdict.require(is_whole, "caught-up", None, last, "the last run lacks a rover")

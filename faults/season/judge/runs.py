@@ -7,9 +7,11 @@ from ..record import STORE_LOSSES, Record
 
 def judge_runs(record: Record, verdict: Verdict) -> None:
     verdict.figures["committed runs"] = len(record.commits)
+    started: dict[str, float] = {}
     for it in record.of_type["exit"]:
         # A gateway whose store fails stops, for its supervisor to start it again.
-        faults = record.faults_of("gateway", None, it["at"] - 1, it["at"])
+        faults = record.faults_of("gateway", None, started.get(it["process"], 0), it["at"])
+        started[it["process"]] = it["at"]
         full = {f"{fault['machine']}-gateway" for fault in faults if fault["kind"] == "full-disk"}
         verdict.require(it["process"] in full, "stays-up", None, it["at"], f"{it['process']} ended")
     for report, decision in record.tellings():
