@@ -27,3 +27,15 @@ Each flood is played in a fleet's first run, with a tenth of the frames lost. We
 | At the bend before it | 4 do not commit: the last 50 m | 3, 4, 5 |
 
 So the large loss is that of a first run alone. The small one lasts, and is at the far end from the centre, so the motion probably arrives there too late after its detour. Neither is fixed.
+
+## The model
+
+Its deep cases on the fence strike only before seven kinds of block, with the relays in two parties. We played three of them before every block and with three parties, on a loaded machine.
+
+| Case | Result |
+|---|---|
+| A cut and a restart | 1,202,682 states in 22 minutes, with no breach. It is kept as `slow_…`, outside CI |
+| The same, and deputies that sleep | Stopped after 45 minutes and 15 GB, with no breach so far |
+| Two cuts and a copy | Stopped after 45 minutes and 8 GB, likewise |
+
+So the model is still less strict than 0.7.0's, whose fence had three relays. That one also had to reach an abstention, which was a second attempt at a motion. Today's timetable has only one attempt.

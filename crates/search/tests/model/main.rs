@@ -125,3 +125,8 @@ cases! {
     deep_recovery_with_a_stalled_disk: RECOVERY { stalls: 1 }
     deep_recovery_over_three_runs: RECOVERY { runs: 3 }
 }
+
+cases! {
+    #[ignore = "takes over 20 minutes"]
+    slow_fence_with_a_cut_and_a_restart_before_any_block: FENCE { restarts: 1 }
+}
