@@ -237,6 +237,8 @@ class Forger:
                 "write-once",
                 self.adding(bare | {"status": "aborted"}),
             )
+            skip = bare | {"type": "skipped", "runs": [run]}
+            yield "an outcome of a number that was skipped", "on-time", self.adding(skip)
             yield "an outcome before its deadline", "on-time", self.replacing(it, at=run + 0.5)
             if not record.faults_of("station", it["station"], it["at"], it["at"]):
                 yield "a forgotten commit", "kept", self.adding(bare | {"status": "no-record"})

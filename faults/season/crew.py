@@ -15,6 +15,7 @@ FLEET = Path("operator/fleet")
 CHANGES = ("add", "replace", "replace", "stolen", "stolen", "move", "season", "retire", "draft")
 MOST_ROVERS, MOST_RETIRED = 14, 2
 FLOOR_M = 200
+PERIODS_S = (300, 600, 1200)
 
 
 class Crew:
@@ -36,12 +37,14 @@ class Crew:
                 del kinds[1:]
             draws = [self.site.draw(f"change {it}") for it in range(len(kinds))]
             await asyncio.gather(*map(self.change, kinds, draws))
+        elif draw.random() < 0.012:
+            await self.change("period", draw)
 
     def is_free(self, station: int) -> bool:
         return self.busy_until.get(station, 0) <= self.site.at
 
     def via(self, draw: random.Random) -> Machine | None:
-        last = int(self.site.at) - 1
+        last = self.site.last_run
         sound = [it for it in self.site.rovers() if not it.fault and it.last_commit == last]
         leaving = self.draft and self.draft["station"]
         free = [it for it in sound if self.is_free(it.id) and it.answers and it.id != leaving]
@@ -81,7 +84,7 @@ class Crew:
                 end = FLOOR_M + draw.choice((0, 60, 120))
                 file.write_text(f"line,x_m,y_m,width_m\n0,0,0,100\n0,{end},0,100\n")
                 await self.fleet(kind, None, ["--ground", str(file)], via, draw)
-            case "season":
+            case "season" | "period":
                 await self.provision(kind, None, draw.randrange(4, 7), via, draw)
             case "draft" if rovers := [it.id for it in present if it.is_rover]:
                 station = draw.choice((None, draw.choice(rovers)))
@@ -117,6 +120,8 @@ class Crew:
             site.note("command", change=change["change"], line=line, code=code, errors=errors)
             if code == 0:
                 return dict(json.loads(out))
+            if "--share-air" in errors and "--share-air" not in words:
+                return await self.command(change, [*words[:2], "--share-air", *words[2:]], draw)
             # `provision` refuses to repeat what it has finished.
             if words[0] == "provision" and (whole := Path(f"{words[-1]}/roster.json")).exists():
                 return dict(json.loads(whole.read_text()))
@@ -127,7 +132,7 @@ class Crew:
         self, kind: str, station: int | None, words: list[str], via: Machine, draw: random.Random
     ) -> None:
         change = self.begin(kind, station, via)
-        line = ["fleet", kind, FLEET, *words, "--via", via.station.folder, "--share-air"]
+        line = ["fleet", kind, FLEET, *words, "--via", via.station.folder]
         if told := await self.command(change, line, draw):
             await self.carry_out(change, told)
             for errand in told["crew"]:
@@ -149,8 +154,13 @@ class Crew:
         first_run = max(self.site.next_run, self.last_first_run) + runs_ahead
         first_run += 3 * (not self.site.is_fenced)
         what = {"season": ["--new-season"], "retire": ["--retire", f"id:{station}"]}.get(kind, [])
-        words = ["provision", after / "scenario", *what, "--after", after, "--over-the-air"]
-        words += ["--via", via.station.folder, "--share-air", "--first-run", first_run]
+        scenario = after / "scenario"
+        if kind == "period":
+            scenario = shutil.copytree(scenario, Path(f"scenario-{change['change']}"))
+            settings, period = scenario / "scenario.toml", f"period_s = {draw.choice(PERIODS_S)}"
+            settings.write_text(re.sub(r"period_s = \d+", period, settings.read_text()))
+        words = ["provision", scenario, *what, "--after", after, "--over-the-air"]
+        words += ["--via", via.station.folder, "--first-run", first_run]
         if await self.command(change, [*words, "--out", out], draw):
             rekey = ["rekey", via.station.folder, "--from", out]
             if told := await self.command(change, rekey, draw):

@@ -49,7 +49,7 @@ class Hazards:
             await anext(fault, None)
             self.site.note("healed", since=began["t"])
 
-        if kind not in self.spared:
+        if not {kind, f"{target}-{kind}"} & set(self.spared):
             began = self.site.note("fault", target=target, kind=kind, **on)
             await anext(fault)
             self.site.later(until, heal)
@@ -57,7 +57,7 @@ class Hazards:
     async def strike_rover(self, draw: random.Random, until: float) -> None:
         site, kind = self.site, draw.choice(OF_ROVERS)
         # Most faults find a rover that has requests under way.
-        recent = [it.station for it in list(self.requests.all.values())[-4:]]
+        recent = site.busy_rovers[-4:]
         machine = site.holders[draw.choice([*recent, draw.choice(site.rovers()).id])]
         if kind in LOG_LOSSES:
             last_commit = max(it.last_commit for it in site.machines)

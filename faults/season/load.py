@@ -37,6 +37,7 @@ class Load:
         site, draw = self.site, self.site.draw(key)
         rovers = sorted(it.id for it in site.rovers())
         (station,) = draw.choices(rovers, [self.busyness(it) for it in rovers])
+        site.busy_rovers.append(station)
         way = draw.choice([*LOCAL, *(BY_BROKER + ("mqtt",)) * 2 * (station in self.site.camps)])
         own = [it for it in self.requests.all.values() if it.station == station]
         if sum(not it.is_over and it.body.get("field") != BURST_FIELD for it in own) >= MOST_OPEN:

@@ -23,7 +23,7 @@ class Readers:
             if it.process and (code := it.process.poll()) is not None:
                 site.note("exit", process=it.stderr.stem, code=code)
                 it.start()
-        first = max(site.first_run, site.next_run - RUNS_REREAD)
+        first = max(site.first_run, site.last_run - RUNS_REREAD)
         await asyncio.gather(*(self.read(it, first) for it in site.machines if it.answers))
 
     async def read(self, machine: Machine, first: int) -> None:
@@ -34,7 +34,7 @@ class Readers:
         self.site.note("status", machine=machine.name, station=machine.id, **told)
 
     async def read_runs(self, machine: Machine, first: int) -> None:
-        site, station, last = self.site, machine.station, self.site.next_run - 1
+        site, station, last = self.site, machine.station, self.site.last_run
         about = {"machine": machine.name, "station": machine.id}
         status = await station.insist("/v1/status")
         if status["radio"] == "attached" and not status["silent"] and not machine.fault:

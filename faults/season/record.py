@@ -1,6 +1,7 @@
 """A season's record: what clients and the operator sent and were told, and the faults."""
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -18,6 +19,7 @@ LOG_LOSSES = ("wipe-all", "image")
 STORE_LOSSES = ("wipe", "restore", *LOG_LOSSES)
 # Each input of a burst adds 1 to this tally.
 BURST_FIELD = "burst_tally"
+REMADE = re.compile(r"cancels epoch (\d+), so it is made again.*? as epoch-(\d+) from run (\d+)")
 
 
 @dataclass
@@ -64,6 +66,10 @@ class Record:
         return dict(sorted({report["run"]: it for report, it in self.tellings()}.items()))
 
     @cached_property
+    def skipped(self) -> set[int]:
+        return {run for it in self.of_type["skipped"] for run in it["runs"]}
+
+    @cached_property
     def commits(self) -> dict[int, set[str]]:
         """The machines that committed each run."""
         commits = defaultdict(set)
@@ -97,7 +103,13 @@ class Record:
     @cached_property
     def changes(self) -> list[Line]:
         """Those that were not taken back, in order. `began` is the first commit that had each."""
-        told = sorted(self.of_type["changed"], key=lambda it: it["epoch"])
+        told = sorted(map(dict, self.of_type["changed"]), key=lambda it: it["epoch"])
+        # A theft makes the waiting epochs again, and their runs may then have other numbers.
+        for old, new, first_run in (
+            it for line in told for it in REMADE.findall(str(line.get("crew")))
+        ):
+            for it in (it for it in told if it.get("remade_as", it["epoch"]) == int(old)):
+                it.update(remade_as=int(new), first_run=int(first_run))
         taken_back = {it.get("of") for it in told}
 
         def began(change: Line) -> float:

@@ -60,11 +60,14 @@ class Site:
         self.log = Log(Path("record.jsonl"))
         # Where the clock was last held, in runs. The deadline of run 7 is 8.0.
         self.at = float(first_run)
+        self.last_run = first_run - 1
         self.stepped = asyncio.Event()
         self.errands: list[tuple[float, Callable[[], Awaitable[None]]]] = []
         # The hardware that is in the field, and for each id the one that its clients use.
         self.machines: list[Machine] = []
         self.holders: dict[int, Machine] = {}
+        # The rover of each request, in order.
+        self.busy_rovers: list[int] = []
         self.retired: set[int] = set()
         self.season_from = first_run
         # The rovers that have a gateway.
@@ -186,6 +189,12 @@ class Site:
         self.channel.ask({"hold-at": moment})
         wait = {"wait-until": {"time": moment, "timeout_ms": LONGEST_WAIT_S * 1000}}
         assert await asyncio.to_thread(self.channel.ask, wait) == "done", "the clock stands"
-        self.at = at
+        self.at, self.last_run = at, self.last_run if at % 1 else run
+        # At a change of the period, a deadline becomes that of the last number to be skipped.
+        if (last := (await asyncio.to_thread(self.channel.sample))["run"]) > run:
+            self.at = last + 1.0
+            self.note("skipped", runs=list(range(int(at), last + 1)))
+            if at % 1:
+                await self.play_to(self.at + at % 1)
         self.stepped.set()
         self.stepped.clear()

@@ -6,6 +6,7 @@ from ...log import Line
 from ...verdict import Verdict
 from ..record import Record, epoch_of, id_of
 
+BY_PROVISION = ("season", "retire", "period", "take-back")
 SHUTS_OUT = ("stolen", "retire", "replace")
 
 
@@ -34,9 +35,13 @@ def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
     """It is late only if the station that was given it could not pass it on."""
     first_run, via = change["first_run"], id_of(change["via"])
     late = [it for it in record.epochs if first_run <= it < change["began"]]
-    faults = record.faults_of("station", via, change["at"], first_run)
-    faults += record.faults_of("fleet", None, change["at"], first_run)
-    verdict.require(not late or bool(faults), "in-force", via, first_run, f"late: {change}")
+    is_in_time = not late or was_hindered(record, change["via"], change["at"], first_run)
+    verdict.require(is_in_time, "in-force", via, first_run, f"late: {change}")
+
+
+def was_hindered(record: Record, via: str, since: float, until: float) -> bool:
+    own = record.faults_of("station", id_of(via), since, until)
+    return bool(own or record.faults_of("fleet", None, since, until))
 
 
 def judge_shutting_out(record: Record, change: Line, verdict: Verdict) -> None:
@@ -54,12 +59,10 @@ def judge_shutting_out(record: Record, change: Line, verdict: Verdict) -> None:
 
 def may_refuse(record: Record, refusal: Line) -> bool:
     """While an epoch waits for a run of the operator's choice, only `stolen` has to work. None has
-    to on the small side of a cut, and `replace` does not take the quorum off the air."""
-    chosen = (
-        it for it in record.of_type["changed"] if it["kind"] in ("season", "retire", "take-back")
-    )
+    to via a station that was just cut off, and `replace` does not take the quorum off the air."""
+    chosen = (it for it in record.of_type["changed"] if it["kind"] in BY_PROVISION)
     is_waiting = any(it["t"] < refusal["t"] and refusal["at"] < it["first_run"] for it in chosen)
-    is_cut_off = bool(record.faults_of("fleet", None, refusal["at"] - 1, refusal["at"]))
+    is_cut_off = was_hindered(record, refusal["via"], refusal["at"] - 1, refusal["at"])
     last = max(it for it in record.decisions if it + 1 <= refusal["at"])
     if refusal["kind"] == "replace" and "every run will abort" in refusal["errors"]:
         return bool(record.decisions[last].excluded)

@@ -10,7 +10,8 @@ from ..record import STORE_LOSSES, Record, epoch_of, id_of
 def judge_progress(record: Record, verdict: Verdict) -> None:
     began, ended = record.settings["at"], record.of_type["closing"][-1]["at"]
     # The clock starts within the fleet's first run.
-    owed = [(run, it) for run in range(int(began) + 1, int(ended)) for it in owed_in(record, run)]
+    runs = (it for it in range(int(began) + 1, int(ended)) if it not in record.skipped)
+    owed = [(run, it) for run in runs for it in owed_in(record, run)]
     verdict.figures["owed commits"] = len(owed)
     missed = []
     for run, machine in owed:

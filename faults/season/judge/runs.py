@@ -44,6 +44,7 @@ def judge_outcomes(record: Record, verdict: Verdict) -> None:
         station, run, status = it["station"], it["run"], it["status"]
         if status in ("committed", "aborted"):
             verdict.require(run + 1 <= it["at"], "on-time", station, run, "told before its end")
+            verdict.require(run not in record.skipped, "on-time", station, run, "is no run")
             first[it["machine"], run] = earlier = first.get((it["machine"], run), it)
             verdict.require(earlier["status"] == status, "write-once", station, run, status)
         elif (told := first.get((it["machine"], run))) and told["status"] == "committed":
