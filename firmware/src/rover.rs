@@ -6,8 +6,8 @@ use alloc::vec::Vec;
 
 use quiet_mesh_core::chain::in_force;
 use quiet_mesh_core::{
-    Boot, Catalog, Courier, Fix, Fleet, Host, Node, Pieces, Plan, Planning, Run, Slot, Store,
-    SyncWords, Time, Timing, abridge, erasing_stack, first_write,
+    Boot, Catalog, ClockProof, Courier, Fix, Fleet, Host, Node, Pieces, Plan, Planning, Run,
+    RunTimes, Slot, Store, SyncWords, Time, Timing, abridge, erasing_stack, first_write,
 };
 
 use crate::epochs::Identity;
@@ -26,6 +26,9 @@ pub struct Rover<F: Nor> {
     fleet: Arc<Fleet>,
     /// It only listens, for the notice of an epoch that was missed.
     courier: Courier,
+    proof: ClockProof,
+    /// The run of the clock's last reading.
+    last_read: Option<Run>,
     catalog: Catalog,
     pub(crate) random: fn() -> u64,
 }
@@ -45,6 +48,8 @@ impl<F: Nor> Rover<F> {
             vault.save(&identity)?;
         }
         let mut rover = Rover {
+            proof: ClockProof::new(keys.run(), None),
+            last_read: None,
             node: erasing_stack(|| {
                 Node::boot(fleet.clone(), identity.id, keys, boot, &store).map(Box::new)
             })?,
@@ -95,9 +100,9 @@ impl<F: Nor> Rover<F> {
         for bytes in self.node.take_announcements().into_iter().chain(noticed) {
             has_news |= (self.identity.take(bytes, &self.store, &self.catalog)).is_some();
         }
-        // The fleet's word proves the time. A wrong clock must cost no key.
-        let (proven, held) = (self.node.heard_run(), &mut self.identity.held[0]);
-        if let Some((keys, run)) = held.keys.as_mut().zip(proven) {
+        // The fleet's word proves the time too.
+        let run = self.proof.sure_run.max(self.node.heard_run().unwrap_or(0));
+        if let Some(keys) = &mut self.identity.held[0].keys {
             has_news |= keys.run() < run && keys.advance_to(run.min(self.node.keys().run()));
         }
         if has_news {
@@ -118,10 +123,25 @@ impl<F: Nor> Rover<F> {
         let due = in_force(held.iter().map(|it| &it.link), ns);
         let place = (held.iter().position(|it| Some(&it.link) == due)).unwrap_or(0);
         self.is_shut_out = held[place].keys.is_none();
-        let Some(keys) = held[place].keys.as_ref().filter(|_| place > 0).cloned() else {
+        let Some(mut keys) = held[place].keys.as_ref().filter(|_| place > 0).cloned() else {
             return Ok(false);
         };
         let run = start.run_at(&held[1].link.start).saturating_sub(1);
+        // The vault has room for one ratchet, so an epoch gets that only as it begins.
+        if let Some(ratchet) = held[0].keys.as_ref().and_then(|it| it.ratchet()) {
+            let (shift_ns, period_ns) = (held[place].shift_ns, held[place].link.start.period_ns);
+            keys.take_ratchet(
+                ratchet,
+                RunTimes {
+                    shift_ns,
+                    period_ns,
+                },
+                true,
+            );
+            self.identity.held[place].keys = Some(keys.clone());
+        }
+        // The new epoch may count its runs in another way.
+        (self.proof, self.last_read) = (ClockProof::new(keys.run(), None), None);
         let slot = timing.slots_per_run;
         self.node.end_epoch(Time::At { run, slot });
         self.save();
@@ -151,6 +171,12 @@ impl<F: Nor> Host for Rover<F> {
             Time::BeforeFirstRun => timing.slots_per_run,
         };
         let is_silent = timing.frame_len_at(slot) == 0;
+        if let Some(run) = now.run() {
+            match self.last_read.replace(run) {
+                Some(last) if last > run => self.proof.unproven = None,
+                last => self.proof.follow(last, run, false),
+            }
+        }
         if slot == timing.slots_per_run {
             self.end_run().expect("the keys are saved");
         }

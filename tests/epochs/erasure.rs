@@ -11,6 +11,7 @@ use quiet_mesh_station::Roster;
 use quiet_mesh_testing::wait_until;
 use serde_json::json;
 
+use crate::field::in_the_field;
 use crate::fleet::{Fleet, ROVERS};
 
 type Key = [u8; 32];
@@ -221,6 +222,70 @@ fn a_rover_out_of_reach_that_sleeps_between_runs_proves_its_clock_as_one_that_st
     assert_eq!(keys_run(&fleet, 1), 0);
     wake_for(&mut fleet, 1, &[10]);
     wait_until(|| keys_run(&fleet, 1) == 10);
+}
+
+#[test]
+fn a_rover_out_of_reach_that_sleeps_through_runs_keeps_no_key_from_before_its_last_sleep() {
+    let mut fleet = Fleet::counted_fence();
+    fleet.run("steer air cut 1");
+    wake_for(&mut fleet, 1, &[4, 7, 12]);
+    wait_until(|| keys_run(&fleet, 1) == 7);
+    wake_for(&mut fleet, 1, &[15]);
+    wait_until(|| keys_run(&fleet, 1) == 12);
+}
+
+pub fn keys_of(fleet: &Fleet, id: usize, epoch: u32) -> Keys {
+    let file = format!("fleet/station-{id}/identity/epoch-{epoch}/keys");
+    postcard::from_bytes(&fs::read(fleet.dir().join(file)).unwrap()).unwrap()
+}
+
+#[test]
+fn a_rover_that_has_missed_an_epoch_opens_none_of_its_runs_from_before_its_capture() {
+    let mut fleet = Fleet::huddled();
+    fleet.run("steer air cut 1");
+    fleet.make("next", "fleet", 6, "--over-the-air");
+    fleet.give([0], "next");
+    let announced = keys_of(&fleet, 0, 1);
+    fleet.play(1..=9);
+    wait_until(|| keys_run(&fleet, 1) == 9);
+    // The disk's thread answers once it has done the rest of its work.
+    fleet.client(1).reload().unwrap();
+    fleet.stations.remove(&1);
+    fleet.run("rekey fleet/station-1 --catch-up --from next/announcement");
+    let captured = keys_of(&fleet, 1, 1);
+    assert_eq!(captured.run(), 9);
+
+    // A thief's own program takes the chains as they were announced, and the rest from the rover.
+    let mut forged = json!(announced);
+    forged["lasting"] = json!(captured)["lasting"].take();
+    let forged: Keys = serde_json::from_value(forged).unwrap();
+    let played = fleet.roster("next").fleet(&Catalog::default()).unwrap();
+    let opens = |run| {
+        let mut keys = forged.clone();
+        keys.advance_to(run);
+        let seal = Seal::new(&played, &keys).unwrap();
+        (fleet.tap(run).iter_mut()).any(|(slot, _, frame)| seal.open(*slot, frame).is_some())
+    };
+    assert_eq!(Vec::from_iter((6..=9).filter(|&run| opens(run))), [9]);
+}
+
+#[test]
+fn the_ratchet_of_an_epoch_by_hand_moves_on_while_that_waits() {
+    let fleet = Fleet::huddled();
+    fleet.make("hand", "fleet", 500, "");
+    fleet.give([0], "hand");
+    fleet.play(1..=3);
+    wait_until(|| json!(keys_of(&fleet, 0, 1))["lasting"]["Timed"]["ratchet"]["second"] == 1800);
+}
+
+#[test]
+fn an_epoch_that_a_station_could_not_pass_on_keeps_no_old_keys_while_it_waits() {
+    let fleet = in_the_field();
+    fleet.change("stolen fleet 3");
+    fleet.run("steer air cut 0");
+    fleet.play(2..=8);
+    assert_eq!(fleet.status(0)["epoch"], 0);
+    wait_until(|| keys_of(&fleet, 0, 1).run() == 8);
 }
 
 #[test]

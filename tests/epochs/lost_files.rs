@@ -95,3 +95,21 @@ fn a_stopped_relay_that_has_lost_its_card_takes_no_other_station_s_folder() {
     }
     fleet.give([ROVERS], &format!("next/station-{ROVERS}"));
 }
+
+/// One rover is off, so the fleet cannot wait for all.
+#[test]
+fn rovers_that_got_an_epoch_while_stopped_count_in_it_though_their_stores_are_lost() {
+    let mut fleet = Fleet::counted_fence();
+    fleet.play(1..=2);
+    (0..8).for_each(|id| drop(fleet.result(id, 2)));
+    fleet.make("next", "fleet", 3, "");
+    let all = 0..fleet.stations.len();
+    (3..8).for_each(|id| drop(fleet.stations.remove(&id)));
+    fleet.give(all, "next");
+    fleet.await_all_in(1);
+    for id in 3..7 {
+        fleet.erase(&format!("fleet/station-{id}/state"));
+        fleet.start_station(id);
+    }
+    fleet.play_until(3..7, |run| fleet.result(0, run)["count"] == 7);
+}

@@ -142,3 +142,18 @@ fn two_epochs_in_a_row_shut_out_both_rovers_for_good() {
         assert_refused(fleet.dir(), &line, "retired or replaced");
     }
 }
+
+#[test]
+fn a_rover_that_is_to_be_shut_out_calls_no_later_announcement_damaged() {
+    let fleet = crate::field::in_the_field();
+    fleet.make("without", "fleet", 500, "--over-the-air --retire 3");
+    fleet.give([0], "without");
+    fleet.play(2..=4);
+    fleet.make("later", "without", 600, "--over-the-air");
+    fleet.give([0], "later");
+    for run in 5..=10 {
+        fleet.play_through(run);
+        fleet.client(3).reload().unwrap();
+        assert!(!fleet.alarms(3).contains("damaged"));
+    }
+}

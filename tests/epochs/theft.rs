@@ -51,7 +51,7 @@ fn assert_blind(fleet: &Fleet, run: u64, epoch: u32) {
     let result = fleet.result(7, run);
     assert_eq!(result["sum"], TALLIES.map(u64::from).iter().sum::<u64>());
     assert_eq!(result["orders"][0]["text"], ORDER, "run {run}");
-    let lasting = &serde_json::json!(keys(fleet, 7, epoch))["lasting"]["Rover"];
+    let lasting = &serde_json::json!(keys(fleet, 7, epoch))["lasting"]["TimedRover"];
     let rovers_keys =
         ["rows", "map"].map(|it| serde_json::from_value(lasting[it].clone()).unwrap());
     for &id in fleet.stations.keys().filter(|&&id| id >= 7) {

@@ -12,6 +12,11 @@ use crate::fleet::{Fleet, ROVERS};
 impl Fleet {
     /// Has rover 3 begin `epoch` on a channel that is at run 900, do `act`, and go back to its own.
     fn mislead(&mut self, epoch: u32, act: impl FnOnce(&Self)) {
+        self.leave_misled(epoch, act);
+        self.move_rover_to("air");
+    }
+
+    fn leave_misled(&mut self, epoch: u32, act: impl FnOnce(&Self)) {
         let slot = self.status(0)["slots_per_run"].as_u64().unwrap();
         let mark = json!({"version": 1, "resume_at": Time::At { run: 900, slot }});
         fs::create_dir(self.dir().join("wrong-air")).unwrap();
@@ -21,7 +26,7 @@ impl Fleet {
         self.move_rover_to("wrong-air");
         self.await_epoch(3, epoch);
         act(self);
-        self.move_rover_to("air");
+        self.stations.remove(&3);
     }
 
     fn move_rover_to(&mut self, channel: &str) {
@@ -94,4 +99,19 @@ fn a_rover_returns_to_the_middle_one_of_three_calendars_and_erases_the_first() {
         fleet.play_until(6..10, |run| fleet.result(0, run)["count"] == ROVERS);
         wait_until(|| !fleet.has("fleet/station-3/identity/epoch-0"));
     }
+}
+
+#[test]
+fn a_rover_that_has_erased_its_keys_on_a_wrong_clock_comes_back_with_an_announced_epoch() {
+    let mut fleet = Fleet::huddled();
+    fleet.leave_misled(0, |fleet| {
+        fleet.run("steer wrong-air hold 903 --wait");
+        wait_until(|| crate::erasure::keys_of(fleet, 3, 0).run() == 903);
+    });
+    fleet.switch_on(3);
+    fleet.announce(6, "");
+    fleet.give([3], "next --catch-up");
+    fleet.play(1..=5);
+    assert_eq!(fleet.result(0, 5)["count"], ROVERS - 1);
+    fleet.play_until(6..12, |run| fleet.result(0, run)["count"] == ROVERS);
 }

@@ -33,6 +33,7 @@ pub use algorithms::{
     Algorithm, Catalog, CatalogError, Census, Field, FieldKind, MAX_FIELDS, MAX_STATE_LEN, Member,
     RunContext, Stateful,
 };
+pub use basics::clock_proof::{ClockProof, ClockStep, RUNS_OF_PROOF};
 pub use basics::numbering::{Numbering, RunCount};
 pub use basics::origin::{FarFromOrigin, Origin};
 pub use basics::place::{FULL_RANGE, Place};
@@ -45,8 +46,9 @@ pub use carrier::report::{RunReport, Stall};
 pub use chain::{Allowance, quorum_of};
 pub use crypto::broadcast::{Broadcast, Fork, KeyTree, LEAVES, Leaf, PathKeys};
 pub use crypto::keys::{
-    Keys, MAX_RUN_JUMP, erase_stack, erasing_stack, insecure_secret, operator_secret,
+    Keys, MAX_RUN_JUMP, RunTimes, erase_stack, erasing_stack, insecure_secret, operator_secret,
 };
+pub use crypto::ratchet::Ratchet;
 pub use crypto::readers::Readers;
 pub use crypto::seal::Seal;
 pub use crypto::secrets::Secrets;

@@ -1,5 +1,6 @@
 //! The terms that every other part uses: stations, places and time.
 
+pub(crate) mod clock_proof;
 pub(crate) mod numbering;
 pub(crate) mod origin;
 pub(crate) mod place;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::basics::IS_SMALL;
-use crate::{Fleet, Run, Square, StationId};
+use crate::{Fleet, Ratchet, Run, Square, StationId};
 
 /// The most runs that keys move forward at once: 19 years of 10-minute periods. A clock that
 /// jumps further is wrong, and following it would take the station off the air for good.
@@ -38,12 +38,112 @@ impl Key {
 
 /// A station's keys for one run, from which every later run's follow and no earlier run's.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredKeys", into = "StoredKeys")]
 pub struct Keys {
     run: Run,
     /// Boxed, since a move leaves a copy behind that nothing erases.
     schedule: Box<Key>,
     seal: Option<Box<Key>>,
     lasting: Lasting,
+    timed: Option<Box<Timed>>,
+}
+
+/// When an epoch's runs start.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunTimes {
+    /// When run 0 does, or would have.
+    pub shift_ns: i64,
+    /// The length of a period.
+    pub period_ns: u64,
+}
+
+impl RunTimes {
+    /// When `run` starts.
+    pub fn ns_of(self, run: Run) -> i128 {
+        i128::from(self.shift_ns) + i128::from(run) * i128::from(self.period_ns)
+    }
+
+    /// The last run that has started by `ns`.
+    fn run_at(self, ns: i128) -> Run {
+        ((ns - i128::from(self.shift_ns)).max(0) / i128::from(self.period_ns)) as Run
+    }
+}
+
+/// A ratchet that moves on with the runs.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Timed {
+    ratchet: Ratchet,
+    times: RunTimes,
+    /// Whether the runs' keys depend on it. An epoch that went by hand only keeps it for those to come.
+    is_announced: bool,
+}
+
+/// Keys with no ratchet are stored as releases up to 0.11.0 stored all.
+#[derive(Serialize, Deserialize)]
+struct StoredKeys {
+    run: Run,
+    schedule: Box<Key>,
+    seal: Option<Box<Key>>,
+    lasting: StoredRest,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredRest {
+    None,
+    Rover {
+        rows: Box<Key>,
+        map: Box<Key>,
+    },
+    Relay(Vec<(Square, Box<Key>)>),
+    Timed(Box<Timed>),
+    TimedRover {
+        rows: Box<Key>,
+        map: Box<Key>,
+        timed: Box<Timed>,
+    },
+    TimedRelay(Vec<(Square, Box<Key>)>, Box<Timed>),
+}
+
+impl From<Keys> for StoredKeys {
+    fn from(it: Keys) -> Self {
+        StoredKeys {
+            run: it.run,
+            schedule: it.schedule,
+            seal: it.seal,
+            lasting: match (it.lasting, it.timed) {
+                (Lasting::None, Some(timed)) => StoredRest::Timed(timed),
+                (Lasting::Rover { rows, map }, Some(timed)) => {
+                    StoredRest::TimedRover { rows, map, timed }
+                }
+                (Lasting::Relay(held), Some(timed)) => StoredRest::TimedRelay(held, timed),
+                (Lasting::None, None) => StoredRest::None,
+                (Lasting::Rover { rows, map }, None) => StoredRest::Rover { rows, map },
+                (Lasting::Relay(held), None) => StoredRest::Relay(held),
+            },
+        }
+    }
+}
+
+impl From<StoredKeys> for Keys {
+    fn from(it: StoredKeys) -> Self {
+        let (lasting, timed) = match it.lasting {
+            StoredRest::Timed(timed) => (Lasting::None, Some(timed)),
+            StoredRest::TimedRover { rows, map, timed } => {
+                (Lasting::Rover { rows, map }, Some(timed))
+            }
+            StoredRest::TimedRelay(held, timed) => (Lasting::Relay(held), Some(timed)),
+            StoredRest::None => (Lasting::None, None),
+            StoredRest::Rover { rows, map } => (Lasting::Rover { rows, map }, None),
+            StoredRest::Relay(held) => (Lasting::Relay(held), None),
+        };
+        Keys {
+            run: it.run,
+            schedule: it.schedule,
+            seal: it.seal,
+            lasting,
+            timed,
+        }
+    }
 }
 
 /// The keys of a fence. They open no frame without those of its run, so they need not move on.
@@ -70,7 +170,35 @@ impl Keys {
                 rows: chain("quiet-mesh row key"),
                 map: map_key(&operator_secret(secret)),
             },
+            timed: None,
         }
+    }
+
+    /// Adds the fleet's `ratchet`. The runs of an epoch that `is_announced` need it.
+    pub fn take_ratchet(&mut self, ratchet: &Ratchet, times: RunTimes, is_announced: bool) {
+        self.timed = without_traces(|| {
+            Some(Box::new(Timed {
+                ratchet: ratchet.clone(),
+                times,
+                is_announced,
+            }))
+        });
+    }
+
+    /// None if release 0.11.0 or an earlier one made the last epoch that went by hand.
+    pub fn ratchet(&self) -> Option<&Ratchet> {
+        self.timed.as_ref().map(|it| &it.ratchet)
+    }
+
+    /// Moves the ratchet alone on to `ns`, so that it serves no run that starts sooner.
+    pub fn advance_ratchet_to(&mut self, ns: i128) {
+        (self.timed.iter_mut()).for_each(|it| it.ratchet.advance_to(ns));
+    }
+
+    /// Erases all before the run that is the latest at `ns`, in an epoch with these `times`.
+    pub fn erase_before(&mut self, ns: i128, times: RunTimes) {
+        self.advance_to(times.run_at(ns));
+        self.advance_ratchet_to(ns);
     }
 
     /// The same for an epoch that is announced. Its squares keep the keys that the `operator`'s secret gave them.
@@ -132,6 +260,7 @@ impl Keys {
                 schedule,
                 seal,
                 lasting,
+                timed: None,
             },
             ground,
         ))
@@ -160,8 +289,20 @@ impl Keys {
         for key in [&mut self.schedule].into_iter().chain(&mut self.seal) {
             key.advance(b"next run", steps);
         }
+        // Keys that wait for their first run may yet have to give the ratchet to an epoch that starts sooner.
+        if let Some(timed) = self.timed.as_mut().filter(|_| steps > 0) {
+            timed.ratchet.advance_to(timed.times.ns_of(run));
+        }
         self.run = run;
         true
+    }
+
+    /// This run's key for a `purpose`, from one of the two chains.
+    fn of_run(&self, chain: &Key, purpose: &[u8]) -> Key {
+        match self.timed.as_ref().filter(|it| it.is_announced) {
+            Some(timed) => chain.derive(purpose).derive(timed.ratchet.key()),
+            None => chain.derive(purpose),
+        }
     }
 
     /// The key from which the schedule of `run` is drawn, if these keys can reach that run.
@@ -171,7 +312,7 @@ impl Keys {
     }
 
     pub(crate) fn draws_key(&self) -> Key {
-        self.schedule.derive(b"schedule")
+        self.of_run(&self.schedule, b"schedule")
     }
 
     /// The key of this run's draws in the cells of `square`. None beyond a relay's stretch.
@@ -182,7 +323,7 @@ impl Keys {
     /// Whoever can make a station's filler can tell its noise from a rover's. So another relay can only if
     /// it holds this one's whole stretch.
     pub(crate) fn filler_key(&self) -> Key {
-        let key = self.schedule.derive(b"filler");
+        let key = self.of_run(&self.schedule, b"filler");
         match &self.lasting {
             Lasting::None => key,
             Lasting::Rover { rows, .. } => key.derive(&rows.0),
@@ -222,19 +363,19 @@ impl Keys {
     }
 
     pub(crate) fn sync_key(&self) -> Key {
-        self.schedule.derive(b"sync words")
+        self.of_run(&self.schedule, b"sync words")
     }
 
     pub(crate) fn courier_key(&self) -> Key {
-        self.schedule.derive(b"courier")
+        self.of_run(&self.schedule, b"courier")
     }
 
     pub(crate) fn courier_draws_key(&self) -> Key {
-        self.schedule.derive(b"courier's draws")
+        self.of_run(&self.schedule, b"courier's draws")
     }
 
     pub(crate) fn seal_key(&self) -> Option<Key> {
-        self.seal.as_ref().map(|key| key.derive(b"seal"))
+        self.seal.as_ref().map(|key| self.of_run(key, b"seal"))
     }
 }
 

@@ -6,6 +6,7 @@ pub(crate) mod erased;
 pub(crate) mod golden;
 pub(crate) mod keys;
 mod numerals;
+pub(crate) mod ratchet;
 pub(crate) mod readers;
 pub(crate) mod rows;
 pub(crate) mod seal;

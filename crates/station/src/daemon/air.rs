@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token};
 use quiet_mesh_core::{
-    PhaseKind, Place, Plan, Run, Slot, SyncWords, Time, Understudy, erase_stack,
+    PhaseKind, Place, Plan, RUNS_OF_PROOF, Run, Slot, SyncWords, Time, Understudy, erase_stack,
 };
 use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, PublicFleet, Radio};
 
@@ -19,7 +19,7 @@ use super::gate::{Gate, planning, within_run};
 use super::hearing::Hearing;
 use super::shared::Question;
 use super::silence::Silence;
-use super::timekeeper::{BadReading, RUNS_OF_PROOF};
+use super::timekeeper::BadReading;
 use super::{Notice, Shared, State, random_salt};
 use crate::fleet::Identity;
 

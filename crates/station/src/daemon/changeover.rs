@@ -33,6 +33,13 @@ impl Disk {
             .find(|it| it.0.is_some())
             .or_else(|| restore(&current));
         let (serial, ref bytes) = restored.unwrap_or_default();
+        // It may be abridged by an epoch that this station is shut out of.
+        if serial.is_none()
+            && shared.lock().shut_out.is_some()
+            && signed_serial(bytes, &current).is_none()
+        {
+            return Ok(());
+        }
         // It is passed on before it is saved, or every hop would wait for a card.
         if (shared.lock().courier.as_ref().zip(serial)).is_some_and(|(it, serial)| it.knows(serial))
         {
@@ -86,11 +93,7 @@ impl Disk {
             follow(outlook, next, state, &mut shared.gate());
             state.end_epoch_if_due();
             let next = state.next.clone().filter(|it| it.fleet.is_rover(it.id()))?;
-            let ends_in_time = current.run_at_start_of(&next) <= next.first_run();
-            Some((
-                ends_in_time && state.node.has_kept_below(next.first_run()),
-                next,
-            ))
+            Some((current.ends_in_time(&next, &state.node), next))
         });
         coming.inspect(|(is_sure, next)| next.mark_in_time(current.fleet.epoch(), *is_sure));
         Ok(())

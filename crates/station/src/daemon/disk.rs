@@ -9,7 +9,7 @@ use super::last_run::LastRun;
 use super::state::Chore;
 use super::{Notice, Shared};
 use crate::Folder;
-use crate::fleet::{KeyFile, epochs};
+use crate::fleet::{Identity, KeyFile, epochs};
 
 pub(super) struct Disk {
     pub folder: Folder,
@@ -20,6 +20,8 @@ pub(super) struct Disk {
     pub last_run: LastRun,
     /// The same for the run that an unproven step led to, so that a sleep between runs does not end its proof.
     pub last_step: LastRun,
+    /// And for the number of steps before it.
+    pub earlier_steps: LastRun,
     pub gathered: Gathered,
     /// The epoch in force, until all before it are erased.
     pub unerased_before: Option<u32>,
@@ -47,6 +49,7 @@ impl Disk {
                         shared.gate().former.clear();
                         erased = erased.and(self.erase_ended());
                     }
+                    erased = erased.and(self.erase_in_waiting(shared, &identity));
                     let saved = epochs::save_all(&self.folder);
                     report(shared, Duty::EraseKeys, erased.and(saved));
                 }
@@ -96,8 +99,19 @@ impl Disk {
 
     fn note_last_run(&self, shared: &Shared, run: Run) {
         let step = shared.lock().unproven;
-        step.inspect(|&step| drop(self.last_step.write(step)));
+        if let Some(step) = step {
+            drop(
+                (self.earlier_steps.write(step.earlier))
+                    .and_then(|()| self.last_step.write(step.run)),
+            );
+        }
         drop(self.last_run.write(run));
+    }
+
+    fn erase_in_waiting(&self, shared: &Shared, running: &Identity) -> Result<()> {
+        let mut waiting = shared.lock().unspread.clone();
+        waiting.extend(shared.gate().later_epochs().cloned());
+        (waiting.iter()).try_for_each(|it| it.keep_up_with(&self.folder, running, &self.keys))
     }
 
     fn erase_keys_before(&mut self, run: Run) -> Result<()> {

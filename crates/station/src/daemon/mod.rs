@@ -33,7 +33,7 @@ use std::thread;
 use anyhow::{Context, Result, anyhow};
 use mio::{Poll, Token, Waker};
 use quiet_mesh_core::{
-    Boot, Catalog, Node, Run, StoreError, Time, erase_stack, erasing_stack, first_write,
+    Boot, Catalog, ClockStep, Node, Run, StoreError, Time, erase_stack, erasing_stack, first_write,
 };
 use quiet_mesh_radio::Driver;
 
@@ -134,7 +134,10 @@ impl Daemon {
         let mut gate = Gate::open(draws, state.latest_known(), state.proven_run());
         let step_path = folder.last_run().with_file_name("last-step");
         let (last_step, step) = LastRun::open(step_path, state.identity.fleet_id());
-        step.inspect(|&run| gate.clock.resume_proof(run));
+        let count_path = folder.last_run().with_file_name("earlier-steps");
+        let (earlier_steps, earlier) = LastRun::open(count_path, state.identity.fleet_id());
+        let earlier = earlier.unwrap_or(0);
+        step.inspect(|&run| gate.clock.resume_proof(ClockStep { run, earlier }));
         gate.former = state.former_epochs().to_vec();
         state.silence = gate.silence();
 
@@ -148,6 +151,7 @@ impl Daemon {
             keys,
             last_run,
             last_step,
+            earlier_steps,
             gathered,
             unerased_before: Some(epoch),
         };

@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_core::Run;
+use quiet_mesh_core::{RUNS_OF_PROOF, Run};
 
 use super::State;
 use super::former::{Former, StepBack};
-use super::timekeeper::RUNS_OF_PROOF;
 use crate::fleet::Identity;
 
 impl State {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::{
-    Courier, Event, Keys, Node, PhaseKind, Pieces, Plan, Recent, Run, RunReport, Slot, StationId,
-    StoreError, Time,
+    ClockStep, Courier, Event, Keys, Node, PhaseKind, Pieces, Plan, Recent, Run, RunReport, Slot,
+    StationId, StoreError, Time,
 };
 use quiet_mesh_radio::LinkState;
 
@@ -61,7 +61,7 @@ pub(crate) struct State {
     /// The latest run whose deadline the station has seen pass.
     pub last_run: Option<Run>,
     /// [`Reading::unproven`].
-    pub(super) unproven: Option<Run>,
+    pub(super) unproven: Option<ClockStep>,
     pub link: LinkState,
     /// Whether the clock is a virtual one, which keeps no pace.
     pub clock_waits: bool,

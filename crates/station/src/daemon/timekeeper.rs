@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
-use quiet_mesh_core::{Block, MAX_RUN_JUMP, Run, Slot, Time, Timing};
+use quiet_mesh_core::{
+    Block, ClockProof, ClockStep, MAX_RUN_JUMP, RUNS_OF_PROOF, Run, Slot, Time, Timing,
+};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::lead::Lead;
@@ -12,13 +14,6 @@ use super::lead::Lead;
 /// after a restart, it follows this many runs. At the usual period that is just under a week, so a
 /// wrong week number from GPS is caught.
 const FOLLOWED_STEP: Run = 1000;
-
-/// On one reading it erases only the keys of a run that is known to have started. That costs a station
-/// nothing, since it is no member of the run in which it starts.
-const SURE_STEP: Run = 1;
-
-/// A clock is proven once it has counted on through this many starts of a run.
-pub(super) const RUNS_OF_PROOF: Run = 2;
 
 /// A real clock may get this far ahead of the computer's.
 const TOLERANCE_NS: i128 = 2_000_000_000;
@@ -96,8 +91,8 @@ pub(super) struct Reading {
     pub time: Time,
     /// The clock is sure to have reached this run, so the keys before it may be erased.
     pub sure_run: Run,
-    /// The run that a long step led to, until the clock is proven.
-    pub unproven: Option<Run>,
+    /// A long step, until the clock is proven.
+    pub unproven: Option<ClockStep>,
     pub start: Option<RunStart>,
 }
 
@@ -121,9 +116,7 @@ pub(super) struct Timekeeper {
     heard_at: Option<Duration>,
     /// The first and the last run of a series of doubted readings.
     doubted: Option<(Run, Run)>,
-    sure_run: Run,
-    /// The run that a long step led to, which was followed with nothing to hold it against.
-    unproven: Option<Run>,
+    proof: ClockProof,
     /// Frames before this slot of the current block are not built again.
     next_frame: Slot,
 }
@@ -138,8 +131,7 @@ impl Timekeeper {
             lead: None,
             heard_at: None,
             doubted: None,
-            sure_run,
-            unproven: latest.run().filter(|&run| run > sure_run + SURE_STEP),
+            proof: ClockProof::new(sure_run, latest.run()),
             next_frame: 0,
         }
     }
@@ -147,7 +139,8 @@ impl Timekeeper {
     /// The same for the next epoch, whose readings are held against this one's. Its keys are at
     /// `keys_run`, and what was believed of any later time must be proven again.
     pub fn succeed(&self, calendar: Calendar, latest: Time, keys_run: Run) -> Self {
-        let fresh = Timekeeper::new(calendar.clone(), latest, self.sure_run.min(keys_run));
+        let mut fresh = Timekeeper::new(calendar.clone(), latest, self.sure_run().min(keys_run));
+        fresh.proof.unproven = (fresh.proof.unproven).map(|it| self.proof.unproven.unwrap_or(it));
         let loosen = |lead: Lead| {
             // A radio may begin another calendar with no wait for its first run.
             let periods_ns = self.calendar.timing.period_ns + calendar.timing.period_ns;
@@ -164,23 +157,17 @@ impl Timekeeper {
                     loosen(it)
                 }
             }),
-            unproven: fresh.unproven.map(|run| self.unproven.unwrap_or(run)),
             ..fresh
         }
     }
 
-    /// Goes on with a proof that an earlier start began in run `first`, unless that has ended or been broken off.
-    pub fn resume_proof(&mut self, first: Run) {
-        if let Some(latest) = &mut self.unproven
-            && first > self.sure_run
-            && (first..first + RUNS_OF_PROOF).contains(latest)
-        {
-            *latest = first;
-        }
+    /// [`ClockProof::resume`].
+    pub fn resume_proof(&mut self, step: ClockStep) {
+        self.proof.resume(step);
     }
 
     pub fn sure_run(&self) -> Run {
-        self.sure_run
+        self.proof.sure_run
     }
 
     /// [`Self::now`], with what follows from it.
@@ -188,8 +175,8 @@ impl Timekeeper {
         let time = self.now()?;
         Some(Reading {
             time,
-            sure_run: self.sure_run,
-            unproven: self.unproven,
+            sure_run: self.proof.sure_run,
+            unproven: self.proof.unproven,
             start: self.run_start(time, Pace::now(false)),
         })
     }
@@ -310,29 +297,15 @@ impl Timekeeper {
                 .map(|lead| self.calendar.ns_at(run, slot) <= lead.bound(pace.ns()) + TOLERANCE_NS),
         };
         if is_in_pace.unwrap_or(step <= FOLLOWED_STEP) {
-            self.prove(run, is_in_pace.is_some());
+            self.proof
+                .follow(self.latest.run(), run, is_in_pace.is_some());
         } else if run - first >= RUNS_OF_PROOF {
-            (self.sure_run, self.unproven, self.lead) = (run, None, None);
+            (self.proof, self.lead) = (ClockProof::new(run, None), None);
         } else {
             self.doubted = Some((first, run));
             return Err(BadReading::Doubted(first));
         }
         Ok(())
-    }
-
-    /// Takes a reading of `run` that is followed. A second leap proves nothing of the first.
-    fn prove(&mut self, run: Run, is_in_pace: bool) {
-        let counts_on_from = |before: Run| is_in_pace || run <= before + SURE_STEP;
-        self.unproven = match self.unproven {
-            None if counts_on_from(self.sure_run) => None,
-            Some(first) if self.latest.run().is_some_and(counts_on_from) => {
-                (run < first + RUNS_OF_PROOF).then_some(first)
-            }
-            _ => Some(run),
-        };
-        if self.unproven.is_none() {
-            self.sure_run = self.sure_run.max(run);
-        }
     }
 
     /// The line has taken this long to answer.

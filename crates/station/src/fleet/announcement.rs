@@ -156,6 +156,7 @@ impl Announcement {
         Roster {
             fleet_id: earlier.fleet_id.clone(),
             lineage: earlier.lineage.clone(),
+            has_ratchet: earlier.has_ratchet,
             ..self.roster.clone()
         }
     }

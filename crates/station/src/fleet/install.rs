@@ -4,7 +4,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{
-    Catalog, Recipient, Role, Run, Serial, Site, StationId, StoreError, erasing_stack,
+    Catalog, Ratchet, Recipient, Role, Run, Serial, Site, StationId, StoreError, erasing_stack,
     taken_back_from,
 };
 
@@ -119,17 +119,17 @@ fn check_store_is_for(folder: &Folder, new: &Identity) -> Result<()> {
 /// Installs the epoch of an announcement in the place of any that it cancels, if the operator
 /// has signed it and left this station in.
 pub fn install_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
-    install_marked(folder, bytes, None, catalog)
+    install_marked(folder, (bytes, None), None, catalog)
 }
 
-/// The same, with any empty file `mark` in the epoch from the start.
+/// The same, with any empty file `mark` in the epoch from the start, and any `fresh` ratchet.
 pub(super) fn install_marked(
     folder: &Folder,
-    bytes: &[u8],
+    (bytes, fresh): (&[u8], Option<&Ratchet>),
     mark: Option<&str>,
     catalog: &Catalog,
 ) -> Result<Installed> {
-    open_announcement(folder, bytes, catalog, |epochs, _, mut files| {
+    open_announcement(folder, (bytes, fresh), catalog, |epochs, _, mut files| {
         files.extend(mark.map(|it| (it.into(), Vec::new().into())));
         epochs.install(catalog, |path| write_folder(path, &files))
     })
@@ -137,20 +137,25 @@ pub(super) fn install_marked(
 
 /// The same for a running station, which keeps in memory an epoch that its disk does not take.
 pub(crate) fn install_heard(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
-    open_announcement(folder, bytes, catalog, |epochs, roster, files| match epochs
-        .install(catalog, |path| write_folder(path, &files))
-    {
-        Err(error) if error.is::<io::Error>() && epochs.keep_unsaved(roster, files, catalog) => {
-            Ok(())
-        }
-        installed => installed,
-    })
+    open_announcement(
+        folder,
+        (bytes, None),
+        catalog,
+        |epochs, roster, files| match epochs.install(catalog, |path| write_folder(path, &files)) {
+            Err(error)
+                if error.is::<io::Error>() && epochs.keep_unsaved(roster, files, catalog) =>
+            {
+                Ok(())
+            }
+            installed => installed,
+        },
+    )
 }
 
 /// Has `keep` take the files of the announced epoch, unless the station holds that already.
 fn open_announcement(
     folder: &Folder,
-    bytes: &[u8],
+    (bytes, fresh): (&[u8], Option<&Ratchet>),
     catalog: &Catalog,
     keep: impl FnOnce(&Epochs, &Roster, Files) -> Result<()>,
 ) -> Result<Installed> {
@@ -185,8 +190,9 @@ fn open_announcement(
         secrets.is_some() || !epochs.stays_in(&roster),
         "this station cannot open it, so it was made from a copy of the operator's folders that lacks an epoch: {WITH_OLD_FOLDERS}"
     );
-    let (keys, ground_secret) =
+    let (mut keys, ground_secret) =
         secrets.ok_or_else(|| shut_out(&roster, "it is retired or replaced".into()))?;
+    erasing_stack(|| epochs.bring_up_to_date(&mut keys, &roster, fresh))?;
     let known = |it: &Identity| it.card.roster.terrain(it.site.as_ref());
     let terrain = epochs
         .all()

@@ -67,9 +67,14 @@ impl KeyFile {
 
     /// Puts `keys` in the place of the earlier ones.
     pub fn save(&mut self, keys: &Keys) -> io::Result<()> {
-        if self.both_at == Some(keys.run()) {
-            return Ok(());
+        match self.both_at == Some(keys.run()) {
+            true => Ok(()),
+            false => self.overwrite_with(keys),
         }
+    }
+
+    /// The same, though they are at the same run.
+    pub fn overwrite_with(&mut self, keys: &Keys) -> io::Result<()> {
         let image = Self::image(keys, &self.binding);
         if unsaved::write(&self.path, &image) {
             return Ok(());

@@ -5,8 +5,10 @@ mod announcement;
 mod calendars;
 mod courier;
 pub(crate) mod epochs;
+mod erasure;
 mod history;
 mod identity;
+mod in_time;
 mod install;
 mod key_file;
 mod links;
@@ -26,6 +28,7 @@ pub(crate) mod unsaved;
 pub use ancestry::WITH_OLD_FOLDERS;
 pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of};
 pub(crate) use identity::{BY_HAND, Identity};
+pub use in_time::mark_next_epoch;
 pub use install::{
     Installed, install_announcement, install_epoch, is_replaced_in, replace_lost_epochs,
 };

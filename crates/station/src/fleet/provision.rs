@@ -5,7 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{
-    Fork, Keys, LEAVES, Role, ScheduleKind, Site, StationId, insecure_secret, operator_secret,
+    Fork, Keys, LEAVES, Ratchet, Role, ScheduleKind, Site, StationId, insecure_secret,
+    operator_secret,
 };
 use rayon::prelude::*;
 use zeroize::Zeroizing;
@@ -141,7 +142,7 @@ fn announced(
         "an earlier release may have given the keys of stations {in_doubt:?} to other hardware too, in an epoch that was taken back: carry this epoch by hand, or --replace them. If none was taken back, put the folders of all earlier epochs beside this one"
     );
     let mut draft = Draft::new(roster, site, secret)?;
-    draft.operator = last.key()?;
+    (draft.operator, draft.roster.has_ratchet) = (last.key()?, last.roster.has_ratchet);
     draft.keys = draft.keys.under(&draft.operator.0);
     let site = site.filter(|_| roster.class.schedule == ScheduleKind::Apertures);
     let terrain = roster.terrain(site);
@@ -197,7 +198,7 @@ impl Draft {
         roster.fleet_id.get_or_insert_with(|| key_id.clone());
         (roster.format, roster.lineage) = (FORMAT, Some(key_id.clone()));
         (roster.leaves, roster.leaves_given, roster.moved) = Default::default();
-        (roster.just_moved, roster.readers) = (None, None);
+        (roster.just_moved, roster.readers, roster.has_ratchet) = (None, None, true);
         roster.readers = Some(roster.readers());
         // A station follows the clock from the deadline before its first run, to take inputs.
         let keys = Keys::new(&secret, roster.first_run.saturating_sub(1));
@@ -309,12 +310,16 @@ impl Draft {
         let recipient = secret_bytes(&recipient);
         let files = (self.shared.iter()).map(|(name, content)| (*name, &content[..]));
         let files = files.chain([(RECIPIENT, &recipient[..])]).collect();
-        identity::write(
-            &folder.epoch(roster.epoch),
-            &card,
-            &files,
-            &roster.keys_of(id, &self.keys),
-        )?;
+        let mut keys = roster.keys_of(id, &self.keys);
+        if roster.has_ratchet {
+            let is_announced = self.shared.contains_key(ANNOUNCEMENT);
+            keys.take_ratchet(
+                &Ratchet::new(&self.operator.0),
+                roster.run_times(),
+                is_announced,
+            );
+        }
+        identity::write(&folder.epoch(roster.epoch), &card, &files, &keys)?;
         create_private_file(&folder.path().join(OWNER), card.owner().as_bytes())?;
         if roster.epoch == 0 {
             let mark = if self.is_seeded { SEEDED } else { "" };

@@ -7,8 +7,8 @@ use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::chain::{Electorate, Epoch, Gap, Start, Tenure};
 use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::{
-    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Readers, Role, Run, Serial,
-    Site, StationId, Terrain, Timing, find_station, serial_of,
+    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Readers, Role, Run, RunTimes,
+    Serial, Site, StationId, Terrain, Timing, find_station, serial_of,
 };
 use quiet_mesh_upgrade::LostCover;
 use serde::{Deserialize, Serialize};
@@ -113,6 +113,9 @@ pub struct Roster {
     /// Tells the operator key from any other, and gives nothing of it away.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) operator_key_id: Option<String>,
+    /// Whether its stations were given a ratchet with their last epoch by hand.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) has_ratchet: bool,
     /// A fleet that has one is silent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) lost_cover: Option<LostCover>,
@@ -157,6 +160,7 @@ impl Roster {
             guessed_votes: 0,
             is_unlinked: false,
             operator_key_id: None,
+            has_ratchet: false,
             lost_cover: None,
         }
     }
@@ -286,6 +290,13 @@ impl Roster {
 
     pub(super) fn calendar(&self) -> Calendar {
         Calendar::new(&Timing::of(&self.class), self.shift_ns)
+    }
+
+    pub(super) fn run_times(&self) -> RunTimes {
+        RunTimes {
+            shift_ns: self.shift_ns,
+            period_ns: Timing::of(&self.class).period_ns,
+        }
     }
 
     pub(super) fn serial(&self) -> Serial {

@@ -1,7 +1,7 @@
 //! Whether an epoch that is given to one station can reach the others before its first run.
 
 use anyhow::{Result, bail, ensure};
-use quiet_mesh_core::{Catalog, Run};
+use quiet_mesh_core::{Catalog, Ratchet, Run};
 
 use super::ancestry::{Ancestry, of_another_chain};
 use super::courier::{CAUGHT_UP, UNSPREAD};
@@ -111,14 +111,20 @@ pub fn hand_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Re
     let may_be_late = announced
         .is_some_and(|it| it.roster(own).start().period_ns <= own.start().period_ns)
         && own.fence.is_some();
-    install_marked(folder, bytes, may_be_late.then_some(UNSPREAD), catalog)
+    install_marked(
+        folder,
+        (bytes, None),
+        may_be_late.then_some(UNSPREAD),
+        catalog,
+    )
 }
 
 /// Installs an announcement that the other stations are said to have. `next_run` is as above. A station
-/// that has just played a run with the fleet, from that epoch's first on, shows that they do not.
+/// that has just played a run with the fleet, from that epoch's first on, shows that they do not. Any `fresh`
+/// ratchet takes the place of the station's own.
 pub fn catch_up(
     folder: &Folder,
-    bytes: &[u8],
+    (bytes, fresh): (&[u8], Option<&Ratchet>),
     (next_run, run_with_fleet): (Option<Run>, Option<Run>),
     catalog: &Catalog,
 ) -> Result<(Installed, Spreading)> {
@@ -143,5 +149,8 @@ pub fn catch_up(
         Some(_) => Spreading::Withheld,
     };
     drop(epochs);
-    Ok((install_marked(folder, bytes, mark, catalog)?, spreading))
+    Ok((
+        install_marked(folder, (bytes, fresh), mark, catalog)?,
+        spreading,
+    ))
 }
