@@ -8,7 +8,7 @@
 
 `result` finds the station's lock in `/proc/locks`. Trying the lock would be shorter, but a station that started at that moment would fail.
 
-**Not built.** An abstract socket needs no disk. But it has no permissions, so any user could take its name first. Other clients reach such a station through `--api` on another disk.
+**The other commands** still needed `--api` on another disk. An abstract socket needs no disk, but it has no permissions, so any user could take its name first. A station whose folder can hold no socket at its start now makes one in its user's own folder in `/dev/shm`, named for the folder's inode. Both clients turn to that if it is the folder's owner's or root's alone. `a_client_reaches_the_spare_socket_of_its_own_folder_alone` tests it, and `status` and the Python client were played on a read-only mount.
 
 **Cost.** An export still waits 30 s for the paused station.
 

@@ -21,6 +21,10 @@ mounted `volatile`, and ext4 in an image on tmpfs. An overlay on ext4 starts. Zr
 **The hard case** is an overlay whose upper layer has no path, as in a container or after an initramfs. To refuse every such overlay would refuse every container. An overlay passes on
 what its upper layer says of sizes, though: ramfs has no blocks, and only tmpfs gives an empty folder 40 bytes and no block. Both were refused with the upper layer unmounted.
 
-**Not seen.** A hidden upper layer on zram, a FUSE or network file system that keeps its files in memory, and a card that ignores syncs.
+**FUSE** was first left out, and a station on `bindfs` over tmpfs started. A program behind FUSE can keep its files anywhere, so it is now trusted only as far as the source that its mount names. One that names none is refused, except those of rootless containers and Docker Desktop, which are judged like a hidden overlay. Mounted for real, `bindfs` over tmpfs is refused, and both it and `fuse-overlayfs` start over ext4.
+
+**A hidden upper layer on zram** looks like any ext4. So the station syncs 64 KiB there and reads the counters in `/sys/block`. If a device in memory took that much and no disk did, it refuses. That is tested on a mock of sysfs only, since the test machine would not add a zram device. A disk that is busy during each of the four tries hides it.
+
+**Not seen.** A network file system that keeps its files in memory, and a card that ignores syncs. Both give the same answers as one that lasts.
 
 **Tests.** `a_station_does_not_start_with_any_part_in_memory`, and those of `medium.rs`.

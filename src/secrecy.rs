@@ -4,7 +4,8 @@ use std::{fs, io};
 
 use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{
-    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
+    DumpableBehavior, Pid, Resource, Rlimit, WaitOptions, getrlimit, set_dumpable_behavior,
+    setrlimit, waitpid,
 };
 
 /// The limit on locked memory counts address space, and an allocation beyond it fails. So a lesser
@@ -16,8 +17,27 @@ pub fn forbid_dumps() -> io::Result<()> {
     Ok(set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
 }
 
+/// Hibernation writes even locked pages to swap. Linux refuses it while any process has secret memory,
+/// so this keeps some until the process ends. A kernel before 6.5 may have none to give.
+#[allow(unsafe_code)]
+fn forbid_hibernation() {
+    // SAFETY: the call takes no pointer, and only opens a descriptor.
+    let open = || unsafe { libc::syscall(libc::SYS_memfd_secret, libc::O_CLOEXEC) };
+    // A filter on system calls may kill whoever makes this one, so a child tries it first.
+    // SAFETY: the child makes only these two calls, and neither allocates or takes a lock.
+    let child = match unsafe { libc::fork() } {
+        0 => unsafe { libc::_exit((open() < 0).into()) },
+        pid => Pid::from_raw(pid.max(0)),
+    };
+    let end = child.and_then(|it| waitpid(Some(it), WaitOptions::empty()).ok()?);
+    if end.is_some_and(|it| it.1.exit_status() == Some(0)) {
+        open();
+    }
+}
+
 /// Locks every page from its first use on. Returns what to tell the operator if pages may still be swapped.
 pub fn forbid_swapping() -> Option<String> {
+    forbid_hibernation();
     let maximum = getrlimit(Resource::Memlock).maximum;
     // Under a limit of 0, only a process that no limit binds gets the lock.
     let current = maximum.map(|it| if it < AMPLE_BYTES { 0 } else { it });

@@ -163,3 +163,28 @@ fn a_station_locks_its_memory_if_it_may() {
     let is_locked = processes[0].memory("VmLck") + 1024 > processes[0].memory("VmSize");
     assert_eq!(is_locked, may_lock);
 }
+
+#[test]
+#[allow(unsafe_code)]
+fn a_station_holds_the_secret_memory_that_forbids_hibernation() {
+    let dir = &Scratch::new();
+    let mut processes = start_fleet(dir);
+    play_through(dir, 0);
+    drop(processes.remove(0));
+    let _station = start(dir, "echo $$ >pid", "fleet/station-0");
+    wait_until(|| {
+        run(dir, "status fleet/station-0 --json")
+            .stdout
+            .starts_with(b"{")
+    });
+    let pid = fs::read_to_string(dir.join("pid")).unwrap();
+    let mut open = fs::read_dir(format!("/proc/{}/fd", pid.trim()))
+        .unwrap()
+        .flatten();
+    let has_some = open.any(|it| {
+        fs::read_link(it.path()).is_ok_and(|it| it.to_string_lossy().contains("secretmem"))
+    });
+    // SAFETY: the call takes no pointer, and only opens a descriptor.
+    let kernel_has_some = unsafe { libc::syscall(libc::SYS_memfd_secret, libc::O_CLOEXEC) } >= 0;
+    assert_eq!(has_some, kernel_has_some);
+}

@@ -11,10 +11,11 @@ import math
 import os
 import socket
 import sqlite3
+import stat
 import time
 import warnings
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -119,6 +120,9 @@ class Station(Sender):
             folder = os.open(self.folder, os.O_PATH)
             try:
                 connection.sock.connect(f"/proc/self/fd/{folder}/api.sock")
+            except OSError:
+                if all(connection.sock.connect_ex(it) for it in _spare_sockets(os.stat(folder))):
+                    raise
             finally:
                 os.close(folder)
             connection.request(
@@ -260,3 +264,12 @@ def _persist(attempt: Callable[[], Json | None], end: float) -> Json:
         if time.monotonic() > end:
             raise TimeoutError("there is no last word yet: call again with the same key") from cause
         time.sleep(0.1)
+
+
+def _spare_sockets(folder: os.stat_result) -> Iterator[str]:
+    """Where a station listens if its folder can hold no socket. Anyone can make a name there."""
+    for user in (folder.st_uid, 0):
+        with suppress(OSError):
+            found = os.lstat(memory := f"/dev/shm/quiet-mesh-{user}")
+            if (found.st_uid, found.st_mode) == (user, stat.S_IFDIR | 0o700):
+                yield f"{memory}/api-{folder.st_dev}-{folder.st_ino}.sock"

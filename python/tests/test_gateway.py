@@ -317,6 +317,7 @@ def test_a_low_battery_and_a_dead_relay_are_to_be_visited(site: Camp) -> None:
     Path(f"fleet/station-{low}/battery").symlink_to(Path("capacity").resolve())
     assert re.search("battery +12%", site.run(f"status fleet/station-{low}"))
     assert "is a relay" in site.run(f"gateway fleet/station-{low}", code=2)
+    assert "relays keep no results" in site.run(f"result fleet/station-{low} --run 0", code=1)
     site.kill(str(dead))
     site.broker()
     heard, url = site.subscribe(), site.gateway()

@@ -299,13 +299,15 @@ def test_an_abort_on_a_wrong_clock_is_taken_back(camp: Camp, crew: Subscriber) -
     crew.wait(f"{OWN}/runs/500", status="pending")
 
 
-def test_the_state_that_0_10_0_wrote_opens_whole(site: Camp) -> None:
+@pytest.mark.parametrize("runs_away", [0, 3])
+def test_the_state_that_0_10_0_wrote_opens_whole(site: Camp, runs_away: int) -> None:
     """Its gateway had +1 counted and +20 waiting, and had queued +300, -10 and an order."""
     shutil.copy(Path(__file__).with_name("camp-0.10.0.tar.xz"), "camp.tar.xz")
     site.run("-xf camp.tar.xz", "tar")
     site.last_run = 1
     site.start("air", "channel mesh --dir air --hold --clock virtual")
     site.stations(*range(4))
+    site.play(runs_away)
     site.broker()
     crew = site.subscribe()
     site.gateway()
@@ -314,3 +316,4 @@ def test_the_state_that_0_10_0_wrote_opens_whole(site: Camp) -> None:
     for key in ["waiting", "queued", "fix"]:
         assert last_word(site, crew, key) == "counted"
     assert last_word(site, crew, "order") == "delivered" and site.play()["sum"] == 311
+    assert crew.wait(FATE, key="order", final=True)["given"] == 2

@@ -49,6 +49,12 @@ pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The name of the API's socket in a station's folder.
 pub const SOCKET: &str = "api.sock";
 
+/// The name of the socket that a station has in memory while its `folder` can hold none.
+pub fn spare_socket(folder: &std::fs::Metadata) -> String {
+    use std::os::unix::fs::MetadataExt;
+    format!("api-{}-{}.sock", folder.dev(), folder.ino())
+}
+
 /// The name of the empty file that a station locks, and leaves, in the folder of its `--api`.
 pub const API_LOCK: &str = "api.lock";
 

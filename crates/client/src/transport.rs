@@ -3,17 +3,19 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::marker::PhantomData;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
+use quiet_mesh_private::{MEMORY, folder_in_memory};
 use quiet_mesh_radio::with_short_path;
 use serde::de::DeserializeOwned;
 use ureq_proto::client::state::RecvResponse;
 use ureq_proto::client::{Call, RecvResponseResult, SendRequestResult};
 use ureq_proto::http::{Request, StatusCode, header};
 
-use crate::{Error, Problem};
+use crate::{Error, Problem, spare_socket};
 
 /// Room for a request's head, apart from its target.
 const HEADER_BYTES: usize = 256;
@@ -77,7 +79,8 @@ impl<T> AsFd for Pending<T> {
 /// A blocking connect would hang for ever on the full backlog of a stopped station.
 pub(crate) fn connect(socket: &Path, timeout: Duration) -> Result<UnixStream, Error> {
     let open = || {
-        let stream = with_short_path(socket, |path| mio::net::UnixStream::connect(path))?;
+        let stream = with_short_path(socket, |path| mio::net::UnixStream::connect(path))
+            .or_else(|error| connect_to_spare(socket).ok_or(error))?;
         let stream = UnixStream::from(stream);
         stream.set_nonblocking(false)?;
         stream.set_read_timeout(Some(timeout))?;
@@ -87,6 +90,15 @@ pub(crate) fn connect(socket: &Path, timeout: Duration) -> Result<UnixStream, Er
     open().map_err(|cause| Error::Unreachable {
         socket: socket.into(),
         cause,
+    })
+}
+
+/// A station is run by its folder's owner, or by root.
+fn connect_to_spare(socket: &Path) -> Option<mio::net::UnixStream> {
+    let folder = socket.with_file_name(".").metadata().ok()?;
+    [folder.uid(), 0].into_iter().find_map(|user| {
+        let memory = folder_in_memory(MEMORY.as_ref(), user).ok()?;
+        mio::net::UnixStream::connect(memory.join(spare_socket(&folder))).ok()
     })
 }
 

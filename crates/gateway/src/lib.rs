@@ -152,7 +152,7 @@ pub async fn run(options: Options) -> Result<()> {
         station: Client::new(&options.folder).with_notes(None),
         now: Mutex::default(),
         reading: Mutex::default(),
-        requests: Requests::open(store.clone(), unsent::MEMORY.as_ref())?,
+        requests: Requests::open(store.clone(), quiet_mesh_private::MEMORY.as_ref())?,
         view: Mutex::new(View::load(&store)?),
         store,
     });

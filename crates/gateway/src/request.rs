@@ -265,6 +265,9 @@ impl Request {
         {
             given = Some(before.next_run_at(at, now).max(since.run));
             has_waited = given < Some(now.next_run);
+        } else if is_new && self.is_loaded {
+            // An earlier release noted no time of day.
+            given = Some(since.run);
         }
         if !(self.is_loaded || is_new && has_waited) {
             return Ok(());

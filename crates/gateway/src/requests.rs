@@ -63,7 +63,7 @@ impl Requests {
             if request.since.is_none() {
                 // The releases that saved no date saved each sending before they made it.
                 let mut since = keys.since(&request).unwrap_or_default();
-                if request.is_in_doubt() {
+                if request.is_in_doubt() || request.kind == Kind::Order {
                     since.run = since.run.max(after_commit);
                 }
                 request.since = Some(since);

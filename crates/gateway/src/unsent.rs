@@ -13,13 +13,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use quiet_mesh_client::StationId;
-use quiet_mesh_private::{create_private, create_private_folder};
-use rustix::process::geteuid;
+use quiet_mesh_private::{create_folder_in_memory, create_private};
 use serde_json::json;
 
 use crate::request::Request;
-
-pub(crate) const MEMORY: &str = "/dev/shm";
 
 pub(crate) struct Marks {
     /// None if it cannot be made, or is another user's.
@@ -31,14 +28,8 @@ pub(crate) type Rover = (String, StationId);
 
 impl Marks {
     pub fn open(memory: &Path) -> Self {
-        let user = geteuid().as_raw();
-        let folder = memory.join(format!("quiet-mesh-unsent-{user}"));
-        let is_own = create_private_folder(&folder)
-            .and_then(|()| folder.symlink_metadata())
-            .is_ok_and(|it| it.is_dir() && it.uid() == user && it.mode() & 0o077 == 0);
-        Marks {
-            folder: is_own.then_some(folder),
-        }
+        let folder = create_folder_in_memory(memory).ok();
+        Marks { folder }
     }
 
     /// Gateways that give the same name remove each other's marks.

@@ -4,7 +4,7 @@
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const KEEPS_NO_MODE: &str = "its file system keeps no permissions: use one that does, such as \
     ext4, or mount it with umask=077";
@@ -12,6 +12,29 @@ const KEEPS_NO_MODE: &str = "its file system keeps no permissions: use one that 
 /// Makes a folder, and those above it. One that is there stays as it is, since it may be shared.
 pub fn create_private_folder(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Where Linux keeps files in memory. A reboot empties it, and it can be written when no disk can.
+pub const MEMORY: &str = "/dev/shm";
+
+/// Makes this user's [`folder_in_memory`].
+pub fn create_folder_in_memory(memory: &Path) -> io::Result<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    create_private_folder(&path_in_memory(memory, user))?;
+    folder_in_memory(memory, user)
+}
+
+/// A `user`'s folder in [`MEMORY`]. Anyone can make a name there, so it fails unless that is the user's alone.
+pub fn folder_in_memory(memory: &Path, user: u32) -> io::Result<PathBuf> {
+    let path = path_in_memory(memory, user);
+    match path.symlink_metadata()? {
+        it if it.is_dir() && it.uid() == user && !is_open(&path) => Ok(path),
+        _ => Err(ErrorKind::PermissionDenied.into()),
+    }
+}
+
+fn path_in_memory(memory: &Path, user: u32) -> PathBuf {
+    memory.join(format!("quiet-mesh-{user}"))
 }
 
 /// Makes a file that only its owner can read, or fails. It never replaces one.

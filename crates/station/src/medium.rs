@@ -1,11 +1,13 @@
 //! Whether what is synced in a folder outlives a reboot.
 
-use std::os::unix::fs::MetadataExt;
+use std::io::Write;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Result, bail};
 use procfs::process::{MountInfo, Process};
+use quiet_mesh_private::create_private;
 use rustix::fs::{AtFlags, CWD, StatxFlags, major, minor, statfs, statx};
 
 use crate::Folder;
@@ -19,6 +21,16 @@ const IN_MEMORY: [(u32, &str); 2] = [(0x0102_1994, "tmpfs"), (0x8584_58f6, "ramf
 
 /// The size that only tmpfs gives an empty folder.
 const EMPTY_ON_TMPFS: u64 = 40;
+
+/// How rootless containers and Docker Desktop pass writes on to their host.
+const OF_CONTAINERS: [&str; 2] = ["fuse.fuse-overlayfs", "fuse.grpcfuse"];
+
+/// The place of that counter in a block device's `stat`.
+const SECTORS_WRITTEN: usize = 6;
+
+/// How much a write has that looks for its device, and how many there are.
+const PROBE_SECTORS: usize = 128;
+const PROBES: u32 = 4;
 
 /// Links, overlays and devices are followed this far, since they may lead round in a circle.
 const MAX_LAYERS: u32 = 8;
@@ -52,7 +64,7 @@ impl Folder {
     }
 }
 
-/// What `path` is on or would be made on, if that is known not to last.
+/// What `path` is on or would be made on, if that is known not to last, or is a program that does not say.
 fn volatile_medium(path: &Path, layers: u32) -> Option<String> {
     let layers = layers.checked_sub(1)?;
     let Ok(found) = fs::metadata(path) else {
@@ -67,6 +79,9 @@ fn volatile_medium(path: &Path, layers: u32) -> Option<String> {
     let on_device = |it| volatile_device(&device_folder(it), layers);
     on_device(found.dev()).or_else(|| match mount_of(path)? {
         mount if mount.fs_type == "overlay" => volatile_overlay(path, &mount, layers),
+        mount if mount.fs_type.split('.').next() == Some("fuse") => {
+            volatile_program(path, &mount, layers)
+        }
         // Btrfs gives its files a device of its own.
         mount => on_device(fs::metadata(mount.mount_source?).ok()?.rdev()),
     })
@@ -91,9 +106,69 @@ fn volatile_overlay(path: &Path, mount: &MountInfo, layers: u32) -> Option<Strin
         true => volatile_medium(upper.as_ref(), layers),
         false => None,
     };
-    let is_in_memory = || blocks == 0 || makes_folders_as_tmpfs(path);
-    let medium = medium.or_else(|| is_in_memory().then(|| "a file system in memory".into()))?;
+    let medium = medium.or_else(|| volatile_hidden_layer(path, layers))?;
     Some(format!("an overlay that writes to {medium}"))
+}
+
+/// A program behind FUSE may keep its files anywhere. It is trusted only as far as what it names as its source.
+fn volatile_program(path: &Path, mount: &MountInfo, layers: u32) -> Option<String> {
+    let source = mount.mount_source.as_deref().map(Path::new);
+    let is_elsewhere = |it: &&Path| it.is_absolute() && !it.starts_with(&mount.mount_point);
+    let source = source
+        .filter(is_elsewhere)
+        .and_then(|it| Some((it, fs::metadata(it).ok()?)));
+    let medium = match source {
+        _ if OF_CONTAINERS.contains(&&*mount.fs_type) => volatile_hidden_layer(path, layers)?,
+        Some((_, it)) if it.file_type().is_block_device() => {
+            volatile_device(&device_folder(it.rdev()), layers)?
+        }
+        Some((source, it)) if it.is_dir() || it.is_file() => volatile_medium(source, layers)?,
+        _ => "no disk that it names".into(),
+    };
+    Some(format!("a FUSE file system that writes to {medium}"))
+}
+
+/// What shows through of a layer that has no path.
+fn volatile_hidden_layer(folder: &Path, layers: u32) -> Option<String> {
+    if statfs(folder).ok()?.f_blocks == 0 || makes_folders_as_tmpfs(folder) {
+        return Some("a file system in memory".into());
+    }
+    volatile_taker("/sys/block".as_ref(), layers, || {
+        let probe = folder.join(".probe-file");
+        let synced = create_private(&probe).and_then(|mut it| {
+            it.write_all(&[1; 512 * PROBE_SECTORS])?;
+            it.sync_all()
+        });
+        drop(fs::remove_file(probe));
+        synced.is_ok()
+    })
+}
+
+/// The device in memory that takes a synced `write`, by the counters of the devices in `sysfs`. Other
+/// programs write too, so the proof is a write that no disk can have taken.
+fn volatile_taker(sysfs: &Path, layers: u32, write: impl Fn() -> bool) -> Option<String> {
+    let devices = fs::read_dir(sysfs).ok()?.flatten().map(|it| it.path());
+    let (memories, disks): (Vec<_>, Vec<_>) =
+        devices.partition(|it| volatile_device(it, layers).is_some());
+    let sectors = |device: &PathBuf| -> Option<usize> {
+        let counters = fs::read_to_string(device.join("stat")).ok()?;
+        counters
+            .split_whitespace()
+            .nth(SECTORS_WRITTEN)?
+            .parse()
+            .ok()
+    };
+    let written = || [&memories, &disks].map(|it| it.iter().filter_map(sectors).sum::<usize>());
+    let goes_to_memory = |_| {
+        let before = written();
+        before[0] > 0 && write() && {
+            let after = written();
+            [0, 1].map(|it| after[it] >= before[it] + PROBE_SECTORS) == [true, false]
+        }
+    };
+    (0..PROBES)
+        .any(goes_to_memory)
+        .then(|| "a device in memory".into())
 }
 
 fn makes_folders_as_tmpfs(folder: &Path) -> bool {
@@ -151,6 +226,50 @@ mod tests {
             [true; 4]
         );
         assert_eq!(["mmcblk0/mmcblk0p2", "dm-1"].map(is_volatile), [false; 2]);
+    }
+
+    #[test]
+    fn a_hidden_layer_is_in_memory_if_its_writes_reach_no_disk() {
+        let is_volatile = |takers: &[&str]| {
+            let (sysfs, sectors) = (tempfile::tempdir().unwrap(), std::cell::Cell::new(0));
+            let write = |devices: &[&str]| {
+                sectors.set(sectors.get() + PROBE_SECTORS);
+                for folder in devices.iter().map(|it| sysfs.path().join(it)) {
+                    fs::create_dir_all(&folder).unwrap();
+                    fs::write(
+                        folder.join("stat"),
+                        format!("0 0 0 0 0 0 {} 0", sectors.get()),
+                    )
+                    .unwrap();
+                }
+                true
+            };
+            write(&["zram0", "mmcblk0"]);
+            volatile_taker(sysfs.path(), MAX_LAYERS, || write(takers)).is_some()
+        };
+        assert!(is_volatile(&["zram0"]));
+        assert!(
+            !is_volatile(&["mmcblk0"]) && !is_volatile(&["zram0", "mmcblk0"]) && !is_volatile(&[])
+        );
+    }
+
+    #[test]
+    fn fuse_lasts_only_if_its_source_does() {
+        let lasts = |source| {
+            let line = format!("30 1 0:50 / /card rw - fuse.some {source} rw");
+            volatile_program(
+                "/card".as_ref(),
+                &MountInfo::from_line(&line).unwrap(),
+                MAX_LAYERS,
+            )
+            .is_none()
+        };
+        assert_eq!(
+            ["memfs", "/dev/null", "/card", MEMORY].map(lasts),
+            [false; 4]
+        );
+        // It stands for a disk, wherever the test runs.
+        assert!(lasts("/proc"));
     }
 
     #[test]

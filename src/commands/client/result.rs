@@ -67,6 +67,9 @@ impl Outcomes {
                 Ok(connected) => connected,
             },
         };
+        if status.role == quiet_mesh_core::Role::Relay {
+            eprintln!("warning: relays keep no results, so name a rover's folder");
+        }
         let report = match self.run {
             _ if self.wait => self.wait(&client, limit)?,
             Some(run) => client.run(run)?,

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use std::task::{Context, Poll};
 
 use anyhow::{Context as _, Result};
+use quiet_mesh_client::spare_socket;
+use quiet_mesh_private::{MEMORY, create_folder_in_memory};
 use quiet_mesh_radio::with_short_path;
 use tokio::net::{UnixListener, UnixSocket, UnixStream};
 
@@ -20,6 +22,8 @@ pub(super) struct Listener {
     /// Whether the socket's group may connect too.
     is_shared: bool,
     bound: RefCell<Result<Bound>>,
+    /// What clients turn to if the folder could hold no socket at the start.
+    spare: Option<(UnixListener, PathBuf)>,
 }
 
 struct Bound {
@@ -45,6 +49,7 @@ impl Listener {
         Ok(Listener {
             folder: folder.clone(),
             is_shared: false,
+            spare: bound.is_err().then(|| bind_spare(folder).ok()).flatten(),
             bound: RefCell::new(bound),
         })
     }
@@ -55,10 +60,16 @@ impl Listener {
             bound: RefCell::new(Ok(bind(&folder, true)?)),
             folder,
             is_shared: true,
+            spare: None,
         })
     }
 
     pub fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<UnixStream>> {
+        if let Some((spare, _)) = &self.spare
+            && let Poll::Ready(accepted) = spare.poll_accept(context)
+        {
+            return Poll::Ready(accepted.map(|it| it.0));
+        }
         match &*self.bound.borrow() {
             Ok(bound) => bound.socket.poll_accept(context).map_ok(|it| it.0),
             Err(_) => Poll::Pending,
@@ -80,6 +91,7 @@ impl Listener {
     /// Why clients cannot connect.
     pub fn fault(&self) -> Option<String> {
         (self.bound.borrow().as_ref().err())
+            .filter(|_| !self.spare.as_ref().is_some_and(|it| it.1.exists()))
             .map(|error| format!("clients cannot connect: {error:#}"))
     }
 
@@ -96,21 +108,29 @@ fn bind(folder: &Folder, is_shared: bool) -> Result<Bound> {
         folder.lock_shared_api()
     };
     let (path, lock) = (folder.socket(), is_shared.then(lock).transpose()?);
-    let listen = || -> io::Result<UnixListener> {
-        if fs::symlink_metadata(&path).is_ok_and(|found| found.file_type().is_socket()) {
-            fs::remove_file(&path)?;
-        }
-        let socket = UnixSocket::new_stream()?;
-        with_short_path(&path, |path| socket.bind(path))?;
-        // Nobody can connect before the socket listens.
-        let mode = if is_shared { 0o660 } else { 0o600 };
-        fs::set_permissions(&path, Permissions::from_mode(mode))?;
-        socket.listen(BACKLOG)
-    };
     Ok(Bound {
-        socket: listen().with_context(|| format!("cannot listen on {}", path.display()))?,
+        socket: listen(&path, is_shared)
+            .with_context(|| format!("cannot listen on {}", path.display()))?,
         _lock: lock,
     })
+}
+
+fn bind_spare(folder: &Folder) -> io::Result<(UnixListener, PathBuf)> {
+    let name = spare_socket(&folder.path().metadata()?);
+    let path = create_folder_in_memory(MEMORY.as_ref())?.join(name);
+    Ok((listen(&path, false)?, path))
+}
+
+fn listen(path: &Path, is_shared: bool) -> io::Result<UnixListener> {
+    if fs::symlink_metadata(path).is_ok_and(|found| found.file_type().is_socket()) {
+        fs::remove_file(path)?;
+    }
+    let socket = UnixSocket::new_stream()?;
+    with_short_path(path, |path| socket.bind(path))?;
+    // Nobody can connect before the socket listens.
+    let mode = if is_shared { 0o660 } else { 0o600 };
+    fs::set_permissions(path, Permissions::from_mode(mode))?;
+    socket.listen(BACKLOG)
 }
 
 /// Makes each missing folder so that the group can pass, whatever the umask.
@@ -127,9 +147,32 @@ fn create_shared_folder(path: &Path) -> io::Result<()> {
 
 impl Drop for Listener {
     fn drop(&mut self) {
+        drop(self.spare.take().map(|it| fs::remove_file(it.1)));
         if self.bound.get_mut().is_ok() {
             // The next start removes a socket that is left.
             let _ = fs::remove_file(self.path());
         }
     }
+}
+
+#[test]
+fn a_client_reaches_the_spare_socket_of_its_own_folder_alone() {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_io()
+        .build()
+        .unwrap();
+    let _entered = runtime.enter();
+    let scratch = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [own, other] = scratch.each_ref().map(|it| Folder::new(it.path()));
+    let listener = Listener {
+        spare: Some(bind_spare(&own).unwrap()),
+        folder: own.clone(),
+        is_shared: false,
+        bound: RefCell::new(Err(anyhow::anyhow!("it is read-only"))),
+    };
+    let call = |folder: &Folder| quiet_mesh_client::Client::new(folder.path()).begin_status();
+    assert!(call(&own).is_ok() && call(&other).is_err() && listener.fault().is_none());
+    runtime
+        .block_on(std::future::poll_fn(|it| listener.poll_accept(it)))
+        .unwrap();
 }
