@@ -13,6 +13,9 @@ const UNSAVED: &str = "the input is not saved yet, and may still count: send it 
 const BUSY: &str = "the rover has no room for more inputs today, or must first recover from a restart: \
     send it again later";
 
+const FORGOTTEN: &str = "an earlier input has probably counted under this key, so this one is not taken: \
+    use another key only if it is new";
+
 impl<F: Nor> Rover<F> {
     /// Call it only between runs. An answer names the `key` or the `run` of its line, since a restart
     /// leaves the lines that were waiting unanswered.
@@ -53,6 +56,9 @@ impl<F: Nor> Rover<F> {
     fn submit(&mut self, input: &Input) -> Result<Value, Error> {
         if self.is_shut_out {
             return Err("the rover is shut out of its fleet".into());
+        }
+        if self.store.may_have_forgotten(input)? {
+            return Err(FORGOTTEN.into());
         }
         let own = (self.random)();
         self.node.submit(own, input, &self.store);

@@ -8,6 +8,7 @@ extern crate alloc;
 
 mod console;
 mod epochs;
+mod forgotten;
 mod rover;
 mod store;
 mod vault;

@@ -14,10 +14,11 @@ use embassy_sync::blocking_mutex::raw::NoopRawMutex;
 use quiet_mesh_core::{LEARNABLE_RUNS, Outcome, Record, Run, Store, StoreError, Write};
 use serde::{Deserialize, Serialize};
 
+use crate::forgotten::Blocks;
 use crate::{Nor, PAGE_LEN, STORE_PAGES};
 
 /// A kind and a number, as in [`Record::key`]. The core has no kind above 127.
-type Key = (u8, u64);
+pub(crate) type Key = (u8, u64);
 
 /// The kind of an epoch's papers.
 pub(crate) const PAPERS: u8 = 128;
@@ -26,6 +27,9 @@ pub(crate) const PAPERS: u8 = 128;
 const LATEST: Key = (129, 0);
 
 const KEPT: Key = (130, 0);
+
+/// The kind of the blocks of [`crate::forgotten`].
+pub(crate) const FORGOTTEN: u8 = 131;
 
 /// The runs that have records, in ascending order. A wrong clock can make any number of aborts, so
 /// only a later result displaces a result.
@@ -127,12 +131,17 @@ impl<F: Nor> Store for FlashStore<F> {
 
     fn put(&mut self, write: &Write) -> Result<(), StoreError> {
         let (mut changes, mut kept) = (BTreeMap::new(), None);
+        let mut blocks = Blocks::new();
         for (record, bytes) in write {
             changes.insert(record.key(), &bytes[..]);
             let is_abort = |it: Outcome| it.decision.is_none();
             let (run, has_result) = match *record {
                 Record::Outcome(run) => (run, !record.decode(bytes).is_ok_and(is_abort)),
                 Record::Learned(run) => (run, true),
+                Record::Key(hash) if bytes.is_empty() => {
+                    self.note_forgotten(hash, &mut blocks)?;
+                    continue;
+                }
                 _ => continue,
             };
             let kept = match &mut kept {
@@ -146,6 +155,7 @@ impl<F: Nor> Store for FlashStore<F> {
         }
         let kept = kept.map(|it| postcard::to_allocvec(&it).expect("plain data"));
         changes.extend(kept.as_deref().map(|it| (KEPT, it)));
+        changes.extend(blocks.iter().map(|(&key, block)| (key, &block[..])));
         self.commit(changes)
     }
 }

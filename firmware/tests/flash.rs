@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use quiet_mesh_core::{Decision, Outcome, Record, Run, Store, Write};
+use quiet_mesh_core::{Decision, Input, Outcome, Record, Run, Store, Write};
 use quiet_mesh_firmware::{FlashStore, Nor, PAGE_LEN, PAGES, Vault};
 use rand::prelude::*;
 
@@ -162,6 +162,29 @@ fn only_later_results_displace_a_result() {
         held_after(200..231, true),
         Vec::from_iter((2..4).chain(100..133).chain(200..231))
     );
+}
+
+#[test]
+fn no_key_of_a_season_passes_for_new_and_hardly_a_new_one_for_old() {
+    let image = &blank().0;
+    let mut store = FlashStore::new(image, 0);
+    store.format().unwrap();
+    let input = |nth: u32| Input::add(1).key(format!("sample-{nth}"));
+    let record = |nth| Record::Key(input(nth).key_hash().unwrap());
+    let season = Vec::from_iter(0..90 * 144);
+    for expired in season.chunks(4) {
+        store
+            .put(&expired.iter().map(|&it| (record(it), vec![])).collect())
+            .unwrap();
+    }
+    // The log answers for a key that it holds.
+    store.put(&vec![(record(0), vec![1])]).unwrap();
+    let store = FlashStore::new(image, 1);
+    let is_refused = |&it: &u32| store.may_have_forgotten(&input(it)).unwrap();
+    assert!(!is_refused(&0) && season[1..].iter().all(is_refused));
+    let refused = (20_000..40_000).filter(is_refused).count();
+    println!("{refused} of 20,000 new keys are refused");
+    assert!(refused < 20);
 }
 
 #[derive(Clone, Copy)]

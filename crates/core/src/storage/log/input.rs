@@ -97,6 +97,11 @@ impl Input {
         self.key = Some(key.into());
         self
     }
+
+    /// The number of its key's [`Record::Key`](crate::Record::Key).
+    pub fn key_hash(&self) -> Option<u64> {
+        self.key.as_deref().map(super::records::hash_key)
+    }
 }
 
 /// The input is synced to the station's disk.
