@@ -4,6 +4,7 @@ Each call is a new process, or as good as one. `submit` stands for the Rust clie
 """
 
 import json
+import signal
 import sqlite3
 import subprocess
 from collections.abc import Callable
@@ -127,6 +128,28 @@ def test_a_correction_that_got_busy_stays_in_its_season(camp: Camp, senders: Sen
     camp.stations(0)
     camp.run(f"submit {ROVER} --add 50")
     assert (senders.last_word(correction), camp.play(2)["sum"]) == ("refused", 50)
+
+
+def test_one_submit_keeps_its_date_while_it_tries_again(camp: Camp) -> None:
+    camp.run(f"submit {ROVER} --add 100")
+    camp.play()
+    camp.report(0)
+    restart(camp, loses_log=False)
+    camp.start("submit", f"submit {ROVER} --add=-36 --key fix --timeout 600")
+    none_refused = 'quiet_mesh_inputs_refused_total{station="0"} 0\n'
+    until(lambda: none_refused not in camp.run(f"status {ROVER} --metrics"))
+    camp.processes["submit"].send_signal(signal.SIGSTOP)
+    camp.kill("0")
+    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
+    for it in range(4):
+        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    camp.play(4)
+    camp.stations(0)
+    camp.run(f"submit {ROVER} --add 50")
+    camp.play(2)
+    camp.report(camp.last_run)
+    camp.processes["submit"].send_signal(signal.SIGCONT)
+    assert camp.processes["submit"].wait(150) > 0 and camp.play()["sum"] == 50
 
 
 def recover_from_a_lost_log(camp: Camp) -> None:
