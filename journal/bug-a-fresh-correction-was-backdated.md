@@ -11,3 +11,9 @@
 **Tests.** `a_correction_in_an_outage_has_the_next_run_of_its_time_if_additions_cover_it` and `a_moment_of_an_outage_gets_the_run_of_its_time`.
 
 **Left.** Runs are not evenly spaced on a clock that is stepped by hand, or across a change of period, so there the date is an estimate.
+
+## After a lost state
+
+The fault test of a season found a second way, which is still open. A correction in the broker's backlog is dated when the gateway last had all that the broker held. Only the store keeps that, so after its loss the date is run 0, and the correction is refused in any season but the first.
+
+One attempt put that time into the retained probe, and sent a probe whenever it changed. The correction then counted, but two other things broke. A list that denied only writing dropped those probes, which raised a false alarm of loss. And the longer probe no longer fitted a broker's limit of 180 bytes. The time needs a short message of its own that is no probe.
