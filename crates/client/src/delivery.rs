@@ -81,6 +81,7 @@ impl Delivery {
             Some(receipt.since().epoch).filter(|&it| it > 0 && receipt.number.is_none());
         if receipt.number.is_none() {
             submission.keep_date(Some(&receipt));
+            submission.take_leap(Some(&receipt));
         }
         Delivery {
             earlier: Some(receipt),
@@ -94,6 +95,12 @@ impl Delivery {
     /// later state of this delivery, if it comes from a backup.
     pub fn may_have_been_sent(&mut self, first: &Resend) {
         let submission = &mut self.submission;
+        // A leap holds only for sendings that have carried its date.
+        let is_shared =
+            submission.unanswered.is_none() || submission.date.as_deref() == first.date.as_ref();
+        if submission.replaces.is_none() {
+            submission.take_leap(first.date.as_ref().filter(|_| is_shared));
+        }
         if submission
             .unanswered
             .is_none_or(|it| it >= first.unanswered)
@@ -181,7 +188,11 @@ impl Delivery {
         let is_better = |own: &Receipt| {
             own.number == ack.receipt.number || ack.repeat && own.first_run > ack.first_run
         };
-        let own = self.earlier.take().filter(|it| it.number.is_some());
+        let mut own = self.earlier.take().filter(|it| it.number.is_some());
+        // The process that saved it may have sent the input to another machine since.
+        if let Some((receipt, now)) = own.as_mut().zip(self.last_sent) {
+            receipt.sent_again(now);
+        }
         self.receipt = own.filter(is_better).or(Some(ack.receipt));
         (self.is_held, self.is_repeat, self.fate) = (true, ack.repeat, None);
     }
@@ -193,6 +204,9 @@ impl Delivery {
 
     /// The status that was read for this sending has `resend`. Any earlier one now dates the submission.
     pub fn date(&mut self, resend: Option<Resend>) {
+        if self.submission.unanswered.is_none() && self.submission.date.is_none() {
+            (self.submission).take_leap(resend.as_ref().and_then(|it| it.date.as_ref()));
+        }
         let earlier = std::mem::replace(&mut self.resend, resend);
         (self.submission).keep_date(earlier.and_then(|it| it.date).as_ref());
     }
@@ -247,6 +261,9 @@ impl Delivery {
             // No input is known to be lost before its first run has ended.
             let may_be_replaced = std::mem::take(&mut self.may_be_replaced);
             let replaced = lost.filter(|_| may_be_replaced).map(|run| run + 1);
+            if let Some(date) = resend.as_ref().and_then(|it| it.date.as_ref()) {
+                submission.take_leap(Some(date));
+            }
             let told = resend.as_ref().map(|it| it.unanswered);
             submission.unanswered = told.into_iter().chain(replaced).min();
             submission.epoch =

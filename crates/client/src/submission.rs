@@ -86,6 +86,13 @@ impl Submission {
         self.add.is_none_or(i64::is_negative)
     }
 
+    /// Gives an addition `date`, if that has a [leap](Receipt::leap), and otherwise none. It needs no other.
+    pub(crate) fn take_leap(&mut self, date: Option<&Receipt>) {
+        if !self.has_place() {
+            self.date = date.filter(|it| it.leap().is_some()).cloned().map(Box::new);
+        }
+    }
+
     /// Takes `date`, if it needs one and has none as early.
     pub(crate) fn keep_date(&mut self, date: Option<&Receipt>) {
         let dates = (self.date.as_deref().into_iter()).chain(date.filter(|_| self.has_place()));

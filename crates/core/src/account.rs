@@ -172,6 +172,7 @@ impl Account {
         self.new_home = Some(home);
         if self.saver.lineage.home.is_some_and(|it| it != home) {
             self.leave_quorums();
+            self.saver.doubt_unproven_aborts();
             // The original may have withdrawn any order since. The complement tells a later start here that
             // it is still a copy, but that its orders are its own.
             if self.saver.lineage.home.replace(!home) != Some(!home)

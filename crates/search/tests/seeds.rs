@@ -101,6 +101,10 @@ fn the_seeds_that_once_failed_pass() {
         (MACHINES, 678),
         // A resumed reading gets a date that has seen a later one.
         (MACHINES, 860),
+        // A client resumes from an old receipt, and then asks a backup from before its resend.
+        (MACHINES, 888),
+        // An old image starts, and its disk fails, so a sending gets no answer on a clock that is not proven.
+        (MACHINES, 1201),
         // Only the last deputy holds the newest book, and must propose in time.
         ("--cells", 926),
         // A rover is counted, misses that motion, and is then heard in runs that abort.
@@ -118,20 +122,6 @@ fn the_seeds_that_once_failed_pass() {
 #[should_panic(expected = "kept the others from progress")]
 fn known_issue_rovers_are_heard_beside_five_ailing_relays() {
     passes("--cells --lasting", 5_202_596..5_202_597, &[]);
-}
-
-/// It is true of the sending that the receipt names, and its date keeps a resend from counting twice.
-#[test]
-#[should_panic(expected = "said `lost`")]
-fn known_issue_a_backup_does_not_repeat_lost_of_a_key_that_was_sent_again_since() {
-    passes(MACHINES, 888..889, &[]);
-}
-
-/// An old image starts, and its disk fails, so a sending gets no answer on a clock that is not proven.
-#[test]
-#[should_panic(expected = "could not tell a delivery's fate")]
-fn known_issue_an_input_that_an_old_image_could_not_save_is_sent_again() {
-    passes(MACHINES, 1201..1202, &[]);
 }
 
 #[test]

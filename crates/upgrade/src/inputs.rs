@@ -366,6 +366,7 @@ impl Builder<'_> {
         run: Run,
     ) -> Logged {
         Logged {
+            earliest: None,
             number,
             key,
             field: (self.log.fields.get(field)).map_or(String::new(), |it| it.name.clone()),

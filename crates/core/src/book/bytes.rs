@@ -6,7 +6,6 @@ use alloc::vec::Vec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::claim::Salt;
 use super::rows::{RUN_COLUMNS, RowSalt, Rows, rovers};
 use super::{Book, Entry, Head, Motion, Page, count};
 use crate::wire::bits::{BitReader, BitWriter};
@@ -112,10 +111,9 @@ impl Head {
 
 impl Motion {
     pub fn to_bytes(&self, fleet: &Fleet) -> Vec<u8> {
-        let salts = self.claims.iter().map(|&(_, salt)| salt.into());
         let is_down = |id| self.relays_down.binary_search(&id).is_ok().into();
         let stations = 0..fleet.class().stations as StationId;
-        let extra = [salts.collect(), stations.map(is_down).collect()];
+        let extra = [stations.map(is_down).collect()];
         (self.book).pack(fleet, &(self.follows, &self.letters), &extra)
     }
 
@@ -127,12 +125,10 @@ impl Motion {
     fn read(fleet: &Fleet, bytes: &[u8]) -> Option<Self> {
         let (book, (follows, letters), mut bits) = Book::unpack(fleet, bytes)?;
         let run = Some(book.run()?);
-        let claimants = Vec::from_iter(rovers(fleet).filter(|&id| book.row(id).claimed == run));
-        let salts = column::read(&mut bits, claimants.len())?;
-        let salts = salts.into_iter().map(|salt| salt as Salt);
+        let claimants = rovers(fleet).filter(|&id| book.row(id).claimed == run);
         let down = (0..).zip(column::read(&mut bits, fleet.class().stations)?);
         Some(Motion {
-            claims: claimants.into_iter().zip(salts).collect(),
+            claims: claimants.map(|id| (id, book.row(id).claim_salt)).collect(),
             relays_down: down.filter(|it| it.1 != 0).map(|it| it.0).collect(),
             book,
             follows,
@@ -151,7 +147,9 @@ impl Motion {
                 row.name.salt.0 ^= entry.claim.map_or(0, |it| RowSalt::of(it.salt).0);
                 self.book.rows.set(*id, row);
             } else if let Ok(place) = self.claims.binary_search_by_key(id, |it| it.0) {
-                self.claims[place].1 ^= entry.claim.map_or(0, |it| it.salt);
+                row.claim_salt ^= entry.claim.map_or(0, |it| it.salt);
+                self.claims[place].1 = row.claim_salt;
+                self.book.rows.set(*id, row);
             }
         }
         self

@@ -9,15 +9,17 @@ use crate::wire::bits::{BitReader, BitWriter, number_len};
 /// The width of each of a claim's counts of runs.
 const RUNS_BITS: u32 = 6;
 const MOST_RUNS: Run = (1 << RUNS_BITS) - 1;
-const FLAG_BITS: u32 = 3;
+const FLAG_BITS: u32 = 4;
 
-/// Part of every entry from a start until the rover has committed a run that grants it.
+/// Part of every entry from a start, or from a change of salt, until the rover has committed a run that grants it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Claim {
     /// Tells this start from any other.
     pub salt: Salt,
     /// The log began on hardware that joined after the first epoch, so it holds no input of earlier hardware.
     pub is_newcomer: bool,
+    /// What its row is to [say](super::rows::Row::is_early), if it counts.
+    pub is_early: bool,
     /// None if the entry has no values.
     pub basis: Option<Basis>,
 }
@@ -26,8 +28,9 @@ pub(crate) struct Claim {
 /// cut short, which costs a run at worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Basis {
-    /// The folder's first start, before the fleet's first run.
-    pub is_first: bool,
+    /// It owns the row as of that commit, and only changes its salt. A folder's first start, before the
+    /// fleet's first run, owns term 0.
+    pub is_owner: bool,
     /// For so many runs after that commit, the log has the entries of the row's owner.
     pub owned: u8,
     /// For so many runs before this one, it has claims with this salt.
@@ -47,6 +50,12 @@ pub(crate) fn named(runs: Run) -> u8 {
     runs.min(MOST_RUNS) as u8
 }
 
+/// The salt that a start goes on with once its row may have more than receipts say: after a gap, or a resend.
+/// It still holds all that it held under `salt`. The top bits differ, since a row may have only those.
+pub(crate) fn next_salt(salt: Salt) -> Salt {
+    salt.wrapping_add(0x9e37)
+}
+
 impl Claim {
     /// Whether the same start wrote `row`, as this claim in `run` says.
     pub fn has_written(&self, run: Run, row: Name) -> bool {
@@ -61,7 +70,7 @@ impl Claim {
             return false;
         };
         let (commits, written) = (count(committed), count(row.run));
-        let is_owners = row.salt.is_none() && row.term <= commits;
+        let is_owners = row.term <= commits;
         let is_earlier =
             |it: EarlierClaims| row.salt.is_of(it.salt) && written + Run::from(it.age) <= run + 1;
         written <= commits + Run::from(basis.owned) * Run::from(is_owners)
@@ -71,7 +80,12 @@ impl Claim {
 
     /// The numbers after its salt, with their widths. They are mostly 0 or 1.
     fn numbers(&self) -> impl Iterator<Item = (u64, u32)> + use<> {
-        let has = [self.basis.is_some(), self.is_newcomer, self.is_first()];
+        let has = [
+            self.basis.is_some(),
+            self.is_newcomer,
+            self.is_owner(),
+            self.is_early,
+        ];
         let flags = (0..).zip(has).map(|(bit, it)| u64::from(it) << bit).sum();
         let runs = self.basis.into_iter().flat_map(|it| {
             let age = it.earlier.map_or(0, |it| it.age);
@@ -93,7 +107,7 @@ impl Claim {
                 age,
             });
             Basis {
-                is_first: flags & 4 != 0,
+                is_owner: flags & 4 != 0,
                 owned,
                 claimed,
                 earlier,
@@ -102,12 +116,13 @@ impl Claim {
         Claim {
             salt,
             is_newcomer: flags & 2 != 0,
+            is_early: flags & 8 != 0,
             basis,
         }
     }
 
-    pub fn is_first(&self) -> bool {
-        self.basis.is_some_and(|it| it.is_first)
+    pub fn is_owner(&self) -> bool {
+        self.basis.is_some_and(|it| it.is_owner)
     }
 
     pub fn bits(&self) -> u32 {

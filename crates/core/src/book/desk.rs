@@ -188,11 +188,10 @@ impl Desk {
             is_brief: false,
             standings: Standing::pack(&self.fleet, run, &laid),
         };
-        let claims = laid.iter().filter(|it| it.1.claim.is_some()).count();
         self.cut_to_fit(
             SealedMotion { motion, enclosures },
             &base.book,
-            (lay, claims),
+            (lay, &laid),
             most,
         )
     }
@@ -215,13 +214,16 @@ impl Desk {
         (&self.whole, &self.whole.state)
     }
 
-    /// Shortens first salts, then puts off orders, then claims. Then it forgets the book's oldest lists,
+    /// Shortens first salts, then puts off orders, then claims. If need be it forgets the book's oldest salts and lists,
     /// which only a motion can shorten, and last of all it leaves out the state.
     fn cut_to_fit(
         &self,
         mut draft: SealedMotion,
         base: &Book,
-        (lay, mut claims): (impl Fn(usize) -> Result<Motion, WhyNot>, usize),
+        (lay, laid): (
+            impl Fn(usize) -> Result<Motion, WhyNot>,
+            &[(StationId, Entry)],
+        ),
         most: usize,
     ) -> Result<Vec<u8>, WhyNot> {
         let (lengths, whole) = (
@@ -235,6 +237,8 @@ impl Desk {
         let needed = bare.len() + draft.enclosures.standings.len() + lengths.enclosures;
         let room = most.min(needed.max(lengths.motion) + lengths.motion / CLAIMS_SHARE);
         let mut motion = draft.motion.clone();
+        let mut claims = laid.iter().filter(|it| it.1.claim.is_some()).count();
+        let mut salts = laid.len();
         loop {
             let is_last = claims <= 1 && draft.enclosures.is_brief;
             let (least_bits, room) = if is_last {
@@ -251,9 +255,11 @@ impl Desk {
             }
             if !core::mem::replace(&mut draft.enclosures.is_brief, true) {
                 draft.enclosures.bundles.clear();
-            } else if claims > 1 {
-                claims /= 2;
+            } else if claims > 1 || salts > 0 {
+                claims = (claims / 2).max(1);
+                salts /= 1 + usize::from(room == most);
                 motion = lay(claims)?;
+                motion.book.forget_owners_salts(salts, laid);
             } else if !motion.book.halve_lists()
                 && core::mem::take(&mut draft.enclosures.state) == SealedState::Missing
             {

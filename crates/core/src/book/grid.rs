@@ -61,6 +61,10 @@ impl Grid {
         self.columns.len()
     }
 
+    pub fn insert_zeros(&mut self, columns: core::ops::Range<usize>) {
+        columns.for_each(|at| self.columns.insert(at, Column::new(self.rows, 0)));
+    }
+
     /// 0 past the last column.
     #[inline]
     pub fn get(&self, row: usize, column: usize) -> u32 {

@@ -117,6 +117,22 @@ impl Book {
         self
     }
 
+    /// Takes up rows of so many `fields`, as a store of any format has them.
+    pub fn complete_rows(&mut self, fields: usize) {
+        self.rows.complete(fields);
+    }
+
+    /// Leaves a salt in only the `most` latest terms of the rows whose writers know them without it, as its
+    /// run's `entries` show. A claimant knows its row by nothing else until it has committed that.
+    fn forget_owners_salts(&mut self, most: usize, entries: &[(StationId, Entry)]) {
+        let is_known = |(id, entry): &&(_, Entry)| match self.rows.run(*id) {
+            written if written == self.run() => entry.claim.is_none(),
+            written => written <= entry.committed,
+        };
+        let known = Vec::from_iter(entries.iter().filter(is_known).map(|it| it.0));
+        self.rows.forget_salts(known, most);
+    }
+
     /// Forgets the older half of its handovers and adopted runs, but never the run that it follows.
     /// Returns whether there was any to forget.
     fn halve_lists(&mut self) -> bool {

@@ -14,6 +14,10 @@ use crate::basics::set::StationSet;
 use crate::wire::mix::mix;
 use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
 
+/// With no fence, a rover that has missed a run must fetch every row's name, so only so many keep the salt
+/// of an owner. One that is missing can cost an `unknown`.
+const MOST_GOSSIPED_SALTS: usize = 64;
+
 /// All that a run's result and the next book follow from.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Motion {
@@ -54,10 +58,12 @@ pub(crate) enum WhyNot {
 impl Motion {
     /// Lays the entries of `run` on their base.
     pub fn draft(fleet: &Fleet, run: Run, papers: Papers<'_>) -> Result<Self, WhyNot> {
-        Motion::draft_granting(fleet, run, papers, usize::MAX)
+        let mut motion = Motion::draft_granting(fleet, run, papers, usize::MAX)?;
+        (motion.book).forget_owners_salts(MOST_GOSSIPED_SALTS, papers.entries);
+        Ok(motion)
     }
 
-    /// The same, with all but so many `claims` put off.
+    /// The same on a fence, with every salt, and with all but so many `claims` put off.
     pub(super) fn draft_granting(
         fleet: &Fleet,
         run: Run,
@@ -176,10 +182,12 @@ impl Motion {
             match (name, entry.claim) {
                 (Some(name), _) => {
                     (row.name, row.values, row.claimed) = (name, entry.laid_values(fleet), None);
+                    row.claim_salt = 0;
+                    row.is_early = entry.claim.map_or(row.is_early, |it| it.is_early);
                 }
                 (None, Some(claim)) => {
                     claims.push((id, claim.salt));
-                    row.claimed = head.run();
+                    (row.claimed, row.claim_salt) = (head.run(), claim.salt);
                 }
                 (None, None) => continue,
             }
@@ -216,10 +224,10 @@ impl Motion {
 
 /// The term of a claim that counts in `run`. A start keeps the one that it has, and a first start has
 /// term 0, which takes in the inputs from before any run. A new term fences every earlier owner.
-fn term_of(claim: Claim, run: Run, row: Row) -> Run {
-    let is_own = claim.has_written(run, row.name) || claim.is_first() && row.name.run.is_none();
-    match is_own && row.claimed.is_none() {
-        true => row.name.term,
+fn term_of(claim: Claim, (run, commits): (Run, Run), row: Row) -> Run {
+    let has_written = claim.has_written(run, row.name) && row.claimed.is_none();
+    match has_written || claim.is_owner() && commits >= row.term() {
+        true => row.term(),
         false => run + 1,
     }
 }
@@ -277,7 +285,7 @@ impl Head {
             None => (commits >= row.term(), row.term()),
             Some(claim) => (
                 claim.goes_on_from((run, entry.committed), row.name),
-                term_of(claim, run, row),
+                term_of(claim, (run, commits), row),
             ),
         };
         let is_sound = entry.caveat.is_none() && commits >= count(self.season_from);
@@ -285,7 +293,9 @@ impl Head {
             epoch: self.epoch(),
             term,
             run: self.run(),
-            salt: entry.claim.map_or(RowSalt(0), |it| RowSalt::of(it.salt)),
+            salt: entry
+                .claim
+                .map_or(row.owner_salt(), |it| RowSalt::of(it.salt)),
         })
     }
 

@@ -6,7 +6,7 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::claim::Salt;
+use super::claim::{Salt, next_salt};
 use super::count;
 use super::grid::Grid;
 use crate::algorithms::{Values, places, rearranged};
@@ -15,8 +15,11 @@ use crate::{Field, Fleet, Role, Run, StationId};
 /// The first numbers of a row: its term, and the [`count`]s of its run and of its claim's.
 pub(super) const RUN_COLUMNS: usize = 3;
 
-/// The salt and the epoch follow those, and then the values.
-const FIRST_VALUE: usize = RUN_COLUMNS + 2;
+/// The salt and the epoch follow those.
+const NAME_COLUMNS: usize = RUN_COLUMNS + 2;
+
+/// Then come the claim's salt and whether the row is early, and then the values.
+const FIRST_VALUE: usize = NAME_COLUMNS + 2;
 
 /// Names the entry that wrote a row. One start of one rover made it, and logged it first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,7 +30,7 @@ pub struct Name {
     pub term: Run,
     /// None if the row was never written.
     pub run: Option<Run>,
-    /// Set if it was a claim, whose writer could not yet know its term.
+    /// Its writer's salt, unless the book had no room for that.
     pub salt: RowSalt,
 }
 
@@ -56,6 +59,10 @@ pub(crate) struct Row {
     pub values: Values,
     /// The run of the latest claim since then, which was granted and did not count.
     pub claimed: Option<Run>,
+    /// That claim's salt, or 0.
+    pub claim_salt: Salt,
+    /// Whether it may have an input that a wrong clock has dated after its run.
+    pub is_early: bool,
 }
 
 impl Row {
@@ -63,6 +70,14 @@ impl Row {
     /// one, can know whether it is that owner.
     pub fn term(&self) -> Run {
         self.name.term.max(count(self.claimed))
+    }
+
+    /// The salt under which its owner writes it.
+    pub fn owner_salt(&self) -> RowSalt {
+        match self.claimed {
+            Some(_) => RowSalt::of(next_salt(self.claim_salt)),
+            None => self.name.salt,
+        }
     }
 }
 
@@ -117,6 +132,24 @@ impl Rows {
         }
     }
 
+    /// Forgets the salts of these `ids`, except those of the `most` latest terms.
+    pub fn forget_salts(&mut self, mut ids: Vec<StationId>, most: usize) {
+        ids.retain(|&id| !self.get(id).name.salt.is_none());
+        ids.sort_unstable_by_key(|&id| (self.get(id).name.term, id));
+        for &id in ids.iter().rev().skip(most) {
+            let mut row = self.get(id);
+            row.name.salt = RowSalt::default();
+            self.set(id, row);
+        }
+    }
+
+    /// Rows of so many `fields` that were saved before format 11 end with their names.
+    pub fn complete(&mut self, fields: usize) {
+        if self.0.columns() == NAME_COLUMNS + fields {
+            Arc::make_mut(&mut self.0).insert_zeros(NAME_COLUMNS..FIRST_VALUE);
+        }
+    }
+
     /// The run that wrote a row.
     #[inline]
     pub fn run(&self, id: StationId) -> Option<Run> {
@@ -136,6 +169,8 @@ impl Rows {
             },
             values: core::array::from_fn(|at| number(FIRST_VALUE + at)),
             claimed: claimed.checked_sub(1),
+            claim_salt: number(5) as Salt,
+            is_early: number(6) != 0,
         }
     }
 
@@ -143,7 +178,16 @@ impl Rows {
         let name = row.name;
         let [term, run, claimed] =
             [name.term, count(name.run), count(row.claimed)].map(|it| it as u32);
-        let numbers = [term, run, claimed, name.salt.0, name.epoch];
+        let (claim_salt, is_early) = (row.claim_salt.into(), row.is_early.into());
+        let numbers = [
+            term,
+            run,
+            claimed,
+            name.salt.0,
+            name.epoch,
+            claim_salt,
+            is_early,
+        ];
         let grid = Arc::make_mut(&mut self.0);
         for (column, &number) in (0..grid.columns()).zip(numbers.iter().chain(&row.values)) {
             grid.set(id.into(), column, number);

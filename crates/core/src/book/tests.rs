@@ -60,6 +60,7 @@ fn entry(book: &Book, tally: u32, priority: u32) -> Entry {
 /// That of a rover on a sound disk, whose owner entered the run after its last commit.
 fn claim(salt: u64) -> Claim {
     Claim {
+        is_early: false,
         salt: salt as u16,
         is_newcomer: false,
         basis: Some(Basis {
@@ -164,12 +165,13 @@ fn any_entry_reads_back_within_its_bound() {
             age: runs(20),
         });
         let basis = (seed % 3 > 0).then(|| Basis {
-            is_first: seed % 7 == 0,
+            is_owner: seed % 7 == 0,
             owned: runs(23),
             claimed: runs(24),
             earlier,
         });
         let claim = (seed % 5 < 2).then_some(Claim {
+            is_early: seed % 11 == 0,
             salt: number(0, 16) as u16,
             is_newcomer: seed % 11 == 0,
             basis,

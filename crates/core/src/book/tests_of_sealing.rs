@@ -70,6 +70,7 @@ impl Table {
             values[field] = bundle.bid(&self.fleet, run);
         }
         let claim = (run % 120 == 0 || committed != self.book.run()).then_some(Claim {
+            is_early: false,
             salt: mix(run, id.into()) as u16,
             is_newcomer: false,
             basis: Some(Basis {
@@ -117,7 +118,10 @@ impl Table {
             bundles: &Vec::from_iter(own.iter().filter_map(|(id, it)| Some((*id, it.1.clone()?)))),
             relays_down: &[],
         };
-        Ok((bytes, Motion::draft(&self.fleet, self.run, papers)?))
+        Ok((
+            bytes,
+            Motion::draft_granting(&self.fleet, self.run, papers, usize::MAX)?,
+        ))
     }
 
     /// Plays a run that commits, and checks that it opens as the plain one. Returns its length and result.

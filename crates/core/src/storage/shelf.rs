@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use serde::{Deserialize, Serialize};
 
 use crate::book::{Book, Motion};
-use crate::storage::store::{encode, load, require};
+use crate::storage::store::{encode, load};
 use crate::{Field, Fleet, Record, Store, StoreError, Write};
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +44,15 @@ pub fn first_write(fleet: &Fleet, store: &dyn Store) -> Result<Write, StoreError
     ))
 }
 
+/// What [`Record::Book`] holds, after the fields that it had.
+pub(crate) fn load_kept(store: &dyn Store) -> Result<Option<(Vec<Field>, Kept)>, StoreError> {
+    let mut saved = load::<(Vec<Field>, Kept)>(store, Record::Book)?;
+    if let Some((fields, Kept::Book(book) | Kept::Motion(Motion { book, .. }))) = &mut saved {
+        book.complete_rows(fields.len());
+    }
+    Ok(saved)
+}
+
 pub(crate) fn load_book(
     fleet: &Fleet,
     is_saved: bool,
@@ -52,7 +61,7 @@ pub(crate) fn load_book(
     if !is_saved {
         return Ok(Book::new(fleet));
     }
-    let (fields, mut kept) = require::<(Vec<Field>, Kept)>(store, Record::Book)?;
+    let (fields, mut kept) = load_kept(store)?.ok_or(StoreError::Damaged(Record::Book))?;
     let (Kept::Book(book) | Kept::Motion(Motion { book, .. })) = &mut kept;
     book.handovers = load(store, Record::Handovers)?.unwrap_or_default();
     let mut book = match kept {

@@ -8,8 +8,13 @@ use serde::de::DeserializeOwned;
 
 use crate::Run;
 
-/// The version that records are written with. An older store must be upgraded.
-pub const FORMAT_VERSION: u8 = 10;
+/// The version that records are written with.
+pub const FORMAT_VERSION: u8 = 11;
+
+/// An older store must be upgraded. Since this format, records have only gained fields at their ends, and
+/// one that lacks them reads as if they were [zeros](MISSING_FIELDS).
+const OLDEST_READ: u8 = 10;
+const MISSING_FIELDS: [u8; 16] = [0; 16];
 
 const CHECKSUM_LEN: usize = 8;
 
@@ -118,6 +123,9 @@ impl Record {
                 match (*format, is_json(self)) {
                     (..=FORMAT_VERSION, true) => serde_json::from_slice(value).ok(),
                     (FORMAT_VERSION, false) => postcard::from_bytes(value).ok(),
+                    (OLDEST_READ..FORMAT_VERSION, false) => {
+                        postcard::from_bytes(&[value, &MISSING_FIELDS].concat()).ok()
+                    }
                     (format, _) => return Err(StoreError::Format(format)),
                 }
             }

@@ -3,9 +3,9 @@
 use alloc::vec::Vec;
 
 use crate::book::{Motion, Page};
-use crate::storage::shelf::Kept;
+use crate::storage::shelf::{Kept, load_kept};
 use crate::storage::store::{encode, load, require};
-use crate::{Decision, Field, Fleet, Record, Run, Store, StoreError, Write};
+use crate::{Decision, Fleet, Record, Run, Store, StoreError, Write};
 
 /// A later run may follow any of these, and then nobody else need know its result. Oldest first.
 #[derive(Clone, Default)]
@@ -48,7 +48,7 @@ impl Unproven {
     /// A motion that the station saved for its vote, if it stopped before that run's end. Only the
     /// fleet of the motion's epoch can tell its result, and only with the runs that it adopted.
     pub fn interrupted(fleet: &Fleet, store: &dyn Store) -> Result<Option<Motion>, StoreError> {
-        let kept = load::<(Vec<Field>, Kept)>(store, Record::Book)?;
+        let kept = load_kept(store)?;
         Ok(match kept.zip(load(store, Record::Adopted)?) {
             Some(((_, Kept::Motion(mut motion)), runs)) if motion.epoch() == fleet.epoch() => {
                 motion.book.adopted_runs = runs;

@@ -263,14 +263,6 @@ impl<D: Drive> World<D> {
         for kind in self.dossiers[usize::from(station)].ailments.drain(..) {
             self.witness.fault(kind, &[station], true);
         }
-        if self.sim.power(station) != Power::Up {
-            // Keys that came with new hardware may be those of a run that has yet to start.
-            let sure_run = self.sim[station].keys.run() + u64::from(self.marked != Some(station));
-            let has_leapt = &mut self.dossiers[usize::from(station)].has_leapt;
-            // Only a start reads the keys afresh.
-            *has_leapt &= self.sim.power(station) == Power::Paused;
-            *has_leapt |= self.sim.time().run() > Some(sure_run);
-        }
         match self.sim.power(station) {
             Power::Up => return,
             Power::Paused => self.sim.resume(station),

@@ -18,8 +18,7 @@ impl<D: Drive> World<D> {
                 client.track(&self.sim[client.offer.station], &mut self.witness);
             }
             let station = client.offer.station;
-            let has_leapt = self.dossiers[usize::from(station)].has_leapt;
-            client.send(ticket, &mut self.sim[station], has_leapt);
+            client.send(ticket, &mut self.sim[station]);
         }
         for sender in &mut self.senders {
             sender.serve(&mut self.sim, &mut self.witness);

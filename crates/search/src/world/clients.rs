@@ -29,8 +29,6 @@ pub(super) struct Client {
     losses: u32,
     /// Whether a sending of this offer has had no answer.
     was_unanswered: bool,
-    /// Whether the station's clock had leapt at the sending that dates it, and was yet to be proven.
-    was_unproven: bool,
     /// The latest answer on its fate.
     pub fate: Option<Fate>,
 }
@@ -48,13 +46,12 @@ impl Client {
             has_lost_disk: false,
             is_cut_off: false,
             losses: 0,
-            was_unproven: false,
             was_unanswered: false,
             fate: None,
         }
     }
 
-    pub fn send(&mut self, ticket: u64, host: &mut Host<impl Store>, has_leapt: bool) {
+    pub fn send(&mut self, ticket: u64, host: &mut Host<impl Store>) {
         self.is_due &= (self.delivery.iter()).all(|it| it.0.receipt().is_none());
         if !self.is_due || self.sent_before.is_some() || host.running().is_none() {
             return;
@@ -65,13 +62,7 @@ impl Client {
             (None, _) => self.offer.input.clone(),
             (Some((delivery, _)), Some(run)) => {
                 delivery.sending(Stamp { epoch, run });
-                let resend = host.node.resend();
-                // A sending with no answer dates all later ones.
-                if !self.was_unanswered {
-                    self.was_unproven =
-                        has_leapt && resend.as_ref().is_some_and(|it| it.unanswered < run);
-                }
-                delivery.date(resend);
+                delivery.date(host.node.resend());
                 delivery.submission().try_into().expect("it is whole")
             }
             (Some(_), None) => return,
@@ -179,11 +170,10 @@ impl Client {
         delivery.tracked(tracked);
         self.is_cut_off = false;
         let is_of_this_season = self.first_run >= Some(witness.season_from);
-        // A run before its first could have counted it: one that followed a sending with no answer, or one
-        // that was truly next, if the clock was ahead.
-        let may_be_earlier = (self.was_unanswered || self.was_unproven)
+        // A run before its first could have counted it, after a sending with no answer.
+        let may_be_earlier = self.was_unanswered
             && (delivery.receipt()).is_some_and(|it| it.since().run < it.first_run);
-        let is_hidden = may_be_earlier && (self.was_unproven || self.losses > 1);
+        let is_hidden = may_be_earlier && self.losses > 1;
         let must_know = waits && is_of_this_season && !is_hidden;
         if matches!(fate, Fate::Counted { .. }) && self.first_run.is_none() {
             let first_run = delivery.receipt().expect("it is not lost").first_run;

@@ -45,8 +45,6 @@ struct Dossier<Image> {
     ailments: Vec<RecordedFault>,
     has_bad_disk: bool,
     was_torn: bool,
-    /// Whether it last woke so far beyond its keys that nothing but its clock vouched for the time.
-    has_leapt: bool,
     /// The latest run in which it was not up with a sound disk throughout.
     troubled_in: Option<Run>,
     /// The run of its latest wipe or rollback.

@@ -9,7 +9,7 @@ use crate::{Fleet, Lost, X, by};
 fn taken_before_a_first_commit(by_a_copy: bool) -> (Fate, u64) {
     let (mut fleet, mut copy) = (Fleet::new(), Fleet::new());
     fleet.restart(X);
-    copy.add(0); // This gives it another salt.
+    copy.restart(X); // This gives it another salt.
     copy.restart(X);
     for it in [&mut fleet, &mut copy] {
         it.0.play_to(it.0.fleet().timing().guard_slot, &mut ());
@@ -22,21 +22,43 @@ fn taken_before_a_first_commit(by_a_copy: bool) -> (Fate, u64) {
 }
 
 #[test]
-fn an_input_from_before_a_first_commit_may_be_a_copy_s_after_a_lost_log() {
-    for (by_a_copy, sum) in [(false, 600), (true, 100)] {
-        assert_eq!(
-            taken_before_a_first_commit(by_a_copy),
-            (Fate::Unknown { run: 4 }, sum)
-        );
-    }
+fn the_row_s_salt_tells_its_own_input_from_a_copy_s_after_a_lost_log() {
+    let told = [false, true].map(taken_before_a_first_commit);
+    assert_eq!(
+        told,
+        [
+            (Fate::Counted { run: 2 }, 600),
+            (Fate::Unknown { run: 4 }, 100)
+        ]
+    );
 }
 
-/// A row that kept its owner's salt for the whole term would tell the two apart.
 #[test]
-#[should_panic(expected = "Unknown")]
-fn known_issue_its_own_is_called_counted() {
-    let (fate, _) = taken_before_a_first_commit(false);
-    assert!(matches!(fate, Fate::Counted { .. }), "{fate:?}");
+fn so_it_does_of_one_that_was_taken_while_the_log_had_a_gap() {
+    let mut fleet = Fleet::new();
+    fleet.wipe(Lost);
+    let receipt = fleet.add(500);
+    fleet.play(4);
+    fleet.swap_hardware();
+    assert_eq!(
+        (fleet.play(2), fleet.fate(&receipt)),
+        (600, Fate::Counted { run: 4 })
+    );
+}
+
+#[test]
+fn a_receipt_stays_short_and_good_through_hundreds_of_starts() {
+    let mut fleet = Fleet::new();
+    let mut receipt = fleet.add(500);
+    for _ in 0..400 {
+        fleet.restart(X);
+        fleet.add(0);
+        fleet.track(&mut receipt);
+        assert!(receipt.to_string().len() < 1_000);
+    }
+    fleet.play(2);
+    fleet.wipe(Lost);
+    assert!(fleet.play(2) == 600 && fleet.is_counted(&receipt));
 }
 
 /// X is counted, and loses its log. It or a copy took an input, whose client has kept no receipt.
@@ -118,7 +140,7 @@ fn one_that_nobody_resent_is_called_lost() {
 /// X starts on its files of run 0, reads run 6 on its clock, and takes an input. Either that clock is wrong,
 /// or it is right and the files are an image. X is counted in run 1 and 2, and loses its log.
 #[test]
-fn an_input_from_a_clock_that_has_leapt_may_be_in_an_earlier_run() {
+fn an_input_from_a_clock_that_has_leapt_is_lost_unless_the_row_is_early() {
     let told = [false, true].map(|is_clock_right| {
         let (mut fleet, mut image) = (Fleet::new(), Fleet::new());
         let taker = if is_clock_right {
@@ -134,5 +156,33 @@ fn an_input_from_a_clock_that_has_leapt_may_be_in_an_earlier_run() {
         fleet.wipe(Lost);
         (fleet.play(2), fleet.fate(&receipt))
     });
-    assert_eq!(told, [600, 100].map(|sum| (sum, Fate::Unknown { run: 8 })));
+    assert_eq!(
+        told,
+        [
+            (600, Fate::Unknown { run: 8 }),
+            (100, Fate::Lost { run: 8 })
+        ]
+    );
+}
+
+/// X takes an input on a clock that has leapt to run 6, and is imaged with its keys. Either the clock was wrong,
+/// and X goes back and is counted, or it was right. The image is put back after run 6.
+#[test]
+fn the_input_of_an_image_from_a_clock_that_has_leapt_counts_once() {
+    for is_clock_right in [false, true] {
+        let (mut fleet, mut other) = (Fleet::new(), Fleet::new());
+        let keys = fleet.0[X].keys.clone();
+        let taker = if is_clock_right {
+            &mut other
+        } else {
+            &mut fleet
+        };
+        let (_, image) = taker.mislead_to(6, |it| (it.add(500), it.0[X].store.clone()));
+        fleet.play(2);
+        fleet.0.crash(X);
+        fleet.play(5);
+        fleet.0[X].keys = keys;
+        fleet.put_back(X, &image, Lost);
+        assert_eq!(fleet.play(3), 600, "{is_clock_right}");
+    }
 }

@@ -191,20 +191,74 @@ fn another_amount_under_its_key_does_not_make_a_lost_input_counted() {
     assert!(fleet.is_lost(&receipt));
 }
 
-/// Its mark says that the lost log lacked the input, which was true until the other client came.
+/// A mark says that the lost log lacked the input, which was true until the other client came.
 #[test]
-#[should_panic(expected = "counted twice")]
-fn known_issue_clients_that_share_no_notes_count_one_key_once_through_two_lost_logs() {
-    let (mut fleet, mut prompt) = (Fleet::new(), delivery(by(500)));
-    fleet.send(&mut prompt).unwrap();
-    fleet.wipe(Lost);
-    fleet.play(1);
-    prompt.tracked(fleet.ask(prompt.receipt().unwrap(), None));
-    for mut client in [prompt.clone(), prompt] {
-        fleet.play(2);
-        fleet.hear_of_loss(&mut client);
-        _ = fleet.send(&mut client);
-        assert_eq!(fleet.play(1), 600, "counted twice");
+fn clients_that_share_no_notes_count_one_key_once_through_two_lost_logs() {
+    for is_resent in [false, true] {
+        let (mut fleet, mut late) = (Fleet::new(), delivery(by(500)));
+        fleet.send(&mut late).unwrap();
         fleet.wipe(Lost);
+        fleet.play(1);
+        late.tracked(fleet.ask(late.receipt().unwrap(), None));
+        fleet.play(2);
+        if is_resent {
+            let mut prompt = late.clone();
+            fleet.hear_of_loss(&mut prompt);
+            fleet.send(&mut prompt).unwrap();
+        }
+        fleet.play(2);
+        fleet.wipe(Lost);
+        let told = (fleet.play(2), fleet.is_lost(late.receipt().unwrap()));
+        assert_eq!(told, if is_resent { (600, false) } else { (100, true) });
+    }
+}
+
+#[test]
+fn a_resend_costs_no_run_and_no_earlier_receipt_its_proof() {
+    let mut fleet = Fleet::new();
+    let earlier = fleet.add(5);
+    for sum in 106..110 {
+        let unanswered = Some(fleet.next_run());
+        (fleet.offer(Input {
+            unanswered,
+            ..by(1).key(sum.to_string())
+        }))
+        .unwrap();
+        fleet.0.step(&mut ());
+        assert!(!fleet.0[X].node.status().recovering);
+        assert_eq!(fleet.play(1), sum);
+    }
+    fleet.wipe(Lost);
+    fleet.play(2);
+    assert!(fleet.is_counted(&earlier));
+}
+
+/// The sending on the wrong clock never arrives, so no log goes back with it.
+#[test]
+fn a_resend_that_counts_before_its_wrong_date_is_not_taken_again_after_that() {
+    let (mut fleet, mut prompt) = (Fleet::new(), delivery(by(500)));
+    Fleet::new().mislead_to(6, |it| it.prepare(&mut prompt));
+    prompt.unanswered(7);
+    let mut late = prompt.clone();
+    fleet.send(&mut prompt).unwrap();
+    fleet.play(2);
+    fleet.wipe(Lost);
+    fleet.play(6);
+    assert_eq!(
+        (fleet.send(&mut late), fleet.play(1)),
+        (Err(Refusal::Unsettled), 600)
+    );
+}
+
+#[test]
+fn a_rover_that_starts_in_a_new_season_takes_a_correction_of_what_it_has_added_since() {
+    for (amount, answer, sum) in [(30, Ok(()), 10), (60, Err(Refusal::SeasonClosed), 40)] {
+        let (mut fleet, mut correction) = (Fleet::new(), delivery(by(-amount)));
+        fleet.new_season();
+        fleet.restart(X);
+        fleet.add(40);
+        assert_eq!(fleet.send(&mut correction), Err(Refusal::Busy));
+        fleet.play(2);
+        assert_eq!((fleet.send(&mut correction), fleet.play(1)), (answer, sum));
     }
 }

@@ -235,7 +235,7 @@ fn a_fleet_whose_every_store_is_put_back_keeps_its_sum() {
 }
 
 #[test]
-fn an_input_taken_in_the_run_of_a_recovery_keeps_its_fate_through_a_wipe_if_its_client_asks() {
+fn an_input_taken_in_the_run_of_a_recovery_keeps_its_fate_through_a_wipe() {
     let mut site = Site::start(&rovers(4));
     site.play_through(0);
     site.start_stations([0]);
@@ -248,8 +248,7 @@ fn an_input_taken_in_the_run_of_a_recovery_keeps_its_fate_through_a_wipe_if_its_
     site.restart_wiped(0);
     site.play_through(4);
     let fates = [first, asked].map(|it| site.client(0).track(&it, None, 0, LONG).unwrap().fate);
-    // A copy of the folder could have given the first receipt.
-    assert_eq!(fates, [Fate::Unknown { run: 4 }, Fate::Counted { run: 2 }]);
+    assert_eq!(fates, [2, 2].map(|run| Fate::Counted { run }));
 }
 
 #[test]

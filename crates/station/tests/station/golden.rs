@@ -34,7 +34,12 @@ fn the_own_entry_of_each_format_outlives_every_store() {
         site.start_stations(0..4);
         site.play_through(7);
         // Formats 4 and 5 lack the input that run 4 may have counted.
-        let tally = if format < 6 { 5 } else { 12 };
+        let tally = match format {
+            ..6 => 5,
+            6..11 => 12,
+            // It has the book too, with station 1's row.
+            _ => 32,
+        };
         assert_eq!(site.census(1, 7), (4, tally), "format {format}");
     }
 }

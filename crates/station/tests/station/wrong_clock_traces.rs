@@ -300,8 +300,7 @@ fn put_back_once_the_wrong_time_has_passed(last: u64) -> Site {
 }
 
 #[test]
-#[should_panic(expected = "a commit is told as an abort")]
-fn known_issue_a_store_from_a_wrong_time_that_has_passed_keeps_its_abort() {
+fn a_store_from_a_wrong_time_that_has_passed_forgets_its_abort() {
     let status = put_back_once_the_wrong_time_has_passed(8)
         .report(3, 8)
         .status;

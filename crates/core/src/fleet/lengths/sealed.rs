@@ -10,8 +10,8 @@ pub(crate) const OPEN_BITS: usize = 64;
 /// The cipher of rows needs 20 bits.
 const LEAST_VALUES_LEN: usize = 3;
 
-/// What a motion needs for each row's runs and salt, and its share of claims, if rovers often restart.
-const OPEN_ROW_BITS: usize = 12;
+/// What a motion needs for each row's runs and its share of claims, if rovers often restart, and for its salt.
+const OPEN_ROW_BITS: usize = 12 + 16;
 
 /// What a motion needs for its head and its columns' codes.
 const HEAD_LEN: usize = 96;

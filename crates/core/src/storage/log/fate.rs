@@ -92,18 +92,17 @@ impl Keeper {
         receipt.key = input.key.hash();
         receipt.clues.body = Some(digest_of_body(&input.field, input.change));
         // If the clock is taken back, the log will date the input afresh. Nothing can do so for a receipt.
-        receipt.set_since(match input.since.run > self.sure_next_run {
-            true => Stamp {
-                epoch: (self.log.row.epoch.max(self.log.joined)).min(input.since.epoch),
-                run: self.sure_next_run,
-            },
-            false => input.since,
-        });
+        let mut since = input.since;
+        if since.run > self.sure_next_run {
+            since.epoch = since.epoch.min(self.log.row.epoch.max(self.log.joined));
+        }
+        since.run = input.earliest.unwrap_or(since.run.min(self.sure_next_run));
+        receipt.set_since(since, input.earliest.and(Some(input.since.run)));
         if input.state == State::Held {
-            receipt.mark(self.standing.writer(), true);
+            receipt.mark_held(self.standing);
             // The row's writer held it too, and may stay the last to have written.
             if Some(input.due) <= self.log.row.run {
-                receipt.mark(Writer::Term(self.log.row.term), true);
+                receipt.marks.insert(self.log.row.term, true);
             }
         }
         receipt
@@ -166,6 +165,17 @@ impl Inquiry {
         receipt.key = receipt.key.or(key.map(hash_key));
         let state = self.look_up(&mut receipt, store)?;
         let fate = self.of(&mut receipt, state, store)?;
+        let salts = self
+            .keeper
+            .log
+            .stints
+            .iter()
+            .rev()
+            .filter_map(|it| match it.writer {
+                Writer::Claim(salt) => Some(salt),
+                Writer::Term(_) => None,
+            });
+        receipt.forget_old_marks([self.keeper.standing.salt()].into_iter().chain(salts));
         // Its client now sends it again, and may come back with this receipt.
         let mut resend = None;
         if let Fate::Lost { .. } = fate {
@@ -212,16 +222,15 @@ impl Inquiry {
             }
             // An earlier taking speaks for it only while it is held, and the receipt keeps its marks.
             Some(it) if !it.is_dropped() => {
-                receipt.mark(self.keeper.standing.writer(), true);
+                receipt.mark_held(self.keeper.standing);
                 return Ok(Some((it.state, self.due_of_twin(&it, receipt.first_run))));
             }
             // A row may have a dropped one, so a sending with no answer cannot be lost by its own date.
             Some(it) if receipt.number.is_none() && !it.is_void() => {
                 let since = receipt.since();
-                receipt.set_since(Stamp {
-                    epoch: since.epoch.min(it.since.epoch),
-                    run: since.run.min(it.since.run),
-                });
+                let epoch = since.epoch.min(it.since.epoch);
+                let run = since.run.min(it.earliest.unwrap_or(it.since.run));
+                receipt.set_since(Stamp { epoch, run }, None);
             }
             _ => {}
         }
@@ -231,8 +240,9 @@ impl Inquiry {
         }
         // A first sending on a wrong clock could have been at any time.
         if let Some(next_run) = self.next_run.filter(|&it| receipt.first_run > it) {
+            let leap = receipt.leap();
             (receipt.first_run, receipt.last_run) = (next_run, None);
-            receipt.set_since(Stamp::default());
+            receipt.set_since(Stamp::default(), leap);
             receipt.is_firsthand = false;
             receipt.forget_marks();
         }
@@ -286,8 +296,8 @@ impl Inquiry {
             };
             return match gap.row.run.filter(|_| gap.named_from <= counted_from) {
                 Some(run) => {
-                    receipt.mark(Writer::Term(gap.row.term), true);
-                    receipt.mark(self.keeper.standing.writer(), true);
+                    receipt.marks.insert(gap.row.term, true);
+                    receipt.mark_held(self.keeper.standing);
                     Ok(Fate::Counted { run })
                 }
                 None => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
@@ -313,14 +323,20 @@ impl Inquiry {
         // true for a client that has had no answer, and may send the input again.
         let has_slept = self.is_stale && !self.keeper.is_fresh();
         if !has_slept && receipt.number.is_some() {
-            receipt.mark(self.keeper.standing.writer(), false);
+            receipt.claims.insert(self.keeper.standing.salt(), false);
         }
-        self.when_member(receipt.last(), |run| Fate::Lost { run }, store)
+        let last = receipt.last().join(self.since_of(receipt));
+        self.when_member(last, |run| Fate::Lost { run }, store)
+    }
+
+    fn since_of(&self, receipt: &Receipt) -> Stamp {
+        let next_run = self.next_run.unwrap_or(self.open_run);
+        (self.keeper.log).believed(receipt.since(), receipt.leap(), next_run)
     }
 
     /// Whether the row is sure to lack an input that the log does not hold.
     fn is_in_no_row(&self, receipt: &Receipt) -> bool {
-        let (log, since) = (&self.keeper.log, receipt.since());
+        let (log, since) = (&self.keeper.log, self.since_of(receipt));
         let last_gap = log.gaps.last().map(|it| it.row);
         let at_horizon = last_gap.filter(|it| it.run == log.horizon.map(|it| it.run));
         let is_named = receipt.number.is_some() || receipt.key.is_some();

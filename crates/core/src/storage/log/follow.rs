@@ -112,7 +112,7 @@ impl Log {
             if self.row.run < sight.season_from {
                 clear(&mut self.base, &self.fields, FieldKind::Tally);
             }
-            self.season = sight.season;
+            (self.season, self.of_next_season) = (sight.season, Values::default());
             self.season_from = Some(sight.run).filter(|_| is_own).or(sight.season_from);
         }
         if let Some(first) = first {
@@ -190,6 +190,9 @@ impl Log {
         };
         let stamp = Stamp::of(row).expect("every log has the unwritten row");
         self.raise_horizon(stamp);
+        if sight.row.is_early {
+            self.early_until = Run::MAX;
+        }
         self.last_rows.extend(gap.after);
         self.gaps.push(gap);
         let (run, number) = (stamp.run, None);
@@ -251,6 +254,9 @@ impl Log {
             else {
                 continue;
             };
+            if gap.is_some() && input.since.run <= self.early_until {
+                input.since.run = input.earliest.take().unwrap_or(input.since.run);
+            }
             let mut verdict = self.judge(gap, (place, &input));
             if let (Verdict::Kept, Some(field)) = (&verdict, self.place_of(&input.field)) {
                 let total = changed(totals[field], input.change);
@@ -300,16 +306,30 @@ impl Log {
     }
 
     /// Dates no pending input after `sure_run`. The clock that took it was wrong, and a later state
-    /// of this log may have gone back and had it counted.
+    /// of this log may have gone back and had it counted, under a release that marked no row as early.
     pub(crate) fn doubt_times_after(
         &self,
         sure_run: Run,
         edit: &mut Edit,
     ) -> Result<(), StoreError> {
         for place in self.first_pending(edit)?..self.len {
-            let is_unproven = |it: &Logged| it.state == State::Held && it.since.run > sure_run;
+            let is_unproven = |it: &Logged| {
+                it.state == State::Held && it.since.run > sure_run && it.earliest.is_none()
+            };
             if let Some(mut input) = self.get(place, edit)?.filter(is_unproven) {
                 input.since.run = sure_run;
+                edit.set(Record::Input(place), &input);
+            }
+        }
+        Ok(())
+    }
+
+    /// The clock was right that has dated the inputs from place `first` on.
+    pub(crate) fn prove_times_from(&self, first: u64, edit: &mut Edit) -> Result<(), StoreError> {
+        for place in first..self.len {
+            let is_dated_here = |it: &Logged| it.earliest.is_some() && it.since.run == it.told;
+            if let Some(mut input) = self.get(place, edit)?.filter(is_dated_here) {
+                input.earliest = None;
                 edit.set(Record::Input(place), &input);
             }
         }
@@ -330,6 +350,7 @@ impl Log {
         }
         self.entered = None;
         let sole_runs = &mut self.session.sole_runs;
+        self.early_until = self.early_until.max(sole_runs.end).max(self.last_due);
         sole_runs.end = sole_runs.end.min(earliest.run);
         (self.readings.iter_mut().flatten()).for_each(|it| it.run = it.run.min(next_run));
         let first = self.first_pending(edit)?;
@@ -338,7 +359,9 @@ impl Log {
             if let Some(mut input) = self.get(place, edit)?.filter(|it| it.state == State::Held) {
                 input.due = input.due.min(next_run.max(count(self.row.run)));
                 input.given.run = input.given.run.min(next_run);
-                input.since.run = input.since.run.min(earliest.run);
+                input.since.run = earliest
+                    .run
+                    .min(input.earliest.take().unwrap_or(input.since.run));
                 input.since.epoch = input.since.epoch.min(earliest.epoch);
                 edit.set(Record::Input(place), &input);
             }

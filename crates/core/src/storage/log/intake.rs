@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use super::follow::changed;
-use super::keeper::{Keeper, Standing};
+use super::keeper::Keeper;
 use super::receipt::digest_of_number;
 use super::records::{Given, KEYS_KEPT, Key, Logged, MOST_INPUTS, Session, State};
 use super::{Log, Stamp};
@@ -196,7 +196,7 @@ impl Keeper {
             let most = 2 * (self.log.len - len + u64::from(is_full(&self.log)));
             (self.log).expire((before, KEYS_KEPT), most, edit)?;
         }
-        if let Standing::Owner(term) = self.standing {
+        if let Some(term) = self.standing.granted_term() {
             self.log.owned = Some((term, self.log.len));
         }
         Ok(answers)
@@ -231,7 +231,9 @@ impl Keeper {
         let (field, change) = input.resolve(&self.log.fields)?;
         let now = Stamp { epoch, run };
         let given = dropped.map(|it| it.given).into_iter().chain(input.given());
-        let (since, given) = (input.since(now), given.min_by_key(|it| it.run));
+        let (sure_since, given) = (input.since(now), given.min_by_key(|it| it.run));
+        let since = sure_since.map(|it| self.log.believed(it, input.leap(), run));
+        let earliest = sure_since.unwrap_or(now).run.min(self.sure_next_run);
         let number = InputNumber {
             session: self.log.session.id,
             serial: self.log.session.taken,
@@ -252,6 +254,7 @@ impl Keeper {
             told: run,
             due: run,
             state: State::Held,
+            earliest: Some(earliest).filter(|&it| it < since.unwrap_or(now).run),
         };
         let is_in_doubt = |lost| match since {
             Some(since) => self.log.is_within_horizon(since),
@@ -264,8 +267,8 @@ impl Keeper {
             }
             return Err(Refusal::Unsettled);
         }
-        if let Some(since) = since {
-            self.check_earlier_sendings(input, since, now)?;
+        if let Some(sinces) = since.zip(sure_since) {
+            self.check_earlier_sendings(input, sinces, now)?;
         }
         // Hardware of an earlier epoch may still be counted. It would take the lost input's receipt for
         // the only sending, and no row of its epoch would have this log drop the replacement.
@@ -320,8 +323,18 @@ impl Keeper {
                     .map(digest_of_number),
             );
         }
+        if let Change::Add(amount) = change
+            && log.season < self.fleet.season()
+        {
+            log.of_next_season[field] = log.of_next_season[field].saturating_add(amount);
+        }
+        if logged.earliest.is_some() {
+            self.unproven_from.get_or_insert(log.len);
+        }
         log.append(&logged, edit);
-        self.has_outdated_marks |= screened.dropped.is_some();
+        let wrong_date = (input.last_leap().max(dropped.map(|it| it.told))).filter(|&it| it > run);
+        log.early_until = log.early_until.max(wrong_date.unwrap_or(0));
+        self.needs_next_salt |= since.is_some() || input.replaces.or(wrong_date).is_some();
         let mut receipt = Receipt {
             number: Some(number),
             is_firsthand: since.is_none(),
@@ -347,11 +360,11 @@ impl Keeper {
     fn check_earlier_sendings(
         &self,
         input: &Input,
-        since: Stamp,
+        (since, sure_since): (Stamp, Stamp),
         now: Stamp,
     ) -> Result<(), Refusal> {
         let last_epoch = input.resumed().and_then(|it| it.epoch).max(input.epoch);
-        let is_past = since.run < now.run || since.epoch < now.epoch && self.is_newcomer();
+        let is_past = sure_since.run < now.run || since.epoch < now.epoch && self.is_newcomer();
         if self.log.is_within_horizon(since) || last_epoch > Some(now.epoch) {
             Err(Refusal::Unsettled)
         } else if is_past && self.standing.term().is_none() {

@@ -8,7 +8,7 @@ use core::hash::{Hash, Hasher};
 use super::follow::Sight;
 use super::{Log, Stamp, Stint, Writer};
 use crate::algorithms::{Values, shown};
-use crate::book::claim::{Basis, Claim, EarlierClaims, Salt, named};
+use crate::book::claim::{Basis, Claim, EarlierClaims, Salt, named, next_salt};
 use crate::book::{Book, count};
 use crate::storage::store::Edit;
 use crate::wire::mix::mix;
@@ -31,22 +31,24 @@ pub(crate) struct Keeper {
     pub has_failed: bool,
     /// Whatever the clock says, no earlier run than this can be the next.
     pub sure_next_run: Run,
-    /// Whether an operator has sent an input again that receipts say this writer lacks.
-    pub has_outdated_marks: bool,
+    /// Whether its next entry must have the next salt, since it has taken an input that receipts may say this one lacks.
+    pub needs_next_salt: bool,
+    /// The place of the first input that this start has dated by an unproven clock, since its last commit.
+    pub unproven_from: Option<u64>,
     /// Whether the row that it was last granted did not fit a field together with the pending inputs.
     pub is_overflowing: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Standing {
-    /// It owns the row in this term, as far as its last commit shows.
-    Owner(Run),
-    /// It has claimed the row from the run after `since`. The first start of the fleet's first hardware,
-    /// before any run, `is_first`.
+    /// It owns the row in this term and under this salt, as far as its last commit shows.
+    Owner(Run, Salt),
+    /// It has claimed the row from the run after `since`. An owner that changes its salt keeps its `term`,
+    /// and the first start of the fleet's first hardware, before any run, has term 0.
     Claimant {
         salt: Salt,
         since: Option<Run>,
-        is_first: bool,
+        term: Option<Run>,
     },
 }
 
@@ -101,7 +103,7 @@ impl Hash for Step {
 impl Standing {
     pub fn writer(self) -> Writer {
         match self {
-            Standing::Owner(term) => Writer::Term(term),
+            Standing::Owner(term, _) => Writer::Term(term),
             Standing::Claimant { salt, .. } => Writer::Claim(salt),
         }
     }
@@ -109,9 +111,20 @@ impl Standing {
     /// The term that it owns, or will if it is ever counted. With none, the rover is recovering.
     pub fn term(self) -> Option<Run> {
         match self {
-            Standing::Owner(term) => Some(term),
-            Standing::Claimant { is_first, .. } => is_first.then_some(0),
+            Standing::Owner(term, _) => Some(term),
+            Standing::Claimant { term, .. } => term,
         }
+    }
+
+    /// The term that a commit has shown to be its own. A copy's first start may get term 0 as well.
+    pub fn granted_term(self) -> Option<Run> {
+        let is_first = matches!(self, Standing::Claimant { since: None, .. });
+        self.term().filter(|_| !is_first)
+    }
+
+    pub fn salt(self) -> Salt {
+        let (Standing::Owner(_, salt) | Standing::Claimant { salt, .. }) = self;
+        salt
     }
 }
 
@@ -122,12 +135,13 @@ impl Keeper {
             fleet,
             id,
             log,
-            standing: Standing::Owner(0),
+            standing: Standing::Owner(0, 0),
             sole_from: Run::MAX,
             was_put_back: false,
             has_failed: false,
             sure_next_run: 0,
-            has_outdated_marks: false,
+            needs_next_salt: false,
+            unproven_from: None,
             is_overflowing: false,
         };
         keeper.claim_after(None, is_first);
@@ -142,11 +156,22 @@ impl Keeper {
     /// Draws a salt that no receipt has yet, and numbers inputs afresh.
     fn claim_after(&mut self, since: Option<Run>, is_first: bool) {
         self.end_session(count(since));
+        self.needs_next_salt = false;
         self.standing = Standing::Claimant {
             salt: mix(self.session, 0) as Salt,
             since,
-            is_first,
+            term: is_first.then_some(0),
         };
+    }
+
+    /// Goes on under the next salt, in the term that it has.
+    fn change_salt_after(&mut self, run: Option<Run>) {
+        let since = match self.standing {
+            Standing::Owner(..) => run,
+            Standing::Claimant { since, .. } => since,
+        };
+        let (salt, term) = (next_salt(self.standing.salt()), self.standing.term());
+        (self.standing, self.needs_next_salt) = (Standing::Claimant { salt, since, term }, false);
     }
 
     /// Gives no number of this session again, since another disk may have.
@@ -163,7 +188,7 @@ impl Keeper {
 
     /// Its claim in `run`, for an entry that names `book` and the run that it has `committed`.
     pub fn claim(&self, run: Run, book: &Book, committed: Option<Run>) -> Option<Claim> {
-        let Standing::Claimant { salt, is_first, .. } = self.standing else {
+        let Standing::Claimant { salt, term, .. } = self.standing else {
             return None;
         };
         let (stints, commits) = (&self.log.stints, count(committed));
@@ -189,7 +214,7 @@ impl Keeper {
                 age: named(age),
             });
         let basis = Basis {
-            is_first,
+            is_owner: term.is_some(),
             owned: named(owned.map_or(0, |it| (it.last + 1).saturating_sub(commits))),
             claimed: named(own.map_or(0, |it| run - it.first)),
             earlier,
@@ -197,6 +222,7 @@ impl Keeper {
         Some(Claim {
             salt,
             is_newcomer: self.is_newcomer(),
+            is_early: run < self.log.early_until,
             basis: Some(basis).filter(|_| committed == self.log.followed),
         })
     }
@@ -227,9 +253,7 @@ impl Keeper {
                     _ if is_first => self.log.is_new = true,
                     // The salt is fresh at the first reading, and receipts may have it already.
                     Standing::Claimant {
-                        since,
-                        is_first: false,
-                        ..
+                        since, term: None, ..
                     } if is_fresh => {
                         *since = time.run();
                         self.end_session(time.next_run());
@@ -262,8 +286,8 @@ impl Keeper {
     }
 
     fn enter(&mut self, run: Run) {
-        if core::mem::take(&mut self.has_outdated_marks) {
-            self.claim_after(run.checked_sub(1), false);
+        if self.needs_next_salt {
+            self.change_salt_after(run.checked_sub(1));
         }
         let (log, writer, epoch) = (&mut self.log, self.standing.writer(), self.fleet.epoch());
         assert!(log.last_due <= run + 1, "an input is due in the next run");
@@ -298,6 +322,9 @@ impl Keeper {
         let Some(sight) = sight else {
             return Ok(());
         };
+        if let Some(first) = self.unproven_from.take() {
+            self.log.prove_times_from(first, edit)?;
+        }
         let (is_own, is_granted) = (self.log.has_row(sight), self.is_granted(sight));
         outcome.clone_heard |= self.shows_copy(sight, is_own);
         let is_overtaken = !is_own || Some(sight.row.term()) > self.standing.term();
@@ -324,7 +351,7 @@ impl Keeper {
         if is_own && sight.row.name.run == Some(run) && outcome.decision.is_some() {
             outcome.counted = Some(shown(fields, sight.row.values).collect());
         }
-        if let Standing::Claimant { since, .. } = self.standing
+        if let Standing::Claimant { since, salt, .. } = self.standing
             && is_granted
         {
             let is_recovery = outcome.recovering || followed.gap.is_some();
@@ -338,7 +365,8 @@ impl Keeper {
                     input: shown(fields, log.totals).collect(),
                 })
             });
-            (self.standing, self.was_put_back) = (Standing::Owner(sight.row.term()), false);
+            let salt = sight.claim.map_or(salt, next_salt);
+            (self.standing, self.was_put_back) = (Standing::Owner(sight.row.term(), salt), false);
         }
         if outcome.counted.is_some() || outcome.recovery.is_some() {
             outcome.fields = fields.iter().map(|it| it.name.clone()).collect();
@@ -347,6 +375,11 @@ impl Keeper {
         // A term that begins with a gap has put no mark on a receipt yet.
         if followed.dropped > 0 && followed.gap.is_none() {
             self.claim_after(Some(run), false);
+        }
+        // Only a claim can tell the row whether it is early.
+        let is_row_wrong = (run + 1 < self.log.early_until) != sight.row.is_early;
+        if matches!(self.standing, Standing::Owner(..)) && (followed.dropped > 0 || is_row_wrong) {
+            self.change_salt_after(Some(run));
         }
         Ok(())
     }

@@ -8,8 +8,10 @@
 //!    and by that one. Those are *pending*. Every other held input is counted.
 //! 2. An input that the row has and the log lacks was first sent within the horizon. So the log takes
 //!    no unknown key from within it, and keeps no pending input from within it.
-//! 3. A start that drops an input never writes the row again under the same term or salt. So a
-//!    receipt's mark stays true.
+//! 3. A start that drops an input never writes the row again under a term or a salt that held it, and one
+//!    that takes a resend never under a salt that lacked it. So a receipt's mark stays true.
+//! 4. A row that may have an input before the run that a clock has dated it to says that it is early. So
+//!    beside any other row, the date of a clock that was not proven is as good as a sure one.
 
 pub(crate) mod dropped;
 pub(crate) mod fate;
@@ -134,6 +136,11 @@ pub struct Log {
     pub void_runs: core::ops::Range<Run>,
     /// The listed ones are all among these places.
     pub dropped_places: core::ops::Range<u64>,
+    /// An input that an unproven clock has dated to this run, or to an earlier one, may be in a row before that.
+    pub early_until: Run,
+    /// What it has added to each tally in a season of which it has yet to commit a run.
+    #[serde(with = "by_field")]
+    pub of_next_season: Values,
 }
 
 /// How one start signs its entries.
@@ -176,7 +183,7 @@ impl Stint {
         self.has_run(row.run)
             && match self.writer {
                 // Any other owner in these runs would have a later term.
-                Writer::Term(term) => row.salt.is_none() && row.term <= term,
+                Writer::Term(term) => row.term <= term,
                 Writer::Claim(salt) => row.salt.is_of(salt),
             }
     }
@@ -195,6 +202,14 @@ impl Log {
 
     pub(crate) fn is_within_horizon(&self, since: Stamp) -> bool {
         self.horizon.is_some_and(|it| it.covers(since))
+    }
+
+    /// The first sending of an input that is sure not to be from before `since`, and that an unproven clock dated
+    /// to run `leap`. That holds if it has come by `next_run`, and no row can have had the input earlier.
+    pub(crate) fn believed(&self, since: Stamp, leap: Option<Run>, next_run: Run) -> Stamp {
+        let leap = leap.filter(|&it| self.early_until < it && it <= next_run);
+        let run = since.run.max(leap.unwrap_or(0));
+        Stamp { run, ..since }
     }
 
     pub(crate) fn raise_horizon(&mut self, to: Stamp) {
@@ -247,6 +262,7 @@ impl Log {
             &mut self.totals,
             &mut self.earlier_totals,
             &mut self.entry,
+            &mut self.of_next_season,
         ] {
             *values = rearranged(values, &places);
             clear(values, fields, FieldKind::Memo);

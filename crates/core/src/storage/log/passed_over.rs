@@ -26,6 +26,7 @@ pub fn list_passed_over(taken: &dyn Store, other: &dyn Store) -> Result<Write, S
         // Only a wrong clock puts the earlier log ahead, and the input may then have been sent at any time.
         if input.due > next_run {
             (input.due, input.given.run, input.since) = (next_run, 0, Stamp::default());
+            input.earliest = None;
         }
         if !matches!(input.state, State::Counted { .. }) {
             input.state = State::Dropped {

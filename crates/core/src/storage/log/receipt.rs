@@ -9,9 +9,9 @@ use core::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use super::Writer;
+use super::keeper::Standing;
 use super::records::hash_key;
-use crate::book::claim::Salt;
+use crate::book::claim::{Salt, next_salt};
 use crate::book::rows::{Name, RowSalt};
 use crate::wire::mix::mix;
 use crate::{Change, MAX_FIELDS, Run, Stamp};
@@ -28,6 +28,12 @@ const SEEN: u64 = 6;
 const TAKER: u64 = 7;
 const SEASON: u64 = 8;
 const COVER: u64 = 9;
+
+/// Below those lie the lengths of leaps. One that is cut short only dates its input earlier.
+const LEAPS: core::ops::Range<u64> = 4_500_000_000..BODY * SPAN;
+
+/// A receipt has at most twice so many marks of each kind, and so fits a request.
+const MARKS_KEPT: usize = 16;
 
 /// Each field's share of the values of [`COVER`].
 pub(crate) const MOST_COVER: u64 = SPAN / MAX_FIELDS as u64;
@@ -62,7 +68,7 @@ pub struct Receipt {
     pub(crate) key: Option<u64>,
     /// Boxed, since requests hold receipts.
     pub(crate) clues: Box<Clues>,
-    /// By salt, whether a claimant held the input.
+    /// By salt, whether a start held the input.
     pub(crate) claims: BTreeMap<Salt, bool>,
     /// By term, whether the row's owner held the input.
     pub(crate) marks: BTreeMap<Run, bool>,
@@ -79,6 +85,8 @@ pub(crate) struct Clues {
     pub season: Option<u64>,
     /// With that: each tally's place, and how much of it went on into that season, if any did.
     pub covers: Vec<(u64, u64)>,
+    /// How many runs after its since a clock that was not proven has dated the first sending, or 0.
+    leap: Run,
     /// The term that it [was new to](Receipt::was_new_to), once a claimant's mark hides that.
     taker: Option<Run>,
 }
@@ -111,12 +119,17 @@ impl Receipt {
         self.since.unwrap_or(Stamp { epoch, run })
     }
 
+    /// The run that the clock had as the next at the first sending, if it was not proven.
+    pub fn leap(&self) -> Option<Run> {
+        (self.clues.leap > 0).then(|| self.since().run.saturating_add(self.clues.leap))
+    }
+
     /// Notes that the input is sent again `now`, or may have been since the receipt was saved. A
     /// station that lacked it may then hold it.
     pub fn sent_again(&mut self, now: Stamp) {
-        let (since, last) = (self.since(), self.last().join(now));
+        let (since, leap, last) = (self.since(), self.leap(), self.last().join(now));
         (self.epoch, self.last_run) = (Some(last.epoch), Some(last.run));
-        self.set_since(since);
+        self.set_since(since, leap);
         self.is_firsthand = false;
         self.forget_lacking();
     }
@@ -137,12 +150,29 @@ impl Receipt {
         self.clues.taker = None;
     }
 
+    /// Keeps it short however often its station starts. Beside the first that held the input, the latest terms
+    /// stay, and the salts that are `recent`, latest first. A mark that goes can cost an `unknown`.
+    pub(crate) fn forget_old_marks(&mut self, recent: impl Iterator<Item = Salt>) {
+        if self.claims.len() > 2 * MARKS_KEPT {
+            let holder = self.claims.iter().find(|it| *it.1).map(|it| *it.0);
+            let kept = Vec::from_iter(recent.take(MARKS_KEPT).chain(holder));
+            self.claims.retain(|salt, _| kept.contains(salt));
+        }
+        if let Some(&latest_old) = self.marks.keys().nth_back(2 * MARKS_KEPT) {
+            let holder = self.marks.iter().find(|it| *it.1).map(|it| *it.0);
+            self.marks
+                .retain(|&term, _| term > latest_old || Some(term) == holder);
+        }
+    }
+
     pub(crate) fn forget_lacking(&mut self) {
         self.marks.retain(|_, &mut holds| holds);
         self.claims.retain(|_, &mut holds| holds);
     }
 
-    pub(crate) fn set_since(&mut self, since: Stamp) {
+    pub(crate) fn set_since(&mut self, since: Stamp, leap: Option<Run>) {
+        let runs = leap.unwrap_or(0).saturating_sub(since.run);
+        self.clues.leap = runs.min(LEAPS.end - LEAPS.start - 1);
         self.since = None;
         self.since = Some(since).filter(|&it| it != self.since());
     }
@@ -157,8 +187,9 @@ impl Receipt {
 
     /// Whether it shows that the entry with this `name` held the input.
     pub(crate) fn is_in(&self, name: Name) -> bool {
+        let wrote = |salt| name.salt.is_of(salt) || name.salt.is_of(next_salt(salt));
         let is_held = self.marks.get(&name.term) == Some(&true)
-            || (self.claims.iter()).any(|(&salt, &holds)| holds && name.salt.is_of(salt));
+            || (self.claims.iter()).any(|(&salt, &holds)| holds && wrote(salt));
         is_held && name.run >= Some(self.first_run)
     }
 
@@ -184,14 +215,13 @@ impl Receipt {
         term.filter(|_| self.number.is_some() && self.since().run > 0)
     }
 
-    pub(crate) fn mark(&mut self, writer: Writer, holds: bool) {
-        match writer {
-            Writer::Term(term) => self.marks.insert(term, holds),
-            Writer::Claim(salt) => {
-                if holds {
-                    self.clues.taker = self.first_holder().filter(|&it| it < SPAN);
-                }
-                self.claims.insert(salt, holds)
+    /// Notes that the start with this `standing` holds the input. A term says so through any change of salt.
+    pub(crate) fn mark_held(&mut self, standing: Standing) {
+        match standing.granted_term() {
+            Some(term) => self.marks.insert(term, true),
+            None => {
+                self.clues.taker = self.first_holder().filter(|&it| it < SPAN);
+                self.claims.insert(standing.salt(), true)
             }
         };
     }
@@ -225,7 +255,8 @@ impl Receipt {
             .map(|(at, it)| (COVER, at * MOST_COVER + it));
         let low = low.map(|(kind, &value)| (kind, value)).chain(covers);
         let low = low.map(|(kind, value)| (kind * SPAN + value, true));
-        let parts = values.chain(claims).map(numbered).chain(low);
+        let leap = (self.clues.leap > 0).then_some((LEAPS.start + self.clues.leap, true));
+        let parts = values.chain(claims).map(numbered).chain(low).chain(leap);
         parts.chain(self.marks.clone()).collect()
     }
 
@@ -239,6 +270,7 @@ impl Receipt {
                 (SEASON, season) => self.clues.season = Some(season),
                 (COVER, it) => self.clues.covers.push((it / MOST_COVER, it % MOST_COVER)),
                 (TAKER, term) => self.clues.taker = Some(term),
+                _ if LEAPS.contains(&number) => self.clues.leap = number - LEAPS.start,
                 _ => drop(self.marks.insert(number, holds)),
             }
             return Some(());
@@ -329,6 +361,7 @@ mod tests {
         for text in [
             "7",
             "7.9n",
+            "7.4500000012y.10000000000y",
             "7-00000000000000ab-3",
             "7-00000000000000ab-3.9y.5000000123y.7000000009y",
             "7.6000000004y.6000000123y.10000000000y",

@@ -42,6 +42,8 @@ pub struct Logged {
     pub due: Run,
     /// Whether it is still held.
     pub state: State,
+    /// If the clock of its `since` was not proven: the earliest run that can truly have been the next.
+    pub earliest: Option<Run>,
 }
 
 /// How a client names an input.
@@ -408,6 +410,7 @@ mod tests {
                     told: run,
                     due: run,
                     state: State::Held,
+                    earliest: None,
                 };
                 edit.set(Record::Input(place), &input);
                 if let Some(hash) = input.key.hash() {

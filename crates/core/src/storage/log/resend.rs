@@ -19,7 +19,7 @@ pub struct Resend {
     pub unanswered: Run,
     /// The epoch that goes with that run.
     pub epoch: u32,
-    /// The first sending's [date](Input::date). A loss does not change it.
+    /// The first sending's [date](Input::date). A loss gives one only if a wrong clock has put that ahead.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub date: Option<Receipt>,
 }
@@ -29,10 +29,13 @@ impl Keeper {
     pub fn first_sending(&self, next_run: Run, sure_run: Run) -> Resend {
         let (epoch, run) = (self.fleet.epoch(), next_run.min(sure_run));
         let mut date = Receipt::sent(Stamp { epoch, run });
-        if self.standing.term().is_some() && self.log.season < self.fleet.season() {
+        date.set_since(Stamp { epoch, run }, Some(next_run));
+        if self.log.season < self.fleet.season() {
             date.clues.season = Some(self.fleet.season().into());
             for (at, field) in self.log.fields.iter().enumerate() {
-                let cover = u64::from(self.log.pending(at)).min(MOST_COVER - 1);
+                // A claimant's log may be old, and the old season may have counted its earlier inputs.
+                let most = (self.standing.term()).map_or(self.log.of_next_season[at], |_| u32::MAX);
+                let cover = u64::from(self.log.pending(at).min(most)).min(MOST_COVER - 1);
                 if field.kind == FieldKind::Tally && cover > 0 {
                     date.clues.covers.push((at as u64, cover));
                 }
@@ -61,7 +64,7 @@ impl Keeper {
         Resend {
             unanswered: since.run,
             epoch: since.epoch,
-            date: None,
+            date: (lost.leap() > Some(since.run)).then(|| lost.clone()),
         }
     }
 }
@@ -69,7 +72,11 @@ impl Keeper {
 impl Input {
     /// What to ask for its fate with, if an earlier sending may have been taken. It is sent `now`.
     pub fn stand_in(&self, now: Stamp) -> Receipt {
-        let first = || Receipt::sent(self.since(now).unwrap_or_default());
+        let first = || {
+            let mut first = Receipt::sent(self.since(now).unwrap_or_default());
+            first.set_since(first.since(), self.leap());
+            first
+        };
         let mut receipt = self.resumed().cloned().unwrap_or_else(first);
         receipt.key = receipt.key.or(self.key.as_deref().map(hash_key));
         receipt.sent_again(now);
@@ -93,6 +100,22 @@ impl Input {
         } else {
             since
         })
+    }
+
+    /// The run to which an unproven clock has dated that sending. A date speaks only for the `unanswered` that
+    /// came with it, and a client that knows nothing of its key says 0.
+    pub(super) fn leap(&self) -> Option<Run> {
+        let unanswered = self
+            .unanswered
+            .filter(|&it| it > 0 && self.replaces.is_none());
+        let date = (self.date.as_deref()).filter(|it| Some(it.since().run) == unanswered);
+        self.resumed().or(date)?.leap()
+    }
+
+    /// The latest run to which an unproven clock has dated any sending.
+    pub(super) fn last_leap(&self) -> Option<Run> {
+        let receipts = self.receipt.iter().chain(self.date.as_deref());
+        receipts.filter_map(Receipt::leap).max()
     }
 
     /// When it was first acknowledged, if its client says that it was.

@@ -67,6 +67,7 @@ fn table(lag: u32) -> Table {
         })
         .filter(|_| id > 2);
         let claim = Claim {
+            is_early: false,
             salt,
             is_newcomer: id == 2,
             basis,

@@ -1,0 +1,28 @@
+# A row forgot which start wrote it, and did not show a resend
+
+**Found by** an independent test of the fixes to resends and fates, and by the search.
+
+**How it showed.**
+
+| History | Answer | Truth |
+|---|---|---|
+| A rover starts, takes an input before its first commit, is counted, and is replaced. The client asks with its receipt | `unknown` | Counted |
+| A recovered log tells a client that it lacks an input. A second holder of the key resends it, and it counts. That log is lost too | `lost`, so the first client resends | Counted, and then counted twice |
+
+**Cause.** A receipt says what one start held or lacked, and the row must say whether that start wrote it. Before its first commit a start has no name but its salt, and the row kept that for one entry only. A mark that a term lacked an input went stale as soon as that term took a resend.
+
+**Fix.** A row keeps its writer's salt for good. A start goes on under its *next* salt whenever its row may gain an input that it has said it lacks: after a gap, and when it takes a resend. So "lacks" is marked by salt, and stays true. "Holds" is marked by term, or before the first commit by salt, which then also speaks for the next salt. A gap that drops an input skips that next salt.
+
+The row never needed to say whether a claim wrote it. Any other writer in an owner's runs has a later term, so the two tests for an empty salt are gone.
+
+**Not taken.**
+
+| Idea | Why not |
+|---|---|
+| A mark of "lacks" holds only up to the run in which it was made | A client that asked once would get `unknown` where nobody had resent |
+| A resend ends the term | Every earlier receipt of that term would lose its proof |
+| Keep a salt only if the start took an input before its first commit | Relays would see which rovers have inputs |
+
+**Cost.** A motion has 16 more bits a rover, so `plan` gives the generated canyon of 800 rovers 1.06 s of air in place of 1.02 s. Frames are of layout 21, and stores of format 11. With no fence a rover that missed a run must fetch every name, so only the 64 latest terms keep an owner's salt there. A receipt's salt matches another start's by chance once in 32,768.
+
+**Tests.** In `crates/search/tests/ledger`: `the_row_s_salt_tells_its_own_input_from_a_copy_s_after_a_lost_log`, `clients_that_share_no_notes_count_one_key_once_through_two_lost_logs` and `a_resend_costs_no_run_and_no_earlier_receipt_its_proof`. The first two were expected failures. The first one's copy turned out to have its original's salt, which nothing had compared before.

@@ -1,0 +1,25 @@
+# An unproven clock left inputs `unknown`, and a wrong one counted them twice
+
+**Found by** the search, in seed 1201 of `--machines`, and by an independent test of the fates of inputs. The search's judge had been taught to excuse the first half.
+
+**How it showed.** A rover starts after a long stop, takes an input, and loses its log before a commit. The input ends `unknown`, though the clock was right and no run has it. The other way round, an image from a clock that was ahead is put back with its keys, and its pending input counts again.
+
+**Cause.** An input that a clock dates to run 9 can be in the row of run 3, if that clock was wrong and the log went back. Nothing in the row said whether that had happened. So receipts assumed that it always had, and images that it never had.
+
+**Fix.** The row says it, in one bit. A log that goes back, or takes a resend whose date is still ahead, claims its row as *early* until the true time has passed that date. A receipt, a date and a logged input from an unproven clock each have two runs: the sure one and the clock's. The clock's is believed unless the log has met an early row. A commit proves the inputs that the same start has dated.
+
+The excuse is out of the search's `must_know`.
+
+**Cost.** One bit in a claim and in a row, and 12 characters in such a receipt. A log that finds an early row in a gap does not know the wrong date, so that rover doubts unproven dates for good, as every rover did before.
+
+## Aborts
+
+An image also tells the aborts of the wrong time. A start now erases the aborts of any time that its log had not proven, if its keys have gone beyond the proven time or its folder is a copy.
+
+An image of the whole disk shows neither. It is byte for byte the disk of a rover that woke on a right clock, aborted a run and was switched off. Only erasing that rover's aborts too would cover it, and then no rover that is out of reach after a long stop would keep a record of its runs.
+
+## What stays
+
+A receipt whose date is still ahead is not called `lost` after a gap. Take two histories in which a log takes an input on a wrong clock and is lost. In the second an image of it was made, and comes back once the date has passed. No row is early, so the image's input must count, as that of a right clock would. The station that is asked meanwhile sees the same in both.
+
+**Tests.** In `crates/search/tests/ledger`: `an_input_from_a_clock_that_has_leapt_is_lost_unless_the_row_is_early`, `the_input_of_an_image_from_a_clock_that_has_leapt_counts_once` and `a_resend_that_counts_before_its_wrong_date_is_not_taken_again_after_that`. Also `a_store_from_a_wrong_time_that_has_passed_forgets_its_abort`, and seed 1201.
