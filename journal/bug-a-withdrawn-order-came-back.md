@@ -11,3 +11,18 @@
 **Tests.** In `crates/station/tests/station/orders.rs`: `no_withdrawn_order_comes_back_…`, `a_copied_folder_offers_only_…` and `an_order_that_is_sent_again_stays_before_a_later_one`.
 
 **Cost.** No new format. A folder that is moved to another disk is a copy too, so its open orders end `unknown`, and have to be given again under new keys. That cannot be helped: the same bytes start in the same mesh whether the original was deleted, or ran on out of reach and withdrew the order. If the log is lost with the store, nothing at the rover differs between an order that was withdrawn and one that was not, and a client that sends it again has it carried.
+
+## After a lost log
+
+An independent test of the core and the clients found two more ways.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A withdrawal was confirmed while `identity/own-entry` could not be written, and a lost store undid it | Only inputs checked the second copy | A withdrawal gets `not-saved` too. The order is no longer offered all the same |
+| A restarted program repeated its order after a lost log, and it arrived as the newest | Orders were not noted | `order` and both clients note each order's `given`, and each withdrawal, beside their keys. They send no order again that they know to be withdrawn |
+
+That costs one status request and one sync for each order.
+
+What stays is a withdrawal that the sender has no note of. A rover takes an order, and in one of two histories another client withdraws it. The log is lost before the next run. Nothing that is left differs, and in the other history the resent order must be carried.
+
+The tests are `a_withdrawal_is_confirmed_only_once_both_copies_of_the_log_have_it` and `test_orders_keep_their_age_or_stay_withdrawn_through_a_lost_log`.

@@ -19,8 +19,22 @@ An independent test of the first version found these, all mended:
 | A key that was refused for a typo ended `unknown` after a replacement | A final refusal frees the key |
 | A key that two processes had ever had was doubted from its first sending for good | Each resend adds a line, and only another's new line brings that doubt |
 
-**Not taken.** Where the notes cannot be written, Python takes every key for a repeat. For `submit` that would stop a service with no home folder at every replaced rover, so it warns, names the receipt to keep, and goes on.
+**Not taken at first.** Where the notes cannot be written, Python takes every key for a repeat. For `submit` that would stop a service with no home folder at every replaced rover, so it warns, names the receipt to keep, and goes on.
 
 **Cost.** One sync for each input. A bare key over HTTP still counts twice after a lost log: the two histories are in the entry above.
 
 **Tests.** `a_noted_key_counts_once_though_the_log_and_its_delivery_are_lost`, and `test_a_repeated_key_counts_once_after_a_lost_log`.
+
+## Notes that cannot be written, and those of 0.10.0
+
+A warning did not stop the second count. The status now says whether the log has `forgot_keys`. With no notes, `submit` and the Rust client refuse a chosen key there, and wait while the station recovers. Python doubts a key only in those two states, so it can now set a reading twice with no notes. A service with no home folder must name one in `XDG_STATE_HOME` once its rover has been replaced, which the refusal says.
+
+An independent test of the notes also showed that only Python read `keys.sqlite`, the notes of 0.10.0. The Rust client now looks for the key's text in that file, and takes a key that is there to have been sent at any time. Linking SQLite into every station for that one look was not worth a megabyte. Python does the same where the file is damaged, which had stopped it from noting any key.
+
+The tests are in `python/tests/test_notes.py`.
+
+## What stays
+
+In one history key A is counted, and in the other key B with the same amount. The log is lost, and a bare request brings A. The station and the mesh are the same in both, and A must count in the second and not in the first.
+
+Refusing it in both would stop the manual's first `curl` command at every rover that has ever been replaced. Keeping keys in the row would make its length show how many inputs a rover takes, and a filter of fixed size is full after a few dozen.

@@ -10,10 +10,10 @@ import json
 import math
 import os
 import socket
-import sqlite3
 import stat
 import time
 import warnings
+import zlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
@@ -26,7 +26,7 @@ from urllib.parse import urlencode
 from .notes import Line, Note, first_sending
 
 Json = dict[str, Any]
-_NOTE_ERRORS = (OSError, RuntimeError, sqlite3.Error)
+_NOTE_ERRORS = (OSError, RuntimeError)
 
 
 class Refused(Exception):
@@ -86,6 +86,8 @@ class _Call:
     # How many of its key's lines it has seen in the notes, and whether it has yet to add one.
     noted: int = 0
     must_note: bool = True
+    # How often it has asked for the status. Only the first answer dates the call itself.
+    attempts: int = 0
     lock: Lock = field(default_factory=Lock)
 
 
@@ -172,10 +174,14 @@ class Station(Sender):
 
         Every sending after the first carries what the first one knew.
         """
+        call.attempts += 1
         body, status = call.body, self.call("/v1/status")
         if status["clock"] is None:
             return None
         resend = status.get("resend") or {"unanswered": 0, "epoch": status["epoch"]}
+        has_waited = call.attempts > 1 and "date" not in body and body.get("add", 0) < 0
+        if has_waited and status.get("down_from", math.inf) < resend["unanswered"]:
+            body["date"] = resend["date"] = str(status["down_from"])
         body.update(self._note(status, resend, call))
         sent = {name: it for name, it in body.items() if it is not None or name == "set"}
         # Unless this attempt gets an answer, the station may have taken it.
@@ -208,7 +214,8 @@ class Station(Sender):
                 lines, added = note.append(resend), 1
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
-            if call.must_note and "replaces" not in call.body:
+            may_lack_it = status["recovering"] or status.get("forgot_keys", True)
+            if call.must_note and "replaces" not in call.body and may_lack_it:
                 unknown = {"unanswered": 0, "epoch": 0}
                 unknown |= {"date": "0"} if call.body.get("add", 0) < 0 else {}
         first = first_sending(lines) if len(lines) > call.noted else {}
@@ -219,35 +226,28 @@ class Station(Sender):
         return Note(self.state, status["fleet"], status["station"], call.body["key"])
 
     def _order(self, body: Json) -> Json | None:
+        """By its notes an order keeps its age, or stays withdrawn, though the log is lost."""
+        status, text = self.call("/v1/status"), zlib.crc32(body["text"].encode(errors="replace"))
+        note = partial(Note, self.state, status["fleet"], status["station"])
+        noted: Json = {}
+        is_withdrawn = False
+        with suppress(*_NOTE_ERRORS):
+            lines = note(body["key"], "order/").read()
+            if noted := next((it for it in lines if it and it["text"] == text), {}):
+                body.setdefault("given", noted["given"])
+                is_withdrawn = any(note(noted["id"], "withdrawn/").read())
+        if is_withdrawn and self.call(f"/v1/orders/{noted['id']}")["status"] == "no-record":
+            return {"id": noted["id"], "given": noted["given"], "fate": "withdrawn"}
         report = self.call("/v1/orders", body)
         if "given" in report:
             body.setdefault("given", report["given"])
+            if not noted:
+                with suppress(*_NOTE_ERRORS):
+                    line = {"id": report["id"], "given": report["given"], "text": text}
+                    note(body["key"], "order/").append(line)
         report = self.call(f"/v1/orders/{report['id']}?wait=1")
         report["fate"] = report.pop("status")
         return None if report["fate"] in ("waiting", "carried", "no-record") else report
-
-
-def _note_in(keys: sqlite3.Connection, name: str, resend: Json | None) -> Json:
-    """`Station._note`. A call has a `resend` to note only once."""
-    keys.execute("PRAGMA synchronous = EXTRA")
-    keys.execute("CREATE TABLE IF NOT EXISTS sent (key TEXT PRIMARY KEY, run INTEGER)")
-    keys.execute(
-        "CREATE TABLE IF NOT EXISTS resends (key TEXT PRIMARY KEY, resend TEXT, is_shared INTEGER)"
-    )
-    if resend:
-        added = keys.execute(
-            "INSERT OR IGNORE INTO sent VALUES (?, ?)", (name, resend["unanswered"])
-        )
-        if is_shared := not added.rowcount:
-            # Of a key that `resends` lacks, only the run is known.
-            (run,) = keys.execute("SELECT run FROM sent WHERE key = ?", (name,)).fetchone()
-            resend = {"unanswered": run, "epoch": 0}
-        keys.execute(
-            "INSERT INTO resends VALUES (?, ?, ?) ON CONFLICT (key) DO UPDATE SET is_shared = 1",
-            (name, json.dumps(resend), is_shared),
-        )
-    row = keys.execute("SELECT resend FROM resends WHERE key = ? AND is_shared", (name,)).fetchone()
-    return dict(json.loads(row[0])) if row else {}
 
 
 def _persist(attempt: Callable[[], Json | None], end: float) -> Json:

@@ -18,17 +18,22 @@ Line = dict[str, Any] | None
 
 
 class Note:
-    """The lines of one key at one station."""
+    """The lines of one key at one station. An input's key has no `kind`."""
 
     def __init__(
-        self, state: str | os.PathLike[str] | None, fleet: str, station: int, key: str
+        self,
+        state: str | os.PathLike[str] | None,
+        fleet: str,
+        station: int,
+        key: str,
+        kind: str = "",
     ) -> None:
         home = os.environ.get("XDG_STATE_HOME") or "~/.local/state"
         self._folder = Path(state or f"{home}/quiet-mesh").expanduser()
         text = key.encode(errors="replace")
         self._path = self._folder / "keys" / f"{zlib.crc32(text) & 255:02x}"
-        self._name = f"{fleet}/{station}/{text.hex()} "
-        self._row = json.dumps([fleet, station, key])
+        self._name = f"{fleet}/{station}/{kind}{text.hex()} "
+        self._row = None if kind else json.dumps([fleet, station, key])
 
     def read(self) -> list[Line]:
         """A torn line is left out. It was never synced, so no sending followed it."""
@@ -60,11 +65,15 @@ class Note:
     def _read_database(self) -> list[Line]:
         """The note of a client up to 0.10.0, which has only a run."""
         path = self._folder / "keys.sqlite"
-        if not path.exists():
+        if not self._row or not path.exists():
             return []
-        with closing(sqlite3.connect(path, timeout=60)) as keys:
-            rows = keys.execute("SELECT run FROM sent WHERE key = ?", (self._row,))
-            return [{"unanswered": run, "epoch": 0, "date": str(run)} for (run,) in rows]
+        try:
+            with closing(sqlite3.connect(path, timeout=60)) as keys:
+                rows = keys.execute("SELECT run FROM sent WHERE key = ?", (self._row,)).fetchall()
+        except sqlite3.Error:
+            # A key that a damaged file still shows may have been sent at any time.
+            rows = [(0,)] if self._row.encode() in path.read_bytes() else []
+        return [{"unanswered": run, "epoch": 0, "date": str(run)} for (run,) in rows]
 
 
 def first_sending(lines: list[Line]) -> dict[str, Any]:

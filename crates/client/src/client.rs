@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Run, Stamp, Time, Tracked};
+use quiet_mesh_core::{Ack, Fate, Receipt, Refusal, Resend, Run, Stamp, Time, Tracked};
 use serde::de::DeserializeOwned;
 
 use crate::notes::{self, Note, first_sending};
@@ -28,7 +28,7 @@ pub struct Client {
     pub(crate) socket: PathBuf,
     pub(crate) timeout: Duration,
     deadline: Option<Instant>,
-    notes: Option<PathBuf>,
+    pub(crate) notes: Option<PathBuf>,
 }
 
 impl Client {
@@ -93,7 +93,12 @@ impl Client {
             delivery.tracked(self.track(receipt, Some(delivery.key()), known, wait)?);
             return Ok(());
         }
-        let status = self.status()?;
+        let status = self.status();
+        // A program that saves its deliveries dates their waits too.
+        if self.notes.is_some() && !status.as_ref().is_ok_and(|it| it.clock.is_some()) {
+            delivery.waits_for_station();
+        }
+        let status = status?;
         let now = self.prepare_by(delivery, &status)?;
         match self.submit(delivery.submission()) {
             Ok(ack) => delivery.acknowledged(ack),
@@ -121,21 +126,33 @@ impl Client {
     }
 
     fn prepare_by(&self, delivery: &mut Delivery, status: &Status) -> Result<Stamp, Error> {
-        self.note(delivery, status);
+        let resend = delivery.resend_by(status);
+        self.note(delivery, status, resend.as_ref());
+        if let Some(why) = delivery.unnoted().filter(|_| delivery.needs_notes()) {
+            check_knows_every_key(status, why)?;
+        }
         let now = now_by(status, delivery.submission().unanswered.is_some())?;
         delivery.sending(now);
-        delivery.date(status.resend.clone());
+        delivery.date(resend);
         Ok(now)
     }
 
     /// Notes the delivery's key, and tells it if another has sent that since it last looked.
-    fn note(&self, delivery: &mut Delivery, status: &Status) {
+    fn note(&self, delivery: &mut Delivery, status: &Status, resend: Option<&Resend>) {
         let Some(folder) = &self.notes else { return };
         let note = Note::of(folder, status, delivery.key());
-        let own = delivery.to_note(status.resend.as_ref());
+        let earlier = (delivery.needs_notes())
+            .then(|| notes::first_sending_in_database(folder, status, delivery.key()));
+        earlier
+            .flatten()
+            .inspect(|it| delivery.may_have_been_sent(it));
+        let own = delivery.to_note(resend);
         let noting = &mut delivery.noting;
-        let (lines, added) = match own.map(|it| note.append_if(Some(&it), |_| true)) {
-            Some(Ok(earlier)) => (earlier, 1),
+        let (lines, added) = match own.map(|it| note.append_if(&Some(it), |_| true)) {
+            Some(Ok(earlier)) => {
+                noting.error = None;
+                (earlier, 1)
+            }
             Some(Err(error)) => {
                 noting.error = Some(format!("{}: {error}", folder.display()));
                 (note.read(), 0)
@@ -153,7 +170,8 @@ impl Client {
         if let Some(folder) = self.notes.as_ref().filter(|_| lines > 0) {
             delivery.noting.is_due = true;
             // A key that stays noted is only doubted more than it need be.
-            let _ = Note::of(folder, status, delivery.key()).append_if(None, |it| it == lines);
+            let _ = Note::of(folder, status, delivery.key())
+                .append_if(&None::<Resend>, |it| it == lines);
         }
     }
 
@@ -384,6 +402,24 @@ fn now_by(status: &Status, was_sent: bool) -> Result<Stamp, Error> {
     })?;
     let epoch = status.epoch;
     Ok(Stamp { epoch, run })
+}
+
+/// Refuses to send a key that could not be noted, for this reason `why`, unless the station would know a repeat.
+fn check_knows_every_key(status: &Status, why: &str) -> Result<(), Error> {
+    let station = match (status.forgot_keys, status.recovering) {
+        (true, _) => "has lost some of its keys",
+        (_, true) => "cannot tell before its next commit whether it has lost any keys",
+        _ => return Ok(()),
+    };
+    Err(Error::from(Problem {
+        error: "not-noted".to_owned(),
+        message: format!(
+            "cannot note the key in {why}, and the station {station}, so a repeat could count twice. \
+             Set XDG_STATE_HOME to a folder that can be written, or give no key"
+        ),
+        retry: !status.forgot_keys,
+        receipt: None,
+    }))
 }
 
 /// Whether the refusal is final. A repeat of an input that came too late must keep its date.

@@ -5,7 +5,7 @@
 use quiet_mesh_core::{Ack, Fate, Receipt, Resend, Run, Stamp, Tracked};
 use serde::{Deserialize, Serialize};
 
-use crate::Submission;
+use crate::{Status, Submission};
 
 /// One input on its way to being counted, whatever becomes of the station's disk.
 ///
@@ -31,6 +31,9 @@ pub struct Delivery {
     /// What the status gave before that sending.
     #[serde(default)]
     resend: Option<Resend>,
+    /// Whether it began before the station could date it.
+    #[serde(skip)]
+    has_waited: bool,
     #[serde(default, rename = "notes")]
     pub(crate) noting: Noting,
 }
@@ -43,6 +46,9 @@ pub(crate) struct Noting {
     /// How many of its key's lines it has seen.
     pub lines: usize,
     pub error: Option<String>,
+    /// Whether the key is random, so that no earlier process can have sent it.
+    #[serde(skip)]
+    pub is_new: bool,
 }
 
 impl Delivery {
@@ -51,6 +57,7 @@ impl Delivery {
         let random = || uuid::Uuid::new_v4().simple().to_string();
         let noting = Noting {
             is_due: submission.key.is_some(),
+            is_new: submission.key.is_none(),
             ..Noting::default()
         };
         submission.key.get_or_insert_with(random);
@@ -65,8 +72,39 @@ impl Delivery {
             fate: None,
             last_sent: None,
             resend: None,
+            has_waited: false,
             noting,
         }
+    }
+
+    /// Has a random key noted too, for a program that shows it to its user.
+    pub fn noted(mut self) -> Self {
+        self.noting.is_due = true;
+        self
+    }
+
+    /// The station was down, or had no clock. A correction is then of the season in which it stopped.
+    pub fn waits_for_station(&mut self) {
+        self.has_waited |= self.last_sent.is_none() && self.earlier.is_none();
+    }
+
+    /// What the `status` gives for its next sending.
+    pub(crate) fn resend_by(&mut self, status: &Status) -> Option<Resend> {
+        let mut resend = status.resend.clone()?;
+        let is_correction = self.submission.add.is_some_and(i64::is_negative);
+        let run = status.down_from.filter(|&it| {
+            is_correction && self.submission.date.is_none() && it < resend.unanswered
+        });
+        if let (true, Some(run)) = (std::mem::take(&mut self.has_waited), run) {
+            resend.date = Some(Receipt::unanswered(run));
+            self.submission.keep_date(resend.date.as_ref());
+        }
+        Some(resend)
+    }
+
+    /// Whether nothing but its notes could tell that an earlier process has sent its key.
+    pub(crate) fn needs_notes(&self) -> bool {
+        !self.noting.is_new && self.last_sent.is_none() && self.submission.unanswered.is_none()
     }
 
     /// Goes on with an earlier delivery, from its [`Self::resume_with`].

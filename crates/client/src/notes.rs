@@ -3,14 +3,17 @@
 //! The Python client shares these files, and `python/quiet_mesh/notes.py` must read them alike. Keys are
 //! spread over 256 of them, by the last byte of their CRC-32. A delivery appends a line as it first
 //! sends its key, and after each loss: `FLEET/STATION/KEY-IN-HEX`, and a [`Resend`] in JSON. A `null`
-//! in its place says that the station took no earlier sending.
+//! in its place says that the station took no earlier sending. Orders have lines under
+//! `FLEET/STATION/order/KEY-IN-HEX`, and withdrawals under `FLEET/STATION/withdrawn/ID-IN-HEX`.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use quiet_mesh_core::Resend;
+use quiet_mesh_core::{Receipt, Resend};
 use quiet_mesh_private::{create_private_folder, open_private};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::Status;
 
@@ -33,20 +36,48 @@ pub(crate) fn first_sending(lines: &[Option<Resend>]) -> Option<&Resend> {
     open.iter().flatten().min_by_key(|it| it.unanswered)
 }
 
+/// The first sending of `key`, if the Python client up to 0.10.0 has noted it. That kept each key in SQLite as
+/// JSON in ASCII, which is too short to be split between pages. Its run is not read, so it could be any.
+pub(crate) fn first_sending_in_database(
+    folder: &Path,
+    status: &Status,
+    key: &str,
+) -> Option<Resend> {
+    let database = fs::read(folder.join("keys.sqlite")).ok()?;
+    let [fleet, key] = [&status.fleet, key].map(serde_json::Value::from);
+    let row = format!("[{fleet}, {}, {key}]", status.station);
+    let row = String::from_iter(row.encode_utf16().map(|unit| match unit {
+        ..0x7f => char::from(unit as u8).to_string(),
+        _ => format!("\\u{unit:04x}"),
+    }));
+    String::from_utf8_lossy(&database)
+        .contains(&row)
+        .then(|| Resend {
+            unanswered: 0,
+            epoch: 0,
+            date: Some(Receipt::unanswered(0)),
+        })
+}
+
 impl Note {
     pub fn of(folder: &Path, status: &Status, key: &str) -> Self {
+        Note::under("", folder, status, key)
+    }
+
+    /// The same for a key of another `kind` than an input's.
+    pub fn under(kind: &str, folder: &Path, status: &Status, key: &str) -> Self {
         let hex = String::from_iter(key.bytes().map(|it| format!("{it:02x}")));
         Note {
             path: folder.join(format!(
                 "keys/{:02x}",
                 crc32fast::hash(key.as_bytes()) as u8
             )),
-            name: format!("{}/{}/{hex} ", status.fleet, status.station),
+            name: format!("{}/{}/{kind}{hex} ", status.fleet, status.station),
         }
     }
 
     /// A torn line is left out. It was never synced, so no sending followed it.
-    pub fn read(&self) -> Vec<Option<Resend>> {
+    pub fn read<T: DeserializeOwned>(&self) -> Vec<T> {
         let bytes = fs::read(&self.path).unwrap_or_default();
         let text = String::from_utf8_lossy(&bytes);
         let lines = text.lines().filter_map(|it| it.strip_prefix(&self.name));
@@ -54,11 +85,11 @@ impl Note {
     }
 
     /// Appends `line` if the number of lines before it `is_right`. Returns those.
-    pub fn append_if(
+    pub fn append_if<T: Serialize + DeserializeOwned>(
         &self,
-        line: Option<&Resend>,
+        line: &T,
         is_right: impl FnOnce(usize) -> bool,
-    ) -> io::Result<Vec<Option<Resend>>> {
+    ) -> io::Result<Vec<T>> {
         create_private_folder(self.path.parent().expect("it is in a folder"))?;
         let mut file = open_private(&self.path, File::options().append(true).create(true))?;
         file.lock()?;

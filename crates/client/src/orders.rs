@@ -1,5 +1,7 @@
 //! Orders: messages that a run carries to the fleet or to one rover.
 
+mod notes;
+
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
@@ -184,7 +186,13 @@ impl Client {
     /// Stops offering an order, and returns once the disk holds that. A run that has started may
     /// still carry it.
     pub fn withdraw(&self, id: OrderId) -> Result<OrderReport, Error> {
-        self.send(&format!("DELETE /v1/orders/{id}"))?.finish()
+        let note = self.notes_of_orders()?.map(|it| it.withdrawal(id));
+        let report: OrderReport = self.send(&format!("DELETE /v1/orders/{id}"))?.finish()?;
+        if let Some(note) = note.filter(|_| report.status == OrderStatus::Withdrawn) {
+            // The order is withdrawn all the same, and both copies of the log say so.
+            let _ = note.append_if(&true, |lines| lines == 0);
+        }
+        Ok(report)
     }
 
     /// Sends an order that has a key and waits for it to arrive, at most for `wait`. It goes on through
@@ -210,8 +218,7 @@ impl Client {
         order: &mut NewOrder,
         wait: Duration,
     ) -> Result<OrderReport, Error> {
-        let report = self.order(order)?;
-        order.given = order.given.or(report.given);
+        let report = self.offer_order(order)?;
         self.wait_for_order(report.id, wait)
     }
 

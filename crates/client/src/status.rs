@@ -49,6 +49,12 @@ pub struct Status {
     /// What an input that is first sent now must carry whenever it is sent again. None with no clock.
     #[serde(default)]
     pub resend: Option<Resend>,
+    /// No earlier run was the next while the station was down. It dates a correction that waited for this start.
+    #[serde(default)]
+    pub down_from: Option<Run>,
+    /// Whether a run may have counted keys that the log lacks. A repeat of one with no date counts again.
+    #[serde(default)]
+    pub forgot_keys: bool,
     /// The latest run whose deadline the station has seen pass.
     pub last_run: Option<Run>,
     /// The numbers that it knows no run to have had.

@@ -85,10 +85,9 @@ impl SendOrder {
         };
         let answer = offering.persist(|| match self.withdraw {
             true => client.withdraw(OrderId::of_key(&key)),
-            false => client.order(&order),
+            false => client.offer_order(&mut order),
         });
         let mut report = explain(answer, &order)?;
-        order.given = order.given.or(report.given);
         if self.wait && report.status.is_open() {
             let (station, id, options) = (status.station, report.id, options(&order));
             remark(format!("station {station} saved order {id} with {options}"));

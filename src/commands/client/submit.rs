@@ -66,6 +66,8 @@ impl Submit {
     pub(super) fn run(self) -> Result<ExitCode> {
         let limit = Limit::after(self.timeout);
         let offering = Limit::after(self.timeout.or((!self.wait).then_some(OFFER_S)));
+        let is_correction = self.add.is_some_and(i64::is_negative);
+        let was_down = is_correction && offering.bind(&Client::new(&self.folder)).status().is_err();
         let (client, status) = connect_within(&self.folder, offering)?;
         let has_key = self.key.is_some();
         let submission = Submission {
@@ -75,11 +77,14 @@ impl Submit {
             key: self.key,
             ..Submission::default()
         };
-        let delivery = match self.receipt {
+        let mut delivery = match self.receipt {
             Some(receipt) => Delivery::resume(submission, receipt),
             // A random key is printed for a repeat, so it is noted as a chosen one is.
-            None => Delivery::new(Delivery::new(submission).submission().clone()),
+            None => Delivery::new(submission).noted(),
         };
+        if was_down {
+            delivery.waits_for_station();
+        }
         if !has_key {
             remark(format!("offering the input with {}", options(&delivery)));
         }

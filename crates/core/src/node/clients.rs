@@ -49,6 +49,16 @@ impl Node {
         Some((saver.keeper).first_sending(now.next_run(), saver.sure_next_run()))
     }
 
+    /// Whether a row may have a key that the log lacks, so that only a date tells a repeat from a new one.
+    pub fn has_forgotten_keys(&self) -> bool {
+        self.account.saver.keeper.log.horizon.is_some()
+    }
+
+    /// No earlier run was the next while the station was down, before this start.
+    pub fn down_from(&self) -> Run {
+        self.account.saver.down_from
+    }
+
     /// Takes [dropped](crate::Dropped) inputs off their list, by their places. An [`Event::DroppedSettled`] with the same
     /// `ticket` follows once the station has a clock, and the disk has that.
     pub fn settle_dropped(&mut self, ticket: u64, places: Vec<u64>) {

@@ -27,6 +27,8 @@ pub(crate) struct Saver {
     pub lineage: Lineage,
     /// The driver has proven that the clock has reached this run.
     pub sure_run: Option<Run>,
+    /// What was proven to be the next run as the station started.
+    pub down_from: Run,
     waiting: Cargo,
     in_flight: Option<Cargo>,
     retry: bool,
@@ -151,6 +153,7 @@ impl Saver {
             head,
             lineage,
             sure_run: None,
+            down_from: 0,
             waiting: Cargo::default(),
             in_flight: None,
             retry: false,
@@ -179,6 +182,7 @@ impl Saver {
             self.doubt_unproven_aborts();
         }
         self.lineage.note_keys(run, may_be_new);
+        self.down_from = self.lineage.proven_next_run();
     }
 
     /// This log is not the station's latest. If its clock was ahead, another may have committed the runs that it aborted.

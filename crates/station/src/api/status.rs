@@ -42,6 +42,8 @@ pub(super) fn of(state: &State) -> Status {
         },
         clock: node.time.map(Into::into),
         resend: state.node.resend(),
+        down_from: Some(state.node.down_from()),
+        forgot_keys: state.node.has_forgotten_keys(),
         last_run: state.last_run,
         skipped: state.node.numbering().clone(),
         recovering: node.recovering,

@@ -259,3 +259,17 @@ fn an_inbox_has_the_orders_that_wait_for_a_full_disk() {
     let mut events = site.client(0).run_events("0").unwrap();
     (0..5).for_each(|run| assert_eq!(events.next(LONG).unwrap().unwrap().run, run));
 }
+
+#[test]
+fn a_withdrawal_is_confirmed_only_once_both_copies_of_the_log_have_it() {
+    let mut site = Site::start(&with_orders(rovers(4)));
+    let order = site.client(0).order(&NewOrder::new("ford", Some(1)));
+    let (id, log) = (order.unwrap().id, site.file(0, "identity/own-entry"));
+    site.stop(0);
+    std::fs::remove_file(&log).unwrap();
+    std::fs::create_dir_all(log.join("in the way")).unwrap();
+    site.start_stations([0]);
+    assert_eq!(problem(site.client(0).withdraw(id)), "not-saved");
+    std::fs::remove_dir_all(log).unwrap();
+    wait_until(|| site.client(0).withdraw(id).is_ok());
+}

@@ -57,16 +57,18 @@ impl Handlers {
             (state.node).submit_screened(ticket, input.shut_out_from(first_run));
         });
         let response = self.saved(ticket).await?;
-        // With one copy of the log, a lost store would lose the input.
+        self.check_both_logs(Refusal::NotSaved)?;
+        Ok(response)
+    }
+
+    /// Fails while the log has one copy, since a lost store would then lose what is confirmed.
+    pub(super) fn check_both_logs(&self, harm: impl std::fmt::Display) -> Result<(), Failure> {
         let Some(error) = self.shared.store.log_error() else {
-            return Ok(response);
+            return Ok(());
         };
         // A repeat writes nothing, and only a write tries that copy again.
         self.shared.update(|state| state.node.save_orders());
-        Err(Cause::NotSaved.because(format!(
-            "{}. identity/own-entry: {error}",
-            Refusal::NotSaved
-        )))
+        Err(Cause::NotSaved.because(format!("{harm}. identity/own-entry: {error}")))
     }
 
     pub(super) async fn settle(&self, settlement: Settlement) -> Answer {

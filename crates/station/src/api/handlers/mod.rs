@@ -96,10 +96,7 @@ impl Handlers {
                 let report = self.order_unless(id, OrderStatus::is_open, wait).await?;
                 Ok(Response::json(&report))
             }
-            Call::Withdraw(id) => {
-                self.shared.update(|state| state.node.withdraw(id));
-                self.saved_order(id, OrderStatus::is_open).await
-            }
+            Call::Withdraw(id) => self.withdraw(id).await,
             Call::Events(from) => {
                 let now = || Cursor::now(&Records::of(&self.shared));
                 Ok(Response::events(from.unwrap_or_else(now)))

@@ -45,6 +45,17 @@ impl Handlers {
         }
     }
 
+    pub(super) async fn withdraw(&self, id: OrderId) -> Answer {
+        self.shared.update(|state| state.node.withdraw(id));
+        let response = self.saved_order(id, OrderStatus::is_open).await?;
+        if orders::report(&self.shared.lock().node, id).status == OrderStatus::Withdrawn {
+            self.check_both_logs(
+                "the order is no longer offered, but a lost store would undo that",
+            )?;
+        }
+        Ok(response)
+    }
+
     /// Waits for a write to succeed, if the station can take an order.
     async fn try_disk(&self) -> Result<(), Failure> {
         let saves = |state: &State| state.counts.writes - state.counts.failed_writes;
@@ -65,11 +76,7 @@ impl Handlers {
         }
     }
 
-    pub(super) async fn saved_order(
-        &self,
-        id: OrderId,
-        is_unsaved: fn(OrderStatus) -> bool,
-    ) -> Answer {
+    async fn saved_order(&self, id: OrderId, is_unsaved: fn(OrderStatus) -> bool) -> Answer {
         match self.order_unless(id, is_unsaved, SAVE_PATIENCE).await? {
             report if is_unsaved(report.status) => Err(self.not_saved_yet()),
             report => Ok(Response::json(&report)),

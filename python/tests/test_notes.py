@@ -1,0 +1,109 @@
+"""What `submit`, `order` and the Python client know from their notes, once a rover has forgotten it."""
+
+import json
+import signal
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from conftest import Camp
+from quiet_mesh import Refused, Station, Unconfirmed
+
+ROVER = "fleet/station-0"
+
+
+@pytest.fixture
+def notes(camp: Camp) -> Path:
+    (folder := Path("quiet-mesh")).mkdir()
+    return folder
+
+
+def lose_the_log(camp: Camp) -> None:
+    camp.wipe_rover_0()
+    camp.stations(0)
+    camp.play(2)
+    camp.report(camp.last_run)
+
+
+def test_submit_heeds_the_database_of_an_earlier_python_client(camp: Camp, notes: Path) -> None:
+    station, key = Station(ROVER), "pr\u00f8ve-\U0001faa8"
+    with closing(sqlite3.connect(notes / "keys.sqlite")) as keys, keys:
+        keys.execute("CREATE TABLE sent (key TEXT PRIMARY KEY, run INTEGER)")
+        row = json.dumps([station.call("/v1/status")["fleet"], 0, key])
+        keys.execute("INSERT INTO sent VALUES (?, 0)", (row,))
+    camp.play()
+    station.call("/v1/inputs", {"add": 5, "key": key})
+    camp.play()
+    lose_the_log(camp)
+    camp.run(f"submit {ROVER} --add 5 --key {key} --timeout 0", code=None)
+    camp.run(f"submit {ROVER} --add 10 --key new")
+    assert camp.play()["sum"] == 15
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_damaged_database_stops_no_note(camp: Camp, notes: Path) -> None:
+    (notes / "keys.sqlite").touch()
+    camp.play()
+    with pytest.raises(TimeoutError):
+        Station(ROVER, timeout=0).add(5, key="k")
+    assert any((notes / "keys").iterdir())
+
+
+def test_with_no_notes_submit_sends_a_key_only_to_a_log_that_has_all(
+    camp: Camp, notes: Path
+) -> None:
+    (notes / "keys").touch()
+    camp.play()
+    camp.run(f"submit {ROVER} --add 5 --key old")
+    camp.play()
+    lose_the_log(camp)
+    camp.run(f"submit {ROVER} --add 5 --key old", code=2)
+    camp.run(f"submit {ROVER} --add 10")
+    assert camp.play()["sum"] == 15
+
+
+def test_orders_keep_their_age_or_stay_withdrawn_through_a_lost_log(camp: Camp) -> None:
+    def order(key: str) -> str:
+        try:
+            return str(Station(ROVER, timeout=0).order(key, to=1, key=key)["fate"])
+        except (TimeoutError, Unconfirmed) as it:
+            return str(it)
+
+    given = camp.play() and Station(ROVER).call("/v1/status")["resend"]["unanswered"]
+    keys = ["kept", "also-kept", "gone", "also-gone"]
+    for key in keys:
+        order(key)
+    for key in keys[2:]:
+        camp.run(f"order {ROVER} --withdraw --key {key}")
+    lose_the_log(camp)
+    assert ["withdrawn" in order(key) for key in keys[::2]] == [False, True]
+    for code, key in enumerate(keys[1::2]):
+        camp.run(f"order {ROVER} {key} --to 1 --key {key}", code=code)
+    camp.play(3)
+    inbox = json.loads(camp.run("inbox fleet/station-1 --json"))
+    assert [(it["text"], it["given"]) for it in inbox] == [(key, given) for key in keys[:2]]
+
+
+def test_a_correction_that_waits_for_its_station_stays_in_its_season(camp: Camp) -> None:
+    camp.run(f"submit {ROVER} --add 40")
+    camp.play(2)
+    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
+    for it in range(4):
+        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    camp.kill("0")
+    station = Station(ROVER, 0.3)
+    with pytest.raises(TimeoutError):
+        station.add(-3, key="python")
+    camp.start("submit", f"submit {ROVER} --add=-30 --key submit --timeout 150")
+    camp.logged("submit", r"\S")
+    camp.processes["submit"].send_signal(signal.SIGSTOP)
+    camp.stations(0)
+    camp.play(4)
+    camp.report(camp.last_run)
+    camp.run(f"submit {ROVER} --add 100")
+    camp.processes["submit"].send_signal(signal.SIGCONT)
+    station.timeout = 150
+    with pytest.raises(Refused, match="season"):
+        station.add(-3, key="python")
+    assert (camp.processes["submit"].wait(150), camp.play()["sum"]) == (2, 100)
