@@ -6,13 +6,13 @@
 
 **Fix.** The entry's save, which opens the run, shows how quick the card is. If that or any later save takes at most a third of its time, the keys follow at once.
 
-**What is left.** A slower card still erases at the deadline, which is 4 s into a period of 600 s on the demo's fence.
+A slower card then still erased at the deadline, so during a run it had the keys of the run before. Now that write *spends* the keys: it also erases those of the run that has just ended, so the next run has nothing left to erase.
+The keys' run is also a station's proof of how far its clock has come, so one byte in the file says that the next run has not been seen to start. Without it a rover that restarted between runs would take its clock to be behind.
 
-| Option | Verdict |
-|---|---|
-| Erase at the start on every card | It would leave out cards that meet `save_ms`, which is why the write was moved |
-| Move the keys on at the deadline before | Not tried yet, and the cure for every card. The keys' run is also a station's proof of how far its clock has come, so that would first need a field of its own |
+Erasing at the start on every card would leave out cards that meet `save_ms`, which is why the write was moved.
 
-**Cost.** None: the same two syncs, sooner.
+**What is left.** In the first run in which a card is slow, or the first after a sleep, the old keys stay until the deadline.
 
-**Test.** `on_the_real_clock_a_rover_erases_the_last_run_s_keys_in_mid_run`, in `tests/epochs/erasure.rs`, which failed before the fix.
+**Cost.** None: the same two syncs.
+
+**Tests.** `on_the_real_clock_a_rover_erases_the_last_run_s_keys_in_mid_run`, in `tests/epochs/erasure.rs`, and `a_slow_card_has_no_key_of_a_run_that_has_ended`, in `crates/station/tests/station/disk.rs`.

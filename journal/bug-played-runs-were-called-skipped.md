@@ -6,7 +6,7 @@
 
 **Fix.** A run that is committed or learned names the run that it follows. If that lies in a skip, the skip now begins after it, and the rover seeks the runs before.
 
-**What is left.** Until it has committed or learned that run, the rover still lists those numbers as skipped.
+That first left the numbers listed until the rover had committed or learned such a run. Now its status and its exports list a skip only once such a run has borne it out.
 
 **Test.** `a_rover_that_changes_over_before_the_fleet_learns_the_runs_that_it_skipped`, in `tests/epochs/skips.rs`, and `finds/stations/played-runs-are-called-skipped`.
 

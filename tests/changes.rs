@@ -235,8 +235,7 @@ fn so_does_one_that_has_seen_no_run() {
 }
 
 #[test]
-#[should_panic(expected = "pending")]
-fn known_issue_a_rover_that_missed_an_epoch_by_hand_aborts_at_each_deadline() {
+fn a_rover_that_missed_an_epoch_by_hand_aborts_at_each_deadline() {
     let field = Field::start();
     printed(
         &field.dir,

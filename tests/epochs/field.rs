@@ -447,14 +447,18 @@ fn a_relay_shows_who_has_the_vote() {
 }
 
 #[test]
-#[should_panic(expected = "it began alone")]
-fn known_issue_with_no_fence_a_rover_that_is_cut_off_waits_with_its_change() {
+fn with_no_fence_a_rover_that_is_cut_off_waits_with_its_change() {
     let fleet = Fleet::huddled();
     let first_run = fleet.change("stolen fleet 3")["first_run"].take();
     wait_until(|| !fleet.status(0)["next_epoch"].is_null());
     fleet.run("steer air cut 0");
     fleet.play_through(first_run.as_u64().unwrap());
     assert_eq!(fleet.status(0)["epoch"], 0, "it began alone");
+    fleet.run("steer air heal");
+    let healed = first_run.as_u64().unwrap() + 1;
+    fleet.play_until(healed..healed + 4, |run| {
+        fleet.result(0, run)["sum"] == 255 - 8
+    });
 }
 
 #[test]

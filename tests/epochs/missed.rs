@@ -220,3 +220,15 @@ fn stations_that_were_away_for_several_changes_of_the_timing_catch_up_over_the_a
         });
     }
 }
+
+#[test]
+fn on_the_real_clock_a_rover_that_has_missed_a_longer_period_ends_every_run() {
+    let mut fleet = Fleet::provision("one-speaker");
+    fleet.change_scenario(|it| it.class.period_s = 2);
+    fleet.make("next", "fleet", 1, "--share-air");
+    fleet.give((0..8).filter(|&id| id != 5), "next");
+    fleet.start("real");
+    fleet.play(0..=6);
+    quiet_mesh_testing::wait_until(|| fleet.status(5)["last_run"].as_u64() >= Some(6));
+    assert!(fleet.result(5, 6).is_null());
+}

@@ -109,6 +109,8 @@ fn a_rover_that_changes_over_before_the_fleet_learns_the_runs_that_it_skipped() 
     fleet.run("steer air cut 0");
     fleet.play(8..=9);
     assert_eq!(fleet.result(1, 9)["follows"], 8);
+    quiet_mesh_testing::wait_until(|| fleet.status(0)["epoch"] == 2);
+    assert_eq!(fleet.status(0)["skipped"], json!([]));
     (1..fleet.stations.len()).for_each(|id| give(id, "fast"));
     fleet.run("steer air heal");
     let has_learned = |run| json!(fleet.client(0).run(run).unwrap())["learned"].is_object();

@@ -46,6 +46,8 @@ pub struct Keys {
     seal: Option<Box<Key>>,
     lasting: Lasting,
     timed: Option<Box<Timed>>,
+    /// Whether the run is over, and the two chains are at the next already.
+    is_spent: bool,
 }
 
 /// When an epoch's runs start.
@@ -107,7 +109,7 @@ enum StoredRest {
 impl From<Keys> for StoredKeys {
     fn from(it: Keys) -> Self {
         StoredKeys {
-            run: it.run,
+            run: it.run + Run::from(it.is_spent),
             schedule: it.schedule,
             seal: it.seal,
             lasting: match (it.lasting, it.timed) {
@@ -142,6 +144,7 @@ impl From<StoredKeys> for Keys {
             seal: it.seal,
             lasting,
             timed,
+            is_spent: false,
         }
     }
 }
@@ -171,6 +174,7 @@ impl Keys {
                 map: map_key(&operator_secret(secret)),
             },
             timed: None,
+            is_spent: false,
         }
     }
 
@@ -261,6 +265,7 @@ impl Keys {
                 seal,
                 lasting,
                 timed: None,
+                is_spent: false,
             },
             ground,
         ))
@@ -286,20 +291,46 @@ impl Keys {
         let Some(steps) = steps.filter(|&steps| steps <= MAX_RUN_JUMP) else {
             return false;
         };
-        for key in [&mut self.schedule].into_iter().chain(&mut self.seal) {
-            key.advance(b"next run", steps);
-        }
         // Keys that wait for their first run may yet have to give the ratchet to an epoch that starts sooner.
-        if let Some(timed) = self.timed.as_mut().filter(|_| steps > 0) {
-            timed.ratchet.advance_to(timed.times.ns_of(run));
+        if steps > 0 {
+            self.advance_chains(steps);
+            if let Some(timed) = &mut self.timed {
+                timed.ratchet.advance_to(timed.times.ns_of(run));
+            }
+            (self.run, self.is_spent) = (run, false);
         }
-        self.run = run;
         true
+    }
+
+    /// Takes the chains to the run that is so many `steps` after the keys' own.
+    fn advance_chains(&mut self, steps: u64) {
+        for key in [&mut self.schedule].into_iter().chain(&mut self.seal) {
+            key.advance(b"next run", steps - u64::from(self.is_spent));
+        }
+    }
+
+    /// Erases the keys of their run, which is over. They do not yet show that the next has started.
+    pub fn spend(&mut self) {
+        self.advance_chains(1);
+        self.is_spent = true;
+    }
+
+    /// Whether they were [spent](Self::spend). They are stored as those of the next run.
+    pub fn is_spent(&self) -> bool {
+        self.is_spent
+    }
+
+    /// Says that they were spent when they were stored.
+    pub fn mark_spent(&mut self) {
+        if let Some(run) = self.run.checked_sub(1).filter(|_| !self.is_spent) {
+            (self.run, self.is_spent) = (run, true);
+        }
     }
 
     /// This run's key for a `purpose`, from one of the two chains.
     fn of_run(&self, chain: &Key, purpose: &[u8]) -> Key {
         match self.timed.as_ref().filter(|it| it.is_announced) {
+            _ if self.is_spent => chain.derive(b"spent").derive(purpose),
             Some(timed) => chain.derive(purpose).derive(timed.ratchet.key()),
             None => chain.derive(purpose),
         }

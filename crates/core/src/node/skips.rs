@@ -16,11 +16,19 @@ use crate::{Numbering, Record, Run};
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Skips {
     pub sure: Numbering,
-    /// The last numbers that the station has left out, if the fleet may have played them.
+    /// The last numbers that the station has left out, if the fleet may have played them. They are among the
+    /// sure ones too if only a fleet that was late for the epoch can have.
     unproven: Option<Range<Run>>,
 }
 
 impl Skips {
+    /// The numbering that committed runs have borne out.
+    fn proven(&self) -> Numbering {
+        let mut numbering = self.sure.clone();
+        (self.unproven.iter()).for_each(|it| numbering.forget_from(it.start));
+        numbering
+    }
+
     /// The numbering, if the fleet has left out all that the station has.
     pub fn likely(&self) -> Numbering {
         let mut numbering = self.sure.clone();
@@ -33,12 +41,17 @@ impl Numbering {
     /// That of a stopped station.
     pub fn load(store: &dyn crate::Store) -> Result<Self, crate::StoreError> {
         let skips: Option<Skips> = crate::storage::store::load(store, Record::Skips)?;
-        Ok(skips.unwrap_or_default().sure)
+        Ok(skips.unwrap_or_default().proven())
     }
 }
 
 impl Node {
     /// The numbers that the station knows no run to have had.
+    pub fn proven_numbering(&self) -> Numbering {
+        self.skips.proven()
+    }
+
+    /// The same, and those that it has just left out, unless it may have missed an epoch.
     pub fn numbering(&self) -> &Numbering {
         &self.skips.sure
     }
@@ -56,10 +69,10 @@ impl Node {
                 next.number == own.number + 1 || own.start.ns_of(it.run + 1) == next.start.ns
             });
             // An epoch that comes late may find the fleet to have played on.
-            match is_sure && self.has_kept_below(numbers.start) {
-                true => skips.sure.skip(numbers),
-                false => skips.unproven = Some(numbers),
+            if is_sure && self.has_kept_below(numbers.start) {
+                skips.sure.skip(numbers.clone());
             }
+            skips.unproven = Some(numbers);
         }
         self.save_skips(skips);
     }

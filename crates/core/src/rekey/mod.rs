@@ -20,6 +20,7 @@ pub(crate) mod terrain;
 pub use abridge::{abridge, unabridge};
 pub use fountain::{Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial};
 
+use alloc::boxed::Box;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
@@ -45,6 +46,8 @@ pub struct Courier {
     id: StationId,
     salt: u64,
     lasting: Cipher,
+    /// That of an epoch by hand which waits. An announcement may bring it forward.
+    awaited: Option<Box<Cipher>>,
     of_run: Option<(Run, Cipher)>,
     /// That of the epoch in force.
     serial: Serial,
@@ -69,7 +72,7 @@ struct Next {
     roll: Roll,
     /// The runs for which it has yet to have the air to itself.
     runs_owed: Run,
-    /// Whether a relay has been heard to deliver it, or another station to be in its epoch.
+    /// Whether a relay has been heard to deliver it, or another station to have it or be in its epoch.
     is_spread: bool,
 }
 
@@ -105,6 +108,7 @@ impl Courier {
             id,
             salt,
             lasting: Cipher::new(&Key(*lasting_key)),
+            awaited: None,
             of_run: None,
             serial,
             held: BTreeSet::new(),
@@ -139,6 +143,11 @@ impl Courier {
             .retain(|it| self.held.contains(&it.fountain.serial));
         self.inbox.forget(&self.held);
         self.choose_turn();
+    }
+
+    /// Also listens for notices under the `lasting_key` of an epoch by hand that waits.
+    pub fn await_notices(&mut self, lasting_key: Option<&[u8; 32]>) {
+        self.awaited = lasting_key.map(|it| Box::new(Cipher::new(&Key(*it))));
     }
 
     /// Gives a fixed station the whole announcement of the epoch that it will play next, and its first run.
@@ -362,6 +371,7 @@ impl Courier {
             },
             payload,
         )) = open(&self.lasting, NOTICE_NONCE, frame)
+            .or_else(|| open(self.awaited.as_ref()?, NOTICE_NONCE, frame))
         else {
             return false;
         };
@@ -380,6 +390,10 @@ impl Courier {
             Content::Roll { offset } => {
                 let place = self.place_of(serial).ok()?;
                 self.waiting[place].roll.merge(offset, &payload);
+                self.waiting[place].is_spread = true;
+            }
+            Content::Pieces { .. } if let Ok(place) = self.place_of(serial) => {
+                self.waiting[place].is_spread = true;
             }
             _ if self.knows(serial) => {}
             Content::Pieces { len } | Content::Hearsay { len } => {

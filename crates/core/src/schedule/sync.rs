@@ -16,6 +16,8 @@ pub struct SyncWords {
     /// It serves nothing else, so a modem may hold it.
     key: [u8; 32],
     notice: Option<u32>,
+    #[serde(skip)]
+    sought: Option<u32>,
 }
 
 impl SyncWords {
@@ -23,7 +25,20 @@ impl SyncWords {
     /// has one.
     pub fn new(keys: &Keys, notice: Option<u32>) -> Self {
         let key = keys.sync_key().0;
-        SyncWords { key, notice }
+        SyncWords {
+            key,
+            notice,
+            sought: None,
+        }
+    }
+
+    /// Has a search listen for any `other` notice than this epoch's.
+    #[must_use]
+    pub fn seeking(self, other: Option<u32>) -> Self {
+        SyncWords {
+            sought: other,
+            ..self
+        }
     }
 
     /// The notice has one word for as long as its [`Courier`](crate::Courier)'s key lasts, since a
@@ -35,7 +50,7 @@ impl SyncWords {
 
     /// The word to listen for between runs.
     pub fn notice(&self) -> Option<u32> {
-        self.notice
+        self.sought.or(self.notice)
     }
 
     /// The word that starts each frame of `slot`, from bit 0, and that each receiver listens for.

@@ -45,7 +45,7 @@ pub(super) fn of(state: &State) -> Status {
         down_from: Some(state.node.down_from()),
         forgot_keys: state.node.has_forgotten_keys(),
         last_run: state.last_run,
-        skipped: state.node.numbering().clone(),
+        skipped: state.node.proven_numbering(),
         recovering: node.recovering,
         disk_failing: state.faults.any(),
         input: (filled.map(|(field, value)| FieldValue {

@@ -83,6 +83,14 @@ impl Disk {
     pub(super) fn find_next_epoch(&self, shared: &Shared) -> Result<()> {
         let current = shared.lock().identity.clone();
         let mut outlook = Outlook::read(&self.folder, &current, &self.catalog)?;
+        let is_by_hand = |it: &&Identity| !it.card.roster.has_operator_key_of(&current.card.roster);
+        let awaited = outlook
+            .waiting
+            .last()
+            .filter(is_by_hand)
+            .map(Identity::courier_key)
+            .transpose()?
+            .flatten();
         let open = |next: Identity| {
             let keys = next.open_keys()?.1;
             anyhow::Ok(Draws::new(Arc::new(next), &keys, random_salt()?))
@@ -90,6 +98,7 @@ impl Disk {
         let next = (!outlook.waiting.is_empty()).then(|| open(outlook.waiting.remove(0)));
         let next = next.transpose()?;
         let coming = shared.update(|state| {
+            (state.courier.iter_mut()).for_each(|it| it.await_notices(awaited.as_ref()));
             follow(outlook, next, state, &mut shared.gate());
             state.end_epoch_if_due();
             let next = state.next.clone().filter(|it| it.fleet.is_rover(it.id()))?;

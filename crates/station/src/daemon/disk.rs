@@ -40,7 +40,8 @@ impl Disk {
                     if self.unerased_before.is_some() {
                         identity.mark_entered();
                     }
-                    let mut erased = self.erase_keys_before(run);
+                    let is_spent = shared.lock().has_spent(run);
+                    let mut erased = self.erase_keys_before(run, is_spent);
                     // The next epoch has taken the place of one that had lost files.
                     if shared.lock().next.is_some() && !identity.path.exists() {
                         erased = Ok(());
@@ -114,8 +115,10 @@ impl Disk {
         (waiting.iter()).try_for_each(|it| it.keep_up_with(&self.folder, running, &self.keys))
     }
 
-    fn erase_keys_before(&mut self, run: Run) -> Result<()> {
-        self.keys.advance_to(run);
+    fn erase_keys_before(&mut self, run: Run, is_spent: bool) -> Result<()> {
+        if self.keys.advance_to(run) && is_spent {
+            self.keys.spend();
+        }
         Ok(self.key_file.save(&self.keys)?)
     }
 }

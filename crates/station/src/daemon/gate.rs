@@ -8,6 +8,7 @@ use quiet_mesh_radio::{Fix, Planning};
 
 use super::draws::Draws;
 use super::silence::Silence;
+use super::state::RUNS_BETWEEN_SEARCHES;
 use super::timekeeper::{BadReading, Calendar, Pace, Timekeeper};
 use crate::fleet::Identity;
 
@@ -141,7 +142,12 @@ impl Gate {
         let has_begun = |next: &&Draws| run >= self.identity().run_at_start_of(&next.identity);
         let draws = self.next.as_ref().filter(has_begun).unwrap_or(&self.draws);
         let mut keys = draws.keys.without_seal();
-        (keys.advance_to(run)).then(|| SyncWords::new(&keys, draws.identity.notice_word))
+        // An epoch by hand that waits may have been brought forward, so every second search is for its notice.
+        let awaited = (self.later_epochs().last()).filter(|_| run / RUNS_BETWEEN_SEARCHES % 2 == 1);
+        (keys.advance_to(run)).then(|| {
+            SyncWords::new(&keys, draws.identity.notice_word)
+                .seeking(awaited.and_then(|it| it.notice_word))
+        })
     }
 
     /// Whether the frame for `slot` may be sealed, or must be filler.

@@ -23,7 +23,7 @@ use crate::fleet::{Identity, Offer, ShutOut};
 const MAX_NOTICES: usize = 2048;
 
 /// A search keeps the receiver on for a whole period, and a rover may be out of reach for weeks.
-const RUNS_BETWEEN_SEARCHES: u64 = 6;
+pub(super) const RUNS_BETWEEN_SEARCHES: u64 = 6;
 
 /// A card that could make so many saves in the time of one also has time for the keys in mid-run.
 const QUICK_SAVES: u32 = 3;
@@ -121,6 +121,8 @@ struct Chores {
     keys: bool,
     /// The run whose deadline the keys wait for.
     keys_after: Option<Run>,
+    /// The last run for whose deadline they had to wait. Its own keys go too, so the next run need not wait.
+    spent: Option<Run>,
     /// Whether what has failed is due for another try.
     retries_save: bool,
     retries_epoch: bool,
@@ -570,7 +572,9 @@ impl State {
         }
         let is_over =
             |run: &mut Run| Some(*run) <= self.last_run || *run < self.keys_from || !self.in_step;
-        self.chores.keys |= self.chores.keys_after.take_if(is_over).is_some();
+        if self.chores.keys_after.take_if(is_over).is_some() {
+            (self.chores.keys, self.chores.spent) = (true, self.last_run);
+        }
         take(&mut self.has_news)
     }
 
@@ -586,6 +590,11 @@ impl State {
             true => _ = self.chores.keys_after.get_or_insert(run),
             false => self.chores.keys = true,
         }
+    }
+
+    /// Whether the keys of `run` itself are to be erased.
+    pub(super) fn has_spent(&self, run: Run) -> bool {
+        self.chores.spent == Some(run) && self.last_run == Some(run)
     }
 
     /// Whether the next epoch has begun or may have, and nothing but the disk's work stands in its way.

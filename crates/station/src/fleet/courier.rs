@@ -9,7 +9,7 @@ use super::identity::ANNOUNCEMENT;
 /// Marks an epoch that the station was only told the others have.
 pub(super) const CAUGHT_UP: &str = "caught-up";
 
-/// Marks an epoch that the station was handed, until it has heard that the fence has it.
+/// Marks an epoch that the station was handed, until it has heard that another has it.
 pub(super) const UNSPREAD: &str = "unspread";
 
 impl Identity {
@@ -18,13 +18,18 @@ impl Identity {
         let timing = self.fleet.timing().clone();
         let current = Fountain::new(self.serial(), &self.announcement()?);
         let open = |key| Courier::new(timing, self.id(), salt, &key, self.serial(), current);
-        let mut courier = self.open_recipient()?.map(|it| open(it.courier_key));
+        let mut courier = self.courier_key()?.map(open);
         // New hardware has its epoch whether or not the fleet was ever given that.
         let is_new = self.card.roster.joined.get(&self.id()) == Some(&self.fleet.epoch());
         if self.is_caught_up() || is_new {
             courier.iter_mut().for_each(Courier::withhold);
         }
         Ok(courier)
+    }
+
+    /// The key of its notices.
+    pub fn courier_key(&self) -> Result<Option<[u8; 32]>> {
+        Ok(self.open_recipient()?.map(|it| it.courier_key))
     }
 
     /// Whether the fleet may never get this epoch, which therefore cancels none yet.

@@ -21,6 +21,13 @@ const COPY_LEN: usize = 4096;
 /// The checksum follows the keys, which are padded to at least this.
 const LEAST_LEN: usize = 128;
 
+/// This byte of a copy marks keys that are spent. If the mark is lost, a station only waits for the next run.
+const SPENT_AT: usize = COPY_LEN - 1;
+
+fn stored_run(keys: &Keys) -> Run {
+    keys.run() + Run::from(keys.is_spent())
+}
+
 pub(crate) struct KeyFile {
     path: PathBuf,
     binding: [u8; 32],
@@ -37,6 +44,7 @@ impl KeyFile {
         let len = (postcard::to_slice(keys, &mut image).expect("a few keys")).len();
         let (content, rest) = image.split_at_mut(len.max(LEAST_LEN));
         rest[..blake3::OUT_LEN].copy_from_slice(blake3::keyed_hash(binding, content).as_bytes());
+        image[SPENT_AT] = keys.is_spent().into();
         image.copy_within(..COPY_LEN, COPY_LEN);
         image
     }
@@ -46,14 +54,20 @@ impl KeyFile {
         let file = unsaved::read(path)?;
         let read = |copy: usize| {
             let bytes = file.chunks_exact(COPY_LEN).nth(copy)?;
-            let (keys, rest): (Keys, _) = postcard::take_from_bytes(bytes).ok()?;
+            let (mut keys, rest): (Keys, _) = postcard::take_from_bytes(bytes).ok()?;
+            if bytes[SPENT_AT] == 1 {
+                keys.mark_spent();
+            }
             let (content, rest) = bytes.split_at(LEAST_LEN.max(bytes.len() - rest.len()));
             let sum = rest.get(..blake3::OUT_LEN)?;
             (blake3::keyed_hash(&binding, content) == *sum).then_some((copy, keys))
         };
         let copies = [0, 1].map(read);
-        let [first, second] = [0, 1].map(|at| copies[at].as_ref().map(|it| it.1.run()));
-        let latest = copies.into_iter().flatten().max_by_key(|it| it.1.run());
+        let [first, second] = [0, 1].map(|at| copies[at].as_ref().map(|it| stored_run(&it.1)));
+        let latest = copies
+            .into_iter()
+            .flatten()
+            .max_by_key(|it| stored_run(&it.1));
         let (copy, keys) = latest.context("it is damaged, or a file beside it has changed")?;
         let spare = 1 - copy;
         let file = KeyFile {
@@ -67,7 +81,7 @@ impl KeyFile {
 
     /// Puts `keys` in the place of the earlier ones.
     pub fn save(&mut self, keys: &Keys) -> io::Result<()> {
-        match self.both_at == Some(keys.run()) {
+        match self.both_at == Some(stored_run(keys)) {
             true => Ok(()),
             false => self.overwrite_with(keys),
         }
@@ -87,7 +101,7 @@ impl KeyFile {
             file.sync_data()?;
             self.spare = 1 - self.spare;
         }
-        self.both_at = Some(keys.run());
+        self.both_at = Some(stored_run(keys));
         Ok(())
     }
 }

@@ -107,10 +107,10 @@ pub fn hand_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Re
     check_knows_every_epoch(folder, bytes, catalog)?;
     let in_force = current(folder, catalog)?;
     let (own, announced) = (&in_force.card.roster, in_force.verify(bytes));
-    // Only a fence brings it to all at once. A fleet that is late for a longer period waits for its run numbers.
+    // With no fence and under three rovers, none may be left to answer. A fleet that is late for a longer period waits for its run numbers.
     let may_be_late = announced
         .is_some_and(|it| it.roster(own).start().period_ns <= own.start().period_ns)
-        && own.fence.is_some();
+        && (own.fence.is_some() || in_force.fleet.rovers() > 2);
     install_marked(
         folder,
         (bytes, None),

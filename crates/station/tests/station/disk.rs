@@ -21,6 +21,7 @@ pub struct Faults {
     arrivals: AtomicUsize,
     syncs: AtomicUsize,
     fails_reads: AtomicBool,
+    sync_time: std::time::Duration,
 }
 
 struct Faulty<T>(T, Arc<Faults>);
@@ -88,6 +89,7 @@ impl Bytes for Faulty<Arc<dyn Bytes>> {
 
     fn sync(&self) -> io::Result<()> {
         self.1.pass_gate();
+        std::thread::sleep(self.1.sync_time);
         self.1.syncs.fetch_add(1, Ordering::SeqCst);
         self.0.sync()
     }
@@ -328,4 +330,38 @@ fn a_disk_that_stalls_still_lets_a_run_end_at_its_deadline() {
     wait_until(|| !site.client(0).runs(0).unwrap().is_empty());
     site.start_stations([0]);
     assert_eq!(site.report(0, 0), told);
+}
+
+#[test]
+fn a_slow_card_has_no_key_of_a_run_that_has_ended() {
+    let scenario = canyon(4);
+    let mut site = Site::provision(&quiet_mesh_testbed::roster_of(&scenario).unwrap());
+    let file = site.file(0, "identity/epoch-0/keys");
+    let keys =
+        || postcard::from_bytes::<quiet_mesh_core::Keys>(&std::fs::read(&file).unwrap()).unwrap();
+    let (first, sync_time) = (
+        keys(),
+        std::time::Duration::from_nanos(site.timing().save_ns() / 2),
+    );
+    site.air = Some(Air::over(scenario.mesh(), &site.path("air"), Clock::Real));
+    site.start_on(
+        0,
+        volume(
+            &site,
+            &Arc::new(Faults {
+                sync_time,
+                ..Faults::default()
+            }),
+        ),
+    );
+    site.start_stations(site.roster.ids().skip(1));
+    for run in 1..=3 {
+        site.play_through(run);
+        wait_until(|| keys().schedule_key(run).is_none());
+        assert_eq!(keys().schedule_key(run + 1), first.schedule_key(run + 1));
+    }
+    // Such keys do not put its clock behind.
+    site.stop(0);
+    site.start_stations([0]);
+    assert_eq!(site.add(0, 1, "a"), 4);
 }

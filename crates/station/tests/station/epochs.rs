@@ -115,7 +115,8 @@ fn a_running_fleet_changes_its_keys_at_the_agreed_run() {
         assert_eq!(site.census(id, 4), (4, 115));
     }
     assert_eq!(site.report(0, 4).excluded, Some(vec![]));
-    assert_eq!(site.report(4, 4).status, RunStatus::Pending);
+    let told = site.client(4).wait_for_run(4, LONG).unwrap();
+    assert_eq!((told.status, told.decision()), (RunStatus::Aborted, None));
     drop(captured);
 }
 

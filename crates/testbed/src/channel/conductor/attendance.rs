@@ -83,10 +83,9 @@ impl Conductor {
         self.join(id);
     }
 
-    /// Whether a station that is refused could open the notice of the epoch in play, and its seat is free.
+    /// Whether a station that is refused is in another epoch of the fleet in play, and its seat is free.
     pub fn is_astray(&self, hello: &Hello) -> bool {
-        let is_kin =
-            |it: &PublicFleet| *it != hello.fleet && it.fingerprint == hello.fleet.fingerprint;
+        let is_kin = |it: &PublicFleet| *it != hello.fleet && it.id == hello.fleet.id;
         let is_free = |seat: &Seat| seat.connection.is_none() || seat.is_astray();
         self.fleet.as_ref().is_some_and(is_kin)
             && self.seats.own.contains(&hello.station)
@@ -105,17 +104,18 @@ impl Conductor {
         self.join(id);
     }
 
-    /// Tells each station that is astray when its runs start and end, as its own radio would. It is told
-    /// no run beyond the fleet's next, since it could not catch up until the fleet had got there.
+    /// Tells each station that is astray when its runs start and end, as its own radio would. Beyond the
+    /// fleet's next run it is told the fleet's time, since it could not catch up until the fleet had got there.
     pub(super) fn time_strays(&mut self, calendar: &Calendar) {
         let (air, seats, now) = (self.running_air(), &mut self.seats, self.time);
         self.strays.retain(|&id| {
             let Some(own) = &seats[id].astray else {
                 return false;
             };
-            let (by, time) = air.map_or((calendar, now), |air| (own, own.reading_at(air)));
-            let run = time.run().filter(|&run| run <= now.next_run());
-            let time = run.map(|run| Time::At {
+            let by_own = air.map(|air| (own, own.reading_at(air)));
+            let (by, time) =
+                (by_own.filter(|it| it.1.run() <= Some(now.next_run()))).unwrap_or((calendar, now));
+            let time = time.run().map(|run| Time::At {
                 run,
                 slot: own.0.slots_per_run * u64::from(by.is_idle(time)),
             });
