@@ -116,3 +116,23 @@ fn a_rover_that_changes_over_before_the_fleet_learns_the_runs_that_it_skipped() 
     let has_learned = |run| json!(fleet.client(0).run(run).unwrap())["learned"].is_object();
     fleet.play_until(first + 12..first + 30, |_| has_learned(8) && has_learned(9));
 }
+
+#[test]
+fn the_aborts_of_a_rover_on_an_old_calendar_have_no_row_in_an_export() {
+    let fleet = crate::field::in_the_field();
+    fleet.change_scenario(|it| it.class.period_s = 300);
+    fleet.make("draft", "fleet", 4, AIR);
+    fleet.erase("draft");
+    fleet.change_scenario(|it| it.class.period_s = 600);
+    fleet.make("next", "fleet", 7, AIR);
+    fleet.run(&format!("steer air cut {AWAY}"));
+    fleet.give([0], "next");
+    fleet.play(2..=12);
+    fleet.run("steer air heal");
+    fleet.play_until(13..30, |run| fleet.result(0, run)["count"] == ROVERS);
+    assert_ne!(fleet.status(0)["skipped"], json!([]));
+    let table = fleet.run(&format!(
+        "result fleet/station-0 fleet/station-{AWAY} --all --csv"
+    ));
+    assert!(!table.contains("aborted"), "{table}");
+}

@@ -49,7 +49,17 @@ impl Season {
             );
             season.merge(history)?;
         }
+        season.leave_out_skipped();
         Ok(season)
+    }
+
+    /// A station on an old calendar saves aborts under numbers that the fleet skipped. A result shows that
+    /// a number was a run's, whoever lists it.
+    fn leave_out_skipped(&mut self) {
+        for report in self.reports.values().filter(|it| it.decision().is_some()) {
+            self.numbering.note_played(report.run);
+        }
+        self.reports.retain(|&run, _| !self.numbering.skips(run));
     }
 
     /// Leaves out the runs before the first record, which may never have been. Returns where it now begins.
