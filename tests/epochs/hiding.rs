@@ -49,3 +49,22 @@ fn a_fence_that_carries_orders_and_an_epoch_sounds_like_one_with_no_rovers() {
         None
     );
 }
+
+#[test]
+fn no_rover_s_retirement_by_its_role_changes_the_class() {
+    let fleet = Fleet::unprovisioned_fence(&["census", "sites"]);
+    let added = fleet.scenario().stations.len();
+    fleet.change_scenario(|it| {
+        it.stations.extend_from_within(..2);
+        it.class.stations += 2;
+    });
+    fleet.run("provision mesh --out fleet");
+    let mut after = "fleet".to_owned();
+    for id in [3, added, added + 1] {
+        fleet.change_scenario(|it| it.stations[id].role = quiet_mesh_core::Role::Retired);
+        let out = format!("without-{id}");
+        fleet.make(&out, &after, id as u64, crate::history::AIR);
+        assert_eq!(fleet.roster(&out).class, fleet.roster("fleet").class);
+        after = out;
+    }
+}

@@ -89,6 +89,11 @@ impl OperatorFolder {
         catalog: &Catalog,
     ) -> Result<Roster> {
         let history = History::around(self)?;
+        let rovers = next.class.rovers();
+        next.count_retired_relays(&history, &self.roster);
+        if next.class.rovers() != rovers {
+            next.class.fit(&*next.algorithm(catalog)?);
+        }
         next.keep_fields(&history, &self.roster, catalog)?;
         let changes = &changes.with_thefts(&history, &self.roster, &next);
         let next = next.after_all(&history, &self.roster, changes);
@@ -136,15 +141,7 @@ impl Roster {
             fence.stations.retain(|relay| stays(&relay.id));
             self.class.fence = None;
             self = (self.fenced(fence)).context("the fence does not hold without the retired")?;
-            let as_was = |id| match self.role(id) {
-                Role::Retired if history.role_until(last, id) == Some(Role::Rover) => Role::Rover,
-                role => role,
-            };
-            let relays = FenceShape::retired_among(&Vec::from_iter(self.ids().map(as_was)));
-            self.class
-                .fence
-                .iter_mut()
-                .for_each(|it| it.retired = relays);
+            self.count_retired_relays(history, last);
         }
         for &id in &changes.replace {
             let is_retired = [last.role(id), self.role(id)].contains(&Role::Retired);
@@ -191,6 +188,16 @@ impl Roster {
             "an epoch starts when it was asked to"
         );
         Ok(self)
+    }
+
+    /// A scenario does not say which retired ids were rovers. They keep their room, so that no run changes.
+    fn count_retired_relays(&mut self, history: &History, last: &Roster) {
+        let as_was = |id| match self.role(id) {
+            Role::Retired if history.role_until(last, id) == Some(Role::Rover) => Role::Rover,
+            role => role,
+        };
+        let relays = FenceShape::retired_among(&Vec::from_iter(self.ids().map(as_was)));
+        (self.class.fence.iter_mut()).for_each(|it| it.retired = relays);
     }
 
     /// Keeps every input field as the stations' stores may hold it, or fails. A station may have
