@@ -18,6 +18,7 @@ mod old_fence;
 mod old_folders;
 mod over_the_air;
 mod periods;
+mod repeats;
 mod restore;
 mod seasons;
 mod skips;

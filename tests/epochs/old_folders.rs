@@ -79,3 +79,56 @@ fn an_operator_with_old_folders_goes_on_from_a_station_s_epoch() {
     let result = fleet.result(0, 16);
     assert_eq!([&result["count"], &result["season_sum"]], [6, 0]);
 }
+
+#[test]
+fn an_erased_restore_leaves_the_folders_as_old_as_they_were() {
+    let mut fleet = in_the_field();
+    fleet.see_through(2, &fleet.change("replace fleet 4"));
+    fleet.lose(&["fleet/epoch-1"]);
+    for given in [None, Some(0), Some(1)] {
+        fleet.make("next", "fleet", 700, VIA);
+        let next = fleet.roster("next");
+        assert!(next.retired.is_empty() && next.joined[&4] == 1);
+        fleet.give(given, "next");
+        fleet.erase("next");
+        for way in [AIR, &format!("{AIR} {VIA}"), "--json"] {
+            let line = format!("provision mesh --after fleet --out next --first-run 20 {way}");
+            fleet.refuses(&line, "by hand");
+        }
+        fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "make one by hand");
+    }
+    fleet.make("next", "fleet", 7, VIA);
+    fleet.give(fleet.stations.keys().copied(), "next");
+    fleet.play(5..=8);
+    assert_eq!(fleet.result(0, 8)["sum"], 255);
+}
+
+#[test]
+fn hardware_that_was_replaced_before_the_backup_gets_no_folder_of_the_restore() {
+    for thief in [3, 4] {
+        let mut fleet = in_the_field();
+        fleet.copy("fleet/station-4", "worn");
+        let run = fleet.see_through(2, &fleet.change("replace fleet 4"));
+        let history = fleet.dir.read("fleet/history");
+        let run = fleet.see_through(run + 1, &fleet.change(&format!("stolen fleet {thief}")));
+        fleet.erase("fleet/epoch-2");
+        for file in ["history", "history-link", "epoch-1/history"] {
+            fleet.write(&format!("fleet/{file}"), &history);
+        }
+        let back = if thief == 4 { "--reinstate 4" } else { "" };
+        fleet.make("next", "fleet/epoch-1", run + 3, &format!("{VIA} {back}"));
+        fleet.refuses("rekey worn --from next", "is replaced in that epoch");
+    }
+}
+
+#[test]
+fn folders_that_have_moved_together_find_each_other() {
+    let mut fleet = in_the_field();
+    fleet.make("season", "fleet", 4, AIR);
+    fleet.give([0], "season");
+    fleet.play(2..=4);
+    fleet.see_through(5, &fleet.change("stolen season 3"));
+    fleet.rename("season", "season-2");
+    let changes = fleet.change("stolen fleet 4")["changes"].take();
+    assert_eq!(changes["taken_back"], serde_json::json!([]));
+}

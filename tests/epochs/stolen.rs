@@ -186,9 +186,7 @@ fn the_wait_for_a_change_fails_if_that_is_taken_back() {
     let fleet = in_the_field();
     let line = format!("fleet replace fleet 3 {VIA} --wait");
     let mut command = Process::start(fleet.dir(), &line, "change.log");
-    wait_until(|| {
-        fleet.dir.read("change.log").contains("takes effect") && !fleet.has("fleet/epoch-1/untold")
-    });
+    wait_until(|| fleet.dir.read("change.log").contains("takes effect"));
     fleet.erase("fleet/epoch-1");
     fleet.make("back", "fleet", 4, AIR);
     fleet.give([0], "back");
@@ -251,4 +249,73 @@ fn an_erased_epoch_by_hand_bars_a_theft_only_if_a_station_has_it() {
         &format!("fleet stolen fleet 4 {VIA}"),
         "Take it back by hand",
     );
+}
+
+/// Rover 4 has a spare, and one is added, whose id is returned. Both are taken back from run 20.
+fn with_a_take_back_that_waits() -> (Fleet, usize) {
+    let mut fleet = in_the_field();
+    let added = fleet.stations.len();
+    fleet.write("new.csv", "x_m,y_m\n300,5\n");
+    fleet.see_through(2, &fleet.change("add fleet new.csv"));
+    fleet.see_through(5, &fleet.change("replace fleet 4"));
+    (1..=2).for_each(|it| fleet.erase(&format!("fleet/epoch-{it}")));
+    fleet.make("back", "fleet", 20, &format!("{AIR} {VIA}"));
+    fleet.give([0], "back");
+    fleet.play(8..=9);
+    (fleet, added)
+}
+
+#[test]
+fn a_theft_brings_no_take_back_forward() {
+    let (mut fleet, added) = with_a_take_back_that_waits();
+    let mut run = 9;
+    for (id, count) in [(3, ROVERS), (ROVERS, ROVERS), (added, ROVERS - 1)] {
+        let line = format!("stolen fleet {id}");
+        let theft = fleet.change(&line);
+        assert_eq!(fleet.change(&line)["repeat"], true);
+        run = fleet.see_through(run + 1, &theft);
+        assert_eq!(fleet.result(0, run)["count"], count, "{theft}");
+    }
+    fleet.play(run + 1..=21);
+    let result = fleet.result(0, 21);
+    assert_eq!(
+        json!([result["count"], result["relays_down"]]),
+        json!([ROVERS - 2, []])
+    );
+}
+
+#[test]
+fn with_no_duplicate_of_the_epoch_in_force_a_theft_names_the_way_on() {
+    let (fleet, _) = with_a_take_back_that_waits();
+    fleet.erase("fleet/duplicates");
+    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "--first-run of 12");
+    fleet.make("theft", "back", 12, "--over-the-air --retire 3");
+    fleet.give([0], "theft");
+    assert_eq!(fleet.change("stolen fleet 3")["repeat"], true);
+}
+
+#[test]
+fn a_season_that_has_begun_and_is_taken_back_bars_no_change() {
+    for (first_run, change) in [(500, "stolen fleet 3"), (8, "replace fleet 3")] {
+        let mut fleet = in_the_field();
+        fleet.make("season", "fleet", 4, "--over-the-air --new-season");
+        fleet.give([0], "season");
+        fleet.play(2..=5);
+        fleet.run("submit fleet/station-1 --add 1000");
+        fleet.erase("season");
+        fleet.make("back", "fleet", first_run, &format!("{AIR} {VIA}"));
+        fleet.give((first_run == 500).then_some(0), "back");
+        let run = fleet.see_through(6, &fleet.change(change));
+        assert_eq!(fleet.result(0, run)["season_sum"], 1000);
+    }
+}
+
+#[test]
+fn a_theft_via_a_station_that_a_waiting_epoch_retires_changes_nothing() {
+    let fleet = in_the_field();
+    fleet.make("planned", "fleet", 500, "--over-the-air --retire 0");
+    fleet.give([1], "planned");
+    let history = fleet.dir.read("fleet/history");
+    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "--via another");
+    assert!(fleet.dir.read("fleet/history") == history);
 }

@@ -88,22 +88,7 @@ impl Change {
         let turn = home.take_turn()?;
         let via = &Via::open(&self.target().via, home, catalog)?;
         if let Change::Stolen { id, .. } | Change::Replace { id, .. } = &mut self {
-            // An epoch that waits may give the id another name.
-            let in_force = via
-                .all
-                .iter()
-                .find(|it| it.roster.epoch == via.status.epoch);
-            let found = in_force.and_then(|it| it.roster.find(id).ok());
-            let is_renamed = |&it: &_| {
-                in_force.and_then(|own| own.roster.name(it)) != via.latest().roster.name(it)
-            };
-            *id = format!(
-                "id:{}",
-                via.latest()
-                    .roster
-                    .find(id)
-                    .or_else(|error| found.filter(is_renamed).ok_or(error))?
-            );
+            *id = format!("id:{}", via.latest_with(id).roster.find(id)?);
         }
         let target = self.target();
         let links = Vec::from_iter(via.all.iter().map(|it| it.roster.link()));
@@ -119,18 +104,17 @@ impl Change {
         let outcome = match finished.transpose()?.flatten() {
             Some(outcome) => outcome,
             None => {
-                self.check(via, &planned, &mut place)?;
+                self.check(via, &planned, &mut place, earlier.is_some())?;
                 self.make(via, &mut place, earlier.as_ref())?
             }
         };
         let known = last_held(via, outcome.given.epoch.min(last.roster.epoch));
         outcome.report(via, &place.edit, known, target.json)?;
-        request::note_told(&outcome.made.path())?;
-        drop(turn);
-        match target.wait {
-            true => await_commit(via, || self.epochs_with(via, &outcome.made)),
-            false => Ok(()),
+        if target.wait {
+            drop(turn);
+            await_commit(via, || self.epochs_with(via, &outcome.made))?;
         }
+        Ok(request::note_told(&outcome.made.path())?)
     }
 
     /// Makes the change's epochs, and hands them over. Any `earlier` ones came too late.
@@ -180,7 +164,7 @@ impl Change {
         }
         crew.extend(steps);
         Ok(Outcome {
-            made: OperatorFolder::open(&earlier.map_or(&new[0], |it| it.made).path())?,
+            made: earlier.map_or(&new[0], |it| it.made).clone(),
             given,
             is_repeat: false,
         })
@@ -211,8 +195,7 @@ impl Change {
                 _ => via.earliest_ns(&again, &new, 0)?,
             };
             let again = via.write(&again, start_ns.max(planned.roster.start().ns))?;
-            let step = if via.seen.holds(&planned.roster) || Request::of(&planned.path()).is_some()
-            {
+            let step = if via.was_given_out(planned)? {
                 Request::default().write_to(again.path())?;
                 "The station has it.".into()
             } else {
@@ -309,7 +292,7 @@ impl Change {
 }
 
 /// The latest epoch up to that `number` that the station holds.
-pub(super) fn last_held<'a>(via: &'a Via, number: u32) -> &'a Roster {
+fn last_held<'a>(via: &'a Via, number: u32) -> &'a Roster {
     let earlier = via.seen.held.iter().filter(|it| it.epoch <= number);
     earlier
         .max_by_key(|it| it.epoch)

@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use quiet_mesh_client::Status;
 use quiet_mesh_core::chain::{Chain, Epoch};
-use quiet_mesh_core::{Allowance, Catalog, Run, Site};
+use quiet_mesh_core::{Allowance, Catalog, NotOneStation, Run, Site};
 use quiet_mesh_scenario::Scenario;
 use quiet_mesh_station::{
     Folder, NewEpoch, OperatorFolder, Roster, RosterChanges, Secret, Sighting, WITH_OLD_FOLDERS,
@@ -17,6 +17,7 @@ use quiet_mesh_testbed::roster_of;
 
 use super::changes::EpochDifference;
 use super::provision::keep;
+use super::request::Request;
 use super::via::{next_run_of, sight};
 
 /// A change as it applies to one epoch.
@@ -69,6 +70,28 @@ impl<'a> Via<'a> {
         self.all.last().unwrap_or(self.home)
     }
 
+    /// The latest epoch that has this `station`, from the one in force on. A take-back may drop its row.
+    pub fn latest_with(&self, station: &str) -> &OperatorFolder {
+        let has_it = |it: &&OperatorFolder| {
+            let is_unknown = |it: Error| matches!(it.downcast(), Ok(NotOneStation::Unknown(_)));
+            it.roster.epoch >= self.status.epoch && !it.roster.find(station).is_err_and(is_unknown)
+        };
+        self.all.iter().rfind(has_it).unwrap_or(self.latest())
+    }
+
+    /// Whether this station is on `roster`.
+    pub fn stays_in(&self, roster: &Roster) -> bool {
+        let Status { epoch, station, .. } = self.status;
+        roster.ids().contains(&station) && roster.has_stayed_since(epoch, station)
+    }
+
+    /// Whether the operator has given `epoch` to the fleet, so that it is no draft.
+    pub fn was_given_out(&self, epoch: &OperatorFolder) -> Result<bool> {
+        Ok(self.seen.holds(&epoch.roster)
+            || Request::of(&epoch.path()).is_some()
+            || epoch.was_handed_out(&epoch.roster)?)
+    }
+
     /// The number that the station has for the period which starts at `ns`.
     pub fn run_at(&self, ns: i128) -> Run {
         self.seen.in_force().start().next_run(ns)
@@ -93,7 +116,7 @@ impl<'a> Via<'a> {
     pub fn earliest_ns(&self, edit: &Edit, new: &[NewEpoch], slack: Run) -> Result<i128> {
         let trial = self.trial(edit)?;
         ensure!(
-            trial.has_stayed_since(self.status.epoch, self.status.station),
+            self.stays_in(&trial),
             "that station is to be shut out: give --via another"
         );
         let trial = trial_announcement(edit.last, &trial, edit.site.as_ref(), &edit.changes)?;
@@ -130,7 +153,8 @@ impl<'a> Via<'a> {
         if roster.fence != edit.last.roster.fence {
             edit.scenario.save_for_crew(&out)?;
         }
-        keep(&edit.scenario, &new).map(|()| new)
+        keep(&edit.scenario, &new)?;
+        edit.last.duplicate(&new).map(|()| new)
     }
 
     pub fn check_is_in_time(&self, announcement: &[u8]) -> Result<()> {

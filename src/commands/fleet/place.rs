@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_station::{OperatorFolder, Roster};
 
-use super::field::{Change, last_held};
+use super::field::Change;
 use super::issue::{Edit, Via};
 use super::repeat::Earlier;
 use super::via::lost_quorum;
@@ -75,6 +75,7 @@ impl Change {
         via: &Via,
         planned: &[&OperatorFolder],
         place: &mut Place,
+        is_repeat: bool,
     ) -> Result<()> {
         let (last, latest) = (place.edit.last, via.latest());
         let waiting = planned
@@ -98,6 +99,19 @@ impl Change {
             latest.path().display(),
             via.run_at(place.start_ns)
         );
+        ensure!(
+            last.roster.epoch >= via.status.epoch,
+            "the folder of epoch {}, which is in force, is gone, and its take-back still waits. Put that folder back. Or bring the take-back forward without that station: `provision --after {} --over-the-air{keep} --retire`, with a --first-run of {}. Then repeat this command",
+            via.status.epoch,
+            latest.path().display(),
+            via.run_at(place.start_ns)
+        );
+        let mut overtaken = place.overtaken.iter().map(|it| &it.roster);
+        if let Some(Roster { epoch, .. }) = overtaken.find(|it| !via.stays_in(it)) {
+            bail!(
+                "that station is shut out in epoch {epoch}, so it cannot pass that on again: give --via another"
+            );
+        }
         let is_unmet = |it: &&OperatorFolder| {
             it.announcement().is_none() && it.roster.epoch > via.status.epoch
         };
@@ -132,8 +146,13 @@ impl Change {
             }
         }
         // An epoch that the station lacks may be on its way, so its changes stay. But a season cannot be undone.
+        let season = last.roster.season;
+        let is_held = |it: &Roster| it.season == season;
+        let is_due = is_repeat || !via.seen.has_missed(&last.roster);
         ensure!(
-            last_held(via, last.roster.epoch).season == last.roster.season,
+            season < via.seen.in_force().season
+                || via.seen.held.iter().any(is_held)
+                || is_due && via.was_given_out(last)?,
             "this would start a new season, as {} does, which that station has not got. To go on without it, erase that folder. To start it, make an epoch --after it, and `rekey` that first",
             last.path().display()
         );

@@ -23,7 +23,7 @@ const UNFENCED: &str = "this fleet has no fence. A post then hears nothing where
     range, so posts can tell which ground the rovers are on. Well-placed ones also find where the \
     mesh is dense or narrow, and which rovers are down, and what they learn adds up over runs.";
 
-pub(super) const SCENARIO: &str = "scenario";
+pub(super) const SCENARIO: &str = OperatorFolder::SCENARIO;
 
 /// The book counts runs in 32 bits. This leaves a fleet 68 years at one run a second.
 const LATEST_FIRST_RUN: Run = 1 << 31;
@@ -144,6 +144,8 @@ impl Provision {
                     last.epoch
                 )
             }));
+            let unheld = |it| season_that_is_not_held(it, last, &roster);
+            notes.extend(changes.sighting.as_ref().and_then(unheld));
             notes.extend(brought_forward(folder, &roster)?);
             if site != last_site || roster.origin != last.origin || roster.fence != last.fence {
                 difference.note_new_ground();
@@ -166,6 +168,7 @@ impl Provision {
                 after => NewEpoch::by_hand(out, after, &roster, site, Secret::Random)?,
             };
             keep(&scenario, &new)?;
+            last.iter().try_for_each(|it| it.duplicate(&new))?;
             new.sync()?;
             new.finish()
         })?;
@@ -184,19 +187,15 @@ impl Provision {
         seen: &Sighting,
         notes: &mut Vec<String>,
     ) -> Result<OperatorFolder> {
+        let highest = seen.held.iter().max_by_key(|it| it.epoch);
+        let has_key =
+            |it: &Roster| it.epoch < last.roster.epoch || it.has_operator_key_of(&last.roster);
+        ensure!(
+            !self.over_the_air || highest.is_none_or(has_key),
+            "that station has had an epoch by hand since epoch {}, and takes no earlier operator key: go on from that epoch's folder, or take it back by hand",
+            last.roster.epoch
+        );
         let Some(held) = last.lacks(&seen.held)? else {
-            let highest = seen
-                .held
-                .iter()
-                .max_by_key(|it| it.epoch)
-                .unwrap_or(&last.roster);
-            ensure!(
-                !self.over_the_air
-                    || highest.epoch < last.roster.epoch
-                    || highest.has_operator_key_of(&last.roster),
-                "that station has had an epoch by hand since epoch {}, and takes no earlier operator key: take it back by hand",
-                last.roster.epoch
-            );
             return Ok(last);
         };
         let epoch = held.epoch;
@@ -393,6 +392,14 @@ fn brought_forward(last: &OperatorFolder, roster: &Roster) -> Result<Vec<String>
         format!("A station that is out of reach until run {} cannot catch up over the air before run {}: give it this epoch with `rekey --catch-up`.", roster.first_run, planned.first_run)
     });
     Ok(lines.into_iter().map(from).chain(lacks_notice).collect())
+}
+
+/// A season of the `last` epoch that begins only because `roster` is made on top of that.
+fn season_that_is_not_held(seen: &Sighting, last: &Roster, roster: &Roster) -> Option<String> {
+    let Roster { epoch, season, .. } = *last;
+    (season == roster.season && seen.held.iter().all(|it| it.season < season)).then(|| {
+        format!("changed: season {season} begins, as it was to with epoch {epoch}, which that station has not got. To go on without it, say --keep-season")
+    })
 }
 
 /// When `roster` begins by the count of a station, if that has another number for the time.

@@ -57,14 +57,14 @@ impl Rekey {
             (next, advice.to_owned())
         } else {
             let next = install_epoch(&folder, &Folder::new(&from), catalog)?;
-            // The operator's folder may be elsewhere, or read-only.
-            drop(OperatorFolder::open(&from.join("..")).and_then(|it| it.note_handed_out()));
             (next, format!("Erase {} now", from.display()))
         };
         if !folder.is_in_use() {
             // A mark that is missing only makes runs wait.
             drop(mark_next_epoch(&folder, catalog));
         }
+        // The operator's folder may be elsewhere, or read-only.
+        drop(note_handed_out(&from, &next));
         tell_station(&folder, &next, was_in)?;
         let beside = from.parent().filter(|_| from.is_file());
         (folder.take_names(beside.unwrap_or(&from), catalog))
@@ -129,6 +129,13 @@ impl Rekey {
             _ => own.path().into(),
         })
     }
+}
+
+/// Tells the operator's folder around `from` that its epoch is `installed` at a station.
+fn note_handed_out(from: &Path, installed: &Installed) -> Result<()> {
+    let epoch = OperatorFolder::open(&from.canonicalize()?.with_file_name(""))?;
+    ensure!(epoch.roster.epoch == installed.epoch, "it is another's");
+    epoch.note_handed_out()
 }
 
 fn tell_station(folder: &Folder, next: &Installed, was_in: u32) -> Result<()> {

@@ -9,7 +9,7 @@ use super::issue::{Via, announcement};
 use super::outcome::Outcome;
 use super::place::Place;
 use super::request::{self, Request};
-use super::via::unseen_since;
+use super::via::{has_every_result, unseen_since};
 
 /// The epoch that an earlier command made for the same change.
 pub(super) struct Earlier<'a> {
@@ -53,7 +53,11 @@ impl Change {
         via: &'a Via,
         planned: &[&'a OperatorFolder],
     ) -> Result<Option<Earlier<'a>>> {
-        let (latest, asked) = (via.latest(), self.asked(&via.latest().roster)?);
+        let latest = match self {
+            Change::Stolen { id, .. } => via.latest_with(id),
+            _ => via.latest(),
+        };
+        let asked = self.asked(&latest.roster)?;
         let same = via.all.iter().rfind(|it| {
             asked.is_some() && Request::of(&it.path()).is_some_and(|it| it.asked == asked)
         });
@@ -62,9 +66,9 @@ impl Change {
                 if latest.roster.role(latest.roster.find(id)?) == Role::Retired =>
             {
                 let is_out = |it: &&OperatorFolder| {
-                    it.roster
-                        .find(id)
-                        .is_ok_and(|id| it.roster.role(id) == Role::Retired)
+                    let has_lost_row = it.roster.epoch > latest.roster.epoch;
+                    (it.roster.find(id))
+                        .map_or(has_lost_row, |id| it.roster.role(id) == Role::Retired)
                 };
                 planned.iter().copied().rev().take_while(is_out).last()
             }
@@ -80,7 +84,8 @@ impl Change {
                 let scenario = |is_made| self.edit(latest, via, is_made).map(|it| it.scenario);
                 (is_unfinished || scenario(false)? == scenario(true)?).then_some(made)
             }
-            _ => same.filter(|it| has_unused_folders(via, it)),
+            (_, Some(made)) => self.has_unused_folders(via, made)?.then_some(made),
+            (_, None) => None,
         };
         let earlier = |made| {
             Ok(Earlier {
@@ -121,8 +126,12 @@ impl Change {
         else {
             return Ok(None);
         };
+        // A theft can outrun the epochs that it has made again. Those of later commands are theirs to repeat.
         if via.seen.holds(&given.roster) {
-            owed.truncate(1);
+            owed.retain(|it| {
+                it.roster.epoch == given.roster.epoch
+                    || Request::of(&it.path()).is_some_and(|it| it.asked.is_none())
+            });
         }
         for epoch in owed.iter().filter(|it| !via.seen.holds(&it.roster)) {
             match via.check_is_in_time(&announcement(epoch)?) {
@@ -132,24 +141,41 @@ impl Change {
         }
         via.hand_over(&owed)?;
         Ok(Some(Outcome {
-            made: OperatorFolder::open(&made.path())?,
+            made: made.clone(),
             given: given.roster.clone(),
             is_repeat: true,
         }))
     }
-}
 
-/// Whether `epoch` made folders for new hardware, all are still there, and no copy of one has been in a run.
-fn has_unused_folders(via: &Via, epoch: &OperatorFolder) -> bool {
-    let (new, latest) = (epoch.roster.new_hardware(), &via.latest().roster);
-    let is_unused = |id: &_| {
-        let folder = Folder::of(&epoch.path(), *id);
-        latest.joined.get(id) == Some(&epoch.roster.epoch)
-            && folder.path().exists()
-            && !folder.has_started()
-    };
-    let unseen = || unseen_since(&via.folder.client(), epoch.roster.first_run, new.clone());
-    let has_begun = via.status.last_run >= Some(epoch.roster.first_run)
-        && via.status.epoch >= epoch.roster.epoch;
-    !new.is_empty() && new.iter().all(is_unused) && (!has_begun || unseen().as_ref() == Some(&new))
+    /// Whether `epoch` made the only folders for its new hardware, all are still there, and no copy of one
+    /// has been in a run.
+    fn has_unused_folders(&self, via: &Via, epoch: &OperatorFolder) -> Result<bool> {
+        let (made, latest) = (&epoch.roster, &via.latest().roster);
+        let (new, client) = (made.new_hardware(), via.folder.client());
+        let is_unused = |id: &_| {
+            let folder = Folder::of(&epoch.path(), *id);
+            latest.joined.get(id) == Some(&made.epoch)
+                && folder.path().exists()
+                && !folder.has_started()
+        };
+        let is_in_force = via.status.epoch >= made.epoch;
+        let has_begun = is_in_force && via.status.last_run >= Some(made.first_run);
+        let unseen = || unseen_since(&client, made.first_run, new.clone());
+        let seems_unused = !new.is_empty()
+            && new.iter().all(is_unused)
+            && (!has_begun || unseen().as_ref() == Some(&new));
+        // In doubt, no rover is added twice, and hardware is shut out again.
+        if !seems_unused || matches!(self, Change::Add { .. }) {
+            return Ok(seems_unused);
+        }
+        let gave_no_other = |it: &Roster| {
+            it.has_operator_key_of(made)
+                && new.iter().all(|id| it.joined.get(id) <= Some(&made.epoch))
+        };
+        // The fleet had not begun it in a run that the station played with it in an earlier epoch.
+        let played_before = via.status.last_run.filter(|_| !is_in_force);
+        let from = made.first_run.max(played_before.map_or(0, |it| it + 1));
+        Ok(epoch.successors()?.iter().all(gave_no_other)
+            && has_every_result(&client, &via.status, from))
+    }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 const REQUEST: &str = "request.json";
 
-/// Present until the command has printed its outcome.
+/// Present until the command has ended well.
 const UNTOLD: &str = "untold";
 
 /// Only an epoch that the command is to hand over has one.

@@ -1,5 +1,6 @@
 //! What a running station shows of its fleet.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
@@ -96,21 +97,36 @@ pub(super) fn have_all_followed(roster: &Roster, via: &Path) -> bool {
     unseen_since(&client, from, active.collect()).is_some_and(|it| it.is_empty())
 }
 
-/// Those of these stations that were in no run `from` that one on. Only a rover can tell.
+/// Those of these stations that a rover has not seen in any run `from` that one on. A relay cannot tell.
 pub(super) fn unseen_since(
     client: &Client,
     from: Run,
     mut unseen: Vec<StationId>,
 ) -> Option<Vec<StationId>> {
     client.status().ok().filter(|it| it.role == Role::Rover)?;
-    for run in client.runs(from).ok()? {
-        if let Some((excluded, result)) = run.excluded.zip(run.result) {
-            let down = result["relays_down"].as_array();
-            let is_down = |id| down.is_some_and(|it| it.contains(&json!(id)));
-            unseen.retain(|&id| excluded.contains(&id) || is_down(id));
-        }
+    for (excluded, result) in client
+        .runs(from)
+        .ok()?
+        .iter()
+        .filter_map(RunReport::decision)
+    {
+        let down = result["relays_down"].as_array();
+        let is_down = |id| down.is_some_and(|it| it.contains(&json!(id)));
+        unseen.retain(|&id| excluded.contains(&id) || is_down(id));
     }
     Some(unseen)
+}
+
+/// Whether the station has the result of every run `from` that one on which has ended by its clock.
+pub(super) fn has_every_result(client: &Client, status: &Status, from: Run) -> bool {
+    let Some(clock) = &status.clock else {
+        return false;
+    };
+    let end = (clock.run).map_or(0, |run| run + Run::from(clock.slot >= status.slots_per_run));
+    let reports = client.runs(from).unwrap_or_default();
+    let decided = reports.iter().filter(|it| it.decision().is_some());
+    let decided = BTreeSet::from_iter(decided.map(|it| it.run));
+    (status.skipped.runs(from..end)).all(|it| decided.contains(&it))
 }
 
 /// A warning, if `next` keeps no quorum of the members of the last run that the rover `via` committed.

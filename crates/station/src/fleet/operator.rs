@@ -15,17 +15,23 @@ use crate::folder::ROSTER_FILE;
 pub(super) const OPERATOR_KEY: &str = "operator-key";
 
 /// The operator's record of one epoch, from which the next one is made.
+#[derive(Clone)]
 pub struct OperatorFolder {
     pub(super) path: PathBuf,
+    /// Where its history and operator key are. Only a duplicate's are in another folder.
+    pub(super) home: PathBuf,
     /// Whether it was picked from all the fleet's, so that it is no slip if a later one is still there.
     pub(super) is_chosen: bool,
-    /// The epochs that a station holds, if the folders lack the highest. The roster is then that one.
+    /// The epochs that a station holds, if the folders lack one. The roster is then that one.
     pub(super) adopted: Vec<Roster>,
     /// The epoch's roster.
     pub roster: Roster,
 }
 
 impl OperatorFolder {
+    /// The folder in it that has the epoch's scenario.
+    pub const SCENARIO: &str = "scenario";
+
     /// Whether `path` is such a folder.
     pub fn is_at(path: &Path) -> bool {
         path.join(ROSTER_FILE).exists()
@@ -49,12 +55,13 @@ impl OperatorFolder {
         Ok(OperatorFolder {
             roster: read().with_context(|| format!("cannot read the roster {}", file.display()))?,
             path: file.with_file_name(""),
+            home: Path::new(".").join(file.with_file_name("")),
             is_chosen: false,
             adopted: Vec::new(),
         })
     }
 
-    /// Goes on from the highest of `all` that a station `held`, which these folders lack. Its key tree is lost with
+    /// Goes on from one of `all` that a station has `held`, which these folders lack. Its key tree is lost with
     /// its folder, so the next epoch must go by hand.
     pub fn adopt(self, held: &Roster, all: &[Roster]) -> Self {
         let has_its_name = |id| held.renamed.get(&id) == self.roster.renamed.get(&id);
@@ -64,9 +71,16 @@ impl OperatorFolder {
                 .filter(|_| has_its_name(id))
                 .map(str::to_owned)
         };
-        let is_replaced = |id: &StationId| held.joined.get(id) > self.roster.joined.get(id);
+        let own = &self.roster;
+        let is_replaced =
+            |id: &StationId| own.replaced.contains(id) || held.joined.get(id) > own.joined.get(id);
+        // A lost epoch may have replaced any id that it went on to retire.
+        let retired = (held.retired.iter()).filter(|id| !own.retired.contains(id));
+        let mut replaced_before_retiring = own.replaced_before_retiring.clone();
+        replaced_before_retiring.extend(retired.map(|&id| (id, held.epoch)));
         let roster = Roster {
-            replaced: held.ids().filter(is_replaced).collect(),
+            replaced: held.joined.keys().copied().filter(is_replaced).collect(),
+            replaced_before_retiring,
             ..held.clone().named(held.ids().map(name))
         };
         OperatorFolder {
@@ -106,9 +120,9 @@ impl OperatorFolder {
     }
 
     pub(super) fn key(&self) -> Result<OperatorKey> {
-        let file = self.path.join(OPERATOR_KEY);
+        let file = self.home.join(OPERATOR_KEY);
         // Copying may have opened the folder.
-        quiet_mesh_private::close(&self.path())?;
+        quiet_mesh_private::close(&self.home)?;
         let read = || -> Result<_> {
             let bytes = Zeroizing::new(fs::read(&file)?);
             let key = bytes[..].try_into().context("it is not 32 bytes long")?;

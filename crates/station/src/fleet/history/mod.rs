@@ -3,6 +3,8 @@
 //! Any of them may have been given out, and may begin somewhere. So each is recorded before it is
 //! made, in the folder of every epoch that the operator could go back to.
 
+mod duplicates;
+mod lost;
 mod questions;
 
 use std::cmp::Reverse;
@@ -42,7 +44,7 @@ pub(super) type Rank = (u64, u32);
 pub(super) struct Record {
     pub roster: Roster,
     pub calendar: Calendar,
-    /// Where its folder was made.
+    /// Where its folder was made. It is empty if only a station has told of the epoch.
     place: String,
     /// Whether it was carried by hand, and so began a key tree.
     pub is_by_hand: bool,
@@ -64,7 +66,7 @@ pub(super) enum Note {
     Unfinished(Rank),
     /// That epoch was taken back, and the fleet was seen to lack it.
     NeverBegun(Rank),
-    /// A station has been given its folder of that epoch.
+    /// A station has been given that epoch.
     HandedOut(Rank),
 }
 
@@ -137,14 +139,14 @@ impl Note {
 }
 
 impl History {
-    /// Reads the folder of `last`, and the fleet's other folders: those in it, around it and beside it, and those at
-    /// any place on record.
+    /// Reads the folder of `last`, and the fleet's other folders: those in it, around it and beside it, those at
+    /// any place on record, and those that have moved with one of them.
     pub fn around(last: &OperatorFolder) -> Result<Self> {
-        let (mut history, home) = (History::default(), fs::canonicalize(last.path())?);
+        let (mut history, home) = (History::default(), fs::canonicalize(&last.home)?);
         let (mut to_see, mut seen) = (Vec::from_iter(near(&home)), BTreeSet::new());
         to_see.push(home.clone());
         history.home = home;
-        while let Some(place) = to_see.pop() {
+        while let Some(place) = to_see.pop().or_else(|| history.moved_folder(&seen)) {
             let place = fs::canonicalize(place).ok();
             let Some(place) = place.filter(|it| seen.insert(it.clone())) else {
                 continue;
@@ -164,35 +166,21 @@ impl History {
         Ok(history)
     }
 
-    /// Records `all` that a station holds. What was made in ignorance of the highest is no part of its chain.
-    fn adopt(&mut self, held: &Roster, all: &[Roster]) -> Result<()> {
-        let is_astray = |made: &Rank| *made > held.rank() || made.1 >= held.epoch;
-        if let Some((path, _)) = self.folders.iter().find(|it| is_astray(it.1)) {
-            bail!(
-                "{} was made without knowledge of the fleet's epoch {}: erase it first",
-                path.display(),
-                held.epoch
-            );
+    /// A place, not yet `seen`, where an epoch that was made in or beside a folder would have moved with that.
+    fn moved_folder(&self, seen: &BTreeSet<PathBuf>) -> Option<PathBuf> {
+        let (folders, mut moves) = (self.folders(), BTreeSet::new());
+        for (rank, is) in &folders {
+            let was = Path::new(&self.records[rank].place);
+            moves.extend(was.ancestors().zip(is.ancestors()).take(2));
         }
-        self.notes.extend(
-            self.records
-                .keys()
-                .copied()
-                .filter(is_astray)
-                .map(Note::NeverBegun),
-        );
-        for it in all {
-            (self.records.entry(it.rank())).or_insert_with(|| Record::of(it, Path::new("")));
-        }
-        // Any hardware that the lost epochs shut out may have been stolen.
-        let shut_out = held
-            .retired
-            .iter()
-            .map(|&id| (id, held.epoch))
-            .chain(held.joined.clone());
-        self.notes
-            .extend(shut_out.map(|(id, before)| Note::Stolen { id, before }));
-        Ok(())
+        moves.retain(|(was, is)| was != is);
+        let mut missing = self.records.iter().filter(|it| !folders.contains_key(it.0));
+        missing.find_map(|(_, Record { place, .. })| {
+            moves.iter().find_map(|(was, is)| {
+                let moved = is.join(Path::new(place).strip_prefix(was).ok()?);
+                fs::canonicalize(moved).ok().filter(|it| !seen.contains(it))
+            })
+        })
     }
 
     /// Takes in one folder, and returns the places that it names.
@@ -236,15 +224,16 @@ impl History {
 
     /// An epoch is taken back only on purpose, by erasing its folder.
     pub fn check_is_latest(&self, last: &OperatorFolder) -> Result<()> {
-        let latest = self.folders().pop_last().filter(|_| !last.is_chosen);
-        if let Some((made, path)) = latest.filter(|(made, _)| *made > last.roster.rank()) {
-            bail!(
+        let latest = self.folders().pop_last();
+        match latest.filter(|(made, _)| *made > last.roster.rank()) {
+            None => self.check_none_is_lost_since(&last.roster),
+            Some(_) if last.is_chosen => Ok(()),
+            Some((made, path)) => bail!(
                 "epoch {} follows this one already, so say --after {1}. To undo its changes, erase {1} first",
                 made.1,
                 path.display()
-            );
+            ),
         }
-        Ok(())
     }
 
     /// A folder of each epoch that still has one. Of several, it is the one that belongs with the folder
@@ -399,6 +388,7 @@ impl History {
     /// Records, for good, that `next` is about to be made in `out`.
     pub fn extend(mut self, last: &OperatorFolder, next: &Roster, out: &Path) -> Result<()> {
         self.check_is_latest(last)?;
+        self.check_none_is_lost_since(&last.roster)?;
         ensure!(
             self.rosters().all(|it| it.epoch < next.epoch),
             "another epoch {} has been made meanwhile",
@@ -417,7 +407,7 @@ impl History {
         self.save(last, next.reached)?;
         // Another file system takes no link, and is found by its place alone.
         drop(fs::hard_link(
-            last.path().join(HISTORY_LINK),
+            last.home.join(HISTORY_LINK),
             out.join(HISTORY_LINK),
         ));
         (self.write_to(out)).with_context(|| format!("cannot write to {}", out.display()))
@@ -432,8 +422,8 @@ impl History {
                 place.display()
             )
         };
-        self.write_to(&last.path())
-            .with_context(|| cannot(&last.path()))?;
+        self.write_to(&last.home)
+            .with_context(|| cannot(&last.home))?;
         let own = self.folders();
         let is_original = |(path, rank): &(&PathBuf, &Rank)| {
             own[rank] == *path || Path::new(&self.records[rank].place) == *path
@@ -446,7 +436,7 @@ impl History {
                 cannot(place)
             );
         }
-        drop(self.append_to(&last.path().join(HISTORY_LINK)));
+        drop(self.append_to(&last.home.join(HISTORY_LINK)));
         Ok(())
     }
 

@@ -1,7 +1,5 @@
 //! What commands ask of the history, and note in it.
 
-use std::path::PathBuf;
-
 use anyhow::{Result, bail};
 use quiet_mesh_core::{Role, StationId};
 
@@ -46,19 +44,6 @@ impl OperatorFolder {
         Ok(ancestors.find(|it| it.start().ns < ns).cloned())
     }
 
-    /// The highest of the epochs that a station has `held` of which these folders know nothing.
-    pub fn lacks<'a>(&self, held: &'a [Roster]) -> Result<Option<&'a Roster>> {
-        let history = History::around(self)?;
-        // One that was adopted stands for those before it.
-        let highest = held.iter().max_by_key(|it| it.epoch);
-        // A folder with no history knows of no epoch before its own.
-        let is_known = |held: &Roster| {
-            history.records.contains_key(&held.rank())
-                || history.rosters().all(|it| it.epoch > held.epoch)
-        };
-        Ok(highest.filter(|it| !is_known(it)))
-    }
-
     /// The stations of this epoch whose hardware is on record as stolen.
     pub fn stolen(&self) -> Result<Vec<StationId>> {
         let stolen = History::around(self)?.stolen_from(&self.roster).into_iter();
@@ -72,7 +57,7 @@ impl OperatorFolder {
         Ok(History::around(self)?.role_until(&self.roster, id))
     }
 
-    /// Records that a station has been given its folder of this epoch.
+    /// Records that a station has been given this epoch.
     pub fn note_handed_out(&self) -> Result<()> {
         let mut history = History::around(self)?;
         match history.notes.insert(Note::HandedOut(self.roster.rank())) {
@@ -95,26 +80,23 @@ impl OperatorFolder {
         history.save(self, self.roster.reached)
     }
 
-    /// All the fleet's folders, from the oldest. It fails unless they reach every epoch that a station has `held`.
+    /// All the fleet's folders from the oldest, with duplicates for the erased epochs that a station has `held`.
+    /// It fails if no folder follows one of those.
     pub fn all(&self, held: &[Roster]) -> Result<Vec<Self>> {
         let history = History::around(self)?;
-        let open = |path: &PathBuf| {
-            Ok(OperatorFolder {
-                is_chosen: true,
-                ..Self::open(path)?
-            })
-        };
-        let all: Vec<_> = history
-            .folders()
-            .into_values()
-            .map(open)
-            .collect::<Result<_>>()?;
-        let kept = all.last().map(|it| it.roster.epoch);
-        match held.iter().rfind(|it| Some(it.epoch) > kept) {
-            Some(Roster { epoch, .. }) => bail!(
+        let folders = history.folders();
+        let kept = folders.keys().last().map(|it| it.1);
+        if let Some(Roster { epoch, .. }) = held.iter().rfind(|it| Some(it.epoch) > kept) {
+            bail!(
                 "the folder of epoch {epoch} is gone: put it back, or take that epoch back with `provision --after`"
-            ),
-            None => Ok(all),
+            );
         }
+        let mut all: Vec<_> = (folders.values().map(|it| Self::open(it))).collect::<Result<_>>()?;
+        for erased in held.iter().filter(|it| !folders.contains_key(&it.rank())) {
+            all.extend(history.duplicate_of(erased)?);
+        }
+        all.iter_mut().for_each(|it| it.is_chosen = true);
+        all.sort_by_key(|it| it.roster.rank());
+        Ok(all)
     }
 }

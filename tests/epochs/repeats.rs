@@ -1,0 +1,107 @@
+//! What the same words do a second time.
+
+use quiet_mesh_testing::wait_until;
+use serde_json::json;
+
+use crate::common::process::Process;
+use crate::field::{VIA, in_the_field};
+use crate::fleet::{Fleet, ROVERS};
+
+const SEASON: &str = "--over-the-air --new-season";
+
+#[test]
+fn a_rover_that_missed_runs_cannot_show_that_a_spare_was_in_none() {
+    for verb in ["stolen", "replace"] {
+        let mut fleet = in_the_field();
+        let line = format!("{verb} fleet {ROVERS}");
+        fleet.change(&line);
+        fleet.stations.remove(&ROVERS);
+        fleet.play(2..=4);
+        fleet.stations.remove(&0);
+        fleet.copy("fleet/epoch-1", "copy");
+        fleet.field_hardware(ROVERS, "copy");
+        fleet.erase("copy");
+        fleet.start_station(ROVERS);
+        fleet.play(5..=8);
+        assert_eq!(fleet.result(1, 8)["relays_down"], json!([]));
+        fleet.stations.remove(&ROVERS);
+        fleet.play_through(9);
+        fleet.start_station(0);
+        fleet.play(10..=12);
+        fleet.result(0, 12);
+        assert_eq!(fleet.change(&line)["epoch"], 2);
+    }
+}
+
+#[test]
+fn an_epoch_by_hand_gives_out_another_folder_so_no_later_command_is_a_repeat() {
+    for line in [&format!("stolen fleet {ROVERS}"), "replace fleet 3"] {
+        let mut fleet = in_the_field();
+        fleet.change(line);
+        fleet.stations.retain(|id, _| ![3, ROVERS].contains(id));
+        fleet.play(2..=4);
+        fleet.make("hand", "fleet/epoch-1", 6, VIA);
+        fleet.give(fleet.stations.keys().copied(), "hand");
+        fleet.play(5..=7);
+        fleet.result(0, 7);
+        assert_eq!(fleet.change(line)["repeat"], false);
+    }
+}
+
+#[test]
+fn a_theft_beside_a_waiting_season_is_repeated_at_another_station() {
+    let mut fleet = in_the_field();
+    fleet.make("season", "fleet", 500, SEASON);
+    fleet.give(0..fleet.stations.len(), "season");
+    fleet.run("fleet stolen fleet 3 --via fleet/station-7");
+    fleet.stations.remove(&7);
+    fleet.play(2..=3);
+    let run = fleet.see_through(4, &fleet.change("stolen fleet 3"));
+    assert_eq!(fleet.result(0, run)["sum"], 127 - 8);
+    assert_eq!(fleet.status(0)["next_epoch"]["first_run"], 500);
+}
+
+/// The station that was to pass both on has passed on only the theft, which cancels the season.
+#[test]
+fn a_repeated_theft_hands_over_the_season_that_it_made_again() {
+    for last_run in [5, 10, 14] {
+        let mut fleet = in_the_field();
+        fleet.make("season", "fleet", 12, SEASON);
+        fleet.give(0..fleet.stations.len(), "season");
+        fleet.run("fleet stolen fleet 3 --via fleet/station-7");
+        fleet.stations.remove(&7);
+        fleet.give([0], "fleet/epoch-2");
+        fleet.play(2..=last_run);
+        fleet.result(0, last_run);
+        fleet.change("stolen fleet 3");
+        fleet.play(last_run + 1..=18);
+        let sums = [11, 18].map(|run| fleet.result(0, run)["season_sum"].take());
+        assert_eq!(sums, [255, 0], "repeated after run {last_run}");
+    }
+}
+
+#[test]
+fn a_theft_keeps_a_season_that_another_station_has_just_been_given() {
+    let fleet = in_the_field();
+    fleet.make("season", "fleet", 9, SEASON);
+    fleet.give([7], "season");
+    fleet.change("stolen fleet 3");
+    fleet.play(2..=9);
+    let sums = [8, 9].map(|run| fleet.result(0, run)["season_sum"].take());
+    assert_eq!(sums, [255, 0]);
+}
+
+#[test]
+fn a_move_that_is_killed_in_its_wait_keeps_the_old_ground_at_its_repeat() {
+    let mut fleet = Fleet::provision("apertures");
+    fleet.start("virtual");
+    fleet.write("new.csv", "x_m,y_m\n1200,0\n1800,0\n");
+    let line = "move fleet --ground new.csv";
+    let command = Process::start(fleet.dir(), &format!("fleet {line} {VIA} --wait"), "log");
+    wait_until(|| fleet.dir.read("log").contains("takes effect"));
+    fleet.refuses(&format!("fleet stolen fleet 0 {VIA}"), "--via another");
+    drop(command);
+    fleet.play(0..=fleet.roster("fleet/epoch-1").first_run);
+    fleet.await_epoch(0, 1);
+    assert_eq!(fleet.change(line)["epoch"], 1);
+}
