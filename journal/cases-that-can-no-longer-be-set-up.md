@@ -13,7 +13,7 @@ That is no pass, so this names the test that holds the same promise today. The m
 | `rekey-accepts-too-early-a-run` | Its script finds none of the relays that it looks for | `the_first_run_that_rekey_names_is_in_time_on_a_thinned_fence_with_orders_waiting` |
 | `two-take-backs-share-the-air` | One channel cannot play two timings | `a_take_back_transmits_with_neither_epoch_where_the_period_holds_only_two_whole_runs` |
 | `known-17-stale-relay-shows-the-crowd` | The same | The tests named `…_keeps_clear_of_…`. They compare calendars, and no taps |
-| `late-rekey-plays-old-draws` | Its statistic cannot be computed on today's taps | `a_listeners_draws_never_sound_twice` has restarts and restored folders. **It has no late catch-up** |
+| `late-rekey-plays-old-draws` | Its statistic cannot be computed on today's taps | `a_listeners_draws_never_sound_twice` has restarts and restored folders, and `nor_does_one_that_catches_up_with_an_epoch_after_its_roll_call` the late catch-up |
 | `known-11-committee-loses-its-majority` | It names a relay of the former fence | `a_run_commits_although_nine_relays_at_the_centre_die_in_it` |
 | `known-13-root-dies-in-mid-motion` | Its script fails on today's timetable | `a_run_commits_whenever_its_root_dies` |
 | `stuck-after-start-on-full-disk` | A start no longer writes | `a_station_that_starts_on_a_full_disk_sees_it_mended_with_no_clock` |

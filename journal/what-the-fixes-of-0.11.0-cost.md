@@ -21,7 +21,6 @@ Second readers found these, and they still stand.
 | About twelve tests of returned hardware, and those that ask by a run alone | `lost` or `counted`. They expect `unknown`, each with its two histories |
 | Three tests of an input that is taken before a first commit | `counted`. That is only a cost, and a known issue |
 | `over_1000_runs_memory_…` | Its limit is the same, but its build was made 1.2 to 1.6 MiB smaller |
-| A relay's restart in `tests/modem.rs` | Anything of the first 0.1 to 1 s, in which it has no clock |
 
 The firmware's `long_results` gives 28 orders a run on a held clock. When [an epoch's first run carried none](../known-issues/README.md#stalls), the outbox filled, and the play waited for a run that it never started.
 It now plays one run then, and gives the same orders. No second reader has seen that change.

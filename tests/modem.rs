@@ -485,10 +485,6 @@ fn a_relays_modem_has_all_its_covers_when_its_station_dies_and_the_next_start_ke
     let dead = relays.pop().filter(|it| promised(it) > 0).unwrap();
     field.stops.remove(&dead).unwrap()();
     field.start(dead);
-    wait_until(|| {
-        field.tell_time(timing.block(pledged.start).first_slot);
-        field.client(dead).status().unwrap().clock.is_some()
-    });
 
     for block in pledged.clone() {
         let played = field.play_block(block);

@@ -250,6 +250,7 @@ impl Session {
                     }
                     host.delay(self.greeted_at.elapsed());
                     host.clock(clock == Clock::Virtual);
+                    host.fix_error(Some(0.0));
                 }
                 ToStation::Time(now) if self.astray_until.is_some() && host.keeps_time_astray() => {
                     (self.has_time, self.may_retune) = (true, true);
@@ -272,6 +273,7 @@ impl Session {
                 _ if self.state != LinkState::Attached => {
                     return Err(broken(WireError::Invalid("a message before the time")));
                 }
+                ToStation::FixError(metres) => host.fix_error(Some(metres)),
                 ToStation::AskPlan { run, block, place } => {
                     let plan = host.plan(run, block, Some(Fix::Metres(place)));
                     wire::encode(&FromStation::Plan(plan.map(Into::into)), output);

@@ -123,6 +123,9 @@ pub enum ToStation<'a> {
     /// A refusal, since the channel plays another epoch of the station's fleet. The station stays, to
     /// overhear that epoch's notice as a radio that searches would, and is told when its runs start and end.
     Astray(&'a str),
+    /// How many metres out the positions that follow may be. Until then they are exact. Only a
+    /// station of the fence is told.
+    FixError(f64),
 }
 
 /// A message from a station to the channel.

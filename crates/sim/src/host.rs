@@ -62,6 +62,8 @@ pub struct Host<S = MemoryStore> {
     pub store: S,
     /// Its saved keys, which outlive the store.
     pub keys: Keys,
+    /// So does a fixed station's [copy of its gauges](Node::copy_of_gauges).
+    pub gauges: Option<Vec<u8>>,
     /// How the store's writes go from now on.
     pub disk: Disk,
     /// What it has reported, until someone takes that.
@@ -105,6 +107,7 @@ impl<S: Store> Host<S> {
             id,
             store,
             keys,
+            gauges: None,
             disk: Disk::default(),
             events: Vec::new(),
             writing: None,
@@ -127,6 +130,7 @@ impl<S: Store> Host<S> {
         self.crash();
         let (keys, boot) = (self.keys.clone(), Boot::Restart { salt });
         self.node = Node::boot(fleet.clone(), self.id, keys, boot, &self.store)?;
+        (self.gauges.iter()).for_each(|it| self.node.recall_gauges(it));
         (self.power, self.salt) = (Power::Up, salt);
         Ok(())
     }
@@ -152,6 +156,8 @@ impl<S: Store> Host<S> {
         loop {
             if self.writing.is_none() {
                 self.writing = self.node.poll_write(&self.store).map(|write| (write, 0));
+                let copy = (self.writing.as_ref()).and_then(|it| self.node.copy_of_gauges(&it.0));
+                self.gauges = copy.or(self.gauges.take());
             }
             match self.writing {
                 Some((_, waited)) if waited >= self.disk.delay_blocks => {

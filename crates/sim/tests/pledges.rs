@@ -170,8 +170,14 @@ fn a_restarted_relay_goes_on_from_what_it_has_measured() {
     };
     let steady = answers(|_, _| {});
     assert!(answers(restart) == steady);
+    let wiped = answers(|sim, id| {
+        sim[id].store.0.clear();
+        restart(sim, id);
+    });
+    assert!(wiped == steady);
     let damaged = answers(|sim, id| {
         sim[id].store.0.insert(Record::Gauges, vec![1]);
+        sim[id].gauges = None;
         restart(sim, id);
     });
     assert!(damaged != steady && !damaged.speak.is_empty());

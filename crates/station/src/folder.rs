@@ -1,6 +1,6 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, lchown};
+use std::os::unix::fs::{FileExt, MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -214,6 +214,18 @@ impl Folder {
     /// The log lies with the identity, which is never put back from a backup.
     pub(crate) fn log(&self) -> PathBuf {
         self.identity().join("own-entry")
+    }
+
+    /// So does a fixed station's copy of its gauges.
+    pub(crate) fn gauges(&self) -> PathBuf {
+        self.identity().join("gauges")
+    }
+
+    /// Writes that in place, which a full disk allows, and with no sync, for which an outcome would wait.
+    pub(crate) fn keep_gauges(&self, copy: &[u8]) -> io::Result<()> {
+        let file = open_private(&self.gauges(), File::options().write(true).create(true))?;
+        file.write_all_at(copy, 0)?;
+        file.set_len(copy.len() as u64)
     }
 
     /// The files of keys that the converter reads, the older first.

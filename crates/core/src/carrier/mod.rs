@@ -128,6 +128,9 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// Gives a fixed station, before its first run, what it has measured earlier.
     fn hold_gauges(&mut self, _gauges: Gauges) {}
 
+    /// See [`Node::take_fix`](crate::Node::take_fix).
+    fn take_fix(&mut self, _fix: crate::Place, _error_m: f64) {}
+
     /// See [`Node::set_battery`](crate::Node::set_battery).
     fn set_battery(&mut self, _percent: Option<u8>) {}
 

@@ -132,6 +132,11 @@ impl Design {
         range_ratio(-(f64::from(self.muffle) + f64::from(raise)) * self.step_db)
     }
 
+    /// Whether a fix that is `off_m` from a surveyed place, and at most `error_m` out, proves the survey wrong.
+    pub fn shows_move(&self, off_m: f64, error_m: f64) -> bool {
+        off_m > self.survey_m + ROUNDING_M + error_m
+    }
+
     /// How far out one station's place may be, as seen from another.
     pub(super) fn error_m(&self) -> f64 {
         2.0 * (self.survey_m + ROUNDING_M)

@@ -107,6 +107,9 @@ pub struct Gauges {
     /// In its last run it heard no verdict; and it is not where it was surveyed.
     pub(crate) is_deaf: bool,
     has_moved: bool,
+    /// Its last fix showed the same. A start needs its receiver for the time, and so gets a new one.
+    #[serde(skip)]
+    pub(crate) is_fix_elsewhere: bool,
     /// The listeners that then heard it and said so. Its other gauges have not followed the drift.
     #[serde(skip)]
     fresh: Vec<Index>,
@@ -140,6 +143,7 @@ impl Gauges {
             top: fence.design.ladder().top(),
             is_deaf: false,
             has_moved: false,
+            is_fix_elsewhere: false,
             fresh: Vec::new(),
             senior_in: None,
             was_heard_badly: false,
@@ -196,12 +200,12 @@ impl Gauges {
             (self.design).answer(self.step(gauge.reaching)?, self.clear(listener), others)?;
         let sent_at = self.step(gauge.reaching + 1).unwrap_or(first.sent_at);
         let answers = [first, Answer { sent_at, ..first }];
-        ((is_known || self.design.callers == 0) && !self.has_moved).then_some(answers)
+        ((is_known || self.design.callers == 0) && !self.has_moved()).then_some(answers)
     }
 
     /// Whether it is not where it was surveyed. Such a listener must keep its cell shut.
     pub fn has_moved(&self) -> bool {
-        self.has_moved
+        self.has_moved || self.is_fix_elsewhere
     }
 
     /// Decides that from its paths to the listeners whose word is `fresh`, and from what it was `told`.
@@ -245,7 +249,7 @@ impl Gauges {
     pub fn to_tell(&self, own: Own) -> Vec<(Index, i16)> {
         let told = |&since| {
             let changes = self.changes(own, since);
-            let usual = usual(&self.design, &changes).filter(|_| !self.has_moved)?;
+            let usual = usual(&self.design, &changes).filter(|_| !self.has_moved())?;
             let beyond =
                 |it: &Change| (it.other, (it.most - usual).clamp(-MOST_CHANGE, MOST_CHANGE));
             Some(changes.iter().map(beyond).collect())

@@ -6,7 +6,7 @@ use super::Node;
 use crate::fence::{Gauges, Index};
 use crate::fleet::hash;
 use crate::storage::store::{encode, load};
-use crate::{Plan, Record, Store, Time};
+use crate::{Place, Plan, Record, Store, Time, Write};
 
 /// Gauges, and a hash of the fence and the place that they were measured for.
 pub type Measured = ([u8; 32], Gauges);
@@ -31,6 +31,12 @@ impl Node {
                 .plan(block)?
                 .padded(timing.block(block).slots),
         )
+    }
+
+    /// Gives a fixed station its own `fix`, which is at most `error_m` out. Call it at the start of the
+    /// roll call, before the plan. If that shows a move, no listener counts on the station until a later one does not.
+    pub fn take_fix(&mut self, fix: Place, error_m: f64) {
+        (self.carrier.iter_mut()).for_each(|it| it.take_fix(fix, error_m));
     }
 
     /// Does part of the work of a later plan. It changes none, so only a slow processor need call it.
@@ -77,6 +83,24 @@ impl Node {
         let measured = measured.filter(|it| Some(it.0) == self.post());
         if let Some((carrier, (_, gauges))) = self.carrier.as_mut().zip(measured) {
             carrier.hold_gauges(gauges);
+        }
+    }
+
+    /// A copy of the gauges, if `write` has them. The driver keeps it apart from the store, since posts
+    /// would hear the steps of power start again.
+    pub fn copy_of_gauges(&self, write: &Write) -> Option<Vec<u8>> {
+        write.iter().find(|it| it.0 == Record::Gauges)?;
+        Some(Record::Gauges.encode(&(self.now?, self.measured()?)))
+    }
+
+    /// Takes that `copy` after a start, unless it is damaged, or the store has been written since.
+    pub fn recall_gauges(&mut self, copy: &[u8]) {
+        if let Ok((time, measured)) = Record::Gauges.decode::<(Time, Measured)>(copy)
+            && Some(time) > self.saved_at()
+        {
+            self.take_measured(Some(measured));
+            // Any write makes the store the later of the two.
+            self.save_gauges();
         }
     }
 

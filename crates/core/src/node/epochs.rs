@@ -98,6 +98,8 @@ impl Node {
             let slot = if self.is_over(run) { slots } else { 0 };
             Time::At { run, slot }
         });
+        // Between runs no pledge is open, however late the next reading comes.
+        let free_from = now.filter(|it| it.run().is_some_and(|run| self.is_over(run)));
         // Every field is named, so that a new one cannot be overlooked.
         let Node {
             fleet,
@@ -126,7 +128,7 @@ impl Node {
         } = self;
         // A microcontroller has no room for two.
         drop(carrier.take());
-        (*carrier, *held_off_until) = (carrier_of(&next, *id, salt), None);
+        (*carrier, *held_off_until) = (carrier_of(&next, *id, salt), free_from);
         (*own_keys, *fleet, *own_salt) = (keys.of_station(&next, *id), next, salt);
         (*own_now, *in_step) = (now, false);
         self.load_carrier(recent);
@@ -197,12 +199,12 @@ impl Node {
             worked,
             ended_before_boot,
             unpublished,
+            held_off_until,
             // These are as good as new.
             keys: _,
             salt: _,
             in_step: _,
             carrier: _,
-            held_off_until: _,
             playing: _,
             skips: _,
             // It has the time of each run, and keeps those of a wrong clock.
@@ -217,6 +219,7 @@ impl Node {
             events: _,
         } = self;
         account.go_back(time);
+        *held_off_until = None;
         let first = fleet.timing().first_open_run(time);
         unpublished.retain(|it| it.run < first);
         ended_before_boot.take_if(|&mut run| run >= first);

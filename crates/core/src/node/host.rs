@@ -71,7 +71,11 @@ pub trait Host {
         Planning::Ahead
     }
 
-    /// The plan for one block, or `None` to stay silent. Only apertures need the station's own `fix`.
+    /// Says how far out its fixes may be from now on, or `None` if the receiver does not tell.
+    fn fix_error(&mut self, _metres: Option<f64>) {}
+
+    /// The plan for one block, or `None` to stay silent. Apertures need the station's own `fix`, and a
+    /// station of the fence checks its place by it.
     ///
     /// Ask when [`Self::planning`] says. A block may be asked for again after a move or a pause.
     fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan>;

@@ -8,7 +8,7 @@ use alloc::sync::Arc;
 
 use super::Node;
 use crate::carrier::{Carrier, carrier_of};
-use crate::{Fleet, Keys, Plan, Slot};
+use crate::{Fleet, Keys, Place, Plan, Slot};
 
 /// A station's carrier with no account, so it neither enters nor votes.
 pub struct Understudy {
@@ -48,6 +48,11 @@ impl Understudy {
     /// Erases that run's keys.
     pub fn end_run(&mut self) {
         self.carrier.end_run();
+    }
+
+    /// As [`Node::take_fix`].
+    pub fn take_fix(&mut self, fix: Place, error_m: f64) {
+        self.carrier.take_fix(fix, error_m);
     }
 
     /// As [`Node::plan`].

@@ -9,7 +9,7 @@ use gpsd_proto::{ENABLE_WATCH_CMD, UnifiedResponse};
 use mio::{Registry, Token};
 
 use super::MAX_BUFFERED;
-use super::seconds::Seconds;
+use super::seconds::{Position, Seconds};
 use crate::{Address, Connection, Received};
 
 /// A pulse that nothing vouches for may be drifting.
@@ -37,7 +37,7 @@ impl Gpsd {
         }
     }
 
-    pub fn fix(&self) -> Option<(f64, f64)> {
+    pub fn fix(&self) -> Option<Position> {
         self.seconds.fix
     }
 

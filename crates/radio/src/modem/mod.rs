@@ -264,7 +264,9 @@ impl ModemRadio {
                     let block = Duration::from_nanos(timing.block_slots * timing.slot_ns);
                     self.timing_due = Instant::now() + block + silence + TIMING_PERIOD;
                 }
-                let fix = fix.or_else(|| self.gpsd.as_ref()?.fix());
+                let own = fix.map(|it| (it, None));
+                let (fix, error_m) = own.or_else(|| self.gpsd.as_ref()?.fix()).unzip();
+                host.fix_error(error_m.flatten());
                 let plan = host.plan(run, block, fix.map(|(lat, lon)| Fix::Degrees { lat, lon }));
                 let acts = plan.map(|it| line::acts(&it, timing, block));
                 return Some(ToModem::Plan(run, block, host.sync_words(run).zip(acts)));

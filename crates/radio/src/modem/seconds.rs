@@ -40,10 +40,13 @@ enum Unfit {
     TooEarly,
 }
 
+/// A latitude and a longitude, and how many metres out the receiver says that they may be.
+pub(super) type Position = ((f64, f64), Option<f64>);
+
 struct Receiver {
     /// The second of its latest report since the last pulse.
     report: Result<u64, Unfit>,
-    fix: Option<(f64, f64)>,
+    fix: Option<Position>,
     /// The second of pulse 0 by its last reports, and how many of them agree.
     streak: (u64, u32),
 }
@@ -54,8 +57,8 @@ pub(super) struct Seconds {
     receivers: BTreeMap<String, Receiver>,
     /// The pairs that have kept different times, each with the pulses for which that still stands.
     disputes: BTreeMap<[String; 2], u32>,
-    /// The latitude and longitude as of the last pulse.
-    pub fix: Option<(f64, f64)>,
+    /// As of the last pulse.
+    pub fix: Option<Position>,
 }
 
 impl Seconds {
@@ -69,7 +72,7 @@ impl Seconds {
         match second_of(report) {
             // A receiver may report several times in a second.
             Err(Unfit::NoDate | Unfit::BetweenSeconds) if receiver.report.is_ok() => {}
-            second => (receiver.report, receiver.fix) = (second, report.lat.zip(report.lon)),
+            second => (receiver.report, receiver.fix) = (second, position_of(report)),
         }
     }
 
@@ -121,6 +124,12 @@ impl Seconds {
     }
 }
 
+fn position_of(report: &Tpv) -> Option<Position> {
+    let by_axes = report.epx.zip(report.epy).map(|(x, y)| x.hypot(y));
+    let error_m = report.eph.or(by_axes).filter(|&it| it > 0.0);
+    Some((report.lat.zip(report.lon)?, error_m.map(f64::from)))
+}
+
 /// That of the pulse before the report.
 fn second_of(report: &Tpv) -> Result<u64, Unfit> {
     if matches!(report.mode, Mode::NoFix) || NO_SATELLITES.contains(&report.status) {
@@ -166,7 +175,7 @@ mod tests {
         named
             .pop()
             .unwrap()
-            .inspect(|_| assert_eq!(seconds.fix, Some((1.0, 2.0))))
+            .inspect(|_| assert_eq!(seconds.fix, Some(((1.0, 2.0), None))))
     }
 
     #[test]
@@ -216,5 +225,22 @@ mod tests {
         assert!(rivals.unwrap_err().contains(r#""a" and "b""#));
         let lost = fifth(|it| vec![fix("a", it, 0), no_fix("a")]);
         assert_eq!(lost, Err("it has no fix".into()));
+    }
+
+    #[test]
+    fn a_fix_has_the_error_that_its_receiver_states() {
+        let stated = [
+            r#","eph":12,"epx":3,"epy":4"#,
+            r#","epx":3,"epy":4"#,
+            r#","eph":0"#,
+            "",
+        ];
+        let errors = stated.map(|it| {
+            let report = format!(r#"{{"mode":3,"lat":1,"lon":2{it}}}"#);
+            position_of(&serde_json::from_str(&report).unwrap())
+                .unwrap()
+                .1
+        });
+        assert_eq!(errors, [Some(12.0), Some(5.0), None, None]);
     }
 }

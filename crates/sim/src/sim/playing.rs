@@ -55,6 +55,7 @@ impl<S: Store + Send> Sim<S> {
                 .filter(|it| !it.0.on_air);
             return silent.for_each(|it| it.1.clear());
         }
+        let mesh = self.medium.mesh();
         // Each station is brought into the cache once for its clock and its plan.
         let all = self
             .hosts
@@ -66,6 +67,10 @@ impl<S: Store + Send> Sim<S> {
             is_shared,
             |((host, plan), is_fixed)| {
                 host.tick(time, true);
+                if **is_fixed && host.on_air && block.kind == PhaseKind::RollCall {
+                    let error_m = mesh.impairments.position_error_m;
+                    host.node.take_fix(mesh.fix(host.id, run), error_m);
+                }
                 **plan = host
                     .plan(timing, run, &block, **is_fixed)
                     .unwrap_or_default();

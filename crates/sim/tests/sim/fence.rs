@@ -186,14 +186,24 @@ fn a_relay_that_was_moved_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "8 m after 5 runs")]
-fn known_issue_so_is_one_that_is_just_beyond_its_survey_s_bound() {
-    assert_moves_are_named(&[(5, 8.0)]);
+fn its_fix_names_it_at_once_from_just_beyond_its_survey_s_bound() {
+    let scenario = canyon(20, 2_000.0, 1);
+    for moved in [9, 12, 13].map(|it| relays(&scenario)[it]) {
+        for (moved_m, named) in [(20.0, vec![moved]), (8.0, vec![moved]), (4.9, vec![])] {
+            let mut sim = fleet(&scenario);
+            let mut place = scenario.stations[usize::from(moved)].place;
+            place.y_m += moved_m;
+            sim.medium().move_station(moved, place);
+            let down = &counted(&mut sim, &scenario.rovers()).result["relays_down"];
+            assert_eq!(*down, json!(named), "{moved_m} m");
+        }
+    }
 }
 
-/// Each case is the runs before a move, and its metres.
+/// Each case is the runs before a move, and its metres. The fixes are too poor to show any.
 fn assert_moves_are_named(cases: &[(usize, f64)]) {
-    let scenario = canyon(20, 2_000.0, 1);
+    let mut scenario = canyon(20, 2_000.0, 1);
+    scenario.impairments.position_error_m = 1e6;
     for &(first_runs, moved_m) in cases {
         for &moved in &relays(&scenario)[12..14] {
             let (mut sim, mut place) = (

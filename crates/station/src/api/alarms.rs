@@ -27,7 +27,7 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         lone_relay(&state),
         lone_epoch(&state),
         state.node.has_moved().then(|| {
-            "the relay's paths to the listeners show that it has moved, so none counts on it: put it \
+            "the relay's fix or its paths show that it has moved, so no listener counts on it: put it \
              back, or survey it again for a new epoch"
                 .to_owned()
         }),

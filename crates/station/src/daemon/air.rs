@@ -28,6 +28,9 @@ const RADIO: Token = Token(1);
 /// Between tries of its epochs on a channel that refuses them all.
 const RETUNE_PAUSE: Duration = Duration::from_millis(200);
 
+/// How far out a fix is taken to be, if its receiver does not say.
+const USUAL_FIX_ERROR_M: f64 = 10.0;
+
 /// The station, as its radio sees it.
 pub(super) struct Air<'a> {
     shared: &'a Shared,
@@ -48,6 +51,7 @@ pub(super) struct Air<'a> {
     trouble: Option<String>,
     silence: Option<Silence>,
     hearing: Hearing,
+    fix_error_m: f64,
     /// The last that played a run in the node's place, with the salt of its epoch's draws.
     understudy: Option<(Understudy, u64)>,
     /// That run, while it is on the air.
@@ -69,6 +73,7 @@ impl<'a> Air<'a> {
             trouble: None,
             silence: shared.lock().silence,
             hearing: Hearing::default(),
+            fix_error_m: USUAL_FIX_ERROR_M,
             understudy: None,
             understudied: None,
         }
@@ -281,19 +286,24 @@ impl<'a> Air<'a> {
     }
 
     /// On a fence, the plan that follows from what the station has heard of the run under way.
-    fn carriers_plan(&mut self, run: Run, block: u64) -> Option<Plan> {
+    fn carriers_plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan> {
         let ((now, salt), timing) = (self.reading?, self.tuned.fleet.timing());
         // No plan for a silence needs the node, which may be at the algorithm then.
         let is_on_air = block < timing.blocks_per_run() && timing.block(block).frame_len > 0;
         if timing.timetable.is_none() || now.run() != Some(run) || !is_on_air {
             return None;
         }
-        match self.understudy() {
-            Some(understudy) => understudy.plan(block),
-            None => {
-                (self.errands).ask(move |state| (state.salt == salt).then(|| state.plan(block))?)
-            }
+        let fix = fix.filter(|_| timing.block(block).kind == PhaseKind::RollCall);
+        let (place, error_m) = (self.shared.gate().draws.place(fix).ok(), self.fix_error_m);
+        if let Some(understudy) = self.understudy() {
+            place.inspect(|&it| understudy.take_fix(it, error_m));
+            return understudy.plan(block);
         }
+        self.errands.ask(move |state| {
+            let state = Some(state).filter(|it| it.salt == salt)?;
+            place.inspect(|&it| state.node.take_fix(it, error_m));
+            state.plan(block)
+        })
     }
 
     /// Acts on the gate, and then has any new alarm shown, and any new epoch entered.
@@ -454,13 +464,17 @@ impl Host for Air<'_> {
         }
     }
 
+    fn fix_error(&mut self, metres: Option<f64>) {
+        self.fix_error_m = metres.unwrap_or(USUAL_FIX_ERROR_M);
+    }
+
     fn planning(&self) -> Planning {
         planning(&self.tuned)
     }
 
     fn plan(&mut self, run: Run, block: u64, fix: Option<Fix>) -> Option<Plan> {
         self.catch_up_new_epoch();
-        let carriers = self.carriers_plan(run, block);
+        let carriers = self.carriers_plan(run, block, fix);
         let plan = self.with_gate(|air, gate| {
             air.is_tuned_to(gate.identity())
                 .then(|| gate.plan((run, block), fix, carriers))?

@@ -66,7 +66,7 @@ impl Draws {
             .then(|| place.err().unwrap_or(Silence::OffGround))
     }
 
-    fn place(&self, fix: Option<Fix>) -> Result<Place, Silence> {
+    pub fn place(&self, fix: Option<Fix>) -> Result<Place, Silence> {
         match fix.ok_or(Silence::NoFix)? {
             Fix::Metres(place) => Ok(place),
             Fix::Degrees { lat, lon } => {

@@ -207,7 +207,7 @@ impl Daemon {
                 Air::new(shared, errands, epoch_bell).serve(&mut *self.driver, &mut self.air_poll)
             })?;
             let disk = shared.spawn(scope, "disk", || self.disk.serve(shared))?;
-            let saves = shared.spawn(scope, "saves", || saver::serve(shared))?;
+            let saves = shared.spawn(scope, "saves", || saver::serve(folder, shared))?;
             self.server.serve();
             drop(stop_on_leaving);
             let quiet = [protocol, saves, epoch].map(|it| it.join().map(Ok));
@@ -282,5 +282,6 @@ fn boot_node(
     }
     let mut node = node.map_err(|error| folder.unusable_store(error))?;
     node.move_into(home);
+    node.recall_gauges(&fs::read(folder.gauges()).unwrap_or_default());
     Ok((Arc::new(identity), node, file))
 }

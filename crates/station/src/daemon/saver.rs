@@ -8,6 +8,7 @@ use quiet_mesh_core::{Run, Stall};
 
 use super::saves::Save;
 use super::{Shared, State};
+use crate::Folder;
 use crate::fleet::unsaved;
 use crate::store::{Fault, Notes, RunNote};
 
@@ -52,7 +53,7 @@ impl State {
 }
 
 /// The body of the thread.
-pub(super) fn serve(shared: &Shared) {
+pub(super) fn serve(folder: &Folder, shared: &Shared) {
     while let Some(save) = (shared.wait_for_save()).and_then(|mut it| it.saves.due.take()) {
         let Save::Write(save, mut notes) = save else {
             let error = shared.store.prepare().err();
@@ -65,6 +66,11 @@ pub(super) fn serve(shared: &Shared) {
             runs: runs.filter_map(|run| notes.remove_entry(&run)).collect(),
             taken_back_from: prepared.taken_back_from(),
         };
+        let write = prepared.write().ok();
+        if let Some(copy) = write.and_then(|it| shared.lock().node.copy_of_gauges(it)) {
+            // The store has them too.
+            drop(folder.keep_gauges(&copy));
+        }
         let epoch = shared.lock().identity.path.clone();
         let unsaved = unsaved::save(&epoch).err();
         let error = match prepared.write() {

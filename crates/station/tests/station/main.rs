@@ -14,6 +14,7 @@ mod golden;
 mod identity;
 mod openapi;
 mod orders;
+mod relays;
 mod replays;
 mod runs;
 mod script;

@@ -3,17 +3,17 @@
 use std::collections::HashSet;
 use std::fs;
 use std::io::Write;
+use std::os::unix::net::UnixStream;
 
-use quiet_mesh_core::{PhaseKind, Place, Role, Run, StationId, Time};
+use quiet_mesh_core::{PhaseKind, Place, Role, Run, StationId, Time, Timing};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_radio::wire::ToStation;
 use quiet_mesh_scenario::{Post, Scenario};
-use quiet_mesh_station::{
-    Folder, OperatorFolder, Roster, RosterChanges, Secret, announce, install_announcement,
-};
+use quiet_mesh_station::{Folder, Roster};
 
 use crate::epochs::{install, provision_next};
 use crate::fixture::*;
+use crate::relays::{announcement, rekey};
 use crate::script::{Script, answers, encoded};
 
 /// Whether the station at `place` has a plan for a block, and a frame for its first slot.
@@ -142,30 +142,62 @@ fn a_listeners_draws_never_sound_twice() {
 /// The radio may still hold an earlier start's draws, which this start's salt does not describe.
 #[test]
 fn a_relay_that_starts_in_a_roll_call_replaces_no_pledge() {
-    let ((roster, id), place) = (fenced(), Place::default());
+    let (roster, id) = fenced();
     for is_in_time in [false, true] {
         let mut site = Site::provision(&roster);
         let (script, timing) = (Script::of(&site), site.timing());
         site.start_stations([id]);
-        let (run, time) = (5, |slot| ToStation::Time(Time::At { run: 5, slot }));
-        let mut stream = script.attach(&[
+        let start = [
             ToStation::Welcome(Clock::Virtual),
-            time((!is_in_time).into()),
-        ]);
-        let pledging = (0..timing.blocks_per_run()).filter(|&it| !timing.pledge(it).is_empty());
-        for index in pledging {
-            let block = timing.pledge(index).start;
-            let asked = [
-                time(timing.block(index).first_slot),
-                ToStation::AskPlan { run, block, place },
-            ];
-            stream.write_all(&encoded(&asked)).unwrap();
-        }
+            in_run_5((!is_in_time).into()),
+        ];
         assert_eq!(
-            answers(&mut stream, 10).unwrap(),
+            pledges(&timing, script.attach(&start)),
             [[is_in_time; 5], [true; 5]].concat()
         );
     }
+}
+
+/// So may it hold the old epoch's, while rovers would contend under the new one's.
+#[test]
+fn nor_does_one_that_catches_up_with_an_epoch_after_its_roll_call() {
+    let (roster, id) = fenced();
+    for is_in_time in [false, true] {
+        let mut site = Site::provision(&roster);
+        let (script, timing, bytes) = (Script::of(&site), site.timing(), announcement(&site, 4));
+        site.start_stations([id]);
+        let (run, slot) = [(5, 1), (4, timing.slots_per_run)][usize::from(is_in_time)];
+        let (block, place) = (timing.block_at(1).unwrap().index, Place::default());
+        let mut stream = script.attach(&[
+            ToStation::Welcome(Clock::Virtual),
+            ToStation::Time(Time::At { run: 4, slot: 0 }),
+            ToStation::Time(Time::At { run, slot }),
+            ToStation::AskPlan {
+                run: 5,
+                block,
+                place,
+            },
+        ]);
+        assert_eq!(answers(&mut stream, 1), Some(vec![!is_in_time]));
+        rekey(&site, id, &bytes);
+        wait_until(|| site.status(id).epoch == 1);
+        assert_eq!(pledges(&timing, stream), [is_in_time; 10]);
+    }
+}
+
+fn in_run_5(slot: u64) -> ToStation<'static> {
+    ToStation::Time(Time::At { run: 5, slot })
+}
+
+/// Whether a relay gives each pledge of run 5.
+fn pledges(timing: &Timing, mut stream: UnixStream) -> Vec<bool> {
+    for index in (0..timing.blocks_per_run()).filter(|&it| !timing.pledge(it).is_empty()) {
+        let (run, block, place) = (5, timing.pledge(index).start, Place::default());
+        let time = in_run_5(timing.block(index).first_slot);
+        let asked = encoded(&[time, ToStation::AskPlan { run, block, place }]);
+        stream.write_all(&asked).unwrap();
+    }
+    answers(&mut stream, 10).unwrap()
 }
 
 #[test]
@@ -203,26 +235,9 @@ fn a_roll_call_is_planned_under_the_epoch_that_it_falls_in() {
     let ((roster, id), place) = (fenced(), Place::default());
     for is_in_time in [true, false] {
         let mut site = Site::provision(&roster);
-        let (script, timing, out) = (Script::of(&site), site.timing(), site.path("next"));
-        let (mut next, changes) = (roster.clone(), RosterChanges::default());
-        next.first_run = 5;
-        let next = next.after(&site.roster, &changes).unwrap();
-        let last = OperatorFolder::open(&site.path("fleet")).unwrap();
-        announce(
-            &out,
-            &last,
-            &next,
-            None,
-            Secret::Insecure { seed: 2 },
-            &changes,
-        )
-        .unwrap();
+        let (script, timing, bytes) = (Script::of(&site), site.timing(), announcement(&site, 5));
         site.start_stations([id]);
-        let rekey = || {
-            let bytes = fs::read(out.join("announcement")).unwrap();
-            install_announcement(&site.folder(id), &bytes, &Default::default()).unwrap();
-            site.client(id).reload().unwrap();
-        };
+        let rekey = || rekey(&site, id, &bytes);
         is_in_time.then(rekey);
         let mut blocks = (0..).map(|it| timing.block(it));
         let roll_call = blocks.find(|it| it.kind == PhaseKind::RollCall).unwrap();

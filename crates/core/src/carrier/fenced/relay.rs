@@ -153,7 +153,9 @@ impl Relay {
             Stage::Invitations => {
                 self.hearsay = Hearsay::of(self.station);
                 if !self.layout.is_on_a_roll(self.station) {
-                    self.entries.add_station(self.station);
+                    if !self.gauges.has_moved() {
+                        self.entries.add_station(self.station);
+                    }
                     self.add_level(self.station, self.battery);
                 }
                 self.mark_own_row();
@@ -219,6 +221,12 @@ impl Relay {
             }
             _ => {}
         }
+    }
+
+    /// See [`Duty::take_fix`].
+    pub(super) fn take_fix(&mut self, is_elsewhere: bool) {
+        self.gauges.is_fix_elsewhere = is_elsewhere;
+        self.duty.take_fix(is_elsewhere);
     }
 
     /// What the radio does in each slot of the block.

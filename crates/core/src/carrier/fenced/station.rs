@@ -525,6 +525,21 @@ impl Carrier for Fenced {
         }
     }
 
+    fn take_fix(&mut self, fix: crate::Place, error_m: f64) {
+        let round = (self.round.as_deref_mut()).filter(|it| it.block.stage == Stage::RollCall);
+        if let Some((round, layout)) = round.zip(self.fleet.fence())
+            && let Player::Relay(relay) = &mut round.player
+        {
+            let fence = layout.fence();
+            let surveyed = fence.stations[usize::from(relay.station())].place();
+            let is_elsewhere = fence.design.shows_move(fix.distance(surveyed), error_m);
+            if is_elsewhere != relay.gauges().is_fix_elsewhere {
+                relay.take_fix(is_elsewhere);
+                round.plan = Some(Plan::of_relay(&relay.plan(&round.voices), &self.fleet));
+            }
+        }
+    }
+
     fn set_battery(&mut self, percent: Option<u8>) {
         (self.office.iter_mut()).for_each(|it| it.battery = batteries::level(percent));
     }

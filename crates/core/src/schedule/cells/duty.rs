@@ -141,6 +141,12 @@ impl Duty {
         }
     }
 
+    /// Takes the word of its fix, before it has planned the roll call that has begun.
+    pub(crate) fn take_fix(&mut self, is_elsewhere: bool) {
+        self.gauges.is_fix_elsewhere = is_elsewhere;
+        self.roll_call = RollCall::new(self.layout.clone(), self.station, &self.gauges);
+    }
+
     /// Its cell with the answers as they are `promised`, and a bit for each station that is deaf.
     fn cell(&self, promised: impl Fn(Index, Answer) -> Option<Answer>) -> Option<(Cell, u32)> {
         let colour = (self.layout.colour(self.station)).filter(|_| !self.gauges.has_moved())?;
@@ -327,6 +333,8 @@ impl Duty {
                         Act::Frame(it.call)
                     }
                     (_, Some(_)) => Act::Sleep,
+                    // It has promised none, and its steps are for another place, so they may jam.
+                    (_, None) if self.gauges.is_fix_elsewhere => Act::Sleep,
                     (_, None) => self.covers[colour]
                         .map_or(Act::Sleep, |it| Act::Noise(Step(it.0 + self.added[colour]))),
                 },

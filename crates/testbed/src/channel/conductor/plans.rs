@@ -125,6 +125,10 @@ impl Conductor {
 
     fn ask_plan(&mut self, id: StationId, serial: Serial, calendar: &Calendar) {
         let (run, block) = calendar.locate(serial);
+        let error_m = self.mesh.impairments.position_error_m;
+        if block.kind == PhaseKind::RollCall && error_m > 0.0 {
+            self.seats.send(id, &ToStation::FixError(error_m));
+        }
         let (block, place) = (block.index, self.mesh.fix(id, run));
         let question = ToStation::AskPlan { run, block, place };
         self.seats.ask(id, &question, Owed::Plan(Some(serial)));

@@ -1,0 +1,139 @@
+//! What a fixed station's own faults let the posts hear.
+
+use std::fs;
+
+use quiet_mesh_core::{PhaseKind, Role, Run, StationId};
+use quiet_mesh_radio::control::Clock;
+use quiet_mesh_scenario::{Post, Scenario};
+use quiet_mesh_station::{OperatorFolder, Secret, announce, install_announcement};
+use quiet_mesh_testbed::roster_of;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+const PARKED: StationId = 3;
+const RELAY: StationId = 4;
+
+/// Three free rovers and a parked one, with a post beside each station.
+fn scenario() -> Scenario {
+    let mut scenario = canyon(3);
+    scenario.stations[usize::from(PARKED)].role = Role::Rover;
+    scenario.posts = Post::numbered(scenario.stations.iter().map(|it| it.place));
+    scenario.fit_fence().unwrap();
+    scenario
+}
+
+/// The fleet of [`scenario`], on the ground as it really is.
+fn start(ground: &Scenario) -> Site {
+    let mut site = Site::provision(&roster_of(&scenario()).unwrap());
+    site.air = Some(Air::over(ground.mesh(), &site.path("air"), Clock::Virtual));
+    site.start_stations(site.roster.clone().ids());
+    site
+}
+
+/// The slot, the post and the length of each frame that was heard in `run`.
+fn heard(site: &Site, run: Run) -> Vec<String> {
+    let tap = fs::read_to_string(site.path(&format!("air/tap/run-{run}.csv"))).unwrap();
+    Vec::from_iter(tap.lines().map(|it| it.rsplit_once(',').unwrap().0.into()))
+}
+
+/// That of an epoch which changes only the keys.
+pub fn announcement(site: &Site, first_run: Run) -> Vec<u8> {
+    let (mut next, changes, out) = (site.roster.clone(), Default::default(), site.path("next"));
+    next.first_run = first_run;
+    let next = next.after(&site.roster, &changes).unwrap();
+    let last = OperatorFolder::open(&site.path("fleet")).unwrap();
+    let secret = Secret::Insecure { seed: 2 };
+    announce(&out, &last, &next, None, secret, &changes).unwrap();
+    fs::read(out.join("announcement")).unwrap()
+}
+
+pub fn rekey(site: &Site, id: StationId, announcement: &[u8]) {
+    install_announcement(&site.folder(id), announcement, &Default::default()).unwrap();
+    site.client(id).reload().unwrap();
+}
+
+#[test]
+fn posts_hear_a_lost_or_old_store_as_a_restart() {
+    // The fence was not sounded, so its stations have much to measure.
+    let mut rough = scenario();
+    rough.impairments.shadowing = 0.1;
+    let after = |fault: fn(&Site, StationId)| {
+        let mut site = start(&rough);
+        site.play_through(0);
+        for id in [PARKED, RELAY] {
+            site.folder(id).back_up(&site.file(id, "backup")).unwrap();
+        }
+        site.play_through(4);
+        for id in [PARKED, RELAY] {
+            site.stop(id);
+            fault(&site, id);
+        }
+        site.start_stations([PARKED, RELAY]);
+        // The new store gets a write before it has seen a run.
+        site.add(PARKED, 1, "a");
+        site.start_stations([PARKED, RELAY]);
+        site.play_through(5);
+        heard(&site, 5)
+    };
+    let restart = after(|_, _| {});
+    let faults: [fn(&Site, StationId); 3] = [
+        |site, id| site.folder(id).wipe().unwrap(),
+        |site, id| (site.folder(id).roll_back(&site.file(id, "backup"))).unwrap(),
+        |site, id| fs::write(site.file(id, "identity/gauges"), "torn").unwrap(),
+    ];
+    assert_eq!(faults.map(|it| after(it) == restart), [true; 3]);
+    let both_lost = after(|site, id| {
+        site.folder(id).wipe().unwrap();
+        fs::remove_file(site.file(id, "identity/gauges")).unwrap();
+    });
+    assert!(both_lost != restart, "the control");
+}
+
+#[test]
+fn a_relay_that_is_paused_as_an_epoch_begins_does_not_show_it() {
+    let play = |has_epoch: bool, resumes_in: PhaseKind| {
+        let mut site = start(&scenario());
+        if has_epoch {
+            let bytes = announcement(&site, 2);
+            site.roster.ids().for_each(|id| rekey(&site, id, &bytes));
+        }
+        let timing = site.timing();
+        let slot_of = |kind| (0..).find(|&it| timing.block_at(it).unwrap().kind == kind);
+        site.play_to(1, slot_of(PhaseKind::Count).unwrap());
+        site.control().set_stopped(&[RELAY], true).unwrap();
+        site.play_to(2, slot_of(resumes_in).unwrap());
+        site.control().set_stopped(&[RELAY], false).unwrap();
+        wait_until(|| site.status(RELAY).epoch == u32::from(has_epoch));
+        site.await_time();
+        site.play_through(2);
+        heard(&site, 2)
+    };
+    let [early, late] = [PhaseKind::RollCall, PhaseKind::Raises].map(|resumes_in| {
+        let twin = play(false, resumes_in);
+        assert!(play(true, resumes_in) == twin, "{resumes_in:?}");
+        twin
+    });
+    assert!(early != late, "the control: the posts hear that relay");
+}
+
+#[test]
+fn a_fix_names_a_moved_station_at_once_unless_its_error_explains_the_move() {
+    let relays_down = |site: &mut Site, run| -> Value {
+        site.play_through(run);
+        site.report(0, run).result.unwrap()["relays_down"].clone()
+    };
+    let mut site = start(&scenario());
+    let home = scenario().stations[usize::from(RELAY)].place;
+    let mut away = home;
+    away.y_m += 20.0;
+    site.control().move_stations(&[(RELAY, away)]).unwrap();
+    assert_eq!(relays_down(&mut site, 0), json!([RELAY]));
+    await_alarm(&site.client(RELAY), "has moved");
+    site.control().move_stations(&[(RELAY, home)]).unwrap();
+    assert_eq!(relays_down(&mut site, 1), json!([]));
+
+    let mut poor_fixes = scenario();
+    poor_fixes.impairments.position_error_m = 60.0;
+    assert_eq!(relays_down(&mut start(&poor_fixes), 0), json!([]));
+}
