@@ -11,7 +11,7 @@ from .record import Record, id_of
 # What was falsified, the rule that must break, and the false record's lines.
 Falsification = tuple[str, str, list[Line]]
 # The places at which each is tried.
-TRIES = 3
+TRIES = 5
 
 
 class Forger:
@@ -140,14 +140,15 @@ class Forger:
                     told | {"key": "late", "fate": "waiting"},
                 ]
                 late += [told | self.end | {"key": "late", "run": later}]
-                yield "a correction of the next season", "told-counted", self.adding(*late)
+                if not record.faults_of("notes", station, request["at"], self.end["at"]):
+                    yield "a correction of the next season", "told-counted", self.adding(*late)
                 break
         for request, told in self.settled("counted", lambda it: it["way"] in ("rust", "python")):
             loss = told | {
                 "type": "fault",
                 "target": "station",
                 "kind": "wipe-all",
-                "machine": None,
+                "machine": f"{request['station']}@0",
                 "station": request["station"],
             }
             is_plain = record.season_of(told["at"]) < request["at"] - 1
@@ -277,7 +278,7 @@ class Forger:
 
     def of_changes(self) -> Iterator[Falsification]:
         record = self.record
-        began = {it["change"]: it["began"] for it in record.changes}
+        began = {it["change"]: it["began"] for it in record.changes if "remade_as" not in it}
         last = next(
             it
             for it in reversed(record.of_type["report"])

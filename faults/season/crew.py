@@ -207,6 +207,7 @@ class Crew:
             site.later(first_run + max(lag, -lead), partial(site.hand_over, machine))
             self.busy_until[machine.id] = first_run + 3
         if change["kind"] == "move":
+            site.fence_from = max(site.fence_from, first_run)
             roster = json.loads(Path(told["out"], "roster.json").read_text())
             for freed in (it for it in roster["retired"] if it in site.holders):
                 if not site.holders[freed].is_rover:

@@ -93,6 +93,9 @@ class Hazards:
         if not machine.fault and machine in self.site.machines:
             if kind in ("restore", "image") and not backup_of(machine.station.folder).exists():
                 kind = "kill"
+            # Once all have followed a move, no announcement describes it any more.
+            if kind == "image" and machine.backed_up_at < self.site.fence_from:
+                kind = "restore"
             fault = self.station_fault(machine, kind)
             await self.play(fault, until, "station", kind, machine=machine.name, station=machine.id)
 
@@ -120,12 +123,13 @@ class Hazards:
         else:
             await station.kill()
             yield
-            self.swap_disk(station.folder, kind)
+            self.swap_disk(machine, kind)
             if machine in self.site.machines:
                 station.start()
         machine.fault = None
 
-    def swap_disk(self, folder: Path, kind: str) -> None:
+    def swap_disk(self, machine: Machine, kind: str) -> None:
+        folder = machine.station.folder
         match kind:
             case "wipe" | "wipe-all":
                 shutil.rmtree(folder / "state", ignore_errors=True)
@@ -138,6 +142,7 @@ class Hazards:
                 copy_folder(backup_of(folder), folder)
             case "backup" | "kill" if (folder / STORE).exists():
                 copy_folder(folder, backup_of(folder))
+                machine.backed_up_at = machine.last_commit
 
     async def back_up(self) -> None:
         for machine in self.site.machines:

@@ -30,7 +30,9 @@ class Record:
 
     @staticmethod
     def read(folder: Path) -> "Record":
-        return Record(log.read(folder / "record.jsonl"))
+        if not (lines := log.read(folder / "record.jsonl")):
+            raise SystemExit(f"{folder} has no record of a season")
+        return Record(lines)
 
     @cached_property
     def of_type(self) -> dict[str, list[Line]]:
@@ -105,15 +107,15 @@ class Record:
         """Those that were not taken back, in order. `began` is the first commit that had each."""
         told = sorted(map(dict, self.of_type["changed"]), key=lambda it: it["epoch"])
         # A theft makes the waiting epochs again, and their runs may then have other numbers.
-        for old, new, first_run in (
-            it for line in told for it in REMADE.findall(str(line.get("crew")))
-        ):
-            for it in (it for it in told if it.get("remade_as", it["epoch"]) == int(old)):
-                it.update(remade_as=int(new), first_run=int(first_run))
+        for theft in told:
+            for old, new, first_run in REMADE.findall(str(theft.get("crew"))):
+                for it in (it for it in told if it.get("remade_as", it["epoch"]) == int(old)):
+                    it.update(remade_as=int(new), first_run=int(first_run), via=theft["via"])
         taken_back = {it.get("of") for it in told}
 
         def began(change: Line) -> float:
-            runs = (run for run, it in self.epochs.items() if it >= change["epoch"])
+            epoch = change.get("remade_as") or change["epoch"]
+            runs = (run for run, it in self.epochs.items() if it >= epoch)
             return min((it for it in runs if it >= change["first_run"]), default=math.inf)
 
         return [it | {"began": began(it)} for it in told if it["change"] not in taken_back]

@@ -41,6 +41,7 @@ class Machine:
     gateway_fault: str | None = None
     is_paused: bool = False
     last_commit: int = -1
+    backed_up_at: float = 0
     # Until when it may be the only one to hold a change of the fleet.
     carries_until: float = 0
 
@@ -69,7 +70,7 @@ class Site:
         # The rover of each request, in order.
         self.busy_rovers: list[int] = []
         self.retired: set[int] = set()
-        self.season_from = first_run
+        self.season_from = self.fence_from = first_run
         # The rovers that have a gateway.
         self.camps = (1, 2) if seed % 5 > 1 else (1,)
         # A key that every disk has lost is a new input. So where the clients' notes or the broker's

@@ -58,15 +58,19 @@ def judge_shutting_out(record: Record, change: Line, verdict: Verdict) -> None:
 
 
 def may_refuse(record: Record, refusal: Line) -> bool:
-    """While an epoch waits for a run of the operator's choice, only `stolen` has to work. None has
-    to via a station that was just cut off, and `replace` does not take the quorum off the air."""
-    chosen = (it for it in record.of_type["changed"] if it["kind"] in BY_PROVISION)
-    is_waiting = any(it["t"] < refusal["t"] and refusal["at"] < it["first_run"] for it in chosen)
-    is_cut_off = was_hindered(record, refusal["via"], refusal["at"] - 1, refusal["at"])
-    last = max(it for it in record.decisions if it + 1 <= refusal["at"])
-    if refusal["kind"] == "replace" and "every run will abort" in refusal["errors"]:
-        return bool(record.decisions[last].excluded)
-    return is_cut_off or is_waiting and refusal["kind"] in ("add", "replace", "move")
+    """The refusals of docs/fleet.md, each where the record shows its cause."""
+    at, errors = refusal["at"], refusal["errors"]
+    earlier = [it for it in record.of_type["changed"] if it["t"] < refusal["t"]]
+    if "every run will abort" in errors:
+        last = max(it for it in record.decisions if it + 1 <= at)
+        return refusal["kind"] == "replace" and bool(record.decisions[last].excluded)
+    if "might never commit" in errors:
+        # New voters take over in two commits.
+        since = min([it for it in record.commits if it + 1 <= at][-3:])
+        return sum(it["kind"] in SHUTS_OUT and it["first_run"] >= since for it in earlier) > 1
+    is_waiting = any(it["kind"] in BY_PROVISION and at < it["first_run"] for it in earlier)
+    must_wait = is_waiting and refusal["kind"] in ("add", "replace", "move")
+    return must_wait or was_hindered(record, refusal["via"], at // 1 - 1, at)
 
 
 def judge_last_state(record: Record, verdict: Verdict) -> None:

@@ -23,8 +23,8 @@ def judge_progress(record: Record, verdict: Verdict) -> None:
     for it in missed:
         verdict.require(is_enough, "progress", *it)
     last = int(ended) - 1
-    is_whole = record.members.get(last) == record.roster(last).keys()
-    verdict.require(is_whole, "caught-up", None, last, "the last run lacks a rover")
+    has_all = record.members.get(last) == record.roster(last).keys()
+    verdict.require(has_all, "caught-up", None, last, "the last run lacks a rover")
 
 
 def owed_in(record: Record, run: int) -> set[str]:
@@ -81,13 +81,7 @@ def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
     if not any(fault["at"] < it < fault["until"] + 1 for it in starts):
         return False
     later = range(math.ceil(fault["until"]), run)
-    own = [
-        it
-        for it in record.faults
-        if it["target"] == "fleet"
-        or (it["target"], it.get("machine")) == ("station", fault.get("machine"))
-    ]
-    return all(any(it["at"] < whole + 1 and whole < it["until"] for it in own) for whole in later)
+    return not any(is_whole(record, fault.get("machine"), it) for it in later)
 
 
 def has_joined(record: Record, machine: str, run: int) -> bool:
@@ -98,4 +92,13 @@ def has_joined(record: Record, machine: str, run: int) -> bool:
 
 def has_committed(record: Record, machine: str, since: float, before: int) -> bool:
     runs = (run for run, machines in record.commits.items() if machine in machines)
-    return any(since <= it < before for it in runs)
+    return any(since <= it < before and is_whole(record, machine, it) for it in runs)
+
+
+def is_whole(record: Record, machine: str | None, run: int) -> bool:
+    own = (
+        it
+        for it in record.faults
+        if it["target"] == "fleet" or (it["target"], it.get("machine")) == ("station", machine)
+    )
+    return not any(it["at"] < run + 1 and run < it["until"] for it in own)

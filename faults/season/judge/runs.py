@@ -38,13 +38,21 @@ def filled(rows: Line) -> list[Line]:
     return [it for it in rows["rows"] if any(it["counted"].values())]
 
 
+def knows_calendar(record: Record, report: Line) -> bool:
+    """Hardware that lacks the fleet's epoch goes on by the old period."""
+    now = [it for it in record.of_type["status"] if it["at"] == report["at"]]
+    own = (it["epoch"] for it in now if it["machine"] == report["machine"])
+    return next(own, None) == max((it["epoch"] for it in now), default=0)
+
+
 def judge_outcomes(record: Record, verdict: Verdict) -> None:
     first: dict[tuple[str, int], Line] = {}
     for it in record.of_type["report"]:
         station, run, status = it["station"], it["run"], it["status"]
         if status in ("committed", "aborted"):
             verdict.require(run + 1 <= it["at"], "on-time", station, run, "told before its end")
-            verdict.require(run not in record.skipped, "on-time", station, run, "is no run")
+            if run in record.skipped and knows_calendar(record, it):
+                verdict.require(False, "on-time", station, run, "is no run")
             first[it["machine"], run] = earlier = first.get((it["machine"], run), it)
             verdict.require(earlier["status"] == status, "write-once", station, run, status)
         elif (told := first.get((it["machine"], run))) and told["status"] == "committed":
