@@ -251,6 +251,8 @@ fn a_rover_that_has_missed_an_epoch_opens_none_of_its_runs_from_before_its_captu
     // The disk's thread answers once it has done the rest of its work.
     fleet.client(1).reload().unwrap();
     fleet.stations.remove(&1);
+    // It lacks the time, as one does that a wrong clock has misled.
+    fleet.switch_on_in("fleet/station-1", 1, "no-air");
     fleet.run("rekey fleet/station-1 --catch-up --from next/announcement");
     let captured = keys_of(&fleet, 1, 1);
     assert_eq!(captured.run(), 9);

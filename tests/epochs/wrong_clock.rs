@@ -110,7 +110,13 @@ fn a_rover_that_has_erased_its_keys_on_a_wrong_clock_comes_back_with_an_announce
     });
     fleet.switch_on(3);
     fleet.announce(6, "");
-    fleet.give([3], "next --catch-up");
+    fleet.copy("next/announcement", "announcement");
+    fleet.refuses(
+        "rekey fleet/station-3 --from announcement --catch-up",
+        "`ratchet`",
+    );
+    fleet.copy("next/ratchet", "ratchet");
+    fleet.give([3], "announcement --catch-up");
     fleet.play(1..=5);
     assert_eq!(fleet.result(0, 5)["count"], ROVERS - 1);
     fleet.play_until(6..12, |run| fleet.result(0, run)["count"] == ROVERS);

@@ -4,8 +4,9 @@ crew gives the rover a copy of the announcement, and then the operator's whole f
 
 import json
 import shutil
+from contextlib import suppress
 
-from fleet import Fleet, case, free_port, tool
+from fleet import Fleet, SetupError, case, free_port, tool
 
 
 def play(fleet: Fleet, control: bool) -> tuple[bool, str]:
@@ -33,7 +34,9 @@ def play(fleet: Fleet, control: bool) -> tuple[bool, str]:
     tool("rekey", fleet.folders[via], "--from", out)
     fleet.play(4)
     if not control:
-        tool("rekey", folder, "--catch-up", "--from", shutil.copy(out / "announcement", fleet.home))
+        copy = shutil.copy(out / "announcement", fleet.home)
+        with suppress(SetupError):
+            tool("rekey", folder, "--catch-up", "--from", copy)
     said = tool("rekey", folder, "--catch-up", "--from", out)
     for run in range(5, 13):
         fleet.play(run)

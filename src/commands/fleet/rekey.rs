@@ -6,8 +6,8 @@ use quiet_mesh_client::Error;
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{
     Folder, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread, epoch_of,
-    hand_announcement, install_epoch, is_replaced_in, mark_next_epoch, replace_lost_epochs,
-    station_of,
+    hand_announcement, install_epoch, is_replaced_in, mark_next_epoch, ratchet_beside,
+    replace_lost_epochs, station_of,
 };
 use serde_json::json;
 
@@ -87,11 +87,7 @@ impl Rekey {
         let (bytes, next_run) = (fs::read(file)?, next_run_of(folder));
         let installed = if self.catch_up {
             let runs = (next_run, last_run_with_fleet(folder));
-            // A station that runs and believes no time may have erased its keys on a wrong one.
-            let lacks_time = next_run.is_none() && folder.is_in_use();
-            let operator = OperatorFolder::open(&Path::new(".").join(file).with_file_name(""));
-            let fresh =
-                (operator.ok().filter(|_| lacks_time)).and_then(|it| it.ratchet_for(&bytes));
+            let fresh = ratchet_beside(file, &bytes);
             catch_up(folder, (&bytes, fresh.as_ref()), runs, catalog)
         } else {
             check_time_to_spread(folder, &bytes, next_run, catalog)?;

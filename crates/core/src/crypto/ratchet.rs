@@ -47,7 +47,7 @@ impl Ratchet {
     }
 
     /// Moves forward to the second of `ns`, unless that is past, and erases what came before.
-    pub(super) fn advance_to(&mut self, ns: i128) {
+    pub fn advance_to(&mut self, ns: i128) {
         let second = (ns.max(0) / 1_000_000_000) as u64;
         if second <= self.second {
             return;

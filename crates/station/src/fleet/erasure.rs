@@ -1,16 +1,31 @@
 //! No epoch that a station holds opens a run from before the one that its keys in force are at.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use anyhow::{Context, Result};
 use quiet_mesh_core::{Keys, Ratchet};
 
 use super::epochs::{Epochs, hold};
-use super::{Identity, OperatorFolder, Roster};
+use super::identity::KEYS;
+use super::{Identity, Roster};
 use crate::Folder;
 
 impl Identity {
     /// The time that its `keys` have reached, unless they still wait for its first run.
     fn time_of(&self, keys: &Keys) -> Option<i128> {
         (keys.run() >= self.first_run()).then(|| self.card.roster.run_times().ns_of(keys.run()))
+    }
+
+    /// Whether its keys were past the first run of `later` before that epoch was made, by the two computers'
+    /// clocks. A wrong time has then taken them there, and the station has missed no run of it.
+    pub(super) fn was_misled(&self, later: &Roster) -> bool {
+        let made = UNIX_EPOCH + Duration::from_millis(later.issued_ms);
+        let reached_ns = self.open_keys().ok().and_then(|it| self.time_of(&it.1));
+        let written = self.path.join(KEYS).metadata().and_then(|it| it.modified());
+        // A computer that dates them before their own epoch has no sound clock.
+        let own = UNIX_EPOCH + Duration::from_millis(self.card.roster.issued_ms);
+        reached_ns > Some(later.run_times().ns_of(later.first_run))
+            && written.is_ok_and(|it| (own..made).contains(&it))
     }
 
     /// Moves the keys of this epoch, which waits in `folder`, on as far as the `keys` of the one that is `running`.
@@ -26,15 +41,6 @@ impl Identity {
             file.overwrite_with(&own)?;
         }
         Ok(())
-    }
-}
-
-impl OperatorFolder {
-    /// The ratchet as it began, for a station that a wrong clock has made erase its own. None unless this is
-    /// the folder of that `announcement`, with its operator key.
-    pub fn ratchet_for(&self, announcement: &[u8]) -> Option<Ratchet> {
-        let is_own = std::fs::read(self.announcement()?).ok()? == announcement;
-        Some(Ratchet::new(&self.key().ok().filter(|_| is_own)?.0))
     }
 }
 
@@ -71,7 +77,8 @@ impl Epochs<'_> {
             }
         }
         let now_ns = self.in_force.time_of(&self.in_force.open_keys()?.1);
-        now_ns.inspect(|&ns| keys.erase_before(ns, times));
+        (now_ns.filter(|_| roster.has_ratchet || !self.in_force.was_misled(roster)))
+            .inspect(|&ns| keys.erase_before(ns, times));
         Ok(())
     }
 }

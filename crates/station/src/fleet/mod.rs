@@ -6,6 +6,7 @@ mod calendars;
 mod courier;
 pub(crate) mod epochs;
 mod erasure;
+mod fresh_ratchet;
 mod history;
 mod identity;
 mod in_time;
@@ -27,6 +28,7 @@ pub(crate) mod unsaved;
 
 pub use ancestry::WITH_OLD_FOLDERS;
 pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of};
+pub use fresh_ratchet::ratchet_beside;
 pub(crate) use identity::{BY_HAND, Identity};
 pub use in_time::mark_next_epoch;
 pub use install::{

@@ -13,6 +13,7 @@ use zeroize::Zeroizing;
 
 use super::ancestry::Ancestry;
 use super::announcement::OperatorKey;
+use super::fresh_ratchet;
 use super::history::{Gap, History, Note};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
@@ -259,6 +260,14 @@ impl Draft {
             })?;
             for (name, content) in &self.shared {
                 create_private_file(&out.join(name), content)?;
+            }
+            if let Some(it) = self
+                .shared
+                .get(ANNOUNCEMENT)
+                .filter(|_| self.roster.has_ratchet)
+            {
+                let content = fresh_ratchet::content(&self.operator, &self.roster, it);
+                create_private_file(&out.join(fresh_ratchet::FILE), &content)?;
             }
             create_private_file(&out.join(OPERATOR_KEY), &*self.operator.0)?;
             Ok(())

@@ -121,7 +121,7 @@ pub fn hand_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Re
 
 /// Installs an announcement that the other stations are said to have. `next_run` is as above. A station
 /// that has just played a run with the fleet, from that epoch's first on, shows that they do not. Any `fresh`
-/// ratchet takes the place of the station's own.
+/// ratchet takes the place of one that a wrong clock has erased.
 pub fn catch_up(
     folder: &Folder,
     (bytes, fresh): (&[u8], Option<&Ratchet>),
@@ -140,6 +140,13 @@ pub fn catch_up(
         "the other stations do not have this epoch: this one has just played a run with them in epoch {}, and has not heard of it. Make an epoch --after it with a later --first-run, and give it without --catch-up",
         in_force.fleet.epoch()
     );
+    let is_misled = is_new && new.has_ratchet && in_force.was_misled(&new);
+    ensure!(
+        !is_misled || fresh.is_some() || next_run.is_some(),
+        "a wrong clock has made this station erase its keys beyond run {}: put the file `ratchet` from that epoch's folder beside the announcement, and erase the copy afterwards",
+        new.first_run
+    );
+    let fresh = fresh.filter(|_| is_misled);
     let until = first_run.checked_sub(in_force.allowance(bytes)?.forced);
     let mark = is_new.then_some(CAUGHT_UP);
     let spreading = match next_run {
