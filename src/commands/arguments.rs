@@ -2,7 +2,7 @@
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quiet_mesh_core::ScheduleKind;
-use quiet_mesh_scenario::{Channel, FenceRule, Scenario};
+use quiet_mesh_scenario::{Channel, FenceRule, MOST_DEAF_DB, Scenario};
 
 /// Parses a share from 0 to 1.
 pub fn share(text: &str) -> Result<f64, &'static str> {
@@ -47,16 +47,16 @@ pub struct DesignChoices {
     /// Whether listeners attenuate what they hear; plain takes more relays, and hides less [default: the scenario's, or muffled]
     #[arg(long, value_parser = one_of::<FenceRule>(&["muffled", "plain"]))]
     rule: Option<FenceRule>,
-    /// The relays round a cell that may lose power in mid-run with its rovers still hidden [default: the scenario's, or 2]
+    /// The relays round a cell that may lose power in mid-run with its rovers still hidden [default: the scenario's, or 3 if muffled]
     #[arg(long, alias = "spares", value_name = "N", value_parser = clap::value_parser!(u8).range(..=3))]
     k: Option<u8>,
-    /// Hide from posts that are up to this much deafer than a rover [default: the scenario's, or 3.25 if muffled]
+    /// Hide from posts that are up to this much deafer than a rover [default: the scenario's, or 3.25 if muffled; more on rough ground]
     #[arg(long, value_name = "DB", value_parser = decibels)]
     deaf_posts: Option<f64>,
     /// How far a relay is heard, if its radio and region allow [default: the scenario's, or six times the range]
     #[arg(long, alias = "relay-range", value_name = "METRES", value_parser = metres)]
     reach: Option<f64>,
-    /// The share of relays that may be down with 98% of the floor still served; 0.05 saves a fifth of them [default: the scenario's, or 0.14]
+    /// The share of relays that may be down with 98% of the floor still served; 0.05 saves a fifth of them, and hides less [default: the scenario's, or 0.14]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     bears: Option<f64>,
     /// The sets of cells that open in turn; fewer take less air and more relays [default: the scenario's, or 11 in a canyon]
@@ -64,16 +64,25 @@ pub struct DesignChoices {
     colours: Option<u8>,
 }
 
-fn decibels(text: &str) -> Result<f64, &'static str> {
-    let parsed = text.parse().ok().filter(|it| (0.0..=8.0).contains(it));
-    parsed.ok_or("expected decibels, from 0 to 8")
+fn decibels(text: &str) -> Result<f64, String> {
+    let parsed = text
+        .parse()
+        .ok()
+        .filter(|it| (0.0..=MOST_DEAF_DB).contains(it));
+    parsed.ok_or(format!("expected decibels, from 0 to {MOST_DEAF_DB}"))
 }
 
 impl DesignChoices {
     pub fn apply(self, scenario: &mut Scenario) {
         scenario.impairments.channel = self.channel.unwrap_or(scenario.impairments.channel);
+        if let Some(rule) = self.rule
+            && scenario.relays.rule.replace(rule).unwrap_or_default() != rule
+        {
+            // Those were chosen for the other rule.
+            (scenario.relays.k, scenario.relays.deaf_db) = (None, None);
+        }
+        scenario.allow_for_ground();
         let relays = &mut scenario.relays;
-        relays.rule = self.rule.or(relays.rule);
         relays.k = self.k.or(relays.k);
         relays.deaf_db = self.deaf_posts.or(relays.deaf_db);
         relays.relay_range_m = self.reach.or(relays.relay_range_m);

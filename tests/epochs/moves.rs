@@ -173,6 +173,28 @@ fn a_second_survey_still_asks_for_the_moves_of_the_first() {
 }
 
 #[test]
+fn surveys_add_up_and_the_crew_is_asked_for_each_relay_that_none_has_listed() {
+    let fleet = on_a_floor(600.0, &[]);
+    let relays = fleet.scenario().fence().unwrap().stations;
+    let survey = |listed: std::ops::Range<usize>| {
+        let rows = (relays[listed].iter())
+            .map(|it| format!("{},{},{}\n", it.id, it.place().x_m + 1.0, it.place().y_m));
+        fleet.dir.write(
+            "built.csv",
+            &format!("id,x_m,y_m\n{}", String::from_iter(rows)),
+        );
+        fleet.change("move fleet --built built.csv")["crew"].to_string()
+    };
+    assert!(survey(3..relays.len()).contains("Survey 3 relays"));
+    let last = format!(
+        "Survey 1 relay that no survey has listed: {}.",
+        relays[0].id
+    );
+    assert!(survey(1..3).contains(&last));
+    assert!(!survey(0..1).contains("no survey"));
+}
+
+#[test]
 fn a_repeat_that_would_strand_a_quorum_s_parked_rovers_is_refused() {
     let mut fleet = Fleet::unprovisioned_fence(&["census"]);
     fleet.change_scenario(|it| {

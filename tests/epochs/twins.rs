@@ -3,6 +3,7 @@
 use quiet_mesh_core::Timing;
 use quiet_mesh_scenario::Post;
 
+use crate::common::taps::{Recording, dense_posts, difference};
 use crate::fleet::{Fleet, ROVERS};
 use crate::history::AIR;
 
@@ -63,4 +64,66 @@ fn a_rover_that_leaves_the_fence_is_heard_no_further_than_any_other() {
     });
     assert_eq!(east, west);
     assert!(said.contains("a relay's mast"), "{said}");
+}
+
+/// Takes a fleet through every command of `fleet`. Its `twin` decides all that concerns the rovers.
+/// Returns what is public of each epoch, and the taps.
+fn season(twin: usize, dead_relay: Option<usize>) -> (Vec<String>, Vec<Recording>) {
+    let mut fleet = provisioned(|it| {
+        it.stations.truncate(ROVERS);
+        for rover in it.stations.iter_mut().filter(|_| twin > 0) {
+            (rover.place.x_m, rover.place.y_m) = (600.0 - rover.place.x_m / 4.0, 10.0);
+        }
+        it.park(6);
+        it.lay_fence().unwrap();
+        it.posts = Post::numbered(dense_posts(it).iter().step_by(5).map(|it| it.place));
+    });
+    fleet.count_each();
+    let first_added = fleet.stations.len();
+    fleet.stations.remove(&(1 + twin));
+    dead_relay.inspect(|id| _ = fleet.stations.remove(id));
+    fleet.run(&format!(
+        "submit fleet/station-0 --add {}",
+        1 + 1_000_000 * twin
+    ));
+    let relay = fleet.scenario().stations[ROVERS].place;
+    fleet.write(
+        "new.csv",
+        &format!("x_m,y_m\n{},5\n400,0\n", 50 + 500 * twin),
+    );
+    fleet.write(
+        "built.csv",
+        &format!("id,x_m,y_m\n{ROVERS},{},{}\n", relay.x_m + 2.0, relay.y_m),
+    );
+    fleet.write("ground.csv", "x_m,y_m\n0,0\n900,0\n");
+    let mut public = Vec::new();
+    let mut timings = vec![Timing::of(&fleet.roster("fleet").class)];
+    for line in [
+        "add fleet new.csv",
+        &format!("stolen fleet {}", [3, first_added][twin]),
+        &format!("replace fleet {}", 4 + twin),
+        "move fleet --built built.csv",
+        "move fleet --ground ground.csv",
+    ] {
+        let change = fleet.change(line);
+        let first_run = fleet.see_through(timings.len() as u64, &change);
+        let it = fleet.roster(change["out"].as_str().unwrap());
+        timings.resize(first_run as usize, timings[timings.len() - 1].clone());
+        timings.push(Timing::of(&it.class));
+        public.push(format!("{:?}", (it.start().ns, it.class, it.fence)));
+    }
+    let tap = fleet.dir().join("air/tap");
+    let read = |(run, timing)| Recording::read(&tap.join(format!("run-{run}.csv")), timing);
+    (public, timings.iter().enumerate().map(read).collect())
+}
+
+#[test]
+fn twins_have_one_fence_one_class_and_one_tap_through_every_change() {
+    let [(public, taps), twin] = [0, 1].map(|it| season(it, None));
+    assert_eq!(public, twin.0);
+    assert_eq!(difference(&taps, &twin.1), None);
+    assert!(
+        difference(&taps, &season(0, Some(ROVERS + 1)).1).is_some(),
+        "the control"
+    );
 }

@@ -7,6 +7,7 @@ use quiet_mesh_scenario::Scenario;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
+use crate::common::taps::{Recording, difference};
 use crate::common::{Scratch, printed, run};
 use crate::{items, number};
 
@@ -221,6 +222,64 @@ fn meshes_whose_posts_would_hear_other_turns_get_no_pass() {
             assert_eq!(report["obstacle"].as_str(), obstacle, "{name}");
         }
     }
+}
+
+/// Changes one thing about a mesh of 20 rovers. Some changes are of its rovers, and others can be heard.
+fn vary(it: &mut Scenario, kind: usize, rng: &mut StdRng) {
+    let relay = rng.random_range(20..it.stations.len());
+    match kind {
+        0 => it.spread_over_floor(),
+        1 => it.stations[rng.random_range(0..20)].place.y_m += rng.random_range(50.0..400.0),
+        2 => it.inputs.clear(),
+        3 => it.impairments.position_error_m = 50.0,
+        4 => it.ground_seed = rng.random_range(1..99),
+        5 => it.impairments.deaf_db = rng.random_range(-3.0..3.0),
+        6 => it.impairments.power_step_db = 1.0,
+        7 => it.impairments.shadowing = 0.02,
+        8 => it.stations[relay].place.x_m += rng.random_range(1.0..40.0),
+        9 => it.stations.swap(20, relay.max(21)),
+        10 => it.posts[0].place.y_m += rng.random_range(10.0..200.0),
+        _ => it.relays.k = Some(1),
+    }
+}
+
+#[test]
+fn no_pair_passes_whose_real_taps_differ() {
+    let folder =
+        &Scratch::with(&["canyon --stations 20 --length 1000 --posts 12 --faults 0 --out a"]);
+    let taps = |name: &str| {
+        printed(
+            folder,
+            &format!("simulate {name} --runs 2 --seed 1 --tap csv --out {name}-taps"),
+        );
+        let timing = Timing::of(&folder.load(name).class);
+        [0, 1].map(|it| {
+            Recording::read(
+                &folder.join(format!("{name}-taps/tap/run-{it}.csv")),
+                &timing,
+            )
+        })
+    };
+    let (usual, rng) = (taps("a"), &mut StdRng::seed_from_u64(1));
+    let (mut passed, mut heard) = (0, 0);
+    for kind in 0..12 {
+        let (mut other, name) = (folder.load("a"), format!("b{kind}"));
+        vary(&mut other, rng.random_range(0..5), rng);
+        vary(&mut other, kind, rng);
+        other.save(folder.join(&name)).unwrap();
+        let passes = folder
+            .report(&format!(
+                "a {name} --train 100 --test 1500 --out {name}-audit"
+            ))
+            .1;
+        let found = difference(&taps(&name), &usual);
+        assert!(!passes || found.is_none(), "{name}: {found:?}");
+        (passed, heard) = (
+            passed + usize::from(passes),
+            heard + usize::from(found.is_some()),
+        );
+    }
+    assert!(passed >= 5 && heard >= 5, "{passed} {heard}");
 }
 
 #[test]

@@ -75,6 +75,23 @@ fn a_polygon_is_fenced_round_what_cannot_be_reached_and_a_rover_parks() {
 }
 
 #[test]
+fn the_fence_does_not_show_where_a_parked_rover_stood() {
+    let folder = &Scratch::new();
+    folder.write("ground.csv", "x_m,y_m,width_m\n0,0,100\n900,0,100");
+    let [west, east] = [100, 800].map(|x_m| {
+        folder.write(
+            "fleet.csv",
+            &format!("id,x_m,y_m\n0,{x_m},0\n1,300,0\n2,500,0"),
+        );
+        folder.plan(format!(
+            "fleet.csv --range 250 --ground ground.csv --park 0 --out {x_m}"
+        ));
+        folder.load(&x_m.to_string()).fence()
+    });
+    assert!(west == east);
+}
+
+#[test]
 fn decoys_are_refused_until_they_are_laid_as_relays() {
     let folder = &Scratch::new();
     let write = |name: &str, text: &str| folder.write(&format!("old/{name}"), text);
@@ -187,14 +204,14 @@ fn each_choice_reaches_the_fence_and_gets_its_price() {
     assert_eq!(usual["prices"], json!([]));
     for (options, key, value) in [
         ("--rule plain", "muffle", json!(0)),
-        ("--deaf-posts 5.5", "deaf_db", json!(5.5)),
-        ("--spares 3", "k", json!(3)),
+        ("--deaf-posts 8.5", "deaf_db", json!(8.5)),
+        ("--spares 0", "k", json!(0)),
         ("--relay-range 800", "reach_m", json!(800.0)),
     ] {
         let chosen = fence(&format!("{options} --out {key}"));
         assert_eq!(json!(folder.load(key).fence().unwrap().design)[key], value);
         let more = number(&chosen["relays"]) - number(&usual["relays"]);
-        assert!(more > 0.0, "{options}");
+        assert!(more != 0.0 && (more < 0.0) == (key == "k"), "{options}");
         assert_eq!(chosen["prices"][0]["relays"], usual["relays"], "{options}");
     }
     folder.refuses("plan mesh --reach 400", "must reach 500 m");
@@ -228,15 +245,6 @@ fn a_crew_is_told_what_to_buy_and_where_that_is_legal() {
         "--region europe",
         "974 m from an antenna 4.3 m up at 9.9 dBm, with no amplifier. That is legal in the United States and in Europe",
     );
-}
-
-#[test]
-fn under_shadowing_no_fence_is_said_to_hide_from_all_posts() {
-    let folder = &Scratch::planned("--fence sides");
-    let hides = |options| {
-        printed(folder, &format!("plan planned --runs 0 {options}")).contains("posts anywhere")
-    };
-    assert!(hides("--shadowing 0") && !hides("--shadowing 0.15"));
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod audit;
 #[path = "../common/mod.rs"]
 mod common;
 mod fencing;
+mod flaws;
 mod plan;
 mod surveys;
 

@@ -1,6 +1,7 @@
 //! Why a mesh leaks, and what to do about it.
 
 use itertools::Itertools;
+use quiet_mesh_core::fence::Design;
 use quiet_mesh_scenario::Channel;
 use serde::Serialize;
 
@@ -60,7 +61,7 @@ impl Cause {
                 "These posts' receiver is not the rovers'. Only against deafer ones can a fence be laid, with `plan --deaf-posts`."
             }
             Cause::Shadowing => {
-                "Shadowing leaves spots that every cover misses, and posts that find them hear rovers."
+                "Shadowing leaves spots that every cover misses, and posts that find them hear rovers. `plan` lays a fence with a margin for that."
             }
             Cause::OtherSchedule => "A fence hides only on the schedule `cells`.",
             Cause::NoFence => {
@@ -73,7 +74,7 @@ impl Cause {
                 "A fixed station that is moved, or whose power drifts, can bare rovers. Survey it again."
             }
             Cause::SuddenSilence => {
-                "Fixed stations that lose power bare the rovers near them, unless the fence is laid for two such."
+                "Fixed stations that lose power bare the rovers near them, unless the fence is laid for three such."
             }
         }
     }
@@ -104,7 +105,8 @@ impl Diagnosis {
         let any_fenced =
             |is: fn(&Subject) -> bool| meshes.iter().any(|it| it.fenced.is_some() && is(it));
         let is_unsteady = |it: &Subject| it.fenced.iter().any(|it| !it.1.is_steady());
-        let is_sudden = |it: &Subject| it.conditions.sudden && it.scenario.design().k < 2;
+        let is_sudden =
+            |it: &Subject| it.conditions.sudden && it.scenario.design().k < Design::default().k;
         let causes = [
             lacks_one.then_some(Cause::NoFence),
             others.iter().any(differs).then_some(Cause::OtherFence),
@@ -122,8 +124,8 @@ impl Diagnosis {
     /// Shell commands that close the leak in the scenarios at `paths`, and audit them again.
     pub(crate) fn commands(&self, paths: &[&str]) -> Vec<String> {
         let option = |cause| match cause {
-            Cause::NoFence | Cause::OtherFence => Some("--fence new"),
-            Cause::SuddenSilence => Some("--k 2"),
+            Cause::NoFence | Cause::OtherFence | Cause::Shadowing => Some("--fence new"),
+            Cause::SuddenSilence => Some("--rule muffled --k 3"),
             _ => None,
         };
         let options = self.causes().filter_map(option).dedup().join(" ");

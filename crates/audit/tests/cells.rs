@@ -102,25 +102,57 @@ fn stations_that_lose_power_at_the_worst_moment_show_rovers_only_if_the_fence_al
 
 /// Runs that bare no rover sound alike, so no rival does better than to know the mesh after any that does.
 #[test]
-fn lost_power_does_not_add_up_over_300_runs() {
-    let best_rival = |fence: &[Scenario], runs| {
+fn lost_power_does_not_add_up_over_500_runs_though_rovers_leave_the_floor() {
+    let best_rival = |k, population| {
+        let mut recipe = CanyonRecipe::new(400);
+        recipe.winding = true;
+        let mut scenario = recipe.generate(1).unwrap().scenario;
+        scenario.relays.k = k;
+        scenario.lay_fence().unwrap();
         let played = play(
-            fence,
-            (Stretches, &[Thin, Slivers]),
+            &[scenario],
+            (population, &[Thin, Slivers]),
             "failing=entries",
-            runs,
+            10_000,
         );
-        1.0 - (1.0 - most_bared(&played)).powi(300) / 2.0
+        1.0 - (1.0 - most_bared(&played)).powi(500) / 2.0
     };
-    let [muffled, frail] = [best_rival(&muffled(), 6000), best_rival(&frail(), FEW)];
-    assert!(muffled <= 0.55 && frail > 0.55, "{muffled} {frail}");
+    for population in [Stretches, Strays] {
+        let score = best_rival(None, population);
+        assert!(score <= 0.55, "{population:?}: {score}");
+    }
+    let control = best_rival(Some(2), Strays);
+    assert!(control > 0.55, "the control: {control}");
+}
+
+#[test]
+fn posts_in_hollows_hear_rovers_only_through_a_fence_for_flat_ground() {
+    let bared = |deaf_db, runs| {
+        let rough = fenced(|it| {
+            (it.impairments.shadowing, it.impairments.shadows) = (0.2, Shadows::Places);
+            it.relays.deaf_db = deaf_db;
+        });
+        most_bared(&play(&rough, (Strays, &[Slivers]), "failing=entries", runs))
+    };
+    let [laid_for_it, flat] = [bared(None, 1_000), bared(Some(3.25), FEW)];
+    assert!(laid_for_it <= 0.001 && flat > 0.01, "{laid_for_it} {flat}");
 }
 
 #[test]
 fn callers_hide_rovers_from_single_deaf_posts_when_a_listener_dies() {
-    let (posts, settings) = ((Stretches, &[Holes][..]), "reach=0.7 failing=entries");
-    assert_eq!(play(&muffled(), posts, settings, MANY).verdict, Pass);
-    assert_eq!(play(&frail(), posts, settings, 6 * FEW).verdict, Leak);
+    let verdict = |fence: &[Scenario], scored| {
+        let mut arena = Arena::new(fence, &[Holes], 1);
+        arena.conditions = Conditions::parse(&["reach=0.7", "failing=entries"]).unwrap();
+        // No two posts are nearer than an eighth of this. Two in one hole would be a pair.
+        (arena.population, arena.gap_m) = (Stretches, Some(1_200.0));
+        let runs = RunCounts::new(150, scored);
+        arena
+            .tournament(1, runs, Recorder::default())
+            .unwrap()
+            .verdict
+    };
+    assert_eq!(verdict(&muffled(), MANY), Pass);
+    assert_eq!(verdict(&frail(), 6 * FEW), Leak);
 }
 
 #[test]

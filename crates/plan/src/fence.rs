@@ -28,6 +28,8 @@ pub struct FenceSummary {
     pub tolerance_m: f64,
     /// Whether a crew has measured the paths between its relays.
     pub is_sounded: bool,
+    /// Why it cannot hide the rovers, so that `provision` refuses it.
+    pub flaw: Option<String>,
     /// The length of the crew's walk.
     pub walk_m: f64,
     /// With all relays up. It is absent if there is no floor.
@@ -71,6 +73,7 @@ impl FenceSummary {
             survey_error_m: fence.design.survey_m,
             tolerance_m: scenario.tolerance_m(),
             is_sounded: scenario.soundings != Default::default(),
+            flaw: scenario.flaw(&fence.design).map(|it| it.to_string()),
             walk_m: walk.array_windows().map(leg_m).sum(),
             served_share: has_floor
                 .then(|| (1.0 - unserved.area_m2() / scenario.floor_m2().max(1.0)).max(0.0)),

@@ -28,7 +28,7 @@ impl Channel {
     /// What posts learn on [`Self::Sinr`], in the words of every command.
     pub const SINR_EXPOSURE: &str = "Where powers add, the shape is not hidden. A plain packet radio \
         decodes the rovers near it, so it learns which ground they are on, where they are dense, \
-        which are down, where an order is sent from, and that a run was lost. A software radio also \
+        and which are down. A software radio also \
         measures their strength, and so how far off each is. Neither can read a frame, or learns a \
         tally, a sum or the coordinator.";
 

@@ -30,7 +30,9 @@ mod suitability;
 mod walk;
 
 pub use channel::Channel;
-pub use fence::{Colours, FenceDuty, FenceRule, RelaySettings, Stop, USUAL_ANTENNA_M};
+pub use fence::{
+    Colours, FenceDuty, FenceRule, Flaw, MOST_DEAF_DB, RelaySettings, Stop, USUAL_ANTENNA_M,
+};
 pub use files::{PolygonUse, Survey, create_private, save_table};
 pub use floor::Floor;
 pub use impairments::Impairments;

@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use quiet_mesh_core::fence::range_ratio;
 use serde::{Deserialize, Serialize};
 
+/// In reaches. The survey's error swamps a shorter path's shadow, and a longer one is often too faint to measure.
+const TELLING: std::ops::Range<f64> = 0.05..0.7;
+
 /// For each relay that was sounded, those that hear it, with the dB to spare at full power.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Soundings(BTreeMap<usize, BTreeMap<usize, f64>>);
@@ -30,6 +33,19 @@ impl Soundings {
         let is_sounded = a != b && self.0.contains_key(&b);
         let row = self.0.get(&a).filter(|_| is_sounded)?;
         Some(row.get(&b).map_or(f64::INFINITY, |it| range_ratio(-it)))
+    }
+
+    /// The shadowing that they show, where `apart` is a path's length as a share of the reach.
+    pub(crate) fn shadowing(&self, apart: impl Fn([usize; 2]) -> f64) -> f64 {
+        let pairs = (self.0.keys()).flat_map(|&a| self.0.range(..a).map(move |(&b, _)| [a, b]));
+        let shadow = |ends| {
+            let apart = Some(apart(ends)).filter(|it| TELLING.contains(it))?;
+            Some((self.share(ends)?.min(1.0) / apart).ln())
+        };
+        let shadows = Vec::from_iter(pairs.filter_map(shadow));
+        let count = shadows.len().max(1) as f64;
+        let mean = shadows.iter().sum::<f64>() / count;
+        (shadows.iter().map(|it| (it - mean).powi(2)).sum::<f64>() / count).sqrt()
     }
 
     /// Forgets the paths of a relay that has left its place.

@@ -17,6 +17,7 @@ use super::provision::{SCENARIO, site_of};
 use super::repeat::Earlier;
 use super::request::{self, Request};
 use super::via::have_all_followed;
+use crate::commands::plan::output::unsurveyed;
 
 /// A run can begin while an epoch is being written, which makes that too soon. Another then takes its place.
 const TRIES: u32 = 8;
@@ -232,7 +233,10 @@ impl Change {
         })?;
         let mut survey = Survey::of_fleet(&folder, catalog)?;
         survey.warnings.clear();
-        let mut crew = Vec::new();
+        if let Some(fence) = &last.roster.fence {
+            survey.scenario.follow_design(&fence.design);
+        }
+        let (mut crew, mut unsurveyed) = (Vec::new(), unsurveyed(&folder, &survey.scenario));
         let mut changes = RosterChanges {
             committed: status.last_commit,
             aired: status.epoch,
@@ -264,7 +268,7 @@ impl Change {
             }
             Change::Move { to, .. } => {
                 crew = to.lay_fence(
-                    &mut survey,
+                    (&mut survey, &mut unsurveyed),
                     &last.roster,
                     [&self.target().fleet, &self.target().via],
                 )?
@@ -283,6 +287,7 @@ impl Change {
         Ok(Edit {
             last,
             scenario,
+            unsurveyed,
             site,
             changes,
             crew,

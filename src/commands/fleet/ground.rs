@@ -47,7 +47,7 @@ impl NewGround {
     /// Changes the `survey` of the fleet whose roster is `last`, and returns the crew's steps.
     pub(super) fn lay_fence(
         &self,
-        survey: &mut Survey,
+        (survey, unsurveyed): (&mut Survey, &mut Vec<StationId>),
         last: &Roster,
         [home, via]: [&Path; 2],
     ) -> Result<Vec<String>> {
@@ -60,14 +60,17 @@ impl NewGround {
             }
         }
         if let Some(path) = &self.built {
-            survey.take_built(path, None)?;
+            let left_out = survey.take_built(path, None)?;
+            unsurveyed.retain(|id| left_out.contains(id));
             let errands = Errands::open(home)?;
-            let work = CrewWork::to_mend(&errands.done(&before), &survey.scenario)?;
+            let mut work = CrewWork::to_mend(&errands.done(&before), &survey.scenario)?;
+            work.unsurveyed.clone_from(unsurveyed);
             errands.add(&work, &survey.scenario)?;
             crew = crew_lines(&work);
         }
         if let Some(path) = &self.ground {
             let (old, client) = (survey.scenario.clone(), Folder::new(via).client());
+            let standing = old.stations.clone();
             survey.take_ground(path, self.floor_width)?;
             crew = step(
                 &mut survey.scenario,
@@ -78,6 +81,13 @@ impl NewGround {
                     client.status()?.epoch >= last.epoch,
                 ),
             )?;
+            let work = CrewWork::between(&standing, &survey.scenario);
+            unsurveyed.extend(work.additions.iter().filter_map(|it| it.id));
+            unsurveyed.retain(|&id| survey.scenario.station(id).is_in_fence());
+            let gone = work.retired;
+            crew.extend((!gone.is_empty()).then(|| {
+                format!("Once this has committed, the crew may take these relays down: {gone:?}.")
+            }));
         }
         Ok(crew)
     }

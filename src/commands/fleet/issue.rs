@@ -24,6 +24,8 @@ use super::via::{next_run_of, sight};
 pub(super) struct Edit<'a> {
     pub last: &'a OperatorFolder,
     pub scenario: Scenario,
+    /// The relays that no survey has listed at their places.
+    pub unsurveyed: Vec<quiet_mesh_core::StationId>,
     pub site: Option<Site>,
     pub changes: RosterChanges,
     pub crew: Vec<String>,
@@ -153,7 +155,7 @@ impl<'a> Via<'a> {
         if roster.fence != edit.last.roster.fence {
             edit.scenario.save_for_crew(&out)?;
         }
-        keep(&edit.scenario, &new)?;
+        keep(&edit.scenario, &edit.unsurveyed, &new)?;
         edit.last.duplicate(&new).map(|()| new)
     }
 

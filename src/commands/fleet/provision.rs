@@ -5,7 +5,7 @@ use quiet_mesh_client::Status;
 use quiet_mesh_core::{Catalog, Fleet, Run, ScheduleKind, Site, StationId};
 use quiet_mesh_plan::RadioReach;
 use quiet_mesh_radio::Spot;
-use quiet_mesh_scenario::{Channel, Scenario, Survey};
+use quiet_mesh_scenario::{Flaw, Scenario, Survey};
 use quiet_mesh_station::{
     Folder, NewEpoch, OperatorFolder, Roster, RosterChanges, Secret, Sighting, WITH_OLD_FOLDERS,
     random_secret,
@@ -17,6 +17,7 @@ use super::changes::EpochDifference;
 use super::via::{have_all_followed, sight};
 use super::warnings::{field_warnings, warnings};
 use crate::commands::meter::metered;
+use crate::commands::plan::output::{unsurveyed, write_unsurveyed};
 use crate::commands::terminal::{counted, print};
 
 const UNFENCED: &str = "this fleet has no fence. A post then hears nothing where no rover is in \
@@ -62,7 +63,7 @@ pub struct Provision {
     /// Bring the epoch of --after forward without the new season that it starts
     #[arg(long, requires = "after", conflicts_with = "new_season")]
     keep_season: bool,
-    /// Take a fleet that has no fence, or is planned for the channel sinr, and so cannot hide from every placement of posts
+    /// Take a fleet that has no fence, or one that cannot hide: for the channel sinr, with the plain rule, or too thin
     #[arg(long)]
     unfenced: bool,
     /// Let a fleet with no fence change to a schedule that can hide it less well
@@ -114,7 +115,7 @@ impl Provision {
         let mut site = site_of(&scenario, last_site.as_ref())?;
         let mut roster = roster_of(&scenario)?;
         roster.first_run = self.first_run.unwrap_or(0);
-        self.check_fence(&roster, last.as_ref().map(|it| &it.roster))?;
+        self.check_fence(&scenario, &roster, last.as_ref())?;
         let (mut changes, mut difference) = Default::default();
         if let Some(folder @ OperatorFolder { roster: last, .. }) = &last {
             changes = self.changes(last, via)?;
@@ -167,7 +168,7 @@ impl Provision {
                 }
                 after => NewEpoch::by_hand(out, after, &roster, site, Secret::Random)?,
             };
-            keep(&scenario, &new)?;
+            keep(&scenario, &unsurveyed(&self.scenario, &scenario), &new)?;
             last.iter().try_for_each(|it| it.duplicate(&new))?;
             new.sync()?;
             new.finish()
@@ -216,6 +217,9 @@ impl Provision {
             true => Survey::of_fleet(&self.scenario, catalog)?,
             false => Survey::of_folder(&self.scenario, Some(catalog))?,
         };
+        if let Some(fence) = last.and_then(|it| it.roster.fence.as_ref()) {
+            survey.scenario.follow_design(&fence.design);
+        }
         survey.scenario.algorithm(catalog)?;
         let (range_m, reach) = (
             survey.scenario.range_m,
@@ -236,8 +240,13 @@ impl Provision {
         Ok(survey.scenario)
     }
 
-    fn check_fence(&self, roster: &Roster, last: Option<&Roster>) -> Result<()> {
-        if !is_fenced(roster) && last.is_none_or(is_fenced) {
+    fn check_fence(
+        &self,
+        scenario: &Scenario,
+        roster: &Roster,
+        last: Option<&OperatorFolder>,
+    ) -> Result<()> {
+        if !is_fenced(roster) && last.is_none_or(|it| is_fenced(&it.roster)) {
             ensure!(
                 self.unfenced,
                 "{UNFENCED}\nTo get a fence: quiet-mesh plan {} --out FOLDER\nTo do without, say --unfenced",
@@ -245,11 +254,20 @@ impl Provision {
             );
             eprintln!("warning: {UNFENCED}");
         }
-        let is_bare = |it: &Roster| it.fence.as_ref().is_some_and(|it| it.design.powers_add);
-        if is_bare(roster) && !last.is_some_and(is_bare) {
-            let exposure = format!("this fence has no covers. {}", Channel::SINR_EXPOSURE);
-            ensure!(self.unfenced, "{exposure}\nTo take that, say --unfenced");
-            eprintln!("warning: {exposure}");
+        if let Some(found) = (roster.fence.as_ref()).and_then(|it| scenario.flaw(&it.design)) {
+            // A fleet that has the flaw already must still be able to shut out a thief.
+            let is_old = last
+                .and_then(|it| flaw_of(it, scenario))
+                .is_some_and(|it| it.is_as_bad_as(found));
+            let path = self.scenario.display();
+            let cure = (found.cure()).map_or(String::new(), |options| {
+                format!("To mend it: quiet-mesh plan {path}{options} --out FOLDER\n")
+            });
+            ensure!(
+                self.unfenced || is_old,
+                "{found}\n{cure}To take it as it is, say --unfenced"
+            );
+            eprintln!("warning: {found}");
         }
         Ok(())
     }
@@ -414,11 +432,12 @@ fn time_at_station(seen: &Sighting, roster: &Roster) -> Option<String> {
 }
 
 /// Keeps an epoch's `scenario` in its folder, less its script.
-pub(super) fn keep(scenario: &Scenario, new: &NewEpoch) -> Result<()> {
+pub(super) fn keep(scenario: &Scenario, unsurveyed: &[StationId], new: &NewEpoch) -> Result<()> {
     let out = new.path();
     let mut scenario = scenario.clone();
     (scenario.inputs, scenario.faults, scenario.moves) = Default::default();
     scenario.save(out.join(SCENARIO))?;
+    write_unsurveyed(&out.join(SCENARIO), unsurveyed)?;
     let mesh = scenario.mesh();
     for id in new.roster.new_hardware() {
         let (place, range_m) = (mesh.stations[usize::from(id)], mesh.full_range_m(id.into()));
@@ -428,6 +447,15 @@ pub(super) fn keep(scenario: &Scenario, new: &NewEpoch) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The flaw of an epoch's fence, on the ground as `scenario` has it.
+fn flaw_of(epoch: &OperatorFolder, scenario: &Scenario) -> Option<Flaw> {
+    let mut scenario = scenario.clone();
+    if let Ok(kept) = Survey::to_plan(&epoch.path().join(SCENARIO), None) {
+        scenario.relays.bears = kept.scenario.relays.bears;
+    }
+    scenario.flaw(&epoch.roster.fence.as_ref()?.design)
 }
 
 fn is_fenced(roster: &Roster) -> bool {

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use quiet_mesh_core::Role;
+use quiet_mesh_core::fence::Design;
 use quiet_mesh_scenario::{RadioProfile, Scenario};
 use quiet_mesh_station::Roster;
 use serde_json::Value;
@@ -71,10 +72,12 @@ pub(super) fn warnings(scenario: &Scenario, roster: &Roster) -> Result<Vec<Strin
             )
         }));
     }
-    let shadowing = scenario.impairments.shadowing;
-    if (roster.fence.iter()).any(|it| !it.design.powers_add) && shadowing > 0.0 {
+    let usual = Design::default().k;
+    if let Some(Design { k, muffle: 1.., .. }) = roster.fence.as_ref().map(|it| it.design)
+        && k < usual
+    {
         warnings.push(format!(
-            "the scenario states shadowing of {shadowing}, under which a few places lie outside every cover, so that posts there can hear some rovers. `quiet-mesh plan` and `quiet-mesh audit` measure that"
+            "this fence allows for {k} relays round a cell losing power, and more than that do often enough to show posts the rovers over a season. `quiet-mesh plan --k {usual}` mends it, with few new relays or none"
         ));
     }
     Ok(warnings)

@@ -128,7 +128,7 @@ pub(super) fn table(report: &PlanReport) -> String {
         let cost = &option.cost;
         let hides = match cost.schedule {
             _ if report.channel == Channel::Sinr => "no post",
-            ScheduleKind::Cells if report.shadowing > 0.0 => "most posts, under shadowing",
+            ScheduleKind::Cells if report.fence.iter().any(|it| it.flaw.is_some()) => "most posts",
             ScheduleKind::Cells => "posts anywhere",
             ScheduleKind::Apertures => "posts on worked floor, in part",
             ScheduleKind::OneSpeaker => "posts that share no rover",

@@ -38,7 +38,7 @@ pub(super) struct Fencing {
     /// Polygons in which no relay can be put, beside the folder's
     #[arg(long, value_name = "FILE")]
     keep_out: Option<PathBuf>,
-    /// Rovers, by id or name, that each stay in the nearest relay's place and are still counted
+    /// Rovers, by id or name, that stay in the first relays' places and are still counted
     #[arg(long, value_name = "ROVERS", value_delimiter = ',')]
     park: Vec<String>,
     /// The relays' positions as built, as GPX, GeoJSON or CSV; says which to move or add
@@ -204,6 +204,10 @@ impl Fencing {
             scenario.fit_fence()?;
         } else {
             self.lay(scenario, is_kept)?;
+        }
+        if scenario.has_fence() && scenario.design().muffle > 0 {
+            // An epoch keeps the last one's `k` unless its scenario states one.
+            scenario.relays.k = Some(scenario.design().k);
         }
         Ok(CrewWork::between(before, scenario))
     }

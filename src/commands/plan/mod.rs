@@ -3,7 +3,7 @@
 pub(super) mod fence_text;
 mod fencing;
 mod figures;
-mod output;
+pub(super) mod output;
 mod radio_text;
 mod text;
 

@@ -102,6 +102,15 @@ pub(crate) fn unsurveyed(folder: &Path, scenario: &Scenario) -> Vec<StationId> {
     }
 }
 
+/// Keeps that list beside a scenario that has no report.
+pub(crate) fn write_unsurveyed(folder: &Path, ids: &[StationId]) -> Result<()> {
+    let report = json!({"crew": {"unsurveyed": ids}});
+    Ok(writeln!(
+        create_private(&folder.join("plan.json"))?,
+        "{report}"
+    )?)
+}
+
 fn report(folder: &Path) -> Option<Value> {
     serde_json::from_slice(&std::fs::read(folder.join("plan.json")).ok()?).ok()
 }

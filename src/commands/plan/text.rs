@@ -235,15 +235,14 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
 }
 
 fn defence_line(report: &PlanReport) -> String {
-    if let Some(Design { k, deaf_db, .. }) = report.fence.as_ref().map(|it| it.design) {
-        let places = match report.shadowing {
-            0.0 => "Posts anywhere hear nothing of the rovers,",
-            _ => {
-                "Under shadowing a few places lie outside every cover, and posts there can hear rovers. Others hear nothing of them,"
-            }
-        };
+    if let Some(flaw) = report.fence.as_ref().and_then(|it| it.flaw.as_ref()) {
         return format!(
-            "The fence, and which relays are down. {places} while the survey keeps its bound and at most {k} relays round a cell lose power in mid-run. Pairs of posts that are over {deaf_db} dB deafer than a rover can hear rovers beside a listener (--deaf-posts). `quiet-mesh audit` measures all that."
+            "Where rovers are: {flaw} `provision` takes such a fleet only with --unfenced."
+        );
+    }
+    if let Some(Design { k, deaf_db, .. }) = report.fence.as_ref().map(|it| it.design) {
+        return format!(
+            "The fence, and which relays are down. Posts anywhere hear nothing of the rovers, while the survey keeps its bound and at most {k} relays round a cell lose power in mid-run. Pairs of posts that are over {deaf_db} dB deafer than a rover can hear rovers beside a listener (--deaf-posts). `quiet-mesh audit` measures all that."
         );
     }
     match report.class.schedule {

@@ -45,12 +45,13 @@ pub struct Design {
 }
 
 /// Listeners muffle, so that covers go a quarter past them and leave no hole. Hiding is exact with any
-/// two stations gone, and with none gone for posts that hear a fifth less far. A deafer one may
+/// three stations gone, and with none gone for posts that hear a fifth less far. A deafer one may
 /// find a hole, where it learns nothing alone until the listener and both its callers are gone.
 /// `journal/raising-the-covers.md` has what that costs in stations.
 impl Default for Design {
     fn default() -> Design {
         Design {
+            k: 3,
             muffle: 14,
             backoff: 1,
             deaf_db: 3.25,

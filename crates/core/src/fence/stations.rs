@@ -168,9 +168,9 @@ impl Fence {
             ("travel_m", it.travel_m, 0.0, range / 2.0),
             ("k", it.k.into(), 0.0, most_callers),
             ("callers", it.callers.into(), 0.0, most_callers),
-            ("muffle", it.muffle.into(), 0.0, 10.0 / it.step_db),
+            ("muffle", it.muffle.into(), 0.0, 30.0 / it.step_db),
             ("backoff", it.backoff.into(), 0.0, 10.0 / it.step_db),
-            ("deaf_db", it.deaf_db, 0.0, 10.0),
+            ("deaf_db", it.deaf_db, 0.0, 30.0),
             ("deaf_k", it.deaf_k.into(), 0.0, it.k.into()),
             ("colours", self.colours().into(), 0.0, 64.0),
             (

@@ -49,17 +49,25 @@ pub struct Timing {
 
 impl Class {
     /// None with no fence. If the radio's frames are too short, it has the shortest that would do.
-    pub(super) fn timetable(&self) -> Option<Timetable> {
+    pub fn timetable(&self) -> Option<Timetable> {
         let fence = self
             .fence
             .filter(|_| self.schedule == ScheduleKind::Cells)?;
+        let timetable_of = |mut load: Load| {
+            let own = load.radio.max_frame_len;
+            let fits = (own..=own.max(RadioRate::REFERENCE.max_frame_len)).find_map(|len| {
+                load.radio.max_frame_len = len;
+                Timetable::new(fence.shape, load)
+            });
+            fits.expect("every class fits the reference radio's frames")
+        };
         let mut load = Load::of(self);
-        let own = load.radio.max_frame_len;
-        let fits = (own..=own.max(RadioRate::REFERENCE.max_frame_len)).find_map(|len| {
-            load.radio.max_frame_len = len;
-            Timetable::new(fence.shape, load)
-        });
-        let mut timetable = fits.expect("every class fits the reference radio's frames");
+        let mut timetable = timetable_of(load);
+        // Shared parcels must not change the period, and with it the numbers of a fleet's runs.
+        if core::mem::take(&mut load.shares_parcels) {
+            let period_ns = |it: &Timetable| Timing::with(self, Some(it)).period_ns;
+            timetable = core::cmp::min_by_key(timetable, timetable_of(load), period_ns);
+        }
         // A longer notice must not change the period. It must also end by the deadline of a run with the
         // least one, where an earlier release may have put another epoch's air.
         let least = Timing::with(self, Some(&timetable));

@@ -2,7 +2,7 @@
 
 use std::f64::consts::PI;
 
-use quiet_mesh_core::fence::Design;
+use quiet_mesh_core::fence::{Design, range_ratio};
 use quiet_mesh_core::{Place, ROVER_SPEED_M_S};
 
 use crate::geometry::place;
@@ -24,6 +24,8 @@ const OPEN_COLOURS: f64 = 12.0;
 const SINR_SERVED: f64 = 0.998;
 /// No covers need the room between two cells of one colour.
 const SINR_COLOURS: u8 = 6;
+/// Under the plain rule each failure that is allowed for takes a caller too.
+const PLAIN_K: u8 = 2;
 const WIDTH_SAMPLES: usize = 1_000;
 
 impl Scenario {
@@ -35,7 +37,6 @@ impl Scenario {
     /// The design that the settings ask for.
     pub fn wanted_design(&self) -> Design {
         let (asked, muffled) = (self.relays, Design::default());
-        let k = asked.k.unwrap_or(muffled.k);
         let usual = match asked.rule.unwrap_or_default() {
             FenceRule::Muffled => {
                 // Covers must go as much further past a listener as the posts are deafer.
@@ -44,8 +45,9 @@ impl Scenario {
                 let muffle = muffled.muffle.saturating_add(more);
                 Design { muffle, ..muffled }
             }
-            FenceRule::Plain => Design::reference(k),
+            FenceRule::Plain => Design::reference(asked.k.unwrap_or(PLAIN_K)),
         };
+        let k = asked.k.unwrap_or(usual.k);
         let (range_m, scale) = (self.range_m, self.range_m / usual.range_m);
         let poll_s = POLL.0 * self.class.radio.slot_ns(POLL.1) as f64 / 1e9;
         let travel_m = (ROVER_SPEED_M_S * poll_s).ceil().min(range_m / 10.0);
@@ -80,10 +82,7 @@ impl Scenario {
 
     /// What its fence is laid to achieve.
     pub fn aim(&self) -> Aim {
-        // These would need over ten relays a kilometre to bear a bad batch.
-        let is_dear = self.is_slow() || self.relays.rule == Some(FenceRule::Plain);
-        let bears = self.relays.bears.or(is_dear.then_some(0.05));
-        let mut usual = bears.map_or(Aim::default(), Aim::bearing);
+        let mut usual = Aim::bearing(self.relays.bears.unwrap_or(self.usual_bears()));
         if self.impairments.channel == Channel::Sinr {
             if self.relays.bears.is_none() {
                 (usual.down_share, usual.served_share) = (0.05, SINR_SERVED);
@@ -98,6 +97,14 @@ impl Scenario {
         }
     }
 
+    pub(super) fn usual_bears(&self) -> f64 {
+        // These would need over ten relays a kilometre to bear a bad batch.
+        match self.is_slow() || self.relays.rule == Some(FenceRule::Plain) {
+            true => 0.05,
+            false => Aim::default().down_share,
+        }
+    }
+
     /// A slow radio has fewer than a `narrow` floor's, for its air time. Open country has more, or
     /// cells of one colour would stand so close that guards must part them (`journal/planning-the-thin-fence.md`).
     fn usual_colours(&self, narrow: u8) -> u8 {
@@ -108,10 +115,13 @@ impl Scenario {
         let pairs = places.iter().map(near).sum::<usize>() as f64;
         let near_m2 = floor.area_m2() * pairs / places.len().max(1).pow(2) as f64;
         let more = (OPEN_COLOURS * (near_m2 / (PI * radius_m * radius_m) - 0.25)).round() as u8;
-        match self.is_slow() {
+        let usual = match self.is_slow() {
             true => more + narrow.min(SLOW_COLOURS),
             false => more + narrow,
-        }
+        };
+        // A wider margin shrinks the cells, which brings those of one colour closer too.
+        let deafer_db = self.wanted_design().deaf_db - Design::default().deaf_db;
+        (f64::from(usual) * range_ratio(deafer_db.max(0.0) / 2.0)).round() as u8
     }
 
     fn is_slow(&self) -> bool {

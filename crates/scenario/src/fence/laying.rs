@@ -31,15 +31,27 @@ static LAID: Mutex<Vec<(Order, Fence)>> = Mutex::new(Vec::new());
 
 impl Scenario {
     /// Lays a whole fence and puts the scenario on `cells`. Its places follow from the floor, the
-    /// range, the radio and the relays' settings alone.
+    /// range, the radio, the shadowing and the relays' settings alone.
     ///
-    /// Each parked rover takes the nearest place. The fleet's relays take the others under their
+    /// Parked rovers take the first places, wherever they stood: slots go by the order of the ids,
+    /// so posts would hear which place a low one has. The fleet's relays take the others under their
     /// ids, and stay where they are if that is within the tolerance. New relays join the roster's
     /// end in walking order, and those left over retire.
     pub fn lay_fence(&mut self) -> Result<()> {
         ensure!(self.has_floor(), "a fence needs a ground or an area");
         self.check_reach()?;
-        self.put_up(&self.new_fence(self.design(), self.aim())?)
+        if self.relays.deaf_db.is_none() {
+            self.allow_for_ground();
+        }
+        let fence = self.new_fence(self.design(), self.aim())?;
+        let parked = self.ids(|it| it.is_in_fence() && it.role == Role::Rover);
+        for (id, first) in parked.into_iter().map(usize::from).zip(&fence.stations) {
+            let place = Stop::of(first).place;
+            if std::mem::replace(&mut self.stations[id].place, place) != place {
+                self.soundings.forget(id);
+            }
+        }
+        self.put_up(&fence)
     }
 
     /// A fence for its floor, with ids of its own.
@@ -110,7 +122,7 @@ impl Scenario {
         Ok(added.iter().map(Stop::of).collect())
     }
 
-    /// Parks a rover in the fence. The next laying gives it the nearest place.
+    /// Parks a rover in the fence. The next laying gives it a place.
     pub fn park(&mut self, rover: StationId) {
         self.stations[usize::from(rover)]
             .duty

@@ -2,6 +2,7 @@
 
 mod choices;
 mod design;
+mod flaws;
 mod laying;
 mod moving;
 
@@ -15,6 +16,7 @@ use serde::Serialize;
 
 pub use self::choices::{FenceDuty, FenceRule, RelaySettings};
 pub use self::design::USUAL_ANTENNA_M;
+pub use self::flaws::{Flaw, MOST_DEAF_DB};
 pub use self::moving::Colours;
 use crate::geometry::{coord, rounded};
 use crate::graph::Graph;

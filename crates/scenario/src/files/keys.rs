@@ -134,7 +134,7 @@ impl Keys {
             ("survey_error_m", relays.survey_error_m, 0.0..=range / 10.0),
             ("power_span_db", relays.power_span_db, 0.0..=200.0),
             ("k", relays.k.map(f64::from), 0.0..=MAX_CALLERS as f64),
-            ("deaf_db", relays.deaf_db, 0.0..=8.0),
+            ("deaf_db", relays.deaf_db, 0.0..=crate::MOST_DEAF_DB),
             ("colours", relays.colours.map(f64::from), 3.0..=32.0),
             ("bears", relays.bears, 0.01..=0.3),
             ("mast_m", relays.mast_m, 0.0..=100.0),

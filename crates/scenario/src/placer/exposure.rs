@@ -12,6 +12,10 @@ const POSTS: usize = 50;
 const RUNS: f64 = 300.0;
 const FAILING: f64 = 0.05;
 
+/// The rule leaves deaf posts no cover to spare. For those that hear each share of a rover's range, so many
+/// failures are too few to bare one, and to leave it alone with rovers. Three strike together once in 8,000 runs.
+const SHIELDED: [(f64, [usize; 2]); 2] = [(0.9, [1, 3]), (0.8, [1, 2])];
+
 /// In rovers' ranges: from one post that is tried to the next, and from one rover.
 const PITCH: f64 = 0.05;
 
@@ -42,18 +46,49 @@ impl Terrain {
         is_shielded(fence) && self.exposure(fence, 1.0).bared > 0.1
     }
 
-    /// A guard behind each post that three failures would bare, which they do once in 8,000 runs.
+    /// A guard behind each post that would hear rovers once too few relays lose power.
     pub(super) fn shields(&self, fence: &Fence) -> Vec<Coord> {
         let (mut guards, range_m) = (Vec::new(), fence.design.range_m);
-        if !is_shielded(fence) {
-            return guards;
+        for (hearing, too_few) in SHIELDED.into_iter().filter(|_| is_shielded(fence)) {
+            let cells = self.thinnest(fence, hearing);
+            for (it, nth) in cells.iter().flat_map(|it| [(it, 0), (it, 1)]) {
+                let post = it.posts[nth];
+                let outward = (post - it.listener) / apart_m(post, it.listener).max(1.0);
+                let at = self.footing(post + outward * 0.6 * range_m);
+                let is_far = |&other: &Coord| apart_m(other, at) > 2.0 * range_m;
+                if it.failures[nth] <= too_few[nth] && guards.iter().all(is_far) {
+                    guards.push(at);
+                }
+            }
         }
-        for it in self.thinnest(fence, 1.0) {
-            let outward = (it.post - it.listener) / apart_m(it.post, it.listener).max(1.0);
-            let at = self.footing(it.post + outward * 0.6 * range_m);
-            let is_far = |&other: &Coord| apart_m(other, at) > 2.0 * range_m;
-            if it.failures[0] <= 3 && guards.iter().all(is_far) {
-                guards.push(at);
+        guards
+    }
+
+    /// A guard beyond each listener whose callers all stand to one side, where one rockfall could take them.
+    pub(super) fn backstops(&self, fence: &Fence) -> Vec<Coord> {
+        let (mut guards, range_m) = (Vec::new(), fence.design.range_m);
+        let at = |it: Index| coord(fence.stations[usize::from(it)].place());
+        for open in (0..fence.colours())
+            .map(|it| fence.listeners(it))
+            .filter(|_| is_shielded(fence))
+        {
+            for &listener in &open {
+                let way = |it| (at(it) - at(listener)).try_normalize();
+                let ways =
+                    Vec::from_iter(fence.standby(listener, &open).into_iter().filter_map(way));
+                let Some(side) = ways
+                    .iter()
+                    .fold(Coord::zero(), |sum, &it| sum + it)
+                    .try_normalize()
+                else {
+                    continue;
+                };
+                let guard = at(listener) - side * 1.6 * range_m;
+                let is_far = |&other: &Coord| apart_m(other, guard) > 2.0 * range_m;
+                let is_one_sided = ways.iter().all(|it| it.dot_product(side) > 0.5);
+                if is_one_sided && self.may_stand(guard) && guards.iter().all(is_far) {
+                    guards.push(guard);
+                }
             }
         }
         guards
@@ -77,11 +112,11 @@ fn is_shielded(fence: &Fence) -> bool {
     fence.design.muffle > 0 && fence.design.k >= 2
 }
 
-/// The post that is most easily bared in a cell.
+/// The posts in a cell that are most easily bared, and left with no caller too.
 struct Thinnest {
     listener: Coord,
-    post: Coord,
-    /// The fewest that bare it, and that leave some post with no caller too.
+    posts: [Coord; 2],
+    /// The fewest that do so.
     failures: [usize; 2],
 }
 
@@ -118,20 +153,26 @@ fn thinnest(fence: &Fence, listener: Index, rovers: &[Coord], hearing: f64) -> O
     let steps = || (-side..=side).map(|it| f64::from(it) * PITCH * range_m);
     let offsets = steps().flat_map(|x| steps().map(move |y| Coord { x, y }));
     let earshot_m = opening.invitation_m + hearing * range_m;
-    let (mut failures, mut best) = ([usize::from(u8::MAX); 2], middle);
+    let (mut failures, mut best) = ([usize::from(u8::MAX); 2], [middle; 2]);
     for offset in offsets.filter(|it| it.magnitude_squared() <= earshot_m * earshot_m) {
         let post = middle + offset;
         let covers = over(&covers, post, failures[1]);
         let calls = over(&calls, post, failures[1] - covers);
         let fewer = [covers.min(failures[0]), covers + calls];
         if fewer != failures && over(&invited, post, 1) > 0 {
-            best = if covers < failures[0] { post } else { best };
+            best = [0, 1].map(|it| {
+                if fewer[it] < failures[it] {
+                    post
+                } else {
+                    best[it]
+                }
+            });
             failures = fewer;
         }
     }
     Some(Thinnest {
         listener: middle,
-        post: best,
+        posts: best,
         failures,
     })
 }

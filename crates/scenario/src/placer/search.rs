@@ -357,12 +357,16 @@ impl<'a> Search<'a> {
         left.area_m2() > 0.0
     }
 
-    /// A muffled listener asks for no more covers than `k` needs, so lost power would add up over a
-    /// season in a few cells. Adds guards there, and returns whether it did.
+    /// A muffled listener asks for no more covers than `k` needs, so lost power would show deaf posts
+    /// the rovers of a few cells. Adds guards there and beyond the ends of rows, and returns whether it did.
     fn shield(&mut self) -> bool {
         let before = self.spots.len();
         for _ in 0..4 {
-            let guards = self.servable.shields(&self.fence());
+            let fence = self.fence();
+            let mut guards = self.servable.shields(&fence);
+            if guards.is_empty() {
+                guards = self.servable.backstops(&fence);
+            }
             if guards.is_empty() {
                 break;
             }

@@ -95,7 +95,7 @@ fn no_one_relay_joins_two_parts_of_a_fence() {
 fn thirty_kilometres_keep_their_budget() {
     let scenario = fenced(on(winding(800, |it| it.ground_seed = 31).ground()));
     let walk = scenario.walking_order();
-    assert!(walk.len() <= 260, "{}", walk.len());
+    assert!(walk.len() <= 290, "{}", walk.len());
     assert_sturdy(&scenario);
     let legs_m = walk
         .windows(2)

@@ -57,7 +57,7 @@ fn thinnest() -> Aim {
 fn a_winding_floor_is_served_by_seven_stations_a_kilometre_and_its_ends() {
     let (terrain, fence) = (winding(), &WINDING.fence);
     assert!(WINDING.meets_aim);
-    assert!(fence.stations.len() <= 42 + 10, "{}", fence.stations.len());
+    assert!(fence.stations.len() <= 42 + 14, "{}", fence.stations.len());
     assert_eq!(fence.colours(), 12);
     let verdict = terrain.try_fence(fence, &FIVE_DOWN);
     assert!(verdict.joined_share > 0.989, "{verdict:?}");
@@ -83,15 +83,20 @@ fn lost_power_seldom_bares_a_post_on_a_narrow_floor_a_wide_one_or_a_basin() {
 #[test]
 fn a_single_deaf_post_hears_rovers_alone_only_once_callers_are_gone_too() {
     let mut fence = lay(&winding()).fence;
-    let [deaf, deafer] = [0.9, 0.8].map(|it| winding().exposure(&fence, it));
-    // A cell in which the listener's death is enough would add 15.
-    assert!(
-        deaf.alone < 0.2 && deafer.alone < 15.0,
-        "{deaf:?}, {deafer:?}"
-    );
+    let sparse = winding()
+        .lay(Design::default(), &Aim::bearing(0.01))
+        .unwrap();
+    for fence in [&fence, &WINDING.fence, &sparse.fence] {
+        let [deaf, deafer] = [0.9, 0.8].map(|it| winding().exposure(fence, it));
+        // A cell in which two deaths are enough would add 0.75.
+        assert!(
+            deaf.alone < 0.02 && deafer.alone < 0.75,
+            "{deaf:?}, {deafer:?}"
+        );
+    }
     // Shorter covers leave such posts a hole.
     let design = &mut fence.design;
-    (design.callers, design.muffle, design.deaf_db) = (0, 11, 1.5);
+    (design.k, design.callers, design.muffle, design.deaf_db) = (0, 0, 11, 1.5);
     assert!(winding().exposure(&fence, 0.8).alone > 300.0, "the control");
 }
 
@@ -144,9 +149,19 @@ fn guards_carry_the_network_past_a_rockfall_or_a_flood() {
         disasters: Vec::new(),
         ..thinnest()
     };
-    let heedless = winding().lay(Design::default(), &aim).unwrap().fence;
-    let floods = [&WINDING.fence, &heedless].map(|it| breaks(it, Disaster::Flood(1_500.0)));
-    assert!(floods[0] < 0.03 && floods[1] > 0.06, "{floods:?}");
+    // With k = 1 none is added against deaf posts.
+    let [heedful, heedless] = [thinnest(), aim].map(|aim| {
+        winding()
+            .lay(usual(|it: &mut Design| it.k = 1), &aim)
+            .unwrap()
+            .fence
+    });
+    let floods =
+        [&WINDING.fence, &heedful, &heedless].map(|it| breaks(it, Disaster::Flood(1_500.0)));
+    assert!(
+        floods[0].max(floods[1]) < 0.03 && floods[2] > 0.06,
+        "{floods:?}"
+    );
     assert!(breaks(&WINDING.fence, Disaster::Rockfall(1_000.0)) < 0.002);
 }
 

@@ -336,5 +336,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "bc69d6da317f8819");
+    assert_eq!(&frames.finalize().to_hex()[..16], "91aa1a1e2731ad4d");
 }

@@ -7,7 +7,7 @@ use quiet_mesh_sim::{Sim, player};
 use crate::fence::canyon;
 use crate::fleets::*;
 
-fn start(scenario: &mut Scenario) -> Sim {
+pub fn start(scenario: &mut Scenario) -> Sim {
     scenario.algorithms = vec!["census".into(), "orders".into()];
     let algorithm = resolve(Catalog::default(), "census orders");
     scenario.class.fit(&*algorithm);

@@ -6,6 +6,7 @@ use quiet_mesh_sim::air::Medium;
 use quiet_mesh_sim::{Sim, on_frames};
 
 use crate::fence::{canyon, decision, fleet};
+use crate::fleets::order;
 use crate::terrain::share_counted;
 
 /// With 6 dB of shadowing.
@@ -49,9 +50,10 @@ fn posts_hear_where_rovers_are_but_no_input_coordinator_or_vote() {
             sim.play_run(&mut on_frames(|it, frame| {
                 tap.extend(it.posts.iter().map(|&post| (run, it.slot, post)));
                 let is_spread = timing.block_at(it.slot).unwrap().kind == PhaseKind::Spread;
-                frame[0] ^= u8::from(loses_motion && is_spread && run == 2);
+                frame[0] ^= u8::from(loses_motion && is_spread && run == 1);
             }));
         }
+        assert_eq!(decision(&sim, 0, 1).is_none(), loses_motion);
         (tap, decision(&sim, 0, 2).map(|it| it.result))
     };
     let finds = |sim: &mut Sim| {
@@ -62,8 +64,41 @@ fn posts_hear_where_rovers_are_but_no_input_coordinator_or_vote() {
     let (result, other) = (result.unwrap(), other.unwrap());
     assert!(result["sum"] != other["sum"] && result["coordinator"] != other["coordinator"]);
     assert!(tap == usual);
-    // The run after an abort does differ, since rovers then hand over the book.
-    let (tap, aborted) = play(&|_| {}, true);
-    assert!(aborted.is_none() && tap == usual);
+    assert!(play(&|_| {}, true).0 == usual);
     assert!(play(&|sim| sim.crash(7), false).0 != usual, "the control");
+}
+
+#[test]
+fn nor_who_sends_an_order_nor_that_rovers_hand_over_the_book() {
+    let mut scenario = planned();
+    let mut tap = |sender: Option<u16>, spoiled: Option<PhaseKind>, absent: Option<u16>| {
+        let (mut sim, mut tap) = (crate::fenced_orders::start(&mut scenario), Vec::new());
+        let mut mesh = scenario.mesh();
+        mesh.posts = mesh.stations[..120].to_vec();
+        *sim.medium() = Medium::new(mesh, 0);
+        sender.inspect(|&id| sim.order(id, order("a", Some(0), 20)).unwrap());
+        absent.inspect(|&id| sim.crash(id));
+        let timing = sim.fleet().timing().clone();
+        let [first, second] = [0, 1].map(|nth| {
+            let run = sim.play_run(&mut on_frames(|it, frame| {
+                tap.extend(it.posts.iter().map(|&post| (nth, it.slot, post)));
+                frame[0] ^=
+                    u8::from(nth == 0 && timing.block_at(it.slot).map(|it| it.kind) == spoiled);
+            }));
+            decision(&sim, 0, run)
+        });
+        assert!(
+            first.is_none() == spoiled.is_some() && second.is_some(),
+            "{spoiled:?}"
+        );
+        let from = first.and_then(|it| it.result["orders"][0]["from"].as_u64());
+        assert_eq!(from, sender.map(u64::from));
+        tap
+    };
+    let usual = tap(None, None, None);
+    assert!(tap(Some(7), None, None) == usual && tap(Some(90), None, None) == usual);
+    for phase in [PhaseKind::Locks, PhaseKind::Poll, PhaseKind::Decision] {
+        assert!(tap(None, Some(phase), None) == usual, "{phase:?}");
+    }
+    assert!(tap(None, None, Some(7)) != usual, "the control");
 }

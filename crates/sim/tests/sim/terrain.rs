@@ -152,16 +152,16 @@ fn a_fence_that_was_sounded_serves_rough_ground_from_its_first_run() {
 /// The motion of so many rovers needs a quarter of the slots at a flood's guard.
 #[test]
 fn a_flood_costs_no_rover_that_a_cell_still_serves() {
-    let floods = floods_on(canyon(600, 7_500.0, 1), PhaseKind::Silence);
-    each_counts(97, &floods);
-    let all = (floods.iter()).fold([0, 0], |all, it| [all[0] + it[0], all[1] + it[1]]);
-    each_counts(99, &[all]);
+    floods_before(PhaseKind::Silence);
 }
 
 #[test]
 #[should_panic(expected = "the flood has cost rovers")]
 fn known_issue_nor_does_one_near_the_floor_s_end_in_a_first_run() {
-    floods_before(PhaseKind::Silence);
+    let mut scenario = canyon(600, 7_500.0, 1);
+    scenario.relays.k = Some(2);
+    scenario.lay_fence().unwrap();
+    each_counts(99, &floods_on(scenario, PhaseKind::Silence));
 }
 
 #[test]
@@ -247,8 +247,7 @@ fn a_long_turnaround_costs_no_members_though_rows_fill_many_frames_and_some_are_
 }
 
 #[test]
-#[should_panic(expected = "the flood has cost rovers")]
-fn known_issue_nor_does_any_flood_on_another_winding_floor() {
+fn nor_does_any_flood_on_another_winding_floor() {
     let recipe = generate::CanyonRecipe {
         ground_seed: 10_102,
         length_m: 12_000.0,

@@ -76,6 +76,9 @@ impl<'a> Crowd<'a> {
             let turns = match (block.stage, seat) {
                 (Stage::Contest, None) => Turns::Contending,
                 (Stage::Poll, Some(seat)) => Turns::Seated { seat, seats },
+                (Stage::Parcels, Some(seat)) if self.cells.timetable.load().shares_parcels => {
+                    Turns::Shared { seat }
+                }
                 (Stage::Parcels, Some(0)) => Turns::Granted,
                 _ => return None,
             };

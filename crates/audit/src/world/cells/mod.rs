@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::cells::{Block, Layout, Load, Stage, Timetable};
+use quiet_mesh_core::cells::{Block, Layout, Stage, Timetable};
 use quiet_mesh_core::fence::Index;
 use quiet_mesh_core::{Slot, StationId, Timing};
 use quiet_mesh_scenario::Scenario;
@@ -75,8 +75,8 @@ impl Opening {
 impl Cells {
     pub fn new(layout: Arc<Layout>, scenario: &Scenario) -> Result<Self> {
         let (shape, fence) = (layout.shape(), layout.fence());
-        let timetable = Timetable::new(shape, Load::of(&scenario.class));
-        let timetable = timetable.context("the radio's frames are too short for a fence")?;
+        let timetable = scenario.class.timetable();
+        let timetable = timetable.context("the class has no fence")?;
         let blocks = || timetable.blocks().iter().copied();
         let contests = blocks().filter(|it| it.stage == Stage::Contest).count();
         let (mut roll_calls, mut openings, mut rounds) = (Vec::new(), Vec::new(), [0; PARTS]);

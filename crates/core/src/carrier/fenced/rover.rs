@@ -166,12 +166,17 @@ impl Rover {
             // With no vote it sends filler, or a post that hears it would know of an abort.
             return Some(Turns::Seated { seat, seats });
         }
+        let shares_parcels = self.timetable.load().shares_parcels;
         if self.block.stage == Stage::Parcels {
-            return (cell.granted? == cell.seat?).then_some(Turns::Granted);
+            return match shares_parcels {
+                true => Some(Turns::Shared { seat: cell.seat? }),
+                false => (cell.granted? == cell.seat?).then_some(Turns::Granted),
+            };
         }
         let is_kept = |it: &Cell| it.seat.is_some() && it.echoed + MISSED_ECHOES >= self.block.nth;
         // A second seat saves its vote if the first listener fails, and doubles its parcels.
-        let seeks_another = (cell.has_room || self.is_pressed) && cell.seat.is_none();
+        let seeks_another =
+            (cell.has_room || self.is_pressed && !shares_parcels) && cell.seat.is_none();
         let contends = self.entry.is_some() && (seeks_another || !self.cells.values().any(is_kept));
         // Two copies would lead the same rounds, which a post on bare ground can tell. So they take turns.
         let has_turn = (self.known_clone)

@@ -166,6 +166,9 @@ pub struct Load {
     pub bundle_len: usize,
     /// The parcels have time for both in every run.
     pub state_len: usize,
+    /// Whether every seat has its own turns in the parcels, and sends in them whatever it has. With no
+    /// callers a post hears each rover, so a grant would show who has an order, or that a run was lost.
+    pub shares_parcels: bool,
     /// The radio.
     pub radio: RadioRate,
 }
@@ -185,6 +188,7 @@ impl Load {
             motion_len: lengths.motion,
             bundle_len: lengths.bundle,
             state_len: lengths.state,
+            shares_parcels: shape.is_some_and(|it| it.callers == 1),
             radio: class.radio,
         }
     }
@@ -590,9 +594,11 @@ impl Timetable {
         let share = (self.seats as f64 / quorum_of(load.rovers) as f64).min(1.0);
         // A rover has two runs for an announcement. A large fleet has no air for one that a single cell hears.
         let announcing = (0.6 * outward as f64).max(share * turns(outward) / 2.0);
+        let senders = if load.shares_parcels { self.seats } else { 1 };
         let turns = (share * turns(book))
             .max(turns(bundle + state))
-            .max(announcing);
+            .max(announcing)
+            * senders as f64;
         let of_one_cell =
             (outward.div_ceil(2).max(bundle + state)).max((share * book as f64) as usize);
         let frames = self.frames_of_rows(len, load.usual_row, load.longest_row.max(8))?

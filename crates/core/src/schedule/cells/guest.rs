@@ -28,6 +28,11 @@ pub enum Turns {
     },
     /// In every turn. No other rover may have been granted them.
     Granted,
+    /// In one turn of each round of the cell's seats, for as long as the block lasts.
+    Shared {
+        /// Its own.
+        seat: usize,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -118,6 +123,7 @@ impl Guest {
             for (offset, (is_of_rovers, voice)) in offsets.zip(throws.unwrap_or_default()) {
                 let takes_part = match turns {
                     Turns::Seated { seat, seats } => turn < LAPS * seats && turn % seats == seat,
+                    Turns::Shared { seat } => turn % timetable.seats() == seat,
                     _ => true,
                 };
                 plan[offset] = match voice {

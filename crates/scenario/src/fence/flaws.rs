@@ -1,0 +1,132 @@
+//! The margin that a fence needs on its ground, and what keeps one from hiding.
+
+use std::fmt;
+
+use quiet_mesh_core::fence::{Design, decibels};
+
+use crate::{Channel, FenceRule, Scenario};
+
+/// A post in a hollow is deafer to every cover. The margin for that is so many dB, which allow for relays
+/// that lose power, and so many deviations of the shadowing (`journal/bug-posts-in-hollows-heard-rovers.md`).
+const HOLLOWS: (f64, f64) = (2.4, 2.6);
+
+/// Radios may be a dB off their stated power, so soundings that vary no more are those of flat ground.
+const RADIOS_DB: f64 = 1.0;
+
+/// The widest margin that a fence is laid for, in dB.
+pub const MOST_DEAF_DB: f64 = 21.25;
+
+/// A few soundings tell the shadowing roughly, so they prove only this share of what they show.
+const PROVEN: f64 = 0.85;
+
+/// Why posts can tell the meshes inside a fence apart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    NoCovers,
+    PlainRule,
+    /// Its margin against deaf posts is too small for ground with this shadowing.
+    TooThin {
+        deaf_db: f64,
+        shadowing: f64,
+    },
+    /// It is laid to bear fewer relays down than the usual one.
+    Sparse,
+}
+
+impl Flaw {
+    /// Whether a fence that has this one gives nothing more away by having the `other`, on the same ground.
+    pub fn is_as_bad_as(self, other: Flaw) -> bool {
+        let margin_db = |flaw| match flaw {
+            Flaw::NoCovers => f64::NEG_INFINITY,
+            Flaw::PlainRule => -1.0,
+            Flaw::TooThin { deaf_db, .. } => deaf_db,
+            Flaw::Sparse => f64::INFINITY,
+        };
+        margin_db(self) <= margin_db(other)
+    }
+
+    /// The options with which `plan` lays a fence that lacks it, if any do.
+    pub fn cure(self) -> Option<&'static str> {
+        match self {
+            Flaw::NoCovers => None,
+            Flaw::PlainRule => Some(" --rule muffled"),
+            Flaw::TooThin { .. } => Some(""),
+            Flaw::Sparse => Some(" --bears 0.14"),
+        }
+    }
+}
+
+impl fmt::Display for Flaw {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Flaw::NoCovers => write!(f, "this fence has no covers. {}", Channel::SINR_EXPOSURE),
+            Flaw::PlainRule => f.write_str(
+                "this fence has the plain rule, which leaves a hole round each listener. Posts there that are a \
+                 little deaf hear rovers in every run, and others do when relays lose power, which adds up.",
+            ),
+            Flaw::Sparse => f.write_str(
+                "this fence is laid to bear few relays down, so it has no covers to spare. Posts that are a \
+                 little deaf hear rovers when relays lose power, which adds up.",
+            ),
+            Flaw::TooThin { deaf_db, shadowing } => write!(
+                f,
+                "this fence is too thin for its ground. It hides from posts that are {deaf_db} dB deafer than a \
+                 rover, and shadowing of {shadowing:.2} takes {} dB, so posts in hollows hear rovers.",
+                margin_db(shadowing)
+            ),
+        }
+    }
+}
+
+/// The deafness that hollows add under this shadowing, rounded up to a quarter of a dB.
+fn margin_db(shadowing: f64) -> f64 {
+    match shadowing {
+        0.0 => 0.0,
+        _ => (4.0 * (HOLLOWS.0 + HOLLOWS.1 * decibels(shadowing.exp()))).ceil() / 4.0,
+    }
+}
+
+impl Scenario {
+    /// What keeps a fence of this design from hiding rovers on this ground.
+    pub fn flaw(&self, design: &Design) -> Option<Flaw> {
+        let (deaf_db, shown) = (design.deaf_db, self.sounded_shadowing());
+        let [proven, shadowing] =
+            [PROVEN * shown, shown].map(|it| it.max(self.impairments.shadowing));
+        match design {
+            Design {
+                powers_add: true, ..
+            } => Some(Flaw::NoCovers),
+            Design { muffle: 0, .. } => Some(Flaw::PlainRule),
+            _ if deaf_db < margin_db(proven) => Some(Flaw::TooThin { deaf_db, shadowing }),
+            _ => (self.relays.bears? < self.usual_bears()).then_some(Flaw::Sparse),
+        }
+    }
+
+    /// Asks for the margin that its ground needs, if it has less. The settings keep that, since the
+    /// soundings that showed it go with each relay that is moved.
+    pub fn allow_for_ground(&mut self) {
+        if let Some(Flaw::TooThin { shadowing, .. }) = self.flaw(&self.wanted_design()) {
+            self.relays.deaf_db = Some(margin_db(shadowing).min(MOST_DEAF_DB));
+        }
+    }
+
+    /// Keeps the `k` of a fleet's `standing` fence unless it states another, so that a change of the
+    /// roster is not one of the fence too.
+    pub fn follow_design(&mut self, standing: &Design) {
+        let is_muffled = self.relays.rule.unwrap_or_default() == FenceRule::Muffled;
+        if is_muffled && standing.muffle > 0 && self.wanted_design().k != standing.k {
+            self.relays.k.get_or_insert(standing.k);
+        }
+    }
+
+    fn sounded_shadowing(&self) -> f64 {
+        let reach_m = self.relay_range_m();
+        let place = |id: usize| self.stations[id].place;
+        let shown = (self.soundings).shadowing(|[a, b]| place(a).distance(place(b)) / reach_m);
+        if decibels(shown.exp()) > RADIOS_DB {
+            shown
+        } else {
+            0.0
+        }
+    }
+}

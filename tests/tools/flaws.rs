@@ -1,0 +1,72 @@
+//! Fences that cannot hide: `plan` mends them, `provision` refuses them, and the stand-in plays them.
+
+use quiet_mesh_core::fence::decibels;
+
+use super::*;
+
+/// What a crew would measure between the relays of a folder, on ground with this shadowing.
+fn sound(folder: &Scratch, name: &str, shadowing: f64) {
+    let mut rough = folder.load(name);
+    (rough.impairments.shadowing, rough.soundings) = (shadowing, Default::default());
+    let (truth, mut rows) = (rough.fence().unwrap(), "a,b,margin_db\n".to_owned());
+    let id = |it: u16| truth.stations[usize::from(it)].id;
+    for (a, b) in (0..truth.stations.len() as u16).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        if let db @ 0.0.. = decibels(truth.design.reach_m / truth.path_m(a, b)) {
+            rows += &format!("{},{},{db}\n", id(a), id(b));
+        }
+    }
+    folder.write(&format!("{name}/soundings.csv"), &rows);
+}
+
+#[test]
+fn stated_shadowing_gets_a_thicker_fence_and_a_thin_one_is_only_played() {
+    let folder = &Scratch::planned("--fence new");
+    let plan = |options| {
+        printed(
+            folder,
+            &format!("plan planned --runs 0 --shadowing 0.15 {options}"),
+        )
+    };
+    assert!(plan("--out thick").contains("posts anywhere"));
+    assert!(!plan("--deaf-posts 3.25 --out thin").contains("posts anywhere"));
+    assert_eq!(folder.load("thick").design().deaf_db, 8.0);
+    printed(folder, "provision thick --out hidden");
+    folder.refuses("provision thin --out fleet", "too thin for its ground");
+    folder.refuses(
+        "provision thin --after hidden --first-run 9 --out next",
+        "too thin",
+    );
+    printed(folder, "simulate thin --runs 1 --out played");
+    folder.plan("thin --out mended");
+    printed(folder, "provision mended --out fleet");
+}
+
+#[test]
+fn so_does_the_shadowing_that_soundings_show() {
+    let folder = &Scratch::planned("--fence new");
+    sound(folder, "planned", 0.04);
+    printed(folder, "provision planned --out uneven-radios");
+    sound(folder, "planned", 0.15);
+    folder.refuses("provision planned --out fleet", "too thin for its ground");
+    folder.plan("planned --out mended");
+    sound(folder, "mended", 0.15);
+    assert!(folder.load("mended").design().deaf_db > 7.0);
+    printed(folder, "provision mended --out fleet");
+}
+
+#[test]
+fn a_fleet_takes_a_flawed_fence_only_on_request_and_can_then_shut_out_a_thief() {
+    for options in [
+        "--rule plain",
+        "--bears 0.05",
+        "--shadowing 0.15 --deaf-posts 4",
+    ] {
+        let folder = &Scratch::planned(&format!("--fence new {options}"));
+        folder.refuses("provision planned --out fleet", "say --unfenced");
+        printed(folder, "provision planned --unfenced --out fleet");
+        printed(
+            folder,
+            "provision planned --after fleet --first-run 9 --retire 3 --out next",
+        );
+    }
+}
