@@ -10,6 +10,8 @@
 
 **The test.** `files::units` tries each kind of file in each of those ways. Four of its five tests failed before. The fifth is the control, in which files that name different units are read together.
 
-**What it cost.** A GeoJSON file with no `crs` can no longer stand beside stations in feet, since it cannot name its unit. It must be given as a table.
+**The first attempt** spared GeoJSON the warning, since a geometry has no heading. An independent test of the fix then added a cliff in feet to a folder that `plan` had saved in metres, and nothing was said. It also saw `plan --ground` swallow the error of a bare `width`, and fit its own. The exception is gone, and widths are checked before any is fitted.
+
+**What it cost.** GeoJSON in metres always gets the warning. A GeoJSON file with no `crs` can no longer stand beside stations in feet, since it cannot name its unit. It must be given as a table.
 
 **What is left.** A survey that is in feet throughout, and says so nowhere, is the same bytes as one in metres. Refusing every bare `x,y` would catch it, and would break each script that follows the manual with metres. We kept the warning.

@@ -63,6 +63,9 @@ pub fn read(file: &Source, stations: &[Station], frame: Frame, width: Width) -> 
         Width::StatedOr(width_m) => Width::Given(width_m),
         _ => width,
     };
+    if table.has(WIDTH) && !matches!(width, Width::Given(_)) {
+        units::check(&table, "widths", &[WIDTH], frame.unit)?;
+    }
     let rovers = stations.iter().filter(|it| it.role == Role::Rover);
     let distances_m =
         |ground: &Ground| Vec::from_iter(rovers.clone().map(|it| ground.distance_m(it.place)));
@@ -136,9 +139,6 @@ fn lines(
     is_saved: bool,
     width_m: Option<f64>,
 ) -> Result<Vec<Vec<GroundPoint>>> {
-    if width_m.is_none() && table.has(WIDTH) {
-        units::check(table, "widths", &[WIDTH], frame.unit)?;
-    }
     let width_m = |row: Row| width_m.map_or_else(|| row.number(WIDTH, 1.0, MAX_WIDTH_M), Ok);
     let fleet = bounds(stations.iter().map(|it| it.place));
     let mut lines = Vec::new();

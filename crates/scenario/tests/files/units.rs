@@ -25,7 +25,7 @@ fn positions_with_no_unit_are_refused_beside_stations_in_feet() {
     let line = r#"{"type": "Feature", "properties": {"width_m": 90},
         "geometry": {"type": "LineString", "coordinates": [[0, 0], [600, 0]]}}"#;
     read_beside(IN_FEET, "ground.geojson", line).fails("the stations are in feet");
-    assert_eq!(read("ground.geojson", line).warnings(), [""; 0]);
+    read("ground.geojson", line).warns("name no unit, and are read as metres");
 }
 
 #[test]

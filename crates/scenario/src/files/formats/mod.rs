@@ -19,10 +19,6 @@ pub const TABLES: &[&str] = &["csv", "tsv"];
 pub const PLACES: &[&str] = &["csv", "tsv", "geojson", "json", "gpx"];
 pub const LINKS: &[&str] = &["csv", "tsv", "txt", "edgelist", "json", "netjson"];
 
-pub fn is_geojson(file: &Source) -> bool {
-    matches!(&*file.extension(), "geojson" | "json" | "netjson")
-}
-
 /// Reads a CSV file, or the points of a GeoJSON or GPX file.
 pub fn points(file: &Source, schema: Schema) -> Result<Table> {
     shapes(file, schema, Shapes::Points, false)
@@ -31,7 +27,7 @@ pub fn points(file: &Source, schema: Schema) -> Result<Table> {
 /// GeoJSON's coordinates are degrees, unless `in_metres`.
 pub fn shapes(file: &Source, schema: Schema, wanted: Shapes, in_metres: bool) -> Result<Table> {
     let cells = match file.extension().as_str() {
-        _ if is_geojson(file) => {
+        "geojson" | "json" | "netjson" => {
             let features = geojson::features(file, schema, in_metres)?;
             wanted.rows(file, schema, in_metres, features)?
         }

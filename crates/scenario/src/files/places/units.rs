@@ -2,7 +2,6 @@
 
 use anyhow::{Result, bail};
 
-use crate::files::formats::is_geojson;
 use crate::files::table::{Column, Table};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,8 +47,7 @@ pub fn check(table: &Table, lengths: &str, columns: &[Column], stations: Unit) -
             "{table}: its {lengths} are in feet, and the stations' positions name no unit; \
              call the stations' columns `x_ft` and `y_ft`, or `x_m` and `y_m`"
         ),
-        // A geometry has no heading that could name one.
-        (Unit::Unnamed, _) if !is_geojson(&table.file) => {
+        (Unit::Unnamed, _) => {
             (table.file).warn(format!("{unnamed}, and are read as metres; {advice}"));
         }
         _ => {}
