@@ -3,12 +3,13 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import resends
-from fleet import Json, tool
+from fleet import Json
 from resends import PYTHON, Client
 
 COMMITS = {"0.10.0": "5199709a", "0.11.0": "dd04fb01"}
@@ -30,9 +31,9 @@ class Rover(resends.Rover):
         self.start()
 
     def new_season(self) -> int:
-        """Announces one, and returns its first run."""
-        via = ["--via", self.fleet.folders[0], "--json"]
-        return int(json.loads(tool("fleet", "new-season", self.fleet.roster, *via))["first_run"])
+        """Installs one by hand, and returns its first run."""
+        self.fleet.new_epoch(self.run + 3, "--new-season")
+        return self.run + 3
 
     def ask(self, receipt: str) -> Json:
         return self.fleet.get(self.id, "/v1/fate", receipt=receipt)
@@ -51,3 +52,25 @@ class Rover(resends.Rover):
                 subprocess.run(["tar", "-xC", source], input=files, check=True)
         call = [str(source / "python"), str(self.link), timeout, verb, args, key]
         return Client(self.fleet, sys.executable, "-u", "-c", PYTHON, json.dumps(call))
+
+    def wait_with_corrections(self) -> list[Client]:
+        """The rover dies before a new season, and stays down for its first three runs. `submit` and
+        Python wait with corrections of 1 and 10, and are paused, so that no race decides a case."""
+        self.play(self.new_season() - 2 - self.run)
+        self.fleet.kill(self.id)
+        clients = [
+            self.submit("--add", -1, "--key", "a", "--wait"),
+            self.call("add", -10, key="b"),
+        ]
+        self.fleet.until(clients[0].text, "submit did not begin")
+        self.call("add", 0, key="as slow as the other to begin", timeout=2).last()
+        self.play(4)
+        for it in clients:
+            it.process.send_signal(signal.SIGSTOP)
+        return clients
+
+    def finish(self, clients: list[Client]) -> list[str]:
+        for it in clients:
+            it.process.send_signal(signal.SIGCONT)
+        self.play(4, pause=1.5)
+        return [it.last()[:60] for it in clients]
