@@ -42,7 +42,7 @@ pub struct Trial {
     /// and clients that send again anywhere
     #[arg(long)]
     pub machines: bool,
-    /// With `--machines`, also break what the promises assume of clients and clocks. It must fail
+    /// With `--machines`, also break what the promises assume of clients. It must fail
     #[arg(long, requires = "machines")]
     pub unassuming: bool,
     /// After the faults, leave some stations deaf, mute or dead, and ask for progress all the same
@@ -76,7 +76,7 @@ impl Trial {
         let seeds = [rng.random(), rng.random()];
         let mut nemesis = Nemesis::new(&mut world, &setup.mesh, seeds);
         if self.machines {
-            nemesis.mark_a_rover(self.unassuming);
+            nemesis.mark_a_rover(self.unassuming, self.seed % 4 == 3);
         }
         let is_reckless = nemesis.rage(self.runs, self.epochs);
         world.heal();

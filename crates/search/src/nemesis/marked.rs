@@ -98,7 +98,7 @@ impl<D: Drive> Nemesis<'_, D> {
             Some(Turn::ClockAhead) => {
                 let mut actions = vec![self.mark(0), self.visit(0)];
                 actions.extend(self.rng.random::<bool>().then_some(Action::Backup(id)));
-                let lead = LEADS[usize::from(self.is_unassuming)];
+                let lead = LEADS[usize::from(self.has_short_leads)];
                 self.world.act(Action::ClockAhead(lead, actions));
             }
             _ => {}

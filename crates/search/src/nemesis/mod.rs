@@ -86,8 +86,10 @@ pub(crate) struct Nemesis<'a, D: Drive> {
     victim: Option<StationId>,
     /// Whether to lose more disks than promise 3 allows for.
     is_reckless: bool,
-    /// Whether to break what the promises assume of clients and clocks.
+    /// Whether to break what the promises assume of clients.
     is_unassuming: bool,
+    /// Whether the true time soon passes a clock that has run ahead.
+    has_short_leads: bool,
     block: u64,
     later: BTreeMap<u64, Vec<Action>>,
 }
@@ -106,6 +108,7 @@ impl<'a, D: Drive> Nemesis<'a, D> {
             kinds,
             turns: Vec::new(),
             is_unassuming: false,
+            has_short_leads: false,
             faults_per_run: f64::powf(most_faults, rng.random_range(-0.2..1.0)),
             inputs_per_run: rng.random_range(0.3..1.5) * (rovers.len() + 2) as f64,
             curiosity: [0.0, 0.3, 1.0][rng.random_range(0..3)],
@@ -122,7 +125,7 @@ impl<'a, D: Drive> Nemesis<'a, D> {
     }
 
     /// Picks the rover whose id goes to other machines.
-    pub fn mark_a_rover(&mut self, is_unassuming: bool) {
+    pub fn mark_a_rover(&mut self, is_unassuming: bool, has_short_leads: bool) {
         let id = self.rover();
         self.world.mark(id);
         let share = self.rng.random_range(0.15..0.9);
@@ -130,7 +133,7 @@ impl<'a, D: Drive> Nemesis<'a, D> {
         self.turns.retain(|_| self.rng.random_bool(share));
         // A history of machines needs many runs that commit.
         self.faults_per_run *= self.rng.random::<f64>().powi(3);
-        self.is_unassuming = is_unassuming;
+        (self.is_unassuming, self.has_short_leads) = (is_unassuming, has_short_leads);
     }
 
     /// Plays so many `runs`. Returns whether it may have lost more disks than promise 3 allows for.
