@@ -14,3 +14,5 @@ So if the last run before the upgrade aborts after its entries were heard, `seas
 **Test.** `an_entry_of_an_aborted_run_counts_only_once_its_rover_is_back`, on stores that 0.1.3 wrote. It was seen to fail without the fix. Our first stores passed without it, since the book that the fleet took had never heard of the entry.
 
 **Cost.** If that rover's disk is lost too, it comes back without the input that was never counted. A store that 0.2.0 to 0.4.0 has upgraded keeps its row until the rover is back.
+
+**Why the rest stays.** In one history that last run aborts everywhere. In the other, one rover alone hears the votes and commits it, with the 7 in its sum, and is off after the upgrade. The other stores are the same in both, and in the second a `season_sum` without the 7 would undo a committed run.

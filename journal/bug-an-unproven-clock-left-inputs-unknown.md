@@ -22,4 +22,6 @@ An image of the whole disk shows neither. It is byte for byte the disk of a rove
 
 A receipt whose date is still ahead is not called `lost` after a gap. Take two histories in which a log takes an input on a wrong clock and is lost. In the second an image of it was made, and comes back once the date has passed. No row is early, so the image's input must count, as that of a right clock would. The station that is asked meanwhile sees the same in both.
 
+A resend is safe all the same, since taking it makes the row early. So a sending that got no answer is taken again, and so is one that is resumed from its receipt: `inputs_from_a_wrong_clock_are_taken_again_once_after_a_lost_log`. A question could make the row early too. That was not tried, since no question writes to the log.
+
 **Tests.** In `crates/search/tests/ledger`: `an_input_from_a_clock_that_has_leapt_is_lost_unless_the_row_is_early`, `the_input_of_an_image_from_a_clock_that_has_leapt_counts_once` and `a_resend_that_counts_before_its_wrong_date_is_not_taken_again_after_that`. Also `a_store_from_a_wrong_time_that_has_passed_forgets_its_abort`, and seed 1201.

@@ -737,6 +737,11 @@ fn one_command_sends_dropped_inputs_again_so_that_each_counts_once() {
         (json!([[null, 2000, "resent"]]), true)
     );
     assert_eq!(dropped("--resend --unchecked"), (json!([]), true));
+    assert_eq!(
+        dropped("--resend --unchecked --key k --key resent"),
+        (json!([]), true)
+    );
+    fleet.refuses("dropped fleet/station-3 --key typo", "is listed");
     fleet.play(joined + 1..=joined + 2);
     // Its own client comes back to it too.
     fleet.run("submit fleet/station-3 --add 500 --key k --wait");

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_client::{DroppedInput, Error, Fate, Problem};
+use quiet_mesh_client::{DroppedInput, Error, Fate, Problem, Receipt};
 use quiet_mesh_core::{Catalog, Refusal};
 use quiet_mesh_station::{Folder, StoppedLog};
 use serde::Serialize;
@@ -79,7 +79,12 @@ impl Dropped {
         }
         for key in &self.key {
             let is_listed = inputs.iter().any(|it| it.key.as_ref() == Some(key));
-            ensure!(is_listed, "no input with the key {key:?} is listed");
+            // One that the log has is settled, as by an earlier use of this command.
+            let found = client.track(&Receipt::unanswered(0), Some(key), 0, Duration::ZERO)?;
+            ensure!(
+                is_listed || found.receipt.number.is_some(),
+                "no input with the key {key:?} is listed"
+            );
         }
         inputs.retain(|it| self.key.is_empty() || it.key.iter().any(|key| self.key.contains(key)));
         let (mut rows, limit) = (Vec::new(), || Limit::after(Some(OFFER_S)));

@@ -262,3 +262,45 @@ fn a_rover_that_starts_in_a_new_season_takes_a_correction_of_what_it_has_added_s
         assert_eq!((fleet.send(&mut correction), fleet.play(1)), (answer, sum));
     }
 }
+
+#[test]
+fn inputs_from_a_wrong_clock_are_taken_again_once_after_a_lost_log() {
+    let mut fleet = Fleet::new();
+    let inputs = [by(500).key("a"), by(7).key("b")];
+    let (receipts, image) = Fleet::new().mislead_to(11, |it| {
+        let receipts = inputs.clone().map(|input| it.offer(input).unwrap().receipt);
+        (receipts, it.0[X].store.clone())
+    });
+    fleet.play(2);
+    fleet.wipe(Lost);
+    fleet.play(2);
+    for (input, receipt) in inputs.iter().zip(receipts) {
+        let mut resumed = Delivery::resume(input.into(), receipt);
+        assert_eq!(fleet.send(&mut resumed), Ok(()));
+    }
+    assert_eq!(fleet.play(2), 607);
+    fleet.0.crash(X);
+    fleet.play(7);
+    fleet.put_back(X, &image, Lost);
+    assert_eq!(fleet.play(3), 607);
+}
+
+#[test]
+fn a_resend_across_a_season_stays_counted_through_a_restart_and_a_lost_log() {
+    let (mut fleet, mut client) = (Fleet::new(), delivery(by(500)));
+    fleet.prepare(&mut client);
+    client.unanswered(fleet.next_run());
+    fleet.play(1);
+    fleet.new_season();
+    fleet.play(2);
+    fleet.send(&mut client).unwrap();
+    fleet.restart(X);
+    let mut receipt = client.receipt().unwrap().clone();
+    fleet.track(&mut receipt);
+    fleet.play(2);
+    fleet.wipe(Lost);
+    assert_eq!(
+        (fleet.play(2), fleet.fate(&receipt)),
+        (500, Fate::Counted { run: 5 })
+    );
+}

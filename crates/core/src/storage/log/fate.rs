@@ -82,6 +82,10 @@ impl Keeper {
         if receipt.number != Some(input.number) {
             receipt.is_firsthand = false;
         }
+        // A date's season says nothing of its own input.
+        if receipt.number.is_none() {
+            (receipt.clues.season, receipt.clues.covers) = Default::default();
+        }
         // A mark says that an input is held from its first run.
         if receipt.first_run != input.due {
             receipt.forget_marks();
@@ -103,6 +107,8 @@ impl Keeper {
             // The row's writer held it too, and may stay the last to have written.
             if Some(input.due) <= self.log.row.run {
                 receipt.marks.insert(self.log.row.term, true);
+            } else if Some(since.run) < self.log.season_from {
+                receipt.clues.season = Some(self.log.season.into());
             }
         }
         receipt
@@ -290,11 +296,17 @@ impl Inquiry {
         }
         if let Some(gap) = log.gaps.iter().find(|it| receipt.is_in(it.row)) {
             // Another machine may have had an earlier sending counted, in an earlier season.
+            let is_of_season =
+                receipt.number.is_some() && receipt.clues.season == Some(log.season.into());
             let counted_from = match receipt.was_new_to(gap.row.term) {
                 true => first_run,
                 false => receipt.since().run.min(first_run),
             };
-            return match gap.row.run.filter(|_| gap.named_from <= counted_from) {
+            return match gap
+                .row
+                .run
+                .filter(|_| is_of_season || gap.named_from <= counted_from)
+            {
                 Some(run) => {
                     receipt.marks.insert(gap.row.term, true);
                     receipt.mark_held(self.keeper.standing);
@@ -331,7 +343,9 @@ impl Inquiry {
 
     fn since_of(&self, receipt: &Receipt) -> Stamp {
         let next_run = self.next_run.unwrap_or(self.open_run);
-        (self.keeper.log).believed(receipt.since(), receipt.leap(), next_run)
+        // Until a leap has come, no row makes an image drop the input.
+        let is_true = |&leap: &Run| leap <= next_run && self.keeper.log.believes(leap);
+        receipt.since().not_before(receipt.leap().filter(is_true))
     }
 
     /// Whether the row is sure to lack an input that the log does not hold.

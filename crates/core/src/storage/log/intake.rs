@@ -232,7 +232,8 @@ impl Keeper {
         let now = Stamp { epoch, run };
         let given = dropped.map(|it| it.given).into_iter().chain(input.given());
         let (sure_since, given) = (input.since(now), given.min_by_key(|it| it.run));
-        let since = sure_since.map(|it| self.log.believed(it, input.leap(), run));
+        let leap = input.leap().filter(|&it| self.log.believes(it));
+        let since = sure_since.map(|it| it.not_before(leap.min(Some(run))));
         let earliest = sure_since.unwrap_or(now).run.min(self.sure_next_run);
         let number = InputNumber {
             session: self.log.session.id,

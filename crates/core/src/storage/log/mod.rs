@@ -59,6 +59,11 @@ impl Stamp {
         }
     }
 
+    fn not_before(self, run: Option<Run>) -> Stamp {
+        let run = self.run.max(run.unwrap_or(0));
+        Stamp { run, ..self }
+    }
+
     pub(crate) fn of(row: Name) -> Option<Stamp> {
         let epoch = row.epoch;
         row.run.map(|run| Stamp { epoch, run })
@@ -137,6 +142,7 @@ pub struct Log {
     /// The listed ones are all among these places.
     pub dropped_places: core::ops::Range<u64>,
     /// An input that an unproven clock has dated to this run, or to an earlier one, may be in a row before that.
+    /// It is the last of all runs once a gap's row has been early.
     pub early_until: Run,
     /// What it has added to each tally in a season of which it has yet to commit a run.
     #[serde(with = "by_field")]
@@ -204,12 +210,10 @@ impl Log {
         self.horizon.is_some_and(|it| it.covers(since))
     }
 
-    /// The first sending of an input that is sure not to be from before `since`, and that an unproven clock dated
-    /// to run `leap`. That holds if it has come by `next_run`, and no row can have had the input earlier.
-    pub(crate) fn believed(&self, since: Stamp, leap: Option<Run>, next_run: Run) -> Stamp {
-        let leap = leap.filter(|&it| self.early_until < it && it <= next_run);
-        let run = since.run.max(leap.unwrap_or(0));
-        Stamp { run, ..since }
+    /// Whether no row can have an input before run `leap`, to which an unproven clock has dated it, unless
+    /// the log has its key.
+    pub(crate) fn believes(&self, leap: Run) -> bool {
+        self.early_until < leap || self.early_until < Run::MAX && self.kept_from == 0
     }
 
     pub(crate) fn raise_horizon(&mut self, to: Stamp) {

@@ -81,7 +81,8 @@ pub(crate) struct Clues {
     pub body: Option<u64>,
     /// The digests of readings that came before it, which its run may not show, in ascending order.
     pub seen: Vec<u64>,
-    /// In a date: the season that had begun, if the rover had yet to commit a run of it.
+    /// In a date: the season that had begun, if the rover had yet to commit a run of it. With a number: one
+    /// that began after the first sending, and before any run had counted the input.
     pub season: Option<u64>,
     /// With that: each tally's place, and how much of it went on into that season, if any did.
     pub covers: Vec<(u64, u64)>,
