@@ -105,6 +105,8 @@ fn the_seeds_that_once_failed_pass() {
         (MACHINES, 888),
         // An old image starts, and its disk fails, so a sending gets no answer on a clock that is not proven.
         (MACHINES, 1201),
+        // A store of the next season is put back beside a log of the last.
+        (&format!("{MACHINES} --own-entries"), 7_001_317),
         // Only the last deputy holds the newest book, and must propose in time.
         ("--cells", 926),
         // A rover is counted, misses that motion, and is then heard in runs that abort.

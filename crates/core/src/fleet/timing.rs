@@ -63,9 +63,14 @@ impl Class {
         };
         let mut load = Load::of(self);
         let mut timetable = timetable_of(load);
+        let period_ns = |it: &Timetable| Timing::with(self, Some(it)).period_ns;
         // Shared parcels must not change the period, and with it the numbers of a fleet's runs.
         if core::mem::take(&mut load.shares_parcels) {
-            let period_ns = |it: &Timetable| Timing::with(self, Some(it)).period_ns;
+            timetable = core::cmp::min_by_key(timetable, timetable_of(load), period_ns);
+        }
+        // Nor must the room for salts. They then take the time that the spread has to spare.
+        if period_ns(&timetable) > self.period_s * 1_000_000_000 {
+            load.motion_len -= self.sealed_lengths().salts;
             timetable = core::cmp::min_by_key(timetable, timetable_of(load), period_ns);
         }
         // A longer notice must not change the period. It must also end by the deadline of a run with the

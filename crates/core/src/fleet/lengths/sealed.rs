@@ -1,6 +1,6 @@
 //! The room that a run on a fence gives to what rovers seal.
 
-use super::room::{MAX_SENDERS, TERM_BITS, bundle_room};
+use super::room::{MAX_SENDERS, Salt, TERM_BITS, bundle_room};
 use crate::algorithms::BID_BITS;
 use crate::{Class, MAX_FIELDS, TAG_LEN};
 
@@ -10,8 +10,8 @@ pub(crate) const OPEN_BITS: usize = 64;
 /// The cipher of rows needs 20 bits.
 const LEAST_VALUES_LEN: usize = 3;
 
-/// What a motion needs for each row's runs and its share of claims, if rovers often restart, and for its salt.
-const OPEN_ROW_BITS: usize = 12 + 16;
+/// What a motion needs for each row's runs and its share of claims, if rovers often restart.
+const OPEN_ROW_BITS: usize = 12;
 
 /// What a motion needs for its head and its columns' codes.
 const HEAD_LEN: usize = 96;
@@ -46,7 +46,9 @@ pub(crate) struct SealedLengths {
     /// A state and a run's bundles.
     pub enclosures: usize,
     pub motion: usize,
-    /// What the book's handovers may add to that.
+    /// The part of that which is for the rows' salts.
+    pub salts: usize,
+    /// What the book's handovers may add to a motion.
     pub handovers: usize,
 }
 
@@ -59,7 +61,8 @@ impl Class {
         let bundles = |count| with_orders(bundle_room(self.order_bytes) + count * BUNDLE_SEAL_LEN);
         let enclosures = state + bundles(MAX_SENDERS);
         let bits = self.rovers() * (8 * values + OPEN_ROW_BITS) + self.stations - self.rovers();
-        let motion = HEAD_LEN + bits.div_ceil(8) + enclosures;
+        let salts = self.rovers() * size_of::<Salt>();
+        let motion = HEAD_LEN + bits.div_ceil(8) + salts + enclosures;
         SealedLengths {
             values,
             usual_row: values + 2,
@@ -68,6 +71,7 @@ impl Class {
             bundle: bundles(1),
             enclosures,
             motion,
+            salts,
             handovers: (motion / HANDOVERS_SHARE).max(LEAST_HANDOVERS_LEN),
         }
     }

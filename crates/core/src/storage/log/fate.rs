@@ -368,7 +368,9 @@ impl Inquiry {
         let last_row = log.last_rows.iter().copied().find(|&it| it >= due);
         let last_row = last_row.filter(|&it| it < self.open_run);
         let runs = self.runs(due, last_row.unwrap_or(self.open_run), store)?;
-        Ok(match runs.member_of.or(last_row) {
+        // A store that was put back beside this log may have later outcomes of another.
+        let member_of = runs.member_of.filter(|&it| Some(it) <= log.row.run);
+        Ok(match member_of.or(last_row) {
             Some(run) if Some(due) <= log.row.run => Fate::Counted { run },
             _ => self.waiting(runs.excluded_from),
         })
