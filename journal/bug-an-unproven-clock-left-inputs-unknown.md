@@ -8,7 +8,9 @@
 
 **Fix.** The row says it, in one bit. A log that goes back, or takes a resend whose date is still ahead, claims its row as *early* until the true time has passed that date. A receipt, a date and a logged input from an unproven clock each have two runs: the sure one and the clock's. The clock's is believed unless the log has met an early row. A commit proves the inputs that the same start has dated.
 
-The excuse is out of the search's `must_know`.
+The excuse is out of the search's `must_know`, and a quarter of its seeds now let the true time pass a wrong clock.
+
+**The first version counted a key twice,** as an independent test of this fix showed. A counted key was repeated twice at a restored folder. The first repeat noted that folder's sure run, which was the earliest of all, with the present as the clock's run. The second took that line for the first sending, and the station believed it. Earlier clients would have done the same, so a date's second run now counts only beside `first_date`, which a client sends only with the line that was noted first. The test is `test_a_key_counts_once_however_often_it_is_repeated_at_a_restored_folder`.
 
 **Cost.** One bit in a claim and in a row, and 12 characters in such a receipt. A log that finds an early row in a gap does not know the wrong date, so that rover doubts unproven dates for good, as every rover did before.
 

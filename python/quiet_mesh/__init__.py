@@ -183,6 +183,9 @@ class Station(Sender):
         if has_waited and status.get("down_from", math.inf) < resend["unanswered"]:
             body["date"] = resend["date"] = str(status["down_from"])
         body.update(self._note(status, resend, call))
+        # An earlier station knows no such field.
+        if "date" in body and "down_from" in status:
+            body.setdefault("first_date", True)
         sent = {name: it for name, it in body.items() if it is not None or name == "set"}
         # Unless this attempt gets an answer, the station may have taken it.
         body.update(resend | sent)
@@ -216,7 +219,7 @@ class Station(Sender):
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
             may_lack_it = status["recovering"] or status.get("forgot_keys", True)
             if call.must_note and "replaces" not in call.body and may_lack_it:
-                unknown = {"unanswered": 0, "epoch": 0}
+                unknown = {"unanswered": 0, "epoch": 0, "first_date": None}
                 unknown |= {"date": "0"} if call.body.get("add", 0) < 0 else {}
         first = first_sending(lines) if len(lines) > call.noted else {}
         call.noted, call.must_note = len(lines) + added, False

@@ -80,8 +80,11 @@ def first_sending(lines: list[Line]) -> dict[str, Any]:
     """The earliest sending that the station may have taken. It is empty if there is none."""
     first: dict[str, Any] = {}
     for line in lines:
-        if not line or not first or line["unanswered"] < first["unanswered"]:
+        if not line or not first:
             first = line or {}
+        elif line["unanswered"] < first["unanswered"]:
+            # An old disk has dated a later sending earlier.
+            first = line | {"first_date": None}
     return first
 
 

@@ -1,13 +1,14 @@
 """What `submit`, `order` and the Python client know from their notes, once a rover has forgotten it."""
 
 import json
+import shutil
 import signal
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
-from conftest import Camp
+from conftest import Camp, until
 from quiet_mesh import Refused, Station, Unconfirmed
 
 ROVER = "fleet/station-0"
@@ -107,3 +108,31 @@ def test_a_correction_that_waits_for_its_station_stays_in_its_season(camp: Camp)
     with pytest.raises(Refused, match="season"):
         station.add(-3, key="python")
     assert (camp.processes["submit"].wait(150), camp.play()["sum"]) == (2, 100)
+
+
+@pytest.mark.parametrize("is_python", [False, True])
+def test_a_key_counts_once_however_often_it_is_repeated_at_a_restored_folder(
+    camp: Camp, is_python: bool
+) -> None:
+    def add_and_play(runs: int) -> None:
+        if is_python:
+            with suppress(TimeoutError, Unconfirmed):
+                Station(ROVER, timeout=0).add(5, key="k")
+        else:
+            camp.run(f"submit {ROVER} --add 5 --key k --timeout 0", code=None)
+        assert camp.play(runs)["season_sum"] == 5
+        camp.report(camp.last_run)
+
+    camp.play()
+    camp.kill("0")
+    shutil.copytree(ROVER, "backup", ignore=shutil.ignore_patterns("*.sock"))
+    camp.stations(0)
+    camp.play(3)
+    add_and_play(3)
+    camp.kill("0")
+    shutil.rmtree(ROVER)
+    Path("backup").rename(ROVER)
+    camp.stations(0)
+    until(lambda: Station(ROVER).call("/v1/status")["clock"])
+    add_and_play(3)
+    add_and_play(1)

@@ -161,7 +161,7 @@ impl Client {
         };
         let has_news = lines.len() > noting.lines;
         (noting.lines, noting.is_due) = (lines.len() + added, noting.is_due && added == 0);
-        (first_sending(&lines).filter(|_| has_news)).inspect(|it| delivery.may_have_been_sent(it));
+        (first_sending(&lines).filter(|_| has_news)).inspect(|it| delivery.was_noted(it.0, it.1));
     }
 
     /// Frees a key that no station has taken, unless another delivery has come to it.

@@ -119,7 +119,7 @@ impl Delivery {
             Some(receipt.since().epoch).filter(|&it| it > 0 && receipt.number.is_none());
         if receipt.number.is_none() {
             submission.keep_date(Some(&receipt));
-            submission.take_leap(Some(&receipt));
+            submission.take_leap(Some(&receipt), true);
         }
         Delivery {
             earlier: Some(receipt),
@@ -132,12 +132,14 @@ impl Delivery {
     /// Another process may have sent the input too, at any time from the `first` sending on. So may a
     /// later state of this delivery, if it comes from a backup.
     pub fn may_have_been_sent(&mut self, first: &Resend) {
+        self.was_noted(first, false);
+    }
+
+    /// The same. An old disk can date a later sending earlier, so it may not be known that this one `is_first`.
+    pub(crate) fn was_noted(&mut self, first: &Resend, is_first: bool) {
         let submission = &mut self.submission;
-        // A leap holds only for sendings that have carried its date.
-        let is_shared =
-            submission.unanswered.is_none() || submission.date.as_deref() == first.date.as_ref();
         if submission.replaces.is_none() {
-            submission.take_leap(first.date.as_ref().filter(|_| is_shared));
+            submission.take_leap(first.date.as_ref(), is_first);
         }
         if submission
             .unanswered
@@ -187,7 +189,10 @@ impl Delivery {
         // Of the others, the earliest keeps that or a correction in its place.
         let mut dated = self.submission.clone();
         dated.keep_date(self.resend.as_ref().and_then(|it| it.date.as_ref()));
-        let date = dated.date.map(|it| *it);
+        let mut date = dated.date.map(|it| *it);
+        if !dated.first_date {
+            date.iter_mut().for_each(Receipt::forget_leap);
+        }
         let known = [&date, &self.receipt, &self.earlier, &self.lost]
             .into_iter()
             .flatten();
@@ -243,7 +248,7 @@ impl Delivery {
     /// The status that was read for this sending has `resend`. Any earlier one now dates the submission.
     pub fn date(&mut self, resend: Option<Resend>) {
         if self.submission.unanswered.is_none() && self.submission.date.is_none() {
-            (self.submission).take_leap(resend.as_ref().and_then(|it| it.date.as_ref()));
+            (self.submission).take_leap(resend.as_ref().and_then(|it| it.date.as_ref()), true);
         }
         let earlier = std::mem::replace(&mut self.resend, resend);
         (self.submission).keep_date(earlier.and_then(|it| it.date).as_ref());
@@ -300,7 +305,7 @@ impl Delivery {
             let may_be_replaced = std::mem::take(&mut self.may_be_replaced);
             let replaced = lost.filter(|_| may_be_replaced).map(|run| run + 1);
             if let Some(date) = resend.as_ref().and_then(|it| it.date.as_ref()) {
-                submission.take_leap(Some(date));
+                submission.take_leap(Some(date), false);
             }
             let told = resend.as_ref().map(|it| it.unanswered);
             submission.unanswered = told.into_iter().chain(replaced).min();

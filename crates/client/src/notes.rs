@@ -30,10 +30,15 @@ pub(crate) fn default_folder() -> Option<PathBuf> {
     Some((named.map(PathBuf::from).or_else(in_home))?.join("quiet-mesh"))
 }
 
-/// The earliest sending in `lines` that the station may have taken.
-pub(crate) fn first_sending(lines: &[Option<Resend>]) -> Option<&Resend> {
+/// The earliest sending in `lines` that the station may have taken, and whether it was noted first.
+pub(crate) fn first_sending(lines: &[Option<Resend>]) -> Option<(&Resend, bool)> {
     let open = lines.rsplit(Option::is_none).next()?;
-    open.iter().flatten().min_by_key(|it| it.unanswered)
+    let earliest = open
+        .iter()
+        .flatten()
+        .enumerate()
+        .min_by_key(|it| it.1.unanswered);
+    earliest.map(|(at, it)| (it, at == 0))
 }
 
 /// The first sending of `key`, if the Python client up to 0.10.0 has noted it. That kept each key in SQLite as

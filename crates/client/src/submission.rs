@@ -33,6 +33,9 @@ pub struct Submission {
     /// If it was sent before, whatever the answer: the status's [`date`](crate::Resend) at the first sending.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub date: Option<Box<Receipt>>,
+    /// Whether no sending of its key came before that date, and each one since has carried it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first_date: bool,
 }
 
 impl Submission {
@@ -87,9 +90,10 @@ impl Submission {
     }
 
     /// Gives an addition `date`, if that has a [leap](Receipt::leap), and otherwise none. It needs no other.
-    pub(crate) fn take_leap(&mut self, date: Option<&Receipt>) {
+    pub(crate) fn take_leap(&mut self, date: Option<&Receipt>, is_first: bool) {
         if !self.has_place() {
             self.date = date.filter(|it| it.leap().is_some()).cloned().map(Box::new);
+            self.first_date = is_first && self.date.is_some();
         }
     }
 
@@ -115,6 +119,7 @@ impl From<&Input> for Submission {
             replaces: input.replaces,
             receipt: input.receipt.clone(),
             date: input.date.clone(),
+            first_date: input.first_date,
             ..change
         }
     }
@@ -144,6 +149,7 @@ impl TryFrom<&Submission> for Input {
             replaces: submission.replaces,
             receipt: submission.receipt.clone(),
             date: submission.date.clone(),
+            first_date: submission.first_date,
         })
     }
 }

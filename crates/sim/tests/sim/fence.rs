@@ -110,13 +110,13 @@ fn a_fence_is_refused_on_a_radio_so_slow_that_an_invited_rover_could_leave_its_c
 fn the_room_for_salts_changes_no_period_and_a_fleet_commits_without_it() {
     let mut scenario = canyon(200, 4_000.0, 1);
     let class = &mut scenario.class;
-    class.radio = RadioProfile::named("sx1262-sf5").unwrap().radio;
     let room = |class: &quiet_mesh_core::Class| class.timetable().unwrap().load().motion_len;
     let whole = room(class);
-    while Timing::of(class).period_ns == class.period_s * 1_000_000_000 {
-        class.period_s -= 1;
+    class.period_s = 3;
+    while Timing::of(class).period_ns == 3_000_000_000 {
+        class.save_ms += 1;
     }
-    class.period_s += 1;
+    class.save_ms -= 1;
     assert_eq!(room(class), whole - 2 * 200);
     assert_eq!(runs_to_recover(&scenario, 0), 2);
 }

@@ -70,6 +70,9 @@ pub struct Input {
     /// If it was sent before, whatever the answer: the [date](crate::Resend) of its first sending. That
     /// keeps a reading behind later ones, and a correction in its season.
     pub date: Option<Box<Receipt>>,
+    /// Whether no sending of its key came before that date, and each one since has carried it. Only then is
+    /// its [leap](Receipt::leap) believed.
+    pub first_date: bool,
 }
 
 impl Input {
@@ -84,6 +87,7 @@ impl Input {
             replaces: None,
             receipt: None,
             date: None,
+            first_date: false,
         }
     }
 

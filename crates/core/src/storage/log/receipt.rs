@@ -125,6 +125,11 @@ impl Receipt {
         (self.clues.leap > 0).then(|| self.since().run.saturating_add(self.clues.leap))
     }
 
+    /// Leaves only the sure run, since an earlier sending may have come before the clock's.
+    pub fn forget_leap(&mut self) {
+        self.clues.leap = 0;
+    }
+
     /// Notes that the input is sent again `now`, or may have been since the receipt was saved. A
     /// station that lacked it may then hold it.
     pub fn sent_again(&mut self, now: Stamp) {

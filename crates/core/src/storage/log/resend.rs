@@ -103,11 +103,11 @@ impl Input {
     }
 
     /// The run to which an unproven clock has dated that sending. A date speaks only for the `unanswered` that
-    /// came with it, and a client that knows nothing of its key says 0.
+    /// came with it.
     pub(super) fn leap(&self) -> Option<Run> {
         let unanswered = self
             .unanswered
-            .filter(|&it| it > 0 && self.replaces.is_none());
+            .filter(|_| self.first_date && self.replaces.is_none());
         let date = (self.date.as_deref()).filter(|it| Some(it.since().run) == unanswered);
         self.resumed().or(date)?.leap()
     }
