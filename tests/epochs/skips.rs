@@ -136,3 +136,13 @@ fn the_aborts_of_a_rover_on_an_old_calendar_have_no_row_in_an_export() {
     ));
     assert!(!table.contains("aborted"), "{table}");
 }
+
+#[test]
+fn a_station_takes_a_change_straight_after_a_skip_unless_it_was_cut_off() {
+    let fleet = Fleet::unprovisioned_fence(&["census", "orders"]);
+    let (fleet, _) = after_daily_runs(fleet, false);
+    let theft = |id, via| format!("fleet stolen fleet {id} --via fleet/station-{via}");
+    fleet.refuses(&theft(3, AWAY), "cut off");
+    fleet.run(&theft(3, 0));
+    fleet.run(&theft(4, ROVERS));
+}

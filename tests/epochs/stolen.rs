@@ -319,3 +319,16 @@ fn a_theft_via_a_station_that_a_waiting_epoch_retires_changes_nothing() {
     fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "--via another");
     assert!(fleet.dir.read("fleet/history") == history);
 }
+
+#[test]
+fn so_it_does_if_the_stations_folders_had_been_taken_away() {
+    let fleet = in_the_field();
+    fleet.make("hand", "fleet", 40, "");
+    fleet.copy("hand/station-1", "stick");
+    fleet.erase("hand");
+    fleet.give([1], "stick");
+    fleet.refuses(
+        &format!("fleet stolen fleet 4 {VIA}"),
+        "Take it back by hand",
+    );
+}

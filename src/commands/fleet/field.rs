@@ -111,9 +111,13 @@ impl Change {
         };
         let known = last_held(via, outcome.given.epoch.min(last.roster.epoch));
         outcome.report(via, &place.edit, known, target.json)?;
-        if target.wait {
+        // Only a commit shows that no erased epoch by hand bars the change. A virtual clock may be held.
+        let mut rounds = via.erased_rounds(&outcome.given)?.into_iter();
+        let round = rounds.rfind(|it| it.epoch < outcome.given.epoch);
+        let is_timed = via.status.next_run.is_some_and(|it| it.starts_at.is_some());
+        if target.wait || round.is_some() && is_timed {
             drop(turn);
-            await_commit(via, || self.epochs_with(via, &outcome.made))?;
+            await_commit(via, round.as_ref(), || self.epochs_with(via, &outcome.made))?;
         }
         Ok(request::note_told(&outcome.made.path())?)
     }

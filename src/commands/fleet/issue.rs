@@ -48,7 +48,7 @@ impl<'a> Via<'a> {
     /// Fails unless the station in `folder` can pass a change on to the fleet of `home`.
     pub fn open(folder: &Path, home: &'a OperatorFolder, catalog: &'a Catalog) -> Result<Self> {
         let folder = Folder::new(folder);
-        let (status, seen) = sight(&folder, &home.roster, catalog)?;
+        let (status, seen) = sight(&folder, home, catalog)?;
         ensure!(
             home.lacks(&seen.held)?.is_none(),
             "that station has an epoch that these folders do not know of: {WITH_OLD_FOLDERS}"
@@ -94,6 +94,21 @@ impl<'a> Via<'a> {
             || epoch.was_handed_out(&epoch.roster)?)
     }
 
+    /// The erased epochs by hand that may wait at other stations, which then refuse the key of `epoch`.
+    pub fn erased_rounds(&self, epoch: &Roster) -> Result<Vec<Roster>> {
+        let mut all = self.all[0].successors()?;
+        all.retain(|it| {
+            it.epoch > self.status.epoch
+                && !it.has_operator_key_of(epoch)
+                && !self.seen.has_missed(it)
+                && !self
+                    .all
+                    .iter()
+                    .any(|kept| kept.roster.epoch >= it.epoch && kept.announcement().is_none())
+        });
+        Ok(all)
+    }
+
     /// The number that the station has for the period which starts at `ns`.
     pub fn run_at(&self, ns: i128) -> Run {
         self.seen.in_force().start().next_run(ns)
@@ -132,7 +147,7 @@ impl<'a> Via<'a> {
             (needs.runs, needs.alone) = (needs.runs + slack, needs.alone + slack);
             needs
         };
-        let (_, now) = sight(&self.folder, &self.home.roster, self.catalog)?;
+        let (_, now) = sight(&self.folder, self.home, self.catalog)?;
         let next_run_ns =
             (now.next_run_ns).context("that station lacks the time: give --via another")?;
         let made = (self.all.iter().map(|it| &it.roster)).chain(new.iter().map(|it| &it.roster));

@@ -90,8 +90,17 @@ impl Outcome {
 }
 
 /// Returns once a run has committed in one of the epochs that have the change, which may be made meanwhile.
-pub(super) fn await_commit(via: &Via, with_change: impl Fn() -> Result<Vec<Roster>>) -> Result<()> {
+/// Stations that hold the `erased` epoch by hand refuse those.
+pub(super) fn await_commit(
+    via: &Via,
+    erased: Option<&Roster>,
+    with_change: impl Fn() -> Result<Vec<Roster>>,
+) -> Result<()> {
     let (client, mut epochs, mut read_at) = (via.folder.client(), Vec::new(), None);
+    let by_hand = erased.map_or(String::new(), |Roster { epoch, .. }| {
+        eprintln!("Waiting for a run to commit with the change, since stations may hold the erased epoch {epoch}.");
+        format!(". If stations were given the erased epoch {epoch}, they refuse the change: make it by hand, with `provision --after`")
+    });
     loop {
         let status = client.status()?;
         let now = (status.epoch, status.last_run);
@@ -114,7 +123,7 @@ pub(super) fn await_commit(via: &Via, with_change: impl Fn() -> Result<Vec<Roste
         let from = awaited.first_run.max(via.status.last_run.unwrap_or(0));
         ensure!(
             status.last_run < Some(from + RUNS_AWAITED),
-            "that station has seen no run commit in epoch {}. If it is cut off, the fleet has not heard of the change: repeat it --via another station",
+            "that station has seen no run commit in epoch {}. If it is cut off, the fleet has not heard of the change: repeat it --via another station{by_hand}",
             awaited.epoch
         );
         sleep(Duration::from_millis(200));

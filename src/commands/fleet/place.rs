@@ -124,8 +124,10 @@ impl Change {
                     .any(|it| it.has_operator_key_of(&last.roster)),
             "an epoch goes by hand, and that station has not begun it: finish that round first. If no station has it yet, erase its folder"
         );
-        for erased @ Roster { epoch, .. } in (latest.successors()?.iter())
-            .filter(|it| !it.has_operator_key_of(&last.roster) && !via.seen.has_missed(it))
+        // One that `provision` has taken back over the air is the operator's choice.
+        let erased = via.erased_rounds(&last.roster)?;
+        for erased @ Roster { epoch, .. } in
+            erased.iter().filter(|it| it.epoch > latest.roster.epoch)
         {
             ensure!(
                 !latest.was_handed_out(erased)?,

@@ -97,8 +97,7 @@ impl Provision {
             .map(OperatorFolder::open)
             .transpose()?;
         let _turn = last.as_ref().map(OperatorFolder::take_turn).transpose()?;
-        let sight =
-            |(via, last): (_, &OperatorFolder)| sight(&Folder::new(via), &last.roster, catalog);
+        let sight = |(via, last): (_, &OperatorFolder)| sight(&Folder::new(via), last, catalog);
         let via = self
             .via
             .as_ref()
@@ -406,10 +405,7 @@ fn brought_forward(last: &OperatorFolder, roster: &Roster) -> Result<Vec<String>
     planned.season = planned.season.min(roster.season);
     let lines = EpochDifference::between(&before, &planned)?.lines(&before, &planned);
     let from = |line| format!("brought forward from run {}: {line}", planned.first_run);
-    let lacks_notice = (!before.has_operator_key_of(&planned)).then(|| {
-        format!("A station that is out of reach until run {} cannot catch up over the air before run {}: give it this epoch with `rekey --catch-up`.", roster.first_run, planned.first_run)
-    });
-    Ok(lines.into_iter().map(from).chain(lacks_notice).collect())
+    Ok(lines.into_iter().map(from).collect())
 }
 
 /// A season of the `last` epoch that begins only because `roster` is made on top of that.

@@ -6,7 +6,7 @@ use quiet_mesh_client::Error;
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{
     Folder, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread, epoch_of,
-    hand_announcement, install_epoch, is_replaced_in, mark_next_epoch, ratchet_beside,
+    epochs_held, hand_announcement, install_epoch, is_replaced_in, mark_next_epoch, ratchet_beside,
     replace_lost_epochs, station_of,
 };
 use serde_json::json;
@@ -63,8 +63,13 @@ impl Rekey {
             // A mark that is missing only makes runs wait.
             drop(mark_next_epoch(&folder, catalog));
         }
-        // The operator's folder may be elsewhere, or read-only.
-        drop(note_handed_out(&from, &next));
+        if let Some(epoch) = epochs_held(&folder, catalog)?
+            .iter()
+            .find(|it| it.epoch == next.epoch)
+        {
+            // The operator's folders may be read-only.
+            drop(OperatorFolder::note_handed_out(epoch, &from));
+        }
         tell_station(&folder, &next, was_in)?;
         let beside = from.parent().filter(|_| from.is_file());
         (folder.take_names(beside.unwrap_or(&from), catalog))
@@ -125,13 +130,6 @@ impl Rekey {
             _ => own.path().into(),
         })
     }
-}
-
-/// Tells the operator's folder around `from` that its epoch is `installed` at a station.
-fn note_handed_out(from: &Path, installed: &Installed) -> Result<()> {
-    let epoch = OperatorFolder::open(&from.canonicalize()?.with_file_name(""))?;
-    ensure!(epoch.roster.epoch == installed.epoch, "it is another's");
-    epoch.note_handed_out()
 }
 
 fn tell_station(folder: &Folder, next: &Installed, was_in: u32) -> Result<()> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use quiet_mesh_client::{Client, FenceReport, RunReport, RunStatus, Status};
 use quiet_mesh_core::{Catalog, Role, Run, StationId};
-use quiet_mesh_station::{Folder, Roster, Sighting, epoch_of, epochs_held};
+use quiet_mesh_station::{Folder, OperatorFolder, Roster, Sighting, epoch_of, epochs_held};
 use serde_json::json;
 
 /// A station that is up is in one of so many runs.
@@ -26,24 +26,25 @@ pub(super) fn next_run_of(folder: &Folder) -> Option<Run> {
     None
 }
 
-/// What the running station in `via` shows. It must be of the fleet of `roster`.
+/// What the running station in `via` shows. It must be of the fleet of `home`.
 pub(super) fn sight(
     via: &Folder,
-    roster: &Roster,
+    home: &OperatorFolder,
     catalog: &Catalog,
 ) -> Result<(Status, Sighting)> {
     loop {
         let (held, next_run) = (epochs_held(via, catalog)?, next_run_of(via));
         let status = via.client().status()?;
         ensure!(
-            roster.fleet_id.as_ref() == Some(&status.fleet),
+            home.roster.fleet_id.as_ref() == Some(&status.fleet),
             "--via names a station of another fleet"
         );
         // A run's number has a time only in its own epoch.
         if epoch_of(via)? == held[0].epoch {
+            let last_run = last_played(&status, &held[0], home)?;
             let seen = Sighting {
                 next_run_ns: next_run.map(|it| held[0].start().ns_of(it.max(held[0].first_run))),
-                is_with_fleet: is_with_fleet(&via.client(), &status),
+                is_with_fleet: is_with_fleet(&via.client(), &status, last_run),
                 held,
             };
             return Ok((status, seen));
@@ -51,8 +52,17 @@ pub(super) fn sight(
     }
 }
 
-/// Whether the station heard of most rovers or most relays in its last run. A new fleet has had none.
-fn is_with_fleet(client: &Client, status: &Status) -> bool {
+/// The station's last run. Until the epoch `in_force` has had one, its status may give a skipped number.
+fn last_played(status: &Status, in_force: &Roster, home: &OperatorFolder) -> Result<Option<Run>> {
+    let left = (status.last_commit)
+        .filter(|it| it.epoch < in_force.epoch && status.last_run < Some(in_force.first_run));
+    let left = left.map_or(Ok(None), |it| home.start_of(it.epoch))?;
+    let end = left.map_or(Run::MAX, |it| it.next_run(in_force.start().ns));
+    Ok(status.last_run.map(|it| it.min(end.saturating_sub(1))))
+}
+
+/// Whether the station heard of most rovers or most relays in its `last_run`. A new fleet has had none.
+fn is_with_fleet(client: &Client, status: &Status, last_run: Option<Run>) -> bool {
     let has_most_rovers = |report: RunReport| {
         let heard = report
             .abort
@@ -60,7 +70,7 @@ fn is_with_fleet(client: &Client, status: &Status) -> bool {
         report.status == RunStatus::Committed
             || heard.is_some_and(|(heard, needed)| heard >= needed || 2 * heard > status.rovers)
     };
-    status.last_run.map_or(status.epoch == 0, |run| {
+    last_run.map_or(status.epoch == 0, |run| {
         status.last_commit.is_some_and(|it| it.run >= run)
             || has_most_relays(client, run)
             || client.run(run).is_ok_and(has_most_rovers)

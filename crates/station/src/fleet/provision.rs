@@ -256,6 +256,9 @@ impl Draft {
                     }
                 }
                 ancestry.write_to(folder.path())?;
+                if let Some(last) = last.filter(|it| !it.roster.has_operator_key_of(&self.roster)) {
+                    last.leave_path_in(folder.path())?;
+                }
                 anyhow::Ok(first_run::note_in_new(folder.path(), began)?)
             })?;
             for (name, content) in &self.shared {

@@ -4,6 +4,7 @@
 //! made, in the folder of every epoch that the operator could go back to.
 
 mod duplicates;
+mod handed_out;
 mod lost;
 mod questions;
 

@@ -1,6 +1,7 @@
 //! What commands ask of the history, and note in it.
 
 use anyhow::{Result, bail};
+use quiet_mesh_core::chain::Start;
 use quiet_mesh_core::{Role, StationId};
 
 use super::{History, Note, Record};
@@ -57,20 +58,10 @@ impl OperatorFolder {
         Ok(History::around(self)?.role_until(&self.roster, id))
     }
 
-    /// Records that a station has been given this epoch.
-    pub fn note_handed_out(&self) -> Result<()> {
-        let mut history = History::around(self)?;
-        match history.notes.insert(Note::HandedOut(self.roster.rank())) {
-            true => history.save(self, u32::MAX),
-            false => Ok(()),
-        }
-    }
-
-    /// Whether that is on record for `epoch`. A folder that was first moved away leaves no such note.
-    pub fn was_handed_out(&self, epoch: &Roster) -> Result<bool> {
-        Ok(History::around(self)?
-            .notes
-            .contains(&Note::HandedOut(epoch.rank())))
+    /// When the latest epoch with that `number` starts.
+    pub fn start_of(&self, number: u32) -> Result<Option<Start>> {
+        let history = History::around(self)?;
+        Ok((history.rosters().rfind(|it| it.epoch == number)).map(Roster::start))
     }
 
     /// Records that the hardware which had `id` `before` that epoch is stolen, though it is shut out already.
