@@ -34,7 +34,7 @@ class Operator:
         self.breaches: list[str] = []
         self.former: list[Path] = []
         self.backups: dict[Path, bytes] = {}
-        self.seasons, self.delay, self.restored = 0, 3, -1
+        self.seasons, self.restored = 0, -1
         self.back_up()
 
     def epochs(self) -> list[Path]:
@@ -88,7 +88,7 @@ class Operator:
 
     def change(self, verb: str, what: object, but: int = -1) -> Json:
         args = ["fleet", verb, self.f.roster, what, "--json", "--via"]
-        self.maybe_kill([*args, self.via(but)], self.delay)
+        self.maybe_kill([*args, self.via(but)], 3)
         return json.loads(self.f.do(*args, self.via(but)))
 
     def provision(self, lead: int, *more: object, **keys: object) -> tuple[Path, int]:
@@ -152,11 +152,9 @@ class Operator:
         self.provision(rng.randint(7, 14), "--over-the-air", "--new-season", **self.keys())
         self.seasons += 1
         self.run(3)
-        self.delay = 0  # A later repeat meets waiting-season-blocks-a-repeated-theft.
         for _ in range(rng.randrange(3)):
             self.run(rng.randrange(4))
             rng.choice([self.steal, self.steal_relay])()
-        self.delay = 3
         self.until(json.loads((self.epochs()[-1] / "roster.json").read_text())["first_run"])
 
     def overtake(self) -> None:
