@@ -3,7 +3,7 @@
 A fleet begins on 0.10.0 or 0.11.0, and is upgraded while clients wait. Bare HTTP, and `submit`,
 Python and the gateway of either release, add to one rover under faults. Input k adds 3^k, so the
 sum shows how often each counts. Every bare receipt is asked after at each step, both as it was
-first given and as last marked. Exits 1 on a breach.
+first given and as last marked. A seed over 100 upgrades in mid-run. Exits 1 on a breach.
 """
 
 import random
@@ -73,6 +73,9 @@ def play(fleet: Fleet, _: bool) -> tuple[bool, str]:
                 clients[k] = Client(fleet, program, "submit", rover.link, *options)
             time.sleep(0.6)
             if k == upgrade_at:
+                if SEED > 100:
+                    rover.run += 1
+                    fleet.play(rover.run, rng.choice(fleet.blocks)[1])
                 camp.stop_gateway(rover.id)
                 fleet.stop(*fleet.stations)
                 fleet.kill_channel()
@@ -115,7 +118,7 @@ def play(fleet: Fleet, _: bool) -> tuple[bool, str]:
     rest = [
         f"{k} {kinds[k]} {said[-1]} x{(sums[-1] - 100) // 3**k % 3}"
         for k, said in words.items()
-        if said[-1] not in ("counted", "lost")
+        if not {"counted", "lost"} & set(said)
     ]
     breaches = check(words, kinds, sums)
     story = " ".join(f"{k}:{it}" for k, it in enumerate(faults))
