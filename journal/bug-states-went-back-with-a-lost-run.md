@@ -15,6 +15,8 @@ The members of such a run are the rows that it wrote, and they are still there. 
 
 **Cost.** In a fleet whose algorithms have states, that one run has no members. It had only the few that had not voted. The step is taken with memo fields at 0, which is all that a `Stateful` algorithm can enter in its own.
 
-**What is left.** If the lost motion came with no state, since none had reached the root in time, nothing has the state any more. The run is then passed over whole, and `follows` says so.
+**A motion with no state.** If no state had reached the root in time, the run was at first passed over whole, with its tallies. A relay now uses a state that came after the draft, or that the motion had no room for. And the census needs none: its state is the sitting coordinator, and a run with no members unseats that anyway. The test is `a_run_that_every_voter_has_lost_stands_though_its_motion_lacked_the_state`.
+
+**What is left.** If the state of `sites` or of a custom algorithm never reached a relay, nothing has it any more. The run is then passed over whole, and `follows` says so. Building on it with an older state would give out sites twice without a sign. Refusing to draft without the state would abort owed runs in plain use, whenever a small fleet's parcels go to a rover that has missed a run. Neither was built.
 
 **Test.** `a_run_that_every_voter_has_lost_keeps_its_states_however_often_that_happens`.

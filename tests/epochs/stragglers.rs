@@ -117,3 +117,28 @@ fn stations_whose_disks_are_full_follow_each_epoch_and_save_it_once_they_can() {
     assert_eq!(fleet.status(relay)["epoch"], 2);
     fleet.play_until(7..11, |run| fleet.result(0, run)["sum"] == 255 - 6);
 }
+
+#[test]
+fn a_wait_for_an_order_ends_once_its_sender_is_shut_out() {
+    let mut fleet = Fleet::unprovisioned_fence(&["census", "orders"]).with_seeded_keys();
+    fleet.start("virtual");
+    fleet.play_through(0);
+    fleet.stations.remove(&5);
+    let order = "order fleet/station-3 go --to 5 --key k";
+    let wait = &format!("{order} --wait --timeout 60");
+    fleet.run(order);
+    fleet.announce_seeded(4, 3);
+    std::thread::scope(|scope| {
+        let dir = fleet.dir();
+        scope.spawn(|| crate::common::assert_refused(dir, wait, "cannot join epoch 1"));
+        fleet.play(1..=3);
+    });
+    fleet.restart(3);
+    fleet.refuses(wait, "cannot join epoch 1");
+    // A later epoch may take the rover back.
+    assert!(
+        fleet
+            .run(order)
+            .contains("not known to have arrived; to ask again")
+    );
+}

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use super::{Needs, RunContext, filled_bits};
 use crate::{Algorithm, Field, FieldKind, Member, Run, StationId};
 
-pub(super) const CENSUS: &str = "census";
+pub(crate) const CENSUS: &str = "census";
 
 /// The census has these at the top of a result, so no algorithm may be named after one.
 pub(super) const RESULT_KEYS: [&str; 6] = [

@@ -9,7 +9,7 @@ pub type Slot = u64;
 /// A station that comes back learns the decisions that it missed of at least so many runs.
 pub const LEARNABLE_RUNS: Run = 32;
 
-/// How long a decision is passed on along a fence. Long ones may take many runs each to arrive.
+/// How long a decision is passed on. Long ones may take many runs each to arrive.
 pub const KEPT_RUNS: Run = if super::IS_SMALL { LEARNABLE_RUNS } else { 768 };
 
 /// A reading of the radio's clock: every slot before this one is over. From a run's deadline to

@@ -9,6 +9,8 @@ use crate::wire::bits::{BitReader, BitWriter, number_len};
 /// The width of each of a claim's counts of runs.
 const RUNS_BITS: u32 = 6;
 const MOST_RUNS: Run = (1 << RUNS_BITS) - 1;
+/// From this value on, [`Basis::owned`] counts back from the run under way.
+const OWNED_LATELY: Run = 48;
 const FLAG_BITS: u32 = 4;
 
 /// Part of every entry from a start, or from a change of salt, until the rover has committed a run that grants it.
@@ -31,7 +33,7 @@ pub(crate) struct Basis {
     /// It owns the row as of that commit, and only changes its salt. A folder's first start, before the
     /// fleet's first run, owns term 0.
     pub is_owner: bool,
-    /// For so many runs after that commit, the log has the entries of the row's owner.
+    /// [Says](owned) for how long after that commit the log has the entries of the row's owner.
     pub owned: u8,
     /// For so many runs before this one, it has claims with this salt.
     pub claimed: u8,
@@ -48,6 +50,18 @@ pub(crate) struct EarlierClaims {
 /// As many of `runs` as a claim can name.
 pub(crate) fn named(runs: Run) -> u8 {
     runs.min(MOST_RUNS) as u8
+}
+
+/// What a claim in `run` says of an owner that has entered the runs before `end`. After a long outage,
+/// that is nearer to the run than to its `commits`.
+pub(crate) fn owned(commits: Run, end: Run, run: Run) -> u8 {
+    match (
+        end.saturating_sub(commits),
+        OWNED_LATELY + run.saturating_sub(end),
+    ) {
+        (OWNED_LATELY.., lately @ ..=MOST_RUNS) => named(lately),
+        (runs, _) => named(runs.min(OWNED_LATELY - 1)),
+    }
 }
 
 /// The salt that a start goes on with once its row may have more than receipts say: after a gap, or a resend.
@@ -73,7 +87,12 @@ impl Claim {
         let is_owners = row.term <= commits;
         let is_earlier =
             |it: EarlierClaims| row.salt.is_of(it.salt) && written + Run::from(it.age) <= run + 1;
-        written <= commits + Run::from(basis.owned) * Run::from(is_owners)
+        let owned_until = match Run::from(basis.owned) {
+            runs @ ..OWNED_LATELY => commits + runs,
+            lately => run.saturating_sub(lately - OWNED_LATELY),
+        };
+        written <= commits
+            || is_owners && written <= owned_until
             || self.has_written(run, row)
             || basis.earlier.is_some_and(is_earlier)
     }

@@ -6,8 +6,9 @@ use core::hash::{Hash, Hasher};
 
 use super::claim::Salt;
 use super::entry::Standing;
-use super::sealed::{Enclosures, SealedEntry, SealedMotion, SealedState};
+use super::sealed::{Enclosures, SealedEntry, SealedMotion, SealedState, mark_of};
 use super::{Book, Bundle, Caveat, Edition, Entry, Motion, Papers, WhyNot};
+use crate::algorithms::CENSUS;
 use crate::basics::set::StationSet;
 use crate::{Fleet, Run, StationId};
 
@@ -123,8 +124,15 @@ impl Desk {
             !self.fleet.needs().states.is_empty(),
             enclosures.base_season,
         );
-        let (bytes, season, mut runs) = match enclosures.state.clone() {
-            Missing if has_states && enclosures.base.is_some() => return Missing,
+        let state = match &enclosures.state {
+            // It came too late for the motion, or that had no room for it.
+            Missing if self.whole.book.page() == enclosures.base => &self.whole.state,
+            state => state,
+        };
+        // The run that takes this up has no members, so the census has no coordinator to remember.
+        let needs_state = self.fleet.needs().states.iter().any(|it| it != CENSUS);
+        let (bytes, season, mut runs) = match state.clone() {
+            Missing if needs_state && enclosures.base.is_some() => return Missing,
             Missing => (Vec::new(), season, Vec::new()),
             Settled(bytes) => (bytes, season, Vec::new()),
             Unsettled {
@@ -172,7 +180,10 @@ impl Desk {
             base.book.admit(&self.sealed, run, &entries)?,
         );
 
-        let bundle = |alias| Some(bundles.iter().find(|it| it.0 == alias)?.1.to_vec());
+        let bundle = |alias| {
+            let [row, bundle] = [rows, bundles].map(|all| all.iter().find(|it| it.0 == alias));
+            Some(bundle?.1.strip_suffix(&mark_of(row?.1))?.to_vec())
+        };
         let is_member = |alias| motion.book.row(alias).name.run == Some(run);
         let bids = read.iter().map(|&(alias, it)| (alias, it.bid));
         let bids = bids.filter(|it| it.1 != 0 && is_member(it.0) && bundle(it.0).is_some());

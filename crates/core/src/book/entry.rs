@@ -7,12 +7,14 @@ use crate::fleet::lengths::room::{COMMIT_LAG_BITS, entry_room};
 use crate::wire::bits::{BitReader, BitWriter, number_len};
 use crate::{Field, FieldKind, Fleet, Run};
 
-/// The top bit of the commit's lag says that the book is not [current](Edition::is_current).
+/// The top bit of a short commit's lag says that the book is not [current](Edition::is_current).
 const OUTDATED: u32 = 1 << (COMMIT_LAG_BITS - 1);
 
-/// A rover whose last commit is so many runs behind its book names none. The lags above this one
-/// stand for the [`CAVEATS`].
+/// As a commit's lag, this names no commit. The lags just above it stand for the [`CAVEATS`], so a true
+/// lag of this or more goes on beyond them.
 const LONG_AGO: u32 = OUTDATED - 1 - CAVEATS.len() as u32;
+const RESERVED_LAGS: u32 = OUTDATED - LONG_AGO;
+const LONGEST_LAG: u32 = u32::MAX / 2 - RESERVED_LAGS;
 
 const CAVEATS: [Caveat; 3] = [Caveat::Behind(0), Caveat::Copied, Caveat::Cramped];
 
@@ -50,20 +52,47 @@ impl Entry {
             Some(caveat) => {
                 LONG_AGO + 1 + CAVEATS.iter().position(|&it| it == caveat).unwrap_or(0) as u32
             }
-            None => (books.saturating_sub(count(self.committed))).min(LONG_AGO.into()) as u32,
+            None => match books.saturating_sub(count(self.committed)) as u32 {
+                lag @ ..LONG_AGO => lag,
+                lag @ ..=LONGEST_LAG if self.committed.is_some() => lag + RESERVED_LAGS,
+                _ => LONG_AGO,
+            },
         };
         let is_outdated = self.book.is_some_and(|it| !it.is_current);
         let mark = OUTDATED * u32::from(is_outdated);
-        [(run - books) as u32, mark | commit_lag]
+        let (high, low) = (commit_lag / OUTDATED, commit_lag % OUTDATED);
+        [(run - books) as u32, high << COMMIT_LAG_BITS | mark | low]
+    }
+
+    /// The numbers that its lags are written as, with their widths. A long one follows [`LONG_AGO`].
+    fn lag_numbers(&self, run: Run) -> impl Iterator<Item = (u32, u32)> + use<> {
+        let [book, commit] = self.lags(run);
+        let (short, long) = match commit >> COMMIT_LAG_BITS {
+            0 => (commit, (commit % OUTDATED == LONG_AGO).then_some(0)),
+            _ => (LONG_AGO, Some(commit)),
+        };
+        let long = long.map(|it| (it, u32::BITS));
+        [(book, u32::BITS), (short, COMMIT_LAG_BITS)]
+            .into_iter()
+            .chain(long)
+    }
+
+    /// Names no commit if its lag is a long one, and takes it beyond `room`. That costs a run at worst.
+    pub(super) fn shorten_lags(&mut self, fields: &[Field], run: Run, room: usize) {
+        if self.lags(run)[1] >> COMMIT_LAG_BITS > 0 && self.full_bits(fields, run) > room {
+            self.committed = None;
+        }
     }
 
     /// The entry of `run` that has these [lags](Self::lags), if there can be one.
     pub fn of_lags(run: Run, lags: [u32; 2], claim: Option<Claim>, values: Values) -> Option<Self> {
         let books = run.checked_sub(lags[0].into())?;
-        let (is_current, commit_lag) = (lags[1] & OUTDATED == 0, lags[1] & !OUTDATED);
+        let is_current = lags[1] & OUTDATED == 0;
+        let commit_lag = (lags[1] >> COMMIT_LAG_BITS) * OUTDATED + lags[1] % OUTDATED;
         let commits = match commit_lag {
-            LONG_AGO.. => 0,
-            lag => books.checked_sub(lag.into())?,
+            lag @ ..LONG_AGO => books.checked_sub(lag.into())?,
+            LONG_AGO..OUTDATED => 0,
+            lag => books.checked_sub((lag - RESERVED_LAGS).into())?,
         };
         Some(Entry {
             claim,
@@ -110,9 +139,7 @@ impl Entry {
 
     pub fn write(&self, fields: &[Field], run: Run, bits: &mut BitWriter<'_>) {
         let entry = self.fitted(fields, run);
-        let [book_lag, commit_lag] = entry.lags(run);
-        bits.put_number(book_lag.into(), u32::BITS);
-        bits.put_number(commit_lag.into(), COMMIT_LAG_BITS);
+        (entry.lag_numbers(run)).for_each(|(it, width)| bits.put_number(it.into(), width));
         bits.put(entry.claim.is_some().into(), 1);
         entry.claim.inspect(|it| it.write(bits));
         let values = fields.iter().zip(entry.values);
@@ -121,7 +148,10 @@ impl Entry {
     }
 
     pub fn read(fields: &[Field], run: Run, bits: &mut BitReader<'_>) -> Option<Self> {
-        let lags = [u32::BITS, COMMIT_LAG_BITS].map(|width| bits.take_number(width) as u32);
+        let mut lags = [u32::BITS, COMMIT_LAG_BITS].map(|width| bits.take_number(width) as u32);
+        if lags[1] % OUTDATED == LONG_AGO {
+            lags[1] = lags[1].max(bits.take_number(u32::BITS) as u32);
+        }
         let claim = bits.take_flag().then(|| Claim::read(bits));
         let mut values = Values::default();
         for (value, field) in values.iter_mut().zip(fields).filter(|_| has_values(claim)) {
@@ -157,6 +187,7 @@ impl Entry {
     }
 
     fn fitted(mut self, fields: &[Field], run: Run) -> Self {
+        self.shorten_lags(fields, run, entry_room(fields));
         if !self.fits(fields, run) {
             (self.caveat, self.committed) = (Some(Caveat::Cramped), None);
             self.values = Values::default();
@@ -169,7 +200,7 @@ impl Entry {
     }
 
     pub(super) fn full_bits(&self, fields: &[Field], run: Run) -> usize {
-        let lags = self.lags(run).into_iter().zip([u32::BITS, COMMIT_LAG_BITS]);
+        let lags = self.lag_numbers(run);
         let values = self.values.into_iter().zip(fields.iter().map(|it| it.bits));
         let numbers = lags.chain(values.filter(|_| has_values(self.claim)));
         let bits: u32 = numbers.map(|(it, bits)| number_len(it.into(), bits)).sum();
@@ -211,5 +242,34 @@ impl Standing {
 
     pub fn committed(self) -> Option<Run> {
         Run::from(self.commits).checked_sub(1)
+    }
+}
+
+#[test]
+fn an_entry_names_its_commit_however_far_that_is_behind_its_book() {
+    let run = 50_000_000;
+    let commits = (0..600)
+        .chain([70_000, run - 1])
+        .map(|lag| Some(run - 1 - lag));
+    for (committed, is_current) in commits
+        .chain([None])
+        .flat_map(|it| [(it, true), (it, false)])
+    {
+        let entry = Entry {
+            claim: None,
+            committed,
+            book: Some(Edition {
+                is_current,
+                run: run - 1,
+            }),
+            caveat: None,
+            values: Values::default(),
+        };
+        let mut bytes = [0; 8];
+        entry.write(&[], run, &mut BitWriter::new(&mut bytes));
+        assert_eq!(
+            Entry::read(&[], run, &mut BitReader::new(&bytes)),
+            Some(entry)
+        );
     }
 }

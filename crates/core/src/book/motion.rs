@@ -210,7 +210,7 @@ impl Motion {
             handovers,
         };
         let standings = Vec::from_iter(entries.iter().map(|(id, it)| (*id, Standing::of(it))));
-        orders::confirm(fleet, &mut book.dispatches, &standings);
+        orders::confirm(fleet, (&mut book, base.run()), &standings);
         let letters = letters(fleet, &book, papers);
         Motion {
             book,

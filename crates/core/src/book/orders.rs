@@ -18,6 +18,9 @@ const MAX_RECEIPTS: usize = 64;
 /// The sender of the dispatch that stands for all the receipts that had no room. It has the last one's run.
 pub(crate) const FORGOTTEN: StationId = StationId::MAX;
 
+/// For so many runs after a rover was last heard, it is taken to be asleep or passing out of reach.
+pub(crate) const AWAITED_RUNS: Run = 32;
+
 const HASH_BITS: u32 = 4;
 const SIZE_BITS: u32 = 4;
 const WAIT_SHIFT: u32 = HASH_BITS + SIZE_BITS;
@@ -82,7 +85,8 @@ impl From<Moment> for u64 {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Bundle {
     pub(super) letters: Vec<Letter>,
-    /// The run from which the first has waited. It travels in the bid alone.
+    /// The run from which the first has waited, or a later one if it only takes spare room. It travels in
+    /// the bid alone.
     #[serde(skip)]
     pub(super) since: Run,
 }
@@ -95,7 +99,7 @@ pub(crate) struct Dispatch {
     /// The letter's [content](Letter::content).
     pub content: [u8; 8],
     pub run: Run,
-    /// Once the next run has shown that it arrived: how many of its addressees did not say so.
+    /// Once a later run has shown that it arrived: how many of its addressees did not say so.
     pub unconfirmed: Option<u16>,
 }
 
@@ -148,13 +152,14 @@ impl Bundle {
     /// What the sender enters in `run`. From the top: the runs that the bundle has waited, a hash
     /// that breaks ties, and its size. It is never 0.
     pub fn bid(&self, fleet: &Fleet, run: Run) -> u32 {
-        let runs = run.saturating_sub(self.since) + 1;
+        let runs = (run + 1).saturating_sub(self.since);
         let steps = runs.saturating_sub(EXACT_WAIT).div_ceil(WAIT_STEP);
         let wait = (runs.min(EXACT_WAIT) + steps).min(LONGEST_WAIT) as u32;
         let lot = (hash(&(run, self)) >> (Digest::BITS - HASH_BITS)) as u32;
         let size: usize = self.letters.iter().map(Letter::size).sum();
         let parts = (PARTS * size).div_ceil(room(fleet)).clamp(1, PARTS);
-        (wait << HASH_BITS | lot) << SIZE_BITS | (parts - 1) as u32
+        let bid = wait << WAIT_SHIFT | (parts - 1) as u32;
+        with_lot(bid, (lot << SIZE_BITS) as u8)
     }
 
     /// Whether it may be the bundle behind `bid`, once it has travelled.
@@ -197,36 +202,71 @@ impl Bundle {
     }
 }
 
-/// The same `bid`, with other bits to break ties.
+/// The same `bid`, with other bits to break ties. They are not all 0, so no bid is.
 pub(super) fn with_lot(bid: u32, lot: u8) -> u32 {
     let mask = ((1 << HASH_BITS) - 1) << SIZE_BITS;
-    bid & !mask | u32::from(lot) & mask
+    bid & !mask | (u32::from(lot) & mask).max(1 << SIZE_BITS)
 }
 
-/// Keeps the dispatches that `entries` show to have arrived, until their senders have seen that. A
-/// sender offers any other again.
+impl Book {
+    /// The last run that rover `id` entered. One that only another epoch had may have no row.
+    pub fn last_heard(&self, fleet: &Fleet, id: StationId) -> Option<Run> {
+        let row = fleet.is_rover(id).then(|| self.row(id))?;
+        row.name.run.max(row.claimed)
+    }
+
+    /// Whether it holds or awaits a receipt for this `letter`, which is then not to be offered.
+    pub fn expects_receipt(&self, fleet: &Fleet, from: StationId, letter: &Letter) -> bool {
+        let mut own = self
+            .dispatches(from)
+            .filter(|it| it.content == letter.content());
+        own.any(|it| {
+            it.unconfirmed.is_some() || it.to.is_none_or(|to| self.awaits(fleet, to, it.run))
+        })
+    }
+
+    /// Whether rover `id` entered the recent `run`, and has yet to say that it committed that.
+    fn awaits(&self, fleet: &Fleet, id: StationId, run: Run) -> bool {
+        self.last_heard(fleet, id) == Some(run) && self.run() <= Some(run + AWAITED_RUNS)
+    }
+}
+
+/// Keeps the dispatches that `entries` show to have arrived, until their senders have seen that, and those
+/// whose addressees are awaited. A sender offers any other again.
 pub(super) fn confirm(
     fleet: &Fleet,
-    dispatches: &mut Vec<Dispatch>,
+    (book, follows): (&mut Book, Option<Run>),
     entries: &[(StationId, Standing)],
 ) {
-    let committed = |id| entries.iter().find(|it| it.0 == id)?.1.committed();
+    let standing = |id| Some(entries.iter().find(|it| it.0 == id)?.1);
+    let mut dispatches = core::mem::take(&mut book.dispatches);
     dispatches.retain_mut(|it| {
         if it.from == FORGOTTEN {
             return true;
         }
         let run = Some(it.run);
+        // The receipt was in the book of this run, at the latest.
+        let shown_by = follows.min(Some(it.run + 1 + it.to.map_or(0, |_| AWAITED_RUNS)));
+        // Only a later row shows the sender that a disk which it gets back is too old to know.
+        let has_seen = |sender: Standing| sender.is_owner && sender.committed() >= shown_by;
+        let is_known = it.unconfirmed.is_some() && standing(it.from).is_some_and(has_seen);
         it.unconfirmed = it.unconfirmed.or_else(|| match it.to {
-            Some(to) => (committed(to) == run).then_some(0),
+            Some(to) => (standing(to)?.committed() == run).then_some(0),
             None => {
-                let holders = entries.iter().filter(|it| it.1.committed() == run).count();
-                (holders >= fleet.quorum()).then(|| (fleet.rovers() - holders) as u16)
+                let holders = entries
+                    .iter()
+                    .filter(|it| it.1.committed() == run)
+                    .map(|it| it.0);
+                let count = holders.clone().count();
+                // Added rovers that have yet to come are no voters.
+                (count >= fleet.quorum() || book.heading()?.is_quorum(fleet.link(), holders))
+                    .then(|| (fleet.rovers() - count) as u16)
             }
         });
-        // Only a later row shows the sender that a disk which it gets back is too old to know.
-        let is_owner = |(id, entry): &(_, Standing)| *id == it.from && entry.is_owner;
-        let is_known = committed(it.from) > run && entries.iter().any(is_owner);
-        it.unconfirmed.is_some() && !is_known && fleet.is_rover(it.from)
+        let is_awaited = |to| standing(to).is_none() && book.awaits(fleet, to, it.run);
+        (it.unconfirmed.is_some() || it.to.is_some_and(is_awaited))
+            && !is_known
+            && fleet.is_rover(it.from)
     });
     if dispatches.len() > MAX_RECEIPTS {
         let has_twin = |at: usize| {
@@ -235,11 +275,18 @@ pub(super) fn confirm(
                 .any(|it| it.trip() == dispatches[at].trip())
         };
         let mut places = Vec::from_iter(0..dispatches.len());
-        places.sort_by_key(|&at| (dispatches[at].from != FORGOTTEN, !has_twin(at)));
+        places.sort_by_key(|&at| {
+            (
+                dispatches[at].from != FORGOTTEN,
+                dispatches[at].unconfirmed.is_some(),
+                !has_twin(at),
+            )
+        });
         // A sender that missed the carrying run cannot tell twins, so those leave the sign too.
         places.truncate(dispatches.len() + 1 - MAX_RECEIPTS);
-        forget(dispatches, |at, _| places.contains(&at));
+        forget(&mut dispatches, |at, _| places.contains(&at));
     }
+    book.dispatches = dispatches;
 }
 
 /// Drops the dispatches at the places that have no room, and leaves a sign of that.

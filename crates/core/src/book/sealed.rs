@@ -105,6 +105,7 @@ impl SealedEntry {
         if is_long(&self.entry) || matches!(self.entry.caveat, Some(Caveat::Behind(1..))) {
             (self.entry.claim.iter_mut()).for_each(|it| it.basis = None);
         }
+        self.entry.shorten_lags(&[], run, OPEN_BITS);
         written(sealed.class().sealed_lengths().longest_row, |bits| {
             self.entry.write(&[], run, bits);
             if has_values(self.entry.claim) {
@@ -149,6 +150,11 @@ impl SealedMotion {
             Some(Arc::new(SealedMotion { motion, enclosures }))
         })
     }
+}
+
+/// Follows a sealed bundle to the deputies, and ties it to its `row`. A copy of its sender has another.
+pub(super) fn mark_of(row: &[u8]) -> [u8; 4] {
+    (super::hash(&row) as u32).to_le_bytes()
 }
 
 pub(super) fn voters(fleet: &Fleet) -> impl Iterator<Item = StationId> {

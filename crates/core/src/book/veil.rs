@@ -10,7 +10,7 @@ use super::decision::PackedDecision;
 use super::entry::{Standing, bid_field, clear};
 use super::orders::{self, Dispatch};
 use super::rows::{Row, Rows, rovers};
-use super::sealed::{SealedEntry, SealedMotion, SealedState, voters, words};
+use super::sealed::{SealedEntry, SealedMotion, SealedState, mark_of, voters, words};
 use super::{Book, Bundle, Entry, Motion, count};
 use crate::algorithms::{Values, sealed_widths, term_field};
 use crate::crypto::rows::RowKey;
@@ -84,7 +84,9 @@ impl Veil {
             entry: Entry { values, ..*entry },
             bid: bundle.as_ref().map_or(0, |it| it.0),
         };
-        (row.to_bytes(&self.sealed, run), bundle)
+        let row = row.to_bytes(&self.sealed, run);
+        let bundle = bundle.map(|(bid, bytes)| (bid, [&bytes[..], &mark_of(&row)].concat()));
+        (row, bundle)
     }
 
     /// The whole book, for a fence that lacks it. Every holder makes the same bytes.
@@ -144,7 +146,7 @@ impl Veil {
         let state = |name| states.remove_entry(&name).unwrap_or((name, Vec::new()));
         (motion.book.states, motion.book.dispatches) = (names().map(state).collect(), dispatches);
         motion.owe_steps(unsettled);
-        orders::confirm(fleet, &mut motion.book.dispatches, standings);
+        orders::confirm(fleet, (&mut motion.book, motion.follows), standings);
         for bytes in &enclosed.bundles {
             let opened: Option<(Run, StationId, Bundle)> = self.open(Kind::Bundle, bytes);
             if let Some((_, from, bundle)) = opened.filter(|it| it.0 == run) {

@@ -9,10 +9,7 @@ use crate::account::Account;
 use crate::book::decision::PackedDecision;
 use crate::carrier::carrier_of;
 use crate::chain::Heading;
-use crate::{
-    Decision, Fleet, KEPT_RUNS, Keys, LEARNABLE_RUNS, Run, RunCount, StationId, Store, StoreError,
-    Time,
-};
+use crate::{Decision, Fleet, KEPT_RUNS, Keys, Run, RunCount, StationId, Store, StoreError, Time};
 
 /// The decisions that a station passes on to those who missed them.
 pub struct Recent {
@@ -30,12 +27,20 @@ fn packed((run, decision): (Run, Decision)) -> (Run, Option<PackedDecision>) {
 impl Recent {
     /// Adds those that are saved.
     pub fn read(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        // A rover that was off for long has no recent record from before its absence.
+        if let Some(run) = store.next_run(0)? {
+            self.note_record(run, store)?;
+        }
         for run in core::mem::take(&mut self.runs).into_iter().flatten() {
             (self.decisions).extend(Decision::known(run, store)?.map(|it| packed((run, it))));
-            if self.first.is_none()
-                && (self.decisions.last().is_some_and(|it| it.0 == run)
-                    || store.get(crate::Record::Outcome(run))?.is_some())
-            {
+            self.note_record(run, store)?;
+        }
+        Ok(())
+    }
+
+    fn note_record(&mut self, run: Run, store: &dyn Store) -> Result<(), StoreError> {
+        for record in [crate::Record::Outcome(run), crate::Record::Learned(run)] {
+            if self.first.is_none() && store.get(record)?.is_some() {
                 self.first = Some(run);
             }
         }
@@ -57,10 +62,9 @@ impl Node {
     /// away from its node.
     pub fn recent(&self) -> Recent {
         let latest = self.account.saved_at().and_then(Time::run);
-        let kept = self.fleet.fence().map_or(LEARNABLE_RUNS, |_| KEPT_RUNS);
         let (sure, likely) = (self.numbering(), self.skips.likely());
         let runs = latest.into_iter().flat_map(|run| {
-            let [first, first_likely] = [sure, &likely].map(|it| it.back(run, RunCount(kept)));
+            let [first, first_likely] = [sure, &likely].map(|it| it.back(run, RunCount(KEPT_RUNS)));
             (likely.stretches(first_likely..first)).chain(sure.stretches(first..run + 1))
         });
         Recent {

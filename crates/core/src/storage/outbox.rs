@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::book::orders::{Dispatch, FORGOTTEN, Letter};
+use crate::book::orders::{AWAITED_RUNS, Dispatch, FORGOTTEN, Letter};
 use crate::book::{Book, Bundle, count};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::storage::store::load;
@@ -35,8 +35,8 @@ pub struct Order {
 pub enum OrderFate {
     /// No run is known to have carried it. The station offers it to every run.
     Waiting,
-    /// It is in the result of this run, but is not known to have arrived. If the next run does not
-    /// show that, the station offers it again once its addressee is heard.
+    /// It is in the result of this run, but is not known to have arrived. Unless a later run
+    /// shows that, the station offers it again.
     Carried(Run),
     /// It came back with an old disk, or its receipt may have had no room. It may have arrived or been
     /// withdrawn, and is not offered again.
@@ -216,22 +216,14 @@ impl Outbox {
         run: Run,
         book: &Book,
     ) -> Option<Bundle> {
-        // One that only another epoch had may have no row.
-        let was_heard = |id| {
-            let row = fleet.is_rover(id).then(|| book.row(id));
-            row.is_some_and(|it| book.run() == it.name.run.max(it.claimed))
-        };
-        let due = self.open.iter().filter(|open| {
-            let (letter, mut dispatches) = (&open.letter, book.dispatches(from));
-            open.taken <= run
+        let due = self.open.iter().filter(|Open { letter, taken, .. }| {
+            *taken <= run
                 && !is_past(letter, run)
                 && latest.open.iter().any(|it| it.letter.id == letter.id)
-                && dispatches.all(|it| it.content != letter.content())
-                && (open.carried.is_none() || letter.to.is_none_or(was_heard))
+                && !book.expects_receipt(fleet, from, letter)
         });
-        // An order that a run has carried waits anew, or one to a deaf rover would block the rest.
-        let since = |it: &Open| it.carried.map_or(it.taken, |run| run + 1);
-        Bundle::fill(fleet, due.map(|it| (since(it), &it.letter)))
+        let waiting = due.filter_map(|it| Some((it.waits_since(fleet, run, book)?, &it.letter)));
+        Bundle::fill(fleet, waiting)
     }
 
     /// Takes what a committed run says of this station's orders.
@@ -268,11 +260,19 @@ impl Outbox {
 
     /// Gives up the orders whose receipts `run` was the last to bring. One that was carried, or may have
     /// been by a run up to `in_doubt`, waits for such a run to be `committed` here, which shows its receipt.
-    pub fn expire(&mut self, run: Run, committed: Option<Run>, in_doubt: Option<Run>) {
+    /// It also waits while the book `expects` one.
+    pub fn expire(
+        &mut self,
+        run: Run,
+        committed: Option<Run>,
+        in_doubt: Option<Run>,
+        expects: impl Fn(&Letter) -> bool,
+    ) {
         self.end(OrderFate::Expired, |it| {
             let may_have_arrived = it.carried.is_some() || Some(it.taken) <= in_doubt;
             is_past(&it.letter, run)
                 && (is_past(&it.letter, committed.unwrap_or(0)) || !may_have_arrived)
+                && !expects(&it.letter)
         });
     }
 
@@ -361,6 +361,21 @@ impl Outbox {
 }
 
 impl Open {
+    /// The run from which it has waited, if it is offered to `run`.
+    fn waits_since(&self, fleet: &Fleet, run: Run, book: &Book) -> Option<Run> {
+        // An order that a run has carried waits anew, or one to a deaf rover would block the rest.
+        let (Some(carried), Some(to)) = (self.carried, self.letter.to) else {
+            return Some(self.carried.map_or(self.taken, |it| it + 1));
+        };
+        let heard = book.last_heard(fleet, to)?;
+        if Some(heard) == book.run() {
+            return Some(carried + 1);
+        }
+        // Its addressee may be back for just one run, or too late for the next. So it takes any spare room.
+        let cannot_wait = heard >= self.taken || self.letter.last_run.is_some();
+        (cannot_wait && run <= heard + AWAITED_RUNS).then_some(run + 1)
+    }
+
     fn fate(&self) -> OrderFate {
         self.carried.map_or(OrderFate::Waiting, OrderFate::Carried)
     }

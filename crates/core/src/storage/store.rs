@@ -174,6 +174,12 @@ pub trait Store {
 pub struct MemoryStore(pub BTreeMap<Record, Vec<u8>>);
 
 impl Store for MemoryStore {
+    fn next_run(&self, from: Run) -> Result<Option<Run>, StoreError> {
+        let first = |kind: fn(Run) -> Record| self.0.range(kind(from)..=kind(Run::MAX)).next();
+        let records = [first(Record::Outcome), first(Record::Learned)];
+        Ok(records.into_iter().flatten().map(|it| it.0.key().1).min())
+    }
+
     fn get(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
         Ok(self.0.get(&record).cloned())
     }

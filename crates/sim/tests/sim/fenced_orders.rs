@@ -19,7 +19,7 @@ pub fn start(scenario: &mut Scenario) -> Sim {
 }
 
 /// Eight rovers in one place, so that they share every cell.
-fn camp() -> Sim {
+pub fn camp() -> Sim {
     let mut scenario = canyon(8, 1_000.0, 1);
     for id in 1..8 {
         scenario.stations[id].place = scenario.stations[0].place;
@@ -76,22 +76,6 @@ fn a_sender_that_stays_excluded_does_not_block_its_cell() {
         fate(&sim, 0, "b"),
         Some(OrderFate::Delivered { .. })
     ));
-}
-
-#[test]
-#[should_panic(expected = "Delivered")]
-fn known_issue_an_order_for_a_rover_that_misses_every_second_run_is_never_confirmed() {
-    for mut sim in [camp(), fleet(8, ALL)] {
-        sim.order(0, order("a", Some(7), 14)).unwrap();
-        for _ in 0..6 {
-            play_without(&mut sim, 7..8);
-            play(&mut sim);
-        }
-        assert!(matches!(
-            fate(&sim, 0, "a"),
-            Some(OrderFate::Delivered { .. })
-        ));
-    }
 }
 
 #[test]

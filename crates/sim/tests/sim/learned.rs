@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Algorithm, Census, Decision, Event, Field, LEARNABLE_RUNS, Member, MemoryStore, Run, Seal,
-    StationId, Time,
+    Algorithm, Census, Decision, Event, Field, KEPT_RUNS, LEARNABLE_RUNS, Member, MemoryStore, Run,
+    Seal, StationId, Time,
 };
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Disk, Probe, Sim, WriteFault, on_frames};
@@ -224,4 +224,41 @@ fn sealed_garbage_teaches_nothing_false_and_is_got_over() {
     assert!((0..4).all(|id| (0..3).all(|run| learned(&sim, id, run).is_none())));
     play_runs(&mut sim, 5);
     assert_learned(&sim, 0..4, 0..3);
+}
+
+#[test]
+fn with_no_fence_a_delivered_order_to_all_reaches_rovers_that_were_off_for_days() {
+    for sleeps in [false, true] {
+        let mut sim = fleet(12, "census orders");
+        play_runs(&mut sim, 1);
+        (0..4).for_each(|id| sim.crash(id));
+        sim.order(5, order("home", None, 16)).unwrap();
+        play_runs(&mut sim, 400);
+        assert_eq!(fate(&sim, 5, "home"), delivered(1, 4));
+        miss(&mut sim, 0..8, 40);
+        restart_all(&mut sim);
+        for _ in 0..LEARNABLE_RUNS {
+            play_runs(&mut sim, 1);
+            (0..4)
+                .filter(|_| sleeps)
+                .for_each(|id| sim.restart(id).unwrap());
+        }
+        assert_learned(&sim, 0..4, 1..401);
+    }
+}
+
+#[test]
+fn a_rover_that_was_off_for_longer_than_results_are_kept_seeks_them_all_though_it_starts_twice() {
+    let fenced = crate::fence::fleet(&crate::fence::canyon(4, 500.0, 4));
+    for mut sim in [fenced, fleet(4, "census")] {
+        play(&mut sim);
+        sim.crash(0);
+        (0..KEPT_RUNS + 8).for_each(|_| _ = sim.play_run(&mut ()));
+        for runs in [1, 160] {
+            sim.restart(0).unwrap();
+            (0..runs).for_each(|_| _ = sim.play_run(&mut ()));
+        }
+        let lacked = (200..KEPT_RUNS).filter(|&run| learned(&sim, 0, run).is_none());
+        assert_eq!(lacked.count(), 0);
+    }
 }

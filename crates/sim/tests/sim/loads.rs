@@ -350,10 +350,10 @@ fn restart_relays(sim: &mut Sim) {
     (12..rovers(sim).end).for_each(|id| sim.restart(id).unwrap());
 }
 
-fn begin_epoch(sim: &mut Sim, season: u32) {
+fn begin_epoch(sim: &mut Sim, algorithm: Arc<dyn Algorithm>, season: u32) {
     let old = sim.fleet().clone();
     let (class, roles, map) = (old.class().clone(), old.roles().to_vec(), old.fence());
-    let next = Fleet::fenced(class, 1, roles, bulk(0, 0), map.unwrap().clone());
+    let next = Fleet::fenced(class, 1, roles, algorithm, map.unwrap().clone());
     let next = next.unwrap();
     let mut link = next.link().clone();
     link.season = season;
@@ -376,7 +376,7 @@ fn results_of_any_length_are_learned_though_the_relays_restart_as_the_rover_retu
 #[test]
 fn missed_results_are_learned_through_an_epoch() {
     let mut sim = fleet_without_rover_0(12, bulk(0, 0), 40);
-    begin_epoch(&mut sim, 0);
+    begin_epoch(&mut sim, bulk(0, 0), 0);
     assert!(runs_to_learn(&mut sim, 0..40) <= 16);
 }
 
@@ -412,7 +412,7 @@ fn a_long_absence_is_made_up_though_every_station_restarts_meanwhile() {
 #[test]
 fn a_rover_that_aborts_a_season_s_first_run_knows_how_many_were_heard() {
     let mut sim = fleet_without_rover_0(1, bulk(0, 0), 2);
-    begin_epoch(&mut sim, 1);
+    begin_epoch(&mut sim, bulk(0, 0), 1);
     play_until(&mut sim, PhaseKind::Poll);
     sim.medium().set_cuts(&[vec![7]]);
     sim.play_run(&mut ());
@@ -460,4 +460,32 @@ fn a_rover_that_sleeps_between_runs_learns_a_result_from_before_runs_that_all_ab
         }
         assert!(has_learned(&sim, 0, 0) && has_learned(&sim, 0, 1));
     }
+}
+
+fn first_run_carries_orders(size: usize, length_m: f64, camp: usize) {
+    let mut scenario = canyon(size, length_m, camp);
+    for (sender, len) in (0..6).zip([20, 512].into_iter().cycle()) {
+        let algorithm = resolve(Catalog::default(), "census orders");
+        let (mut sim, rovers) = (fleet(&mut scenario, algorithm.clone()), scenario.rovers());
+        (0..2).for_each(|_| _ = sim.play_run(&mut ()));
+        begin_epoch(&mut sim, algorithm, 0);
+        sim.order(sender, order("go", None, len)).unwrap();
+        assert_eq!(members(&mut sim, &rovers), size);
+        let from = &decision(&sim, 0, 2).unwrap().result["orders"][0]["from"];
+        assert_eq!(from, sender, "an order is late among {size}");
+    }
+}
+
+#[test]
+fn an_epoch_s_first_run_carries_an_order_beside_the_book() {
+    first_run_carries_orders(6, 500.0, 6);
+    first_run_carries_orders(12, 1_000.0, 1);
+    first_run_carries_orders(40, 1_000.0, 40);
+    first_run_carries_orders(60, 3_000.0, 1);
+}
+
+#[test]
+#[should_panic(expected = "an order is late")]
+fn known_issue_so_it_does_a_long_one_from_one_of_five_camps() {
+    first_run_carries_orders(200, 7_500.0, 40);
 }

@@ -8,6 +8,7 @@ use quiet_mesh_scenario::{Scenario, Station};
 use quiet_mesh_sim::{Sim, player};
 
 use crate::fence::{canyon, counted, decision, fleet, play_until, relays};
+use crate::fleets;
 use crate::roots::{impair, served};
 
 /// All rovers stand within a kilometre of the fence's western end.
@@ -144,6 +145,26 @@ fn but_not_past_a_run_that_those_stores_may_have_held() {
             sim.play_run(&mut ());
             let stall = sim[0].node.status().last_run.unwrap().stall;
             assert_eq!(stall, Some(Stall::TooFewDisks), "after {failed}");
+        }
+    }
+}
+
+#[test]
+fn a_run_that_is_saved_and_aborted_after_a_long_outage_costs_the_next_no_member() {
+    let alone = Vec::from_iter((0..6).map(|id| vec![id]));
+    for restarts in [false, true] {
+        for mut sim in [fleet(&canyon(6, 500.0, 1)), fleets::fleet(6, "census")] {
+            fleets::play(&mut sim);
+            fleets::restart_all(&mut sim);
+            (0..2).for_each(|_| _ = fleets::play(&mut sim));
+            sim.medium().set_cuts(&alone);
+            (0..130).for_each(|_| _ = sim.play_run(&mut ()));
+            fleets::abort_after_the_motion(&mut sim);
+            if restarts {
+                fleets::restart_all(&mut sim);
+            }
+            let result = fleets::play(&mut sim);
+            assert_eq!([&result["follows"], &result["count"]], [133, 6]);
         }
     }
 }

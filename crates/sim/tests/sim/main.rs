@@ -19,6 +19,7 @@ mod lost_runs;
 mod medium;
 mod notices;
 mod orders;
+mod receipts;
 mod repeats;
 mod roots;
 mod rosters;

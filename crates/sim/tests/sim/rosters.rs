@@ -11,7 +11,7 @@ const STATIONS: StationId = 20;
 
 /// Epoch `epoch` of a clique, in which the first so many stations are `rovers`.
 fn clique(epoch: u32, rovers: StationId) -> Setup {
-    let algorithm = resolve(Catalog::default(), "census sites");
+    let algorithm = resolve(Catalog::default(), "census sites orders");
     let mut setup = setup(STATIONS.into(), algorithm.clone());
     let role = |id| [Role::Retired, Role::Rover][usize::from(id < rovers)];
     let (class, roles) = (setup.fleet.class().clone(), (0..STATIONS).map(role));
@@ -240,4 +240,14 @@ fn a_run_that_was_passed_over_is_never_learned() {
     assert_eq!(play_without(&mut sim, 0..1)["follows"], 0);
     play(&mut sim);
     assert!(learned_by_any(&sim, run).is_empty());
+}
+
+#[test]
+fn an_order_to_all_is_delivered_while_added_rovers_are_still_in_their_crates() {
+    let mut sim = committed_by_a_bare_quorum();
+    begin(&mut sim, false, 0);
+    (10..STATIONS).for_each(|id| sim.crash(id));
+    sim.order(0, order("a", None, 9)).unwrap();
+    (0..2).for_each(|_| _ = play(&mut sim));
+    assert_eq!(fate(&sim, 0, "a"), delivered(2, 10));
 }

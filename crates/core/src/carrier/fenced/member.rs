@@ -173,19 +173,23 @@ impl Member {
     /// How much it wants its cell's parcels, if its most urgent has this `label`.
     pub fn urgency(&self, label: Label, freight: &Freight) -> u8 {
         let has_waited = freight.has_waited(label);
-        let most = (1 << self.timetable.load().entry_head()[1]) - 1;
+        let load = self.timetable.load();
+        // Of the rovers that would bring a book or an announcement, one with orders brings those too.
+        let order_bits = u32::from(load.bundle_len > 0);
+        let most = (1 << (load.entry_head()[1] - order_bits)) - 1;
+        let graded = |grade: u64| grade << order_bits | u64::from(self.bundle.is_some());
         let age = self.run.saturating_sub((label.key as u32).into());
         let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
         (match label.kind {
             Kind::Book if self.has_many_cells() => 1 + u64::from(age == 0),
             // The newest book is the same from any rover, so one that also has an announcement brings it.
             Kind::Book if age == 0 && freight.lacked().any(|it| it.kind == Kind::Announcement) => {
-                most
+                graded(most)
             }
-            Kind::Book => most - 1 - age.min(BOOK_GRADES - 1),
-            Kind::Announcement => most - BOOK_GRADES - u64::from(!has_waited),
+            Kind::Book => graded(most - 1 - age.min(BOOK_GRADES - 1)),
+            Kind::Announcement => graded(most - BOOK_GRADES - u64::from(!has_waited)),
             _ if self.leaves_parcels_for_state(label.kind, wait) => 0,
-            Kind::Orders => (3 + wait).min(most - BOOK_GRADES - 2),
+            Kind::Orders => (3 + wait).min(graded(most - BOOK_GRADES - 2)),
             // Nearly all who have anything else have the state too.
             Kind::Results => 2,
             Kind::State => 1,

@@ -78,6 +78,10 @@ impl Carrier for Gossiper {
         self.catch_up.keep(run, decision);
     }
 
+    fn seek_from(&mut self, run: Run) {
+        self.catch_up.first_run = Some(run);
+    }
+
     fn hold_numbering(&mut self, numbering: &crate::Numbering) {
         self.catch_up.numbering = numbering.clone();
     }

@@ -8,7 +8,7 @@ use core::hash::{Hash, Hasher};
 use super::follow::Sight;
 use super::{Log, Stamp, Stint, Writer};
 use crate::algorithms::{Values, shown};
-use crate::book::claim::{Basis, Claim, EarlierClaims, Salt, named, next_salt};
+use crate::book::claim::{self, Basis, Claim, EarlierClaims, Salt, named, next_salt};
 use crate::book::{Book, count};
 use crate::storage::store::Edit;
 use crate::wire::mix::mix;
@@ -215,7 +215,7 @@ impl Keeper {
             });
         let basis = Basis {
             is_owner: term.is_some(),
-            owned: named(owned.map_or(0, |it| (it.last + 1).saturating_sub(commits))),
+            owned: owned.map_or(0, |it| claim::owned(commits, it.last + 1, run)),
             claimed: named(own.map_or(0, |it| run - it.first)),
             earlier,
         };

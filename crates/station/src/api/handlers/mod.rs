@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quiet_mesh_client::{FenceReport, OrderStatus, Status};
+use quiet_mesh_client::{FenceReport, Status};
 use quiet_mesh_core::{Ack, Event, Run, StoreError};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
@@ -92,10 +92,7 @@ impl Handlers {
             Call::Dropped(query) => Ok(Response::json(&self.read(|it| it.dropped(query.from))?)),
             Call::Settle(settlement) => self.settle(settlement).await,
             Call::Order(order) => self.order(order).await,
-            Call::OrderFate(id, wait) => {
-                let report = self.order_unless(id, OrderStatus::is_open, wait).await?;
-                Ok(Response::json(&report))
-            }
+            Call::OrderFate(id, wait) => self.order_fate(id, wait).await,
             Call::Withdraw(id) => self.withdraw(id).await,
             Call::Events(from) => {
                 let now = || Cursor::now(&Records::of(&self.shared));

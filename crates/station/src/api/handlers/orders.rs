@@ -83,8 +83,30 @@ impl Handlers {
         }
     }
 
+    /// How an order stands as soon as it has ended, or after `wait`. A wait that no run can end is refused.
+    pub(super) async fn order_fate(&self, id: OrderId, wait: Duration) -> Answer {
+        let look = || {
+            let state = self.shared.lock();
+            let report = orders::report(&state.node, id);
+            let saved = state.last_run.filter(|&run| !state.node.is_saving(run));
+            match (&state.shut_out, saved) {
+                (Some(it), Some(run))
+                    if it.first_run <= run + 1 && report.status.is_open() && !wait.is_zero() =>
+                {
+                    Err(Cause::ShutOut.because(format!(
+                        "{it}. The order is not known to have arrived, and is offered again only if \
+                         an epoch takes this hardware back: withdraw it, and give it at another rover"
+                    )))
+                }
+                _ => Ok(report),
+            }
+        };
+        let report = self.watch(wait, look, |it| !it.status.is_open()).await?;
+        Ok(Response::json(&report))
+    }
+
     /// How an order stands as soon as that `is_old` no longer, or after `wait`.
-    pub(super) async fn order_unless(
+    async fn order_unless(
         &self,
         id: OrderId,
         is_old: fn(OrderStatus) -> bool,

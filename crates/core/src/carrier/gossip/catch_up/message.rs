@@ -2,16 +2,19 @@
 
 use serde::Serialize;
 
-use crate::LEARNABLE_RUNS;
+use crate::KEPT_RUNS;
 use crate::book::Digest;
 use crate::wire::bits::{BitReader, BitWriter, width_of};
 use crate::wire::blob::{MAX_PIECES, Share};
 use crate::{MAX_STATIONS, Run, StationId};
 
 const KIND_BITS: u32 = 2;
-const AGE_BITS: u32 = LEARNABLE_RUNS.ilog2();
+const AGE_BITS: u32 = width_of(KEPT_RUNS - 1);
 const TAG_BITS: u32 = width_of(MAX_STATIONS as u64);
 const INDEX_BITS: u32 = MAX_PIECES.ilog2();
+
+/// How many runs in a row one ask is about.
+pub(super) const ASKED_RUNS: u32 = u32::BITS - AGE_BITS;
 
 /// Names a blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -28,8 +31,8 @@ pub(crate) enum Topic {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Ask {
     Nothing,
-    /// One bit for each run, from the one before the run under way back.
-    Decisions(u32),
+    /// One bit for each run, from that of this age back. The one before the run under way has age 0.
+    Decisions(usize, u32),
     /// The rest of a blob, of which it has this [progress](crate::wire::blob::Blob::progress).
     Rest(Topic, usize),
 }
@@ -83,9 +86,10 @@ impl Message {
     pub fn write(&self, bits: &mut BitWriter<'_>) {
         match self.ask {
             Ask::Nothing => bits.put(0, KIND_BITS),
-            Ask::Decisions(ages) => {
+            Ask::Decisions(age, runs) => {
                 bits.put(1, KIND_BITS);
-                bits.put(ages.into(), LEARNABLE_RUNS as u32);
+                bits.put(age as u64, AGE_BITS);
+                bits.put(runs.into(), ASKED_RUNS);
             }
             Ask::Rest(topic, progress) => {
                 bits.put(2, KIND_BITS);
@@ -106,7 +110,7 @@ impl Message {
     pub(super) fn read(bits: &mut BitReader<'_>, run: Run, piece_len: usize) -> Option<Self> {
         let ask = match bits.take(KIND_BITS) {
             0 => Ask::Nothing,
-            1 => Ask::Decisions(bits.take(LEARNABLE_RUNS as u32) as u32),
+            1 => Ask::Decisions(bits.take(AGE_BITS) as usize, bits.take(ASKED_RUNS) as u32),
             2 => Ask::Rest(Topic::read(bits, run)?, bits.take(INDEX_BITS) as usize),
             _ => return None,
         };
@@ -143,7 +147,11 @@ mod tests {
     #[test]
     fn golden_messages() {
         let cases = [
-            ("decision", Ask::Decisions(0x8000_1234), Topic::Decision(8)),
+            (
+                "decision",
+                Ask::Decisions(700, 0x20_1234),
+                Topic::Decision(8),
+            ),
             ("motion", Ask::Nothing, Topic::Motion(0x1234)),
             (
                 "orders",
@@ -167,7 +175,10 @@ mod tests {
     #[test]
     fn the_longest_message_fits_the_frames_of_any_roster() {
         let topic = Topic::Orders(9_999);
-        let asks = [Ask::Decisions(u32::MAX), Ask::Rest(topic, MAX_PIECES - 1)];
+        let asks = [
+            Ask::Decisions(KEPT_RUNS as usize - 1, u32::MAX >> AGE_BITS),
+            Ask::Rest(topic, MAX_PIECES - 1),
+        ];
         let rosters = [1, 40, 800, MAX_STATIONS].into_iter();
         for (stations, ask) in rosters.flat_map(|stations| asks.map(|ask| (stations, ask))) {
             let frame_len = Timing::of(&Class::new(stations, 10, 5, 40)).frame_len;

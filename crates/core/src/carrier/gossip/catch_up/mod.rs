@@ -5,7 +5,7 @@
 
 mod message;
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
@@ -13,17 +13,22 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::message::Topic;
-use self::message::{Ask, Message};
+use self::message::{ASKED_RUNS, Ask, Message};
 use crate::book::decision::PackedDecision;
 use crate::carrier::gossip::frames::CallSign;
 use crate::carrier::gossip::urgency::Urgency;
 use crate::fleet::lengths::gossip::piece_len;
+use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
 use crate::wire::bits::BitReader;
 use crate::wire::blob::{Blob, GENERATION, Share};
-use crate::{Decision, Fleet, LEARNABLE_RUNS, Numbering, Run, Slot};
+use crate::{Decision, Fleet, KEPT_RUNS, LEARNABLE_RUNS, Numbering, Run, Slot};
 
 /// The most neighbours that a station answers at a time.
 const MAX_ASKERS: usize = 8;
+
+/// A decision that is older than [`LEARNABLE_RUNS`] is given up once the station has committed so many runs
+/// that brought no part of any. Its run has aborted everywhere.
+const PATIENCE_RUNS: u8 = 24;
 
 #[derive(Clone)]
 struct Asker {
@@ -45,8 +50,15 @@ pub(crate) struct CatchUp {
     /// otherwise can pass none for another.
     recent: Vec<Run>,
     blobs: BTreeMap<Topic, Blob>,
-    /// The recent decisions that are not whole, as in [`Ask::Decisions`].
-    lacking: u32,
+    /// The first run that it seeks. A new or wiped station begins with those that it is owed at its start.
+    pub first_run: Option<Run>,
+    /// The decisions that it did not have as this run began, each with the runs that sought it in vain.
+    sought: BTreeMap<Run, u8>,
+    /// The ages of those that it asks for, in ascending order.
+    lacking: Vec<usize>,
+    /// Whether this run has brought part of one, and how many whole ones.
+    is_learning: bool,
+    learned_in_run: usize,
     /// What the run under way needs and is not whole.
     needed: Vec<Topic>,
     /// How many such blobs have arrived.
@@ -55,8 +67,8 @@ pub(crate) struct CatchUp {
     news: Option<(Topic, usize, Slot)>,
     askers: Vec<Asker>,
     learned: Vec<(Run, Decision)>,
-    /// The recent runs whose decision the station has committed or learned.
-    known: BTreeSet<Run>,
+    /// The recent decisions that the station has committed or learned. None is too long to pass on.
+    known: BTreeMap<Run, Option<PackedDecision>>,
 }
 
 /// What the run under way needs, and how much of each such blob has arrived.
@@ -79,28 +91,62 @@ impl CatchUp {
     }
 
     pub fn start_run(&mut self, run: Run) {
-        let most = LEARNABLE_RUNS as usize;
+        let most = KEPT_RUNS as usize;
         self.recent = self.numbering.runs(0..run).rev().take(most).collect();
-        while self.known.range(..run).count() > most {
+        while self.known.len() - self.known.range(run..).count() > most {
             self.known.pop_first();
         }
-        let is_kept = |run| self.recent.contains(&run) || self.known.contains(&run);
-        (self.blobs).retain(|topic, _| matches!(*topic, Topic::Decision(it) if is_kept(it)));
-        let lacking = (0..)
-            .zip(&self.recent)
-            .filter(|it| !self.known.contains(it.1));
-        self.lacking = lacking.fold(0, |ages, (age, _)| ages | 1 << age);
+        self.seek();
+        let is_sought = |run| self.sought.contains_key(&run);
+        (self.blobs).retain(|topic, _| matches!(*topic, Topic::Decision(it) if is_sought(it)));
+        (self.is_learning, self.learned_in_run) = (false, 0);
         (self.run, self.news) = (run, None);
         self.needed.clear();
         self.askers.clear();
     }
 
+    fn seek(&mut self) {
+        let owed = LEARNABLE_RUNS as usize;
+        let first_owed = self.recent.get(owed - 1).copied().unwrap_or(0);
+        let first = self.first_run.map_or(first_owed, |it| it.min(first_owed));
+        let was_in_vain = self.known.contains_key(&self.run) && !self.is_learning;
+        let before = core::mem::take(&mut self.sought);
+        (self.first_run, self.lacking) = (Some(first), Vec::new());
+        for (age, &run) in self.recent.iter().enumerate() {
+            if run >= first && !self.known.contains_key(&run) {
+                let in_vain =
+                    (before.get(&run)).map_or(0, |it| it.saturating_add(was_in_vain.into()));
+                self.sought.insert(run, in_vain);
+                (self.lacking).extend((age < owed || in_vain < PATIENCE_RUNS).then_some(age));
+            }
+        }
+    }
+
     /// Holds a decision that the station has committed.
     pub fn keep(&mut self, run: Run, decision: Option<PackedDecision>) {
-        self.known.insert(run);
-        if let Some(packed) = decision {
-            self.hold(Topic::Decision(run), &packed);
+        self.known.insert(run, decision);
+    }
+
+    /// Makes blobs of the decisions that a neighbour asks for. They take too much memory to keep.
+    fn prepare_answers(&mut self, ask: Ask) {
+        let runs = match ask {
+            Ask::Decisions(age, runs) => self.asked_runs(age, runs).collect(),
+            Ask::Rest(Topic::Decision(run), _) => vec![run],
+            _ => Vec::new(),
+        };
+        for run in runs {
+            if let Some(Some(packed)) = self.known.get(&run)
+                && !self.has(Topic::Decision(run))
+            {
+                self.hold(Topic::Decision(run), &packed.clone());
+            }
         }
+    }
+
+    /// Those of an [`Ask::Decisions`].
+    fn asked_runs(&self, age: usize, runs: u32) -> impl Iterator<Item = Run> + Clone {
+        let bits = (0..ASKED_RUNS as usize).filter(move |bit| runs >> bit & 1 == 1);
+        bits.filter_map(move |bit| self.recent.get(age + bit).copied())
     }
 
     /// The decisions learned since the last call.
@@ -140,7 +186,7 @@ impl CatchUp {
     pub fn urgency(&self, slot: Slot) -> Option<Urgency> {
         let is_news = self.offer(slot, true, 0).is_some();
         let urgency = Urgency::of(is_news, !self.needed.is_empty());
-        let has_talk = || self.lacking != 0 || self.offer(slot, false, 0).is_some();
+        let has_talk = || !self.lacking.is_empty() || self.offer(slot, false, 0).is_some();
         (urgency < Urgency::Idle || has_talk()).then_some(urgency)
     }
 
@@ -167,6 +213,7 @@ impl CatchUp {
         self.askers
             .retain(|it| it.sign != sender && it.until > slot);
         if ask != Ask::Nothing {
+            self.prepare_answers(ask);
             if self.askers.len() == MAX_ASKERS {
                 self.askers.remove(0);
             }
@@ -182,17 +229,16 @@ impl CatchUp {
     }
 
     fn age(&self, run: Run) -> Option<usize> {
-        self.recent.iter().position(|&it| it == run)
+        self.recent.binary_search_by(|it| run.cmp(it)).ok()
     }
 
-    /// Its bit in [`Ask::Decisions`], if it has one.
-    fn bit(&self, run: Run) -> u32 {
-        self.age(run).map_or(0, |age| 1 << age)
+    fn place_in_lacking(&self, run: Run) -> Option<usize> {
+        self.lacking.binary_search(&self.age(run)?).ok()
     }
 
     fn lacks(&self, topic: Topic) -> bool {
         match topic {
-            Topic::Decision(run) => self.lacking & self.bit(run) != 0,
+            Topic::Decision(run) => self.place_in_lacking(run).is_some(),
             _ => self.needed.contains(&topic),
         }
     }
@@ -200,8 +246,10 @@ impl CatchUp {
     fn take(&mut self, topic: Topic, share: Share, slot: Slot) {
         let (label, generation) = (self.label(topic), share.generation);
         let blob = self.blobs.entry(topic).or_default();
-        if blob.add(share) && !matches!(topic, Topic::Decision(_)) {
-            self.news = Some((topic, generation, slot + self.patience / 2));
+        match (blob.add(share), topic) {
+            (false, _) => {}
+            (true, Topic::Decision(_)) => self.is_learning = true,
+            (true, _) => self.news = Some((topic, generation, slot + self.patience / 2)),
         }
         if !blob.is_whole() {
             return;
@@ -209,12 +257,17 @@ impl CatchUp {
         match topic {
             Topic::Decision(run) => {
                 let packed = blob.unpack::<PackedDecision>(&label);
-                let Some(decision) = packed.and_then(|it| it.unpack(self.stations)) else {
+                let Some(decision) = packed.clone().and_then(|it| it.unpack(self.stations)) else {
                     return blob.reject();
                 };
-                self.lacking &= !self.bit(run);
-                self.known.insert(run);
+                self.lacking.retain(|&age| self.recent[age] != run);
+                self.known.insert(run, packed);
                 self.learned.push((run, decision));
+                self.learned_in_run += 1;
+                // No more could wait for the run's write.
+                if self.learned_in_run == MAX_UNSAVED_OUTCOMES / 2 {
+                    self.lacking.clear();
+                }
             }
             _ if blob.unpack::<()>(&label).is_none() => blob.reject(),
             _ => {
@@ -231,9 +284,17 @@ impl CatchUp {
             .or_else(|| pick(begun, draw >> 1).filter(|_| draw & 1 == 1));
         match topic {
             Some(topic) => Ask::Rest(topic, self.blobs.get(&topic).map_or(0, Blob::progress)),
-            None if self.lacking != 0 => Ask::Decisions(self.lacking),
-            None => Ask::Nothing,
+            None if self.lacking.is_empty() => Ask::Nothing,
+            None => self.ask_for_decisions(draw >> u32::BITS),
         }
+    }
+
+    /// Half of the asks begin with the latest. The rest begin anywhere, since that may have aborted.
+    fn ask_for_decisions(&self, draw: u64) -> Ask {
+        let ages = &self.lacking[(draw % 2 * (draw / 2)) as usize % self.lacking.len()..];
+        let bits = ages.iter().map(|age| age - ages[0]);
+        let bits = bits.take_while(|&bit| bit < ASKED_RUNS as usize);
+        Ask::Decisions(ages[0], bits.map(|bit| 1 << bit).sum())
     }
 
     /// A generation of a blob that some neighbour lacks: for the run under way if `is_urgent`, or else
@@ -246,9 +307,8 @@ impl CatchUp {
         };
         let askers = self.askers.iter().filter(|it| it.until > slot);
         let answers = askers.filter_map(|asker| match asker.ask {
-            Ask::Decisions(ages) if !is_urgent => {
-                let ages = (0..LEARNABLE_RUNS).filter(|age| ages >> age & 1 == 1);
-                let runs = ages.filter_map(|age| self.recent.get(age as usize).copied());
+            Ask::Decisions(age, runs) if !is_urgent => {
+                let runs = self.asked_runs(age, runs);
                 let held = runs.map(Topic::Decision).filter(|&it| is_ahead(it, 0));
                 Some((pick(held, which >> 32)?, 0))
             }

@@ -1,0 +1,81 @@
+//! Orders for rovers that come and go.
+
+use quiet_mesh_core::{Order, OrderFate, Run};
+use quiet_mesh_sim::Sim;
+
+use crate::fenced_orders::camp;
+use crate::fleets::*;
+
+fn send(sim: &mut Sim, runs: Option<Run>) -> Run {
+    let first = sim.time().next_run();
+    let sent = Order {
+        last_run: runs.map(|it| first + it - 1),
+        ..order("a", Some(7), 14)
+    };
+    sim.order(0, sent).unwrap();
+    first
+}
+
+fn stay_away(sim: &mut Sim, runs: Run) {
+    (0..runs).for_each(|_| _ = play_without(sim, 7..8));
+}
+
+#[test]
+fn an_order_reaches_a_rover_that_is_there_for_one_run_at_a_time() {
+    for (away, has_last_run) in [(1, false), (5, false), (1, true), (5, true)] {
+        for mut sim in [camp(), fleet(8, ALL)] {
+            play(&mut sim);
+            send(&mut sim, has_last_run.then_some(away + 1));
+            for _ in 0..3 {
+                assert_ne!(fate(&sim, 0, "a"), Some(OrderFate::Expired));
+                stay_away(&mut sim, away);
+                play(&mut sim);
+            }
+            let told = fate(&sim, 0, "a");
+            assert!(
+                matches!(told, Some(OrderFate::Delivered { .. })),
+                "{told:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_late_receipt_waits_for_a_sender_that_is_away_in_turn() {
+    for mut sim in [camp(), fleet(8, ALL)] {
+        let run = send(&mut sim, Some(1));
+        play(&mut sim);
+        stay_away(&mut sim, 4);
+        assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Carried(run)));
+        (0..3).for_each(|_| _ = play_without(&mut sim, 0..1));
+        play(&mut sim);
+        assert_eq!(fate(&sim, 0, "a"), delivered(run, 0));
+    }
+}
+
+#[test]
+fn an_order_whose_addressee_dies_in_its_run_ends_all_the_same() {
+    let mut sim = fleet(8, ALL);
+    send(&mut sim, Some(1));
+    play(&mut sim);
+    stay_away(&mut sim, 33);
+    assert_eq!(fate(&sim, 0, "a"), Some(OrderFate::Expired));
+}
+
+#[test]
+fn an_order_that_is_repeated_for_an_absent_rover_takes_no_room_from_another() {
+    for mut sim in [camp(), fleet(8, ALL)] {
+        play(&mut sim);
+        let long = Order {
+            last_run: Some(99),
+            ..order("long", Some(7), 512)
+        };
+        sim.order(0, long).unwrap();
+        stay_away(&mut sim, 2);
+        for nth in 0..12 {
+            let sent = order(&nth.to_string(), Some(6), 512);
+            sim.order(nth % 3, sent.clone()).unwrap();
+            assert_eq!(play_without(&mut sim, 7..8)["orders"][0]["text"], sent.text);
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# Rovers that were still switched off kept an order to all from being delivered
+
+**Found by** an independent test of the core and the clients.
+
+**How it showed.** Five rovers were added to six and left off. Every run committed and all six had the order, but it was carried in every second run and ended `expired`.
+
+**Cause.** The receipts were held to a quorum of the roster, while the runs rightly needed only one of the old voters.
+
+**Fix.** Holders that could commit the run are enough too. `unconfirmed` still counts the whole roster.
+
+**Test.** `an_order_to_all_is_delivered_while_added_rovers_are_still_in_their_crates`.
+
+**Cost.** Rovers must agree on receipts, so it is a change of the frames.
