@@ -70,7 +70,15 @@ def may_refuse(record: Record, refusal: Line) -> bool:
         return sum(it["kind"] in SHUTS_OUT and it["first_run"] >= since for it in earlier) > 1
     is_waiting = any(it["kind"] in BY_PROVISION and at < it["first_run"] for it in earlier)
     must_wait = is_waiting and refusal["kind"] in ("add", "replace", "move")
-    return must_wait or was_hindered(record, refusal["via"], at // 1 - 1, at)
+    return is_cut_off(record, refusal["via"], at) if "silent" in errors else must_wait
+
+
+def is_cut_off(record: Record, via: str, at: float) -> bool:
+    """Whether it has had a fault since the last run began, or is on a side with no quorum."""
+    last = int(at) - 1
+    has_quorum = all(via in record.commits.get(it, ()) for it in (last, last + 1))
+    is_apart = not has_quorum and record.faults_of("fleet", None, last, at)
+    return bool(is_apart or record.faults_of("station", id_of(via), last, at))
 
 
 def judge_last_state(record: Record, verdict: Verdict) -> None:

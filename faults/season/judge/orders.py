@@ -44,7 +44,10 @@ def is_true_of(record: Record, order: Line, answer: Line, carriers: list[int]) -
             return answer["at"] >= last_run and (has_lost_it or not has_receipt)
         case "refused":
             changes = (it for it in record.changes if it["kind"] in ("stolen", "retire"))
-            is_gone = any(it["station"] == order["to"] and it["t"] < answer["t"] for it in changes)
+            is_gone = any(
+                it["station"] == order["to"] and it["first_run"] <= answer["at"] + 1
+                for it in changes
+            )
             return (is_gone or answer["at"] >= last_run) and (has_lost_it or not carriers)
     return has_lost_it
 

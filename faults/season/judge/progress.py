@@ -44,11 +44,11 @@ def owed_in(record: Record, run: int) -> set[str]:
     if any(it["target"] == "fleet" for it in faults) or len(relays & unsound) > 1:
         return set()
     sound = {it for it in sound - unsound - relays if has_joined(record, it, run)}
-    quorum = 1
-    for it in record.of_type["status"]:
-        if run - 3 <= it["at"] <= run + 1 and it["machine"] in sound:
-            voters = it["last_commit"]["voters"] if it["last_commit"] else it
-            quorum = max(quorum, it["quorum"], voters["quorum"])
+    statuses = record.of_type["status"]
+    commits = [it["last_commit"] for it in statuses if it["last_commit"] and it["at"] <= run]
+    voters = sorted(commits, key=lambda it: it["run"])[-1:]
+    quorums = [it["quorum"] for it in statuses if it["at"] == run and it["machine"] in sound]
+    quorum = max([1, *quorums, *(it["voters"]["quorum"] for it in voters)])
     recent = [it for it in record.commits if it < run][-3:]
     rosters = (set(record.roster(it).values()) for it in (*recent, run))
     return sound if all(len(it & sound) >= quorum for it in rosters) else set()
@@ -78,7 +78,7 @@ def may_lose_seat(record: Record, fault: Line, run: int) -> bool:
 def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
     """One that was away as an epoch began catches up from the notice of its next whole run."""
     starts = (at for it in record.changes for at in (it["first_run"], it["began"]))
-    if not any(fault["at"] < it < fault["until"] + 1 for it in starts):
+    if not any(fault["at"] < it <= fault["until"] for it in starts):
         return False
     later = range(math.ceil(fault["until"]), run)
     return not any(is_whole(record, fault.get("machine"), it) for it in later)
