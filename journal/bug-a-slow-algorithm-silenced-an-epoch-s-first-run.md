@@ -24,9 +24,18 @@ one change of epoch. Any one of them used up the gap in which the radio had to b
 | And the one at the guard slot | 0 of 20 |
 | And the one after the new epoch's first reading | 29 of 30, with two tasks for each core |
 
-**Fix.** On a fence and a real clock, the thread does not wait from an epoch's last run until the next one's first. It waits on being told the clock only if that is virtual. We did not trace the one silent play: a change of epoch has syncs, and the gap is 0.14 s.
+**Fix.** On a fence and a real clock, the thread does not wait from an epoch's last run until the next one's first. It waits on being told the clock only if that is virtual.
 
-**Test.** `an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns`. It first played until it heard the run. On the new fence 24 single plays of 24 were heard, at a load of 27 on 32 cores. It now plays once, with the clock
-held until the radios are open again, and asserts that the radio never waited for the algorithm.
+**Tests.** `radios_change_epoch_between_runs_and_never_wait_for_the_algorithm` counts the waits. `an_epoch_s_first_run_is_on_a_running_clock_s_air_while_the_algorithm_overruns` holds no clock.
+A busy machine can spoil any one play, so it asks for one of up to 20, where the bug spoiled 30 of 30.
 
 **Cost.** A real clock that is held at an epoch's end may say so a moment before a station shows that run's outcome.
+
+## The one play in 30
+
+We later played the change on a running clock, and timed when the parked rover entered the epoch and when the channel took it up. In 3 of 60 plays that rover missed the roll call, having entered after 231 to 246 ms, where the others took at most 12.
+That is the 200 ms for which a station paused after a refusal, before it tried its next epoch. We take it that quicker stations had changed the channel's epoch before this one read the deadline. A station that has just lost its seat now tries at once.
+No test holds that, since it would have to time the pause.
+
+In 137 more plays none entered so late, though the machine had up to seven tasks for each core. That load did silence 11 of 72 first runs with a quick algorithm, and 9 of 65 with a slow one. Mostly the channel itself took longer than the gap to change over.
+So an overloaded stand-in can lose an epoch's first run if the period is full, whatever the algorithm does.

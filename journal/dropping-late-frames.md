@@ -65,3 +65,8 @@ Which frames are lost may still follow from how busy the machine is, and so from
 
 A load script with random faults, written for 0.7.0, failed on the real clock in three plays of three: "counts a rover that was down" 38 times, and `relays_down` once. On that clock it dates a restart at the latest time that it can have been, the next run's deadline, and then takes
 the station for down until then. In 0.7.0 a restarted rover sat that run out. The one log that we read has the rover attached 2 s before the run's deadline. With the earliest time for those two rules, all three records pass.
+
+## Whose late frames are heard
+
+The stations' tests wait for late frames, since on a busy machine a thread misses slots by luck. `no_late_frame_of_a_free_rover_is_heard` drops frames by design instead. With every frame of the free rovers dropped, no row of the taps changes.
+With a relay's dropped, rows do change, as they do on a lossy link. So a rover's load reaches the posts only by making a fixed station late. That takes a shared processor: the stand-in's, or a parked rover's own.

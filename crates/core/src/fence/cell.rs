@@ -92,6 +92,8 @@ pub struct Cell {
     roll: Vec<Index>,
     standby: Vec<Standby>,
     covers: Vec<Cover>,
+    /// The [`luck`] that their shares have in them.
+    luck: f64,
     /// For each of [`RAISES_DB`] that has been tried.
     threats: [OnceBox<Vec<Threat>>; RAISES_DB.len()],
     /// No speaker may go further from the listener than this.
@@ -182,12 +184,23 @@ impl Fence {
             roll,
             standby,
             covers,
+            luck,
             extent_m,
         }
     }
 }
 
 impl Cell {
+    /// The same for a listener that knows its ground to be even. Answers that are unlike then show only
+    /// unlike radios, whose covers are no more than their discs.
+    #[must_use]
+    pub fn on_even_ground(mut self) -> Cell {
+        let luck = core::mem::replace(&mut self.luck, 1.0);
+        self.covers.iter_mut().for_each(|it| it.share /= luck);
+        self.threats = Default::default();
+        self
+    }
+
     /// The stations that were asked to answer.
     pub fn roll(&self) -> &[Index] {
         &self.roll

@@ -22,12 +22,17 @@ const MISSES: u8 = 3;
 /// The most steps by which a station tells a listener that their path has changed.
 pub const MOST_CHANGE: i16 = 7;
 
+/// Fewer paths say too little about the ground.
+const FEWEST_PATHS: usize = 4;
+
 /// A station, in its fence.
 type Own<'a> = (&'a Fence, Index);
 
 /// What a path is compared with.
 #[derive(Clone, Copy)]
 enum Since {
+    /// The survey alone.
+    Surveyed,
     /// The soundings or the survey. Only they show an early move.
     Stated,
     /// The station's first measurement. Only that holds on rough ground that was not sounded.
@@ -257,10 +262,26 @@ impl Gauges {
         ([Since::Stated, Since::Laid].iter().find_map(told)).unwrap_or_default()
     }
 
+    /// Whether its paths to these `listeners` go by distance alone. Its own power changes them all alike,
+    /// and no other station's changes any.
+    pub fn finds_ground_even(&self, own: Own, listeners: &[Index]) -> bool {
+        let is_even = |listeners| {
+            let changes = self.changes_to(listeners, own, Since::Surveyed);
+            changes.len() >= FEWEST_PATHS && usual(&self.design, &changes).is_some()
+        };
+        // After a start none is fresh.
+        is_even(&self.fresh) || self.fresh.is_empty() && is_even(listeners)
+    }
+
     fn changes(&self, own: Own, since: Since) -> Vec<Change> {
+        self.changes_to(&self.fresh, own, since)
+    }
+
+    fn changes_to(&self, listeners: &[Index], own: Own, since: Since) -> Vec<Change> {
         let change = |&other: &Index| {
             let it = self.gauge(other)?;
             let was = match since {
+                Since::Surveyed => clear_of(own.0, own.0.offset(other, own.1).length()),
                 Since::Stated => stated_clear(own, other),
                 Since::Laid => it.laid?,
             };
@@ -272,7 +293,7 @@ impl Gauges {
                 most: it.reaching + it.rise.max(1) - 2 - was,
             })
         };
-        self.fresh.iter().filter_map(change).collect()
+        listeners.iter().filter_map(change).collect()
     }
 
     fn clear(&self, listener: Index) -> Option<Step> {
@@ -291,6 +312,10 @@ impl Gauges {
 
 /// The highest step that is clear of `listener` by the soundings, or else by the survey.
 fn stated_clear((fence, station): Own, listener: Index) -> i16 {
-    let clear = (fence.design.ladder()).short_of(fence.path_m(station, listener));
+    clear_of(fence, fence.path_m(station, listener))
+}
+
+fn clear_of(fence: &Fence, path_m: f64) -> i16 {
+    let clear = fence.design.ladder().short_of(path_m);
     clear.map_or(-1, |it| it.0.into())
 }

@@ -6,7 +6,7 @@ use super::Node;
 use crate::fence::{Gauges, Index};
 use crate::fleet::hash;
 use crate::storage::store::{encode, load};
-use crate::{Place, Plan, Record, Store, Time, Write};
+use crate::{Fleet, Place, Plan, Record, StationId, Store, Time, Write};
 
 /// Gauges, and a hash of the fence and the place that they were measured for.
 pub type Measured = ([u8; 32], Gauges);
@@ -75,12 +75,12 @@ impl Node {
     /// What a fixed station had measured by the end of its last run. It saves that by itself.
     pub fn measured(&self) -> Option<Measured> {
         let gauges = self.carrier.as_ref()?.gauges()?.clone();
-        Some((self.post()?, gauges))
+        Some((post(&self.fleet, self.id)?, gauges))
     }
 
-    /// Takes those of another node, before its first run, unless they are for another fence or place.
+    /// Takes those of an earlier start or an understudy, between runs, unless they are for another fence or place.
     pub fn take_measured(&mut self, measured: Option<Measured>) {
-        let measured = measured.filter(|it| Some(it.0) == self.post());
+        let measured = measured.filter(|it| Some(it.0) == post(&self.fleet, self.id));
         if let Some((carrier, (_, gauges))) = self.carrier.as_mut().zip(measured) {
             carrier.hold_gauges(gauges);
         }
@@ -116,11 +116,8 @@ impl Node {
                 .save_record(encode(Record::Gauges, &measured));
         }
     }
+}
 
-    fn post(&self) -> Option<[u8; 32]> {
-        Some(hash(&(
-            self.fleet.index_of(self.id)?,
-            self.fleet.fence()?.fence(),
-        )))
-    }
+pub(super) fn post(fleet: &Fleet, id: StationId) -> Option<[u8; 32]> {
+    Some(hash(&(fleet.index_of(id)?, fleet.fence()?.fence())))
 }

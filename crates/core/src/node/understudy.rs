@@ -7,12 +7,14 @@ use alloc::boxed::Box;
 use alloc::sync::Arc;
 
 use super::Node;
+use super::air::{Measured, post};
 use crate::carrier::{Carrier, carrier_of};
 use crate::{Fleet, Keys, Place, Plan, Slot};
 
 /// A station's carrier with no account, so it neither enters nor votes.
 pub struct Understudy {
     fleet: Arc<Fleet>,
+    post: [u8; 32],
     carrier: Box<dyn Carrier>,
     salt: u64,
 }
@@ -21,13 +23,17 @@ impl Node {
     /// This station's in the epoch of `fleet`. The `salt` must be fresh, or it might lock a second draft.
     pub fn understudy(&self, fleet: Arc<Fleet>, salt: u64) -> Option<Understudy> {
         let mut carrier = carrier_of(&fleet, self.id, salt)?;
-        if let Some(gauges) = self.carrier.as_ref().and_then(|it| it.gauges())
-            && self.fleet.fence()?.fence() == fleet.fence()?.fence()
+        let own = post(&fleet, self.id)?;
+        if let Some(mut last) = self.carrier.clone()
+            && post(&self.fleet, self.id) == Some(own)
         {
-            carrier.hold_gauges(gauges.clone());
+            // The node has yet to close its run, whose measurements bear on the next.
+            last.end_run();
+            carrier.hold_gauges(last.gauges()?.clone());
         }
         Some(Understudy {
             fleet,
+            post: own,
             carrier,
             salt,
         })
@@ -48,6 +54,11 @@ impl Understudy {
     /// Erases that run's keys.
     pub fn end_run(&mut self) {
         self.carrier.end_run();
+    }
+
+    /// As [`Node::measured`]. The node must go on from these.
+    pub fn measured(&self) -> Option<Measured> {
+        Some((self.post, self.carrier.gauges()?.clone()))
     }
 
     /// As [`Node::take_fix`].

@@ -70,6 +70,13 @@ impl Fountain {
         })
     }
 
+    /// Whether `payload` is pieces of this announcement.
+    pub(super) fn has(&self, payload: &[u8]) -> bool {
+        let mut own = payload.to_vec();
+        self.write(&mut own);
+        payload.len() >= size_of::<Piece>() && own == payload
+    }
+
     /// Fills `payload`, which is random, with the pieces whose numbers it happens to have.
     pub(super) fn write(&self, payload: &mut [u8]) {
         for piece in payload.as_chunks_mut().0 {

@@ -123,8 +123,8 @@ impl Courier {
         }
     }
 
-    /// Keeps the current announcement from others until [`Self::release`]. The station was only told
-    /// that they have begun its epoch. If they have not, each that heard of it would leave the fleet.
+    /// Keeps the current announcement from others until [`Self::release`], or until it hears a relay pass that on.
+    /// The station was only told that they have begun its epoch. If they have not, each that heard of it would leave the fleet.
     pub fn withhold(&mut self) {
         self.withheld = self.current.take();
     }
@@ -375,6 +375,11 @@ impl Courier {
         else {
             return false;
         };
+        // On a fence only relays send notices, so no rover bears on this. The pieces must be the operator's.
+        let is_on_fence = self.timing.timetable.is_some();
+        let is_passed_on =
+            |it: &mut Fountain| is_on_fence && it.serial == serial && it.has(&payload);
+        self.current = (self.withheld.take_if(is_passed_on)).or(self.current.take());
         if let Ok(place) = self.place_of(serial) {
             self.waiting[place].is_spread = true;
         } else if !self.knows(serial) {

@@ -196,3 +196,19 @@ fn a_station_recovers_from_any_nonsense_that_it_was_told() {
         station.settle();
     }
 }
+
+#[test]
+fn a_listener_tells_even_ground_from_rough_whatever_its_own_power() {
+    let listeners = Vec::from_iter((10..18).filter(|&it| it != NEIGHBOUR));
+    let even = [0.0, 3.0].map(|shadowing_db| {
+        let finds_it_even = |&seed: &u64| {
+            let mut station = Station::laid(NEIGHBOUR, shadowing_db, seed);
+            let off_db = station.random.random_range(-3.0..3.0);
+            station.losses_db = station.losses_db.map(|it| it + off_db);
+            station.roll_calls(60);
+            (station.gauges).finds_ground_even((&station.fence, NEIGHBOUR), &listeners)
+        };
+        (0..40).filter(finds_it_even).count()
+    });
+    assert_eq!(even, [40, 0]);
+}

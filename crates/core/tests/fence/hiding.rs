@@ -27,6 +27,13 @@ enum Fault {
     CoversAreNotRaised,
 }
 
+/// How the radios' powers are off.
+#[derive(Clone, Copy, PartialEq)]
+enum Powers {
+    Within1Db,
+    Within3Db { ground_is_known_even: bool },
+}
+
 /// A transmission.
 #[derive(Clone, Copy)]
 struct Sound(Place, f64);
@@ -56,11 +63,12 @@ struct World {
     places: Vec<Place>,
     /// How far each radio's power is off, in dB. The rule relies only on the listener's own.
     errors_db: Vec<f64>,
+    powers: Powers,
     up: Vec<bool>,
 }
 
 impl World {
-    fn draw(random: &mut SmallRng, moved: bool) -> World {
+    fn draw(random: &mut SmallRng, moved: bool, powers: Powers) -> World {
         let k = random.random_range(0..=2);
         let deaf_k = random.random_range(0..=k);
         let design = Design {
@@ -96,13 +104,23 @@ impl World {
         let off_m = if moved { 150.0 } else { design.survey_m };
         let down = *[0.0, 0.05, 0.15].choose(random).unwrap();
         let stations = fence.stations.iter();
+        let most_db = if powers == Powers::Within1Db {
+            1.0
+        } else {
+            3.0
+        };
         World {
+            powers,
             places: Vec::from_iter(
                 stations
                     .clone()
                     .map(|it| toward(it.place(), random.random(), off_m)),
             ),
-            errors_db: Vec::from_iter(stations.clone().map(|_| random.random_range(-1.0..1.0))),
+            errors_db: Vec::from_iter(
+                stations
+                    .clone()
+                    .map(|_| most_db * random.random_range(-1.0..1.0)),
+            ),
             up: Vec::from_iter(stations.map(|_| !random.random_bool(down))),
             fence,
         }
@@ -154,6 +172,12 @@ impl World {
                 headroom: most?.0 - cover?.0,
             })
         });
+        let cell = match self.powers {
+            Powers::Within3Db {
+                ground_is_known_even: true,
+            } => cell.on_even_ground(),
+            _ => cell,
+        };
         cell.open(u32::MAX)
             .ok()
             .filter(|_| self.up[usize::from(listener)])
@@ -162,10 +186,14 @@ impl World {
 
 /// Whether some post tells in one cell of a drawn fence, or nothing if that cell stays shut.
 fn leaks(seed: u64, fault: Option<Fault>) -> Option<bool> {
+    leaks_under(Powers::Within1Db, seed, fault)
+}
+
+fn leaks_under(powers: Powers, seed: u64, fault: Option<Fault>) -> Option<bool> {
     let is = |it| fault == Some(it);
     let when = |it, value: f64| if is(it) { value } else { 0.0 };
     let random = &mut SmallRng::seed_from_u64(seed);
-    let mut world = World::draw(random, is(Fault::StationsWereMoved));
+    let mut world = World::draw(random, is(Fault::StationsWereMoved), powers);
     let design = world.fence.design;
     let owner: Index = random.random_range(8..20);
     let usual = world
@@ -288,6 +316,22 @@ fn no_post_tells_with_any_k_stations_gone() {
     println!("{} of {trials} cells opened", opened.len());
     assert!(opened.len() as u64 > trials / 4, "too few cells open");
     assert_eq!(opened.iter().find(|it| it.1), None, "this seed leaks");
+}
+
+#[test]
+fn nor_does_one_if_unlike_powers_are_not_taken_for_rough_ground() {
+    let trials = std::env::var("TRIALS").map_or(200, |it| it.parse().unwrap());
+    let [known, control] = [true, false].map(|ground_is_known_even| {
+        let powers = Powers::Within3Db {
+            ground_is_known_even,
+        };
+        let opened = Vec::from_iter((0..trials).filter_map(|it| leaks_under(powers, it, None)));
+        let leaking = opened.iter().filter(|&&it| it).count();
+        println!("{leaking} of {} open cells leak", opened.len());
+        assert!(opened.len() as u64 > trials / 4, "too few cells open");
+        leaking
+    });
+    assert!(known == 0 && control > 0);
 }
 
 #[test]

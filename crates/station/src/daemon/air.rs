@@ -44,6 +44,8 @@ pub(super) struct Air<'a> {
     reading: Option<(Time, u64)>,
     /// The epochs that a channel has turned away in a row, all for the reason in `link`.
     refused: Vec<PublicFleet>,
+    /// Whether it has been on the air since it was last turned away.
+    had_seat: bool,
     /// Those that the radio has yet to answer.
     questions: Vec<Question>,
     /// What the status shows.
@@ -68,6 +70,7 @@ impl<'a> Air<'a> {
             tuned,
             reading: None,
             refused: Vec::new(),
+            had_seat: false,
             questions: Vec::new(),
             link: LinkState::Connecting,
             trouble: None,
@@ -117,11 +120,14 @@ impl<'a> Air<'a> {
                 return Ok(Some(epoch));
             }
             self.show_link(radio.state(), radio.trouble());
+            self.had_seat |= *radio.state() == LinkState::Attached;
             let mut timeout = radio.timeout();
             if let (LinkState::Refused(_), Some(other)) = (radio.state(), self.other_epoch())
                 && !(self.reading.is_some() && self.has_tried_all())
             {
-                let due = *retune_at.get_or_insert_with(|| Instant::now() + RETUNE_PAUSE);
+                // Quicker stations may just have begun the next epoch, whose roll call will not wait.
+                let pause = RETUNE_PAUSE * u32::from(!take(&mut self.had_seat));
+                let due = *retune_at.get_or_insert_with(|| Instant::now() + pause);
                 let Some(left) = due.checked_duration_since(Instant::now()) else {
                     let fleet = self.tuned.radio_fleet();
                     self.refused.retain(|it| *it != fleet);
@@ -257,6 +263,8 @@ impl<'a> Air<'a> {
         .is_some()
         {
             self.understudy.iter_mut().for_each(|it| it.0.end_run());
+            let measured = self.understudy.as_ref().and_then(|it| it.0.measured());
+            (self.errands).tell(|state| state.node.take_measured(measured));
         }
         let (run, slot) = on_air?;
         if fleet.timing().block_at(slot)?.kind == PhaseKind::RollCall && before.is_some() {
@@ -433,7 +441,7 @@ impl Host for Air<'_> {
     }
 
     fn settle(&mut self) {
-        // On a fence the wait for an algorithm must end before the next run, whose roll call needs this thread.
+        // On a fence the wait for an algorithm must end well before the next run, whose roll call needs this thread.
         let timing = self.tuned.fleet.timing();
         let rest =
             (timing.timetable.as_ref()).map(|_| timing.period_ns - timing.ns_at(timing.guard_slot));
@@ -446,7 +454,7 @@ impl Host for Air<'_> {
                     .is_some_and(|it| gate.identity().has_reached(run, it))
         };
         if rest.is_none() || !is_changing_over(&self.shared.gate()) {
-            (self.errands).flush(rest.map_or(Duration::MAX, Duration::from_nanos));
+            (self.errands).flush(rest.map_or(Duration::MAX, |ns| Duration::from_nanos(ns / 2)));
         }
     }
 
@@ -506,7 +514,9 @@ impl Host for Air<'_> {
     }
 
     fn searches(&mut self) -> bool {
-        self.errands.ask(|state| Some(state.searches())) == Some(true)
+        // The answer would wait for the algorithm, and so might the next roll call.
+        let may_wait = self.planning() != Planning::Pledged || !self.errands.awaits_algorithm();
+        may_wait && self.errands.ask(|state| Some(state.searches())) == Some(true)
     }
 
     fn overhear(&mut self, frame: &[u8]) {

@@ -135,6 +135,10 @@ impl<'a> Errands<'a> {
         self.ask_within(PATIENCE, question)
     }
 
+    pub fn awaits_algorithm(&self) -> bool {
+        self.worker.waits_in().is_some()
+    }
+
     /// Waits until the node has done all that it was told, unless it is stuck, or `at_most` so long.
     pub fn flush(&mut self, at_most: Duration) {
         self.ask_within(at_most.min(PATIENCE), |_| Some(()));

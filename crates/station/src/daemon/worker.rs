@@ -31,7 +31,7 @@ impl Worker {
         (self.waits_in()).is_some_and(|run| run < self.run.load(Ordering::Relaxed))
     }
 
-    fn waits_in(&self) -> MutexGuard<'_, Option<Run>> {
+    pub fn waits_in(&self) -> MutexGuard<'_, Option<Run>> {
         self.waits_in
             .lock()
             .expect("nothing panics under this lock")

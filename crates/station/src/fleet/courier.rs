@@ -53,12 +53,14 @@ impl Identity {
     }
 
     /// Whether a run shows that most rovers or most relays are in this epoch. The others may be needed
-    /// for a quorum.
+    /// for a quorum. A fixed station goes by the relays alone, since posts hear when one catches up.
     pub fn has_most_of_the_fleet(&self, report: &RunReport) -> bool {
         let relays = self.fleet.fence().map_or(0, |it| it.fence().stations.len());
         let has_rovers = (report.rovers_heard).is_some_and(|it| 2 * it > self.fleet.rovers());
         let has_relays = (report.relays_down.as_ref()).is_some_and(|it| 2 * it.len() < relays);
-        report.run >= self.first_run() && (report.stall.is_none() || has_rovers || has_relays)
+        let is_free = self.fleet.index_of(self.id()).is_none();
+        report.run >= self.first_run()
+            && (has_relays || is_free && (report.stall.is_none() || has_rovers))
     }
 
     /// Empty if the epoch went by hand.
@@ -70,4 +72,50 @@ impl Identity {
     pub fn common_text(&self) -> Result<Vec<u8>> {
         Ok((self.card.roster.charter()).common_text(&self.announcement()?))
     }
+}
+
+#[test]
+fn a_fixed_station_judges_by_the_relays_alone() {
+    use quiet_mesh_core::{Role, Stall};
+
+    let mut scenario = quiet_mesh_scenario::generate::fenced_canyon(3, 200.0, 1);
+    scenario.stations[3].role = Role::Rover;
+    scenario.fit_fence().unwrap();
+    let roster = quiet_mesh_testbed::roster_of(&scenario).unwrap();
+    // That crate has its own build of this one.
+    let roster = serde_json::from_value(serde_json::json!(roster)).unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let roster = crate::Roster {
+        fence: scenario.fence(),
+        ..roster
+    };
+    crate::provision(
+        dir.path(),
+        &roster,
+        None,
+        crate::Secret::Insecure { seed: 1 },
+    )
+    .unwrap();
+    let judged = |stall, rovers_heard, relays_down| {
+        let report = RunReport {
+            run: 0,
+            stall,
+            rovers_heard: Some(rovers_heard),
+            rovers_needed: 3,
+            relays_down: Some(relays_down),
+            awaited: Vec::new(),
+            batteries: Vec::new(),
+        };
+        // A free rover, a parked one and a relay.
+        [0, 3, 4].map(|id| {
+            let identity =
+                super::epochs::current(&crate::Folder::of(dir.path(), id), &Default::default());
+            identity.unwrap().has_most_of_the_fleet(&report)
+        })
+    };
+    assert_eq!(
+        judged(None, 4, scenario.ids_of(Role::Relay)),
+        [true, false, false]
+    );
+    assert_eq!(judged(Some(Stall::TooFewRovers), 0, Vec::new()), [true; 3]);
 }

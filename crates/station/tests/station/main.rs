@@ -12,6 +12,7 @@ mod fates;
 mod fixture;
 mod golden;
 mod identity;
+mod lockstep;
 mod openapi;
 mod orders;
 mod relays;

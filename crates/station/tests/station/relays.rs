@@ -2,14 +2,15 @@
 
 use std::fs;
 
-use quiet_mesh_core::{PhaseKind, Role, Run, StationId};
+use quiet_mesh_core::{Courier, Fountain, Keys, PhaseKind, Role, Run, StationId, Timing};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::{Post, Scenario};
-use quiet_mesh_station::{OperatorFolder, Secret, announce, install_announcement};
+use quiet_mesh_station::{Daemon, OperatorFolder, Secret, announce, install_announcement};
 use quiet_mesh_testbed::roster_of;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
+use crate::lockstep::{Frames, line, play_in_its_time};
 
 const PARKED: StationId = 3;
 const RELAY: StationId = 4;
@@ -32,7 +33,7 @@ fn start(ground: &Scenario) -> Site {
 }
 
 /// The slot, the post and the length of each frame that was heard in `run`.
-fn heard(site: &Site, run: Run) -> Vec<String> {
+pub fn heard(site: &Site, run: Run) -> Vec<String> {
     let tap = fs::read_to_string(site.path(&format!("air/tap/run-{run}.csv"))).unwrap();
     Vec::from_iter(tap.lines().map(|it| it.rsplit_once(',').unwrap().0.into()))
 }
@@ -136,4 +137,45 @@ fn a_fix_names_a_moved_station_at_once_unless_its_error_explains_the_move() {
     let mut poor_fixes = scenario();
     poor_fixes.impairments.position_error_m = 60.0;
     assert_eq!(relays_down(&mut start(&poor_fixes), 0), json!([]));
+}
+
+/// Two runs, in which these stations are so busy that their radios drop all their frames.
+fn heard_with_late_frames(ids: &[StationId]) -> [Vec<String>; 2] {
+    let mut site = start(&scenario());
+    let line = line(&site, "line", Frames::Late);
+    for &id in ids {
+        site.stop(id);
+        let daemon = Daemon::open(&site.folder(id), line.clone(), &Default::default());
+        site.stations.insert(id, Running::start(daemon.unwrap()));
+    }
+    site.await_time();
+    [0, 1].map(|run| {
+        play_in_its_time(&mut site, run);
+        heard(&site, run)
+    })
+}
+
+#[test]
+fn no_late_frame_of_a_free_rover_is_heard() {
+    let idle = heard_with_late_frames(&[]);
+    assert!(heard_with_late_frames(&[0]) == idle && heard_with_late_frames(&[0, 1, 2]) == idle);
+    assert!(heard_with_late_frames(&[RELAY]) != idle, "the control");
+}
+
+#[test]
+fn a_relay_that_was_only_told_of_an_epoch_passes_it_on_once_it_has_heard_another_do_so() {
+    let timing = Timing::of(&roster_of(&scenario()).unwrap().class);
+    let slot = (0..).find(|&it| timing.is_notice(it)).unwrap();
+    let courier =
+        |text: &[u8]| Courier::new(timing.clone(), 0, 0, &[1; 32], 7, Fountain::new(7, text));
+    let notice = |courier: &mut Courier| {
+        let mut frame = vec![0; timing.frame_len_at(slot)];
+        (courier.frame(&Keys::new(&[2; 32], 5), slot, || true, &mut frame)).then_some(frame)
+    };
+    let mut told = courier(b"signed");
+    told.withhold();
+    for (heard, passes_on) in [(b"forged", false), (b"signed", true)] {
+        told.overhear(&notice(&mut courier(heard)).unwrap());
+        assert_eq!(notice(&mut told).is_some(), passes_on);
+    }
 }

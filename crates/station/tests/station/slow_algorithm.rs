@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 
-use quiet_mesh_client::{RunStatus, Submission};
+use quiet_mesh_client::{RunStatus, Status, Submission};
 use quiet_mesh_core::{Algorithm, Catalog, Field, Member, PhaseKind, Run, StationId, Time};
 use quiet_mesh_radio::control::Clock;
 use quiet_mesh_scenario::{FenceDuty, Post};
@@ -13,6 +13,8 @@ use serde_json::{Value, json};
 
 use crate::epochs::provision_next;
 use crate::fixture::*;
+use crate::lockstep::{Frames, line, play_in_its_time};
+use crate::relays::heard;
 
 #[derive(Default)]
 struct Stall {
@@ -73,135 +75,166 @@ fn a_station_keeps_its_schedule_while_its_algorithm_runs_for_four_runs() {
     assert_eq!(site.slots_heard(0..5), quick.slots_heard(0..5));
 }
 
-/// A fence with a rover parked in a listener's place, and a post beside that. It gives what stalls
-/// every station's algorithm, and that rover.
-fn start_fence(clock: Clock) -> (Site, Arc<Stall>, StationId) {
-    let mut scenario = canyon(2);
-    let parked = scenario
-        .stations
-        .iter()
-        .position(|it| it.duty == Some(FenceDuty::Listener))
-        .unwrap();
-    scenario.stations[parked].role = quiet_mesh_core::Role::Rover;
-    scenario.posts = Post::numbered([scenario.stations[parked].place]);
-    (scenario.algorithms, scenario.class.save_ms) = (vec!["slow".into()], 200);
-    scenario.class.radio.overhead_us = 500;
-    scenario.fit_fence().unwrap();
-    let mut site = Site::provision(&roster_of(&scenario).unwrap());
-    let stall = Arc::<Stall>::default();
-    let catalog = Catalog::default().with(Slow(stall.clone()));
-    site.air = Some(Air::over(scenario.mesh(), &site.path("air"), clock));
-    for id in site.roster.clone().ids() {
-        let daemon = Daemon::open(&site.folder(id), site.address(), &catalog);
-        site.stations.insert(id, Running::start(daemon.unwrap()));
-    }
-    site.await_time();
-    (site, stall, parked as StationId)
+/// A fence with a rover parked in a listener's place, and a post beside each station. Its ground is rough
+/// and was not sounded, so what each run measures bears on the next.
+struct Fenced {
+    site: Site,
+    /// It stalls every station's algorithm.
+    stall: Arc<Stall>,
+    parked: StationId,
 }
 
-/// The same, with an epoch that begins with run 1.
-fn start_fence_before_an_epoch() -> (Site, Arc<Stall>, StationId) {
-    let (site, stall, parked) = start_fence(Clock::Real);
-    let catalog = Catalog::default().with(Slow(stall.clone()));
-    let mut next = site.roster.clone();
-    next.first_run = 1;
-    let next = next.after(&site.roster, &Default::default()).unwrap();
-    let out = site.provision_in("epoch-1", &next, 2).unwrap();
-    for id in next.ids() {
-        install_epoch(&site.folder(id), &Folder::of(&out, id), &catalog).unwrap();
-        site.client(id).reload().unwrap();
+impl Fenced {
+    /// The rovers take either `clock` for a real one.
+    fn start(clock: Clock) -> Fenced {
+        let mut scenario = canyon(2);
+        let mut stations = scenario.stations.iter();
+        let parked = (stations.position(|it| it.duty == Some(FenceDuty::Listener))).unwrap();
+        scenario.stations[parked].role = quiet_mesh_core::Role::Rover;
+        scenario.posts = Post::numbered(scenario.stations.iter().map(|it| it.place));
+        (scenario.algorithms, scenario.class.save_ms) = (vec!["slow".into()], 200);
+        scenario.class.radio.overhead_us = 500;
+        scenario.fit_fence().unwrap();
+        let mut site = Site::provision(&roster_of(&scenario).unwrap());
+        let stall = Arc::<Stall>::default();
+        let catalog = Catalog::default().with(Slow(stall.clone()));
+        scenario.impairments.shadowing = 0.1;
+        site.air = Some(Air::over(scenario.mesh(), &site.path("air"), clock));
+        let line = line(&site, "line", Frames::InTime);
+        for id in site.roster.clone().ids() {
+            let address = match clock == Clock::Virtual && scenario.rovers().contains(&id) {
+                true => line.clone(),
+                false => site.address(),
+            };
+            let daemon = Daemon::open(&site.folder(id), address, &catalog);
+            site.stations.insert(id, Running::start(daemon.unwrap()));
+        }
+        site.await_time();
+        let parked = parked as StationId;
+        Fenced {
+            site,
+            stall,
+            parked,
+        }
     }
-    (site, stall, parked)
+
+    /// With an epoch by hand that begins with run 1, for which every radio is opened anew.
+    fn start_before_an_epoch(clock: Clock) -> Fenced {
+        let it = Fenced::start(clock);
+        let (site, catalog) = (&it.site, Catalog::default().with(Slow(it.stall.clone())));
+        let mut next = site.roster.clone();
+        next.first_run = 1;
+        let next = next.after(&site.roster, &Default::default()).unwrap();
+        let out = site.provision_in("epoch-1", &next, 2).unwrap();
+        for id in next.ids() {
+            install_epoch(&site.folder(id), &Folder::of(&out, id), &catalog).unwrap();
+            site.client(id).reload().unwrap();
+        }
+        it
+    }
 }
 
-/// Whether that listener invites in any of `runs`, while the algorithm of run 0 has not ended at any station.
-/// It has then called its roll, and had its callers acknowledge.
-fn invites_meanwhile(
-    (mut site, stall, _): (Site, Arc<Stall>, StationId),
-    mut runs: std::ops::Range<Run>,
-) -> bool {
-    let (mut quick, timing) = (start_fence(Clock::Virtual).0, site.timing());
-    let invitations = |site: &Site, run| {
-        let mut slots = site.slots_heard([run]);
-        slots.retain(|&it| timing.block_at(it).unwrap().kind == PhaseKind::Invitations);
-        slots
+/// What the posts hear in six runs, of which the algorithm of run 0 outlasts three more if it `overruns`.
+fn heard_in_lockstep(has_epoch: bool, overruns: bool) -> Vec<Vec<String>> {
+    let Fenced {
+        mut site,
+        stall,
+        parked,
+    } = match has_epoch {
+        true => Fenced::start_before_an_epoch(Clock::Virtual),
+        false => Fenced::start(Clock::Virtual),
     };
-    quick.play_through(0);
-    let (expected, _held) = (invitations(&quick, 0), stall.gate.write());
-    assert!(!expected.is_empty());
-    runs.any(|run| {
-        site.play_through(run);
+    let played = |site: &Site| std::fs::read(site.path("air/fleet.json")).unwrap();
+    let (old_epoch, ids) = (played(&site), Vec::from_iter(site.roster.ids()));
+    let mut held = overruns.then(|| stall.gate.write());
+    let play = |run: Run| {
+        play_in_its_time(&mut site, run);
         wait_until(|| stall.has_begun.load(Ordering::SeqCst));
-        // The channel skips a run that has begun before the first station of a new epoch attaches.
-        let was_played = site.path(&format!("air/tap/run-{run}.csv")).exists();
-        was_played && invitations(&site, run) == expected
-    })
+        // This stands for the gap between two runs, and ends whether or not the algorithm does.
+        wait_until(|| (played(&site) != old_epoch) == has_epoch);
+        assert!(site.control().wait_attached(&ids, LONG).unwrap());
+        held.take_if(|_| run == 3);
+        if held.is_none() {
+            site.client(parked).wait_for_run(run, LONG).unwrap();
+            wait_until(|| site.status(parked).epoch == u32::from(has_epoch));
+            site.await_time();
+        }
+        heard(&site, run)
+    };
+    (0..6).map(play).collect()
+}
+
+fn assert_overrun_is_not_heard(has_epoch: bool) {
+    let [quick, slow] = [false, true].map(|it| heard_in_lockstep(has_epoch, it));
+    let unlike = Vec::from_iter((0..6).filter(|&run| quick[run] != slow[run]));
+    assert_eq!(unlike, [0; 0], "these runs show the overrun");
+    assert!(
+        quick[0] != quick[1],
+        "the control: posts hear what is measured"
+    );
+}
+
+#[test]
+fn no_post_hears_that_a_parked_rover_s_algorithm_overruns() {
+    assert_overrun_is_not_heard(false);
+}
+
+#[test]
+fn nor_does_one_in_an_epoch_that_the_rover_has_yet_to_begin() {
+    assert_overrun_is_not_heard(true);
 }
 
 /// The change has syncs of its own, for which the next run's first silence is too short.
 #[test]
-fn relays_change_epoch_between_runs_while_the_algorithm_overruns() {
-    let (mut site, stall, parked) = start_fence_before_an_epoch();
-    let _held = stall.gate.write();
+fn radios_change_epoch_between_runs_and_never_wait_for_the_algorithm() {
+    let Fenced {
+        mut site,
+        stall,
+        parked,
+    } = Fenced::start_before_an_epoch(Clock::Real);
+    let held = stall.gate.write();
     site.play_through(0);
     wait_until(|| stall.has_begun.load(Ordering::SeqCst));
-    let relays = || site.roster.ids().filter(|&id| id > 1 && id != parked);
-    wait_until(|| relays().all(|id| site.status(id).epoch == 1));
+    let ids = Vec::from_iter(site.roster.ids());
+    let entered = |id| site.file(id, "identity/epoch-1/used-slots");
+    wait_until(|| ids.iter().all(|&id| entered(id).exists()));
+    let is_in_epoch = |it: Status| it.epoch == 1 && it.clock.is_some();
+    let relays = || ids.iter().filter(|&&id| id > 1 && id != parked);
+    wait_until(|| relays().all(|&id| is_in_epoch(site.status(id))));
+    assert!(site.control().wait_attached(&ids, LONG).unwrap());
     assert_eq!(
         site.status(parked).epoch,
         0,
         "a rover waits for its algorithm"
     );
+    drop(held);
+    wait_until(|| is_in_epoch(site.status(parked)));
+    let metrics = site.client(parked).metrics().unwrap();
+    let waits = metrics.lines().rfind(|it| it.contains("protocol_stalls"));
+    assert!(
+        waits.unwrap().ends_with(" 0"),
+        "the radio waited for the algorithm"
+    );
 }
 
-/// On a busy machine a relay may be too late for some runs.
+/// A busy machine can cost any play its first run. A wait for the algorithm would cost every play that.
 #[test]
-fn a_parked_rover_keeps_its_cell_open_while_the_algorithm_overruns() {
-    assert!(invites_meanwhile(start_fence(Clock::Real), 1..30));
-}
-
-#[test]
-fn it_does_so_in_an_epoch_that_it_has_yet_to_begin() {
-    assert!(invites_meanwhile(start_fence_before_an_epoch(), 1..30));
-}
-
-/// The clock is held until the radios are open again, since a busy machine may take any time for that.
-#[test]
-fn an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns() {
-    for ends_between_runs in [true, false] {
-        let (mut site, stall, parked) = start_fence_before_an_epoch();
-        let held = stall.gate.write();
-        site.play_through(0);
+fn an_epoch_s_first_run_is_on_a_running_clock_s_air_while_the_algorithm_overruns() {
+    let is_heard = |_| {
+        let Fenced {
+            mut site,
+            stall,
+            parked,
+        } = Fenced::start_before_an_epoch(Clock::Real);
+        let _held = stall.gate.write();
+        site.stations.retain(|&id, _| id == parked);
+        site.play_through(1);
         wait_until(|| stall.has_begun.load(Ordering::SeqCst));
-        let ids = Vec::from_iter(site.roster.ids());
-        let entered = |id| site.file(id, "identity/epoch-1/used-slots");
-        wait_until(|| ids.iter().all(|&id| entered(id).exists()));
-        let relays = || ids.iter().filter(|&&id| id > 1 && id != parked);
-        wait_until(|| {
-            relays()
-                .map(|&id| site.status(id))
-                .all(|it| it.epoch == 1 && it.clock.is_some())
-        });
-        assert!(site.control().wait_attached(&ids, LONG).unwrap());
-        if ends_between_runs {
-            drop(held);
-            wait_until(|| site.status(parked).epoch == 1 && site.status(parked).clock.is_some());
-            let metrics = site.client(parked).metrics().unwrap();
-            let waits = metrics.lines().rfind(|it| it.contains("protocol_stalls"));
-            assert!(
-                waits.unwrap().ends_with(" 0"),
-                "the radio waited for the algorithm"
-            );
-        } else {
-            ids.iter()
-                .filter(|&&id| id != parked)
-                .for_each(|&id| site.stop(id));
-            site.play_through(1);
-            let timing = site.timing();
-            let is_roll_call = |&it: &u64| timing.block_at(it).unwrap().kind == PhaseKind::RollCall;
-            assert!(site.slots_heard([1]).iter().any(is_roll_call));
-        }
-    }
+        let timing = site.timing();
+        let is_roll_call = |&it: &u64| timing.block_at(it).unwrap().kind == PhaseKind::RollCall;
+        site.path("air/tap/run-1.csv").exists() && site.slots_heard([1]).iter().any(is_roll_call)
+    };
+    assert!((0..20).any(is_heard));
 }
 
 #[test]

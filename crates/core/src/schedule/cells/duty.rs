@@ -164,7 +164,12 @@ impl Duty {
             answer,
         );
         let deaf = bits(cell.roll(), |it| self.roll_call.is_deaf(it));
-        Some((cell, deaf))
+        let listeners = Vec::from_iter(self.layout.answers(self.station).map(|it| it.0));
+        let own = (self.layout.fence(), self.station);
+        match self.gauges.finds_ground_even(own, &listeners) {
+            true => Some((cell.on_even_ground(), deaf)),
+            false => Some((cell, deaf)),
+        }
     }
 
     /// The raise that it asks for.
