@@ -12,10 +12,15 @@ from .verify import run_of, verify
 def falsifications(record: Record) -> Iterator[tuple[str, str, Record]]:
     """What was falsified, the rule that must break, and the false record."""
     rovers = rovers_of(record)
+    # Only a member of the last three runs owes its deliveries. The retired rover may write last.
+    counted = {(it["station"], it["run"]) for it in record.history if "counted" in it}
+    last_runs = range(record.summary["runs"])[-3:]
     commit = next(
         it
         for it in reversed(record.history)
-        if it.get("counted", {}).get("tally") and not rovers[it["station"]].losses
+        if it.get("counted", {}).get("tally")
+        and not rovers[it["station"]].losses
+        and all((it["station"], run) in counted for run in last_runs)
     )
     station, run = commit["station"], commit["run"]
     # The last sums allow for inputs that the record's end left unanswered, so take the first.
