@@ -19,7 +19,7 @@ It is a variable, not an option, so that it reaches a program with its own drive
 mounted `volatile`, and ext4 in an image on tmpfs. An overlay on ext4 starts. Zram, RAM disks and mapped devices are tested on a mock of sysfs only.
 
 **The hard case** is an overlay whose upper layer has no path, as in a container or after an initramfs. To refuse every such overlay would refuse every container. An overlay passes on
-what its upper layer says of sizes, though: ramfs has no blocks, and only tmpfs gives an empty folder 40 bytes and no block. Both were refused with the upper layer unmounted.
+what its upper layer says of sizes, though: ramfs has no blocks, and only tmpfs [grows a folder by 20 bytes for each name](bug-a-fuse-overlay-hid-its-memory.md), with no block. Both were refused with the upper layer unmounted.
 
 **FUSE** was first left out, and a station on `bindfs` over tmpfs started. A program behind FUSE can keep its files anywhere, so it is now trusted only as far as the source that its mount names. One that names none is refused, except those of rootless containers and Docker Desktop, which are judged like a hidden overlay. Mounted for real, `bindfs` over tmpfs is refused, and both it and `fuse-overlayfs` start over ext4.
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Result, bail};
-use procfs::process::{MountInfo, Process};
+use procfs::process::{FDTarget, MountInfo, Process, all_processes};
 use quiet_mesh_private::create_private;
 use rustix::fs::{AtFlags, CWD, StatxFlags, major, minor, statfs, statx};
 
@@ -19,11 +19,18 @@ pub const SCRATCH_VARIABLE: &str = "QUIET_MESH_SCRATCH";
 /// The `f_type` of each file system that has no device.
 const IN_MEMORY: [(u32, &str); 2] = [(0x0102_1994, "tmpfs"), (0x8584_58f6, "ramfs")];
 
-/// The size that only tmpfs gives an empty folder.
-const EMPTY_ON_TMPFS: u64 = 40;
+/// What only tmpfs adds to a folder's size for a name of one letter.
+const ENTRY_ON_TMPFS: u64 = 20;
+
+/// The options with which fuse-overlayfs ignores syncs.
+const NO_SYNCS: [&str; 2] = ["volatile", "fsync=0"];
+
+const NEVER_SYNCS: &str = "an overlay that is mounted `volatile`, and so never syncs";
+
+const FUSE_OVERLAY: &str = "fuse.fuse-overlayfs";
 
 /// How rootless containers and Docker Desktop pass writes on to their host.
-const OF_CONTAINERS: [&str; 2] = ["fuse.fuse-overlayfs", "fuse.grpcfuse"];
+const OF_CONTAINERS: [&str; 2] = [FUSE_OVERLAY, "fuse.grpcfuse"];
 
 /// The place of that counter in a block device's `stat`.
 const SECTORS_WRITTEN: usize = 6;
@@ -31,6 +38,8 @@ const SECTORS_WRITTEN: usize = 6;
 /// How much a write has that looks for its device, and how many there are.
 const PROBE_SECTORS: usize = 128;
 const PROBES: u32 = 4;
+
+const PROBE_FILE: &str = ".probe-file";
 
 /// Links, overlays and devices are followed this far, since they may lead round in a circle.
 const MAX_LAYERS: u32 = 8;
@@ -96,7 +105,7 @@ fn mount_of(path: &Path) -> Option<MountInfo> {
 fn volatile_overlay(path: &Path, mount: &MountInfo, layers: u32) -> Option<String> {
     let option = |name| mount.super_options.get(name);
     if option("volatile").is_some() || option("fsync") == Some(&Some("volatile".into())) {
-        return Some("an overlay that is mounted `volatile`, and so never syncs".into());
+        return Some(NEVER_SYNCS.into());
     }
     let upper = option("upperdir")?.as_ref()?.replace(r"\040", " ");
     // An overlay reports its upper layer's size. In a container, or after a change of root, that
@@ -112,6 +121,9 @@ fn volatile_overlay(path: &Path, mount: &MountInfo, layers: u32) -> Option<Strin
 
 /// A program behind FUSE may keep its files anywhere. It is trusted only as far as what it names as its source.
 fn volatile_program(path: &Path, mount: &MountInfo, layers: u32) -> Option<String> {
+    if mount.fs_type == FUSE_OVERLAY && is_served_without_syncs(path) {
+        return Some(NEVER_SYNCS.into());
+    }
     let source = mount.mount_source.as_deref().map(Path::new);
     let is_elsewhere = |it: &&Path| it.is_absolute() && !it.starts_with(&mount.mount_point);
     let source = source
@@ -134,7 +146,7 @@ fn volatile_hidden_layer(folder: &Path, layers: u32) -> Option<String> {
         return Some("a file system in memory".into());
     }
     volatile_taker("/sys/block".as_ref(), layers, || {
-        let probe = folder.join(".probe-file");
+        let probe = folder.join(PROBE_FILE);
         let synced = create_private(&probe).and_then(|mut it| {
             it.write_all(&[1; 512 * PROBE_SECTORS])?;
             it.sync_all()
@@ -171,13 +183,46 @@ fn volatile_taker(sysfs: &Path, layers: u32, write: impl Fn() -> bool) -> Option
         .then(|| "a device in memory".into())
 }
 
+/// It goes by a folder's growth, since an overlay may put hidden files in a new one.
 fn makes_folders_as_tmpfs(folder: &Path) -> bool {
-    let probe = folder.join(".probe");
-    // One that a crash has left serves as well.
-    drop(fs::create_dir(&probe));
-    let made = fs::metadata(&probe);
-    drop(fs::remove_dir(&probe));
-    made.is_ok_and(|it| it.len() == EMPTY_ON_TMPFS && it.blocks() == 0)
+    let (probe, entry) = (folder.join(".probe"), folder.join(".probe/a"));
+    // A crash may have left them.
+    drop(fs::remove_dir(&entry));
+    let made = [&probe, &entry].map(|it| {
+        drop(fs::create_dir(it));
+        fs::metadata(&probe)
+    });
+    drop([&entry, &probe].map(fs::remove_dir));
+    matches!(made, [Ok(empty), Ok(it)] if it.len() == empty.len() + ENTRY_ON_TMPFS && it.blocks() == 0)
+}
+
+/// The kernel does not know a FUSE program's options. That program is the one that opens what is opened in `folder`.
+fn is_served_without_syncs(folder: &Path) -> bool {
+    let probe = folder.join(PROBE_FILE);
+    let Ok(file) = create_private(&probe) else {
+        return false;
+    };
+    let inode = file.metadata().map(|it| it.ino()).ok();
+    let ignores_syncs = |program: &Process| {
+        let words = program.cmdline().unwrap_or_default();
+        let mut options = words
+            .iter()
+            .flat_map(|it| it.trim_start_matches("-o").split(','));
+        options.any(|it| NO_SYNCS.contains(&it))
+    };
+    let holds_probe = |program: Process| {
+        program.fd().into_iter().flatten().flatten().any(|open| {
+            matches!(&open.target, FDTarget::Path(it) if it.ends_with(PROBE_FILE))
+                && fs::metadata(format!("/proc/{}/fd/{}", program.pid, open.fd))
+                    .is_ok_and(|it| Some(it.ino()) == inode)
+        })
+    };
+    let programs = all_processes().into_iter().flatten().flatten();
+    let others = programs.filter(|it| it.pid as u32 != std::process::id());
+    let is_found = others.filter(ignores_syncs).any(holds_probe);
+    drop(file);
+    drop(fs::remove_file(probe));
+    is_found
 }
 
 fn device_folder(device: u64) -> PathBuf {
@@ -251,6 +296,37 @@ mod tests {
         assert!(
             !is_volatile(&["mmcblk0"]) && !is_volatile(&["zram0", "mmcblk0"]) && !is_volatile(&[])
         );
+    }
+
+    #[test]
+    fn tmpfs_shows_through_an_overlay_that_hides_files_in_each_folder() {
+        let folder = tempfile::tempdir_in(MEMORY).unwrap();
+        fs::create_dir_all(folder.path().join(".probe/.wh..wh..opq")).unwrap();
+        assert!(makes_folders_as_tmpfs(folder.path()));
+    }
+
+    #[test]
+    fn only_the_program_that_serves_a_folder_can_make_it_volatile() {
+        use std::process::{Command, Stdio};
+
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let are_volatile = |options| {
+            let mut server = Command::new("sh")
+                .args(["-c", "echo; read line", "-o", options])
+                .stdin(Stdio::piped())
+                .stdout(Stdio::piped())
+                .stderr(create_private(&folders[0].path().join(PROBE_FILE)).unwrap())
+                .spawn()
+                .unwrap();
+            std::io::Read::read_exact(server.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+            let found = folders
+                .each_ref()
+                .map(|it| is_served_without_syncs(it.path()));
+            server.wait().unwrap();
+            found
+        };
+        assert_eq!(are_volatile("upperdir=a,volatile"), [true, false]);
+        assert_eq!(are_volatile("upperdir=volatile"), [false, false]);
     }
 
     #[test]
