@@ -6,7 +6,7 @@
 
 **Cause.** [A restored store once counted an input twice](bug-a-gateway-trusted-its-restored-state.md), so every request that came from the store was taken to have been sent. Nothing in the folder can tell a restart from a restore. The gateway also saved the station's answers 64 at a time, so a death lost that many receipts.
 
-**Fix.** The proof lies outside the folder. Each new input gets an empty file in `/dev/shm`, which no backup holds and no image of a disk brings back. Every gateway of that user removes the file before it sends the input, whichever store it has. So a loaded input that still has its mark was never sent from this machine. A copy of the folder could have been sent from another machine. The probe that each gateway retains at the broker therefore names its folder of marks, and a gateway that starts trusts its marks only if the last probe names the same. Each answer waits beside the marks until the store has it.
+**It is open.** One fix was built and undone. Each new input got an empty file in `/dev/shm`, which no backup holds, and every gateway removed that mark before it sent the input. A probe at the broker showed whether another machine's gateway had come between. After a death in mid-sending, 299 of 300 then counted. But a mark spoke only for gateways, and [an input that the crew had meanwhile given to `submit` counted twice](bug-a-marked-input-counted-twice.md).
 
 | Other witness | Why not |
 |---|---|
@@ -14,8 +14,6 @@
 | A count of sendings at the broker | Either no input is sent while the broker is away, or the count misses those sendings. One restore may also put back both |
 | A synced write after each sending | It was tried, and a burst of 10,000 took 66 s in place of 33, on a busy machine |
 
-**What stays `unknown`.** A reboot clears the marks. Take two histories. In one, the machine is off with a queue, and then starts with its rover's log lost. In the other, an image of it is made at that moment, the queue is sent and counted with the broker out of reach, the image is put back, and the log is lost. The disk, the memory and the broker are the same in both, and the fleet's row holds no keys.
+**Why it is hard.** Take two histories. In one, the gateway is off with a queue, and its rover is counted in some runs and loses its log. In the other, a copy of the state or another client sends the same keys before those runs. The gateway's disk and the broker can be the same in both, and the fleet's row holds no keys.
 
-**Tests.** `test_a_death_in_mid_sending_leaves_one_input_at_most_in_doubt` again asks that 299 of 300 count. `test_a_queue_counts_after_a_lost_log_unless_it_may_have_been_sent` has a copy and another machine as its controls.
-
-**Cost.** Two small files in memory for each input. After a start, queued inputs wait for the broker's greeting, for 20 s at most.
+**Tests.** `test_known_issue_an_unsent_queue_counts_after_a_lost_log` is expected to fail. `test_a_death_in_mid_sending_counts_no_input_twice` asks what it asked in 0.11.0.

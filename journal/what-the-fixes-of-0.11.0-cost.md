@@ -17,6 +17,7 @@ Second readers found these, and they still stand.
 
 | Test | What it no longer asks |
 |---|---|
+| `test_a_death_in_mid_sending_…` | That 299 of 300 inputs count after a gateway's death and a lost log. It asks that none counts twice |
 | The search's `must_know` | A fate for an input that was sent on a clock that had leapt, and was not proven yet |
 | About twelve tests of returned hardware, and those that ask by a run alone | `lost` or `counted`. They expect `unknown`, each with its two histories |
 | Three tests of an input that is taken before a first commit | `counted`. That is only a cost, and a known issue |

@@ -22,6 +22,8 @@ OWN = "station/0"
 FATE = f"{OWN}/fate"
 T = TypeVar("T")
 
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError)
+
 
 def until(find: Callable[[], T | None]) -> T:
     """Waits for something to be found. The limit only ends a test that would hang."""

@@ -100,10 +100,10 @@ mod tests {
     fn a_key_opens_one_request_through_restarts_and_a_bad_message_none() {
         let folder = tempfile::tempdir().unwrap();
         let open = || Arc::new(Store::open(folder.path()).unwrap());
-        let start = || Requests::open(open(), folder.path()).unwrap();
+        let start = || Requests::open(open()).unwrap();
         let take = |text: &str| {
             let (store, mut batch) = (open(), Batch::default());
-            let requests = Requests::open(store.clone(), folder.path()).unwrap();
+            let requests = Requests::open(store.clone()).unwrap();
             let keys = &mut Keys::load(&store, String::new(), Default::default()).unwrap();
             batch
                 .add(

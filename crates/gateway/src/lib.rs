@@ -21,7 +21,6 @@ mod request;
 mod requests;
 mod store;
 mod tls;
-mod unsent;
 mod view;
 mod web;
 mod wire;
@@ -152,7 +151,7 @@ pub async fn run(options: Options) -> Result<()> {
         station: Client::new(&options.folder).with_notes(None),
         now: Mutex::default(),
         reading: Mutex::default(),
-        requests: Requests::open(store.clone(), quiet_mesh_private::MEMORY.as_ref())?,
+        requests: Requests::open(store.clone())?,
         view: Mutex::new(View::load(&store)?),
         store,
     });
@@ -166,7 +165,7 @@ pub async fn run(options: Options) -> Result<()> {
     if let Some(broker) = broker {
         start(Part::Broker, Box::new(move |it| broker::serve(it, &broker)));
     } else {
-        gateway.requests.vouch_for_marks(false)?;
+        gateway.requests.stop_awaiting_greeting();
     }
     tokio::select! {
         Some(error) = failures.recv() => Err(error),

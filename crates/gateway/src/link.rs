@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::unix::net::UnixDatagram;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -48,6 +48,8 @@ pub(crate) struct Broker {
     pub prober: Prober,
     /// The shortest payload for which it has ended a connection.
     pub too_large: AtomicUsize,
+    /// Whether it has yet to answer the last subscription to its uptime.
+    pub owes_uptime: AtomicBool,
 }
 
 impl Broker {

@@ -52,7 +52,7 @@ fn alarm(loss: Loss, at: Timestamp) -> String {
             "the broker dropped a message for the gateway, as it does when its queue is full (Mosquitto's max_queued_messages)"
         }
         Loss::Session => {
-            "the broker had forgotten the gateway, or had crashed, and so lost what it had not saved (Mosquitto's persistence)"
+            "the broker had forgotten the gateway, or has restarted with no sign that it saved its queue (Mosquitto's persistence)"
         }
         Loss::Access => "the broker did not let the gateway read its topics (see its access list)",
         Loss::State => {

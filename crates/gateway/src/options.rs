@@ -115,6 +115,7 @@ impl Options {
             port,
             lock: Default::default(),
             prober: Prober::new()?,
+            owes_uptime: false.into(),
             too_large: usize::MAX.into(),
             prefix: prefix.to_owned(),
             login: self

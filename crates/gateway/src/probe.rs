@@ -24,7 +24,7 @@ use crate::wire::{Heard, Message, PATIENCE, Purpose, Wire};
 const PAUSE: Duration = Duration::from_secs(2);
 
 /// How often the queue is found empty before a message that should have come through it is given up.
-pub(crate) const EMPTY_ROUNDS: u32 = 3;
+const EMPTY_ROUNDS: u32 = 3;
 
 /// The will of the first probe's connection. Mosquitto publishes it as it stops, and forgets it in a crash.
 pub(crate) const STOPPED: &str = r#"{"gone":"broker"}"#;
@@ -37,8 +37,6 @@ struct Probe {
     gateway: String,
     number: u64,
     tenure: Option<Tenure>,
-    /// The name of its [marks](crate::unsent).
-    marks: Option<String>,
 }
 
 /// The station's fleet, and the epoch of its last commit.
@@ -74,12 +72,10 @@ pub(crate) struct Probes<'a> {
     pub topic: String,
     /// Whether the session is known to have had this topic. One of an earlier release queues no probe.
     pub was_subscribed: bool,
-    pub marks: Option<String>,
     /// Those that have yet to come back.
     away: VecDeque<(u64, Instant)>,
     /// How often the queue has been found empty since the oldest of those was sent.
     pub empty_rounds: u32,
-    last_back: Option<u64>,
 }
 
 /// A broker gives a session to whoever comes last. A rover's gateways are all on its machine, so a
@@ -126,14 +122,13 @@ impl Prober {
         Ok(())
     }
 
-    fn next(&self, tenure: Option<Tenure>, marks: Option<String>) -> (u64, Vec<u8>) {
+    fn next(&self, tenure: Option<Tenure>) -> (u64, Vec<u8>) {
         let number = self.sent.fetch_add(1, Relaxed);
         let gateway = self.name.clone();
         let probe = Probe {
             gateway,
             number,
             tenure,
-            marks,
         };
         (number, json!(probe).to_string().into())
     }
@@ -151,7 +146,7 @@ impl<'a> Probes<'a> {
         let send = || {
             let ((wire, _), (number, probe)) = (
                 Wire::open(broker, id, Purpose::Knock, (&topic, STOPPED)).ok()?,
-                prober.next(None, None),
+                prober.next(None),
             );
             wire.publish(&topic, false, probe);
             let is_tested = matches!(
@@ -180,10 +175,8 @@ impl<'a> Probes<'a> {
                 prober,
                 topic,
                 was_subscribed: false,
-                marks: None,
                 away: VecDeque::new(),
                 empty_rounds: 0,
-                last_back: None,
             },
             link,
         ))
@@ -205,15 +198,6 @@ impl<'a> Probes<'a> {
         self.prober.owed().extend(away.map(|it| it.0));
     }
 
-    pub fn next_number(&self) -> u64 {
-        self.prober.sent.load(Relaxed)
-    }
-
-    /// Whether all that the broker had queued before the probe with this `number` has come.
-    pub fn has_passed(&self, number: u64) -> bool {
-        self.last_back >= Some(number) || self.are_denied()
-    }
-
     /// Heeds the probe that the last gateway has retained. The station is in `epoch` of `fleet`.
     pub fn heed_last(&mut self, link: &Link, fleet: &str, epoch: u32) -> Result<()> {
         let is_last = |it: &&Message| it.is_replay && it.topic == self.topic;
@@ -230,13 +214,6 @@ impl<'a> Probes<'a> {
         self.prober.give_way(epoch)
     }
 
-    /// Whether a message is the retained probe of a gateway that had the same marks as this one.
-    pub fn shares_marks(&self, message: &Message) -> bool {
-        message.is_replay
-            && message.topic == self.topic
-            && read(message).is_some_and(|it| it.marks == self.marks)
-    }
-
     /// Sends one if it `is_due`, as before the gateway takes from the queue, or if the last has not come back.
     pub fn send_if_due(
         &mut self,
@@ -246,9 +223,7 @@ impl<'a> Probes<'a> {
     ) -> Result<()> {
         let is_first = self.prober.backlog().is_some() && self.away.is_empty();
         if is_first || is_due || self.away.back().is_some_and(|it| it.1.elapsed() > PAUSE) {
-            let (number, probe) = self
-                .prober
-                .next(tenure, self.marks.clone().filter(|_| is_first));
+            let (number, probe) = self.prober.next(tenure);
             // The oldest is enough to show a loss.
             if self.are_denied() {
                 self.away.truncate(1);
@@ -285,7 +260,7 @@ impl<'a> Probes<'a> {
             return false;
         };
         self.away.drain(..=overtaken);
-        (self.last_back, self.empty_rounds) = (Some(number), 0);
+        self.empty_rounds = 0;
         let was_full = backlog.take().is_some_and(|it| {
             let is_dropped = self.was_subscribed && it.knock.is_some() && it.requests > 0;
             is_dropped || (it.knock.is_some() || !it.is_tested) && it.requests >= USUAL_QUEUE

@@ -195,23 +195,9 @@ impl Request {
         self.is_loaded = true;
     }
 
-    /// Whether it is an input of which no sending can have reached a log.
-    pub fn is_untouched(&self) -> bool {
-        self.kind == Kind::Input && !self.is_loaded && self.has_no_sending()
-    }
-
-    /// Whether the store, which may be a backup, is all that says so.
-    pub fn is_in_doubt(&self) -> bool {
-        self.kind == Kind::Input && self.is_loaded && self.has_no_sending()
-    }
-
-    fn has_no_sending(&self) -> bool {
+    /// Whether it has no trace of a sending.
+    pub fn has_no_sending(&self) -> bool {
         self.is_unsent() && !self.is_over && !self.is_lost() && !self.may_have_been_sent()
-    }
-
-    /// No gateway of this machine has sent it. In a later `epoch` than its own, other hardware's may have.
-    pub fn clear_doubt(&mut self, epoch: u32) {
-        self.is_loaded &= !self.is_in_doubt() || self.since.is_none_or(|it| it.epoch != epoch);
     }
 
     /// Whether it comes from the store, and is about to be sent.

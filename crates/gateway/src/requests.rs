@@ -4,19 +4,17 @@
 //! broker has its last answer, and its key is kept for good, so no repeat reaches the station.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use quiet_mesh_client::{Client, Error, Run, Status};
+use quiet_mesh_client::{Client, Error, Run, StationId, Status};
 use serde_json::{Value, json};
 
 use crate::clock::Reading;
 use crate::keys::Keys;
 use crate::request::{Kind, Request};
 use crate::store::Store;
-use crate::unsent::{Marks, Rover};
 use crate::view::Part;
 use crate::{Gateway, ROVER, archive};
 
@@ -28,16 +26,15 @@ const BATCH: usize = 64;
 
 const PAUSE: Duration = Duration::from_millis(100);
 
-/// How long after a start queued inputs wait to hear which gateway the broker had last.
+/// How long after a start queued inputs wait to hear which of them the broker has as refused.
 const GREETING: Duration = Duration::from_secs(20);
 
 pub(crate) struct Requests {
     store: Arc<Store>,
     /// By place. The store has the same, under `open/`.
     open: Mutex<BTreeMap<u64, Request>>,
-    pub marks: Marks,
-    /// Until when the marks from before the start wait to be [vouched for](Self::vouch_for_marks).
-    vouch_by: Mutex<Option<Instant>>,
+    /// Until when loaded inputs wait for [the broker's refusals](Self::recall_refusals).
+    greeting_by: Mutex<Option<Instant>>,
 }
 
 fn name(shelf: &str, request: &Request) -> String {
@@ -45,30 +42,27 @@ fn name(shelf: &str, request: &Request) -> String {
 }
 
 impl Requests {
-    pub fn open(store: Arc<Store>, memory: &Path) -> Result<Self> {
+    pub fn open(store: Arc<Store>) -> Result<Self> {
         let requests = Requests {
             store: store.clone(),
             open: Mutex::default(),
-            marks: Marks::open(memory),
-            vouch_by: Mutex::new(Some(Instant::now() + GREETING)),
+            greeting_by: Mutex::new(Some(Instant::now() + GREETING)),
         };
-        let (rover, mut changed) = (requests.rover()?, Vec::new());
-        let keys = Keys::load(&store, rover.0.clone(), BTreeMap::new())?;
+        let (fleet, _): (String, StationId) = store.get(ROVER)?.unwrap_or_default();
+        let mut changed = Vec::new();
+        let keys = Keys::load(&store, fleet, BTreeMap::new())?;
         let after_commit = archive::last_commit(&store)?.map_or(0, |it| it + 1);
         for mut request in store.under::<Request>("open/")? {
-            let later = requests.marks.answered(&rover, &request);
-            let has_changed = later.is_some() || request.since.is_none();
-            request = later.unwrap_or(request);
             request.load();
             if request.since.is_none() {
                 // The releases that saved no date saved each sending before they made it.
                 let mut since = keys.since(&request).unwrap_or_default();
-                if request.is_in_doubt() || request.kind == Kind::Order {
+                if request.has_no_sending() || request.kind == Kind::Order {
                     since.run = since.run.max(after_commit);
                 }
                 request.since = Some(since);
+                changed.push(request.clone());
             }
-            changed.extend(has_changed.then(|| request.clone()));
             requests.lock().insert(request.place, request);
         }
         requests.save(&mut changed)?;
@@ -76,13 +70,13 @@ impl Requests {
     }
 
     /// Ends the loaded inputs that a later state of the store has told as refused. None is being sent
-    /// until the marks are vouched for.
+    /// while the greeting is awaited.
     pub fn recall_refusals(&self, keys: &Keys) -> Result<()> {
-        let (vouch_by, mut refused) = (self.vouch_by(), Vec::new());
+        let (mut greeting_by, mut refused) = (self.greeting_by(), Vec::new());
         for request in self
             .lock()
             .values()
-            .filter(|it| vouch_by.is_some() && it.is_loaded_unsent())
+            .filter(|it| greeting_by.is_some() && it.is_loaded_unsent())
         {
             if let Some(error) = keys.refusal(request) {
                 let mut request = request.clone();
@@ -90,29 +84,18 @@ impl Requests {
                 refused.push(request);
             }
         }
-        self.save(&mut refused)
-    }
-
-    fn rover(&self) -> Result<Rover> {
-        Ok(self.store.get(ROVER)?.unwrap_or_default())
-    }
-
-    fn vouch_by(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.vouch_by.lock().expect("a panic ends the gateway")
-    }
-
-    /// A copy of the store may have been sent from another machine. So the marks from before the start
-    /// stay only if they `were_shared` by the last gateway that the broker had. The first call decides.
-    pub fn vouch_for_marks(&self, were_shared: bool) -> Result<()> {
-        let mut vouch_by = self.vouch_by();
-        if vouch_by.is_some() && !were_shared {
-            let rover = self.rover()?;
-            for request in self.lock().values().filter(|it| it.is_in_doubt()) {
-                self.marks.remove(&rover, request)?;
-            }
-        }
-        *vouch_by = None;
+        self.save(&mut refused)?;
+        *greeting_by = None;
         Ok(())
+    }
+
+    fn greeting_by(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.greeting_by.lock().expect("a panic ends the gateway")
+    }
+
+    /// There is no broker to ask for refusals.
+    pub fn stop_awaiting_greeting(&self) {
+        *self.greeting_by() = None;
     }
 
     pub fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, Request>> {
@@ -135,8 +118,6 @@ impl Requests {
         let entries = new.iter().map(|it| (name("open", it), json!(it)));
         self.store
             .change(entries.chain([keys.have_arrived(&new)]))?;
-        let rover = self.rover()?;
-        (new.iter().filter(|it| it.is_untouched())).for_each(|it| self.marks.add(&rover, it));
         open.extend(new.into_iter().map(|it| (it.place, it)));
         Ok(())
     }
@@ -157,10 +138,6 @@ impl Requests {
     fn save(&self, changed: &mut Vec<Request>) -> Result<()> {
         if !changed.is_empty() {
             (self.store).change(changed.iter().map(|it| (name("open", it), json!(it))))?;
-            let rover = self.rover()?;
-            changed
-                .iter()
-                .for_each(|it| self.marks.forget_answer(&rover, it));
             (self.lock()).extend(changed.drain(..).map(|it| (it.place, it)));
         }
         Ok(())
@@ -189,10 +166,8 @@ impl Requests {
         status: &Status,
         asks: bool,
     ) -> Result<(bool, Option<Error>)> {
-        if self.vouch_by().is_some_and(|it| it < Instant::now()) {
-            self.vouch_for_marks(false)?;
-        }
-        let (rover, awaits_greeting) = (self.rover()?, self.vouch_by().is_some());
+        self.greeting_by().take_if(|it| *it < Instant::now());
+        let awaits_greeting = self.greeting_by().is_some();
         let is_due = |it: &&Request| !it.is_over && (asks || it.news["fate"] == "queued");
         let due = Vec::from_iter(self.lock().values().filter(is_due).map(|it| it.place));
         let (mut changed, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
@@ -219,10 +194,6 @@ impl Requests {
                 continue;
             }
             let mut saved = request.clone();
-            let had_mark = was_unsent && self.marks.remove(&rover, &request)?;
-            if had_mark {
-                request.clear_doubt(status.epoch);
-            }
             request.date_correction(Reading::of(status), || {
                 let open = self.lock();
                 let earlier = open.range(..place).map(|it| it.1);
@@ -260,11 +231,6 @@ impl Requests {
             let awaits_input = request.is_correction() && request.is_lost();
             if request.is_unsent() && !request.is_over && !awaits_input {
                 held_up.push(request.kind);
-            }
-            if had_mark && request.is_untouched() {
-                self.marks.add(&rover, &request);
-            } else if was_unsent && kind == Kind::Input && request != saved {
-                self.marks.keep_answer(&rover, &request);
             }
             changed.extend((request != saved).then_some(request));
             if !matches!(trouble, None | Some(Error::Refused(_))) {
@@ -321,7 +287,7 @@ fn an_undated_input_that_was_never_sent_is_dated_after_its_store_s_last_commit()
     for run in [10, 20] {
         let report = RunReport::without_outcome(0, run, RunStatus::Committed);
         archive::append(&store, &[report], "0").unwrap();
-        let requests = Requests::open(store.clone(), folder.path()).unwrap();
+        let requests = Requests::open(store.clone()).unwrap();
         let runs = Vec::from_iter(requests.lock().values().map(|it| it.since.unwrap().run));
         assert_eq!(runs, [11, 0]);
     }

@@ -41,8 +41,6 @@ const UNTIL_STOP_S: u32 = 1 << 28;
 pub(crate) enum Purpose {
     /// When the connection ends, and retained. The broker keeps the subscriptions.
     Session,
-    /// When the connection ends. The broker keeps nothing.
-    Sentry,
     /// When the broker stops in good order, unless the id has connected again. Under 3.1.1 it has none.
     Knock,
 }
@@ -130,8 +128,8 @@ impl Wire {
             .set_transport(broker.transport.clone())
             .set_network_options(network())
             .set_connection_timeout(PATIENCE.as_secs() / 2)
-            .set_clean_start(purpose == Purpose::Sentry)
-            .set_session_expiry_interval((purpose != Purpose::Sentry).then_some(u32::MAX))
+            .set_clean_start(false)
+            .set_session_expiry_interval(Some(u32::MAX))
             .set_manual_acks(true)
             .set_keep_alive(PATIENCE / 2)
             .set_receive_maximum(Some(MAX_UNACKNOWLEDGED))
@@ -165,7 +163,7 @@ impl Wire {
         let mut options = rumqttc::MqttOptions::new(id, broker.bare_host(), broker.port);
         options
             .set_transport(broker.transport.clone())
-            .set_clean_session(purpose == Purpose::Sentry)
+            .set_clean_session(false)
             .set_manual_acks(true)
             .set_keep_alive(PATIENCE / 2)
             .set_max_packet_size(MAX_OLD_PACKET_BYTES, MAX_OLD_PACKET_BYTES);

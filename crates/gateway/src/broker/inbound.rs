@@ -6,7 +6,6 @@ use anyhow::Result;
 use quiet_mesh_core::{Run, Stamp};
 
 use super::Session;
-use super::vigil::TEST;
 use crate::clock::Reading;
 use crate::intake::{Batch, Origin};
 use crate::keys::Keys;
@@ -62,31 +61,22 @@ impl<'a> Session<'a> {
         }
         let tenure = (self.gateway.view().status.as_ref())
             .and_then(|it| Some((it.fleet.clone(), it.last_commit.as_ref()?.epoch)));
-        let first_probe = self.vigil.sentry.as_ref().map(|it| it.first_probe);
-        let is_due = has_requests || first_probe == Some(self.probes.next_number());
-        self.probes.send_if_due(&mut self.link, is_due, tenure)?;
+        self.probes
+            .send_if_due(&mut self.link, has_requests, tenure)?;
         let messages = std::mem::take(&mut self.link.inbox);
         self.link.end_streak(&messages);
         for message in &messages {
             self.compare(message);
             self.watch(message)?;
         }
-        self.vigil.sentry.take_if(|it| it.listen().is_err());
-        let sentry =
-            (self.vigil.sentry.as_mut()).filter(|it| self.probes.has_passed(it.first_probe));
-        let copies = sentry.map(|it| it.take_copies()).unwrap_or_default();
         let reading = (*self.gateway.reading()).or(self
             .results
             .newest
             .as_ref()
             .and_then(Reading::at_start_of));
         let mut batch = Batch::new(self.now(), reading);
-        for (nth, message) in copies.iter().chain(&messages).enumerate() {
+        for message in &messages {
             if let Some(kind) = self.kind(message) {
-                let sentry = self.vigil.sentry.as_mut().filter(|_| nth >= copies.len());
-                if sentry.is_some_and(|it| !it.is_news(message)) {
-                    continue;
-                }
                 self.probes.hear_request();
                 let origin = Origin {
                     waited_since: self.probes.is_in_backlog().then_some(self.heard),
@@ -106,7 +96,6 @@ impl<'a> Session<'a> {
         if !batch.new.is_empty() {
             self.gateway.requests.take(batch.new, keys)?;
         }
-        self.keep_vigil()?;
         // An answer that ends the connection must not bring its message back.
         messages
             .iter()
@@ -130,7 +119,7 @@ impl<'a> Session<'a> {
     /// Which request a message is, if any. An empty one is how a retained message is cleared.
     fn kind(&self, message: &Message) -> Option<Kind> {
         match message.topic.strip_prefix(&self.own)? {
-            _ if message.payload.is_empty() || message.payload == TEST => None,
+            _ if message.payload.is_empty() => None,
             "/input" => Some(Kind::Input),
             "/order" => Some(Kind::Order),
             _ => None,

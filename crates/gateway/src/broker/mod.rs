@@ -2,7 +2,6 @@
 
 mod inbound;
 mod outbound;
-mod sentry;
 mod vigil;
 
 use std::collections::HashMap;
@@ -15,7 +14,7 @@ use rumqttc::QoS;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use self::vigil::{UPTIME, Vigil};
+use self::vigil::Vigil;
 use crate::link::{Broker, Link};
 use crate::loss::Loss;
 use crate::probe::{Probes, lock};
@@ -75,7 +74,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         return Ok(());
     };
     let end = connect(gateway, broker, fleet, station);
-    gateway.requests.vouch_for_marks(false)?;
+    gateway.requests.stop_awaiting_greeting();
     end
 }
 
@@ -108,10 +107,8 @@ fn connect(gateway: &Gateway, broker: &Broker, fleet: String, station: StationId
     let resume = || Link::open(broker, &id, &format!("{own}/online"));
     let (mut probes, link) = Probes::knock(broker, &probe_id, format!("{own}/probe"), resume)?;
     probes.was_subscribed = has_probed;
-    probes.marks = gateway.requests.marks.name();
-    let sentry_id = format!("quietmesh{hash:.13}s");
     let mut session = Session {
-        vigil: Vigil::load(&gateway.store, vigil_mark, sentry_id, link.has_session)?,
+        vigil: Vigil::load(&gateway.store, vigil_mark, link.has_session)?,
         gateway,
         probes,
         link,
@@ -139,7 +136,7 @@ fn connect(gateway: &Gateway, broker: &Broker, fleet: String, station: StationId
     // The backlog comes before the answer, and so does not crowd out what the greeting asks for.
     let queued = ["probe", "input", "order"].map(|it| session.topic(it));
     session.link.subscribe(&queued, QoS::AtLeastOnce)?;
-    session.link.subscribe(&[UPTIME.into()], QoS::AtMostOnce)?;
+    session.ask_for_uptime()?;
     loop {
         session.publish_from_store(&fleet)?;
     }
@@ -158,11 +155,9 @@ impl<'a> Session<'a> {
         let mut next_run = self.greet()?;
         self.gateway.ask_the_time()?;
         self.probes.heed_last(&self.link, fleet, self.now().epoch)?;
-        let were_shared = (self.link.inbox.iter()).any(|it| self.probes.shares_marks(it));
         self.said.insert(self.topic("online"), true.into());
         let mut keys = self.keys(fleet.to_owned())?;
         self.gateway.requests.recall_refusals(&keys)?;
-        self.gateway.requests.vouch_for_marks(were_shared)?;
         // A fleet with no session may be new here, and the keys another's.
         if keys.forgotten > 0 && self.link.has_session {
             self.gateway.note_loss(Loss::State)?;
@@ -183,13 +178,7 @@ impl<'a> Session<'a> {
                 bail!("it has left out messages, which the next connection brings");
             }
             let probes = self.probes.are_denied().then_some(&*self.probes.topic);
-            let unread = self.unread();
-            let dropped = self
-                .link
-                .dropped()
-                .chain(probes)
-                .chain(unread.iter().map(|it| &**it));
-            let dropped = Vec::from_iter(dropped).join(", ");
+            let dropped = Vec::from_iter(self.link.dropped().chain(probes)).join(", ");
             let advice = format!(
                 "{dropped}. Mend its access list, so that the gateway can write and read them, or its limit on a message's length"
             );
