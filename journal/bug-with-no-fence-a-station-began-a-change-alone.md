@@ -11,3 +11,5 @@
 **Test.** `with_no_fence_a_rover_that_is_cut_off_waits_with_its_change`, in `tests/epochs/field.rs`.
 
 **Cost.** None.
+
+**A first attempt went too far.** It also held the change back at a stopped station, which then kept the epoch that the change cancels, and took that one's announcement again. `a_later_epoch_cancels_one_that_starts_no_sooner` caught it. With no fence, only a station that runs now waits, so one that is given a change while stopped can still begin it alone.

@@ -107,10 +107,11 @@ pub fn hand_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Re
     check_knows_every_epoch(folder, bytes, catalog)?;
     let in_force = current(folder, catalog)?;
     let (own, announced) = (&in_force.card.roster, in_force.verify(bytes));
-    // With no fence and under three rovers, none may be left to answer. A fleet that is late for a longer period waits for its run numbers.
+    // With no fence only a station that runs is asked to spread it, and under three rovers none may be left
+    // to answer. A fleet that is late for a longer period waits for its run numbers.
     let may_be_late = announced
         .is_some_and(|it| it.roster(own).start().period_ns <= own.start().period_ns)
-        && (own.fence.is_some() || in_force.fleet.rovers() > 2);
+        && (own.fence.is_some() || folder.is_in_use() && in_force.fleet.rovers() > 2);
     install_marked(
         folder,
         (bytes, None),
