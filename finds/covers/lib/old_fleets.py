@@ -22,7 +22,7 @@ def play(home: Path) -> tuple[bool, str]:
     print(len(fleet.relays), "relays;", brief(fleet.through(1)), flush=True)
     fleet.upgrade()
     print("upgraded:", brief(fleet.through(3)), flush=True)
-    relay, total, faults = fleet.relays[1], 0, []
+    relay, faults = fleet.relays[1], []
     x, y = fleet.places[relay]
     (home / "built.csv").write_text(f"id,x_m,y_m\n{relay},{x + 12},{y}\n")
     ground = write_places(home / "new.csv", [(0, 0), (1100, 0)])
@@ -33,9 +33,8 @@ def play(home: Path) -> tuple[bool, str]:
         ["move", "--ground", ground, "--floor-width", 100],
         ["replace", fleet.relays[0]],
     ]
-    for name, *args in commands:
+    for total, (name, *args) in enumerate(commands, 1):
         fleet.submit(0, add=1)
-        total += 1
         made = fleet.change(str(name), *args)
         print(name, "takes force with run", made["first_run"])
         fleet.through(made["first_run"] - 1)

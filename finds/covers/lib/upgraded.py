@@ -67,3 +67,27 @@ def brief(report: Json) -> str:
     if report["status"] != "committed":
         return f"{report['status']} ({report.get('reason')})"
     return f"committed, excluded {report['excluded']}, down {report['result']['relays_down']}"
+
+
+def goes_on(old: str, home: Path, mesh: Path) -> tuple[bool, str]:
+    """Whether an upgraded fleet starts, and counts an input from before the upgrade."""
+    fleet = Upgraded(old, home / "a", mesh, "--unfenced")
+    fleet.up()
+    if fleet.through(1)["status"] != "committed":
+        raise SetupError("the earlier release did not commit")
+    fleet.submit(0, add=5)
+    fleet.stop(*fleet.stations)
+    fleet.kill_channel()
+    fleet.release = NEW
+    fleet.start_channel()
+    fleet.start(*fleet.stations, wait=False)
+    for id, process in fleet.procs.items():
+        fleet.until(
+            lambda id=id, it=process: it.poll() or fleet.get(id, "/v1/status"), "no start or end"
+        )
+    if ended := [id for id, it in fleet.procs.items() if it.poll()]:
+        why = (fleet.home / "logs" / f"{ended[0]}.log").read_text().splitlines()[-1]
+        return False, f"{len(ended)} of {len(fleet.stations)} stations do not start: {why}"
+    fleet.attached(fleet.stations)
+    report = fleet.through(3)
+    return report["status"] == "committed" and report["result"]["sum"] == 5, brief(report)
