@@ -18,3 +18,8 @@ Release 0.7.0 had one bound for all fixes, in the fence, and [fixes that were po
 The test of the paths now has fixes that are too poor to help.
 
 **Cost.** A receiver that understates its error has its relay named for that run. A fix in degrees cannot be held against a survey that has no origin.
+
+**What the fix broke.** `check` then failed a scenario that moves a relay, since it held that relay to be up, and the audit's model still counted on it. Both now go by the fix. `check` demands that such a relay be named, and owes no rover a cell that rested on it.
+`a_relay_that_the_scenario_moves_must_be_named` holds that.
+
+An independent test of these fixes, by a model, found that relays 8 m from their places stopped every run on `sinr`. That fence has no covers, so the check bought nothing there, and is now left out. The test is `on_a_fence_with_no_covers_a_fix_shuts_no_cell`.

@@ -7,6 +7,7 @@ mod falsified;
 mod faults;
 mod hiding;
 mod launcher;
+mod moved;
 mod options;
 mod parity;
 mod running;

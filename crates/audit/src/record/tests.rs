@@ -190,6 +190,6 @@ fn a_listener_that_is_moved_comes_to_keep_its_cell_shut_and_drift_shuts_few() {
     assert!(10 * shut.len() < usual.len(), "{shut:?}");
     scenario.runs = 40;
     let moved = move_a_listener(&mut scenario, 10);
-    let is_open = [9, 39].map(|run| open(&scenario, &[], run).contains(&moved));
-    assert_eq!(is_open, [true, false]);
+    let is_open = [9, 10, 39].map(|run| open(&scenario, &[], run).contains(&moved));
+    assert_eq!(is_open, [true, false, false]);
 }

@@ -134,8 +134,9 @@ impl Design {
     }
 
     /// Whether a fix that is `off_m` from a surveyed place, and at most `error_m` out, proves the survey wrong.
-    pub fn shows_move(&self, off_m: f64, error_m: f64) -> bool {
-        off_m > self.survey_m + ROUNDING_M + error_m
+    /// With no covers nothing rests on its bound, so no fix counts.
+    pub(super) fn shows_move(&self, off_m: f64, error_m: f64) -> bool {
+        !self.powers_add && off_m > self.survey_m + ROUNDING_M + error_m
     }
 
     /// How far out one station's place may be, as seen from another.

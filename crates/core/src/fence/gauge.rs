@@ -213,6 +213,11 @@ impl Gauges {
         self.has_moved || self.is_fix_elsewhere
     }
 
+    /// Decides that from a `fix` that is at most `error_m` out, before a run.
+    pub fn take_fix(&mut self, (fence, station): Own, fix: crate::Place, error_m: f64) {
+        self.is_fix_elsewhere = fence.shows_move(station, fix, error_m);
+    }
+
     /// Decides that from its paths to the listeners whose word is `fresh`, and from what it was `told`.
     /// The ground `is_known` if most of those [find their own paths as stated](Self::is_as_stated).
     pub fn judge(&mut self, own: Own, fresh: &[Index], is_known: bool, told: &[(Index, i16)]) {

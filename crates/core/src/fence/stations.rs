@@ -141,6 +141,12 @@ impl Fence {
         }
     }
 
+    /// Whether a `fix` that is at most `error_m` out proves that `station` is not where it was surveyed.
+    pub fn shows_move(&self, station: Index, fix: Place, error_m: f64) -> bool {
+        let surveyed = self.stations[usize::from(station)].place();
+        self.design.shows_move(fix.distance(surveyed), error_m)
+    }
+
     /// The number of colours.
     pub fn colours(&self) -> u8 {
         let last = self.stations.iter().filter_map(|it| it.colour).max();

@@ -34,16 +34,18 @@ impl<S: Backend> Player<'_, S> {
     pub(super) fn record_joined(&self, run: Run) {
         let (fleet, site) = (self.fleet(), &self.experiment.setup.site);
         if let Some(fence) = fleet.fence().map(|it| it.fence()) {
+            let moved = self.moved(run, fence);
             let Piece {
                 rovers: stations,
                 relays: up,
-            } = self.served(run, fence);
+            } = self.served(run, fence, &moved);
             let mut down = Vec::from_iter(fence.stations.iter().map(|it| it.id));
             down.sort_unstable();
             // An operator may run new hardware elsewhere.
             let is_ours =
                 |id| (self.conditions.get(usize::from(id))).is_some_and(|it| !it.is_stranger);
-            down.retain(|&id| is_ours(id) && self.moments.iter().all(|it| !self.is_up_at(it, id)));
+            let was_down = |id| self.moments.iter().all(|it| !self.is_up_at(it, id));
+            down.retain(|&id| is_ours(id) && (was_down(id) || moved.contains(&id)));
             self.history.event(RecordedEvent::Relays { run, up, down });
             return self.history.event(RecordedEvent::Joined { run, stations });
         }
@@ -92,16 +94,34 @@ impl<S: Backend> Player<'_, S> {
 
     /// The rovers that were up for all of `run`, and that one piece of the fence served together
     /// with a quorum, and that piece: relays that were up and uncut for all of it.
-    fn served(&self, run: Run, fence: &Fence) -> Piece {
+    fn served(&self, run: Run, fence: &Fence, moved: &[StationId]) -> Piece {
         let mesh = self.experiment.scenario.mesh_at(run).working();
         let cuts = BTreeSet::from_iter(self.moments.iter().flat_map(|it| &it.cuts));
         let is_uncut = |a, b| cuts.iter().all(|side| has(side, a) == has(side, b));
-        let stayed_up = |id| self.moments.iter().all(|it| self.is_up_at(it, id));
+        let stayed_up =
+            |id| !moved.contains(&id) && self.moments.iter().all(|it| self.is_up_at(it, id));
         let mut rovers = self.experiment.scenario.rovers();
         rovers.retain(|&id| self.fleet().is_rover(id));
         let piece = Service::new(fence, &mesh).best_piece(&rovers, stayed_up, is_uncut);
         let is_owed = self.is_quorum(&piece.rovers) && !self.air_lost;
         if is_owed { piece } else { Piece::default() }
+    }
+
+    /// The fixed stations that the scenario has taken from their surveyed places, as their fixes show.
+    /// They must count as down.
+    fn moved(&self, run: Run, fence: &Fence) -> Vec<StationId> {
+        let scenario = &self.experiment.scenario;
+        let mesh = scenario.mesh_at(run);
+        let moved = (0..).zip(&fence.stations).filter(|&(index, it)| {
+            let laid = scenario.stations.get(usize::from(it.id));
+            laid.is_some_and(|laid| !fence.shows_move(index, laid.place, 0.0))
+                && fence.shows_move(
+                    index,
+                    mesh.fix(it.id, run),
+                    mesh.impairments.position_error_m,
+                )
+        });
+        moved.map(|it| it.1.id).collect()
     }
 
     fn is_up_at(&self, moment: &Moment, id: StationId) -> bool {

@@ -216,6 +216,24 @@ fn its_fix_names_it_at_once_from_just_beyond_its_survey_s_bound() {
     }
 }
 
+#[test]
+fn on_a_fence_with_no_covers_a_fix_shuts_no_cell() {
+    let mut scenario = canyon(20, 2_000.0, 1);
+    scenario.stations.truncate(20);
+    scenario.impairments.channel = quiet_mesh_scenario::Channel::Sinr;
+    scenario.lay_fence().unwrap();
+    let mut sim = fleet(&scenario);
+    for id in relays(&scenario) {
+        let mut place = scenario.stations[usize::from(id)].place;
+        place.y_m += 8.0;
+        sim.medium().move_station(id, place);
+    }
+    assert_eq!(
+        counted(&mut sim, &scenario.rovers()).result["relays_down"],
+        json!([])
+    );
+}
+
 /// Each case is the runs before a move, and its metres. The fixes are too poor to show any.
 fn assert_moves_are_named(cases: &[(usize, f64)]) {
     let mut scenario = canyon(20, 2_000.0, 1);

@@ -48,7 +48,12 @@ impl Season {
             }
             let wave = |hour: f64, run: Run| (TAU * (hour + run as f64 / DAY as f64)).sin();
             let gain = |&hour: &f64| range_ratio(swing_db * (wave(hour, run) - wave(hour, 0)));
-            let paths = scenario.mesh_at(run % scripted).paths();
+            let mesh = scenario.mesh_at(run % scripted);
+            for (index, it) in (0..).zip(&mut gauges) {
+                let error_m = mesh.impairments.position_error_m;
+                it.take_fix((fence, index), mesh.fix(cells.id(index), run), error_m);
+            }
+            let paths = mesh.paths();
             let outset = Outset::new(cells, gauges.clone(), &paths, hours.iter().map(gain));
             if is_changing {
                 let mut fixed = Fixed::new(cells, &outset, run, 0..gauges.len() as Index, rng);

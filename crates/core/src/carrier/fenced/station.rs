@@ -530,9 +530,7 @@ impl Carrier for Fenced {
         if let Some((round, layout)) = round.zip(self.fleet.fence())
             && let Player::Relay(relay) = &mut round.player
         {
-            let fence = layout.fence();
-            let surveyed = fence.stations[usize::from(relay.station())].place();
-            let is_elsewhere = fence.design.shows_move(fix.distance(surveyed), error_m);
+            let is_elsewhere = layout.fence().shows_move(relay.station(), fix, error_m);
             if is_elsewhere != relay.gauges().is_fix_elsewhere {
                 relay.take_fix(is_elsewhere);
                 round.plan = Some(Plan::of_relay(&relay.plan(&round.voices), &self.fleet));
