@@ -86,8 +86,8 @@ class _Call:
     # How many of its key's lines it has seen in the notes, and whether it has yet to add one.
     noted: int = 0
     must_note: bool = True
-    # How often it has asked for the status. Only the first answer dates the call itself.
-    attempts: int = 0
+    # Whether it has had to wait for its station before it could be dated.
+    has_waited: bool = False
     lock: Lock = field(default_factory=Lock)
 
 
@@ -174,14 +174,12 @@ class Station(Sender):
 
         Every sending after the first carries what the first one knew.
         """
-        call.attempts += 1
-        body, status = call.body, self.call("/v1/status")
+        body, status = call.body, self._status(call)
         if status["clock"] is None:
             return None
         resend = status.get("resend") or {"unanswered": 0, "epoch": status["epoch"]}
-        has_waited = call.attempts > 1 and "date" not in body and body.get("add", 0) < 0
-        if has_waited and status.get("down_from", math.inf) < resend["unanswered"]:
-            body["date"] = resend["date"] = str(status["down_from"])
+        if call.has_waited and "date" in body:
+            resend["date"] = body["date"]
         body.update(self._note(status, resend, call))
         # An earlier station knows no such field.
         if "date" in body and "down_from" in status:
@@ -205,6 +203,19 @@ class Station(Sender):
         if self.on_saved:
             self.on_saved(ack)
         return str(ack["receipt"])
+
+    def _status(self, call: _Call) -> Json:
+        """A correction that waits for a status with a clock is of the season in which that went."""
+        is_undated = call.body.get("add", 0) < 0 and "date" not in call.body
+        try:
+            status = self.call("/v1/status")
+        except (FileNotFoundError, ConnectionRefusedError):
+            call.has_waited |= is_undated
+            raise
+        call.has_waited |= is_undated and status["clock"] is None
+        if call.has_waited and is_undated and "down_from" in status:
+            call.body["date"] = str(status["down_from"])
+        return status
 
     def _note(self, status: Json, resend: Json, call: _Call) -> Json:
         """Notes a key. Returns what its first sending knew, if another call has sent it since."""
@@ -236,7 +247,7 @@ class Station(Sender):
         is_withdrawn = False
         with suppress(*_NOTE_ERRORS):
             lines = note(body["key"], "order/").read()
-            if noted := next((it for it in lines if it and it["text"] == text), {}):
+            if noted := next((it for it in lines if it and it["text"] in (text, None)), {}):
                 body.setdefault("given", noted["given"])
                 is_withdrawn = any(note(noted["id"], "withdrawn/").read())
         if is_withdrawn and self.call(f"/v1/orders/{noted['id']}")["status"] == "no-record":

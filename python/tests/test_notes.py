@@ -73,9 +73,10 @@ def test_orders_keep_their_age_or_stay_withdrawn_through_a_lost_log(camp: Camp) 
 
     given = camp.play() and Station(ROVER).call("/v1/status")["resend"]["unanswered"]
     keys = ["kept", "also-kept", "gone", "also-gone"]
-    for key in keys:
+    for key in keys[:2]:
         order(key)
     for key in keys[2:]:
+        Station(ROVER).call("/v1/orders", {"text": key, "to": 1, "key": key})
         camp.run(f"order {ROVER} --withdraw --key {key}")
     lose_the_log(camp)
     assert ["withdrawn" in order(key) for key in keys[::2]] == [False, True]
@@ -136,3 +137,28 @@ def test_a_key_counts_once_however_often_it_is_repeated_at_a_restored_folder(
     until(lambda: Station(ROVER).call("/v1/status")["clock"])
     add_and_play(3)
     add_and_play(1)
+
+
+def test_a_correction_that_waits_for_a_clock_is_of_the_season_that_lost_it(camp: Camp) -> None:
+    camp.play()
+    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
+    for it in range(4):
+        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    camp.play(5)
+    camp.run(f"submit {ROVER} --add 100")
+    camp.play()
+    camp.report(camp.last_run)
+    camp.kill("air")
+    station = Station(ROVER, 0.3)
+    until(lambda: station.call("/v1/status")["clock"] is None)
+
+    def is_counted() -> bool:
+        with suppress(TimeoutError):
+            return bool(station.add(-3, key="fix"))
+        return False
+
+    assert not is_counted()
+    camp.start("air", "channel mesh --dir air --hold --clock virtual")
+    camp.stations()
+    until(lambda: (camp.play(), is_counted())[1])
+    assert camp.play()["sum"] == 97

@@ -95,7 +95,10 @@ impl Client {
         }
         let status = self.status();
         // A program that saves its deliveries dates their waits too.
-        if self.notes.is_some() && !status.as_ref().is_ok_and(|it| it.clock.is_some()) {
+        let must_wait = status
+            .as_ref()
+            .map_or_else(Error::is_down, |it| it.clock.is_none());
+        if self.notes.is_some() && must_wait {
             delivery.waits_for_station();
         }
         let status = status?;

@@ -83,23 +83,24 @@ impl Delivery {
         self
     }
 
-    /// The station was down, or had no clock. A correction is then of the season in which it stopped.
+    /// The station is down. A correction is then of the season in which it stopped.
     pub fn waits_for_station(&mut self) {
         self.has_waited |= self.last_sent.is_none() && self.earlier.is_none();
     }
 
     /// What the `status` gives for its next sending.
     pub(crate) fn resend_by(&mut self, status: &Status) -> Option<Resend> {
-        let mut resend = status.resend.clone()?;
+        let mut resend = status.resend.clone();
         let is_correction = self.submission.add.is_some_and(i64::is_negative);
-        let run = status.down_from.filter(|&it| {
-            is_correction && self.submission.date.is_none() && it < resend.unanswered
-        });
-        if let (true, Some(run)) = (std::mem::take(&mut self.has_waited), run) {
-            resend.date = Some(Receipt::unanswered(run));
-            self.submission.keep_date(resend.date.as_ref());
+        let has_waited = self.has_waited && is_correction && self.last_sent.is_none();
+        if let Some(run) = status.down_from.filter(|_| has_waited) {
+            // Only the first status tells of this wait.
+            let date = (self.submission.date).get_or_insert(Receipt::unanswered(run).into());
+            resend
+                .iter_mut()
+                .for_each(|it| it.date = Some(Receipt::clone(date)));
         }
-        Some(resend)
+        resend
     }
 
     /// Whether nothing but its notes could tell that an earlier process has sent its key.

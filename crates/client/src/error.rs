@@ -42,6 +42,12 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether no station listens there.
+    pub fn is_down(&self) -> bool {
+        use std::io::ErrorKind::{ConnectionRefused, NotFound};
+        matches!(self, Error::Unreachable { cause, .. } if matches!(cause.kind(), NotFound | ConnectionRefused))
+    }
+
     /// Whether the station may have carried out the request all the same.
     pub fn may_have_acted(&self) -> bool {
         match self {

@@ -11,7 +11,7 @@ mod status;
 mod submit;
 
 use std::fmt::Display;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -93,18 +93,13 @@ fn check_folder(folder: &Path) -> Result<()> {
     }
 }
 
-fn is_down(error: &Error) -> bool {
-    use ErrorKind::{ConnectionRefused, NotFound};
-    matches!(error, Error::Unreachable { cause, .. } if matches!(cause.kind(), NotFound | ConnectionRefused))
-}
-
 fn greet(
     folder: &Path,
     client: Client,
     ask: impl FnOnce(&Client) -> Result<Status, Error>,
 ) -> Result<(Client, Status)> {
     match ask(&client) {
-        Err(error) if is_down(&error) => {
+        Err(error) if error.is_down() => {
             check_folder(folder)?;
             bail!("no station is running in {}", folder.display())
         }

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use quiet_mesh_client::{CarriedOrder, Error, NewOrder, OrderId, OrderStatus};
+use quiet_mesh_client::{CarriedOrder, Error, NewOrder, OrderStatus};
 use quiet_mesh_core::Run;
 
 use super::names::Names;
@@ -84,7 +84,7 @@ impl SendOrder {
             answer => Ok(answer?),
         };
         let answer = offering.persist(|| match self.withdraw {
-            true => client.withdraw(OrderId::of_key(&key)),
+            true => client.withdraw_key(&key),
             false => client.offer_order(&mut order),
         });
         let mut report = explain(answer, &order)?;

@@ -10,7 +10,7 @@ use quiet_mesh_core::{Catalog, Numbering, Run, StationId};
 use quiet_mesh_station::{Folder, read_history};
 
 use super::names::Names;
-use super::{STALE, is_down, warn_of_version};
+use super::{STALE, warn_of_version};
 
 pub(super) struct Season {
     pub names: Names,
@@ -153,7 +153,7 @@ fn history(folder: &Path, catalog: &Catalog, from: Run) -> Result<RunHistory> {
         client.history(from)
     });
     match told {
-        Err(error) if is_down(&error) => {}
+        Err(error) if error.is_down() => {}
         Err(error @ Error::NoAnswer(_)) => {
             eprintln!("warning: {name}: {error}, so its folder is read")
         }

@@ -67,7 +67,11 @@ impl Submit {
         let limit = Limit::after(self.timeout);
         let offering = Limit::after(self.timeout.or((!self.wait).then_some(OFFER_S)));
         let is_correction = self.add.is_some_and(i64::is_negative);
-        let was_down = is_correction && offering.bind(&Client::new(&self.folder)).status().is_err();
+        let was_down = is_correction
+            && offering
+                .bind(&Client::new(&self.folder))
+                .status()
+                .is_err_and(|it| it.is_down());
         let (client, status) = connect_within(&self.folder, offering)?;
         let has_key = self.key.is_some();
         let submission = Submission {

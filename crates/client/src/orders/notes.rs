@@ -21,7 +21,8 @@ struct Acknowledged {
     id: OrderId,
     given: Run,
     /// The CRC-32 of its text, since a key may be used again once the station has forgotten it.
-    text: u32,
+    /// A withdrawal does not know it.
+    text: Option<u32>,
 }
 
 impl OrderNotes<'_> {
@@ -46,15 +47,32 @@ impl Client {
         Ok(report)
     }
 
+    /// [`Self::withdraw`] for the order with `key`, which need not have been noted.
+    pub fn withdraw_key(&self, key: &str) -> Result<OrderReport, Error> {
+        let (notes, id) = (self.notes_of_orders()?, OrderId::of_key(key));
+        let report = self.withdraw(id)?;
+        if let Some((notes, given)) = notes.zip(report.given) {
+            let (line, text) = (notes.order(key), None);
+            // The order is withdrawn all the same.
+            let _ = line.append_if(&Acknowledged { id, given, text }, |lines| lines == 0);
+        }
+        Ok(report)
+    }
+
     fn order_by_notes(
         &self,
         order: &mut NewOrder,
         key: &str,
         notes: &OrderNotes,
     ) -> Result<OrderReport, Error> {
-        let (id, text) = (OrderId::of_key(key), crc32fast::hash(order.text.as_bytes()));
+        let (id, text) = (
+            OrderId::of_key(key),
+            Some(crc32fast::hash(order.text.as_bytes())),
+        );
         let mut lines = notes.order(key).read::<Acknowledged>().into_iter();
-        let noted = lines.find(|it| it.text == text).map(|it| it.given);
+        let noted = lines
+            .find(|it| it.text.is_none() || it.text == text)
+            .map(|it| it.given);
         order.given = order.given.or(noted);
         if order.given.is_some() && notes.withdrawal(id).read::<bool>().contains(&true) {
             let report = self.wait_for_order(id, Duration::ZERO)?;

@@ -54,9 +54,13 @@ impl Node {
         self.account.saver.keeper.log.horizon.is_some()
     }
 
-    /// No earlier run was the next while the station was down, before this start.
+    /// No earlier run was the next since the station lost its clock, if it has, or else while it was down
+    /// before this start.
     pub fn down_from(&self) -> Run {
-        self.account.saver.down_from
+        match self.now.is_some() && !self.in_step {
+            true => self.account.saver.lineage.proven_next_run(),
+            false => self.account.saver.down_from,
+        }
     }
 
     /// Takes [dropped](crate::Dropped) inputs off their list, by their places. An [`Event::DroppedSettled`] with the same

@@ -182,7 +182,10 @@ impl Saver {
             self.doubt_unproven_aborts();
         }
         self.lineage.note_keys(run, may_be_new);
-        self.down_from = self.lineage.proven_next_run();
+        // New hardware does not know when the earlier stopped.
+        if !self.keeper.is_newcomer() {
+            self.down_from = self.lineage.proven_next_run();
+        }
     }
 
     /// This log is not the station's latest. If its clock was ahead, another may have committed the runs that it aborted.
