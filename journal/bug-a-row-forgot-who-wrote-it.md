@@ -25,6 +25,6 @@ The row never needed to say whether a claim wrote it. Any other writer in an own
 
 **Cost.** A motion has 16 more bits a rover, so `plan` gives the generated canyon of 800 rovers 1.06 s of air in place of 1.02 s. A fleet whose period has no time for that keeps its period, and its salts take the spread's spare time. The first version would have doubled that period in an upgrade. Frames are of layout 21, and stores of format 11. With no fence a rover that missed a run must fetch every name, so only the 64 latest terms keep an owner's salt there. A receipt's salt matches another start's by chance once in 32,768.
 
-An independent test of this fix found one answer that it costs. A client that has only heard `waiting` asks again after a second lost log, and another key was resent in between. It gets `unknown`, where 0.11.0 said `lost`. The row is the same as if a second holder had resent its own key with that amount, which is the history that counted twice. Only a row that lists keys could tell them apart.
+An independent test of this fix found one answer that it costs. A client that has only heard `waiting` asks again after a second lost log, and another key was resent in between. It gets `unknown`, where 0.11.0 said `lost`. The row is the same as if a second holder had resent its own key with that amount, which is the history that counted twice. Only a row that lists keys could tell them apart. A client that waits is not affected, since its wait ends with a mark of the new salt. Seed 7000249 showed that nothing woke it for that, in the search or in the daemon. Both now do, and `a_wait_on_a_lost_input_ends_with_a_mark_of_the_salt_…` holds the daemon to it.
 
 **Tests.** In `crates/search/tests/ledger`: `the_row_s_salt_tells_its_own_input_from_a_copy_s_after_a_lost_log`, `clients_that_share_no_notes_count_one_key_once_through_two_lost_logs` and `a_resend_costs_no_run_and_no_earlier_receipt_its_proof`. The first two were expected failures. The first one's copy turned out to have its original's salt, which nothing had compared before.

@@ -27,7 +27,7 @@ An independent test of the first version found these, all mended:
 
 ## Notes that cannot be written, and those of 0.10.0
 
-A warning did not stop the second count. The status now says whether the log has `forgot_keys`. With no notes, `submit` and the Rust client refuse a chosen key there, and wait while the station recovers. Python doubts a key only in those two states, so it can now set a reading twice with no notes. A service with no home folder must name one in `XDG_STATE_HOME` once its rover has been replaced, which the refusal says.
+A warning did not stop the second count. The status now says whether the log has `forgot_keys`. With no notes, `submit` and the Rust client refuse a chosen key there, and wait while the station recovers. They also refuse a correction after the first season, since no log has a key that it refused. An independent test showed that when we let Python go by the status too, so Python doubts every key as before. A service with no home folder must name one in `XDG_STATE_HOME` once its rover has been replaced, which the refusal says.
 
 An independent test of the notes also showed that only Python read `keys.sqlite`, the notes of 0.10.0. The Rust client now looks for the key's text in that file, and takes a key that is there to have been sent at any time. Linking SQLite into every station for that one look was not worth a megabyte. Python does the same where the file is damaged, which had stopped it from noting any key.
 

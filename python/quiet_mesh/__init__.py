@@ -228,8 +228,7 @@ class Station(Sender):
                 lines, added = note.append(resend), 1
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
-            may_lack_it = status["recovering"] or status.get("forgot_keys", True)
-            if call.must_note and "replaces" not in call.body and may_lack_it:
+            if call.must_note and "replaces" not in call.body:
                 unknown = {"unanswered": 0, "epoch": 0, "first_date": None}
                 unknown |= {"date": "0"} if call.body.get("add", 0) < 0 else {}
         first = first_sending(lines) if len(lines) > call.noted else {}
@@ -259,7 +258,13 @@ class Station(Sender):
                 with suppress(*_NOTE_ERRORS):
                     line = {"id": report["id"], "given": report["given"], "text": text}
                     note(body["key"], "order/").append(line)
-        report = self.call(f"/v1/orders/{report['id']}?wait=1")
+        try:
+            report = self.call(f"/v1/orders/{report['id']}?wait=1")
+        except Refused as refusal:
+            if refusal.error != "shut-out":
+                raise
+            # It may have arrived, and this station will never hear.
+            return {"fate": report.pop("status"), **report}
         report["fate"] = report.pop("status")
         return None if report["fate"] in ("waiting", "carried", "no-record") else report
 

@@ -132,7 +132,7 @@ impl Client {
         let resend = delivery.resend_by(status);
         self.note(delivery, status, resend.as_ref());
         if let Some(why) = delivery.unnoted().filter(|_| delivery.needs_notes()) {
-            check_knows_every_key(status, why)?;
+            check_knows_every_key(delivery.submission(), status, why)?;
         }
         let now = now_by(status, delivery.submission().unanswered.is_some())?;
         delivery.sending(now);
@@ -408,19 +408,29 @@ fn now_by(status: &Status, was_sent: bool) -> Result<Stamp, Error> {
 }
 
 /// Refuses to send a key that could not be noted, for this reason `why`, unless the station would know a repeat.
-fn check_knows_every_key(status: &Status, why: &str) -> Result<(), Error> {
-    let station = match (status.forgot_keys, status.recovering) {
-        (true, _) => "has lost some of its keys",
-        (_, true) => "cannot tell before its next commit whether it has lost any keys",
-        _ => return Ok(()),
+fn check_knows_every_key(submission: &Submission, status: &Status, why: &str) -> Result<(), Error> {
+    let (station, retry) = if status.forgot_keys {
+        ("has lost some of its keys", false)
+    } else if status.season > 0 && submission.add.is_some_and(i64::is_negative) {
+        (
+            "may have refused this correction in an earlier season",
+            false,
+        )
+    } else if status.recovering {
+        (
+            "cannot tell before its next commit whether it has lost any keys",
+            true,
+        )
+    } else {
+        return Ok(());
     };
     Err(Error::from(Problem {
         error: "not-noted".to_owned(),
         message: format!(
-            "cannot note the key in {why}, and the station {station}, so a repeat could count twice. \
+            "cannot note the key in {why}, and the station {station}, so a repeat could count wrongly. \
              Set XDG_STATE_HOME to a folder that can be written, or give no key"
         ),
-        retry: !status.forgot_keys,
+        retry,
         receipt: None,
     }))
 }

@@ -105,6 +105,10 @@ fn the_seeds_that_once_failed_pass() {
         (MACHINES, 888),
         // An old image starts, and its disk fails, so a sending gets no answer on a clock that is not proven.
         (MACHINES, 1201),
+        // A client waits on a lost input while another's resend changes the salt.
+        ("", 7_000_249),
+        // A backup has an input whose write was told as failed, and its client repeats the key.
+        ("--own-entries --orders --epochs", 7_000_539),
         // A store of the next season is put back beside a log of the last.
         (&format!("{MACHINES} --own-entries"), 7_001_317),
         // Only the last deputy holds the newest book, and must propose in time.

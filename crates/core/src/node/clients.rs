@@ -49,6 +49,11 @@ impl Node {
         Some((saver.keeper).first_sending(now.next_run(), saver.sure_next_run()))
     }
 
+    /// What it marks receipts with. A write may change that, and clients that wait on a fate must then be answered.
+    pub fn salt(&self) -> u16 {
+        self.account.saver.keeper.standing.salt()
+    }
+
     /// Whether a row may have a key that the log lacks, so that only a date tells a repeat from a new one.
     pub fn has_forgotten_keys(&self) -> bool {
         self.account.saver.keeper.log.horizon.is_some()

@@ -14,7 +14,7 @@ impl<D: Drive> World<D> {
     pub(super) fn serve_clients(&mut self) {
         self.take_events();
         for (ticket, client) in (0..).zip(&mut self.clients) {
-            if client.is_cut_off && matches!(client.delivery, Some((_, Manner::Waits))) {
+            if client.is_woken(&self.sim[client.offer.station]) {
                 client.track(&self.sim[client.offer.station], &mut self.witness);
             }
             let station = client.offer.station;

@@ -24,7 +24,7 @@ pub(super) struct Client {
     sent_before: Option<Run>,
     pub has_lost_disk: bool,
     /// Whether its station has died since it last asked. One that waits asks as soon as it can connect.
-    pub is_cut_off: bool,
+    is_cut_off: bool,
     /// The logs that its station has lost meanwhile.
     losses: u32,
     /// Whether a sending of this offer has had no answer.
@@ -156,6 +156,22 @@ impl Client {
         }
         witness.fate(*id, self.fate.insert(fate));
         Some(())
+    }
+
+    /// Whether it waits, and its wait has ended. A daemon ends that as soon as it has a new receipt, and between
+    /// outcomes only a change of salt gives one, for an input that the log lacks.
+    pub fn is_woken(&self, host: &Host<impl Store>) -> bool {
+        let Some((delivery, Manner::Waits)) = &self.delivery else {
+            return false;
+        };
+        let has_new_receipt = || {
+            let own = delivery
+                .receipt()
+                .filter(|_| self.has_lost_disk && !delivery.is_over())?;
+            let tracked = (host.running()?.inquiry(None)).track(own.clone(), None, &host.store);
+            Some(tracked.ok()?.receipt != *own)
+        };
+        self.is_cut_off || has_new_receipt() == Some(true)
     }
 
     /// Asks by receipt, and makes another offer if the input is lost.

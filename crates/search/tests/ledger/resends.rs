@@ -210,6 +210,10 @@ fn clients_that_share_no_notes_count_one_key_once_through_two_lost_logs() {
         fleet.wipe(Lost);
         let told = (fleet.play(2), fleet.is_lost(late.receipt().unwrap()));
         assert_eq!(told, if is_resent { (600, false) } else { (100, true) });
+        let mut resumed = Delivery::resume(late.submission().clone(), late.resume_with().unwrap());
+        late.tracked(fleet.ask(late.receipt().unwrap(), Some("k")));
+        _ = fleet.send(if is_resent { &mut resumed } else { &mut late });
+        assert_eq!(fleet.play(1), 600);
     }
 }
 

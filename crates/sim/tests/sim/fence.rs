@@ -118,7 +118,7 @@ fn the_room_for_salts_changes_no_period_and_a_fleet_commits_without_it() {
     }
     class.save_ms -= 1;
     assert_eq!(room(class), whole - 2 * 200);
-    assert_eq!(runs_to_recover(&scenario, 0), 2);
+    assert_eq!(runs_to_recover(&scenario, 0, 7), 2);
 }
 
 #[test]
@@ -312,8 +312,8 @@ pub fn cramped(scenario: &Scenario, sites: StationId) -> Sim {
     sim
 }
 
-/// Restarts every rover, wipes some, and gives each one more. Returns the runs until all count.
-fn runs_to_recover(scenario: &Scenario, sites: StationId) -> Run {
+/// Restarts every rover, wipes one in `wiped`, and gives each one more. Returns the runs until all count.
+fn runs_to_recover(scenario: &Scenario, sites: StationId, wiped: StationId) -> Run {
     let mut sim = cramped(scenario, sites);
     let (rovers, rng) = (scenario.rovers(), &mut SmallRng::seed_from_u64(1));
     let tallies = Vec::from_iter(rovers.iter().map(|&id| {
@@ -326,7 +326,7 @@ fn runs_to_recover(scenario: &Scenario, sites: StationId) -> Run {
     (0..2).for_each(|_| _ = sim.play_run(&mut ()));
     for &id in &rovers {
         sim.crash(id);
-        if id % 7 == 0 {
+        if id % wiped == 0 {
             sim[id].store = MemoryStore::default();
         }
         sim.restart(id).unwrap();
@@ -350,10 +350,11 @@ fn runs_to_recover(scenario: &Scenario, sites: StationId) -> Run {
 }
 
 #[test]
-fn a_motion_has_room_for_a_claim_of_every_rover_and_loses_no_input() {
+fn a_motion_that_is_cut_for_length_puts_claims_off_and_loses_no_input() {
     let scenario = canyon(200, 4_000.0, 1);
-    assert_eq!(runs_to_recover(&scenario, 0), 2);
-    assert_eq!(runs_to_recover(&scenario, 150), 2);
+    assert_eq!(runs_to_recover(&scenario, 0, 7), 2);
+    assert_eq!(runs_to_recover(&scenario, 150, 7), 2);
+    assert!(runs_to_recover(&scenario, 175, 2) > 2, "nothing was cut");
 }
 
 /// Stations of two versions must not read each other's frames wrongly. If this changes, raise the

@@ -87,7 +87,9 @@ pub(super) fn serve(folder: &Folder, shared: &Shared) {
         };
         let (is_saved, ends_run) = (error.is_none(), !prepared.outcomes().is_empty());
         shared.update(|state| {
+            let salt = state.node.salt();
             state.node.saved(prepared, is_saved);
+            state.has_news |= state.node.salt() != salt;
             state.saved(error);
         });
         if is_saved {

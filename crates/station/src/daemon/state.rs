@@ -75,7 +75,8 @@ pub(crate) struct State {
     pub counts: Counts,
     chores: Chores,
     notices: VecDeque<Notice>,
-    has_news: bool,
+    /// Whether the API's thread must wake, and have waiting clients look again.
+    pub(super) has_news: bool,
 }
 
 /// The last word of the fence that has reached the station.

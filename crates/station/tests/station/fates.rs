@@ -584,3 +584,31 @@ fn a_folder_that_is_moved_or_put_back_whole_is_no_clone() {
         site.stop(0);
     }
 }
+
+#[test]
+fn a_wait_on_a_lost_input_ends_with_a_mark_of_the_salt_that_another_s_resend_brings() {
+    let mut site = Site::start(&rovers(4));
+    site.play_through(0);
+    let first = site.offer(0, 5, Some("k")).unwrap().receipt;
+    site.restart_wiped(0);
+    site.play_through(1);
+    site.report(0, 1);
+    let client = site.client(0);
+    let asked = client.track(&first, None, 0, LONG).unwrap().receipt;
+    let unanswered = Some(2);
+    (client.submit(&Submission {
+        unanswered,
+        ..Submission::add(1).key("other")
+    }))
+    .unwrap();
+    let waiting = std::thread::spawn(move || client.track(&asked, None, 1, 100 * LONG).unwrap());
+    site.play_to(2, site.timing().entry_slot);
+    wait_until(|| waiting.is_finished());
+    let receipt = waiting.join().unwrap().receipt;
+    site.play_through(2);
+    site.restart_wiped(0);
+    site.play_through(4);
+    site.report(0, 4);
+    let fate = site.client(0).track(&receipt, None, 0, LONG).unwrap().fate;
+    assert_eq!(fate, Fate::Lost { run: 4 });
+}

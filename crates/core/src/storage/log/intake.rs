@@ -146,6 +146,9 @@ impl Keeper {
             State::Held if is_replaced && Some(known.due) > self.log.row.run => Err(Refusal::Busy),
             State::Held | State::Counted { .. } => Ok(Ack::new(self.receipt(known, receipt), true)),
             State::Dropped { is_void, .. } if is_void || follows_loss => return None,
+            State::Dropped { .. } if !self.log.is_within_horizon(known.first_sent()) => {
+                return None;
+            }
             State::Dropped { .. } => Err(Refusal::Unsettled),
         })
     }
@@ -231,8 +234,16 @@ impl Keeper {
         let (field, change) = input.resolve(&self.log.fields)?;
         let now = Stamp { epoch, run };
         let given = dropped.map(|it| it.given).into_iter().chain(input.given());
-        let (sure_since, given) = (input.since(now), given.min_by_key(|it| it.run));
-        let leap = input.leap().filter(|&it| self.log.believes(it));
+        let given = given.min_by_key(|it| it.run);
+        let repeated = dropped.filter(|it| !it.is_void() && input.replaces.is_none());
+        let sinces = input
+            .since(now)
+            .into_iter()
+            .chain(repeated.map(Logged::first_sent));
+        let sure_since = sinces.reduce(Stamp::meet);
+        let leap = input
+            .leap()
+            .filter(|&it| repeated.is_none() && self.log.believes(it));
         let since = sure_since.map(|it| it.not_before(leap.min(Some(run))));
         let earliest = sure_since.unwrap_or(now).run.min(self.sure_next_run);
         let number = InputNumber {

@@ -59,6 +59,13 @@ impl Stamp {
         }
     }
 
+    fn meet(self, other: Stamp) -> Stamp {
+        Stamp {
+            epoch: self.epoch.min(other.epoch),
+            run: self.run.min(other.run),
+        }
+    }
+
     fn not_before(self, run: Option<Run>) -> Stamp {
         let run = self.run.max(run.unwrap_or(0));
         Stamp { run, ..self }

@@ -364,6 +364,12 @@ impl Log {
 }
 
 impl Logged {
+    /// No sending of it that the log knows of came before this.
+    pub(super) fn first_sent(&self) -> Stamp {
+        let run = self.earliest.unwrap_or(self.since.run).min(self.given.run);
+        Stamp { epoch: 0, run }
+    }
+
     pub(crate) fn is_dropped(&self) -> bool {
         matches!(self.state, State::Dropped { .. })
     }
