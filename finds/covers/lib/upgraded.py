@@ -47,7 +47,9 @@ class Upgraded(Tapped):
     def spawn(self, name: str, args: list[object]) -> subprocess.Popen[bytes]:
         with open(self.home / "logs" / f"{name}.log", "ab") as log:
             line = [self.release, *map(str, args)]
-            return subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            return subprocess.Popen(
+                line, stdin=subprocess.DEVNULL, stdout=log, stderr=log, restore_signals=False
+            )
 
     def through(self, run: int) -> Json:
         """Plays to a run's deadline, and returns the report of the first rover."""
