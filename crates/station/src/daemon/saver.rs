@@ -89,7 +89,9 @@ pub(super) fn serve(folder: &Folder, shared: &Shared) {
         shared.update(|state| {
             let salt = state.node.salt();
             state.node.saved(prepared, is_saved);
-            state.has_news |= state.node.salt() != salt;
+            if state.node.salt() != salt {
+                state.tell(super::Notice::Changed);
+            }
             state.saved(error);
         });
         if is_saved {

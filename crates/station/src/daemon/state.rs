@@ -75,8 +75,7 @@ pub(crate) struct State {
     pub counts: Counts,
     chores: Chores,
     notices: VecDeque<Notice>,
-    /// Whether the API's thread must wake, and have waiting clients look again.
-    pub(super) has_news: bool,
+    has_news: bool,
 }
 
 /// The last word of the fence that has reached the station.
