@@ -8,6 +8,6 @@
 
 To order the fence by place would have let them stay near. But a relay's saved powers and a class's slots go by the present order, so every fleet in the field would have needed a new epoch by hand.
 
-**Cost.** A parked rover must drive to the start of the fence, and several stand close together. A fence that stands keeps its order until it is laid again.
+**Cost.** A parked rover must drive to the start of the fence, where the first places may be guards' far off the floor. A thief who knows that a fleet has parked rovers also knows where to look for them, as posts could tell before. A fence that stands keeps its order until it is laid again.
 
 **Test.** `the_fence_does_not_show_where_a_parked_rover_stood`.

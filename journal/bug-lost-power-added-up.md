@@ -25,6 +25,6 @@ A fleet in the field keeps its `k` until a scenario states another, since a thef
 
 The new fences failed two tests that the old ones had passed by luck. On one, a single failure bared a post that hears 0.8 as far. On another, all who could call for a row's last listener stood to one side, where one rockfall took them. The placer now adds a guard in both cases.
 
-**Cost.** 277 relays for 256 on one winding ground of 30 km. A fence that was laid for k = 2 can take the new rule where it stands: that one still served all of its floor, and 98.16% with 14% down, where the aim is 98.3%.
+**Cost.** 279 relays for 256 on one winding ground of 30 km. A fence that was laid for k = 2 can take the new rule where it stands: that one still served all of its floor, and 98.16% with 14% down, where the aim is 98.3%.
 
 **Test.** `lost_power_does_not_add_up_over_500_runs_though_rovers_leave_the_floor`, whose control is k = 2. The test before it played only rovers on the floor, for 300 runs.

@@ -56,7 +56,7 @@ pub struct DesignChoices {
     /// How far a relay is heard, if its radio and region allow [default: the scenario's, or six times the range]
     #[arg(long, alias = "relay-range", value_name = "METRES", value_parser = metres)]
     reach: Option<f64>,
-    /// The share of relays that may be down with 98% of the floor still served; 0.05 saves a fifth of them, and hides less [default: the scenario's, or 0.14]
+    /// The share of relays that may be down with 98% of the floor still served; 0.05 saves a seventh of them, and hides less [default: the scenario's, or 0.14]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     bears: Option<f64>,
     /// The sets of cells that open in turn; fewer take less air and more relays [default: the scenario's, or 11 in a canyon]

@@ -224,6 +224,31 @@ fn meshes_whose_posts_would_hear_other_turns_get_no_pass() {
     }
 }
 
+#[test]
+fn an_audit_says_that_it_gives_both_meshes_the_relays_faults() {
+    let folder = &Scratch::with(&[
+        "canyon --stations 20 --faults 0 --out a",
+        "canyon --stations 20 --faults 0 --out b",
+    ]);
+    for (station, is_told) in [(3, false), (20, true)] {
+        folder.write(
+            "b/faults.csv",
+            &format!("at,until,kind,stations\n0,,crash,{station}\n"),
+        );
+        let said = run(
+            folder,
+            &format!("audit a b --train 20 --test 20 --out {station}"),
+        )
+        .stderr;
+        assert_eq!(
+            String::from_utf8(said)
+                .unwrap()
+                .contains("different relays"),
+            is_told
+        );
+    }
+}
+
 /// Changes one thing about a mesh of 20 rovers. Some changes are of its rovers, and others can be heard.
 fn vary(it: &mut Scenario, kind: usize, rng: &mut StdRng) {
     let relay = rng.random_range(20..it.stations.len());

@@ -92,6 +92,28 @@ fn the_fence_does_not_show_where_a_parked_rover_stood() {
 }
 
 #[test]
+fn nor_does_the_ground_show_whether_a_rover_stands_at_a_track_s_far_end() {
+    let folder = &Scratch::new();
+    let bends = String::from_iter((0..11).map(|it| format!("a,{},{}\n", 30 * it, 40 * (it % 2))));
+    folder.write(
+        "track.csv",
+        &format!("line,x_m,y_m\n{bends}b,300,0\nb,2100,0"),
+    );
+    let [near, far] = [200, 2_000].map(|x_m| {
+        folder.write("fleet.csv", &format!("x_m,y_m\n0,0\n100,0\n{x_m},0"));
+        let (fleet, track) = (folder.join("fleet.csv"), folder.join("track.csv"));
+        let survey = quiet_mesh_scenario::Survey::of_positions(
+            &fleet,
+            None,
+            Some((&track, Some(100.0))),
+            250.0,
+        );
+        survey.unwrap().scenario.ground
+    });
+    assert_eq!(near, far);
+}
+
+#[test]
 fn decoys_are_refused_until_they_are_laid_as_relays() {
     let folder = &Scratch::new();
     let write = |name: &str, text: &str| folder.write(&format!("old/{name}"), text);
@@ -169,7 +191,9 @@ fn what_a_plan_cannot_keep_is_named() {
     let folder = &Scratch::planned("--fence sides");
     let warnings = |options: &str| {
         let output = common::run(folder, &format!("plan planned --runs 0 {options}"));
-        String::from_utf8(output.stderr).unwrap()
+        // On a busy machine it tells its progress too.
+        let said = String::from_utf8(output.stderr).unwrap();
+        String::from_iter(said.lines().filter(|it| !it.contains(", after ")))
     };
     folder.write("planned/moves.csv", "run,station,x_m,y_m\n1,7,0,0");
     assert!(warnings("--park R7").contains("loses 1 move"));

@@ -94,7 +94,11 @@ impl Meshes {
             return output.publish(&report, &report.explain(&name), &page, playing.json);
         };
         let mut b = open(other)?;
-        share_fence_faults(&mut a, &mut b);
+        if share_fence_faults(&mut a, &mut b) {
+            eprintln!(
+                "warning: these scenarios fail or move different relays, which posts hear. The verdict is on their rovers: both are played with the relays' faults and moves of either"
+            );
+        }
         let subject = |at: usize, scenario: &Scenario| {
             let conditions =
                 Conditions::parse(&[&playing.with[..], [&self.with_a, &self.with_b][at]].concat())?;

@@ -219,7 +219,7 @@ fn exposure_lines(report: &PlanReport) -> Vec<String> {
             exposure.posts
         ));
     }
-    lines.push(match powers_add {
+    lines.push(match powers_add && report.fence.is_none() {
         true => format!("{} `quiet-mesh audit` measures both. `provision` takes such a fleet only with --unfenced.", Channel::SINR_EXPOSURE),
         false => defence_line(report),
     });

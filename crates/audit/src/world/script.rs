@@ -4,19 +4,21 @@ use quiet_mesh_core::{Place, StationId};
 use quiet_mesh_scenario::{Fault, Move, Scenario};
 
 /// Gives two meshes inside one fence the faults and moves of the fence that either has. Posts can
-/// hear which relays are down, and that says nothing of the rovers.
-pub fn share_fence_faults(a: &mut Scenario, b: &mut Scenario) {
+/// hear which relays are down, and that says nothing of the rovers. Returns whether those differed.
+pub fn share_fence_faults(a: &mut Scenario, b: &mut Scenario) -> bool {
     if !a.has_fence() || a.fence() != b.fence() {
-        return;
+        return false;
     }
     let runs = a.runs.max(b.runs);
     let scripts = [&*b, &*a].map(fence_script);
+    let differed = scripts[0] != scripts[1];
     for (mesh, (faults, moves)) in [a, b].into_iter().zip(scripts) {
         mesh.runs = runs;
         mesh.faults.extend(faults);
         mesh.moves.extend(moves);
         mesh.moves.sort_by_key(|it| it.run);
     }
+    differed
 }
 
 /// A scenario's faults and moves, as far as they touch its fence.

@@ -118,9 +118,9 @@ impl Fleet {
         class.widen_for_sealing(&*algorithm);
         let travel_m = fence.fence().design.travel_m;
         let fleet = Self::build(class, epoch, roles, algorithm, Some(fence))?;
-        let seconds = fleet.timing.invited_seconds();
+        let [seconds, as_laid] = fleet.class().invited_seconds().expect("it has a fence");
         let needed_m = libm::ceil(ROVER_SPEED_M_S * seconds);
-        match travel_m >= ROVER_SPEED_M_S * seconds {
+        match travel_m >= ROVER_SPEED_M_S * seconds.min(as_laid) {
             true => Ok(fleet),
             false => Err(FleetError::Travel { seconds, needed_m }),
         }

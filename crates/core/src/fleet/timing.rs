@@ -3,7 +3,7 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::cells::{Load, Timetable};
+use super::cells::{Load, Shape, Timetable};
 use super::lengths::gossip::{
     APERTURE_LAP_SLOTS, body_len, needed_laps, stage_percents, state_laps, with_orders,
 };
@@ -53,14 +53,7 @@ impl Class {
         let fence = self
             .fence
             .filter(|_| self.schedule == ScheduleKind::Cells)?;
-        let timetable_of = |mut load: Load| {
-            let own = load.radio.max_frame_len;
-            let fits = (own..=own.max(RadioRate::REFERENCE.max_frame_len)).find_map(|len| {
-                load.radio.max_frame_len = len;
-                Timetable::new(fence.shape, load)
-            });
-            fits.expect("every class fits the reference radio's frames")
-        };
+        let timetable_of = |load| fitted(fence.shape, load);
         let mut load = Load::of(self);
         let mut timetable = timetable_of(load);
         let period_ns = |it: &Timetable| Timing::with(self, Some(it)).period_ns;
@@ -79,6 +72,28 @@ impl Class {
         timetable.lengthen_notice(least.save_ns().min(least.period_ns - least.run_ns()));
         Some(timetable)
     }
+
+    /// [How long an invitation lasts](Timing::invited_seconds), for a fence's `travel_m`: as a new one is
+    /// laid, and as one was for a motion with no room for salts. Shared parcels do not count, since a
+    /// cell that has them hides no rover, however far that drives.
+    pub fn invited_seconds(&self) -> Option<[f64; 2]> {
+        let (shape, mut load) = (self.fence?.shape, Load::of(self));
+        load.shares_parcels = false;
+        Some([0, self.sealed_lengths().salts].map(|salts| {
+            let motion_len = load.motion_len - salts;
+            Timing::with(self, Some(&fitted(shape, Load { motion_len, ..load }))).invited_seconds()
+        }))
+    }
+}
+
+/// If the radio's frames are too short, it has the shortest that would do.
+fn fitted(shape: Shape, mut load: Load) -> Timetable {
+    let own = load.radio.max_frame_len;
+    let fits = (own..=own.max(RadioRate::REFERENCE.max_frame_len)).find_map(|len| {
+        load.radio.max_frame_len = len;
+        Timetable::new(shape, load)
+    });
+    fits.expect("every class fits the reference radio's frames")
 }
 
 impl Timing {

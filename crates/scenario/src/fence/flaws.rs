@@ -22,7 +22,10 @@ const PROVEN: f64 = 0.85;
 /// Why posts can tell the meshes inside a fence apart.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Flaw {
-    NoCovers,
+    /// If its period is too short to share the parcels, it `grants` them.
+    NoCovers {
+        grants: bool,
+    },
     PlainRule,
     /// Its margin against deaf posts is too small for ground with this shadowing.
     TooThin {
@@ -37,7 +40,7 @@ impl Flaw {
     /// Whether a fence that has this one gives nothing more away by having the `other`, on the same ground.
     pub fn is_as_bad_as(self, other: Flaw) -> bool {
         let margin_db = |flaw| match flaw {
-            Flaw::NoCovers => f64::NEG_INFINITY,
+            Flaw::NoCovers { .. } => f64::NEG_INFINITY,
             Flaw::PlainRule => -1.0,
             Flaw::TooThin { deaf_db, .. } => deaf_db,
             Flaw::Sparse => f64::INFINITY,
@@ -48,7 +51,7 @@ impl Flaw {
     /// The options with which `plan` lays a fence that lacks it, if any do.
     pub fn cure(self) -> Option<&'static str> {
         match self {
-            Flaw::NoCovers => None,
+            Flaw::NoCovers { .. } => None,
             Flaw::PlainRule => Some(" --rule muffled"),
             Flaw::TooThin { .. } => Some(""),
             Flaw::Sparse => Some(" --bears 0.14"),
@@ -59,7 +62,11 @@ impl Flaw {
 impl fmt::Display for Flaw {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match *self {
-            Flaw::NoCovers => write!(f, "this fence has no covers. {}", Channel::SINR_EXPOSURE),
+            Flaw::NoCovers { grants } => {
+                let more = " This period has no room for every rover to send parcels, so both also learn \
+                    where an order is sent from, and that a run was lost. A longer `period_s` hides those.";
+                write!(f, "this fence has no covers. {}{}", Channel::SINR_EXPOSURE, if grants { more } else { "" })
+            }
             Flaw::PlainRule => f.write_str(
                 "this fence has the plain rule, which leaves a hole round each listener. Posts there that are a \
                  little deaf hear rovers in every run, and others do when relays lose power, which adds up.",
@@ -95,7 +102,13 @@ impl Scenario {
         match design {
             Design {
                 powers_add: true, ..
-            } => Some(Flaw::NoCovers),
+            } => Some(Flaw::NoCovers {
+                grants: self.class.validate().is_ok()
+                    && self
+                        .class
+                        .timetable()
+                        .is_some_and(|it| !it.load().shares_parcels),
+            }),
             Design { muffle: 0, .. } => Some(Flaw::PlainRule),
             _ if deaf_db < margin_db(proven) => Some(Flaw::TooThin { deaf_db, shadowing }),
             _ => (self.relays.bears? < self.usual_bears()).then_some(Flaw::Sparse),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::fence::{self, Fence};
-use quiet_mesh_core::{Place, ROVER_SPEED_M_S, Run, ScheduleKind, StationId, Timing};
+use quiet_mesh_core::{Place, ROVER_SPEED_M_S, Run, ScheduleKind, StationId};
 use serde::Serialize;
 
 pub use self::choices::{FenceDuty, FenceRule, RelaySettings};
@@ -67,9 +67,12 @@ impl Scenario {
             fence::Station::new(id, it.place, colour)
         }));
         let mut design = self.design();
-        if self.class.fence.is_some() && self.class.validate().is_ok() {
+        if self.class.fence.is_some()
+            && self.class.validate().is_ok()
+            && let Some([seconds, _]) = self.class.invited_seconds()
+        {
             // A large camp has a longer poll than the places were laid for.
-            let travel_m = ROVER_SPEED_M_S * Timing::of(&self.class).invited_seconds();
+            let travel_m = ROVER_SPEED_M_S * seconds;
             design.travel_m = design.travel_m.max(travel_m.ceil());
         }
         (!stations.is_empty()).then(|| self.commissioned(Fence::new(design, stations)))

@@ -77,7 +77,7 @@ pub fn read(file: &Source, stations: &[Station], frame: Frame, width: Width) -> 
         }
         let mut lines = joined(lines);
         for line in lines.iter_mut().filter(|_| is_raw) {
-            halve_far_ends(line, stations, frame.range_m);
+            halve_far_ends(line, frame.range_m);
         }
         let ground = Ground { lines };
         ground.validate().map_err(|why| anyhow!("{file}: {why}"))?;
@@ -208,9 +208,10 @@ fn thin(line: &mut Vec<GroundPoint>, least_m: f64) -> bool {
 }
 
 /// Puts a point half way to an end that would be taken for a stray one when the line is read again.
-fn halve_far_ends(line: &mut Vec<GroundPoint>, stations: &[Station], range_m: f64) {
+/// It does so wherever the rovers stand, since the ground is public.
+fn halve_far_ends(line: &mut Vec<GroundPoint>, range_m: f64) {
     let places = Vec::from_iter(line.iter().map(|it| it.place));
-    let ends = runs::far_ends(&places, stations, range_m);
+    let ends = runs::far_ends(&places, &[], range_m);
     for end in ends.into_iter().rev() {
         let [a, b] = end.map(|it| line[it]);
         let place = midpoint(a.place, b.place);

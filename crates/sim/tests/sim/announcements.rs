@@ -7,7 +7,8 @@ use quiet_mesh_scenario::Scenario;
 use quiet_mesh_sim::{Block, Probe, Sim};
 use rand::prelude::*;
 
-use crate::fence::{canyon, counted, fleet};
+use crate::fence::{canyon, counted, decision, fleet};
+use crate::fleets::order;
 use crate::roots::impair;
 
 /// Hands `bytes` to one station. Each passes on what it gets, as its driver would. Returns how many
@@ -154,4 +155,17 @@ fn an_announcement_changes_no_relay_s_plan_and_dies_out_when_nobody_passes_it_on
     counted(&mut announcing, &scenario.rovers());
     announcing.play_run(&mut later);
     assert!(with.1 > 0 && (without.1, later.1) == (0, 0));
+}
+
+#[test]
+fn a_rover_that_has_missed_a_run_commits_the_next_though_an_announcement_fills_the_parcels() {
+    let mut sim = crate::fenced_orders::start(&mut canyon(12, 1_000.0, 12));
+    sim.crash(4);
+    sim.order(0, order("a", Some(1), 20)).unwrap();
+    sim.play_run(&mut ());
+    sim.restart(4).unwrap();
+    (0..12).for_each(|id| sim[id].node.announce(&[(Serial::MAX, &noise(2, 8_000))]));
+    let run = sim.play_run(&mut ());
+    assert_eq!(decision(&sim, 0, run).unwrap().excluded, [0; 0]);
+    assert!(decision(&sim, 4, run).is_some());
 }

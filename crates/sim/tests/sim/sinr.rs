@@ -102,3 +102,18 @@ fn nor_who_sends_an_order_nor_that_rovers_hand_over_the_book() {
     }
     assert!(tap(None, None, Some(7)) != usual, "the control");
 }
+
+#[test]
+fn shared_parcels_ask_no_more_of_a_fence_that_was_laid_before_them() {
+    let mut scenario = planned();
+    scenario.class.radio = quiet_mesh_scenario::RadioProfile::named("802.15.4")
+        .unwrap()
+        .radio;
+    scenario.fit_fence().unwrap();
+    let travel_m = scenario.fence().unwrap().design.travel_m;
+    let seconds = fleet(&scenario).fleet().timing().invited_seconds();
+    assert!(
+        3.0 * travel_m < quiet_mesh_core::ROVER_SPEED_M_S * seconds,
+        "{travel_m} {seconds}"
+    );
+}

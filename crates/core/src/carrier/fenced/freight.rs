@@ -23,6 +23,9 @@ const IDLE_RUNS: u8 = 4;
 /// One turn in so many may repeat a more urgent parcel, in case a frame of it was lost.
 const REPEATS: u64 = 4;
 
+/// The pieces of a short state, such as the receipts of a few orders.
+const SHORT_STATE: usize = 3;
+
 /// What a parcel holds. The greatest is the most urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub(super) enum Kind {
@@ -202,12 +205,11 @@ impl Freight {
         draw: u64,
     ) -> Option<(Label, Share)> {
         let mut keen = Vec::from_iter(self.live(way).filter(|it| Some(it.0.kind) != left_out));
-        let has_book = keen.iter().any(|it| it.0.kind == Kind::Book);
         // An announcement that the fence has had is repeated for latecomers, by turns with results.
         keen.sort_by_key(|&(&label, it)| match it.is_known(&label) {
             true => Reverse(Kind::Results.label(u64::MAX * (mix(draw, 0) % 2))),
-            // Deputies that have the book need only the state, and a short one costs the others nothing.
-            false if has_book && label.kind == Kind::State && it.blob.pieces() == 1 => {
+            // A rover that has missed a run commits only if the deputies have the state, and a short one costs the others little.
+            false if label.kind == Kind::State && it.blob.pieces() <= SHORT_STATE => {
                 Reverse(Kind::Book.label(u64::MAX))
             }
             false => Reverse(label),

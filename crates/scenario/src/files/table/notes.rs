@@ -6,8 +6,10 @@ use crate::files::text::{feet, fold, is_among, words};
 const OTHER_MATTERS: &str = "vert alt elev height vrms speed bearing heading time view visible \
     gpssatellites glonass galileo beidou qzss sbas";
 /// Words, or whole cells folded. A cell with `2d` is poor too: that fix assumes a height, whose error moves it sideways.
-const POOR_FIXES: &str = "none no not nofix notfixed 0 false invalid void estimated dead deadreckoning dr \
-    manual simulated simulation simulator network cell wifi lost searching acquiring poor bad";
+const POOR_FIXES: &str = "none no not nofix notfixed 0 false invalid void estimated deadreckoning \
+    manual simulated simulation simulator wifi lost searching acquiring poor bad";
+/// These are poor only as a whole cell: `Network RTK` is among the best. `V` is NMEA's void.
+const POOR_CELLS: &str = "network cell v dr";
 /// A heading gives a length by which the fix may be out if it has one of these words, or of these parts.
 const ERROR_WORDS: &str =
     "rms drms rmse xrms yrms eph epe epx epy ehpe hpe herr acc err cep sd sdn sde std sigma";
@@ -44,7 +46,7 @@ impl Note {
             || has_part("satellites numsat numsv satsused satcount");
         match () {
             () if has_part(OTHER_MATTERS) || has_word("v z up") => None,
-            () if has_part("fixquality gpsquality") => Some(Note::Quality),
+            () if has_part("fixquality gpsquality") || folded == "quality" => Some(Note::Quality),
             () if has_part("hdop horizontaldilution") => Some(Note::Hdop),
             () if has_part("pdop gdop dilution") || has_word("dop") => Some(Note::Pdop),
             () if is_error => Some(Note::Error),
@@ -58,11 +60,13 @@ impl Note {
         let any = |is_poor: &dyn Fn(f64) -> bool| figures.iter().any(|it| is_poor(it.0));
         let (word, most_hdop) = (fold(cell), FAIR_HDOP.max(bound_m));
         let is_no_fix = word.contains("2d")
+            || is_among(&word, POOR_CELLS)
             || words(cell)
                 .chain([word.clone()])
                 .any(|it| is_among(&it, POOR_FIXES));
         match self {
-            Note::Fix => is_no_fix,
+            // As a mode, NMEA and gpsd have 1 for no fix, and 2 for one in two dimensions.
+            Note::Fix => is_no_fix || fold(heading).ends_with("mode") && ["1", "2"].contains(&cell),
             Note::Quality => is_no_fix || ["6", "7", "8"].contains(&cell),
             // Some programs write 0 for what they do not know.
             Note::Satellites => any(&|it| it > 0.0 && it < LEAST_SATELLITES),
