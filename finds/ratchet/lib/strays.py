@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from calendars import keys_at, switch_on
-from fleet import Fleet, Json, NoAnswer, SetupError, case, tool
+from fleet import Fleet, Json, NoAnswer, case, tool
 
 rng = random.Random(int(sys.argv[1]))
 PERIODS = list(map(int, sys.argv[3:]))
