@@ -8,10 +8,12 @@
 
 **Fix.** With no fence, results are now kept for 768 runs too. An ask names a run by its age, and has a bit for that and each of the 21 before it, so it is no longer than it was. Half of the asks begin at the latest run that is lacking and half at a random one, so runs that aborted everywhere block no others, also for a rover that restarts in every period. A station gives an old run up after 24 commits that brought it nothing. It takes at most 128 results in a run, since they wait for that run's write.
 
+At first every station held all 768 in memory, which broke the test of flat memory. It now holds 32. When a neighbour asks for older ones, the run's last write reads up to 64 back from the store, and they stay for as long as they are asked for.
+
 A start asks the store for its first record of all.
 
 **Tests.** `with_no_fence_a_delivered_order_to_all_reaches_rovers_that_were_off_for_days` and `a_rover_that_was_off_for_longer_than_results_are_kept_seeks_them_all_though_it_starts_twice`.
 
-**Cost.** It is a change of the frames. With no fence a rover holds about 100 kB more for a census, as it does on a fence. After a restart it spends spare frames on old aborted runs for 24 runs.
+**Cost.** It is a change of the frames. With no fence a rover holds about 200 kB more for a census, after a start and while it passes on old results. After a restart it spends spare frames on old aborted runs for 24 runs.
 
 **What is left.** A rover that is away for over 768 runs, which is five days, still misses an order to all from before those. It is among that order's `unconfirmed`.

@@ -46,7 +46,12 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// that it is not given.
     fn hold_decision(&mut self, run: Run, decision: Option<PackedDecision>);
 
-    /// Tells it the first recent run that the station has a record of, committed or not.
+    /// The runs whose decisions it wants to be given again, since a neighbour has asked for them.
+    fn take_recalls(&mut self) -> Vec<Run> {
+        Vec::new()
+    }
+
+    /// Tells it the first run that the station has a record of, committed or not.
     fn seek_from(&mut self, _run: Run) {}
 
     /// Tells it which numbers were no runs: before its first run, and when that changes.

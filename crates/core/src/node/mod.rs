@@ -330,6 +330,9 @@ impl Node {
         if has_orders {
             self.events.push_back(Event::OrdersSaved);
         }
+        if let Some(carrier) = &mut self.carrier {
+            (saved.recalled.into_iter()).for_each(|(run, it)| carrier.hold_decision(run, Some(it)));
+        }
         // A result that is learned before its deadline is told with the outcome.
         for &(run, _) in &saved.cargo.learned {
             (self.events).extend(self.is_over(run).then_some(Event::Learned(run)));

@@ -94,6 +94,7 @@ impl Node {
         let endorsed = (motion.is_none() && carrier.may_have_endorsed()).then_some(run);
         self.endorsed.close(endorsed, &mut self.account.saver);
         carrier.end_run();
+        self.account.saver.recall(carrier.take_recalls());
         let heading = motion.as_ref().and_then(|it| it.book.heading().copied());
         if let Some(heading) = heading.filter(|_| is_decided).or(carrier.decided_heading()) {
             self.last_commits = [Some(heading), self.last_commits[0]];

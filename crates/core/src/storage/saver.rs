@@ -6,6 +6,7 @@ use core::hash::{Hash, Hasher};
 use core::mem::{replace, take};
 
 use crate::book::count;
+use crate::book::decision::PackedDecision;
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::intake::Answers;
 use crate::storage::log::keeper::{Ended, Keeper, Step};
@@ -45,6 +46,8 @@ pub(crate) struct Cargo {
     /// The first run whose abort it erases.
     taken_back_from: Option<Run>,
     pub learned: Vec<(Run, Decision)>,
+    /// The runs whose decisions it reads back.
+    recalls: Vec<Run>,
     pub records: BTreeMap<Record, Vec<u8>>,
 }
 
@@ -71,11 +74,13 @@ pub(crate) struct After {
     head: Head,
     pub answers: Answers,
     pub ended: Ended,
+    pub recalled: Vec<(Run, PackedDecision)>,
 }
 
 pub(crate) struct Saved {
     pub answers: Answers,
     pub ended: Ended,
+    pub recalled: Vec<(Run, PackedDecision)>,
     pub cargo: Cargo,
 }
 
@@ -100,8 +105,17 @@ impl Save {
             head: self.head,
             answers: Vec::new(),
             ended: Ended::default(),
+            recalled: Vec::new(),
         };
         let (cargo, mut edit) = (self.cargo, Edit::of(store));
+        // Others can pass on what a failing store does not give.
+        let recall = |&run: &Run| {
+            Some((
+                run,
+                PackedDecision::of(&Decision::known(run, store).ok()??)?,
+            ))
+        };
+        after.recalled = cargo.recalls.iter().filter_map(recall).collect();
         let write = || {
             for step in cargo.steps {
                 if let Step::End(_, Some(sight)) = &step {
@@ -289,6 +303,11 @@ impl Saver {
         }
     }
 
+    /// Has the next write read back the decisions of these `runs`.
+    pub fn recall(&mut self, runs: Vec<Run>) {
+        self.waiting.recalls = runs;
+    }
+
     /// Saves however many results one commit has proven. Nobody else need know them.
     pub fn save_proven(&mut self, proven: Vec<(Run, Decision)>) {
         self.waiting.learned.extend(proven);
@@ -357,6 +376,7 @@ impl Saver {
             head,
             answers,
             mut ended,
+            recalled,
         }) = after
         {
             (self.keeper, self.head) = (keeper, head);
@@ -365,6 +385,7 @@ impl Saver {
             return Some(Saved {
                 answers,
                 ended,
+                recalled,
                 cargo,
             });
         }
@@ -381,6 +402,7 @@ impl Saver {
         Some(Saved {
             answers: refused.map(|it| (it.0, Err(Refusal::NotSaved))).collect(),
             ended: Ended::default(),
+            recalled: Vec::new(),
             cargo: Cargo::default(),
         })
     }

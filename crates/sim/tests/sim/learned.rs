@@ -236,7 +236,7 @@ fn with_no_fence_a_delivered_order_to_all_reaches_rovers_that_were_off_for_days(
         play_runs(&mut sim, 400);
         assert_eq!(fate(&sim, 5, "home"), delivered(1, 4));
         miss(&mut sim, 0..8, 40);
-        restart_all(&mut sim);
+        (0..4).for_each(|id| sim.restart(id).unwrap());
         for _ in 0..LEARNABLE_RUNS {
             play_runs(&mut sim, 1);
             (0..4)

@@ -78,6 +78,10 @@ impl Carrier for Gossiper {
         self.catch_up.keep(run, decision);
     }
 
+    fn take_recalls(&mut self) -> Vec<Run> {
+        Vec::from_iter(core::mem::take(&mut self.catch_up.recalls))
+    }
+
     fn seek_from(&mut self, run: Run) {
         self.catch_up.first_run = Some(run);
     }

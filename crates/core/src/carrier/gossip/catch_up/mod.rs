@@ -5,7 +5,7 @@
 
 mod message;
 
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
@@ -29,6 +29,9 @@ const MAX_ASKERS: usize = 8;
 /// A decision that is older than [`LEARNABLE_RUNS`] is given up once the station has committed so many runs
 /// that brought no part of any. Its run has aborted everywhere.
 const PATIENCE_RUNS: u8 = 24;
+
+/// The most decisions that are read back from the disk in a run. Its outcome waits for that.
+const MAX_RECALLS: usize = 64;
 
 #[derive(Clone)]
 struct Asker {
@@ -67,8 +70,14 @@ pub(crate) struct CatchUp {
     news: Option<(Topic, usize, Slot)>,
     askers: Vec<Asker>,
     learned: Vec<(Run, Decision)>,
-    /// The recent decisions that the station has committed or learned. None is too long to pass on.
-    known: BTreeMap<Run, Option<PackedDecision>>,
+    /// The recent decisions that the station has committed or learned.
+    known: BTreeSet<Run>,
+    /// Those that can be passed on: the last [`LEARNABLE_RUNS`], and older ones while they are in demand.
+    held: BTreeMap<Run, PackedDecision>,
+    /// Whether it has been given older ones, or asked for them, since this run began.
+    is_in_demand: bool,
+    /// Those that neighbours have asked for, and that only the disk has.
+    pub recalls: BTreeSet<Run>,
 }
 
 /// What the run under way needs, and how much of each such blob has arrived.
@@ -96,6 +105,15 @@ impl CatchUp {
         while self.known.len() - self.known.range(run..).count() > most {
             self.known.pop_first();
         }
+        let is_in_demand = core::mem::take(&mut self.is_in_demand) || self.is_learning;
+        let most_held = if is_in_demand {
+            most
+        } else {
+            LEARNABLE_RUNS as usize
+        };
+        while self.held.range(..run).count() > most_held {
+            self.held.pop_first();
+        }
         self.seek();
         let is_sought = |run| self.sought.contains_key(&run);
         (self.blobs).retain(|topic, _| matches!(*topic, Topic::Decision(it) if is_sought(it)));
@@ -109,11 +127,11 @@ impl CatchUp {
         let owed = LEARNABLE_RUNS as usize;
         let first_owed = self.recent.get(owed - 1).copied().unwrap_or(0);
         let first = self.first_run.map_or(first_owed, |it| it.min(first_owed));
-        let was_in_vain = self.known.contains_key(&self.run) && !self.is_learning;
+        let was_in_vain = self.known.contains(&self.run) && !self.is_learning;
         let before = core::mem::take(&mut self.sought);
         (self.first_run, self.lacking) = (Some(first), Vec::new());
         for (age, &run) in self.recent.iter().enumerate() {
-            if run >= first && !self.known.contains_key(&run) {
+            if run >= first && !self.known.contains(&run) {
                 let in_vain =
                     (before.get(&run)).map_or(0, |it| it.saturating_add(was_in_vain.into()));
                 self.sought.insert(run, in_vain);
@@ -124,7 +142,10 @@ impl CatchUp {
 
     /// Holds a decision that the station has committed.
     pub fn keep(&mut self, run: Run, decision: Option<PackedDecision>) {
-        self.known.insert(run, decision);
+        // At a start it is given all, and the asks of the last run are forgotten.
+        self.is_in_demand |= run != self.run;
+        self.known.insert(run);
+        self.held.extend(decision.map(|it| (run, it)));
     }
 
     /// Makes blobs of the decisions that a neighbour asks for. They take too much memory to keep.
@@ -135,10 +156,14 @@ impl CatchUp {
             _ => Vec::new(),
         };
         for run in runs {
-            if let Some(Some(packed)) = self.known.get(&run)
-                && !self.has(Topic::Decision(run))
-            {
+            if self.has(Topic::Decision(run)) || !self.known.contains(&run) {
+                continue;
+            }
+            self.is_in_demand |= self.age(run) >= Some(LEARNABLE_RUNS as usize);
+            if let Some(packed) = self.held.get(&run) {
                 self.hold(Topic::Decision(run), &packed.clone());
+            } else if self.recalls.len() < MAX_RECALLS {
+                self.recalls.insert(run);
             }
         }
     }
@@ -261,7 +286,8 @@ impl CatchUp {
                     return blob.reject();
                 };
                 self.lacking.retain(|&age| self.recent[age] != run);
-                self.known.insert(run, packed);
+                self.known.insert(run);
+                self.held.extend(packed.map(|it| (run, it)));
                 self.learned.push((run, decision));
                 self.learned_in_run += 1;
                 // No more could wait for the run's write.
