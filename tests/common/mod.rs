@@ -13,12 +13,18 @@ use serde_json::Value;
 
 pub fn run(folder: &Path, line: &str) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_quiet-mesh"));
-    command
+    let mut output = command
         .args(line.split(' '))
         .current_dir(folder)
         .env("XDG_STATE_HOME", folder)
         .output()
-        .unwrap()
+        .unwrap();
+    // Whether a command has time for a heartbeat depends on the machine.
+    let said = String::from_utf8_lossy(&output.stderr);
+    let is_heartbeat = |line: &str| line.contains(", after ") && line.ends_with(" s\n");
+    let lines = said.split_inclusive('\n').filter(|it| !is_heartbeat(it));
+    output.stderr = String::from_iter(lines).into();
+    output
 }
 
 #[track_caller]

@@ -62,12 +62,13 @@ impl Fleet {
 }
 
 /// Interrupts `line` at each place in turn, in a copy of `model`, and has `check` see the outcome.
-fn interrupt_everywhere(model: &Fleet, line: &str, check: impl Fn(&Fleet)) {
-    let mut faults = 0;
-    for fault in FAULTS {
+fn interrupt_everywhere(model: &Fleet, line: &str, check: impl Fn(&Fleet) + Sync) {
+    let saved = format!("{}/saved/.", model.dir().display());
+    let at_each_call = |fault| {
+        let mut faults = 0;
         for nth in 1.. {
             let mut fleet = Fleet::empty();
-            fleet.copy(&format!("{}/saved/.", model.dir().display()), ".");
+            fleet.copy(&saved, ".");
             if line.contains(VIA) {
                 fleet.start_channel("virtual");
                 fleet.start_station(0);
@@ -81,7 +82,12 @@ fn interrupt_everywhere(model: &Fleet, line: &str, check: impl Fn(&Fleet)) {
             check(&fleet);
             faults += 1;
         }
-    }
+        faults
+    };
+    let faults: usize = std::thread::scope(|scope| {
+        let plays = FAULTS.map(|it| scope.spawn(move || at_each_call(it)));
+        plays.into_iter().map(|it| it.join().unwrap()).sum()
+    });
     assert!(faults > 20, "only {faults} faults were injected");
 }
 
@@ -98,7 +104,7 @@ fn model(prepare: impl FnOnce(&Fleet)) -> Fleet {
 }
 
 /// A repeat must leave the station with epochs that pass `check`, and with every new folder.
-fn a_repeat_finishes(model: &Fleet, change: &str, check: impl Fn(&[Roster])) {
+fn a_repeat_finishes(model: &Fleet, change: &str, check: impl Fn(&[Roster]) + Sync) {
     interrupt_everywhere(model, &format!("fleet {change} {VIA}"), |fleet| {
         let (told, held) = (fleet.change(change), fleet.held());
         assert_eq!(fleet.status(0)["next_epoch"]["epoch"], told["epoch"]);

@@ -191,9 +191,7 @@ fn what_a_plan_cannot_keep_is_named() {
     let folder = &Scratch::planned("--fence sides");
     let warnings = |options: &str| {
         let output = common::run(folder, &format!("plan planned --runs 0 {options}"));
-        // On a busy machine it tells its progress too.
-        let said = String::from_utf8(output.stderr).unwrap();
-        String::from_iter(said.lines().filter(|it| !it.contains(", after ")))
+        String::from_utf8(output.stderr).unwrap()
     };
     folder.write("planned/moves.csv", "run,station,x_m,y_m\n1,7,0,0");
     assert!(warnings("--park R7").contains("loses 1 move"));
