@@ -11,3 +11,5 @@
 **Test.** `an_epoch_s_first_run_carries_an_order_beside_the_book`.
 
 **Cost.** None on the air. Within one cell, orders that have waited for over about 2,000 runs count as equally old.
+
+**What is left.** Among 200 rovers in five camps, a sender with one cell spends all its 14 turns on the book, and an order of 512 bytes still waits a run. We had it turn to its orders after its cell's share of nine sums, which left them one turn short. Leaving out the state as well did not pass the test either, so both were taken out. It needs more turns.

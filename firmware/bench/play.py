@@ -269,23 +269,12 @@ def take_back(survey: Survey) -> None:
     announce("fleet", "right")
 
 
-def order(survey: Survey, key: str) -> None:
-    """The clock is held, so only a run that is played here makes room in a full outbox."""
-    line = [QUIET_MESH, "order", f"fleet/station-{survey.peer}", "go", "--key", key, "--timeout"]
-    done = subprocess.run([*line, "5"], capture_output=True, text=True, check=False)
-    if "orders are waiting" in done.stderr:
-        print("The outbox is full")
-        survey.play()
-    if done.returncode:
-        command(*line[1:], 600)
-
-
 def long_results(survey: Survey) -> None:
     """Every result that it keeps is full of orders. An epoch begins, and then the power fails."""
     peer = f"fleet/station-{survey.peer}"
     for left in reversed(range(KEPT_RESULTS + 4)):
-        for nth in range(ORDERS_A_RUN):
-            order(survey, f"order-{left}-{nth}")
+        for _ in range(ORDERS_A_RUN):
+            command("order", peer, "go", "--timeout", 600)
         if left == 4:
             command("fleet", "stolen", "fleet", survey.farthest, "--via", peer)
         survey.play()

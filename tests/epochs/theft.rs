@@ -90,9 +90,10 @@ fn no_relay_holds_a_tally_a_sum_or_an_order_and_a_stolen_one_is_shut_out() {
     (2..4).for_each(|run| fleet.play_through(run));
     let others = fleet.stations.keys().filter(|&&id| id != stolen);
     others.for_each(|&id| fleet.await_epoch(id, 1));
+    order(&fleet);
     fleet.play_through(4);
     assert_eq!(fleet.result(7, 4)["count"], ROVERS);
-    // In an epoch's first run the book may take the parcels that an order needs.
+    assert_eq!(fleet.result(7, 4)["orders"][0]["text"], ORDER);
     order(&fleet);
     fleet.play_through(5);
     let chain =

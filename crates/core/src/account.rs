@@ -346,7 +346,7 @@ impl Account {
         self.end(run, decided, heard_copy);
         if let Some(last) = self.proven_runs(run + 1).checked_sub(1) {
             let in_doubt = self.in_touch.filter(|&it| Some(it) > self.committed);
-            let expects = |it: &_| self.book.expects_receipt(&self.fleet, self.id, it);
+            let expects = |it: &_, run| self.book.expects_receipt(&self.fleet, self.id, it, run);
             self.outbox.expire(last, self.committed, in_doubt, expects);
         }
         if self.outbox != outbox {

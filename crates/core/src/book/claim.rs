@@ -10,7 +10,10 @@ use crate::wire::bits::{BitReader, BitWriter, number_len};
 const RUNS_BITS: u32 = 6;
 const MOST_RUNS: Run = (1 << RUNS_BITS) - 1;
 /// From this value on, [`Basis::owned`] counts back from the run under way.
-const OWNED_LATELY: Run = 48;
+const OWNED_LATELY: Run = MOST_RUNS - 3;
+
+/// This one says that the owner has entered the run of the rover's book.
+const OWNED_BOOK: Run = MOST_RUNS;
 const FLAG_BITS: u32 = 4;
 
 /// Part of every entry from a start, or from a change of salt, until the rover has committed a run that grants it.
@@ -53,15 +56,19 @@ pub(crate) fn named(runs: Run) -> u8 {
 }
 
 /// What a claim in `run` says of an owner that has entered the runs before `end`. After a long outage,
-/// that is nearer to the run than to its `commits`.
-pub(crate) fn owned(commits: Run, end: Run, run: Run) -> u8 {
-    match (
-        end.saturating_sub(commits),
-        OWNED_LATELY + run.saturating_sub(end),
-    ) {
-        (OWNED_LATELY.., lately @ ..=MOST_RUNS) => named(lately),
-        (runs, _) => named(runs.min(OWNED_LATELY - 1)),
-    }
+/// that is nearer to the run or to its `books` than to its `commits`.
+pub(crate) fn owned([commits, books]: [Run; 2], end: Run, run: Run) -> u8 {
+    named(
+        match (
+            end.saturating_sub(commits),
+            OWNED_LATELY + run.saturating_sub(end),
+        ) {
+            (runs @ ..OWNED_LATELY, _) => runs,
+            (_, lately @ ..OWNED_BOOK) => lately,
+            _ if (commits + OWNED_LATELY..=end).contains(&books) => OWNED_BOOK,
+            _ => OWNED_LATELY - 1,
+        },
+    )
 }
 
 /// The salt that a start goes on with once its row may have more than receipts say: after a gap, or a resend.
@@ -79,7 +86,12 @@ impl Claim {
 
     /// Whether its log has `row`, given the last run that it has `committed`. Only then may its values
     /// take the row's place.
-    pub fn goes_on_from(&self, (run, committed): (Run, Option<Run>), row: Name) -> bool {
+    pub fn goes_on_from(
+        &self,
+        (run, committed): (Run, Option<Run>),
+        book: Option<Run>,
+        row: Name,
+    ) -> bool {
         let Some(basis) = self.basis else {
             return false;
         };
@@ -89,6 +101,7 @@ impl Claim {
             |it: EarlierClaims| row.salt.is_of(it.salt) && written + Run::from(it.age) <= run + 1;
         let owned_until = match Run::from(basis.owned) {
             runs @ ..OWNED_LATELY => commits + runs,
+            OWNED_BOOK => count(book),
             lately => run.saturating_sub(lately - OWNED_LATELY),
         };
         written <= commits

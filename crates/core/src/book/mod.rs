@@ -169,6 +169,11 @@ impl Book {
         self.head.season_from
     }
 
+    /// Those that may have a row.
+    pub fn ids(&self) -> core::ops::Range<StationId> {
+        self.rows.ids()
+    }
+
     #[inline]
     pub fn row(&self, id: StationId) -> Row {
         self.rows.get(id)

@@ -281,10 +281,11 @@ impl Head {
     /// and be of this season.
     fn name_of(&self, entry: &Entry, row: Row) -> Option<Name> {
         let (run, commits) = (self.run()?, count(entry.committed));
+        let book = entry.book.map(|it| it.run);
         let (counts, term) = match entry.claim {
             None => (commits >= row.term(), row.term()),
             Some(claim) => (
-                claim.goes_on_from((run, entry.committed), row.name),
+                claim.goes_on_from((run, entry.committed), book, row.name),
                 term_of(claim, (run, commits), row),
             ),
         };

@@ -215,11 +215,18 @@ impl Book {
         row.name.run.max(row.claimed)
     }
 
-    /// Whether it holds or awaits a receipt for this `letter`, which is then not to be offered.
-    pub fn expects_receipt(&self, fleet: &Fleet, from: StationId, letter: &Letter) -> bool {
-        let mut own = self
-            .dispatches(from)
-            .filter(|it| it.content == letter.content());
+    /// Whether it holds or awaits a receipt for this `letter`, which is then not to be offered. One may
+    /// stand for all that went to its addressee in the run that `carried` it.
+    pub fn expects_receipt(
+        &self,
+        fleet: &Fleet,
+        from: StationId,
+        letter: &Letter,
+        carried: Option<Run>,
+    ) -> bool {
+        let mut own = self.dispatches(from).filter(|it| {
+            it.content == letter.content() || (it.to, Some(it.run)) == (letter.to, carried)
+        });
         own.any(|it| {
             it.unconfirmed.is_some() || it.to.is_none_or(|to| self.awaits(fleet, to, it.run))
         })

@@ -103,7 +103,7 @@ impl Rows {
         self.ids().filter(is_stray).collect()
     }
 
-    fn ids(&self) -> Range<StationId> {
+    pub fn ids(&self) -> Range<StationId> {
         0..self.0.rows() as StationId
     }
 

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::Node;
 use crate::algorithms::shown;
-use crate::{Ack, Outcome, Refusal, Role, Run, RunReport, StationId, Time};
+use crate::{Ack, Outcome, Refusal, Run, RunReport, StationId, Time};
 
 /// What a [`Node`](crate::Node) tells its driver.
 #[derive(Clone, Debug, PartialEq)]
@@ -87,10 +87,9 @@ impl Node {
     /// Each rover's values by field, if `run` wrote the station's book. A row that was last
     /// written in an earlier season is left out, as it is of `season_sum`.
     pub fn rows_of(&self, run: Run) -> Option<Vec<(StationId, Vec<u32>)>> {
-        let (book, roles) = (&self.account.book, self.fleet.roles());
-        let fields = self.fleet.fields();
-        let rovers = (0..).zip(roles).filter(|it| *it.1 != Role::Relay);
-        let rows = (rovers.map(|(id, _)| (id, book.row(id))))
+        let (book, fields) = (&self.account.book, self.fleet.fields());
+        let rows = (book.ids().map(|id| (id, book.row(id))))
+            .filter(|(id, row)| self.fleet.is_rover(*id) || row.name.run.is_some())
             .filter(|(_, row)| row.name.run >= book.season_from())
             .map(|(id, row)| (id, shown(fields, row.values.iter().copied()).collect()));
         (book.run() == Some(run)).then(|| rows.collect())

@@ -216,14 +216,22 @@ impl Outbox {
         run: Run,
         book: &Book,
     ) -> Option<Bundle> {
-        let due = self.open.iter().filter(|Open { letter, taken, .. }| {
-            *taken <= run
-                && !is_past(letter, run)
-                && latest.open.iter().any(|it| it.letter.id == letter.id)
-                && !book.expects_receipt(fleet, from, letter)
-        });
+        let due = self.open.iter().filter(
+            |Open {
+                 letter,
+                 taken,
+                 carried,
+             }| {
+                *taken <= run
+                    && !is_past(letter, run)
+                    && latest.open.iter().any(|it| it.letter.id == letter.id)
+                    && !book.expects_receipt(fleet, from, letter, *carried)
+            },
+        );
         let waiting = due.filter_map(|it| Some((it.waits_since(fleet, run, book)?, &it.letter)));
-        Bundle::fill(fleet, waiting)
+        // A bundle has one bid, so a repeat beside an order that waits would take more than spare room.
+        let is_spare = waiting.clone().all(|it| it.0 > run);
+        Bundle::fill(fleet, waiting.filter(|it| is_spare || it.0 <= run))
     }
 
     /// Takes what a committed run says of this station's orders.
@@ -266,13 +274,13 @@ impl Outbox {
         run: Run,
         committed: Option<Run>,
         in_doubt: Option<Run>,
-        expects: impl Fn(&Letter) -> bool,
+        expects: impl Fn(&Letter, Option<Run>) -> bool,
     ) {
         self.end(OrderFate::Expired, |it| {
             let may_have_arrived = it.carried.is_some() || Some(it.taken) <= in_doubt;
             is_past(&it.letter, run)
                 && (is_past(&it.letter, committed.unwrap_or(0)) || !may_have_arrived)
-                && !expects(&it.letter)
+                && !expects(&it.letter, it.carried)
         });
     }
 

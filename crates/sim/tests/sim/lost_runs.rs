@@ -151,20 +151,45 @@ fn but_not_past_a_run_that_those_stores_may_have_held() {
 
 #[test]
 fn a_run_that_is_saved_and_aborted_after_a_long_outage_costs_the_next_no_member() {
+    all_are_counted_after(130, &[None, Some(0)]);
+    all_are_counted_after(50, &[Some(20)]);
+    all_are_counted_after(100, &[Some(20)]);
+}
+
+#[test]
+#[should_panic(expected = "rovers sit out")]
+fn known_issue_nor_does_one_after_a_longer_outage_that_a_long_power_cut_follows() {
+    all_are_counted_after(130, &[Some(20)]);
+}
+
+/// The run after the `outage` is saved and not committed. The power may then be off for some runs.
+fn all_are_counted_after(outage: u64, power_cuts: &[Option<u64>]) {
     let alone = Vec::from_iter((0..6).map(|id| vec![id]));
-    for restarts in [false, true] {
+    for &dark_runs in power_cuts {
         for mut sim in [fleet(&canyon(6, 500.0, 1)), fleets::fleet(6, "census")] {
             fleets::play(&mut sim);
             fleets::restart_all(&mut sim);
             (0..2).for_each(|_| _ = fleets::play(&mut sim));
             sim.medium().set_cuts(&alone);
-            (0..130).for_each(|_| _ = sim.play_run(&mut ()));
-            fleets::abort_after_the_motion(&mut sim);
-            if restarts {
+            (0..outage).for_each(|_| _ = sim.play_run(&mut ()));
+            if dark_runs > Some(0) {
+                sim.medium().set_cuts(&[]);
+                while !(0..6).all(|id| sim[id].node.motion_digest().is_some()) {
+                    sim.step(&mut ());
+                }
+                // They save it as the next block begins.
+                sim.step(&mut ());
+            } else {
+                fleets::abort_after_the_motion(&mut sim);
+            }
+            if let Some(runs) = dark_runs {
+                (0..6).for_each(|id| sim.crash(id));
+                (0..runs).for_each(|_| _ = sim.play_run(&mut ()));
                 fleets::restart_all(&mut sim);
             }
             let result = fleets::play(&mut sim);
-            assert_eq!([&result["follows"], &result["count"]], [133, 6]);
+            assert_eq!(result["follows"], outage + 3);
+            assert_eq!(result["count"], 6, "rovers sit out");
         }
     }
 }

@@ -79,3 +79,48 @@ fn an_order_that_is_repeated_for_an_absent_rover_takes_no_room_from_another() {
         }
     }
 }
+
+#[test]
+fn nor_does_it_ride_on_the_bid_of_its_sender_s_new_order() {
+    let mut sim = fleet(8, ALL);
+    play(&mut sim);
+    let long = Order {
+        last_run: Some(99),
+        ..order("long", Some(7), 400)
+    };
+    sim.order(0, long).unwrap();
+    stay_away(&mut sim, 2);
+    for nth in 0..12 {
+        for (from, len) in [(0, 10), (1, 200)] {
+            sim.order(from, order(&nth.to_string(), Some(6), len))
+                .unwrap();
+        }
+        stay_away(&mut sim, 1);
+        assert_ne!(fate(&sim, 1, &nth.to_string()), Some(OrderFate::Waiting));
+    }
+}
+
+#[test]
+fn more_orders_than_the_book_has_room_for_await_a_sleeper_together() {
+    let mut sim = fleet(16, "census orders");
+    for to in 12..16 {
+        for nth in 0..20 {
+            let sent = Order {
+                last_run: Some(4),
+                ..order(&nth.to_string(), Some(27 - to), 2)
+            };
+            sim.order(to - 12, sent).unwrap();
+        }
+        play(&mut sim);
+        sim.crash(27 - to);
+    }
+    (0..4).for_each(|_| _ = play(&mut sim));
+    (12..16).for_each(|id| sim.restart(id).unwrap());
+    play(&mut sim);
+    for (from, nth) in (0..80).map(|it| (it / 20, it % 20)) {
+        assert_eq!(
+            fate(&sim, from, &nth.to_string()),
+            delivered(from.into(), 0)
+        );
+    }
+}

@@ -251,3 +251,19 @@ fn an_order_to_all_is_delivered_while_added_rovers_are_still_in_their_crates() {
     (0..2).for_each(|_| _ = play(&mut sim));
     assert_eq!(fate(&sim, 0, "a"), delivered(2, 10));
 }
+
+#[test]
+fn the_rows_are_those_of_the_rovers_and_of_all_that_the_season_s_sum_has() {
+    let mut sim = committed_by_a_bare_quorum();
+    // Rover 0 is taken back, and its id goes to a relay.
+    let (old, mut roles) = (sim.fleet().clone(), sim.fleet().roles().to_vec());
+    roles[0] = Role::Relay;
+    let algorithm = resolve(Catalog::default(), "census sites orders");
+    sim.crash(0);
+    sim.begin_epoch(Fleet::new(old.class().clone(), 1, roles, algorithm).unwrap());
+    (1..10).for_each(|id| sim.succeed(id).unwrap());
+    assert_eq!(play(&mut sim)["season_sum"], 1000);
+    let rows = sim.node(1).unwrap().rows_of(2).unwrap();
+    assert!(rows.iter().map(|it| it.0).eq(0..10), "{rows:?}");
+    assert_eq!(rows[0].1[0], 1000);
+}

@@ -215,7 +215,9 @@ impl Keeper {
             });
         let basis = Basis {
             is_owner: term.is_some(),
-            owned: owned.map_or(0, |it| claim::owned(commits, it.last + 1, run)),
+            owned: owned.map_or(0, |it| {
+                claim::owned([commits, count(book.run())], it.last + 1, run)
+            }),
             claimed: named(own.map_or(0, |it| run - it.first)),
             earlier,
         };
