@@ -276,6 +276,14 @@ These apply to a fleet with no fence.
 | [What the ledger cannot promise](what-the-ledger-cannot-promise.md) | Why its remaining limits have no fix | Record |
 | [An abort beside a killed channel](an-abort-beside-a-killed-channel.md) | Overload explains it | Record |
 | [What the fixes of 0.11.0 cost](what-the-fixes-of-0.11.0-cost.md) | Time, memory and air, and the tests that are weaker | Record |
+- [Why the announcement's Reed-Solomon code is our own](a-library-for-the-erasure-code.md)
+- [A season on real processes](a-season-on-real-processes.md)
+- [The outside cases that can no longer be set up](cases-that-can-no-longer-be-set-up.md)
+- [Planted bugs in the clients, the gateway and the fleet's commands](planted-bugs-outside-the-core.md)
+- [The eased tests, put back](the-eased-tests-put-back.md)
+- [The hiding scores with four covers](the-hiding-scores-with-four-covers.md)
+- [Three suspected leaks, measured](three-suspected-leaks-measured.md)
+- [Three gains of a thief that stay](what-a-thief-still-gets.md)
 
 ## Bugs
 
@@ -284,16 +292,22 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A backup from a second recovery lost an input that it held, and called it counted](bug-a-backup-from-a-second-recovery-lost-its-input.md)
 - [A backup from a wrong clock counted an input twice](bug-a-backup-from-a-wrong-clock-counted-twice.md)
 - [A backup from 0.3.0 vouched for an input that it lacked](bug-a-backup-of-format-5-vouched-for-a-later-input.md)
+- [A backup repeated `lost` to a client that had resumed](bug-a-backup-repeated-lost.md)
 - [A bad antenna jammed its neighbours](bug-a-bad-antenna-jammed-its-neighbours.md)
 - [A disk that had failed was not tried again, so old keys stayed and a mended rover stayed out](bug-a-bad-disk-was-not-tried-again.md)
 - [A broker dropped inputs in silence](bug-a-broker-dropped-inputs-in-silence.md)
+- [A broker had more ways to lose inputs in silence](bug-a-broker-s-other-losses-were-silent.md)
+- [A station that missed an epoch by hand being brought forward stayed out](bug-a-brought-forward-epoch-stranded-a-station.md)
 - [A fleet in one camp lost the run when two of its cells closed](bug-a-camp-lost-both-its-seats.md)
 - [A child kept a stopped station's lock](bug-a-child-kept-a-stopped-station-s-lock.md)
 - [After a lost store, an input of a closed season was called counted by a run of the new one](bug-a-closed-seasons-input-named-a-new-run.md)
+- [A control of the fault tests chose the retired rover](bug-a-control-chose-the-retired-rover.md)
 - [A copy of a folder with no store counted toward a quorum beside its original](bug-a-copied-identity-was-not-noticed.md)
+- [A copy of a rover overfilled the room for orders](bug-a-copy-overfilled-the-room-for-orders.md)
 - [A new folder displaced its copy's counted input, if it had once entered the same tally](bug-a-copy-passed-by-an-earlier-tally.md)
 - [A correction was acknowledged for a season that no further run would count](bug-a-correction-for-a-season-that-had-ended.md)
 - [A correction that 0.3.0 had dropped was called `counted`](bug-a-correction-that-0.3.0-dropped.md)
+- [A correction waited for its station into a new season](bug-a-correction-waited-for-its-station-into-a-new-season.md)
 - [A correction that 0.3.0 counted can be `unknown`](bug-a-counted-correction-of-0.3.0-is-unknown.md)
 - [A key that a crash kept out of `taken-keys` counted twice once the store was lost](bug-a-crash-left-a-key-with-no-copy.md)
 - [Damage to the last commit undid it in silence](bug-a-damaged-last-commit.md)
@@ -310,21 +324,30 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A fleet command was no transaction](bug-a-fleet-command-was-no-transaction.md)
 - [An epoch that was forced with `--catch-up` split the fleet](bug-a-forced-epoch-split-the-fleet.md)
 - [A rover that had been parked was still heard for 1,500 m](bug-a-freed-rover-kept-its-reach.md)
+- [A new season's correction was dated in the old one](bug-a-fresh-correction-was-backdated.md)
 - [A station with a full disk stayed behind in its epoch](bug-a-full-disk-missed-an-announced-epoch.md)
 - [A run that filled its period gave the entry half the time of any other save](bug-a-full-period-halved-the-entry-s-save.md)
+- [A FUSE overlay hid that it wrote to memory](bug-a-fuse-overlay-hid-its-memory.md)
 - [A gap that opened in a loop after the naming excluded every rover behind it](bug-a-gap-in-a-loop-after-the-naming.md)
 - [A gateway trusted its restored state](bug-a-gateway-trusted-its-restored-state.md)
+- [A ground's points followed the rovers, and an audit kept an assumption to itself](bug-a-ground-s-points-followed-the-rovers.md)
 - [After an upgrade, a fleet waited for ever for rovers that it had retired](bug-a-guessed-quorum-outlived-its-rovers.md)
+- [A heartbeat failed a test](bug-a-heartbeat-failed-a-test.md)
 - [`check` passed breaches, and failed a sound record](bug-a-judge-that-passed-breaches.md)
+- [A keep-out in feet was read as metres](bug-a-keep-out-in-feet-was-read-as-metres.md)
 - [A key counted twice once its sender had forgotten it too](bug-a-key-outlived-its-sender.md)
 - [A killed rover forgot its endorsement](bug-a-killed-rover-forgot-its-endorsement.md)
 - [With no fence, a rover that missed a run never caught up a large state](bug-a-large-state-was-never-fetched.md)
+- [A relay's catching up showed whether the rovers were there](bug-a-late-relay-showed-that-rovers-were-away.md)
 - [A run that was learned over 64 runs later was never streamed, nor were its orders](bug-a-late-result-was-not-streamed.md)
+- [A rover that started in a new season refused its own correction](bug-a-late-starter-s-correction-was-refused.md)
 - [A station that held a later epoch could not join the one that the fleet was in](bug-a-later-epoch-barred-the-one-in-force.md)
 - [A later epoch by hand gave replaced hardware the keys](bug-a-later-epoch-let-replaced-hardware-in.md)
 - [A lost reading was refused as `superseded` by an earlier one](bug-a-later-reading-was-superseded.md)
 - [A link survey cut the relays off from rovers](bug-a-link-survey-cut-the-relays-off-from-rovers.md)
+- [A rover that was away for long did not learn what it had missed](bug-a-long-absence-lost-results.md)
 - [A disk that failed for over 256 runs turned a void correction into a counted one](bug-a-long-disk-failure-dropped-a-fate.md)
+- [After a long outage, a calm run counted nobody](bug-a-long-outage-emptied-a-run.md)
 - [A real clock with no folder stopped listening too soon, or listened to one shard's stations](bug-a-lost-clock-heard-the-wrong-stations.md)
 - [A lost clock took its own guess for the time](bug-a-lost-clock-saved-its-guess.md)
 - [A lost correction that came again before its input was refused for good](bug-a-lost-correction-came-before-its-input.md)
@@ -336,13 +359,17 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [With `taken-keys` lost too, inputs that were plainly lost were `unknown`](bug-a-lost-log-made-lost-inputs-unknown.md)
 - [A lost reading was sent again over a newer one](bug-a-lost-reading-overwrote-a-newer.md)
 - [A lost store took its keys and its inputs' fates with it](bug-a-lost-store-took-its-keys-and-fates.md)
+- [Posts heard that a fixed station had lost its store](bug-a-lost-store-was-heard.md)
+- [An input that was marked as unsent counted twice](bug-a-marked-input-counted-twice.md)
 - [The mend of a lost epoch took another station's folder, and outlasted a later epoch](bug-a-mend-takes-any-folder.md)
 - [`plan --built` sent a mended relay back to the wrong place](bug-a-mended-relay-was-sent-back.md)
 - [A million keys held up the start after a lost store for minutes](bug-a-million-keys-held-up-a-start.md)
 - [A rover that missed the motion that first counted it was excluded from the next run](bug-a-missed-first-motion-cost-a-run.md)
 - [The model check did not repeat, and a breach that it found did not replay](bug-a-model-check-that-did-not-repeat.md)
 - [One bad cell made a move drop every stated width](bug-a-move-dropped-stated-widths.md)
+- [Poor surveys passed, and a move forgot which relays had none](bug-a-move-forgot-its-unsurveyed-relays.md)
 - [A repeated move gave every relay a new place, or freed none](bug-a-move-uprooted-the-fence.md)
+- [A relay that had been moved was still counted on](bug-a-moved-relay-was-trusted.md)
 - [A new fence lost the places that it gave to retired ids](bug-a-new-fence-lost-its-retired-ids.md)
 - [A new rover with a birthmark passed for one without](bug-a-new-rover-with-a-birthmark-passed-for-one-without.md)
 - [A new season took the wrong amount off a tally, and hid it](bug-a-new-season-took-the-wrong-amount-off.md)
@@ -350,16 +377,21 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The number of an epoch that 0.1.3 had made was given again](bug-a-number-of-0.1.3-was-given-again.md)
 - [A link that worked one way swallowed a stretch's entries](bug-a-one-way-link-swallowed-entries.md)
 - [A page that went bad under a running station made redb panic, and nobody was told](bug-a-page-that-goes-bad-while-running.md)
+- [Posts heard where a parked rover had stood](bug-a-parked-rover-s-place-was-heard.md)
 - [The spares of a parked rover rested while its algorithm overran](bug-a-parked-rover-s-spares-rested.md)
+- [A key that no row could have was `unsettled`](bug-a-passed-over-key-was-unsettled.md)
+- [A relay that was paused showed that an epoch had begun](bug-a-paused-relay-showed-an-epoch.md)
 - [A root that was paused named every spare as down](bug-a-paused-root-named-every-spare.md)
 - [With spares, a poll has no fixed number of frames](bug-a-poll-has-no-fixed-number-of-frames.md)
 - [A survey passed with a fix of "45 m (95%)"](bug-a-poor-fix-with-a-confidence-passed.md)
 - [New hardware whose epoch was put off dropped the inputs on its sound disk](bug-a-postponed-replacement-dropped-its-inputs.md)
+- [A receipt outgrew a request](bug-a-receipt-outgrew-a-request.md)
 - [An order with no key was still offered if its station died just after refusing it](bug-a-refused-order-was-still-offered.md)
 - [A rover that the channel refused had no deadlines](bug-a-refused-rover-had-no-deadlines.md)
 - [A station that the channel refused held the whole cluster](bug-a-refused-station-held-the-cluster.md)
 - [A reinstated rover was shut out by the next announcement](bug-a-reinstated-rover-was-shut-out-again.md)
 - [A relay stopped sending entries that no nearer relay had got](bug-a-relay-gave-up-on-a-poor-link.md)
+- [A relay said that it had no record of a run](bug-a-relay-said-that-it-had-no-record.md)
 - [A relay that lost power in mid-run bared the rovers near it](bug-a-relay-that-lost-power-bared-rovers.md)
 - [A folder that 0.4.0 had planned was refused for a stray end](bug-a-released-folder-was-refused.md)
 - [A request was judged before its key was looked up, or long before its run was chosen](bug-a-repeat-did-not-get-its-first-answer.md)
@@ -367,19 +399,25 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`rekey` stopped a sound fleet with an epoch that could never commit](bug-a-replacement-that-could-not-commit.md)
 - [A run that was played twice showed where the rovers had been](bug-a-replayed-run-maps-the-rovers.md)
 - [A request lost its date on the way](bug-a-request-lost-its-date.md)
+- [A resend across a season ended `unknown`](bug-a-resend-across-a-season-ended-unknown.md)
 - [A resend has two dates, and three answers used the wrong one](bug-a-resend-had-two-dates.md)
 - [A restarted station read an old clock from its modem's line](bug-a-restart-read-an-old-clock-from-the-line.md)
 - [A rover that restarted late in a run said `too-few-rovers`, with a quorum heard](bug-a-restarted-voter-said-too-few-rovers.md)
 - [A modem that kept restarting raised no alarm](bug-a-restarting-modem-raised-no-alarm.md)
 - [Putting back every store lost a retired rover's tally](bug-a-restore-lost-a-retired-rover-s-tally.md)
+- [A restore of the operator's folder was taken for a take-back](bug-a-restore-was-taken-for-a-take-back.md)
+- [A restored gateway counted a correction that it had refused](bug-a-restored-gateway-undid-a-refusal.md)
 - [A restored store lost its keys](bug-a-restored-store-lost-its-keys.md)
 - [`submit --receipt` gave up on a lost input if the store had been lost twice](bug-a-resumed-input-was-dropped-after-two-lost-stores.md)
+- [A retired relay's soundings were refused](bug-a-retired-relay-s-soundings-were-refused.md)
 - [A retired rover's id came back as a relay, and lost its tally](bug-a-retired-rover-came-back-as-a-relay.md)
 - [A rover that returned to an earlier epoch dropped an input, or crashed](bug-a-return-dropped-an-input.md)
 - [A right clock was doubted after a pause, and a step of one run was followed](bug-a-right-clock-was-doubted-and-a-wrong-one-followed.md)
 - [On the real clock a rover erased its keys one run late](bug-a-rover-erased-its-keys-a-run-late.md)
+- [A rover that had missed an epoch said `pending` past the deadline](bug-a-rover-that-missed-an-epoch-stayed-pending.md)
 - [A rover that ran on as its own replacement called a counted input lost](bug-a-rover-that-was-its-own-replacement.md)
 - [A rover that lacked the book gave a false reason for an abort](bug-a-rover-with-no-book-gave-a-false-reason.md)
+- [A row forgot which start wrote it, and did not show a resend](bug-a-row-forgot-who-wrote-it.md)
 - [A row that was commented out was read as data](bug-a-row-that-was-commented-out-was-read.md)
 - [A run alone names no input, just after a restart](bug-a-run-alone-names-no-input.md)
 - [A run rested on five relays that were named at its start](bug-a-run-rested-on-its-committee.md)
@@ -387,11 +425,15 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A season that 0.3.0 had begun was given again](bug-a-season-of-0.3.0-was-given-again.md)
 - [A rover that aborts a season's first run says that it heard no rovers](bug-a-season-s-first-run-hears-no-rovers.md)
 - [An input of a season that 0.3.0 closed was called `counted` by a run of the next](bug-a-season-that-0.3.0-closed.md)
+- [A second connection erased the gateway's session](bug-a-second-connection-erased-the-session.md)
 - [A second survey in the field forgot the errands of the first](bug-a-second-survey-forgot-its-errands.md)
+- [A second theft passed for a repeat](bug-a-second-theft-passed-for-a-repeat.md)
 - [An input was `unknown` if its store was lost after a return to another wrong time](bug-a-second-wrong-clock-left-a-fate-unknown.md)
 - [A fence with a short period could no longer change its timing](bug-a-short-period-had-no-room-for-an-epoch.md)
+- [A rover that was to be shut out called sound announcements damaged](bug-a-shut-out-rover-called-announcements-damaged.md)
 - [A station that was shut out never heard that the epoch was taken back](bug-a-shut-out-station-never-heard-of-a-take-back.md)
 - [A station that planned no more runs kept its last schedule's key](bug-a-silent-station-kept-its-last-schedule.md)
+- [A skipped number made a sound station seem cut off](bug-a-skipped-number-made-a-station-seem-cut-off.md)
 - [A run that a station was away for ran the algorithm under its lock](bug-a-skipped-run-called-the-algorithm.md)
 - [A rover that slept between runs forgot asks and alarms](bug-a-sleeper-forgot-asks-and-alarms.md)
 - [A rover that slept between runs never learned a result from before an abort](bug-a-sleeper-never-learned-past-an-abort.md)
@@ -409,12 +451,15 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A station that could not answer hid its saved results](bug-a-station-that-could-not-answer-hid-its-results.md)
 - [A station that was off for two epochs by hand never got on the air](bug-a-station-two-epochs-behind-never-attached.md)
 - [A step of the clock of under 150 s was believed](bug-a-step-of-under-150-s-was-believed.md)
+- [Rovers that were given an epoch while stopped counted toward no quorum](bug-a-stopped-rover-got-no-mark.md)
 - [On the virtual clock, a stopped station refused a true take-back](bug-a-stopped-station-refused-a-true-take-back.md)
 - [`rekey` took a stopped station's last run for the present](bug-a-stopped-station-took-a-past-run.md)
 - [A store in memory was acknowledged as saved](bug-a-store-in-memory-was-acknowledged.md)
 - [A store that was lost after its hardware came back left counted inputs `unknown`](bug-a-store-lost-after-the-return-forgets-fates.md)
 - [An input was `unknown` if its store was lost before a wrong clock was right again](bug-a-store-lost-on-a-wrong-clock.md)
 - [A power cut could put an older file back under the store's name](bug-a-store-s-name-that-was-not-synced.md)
+- [A rover that had missed an epoch opened that epoch's earlier runs](bug-a-stray-rover-opened-earlier-runs.md)
+- [A rover out of reach that slept through runs, or ran the firmware, never erased its keys](bug-a-stray-sleeper-kept-its-keys.md)
 - [An announcement that superseded another did not leave its rover](bug-a-superseding-announcement-stayed-at-its-rover.md)
 - [An epoch that superseded a waiting one shared the air with the epoch in force](bug-a-superseding-epoch-shared-air-with-the-one-in-force.md)
 - [A survey that left relays out passed for a whole one](bug-a-survey-that-left-relays-out.md)
@@ -429,9 +474,11 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A take-back with the same period can start inside the run before it](bug-a-take-back-with-the-same-period-cuts-in.md)
 - [A test of the real clock gave the machine 50 ms to play a run](bug-a-test-gave-the-machine-50-ms.md)
 - [A test of epochs outran a station that the channel had refused](bug-a-test-outran-a-refused-station.md)
+- [A theft was refused beside a waiting epoch, lost it, or brought it forward](bug-a-theft-beside-a-waiting-epoch.md)
 - [A theft could be undone, or never take force](bug-a-theft-could-be-undone.md)
 - [A third machine called an input counted that the first had taken out of reach](bug-a-third-machine-counted-a-shut-out-input.md)
 - [A torn header closed the flash store](bug-a-torn-header-closed-the-flash-store.md)
+- [`order --wait` never ended at hardware that was shut out](bug-a-wait-for-an-order-outlived-its-sender.md)
 - [A guard with a poor antenna split a run between two motions](bug-a-weak-guard-split-the-motion.md)
 - [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
 - [An order that never arrived held up every other](bug-a-weak-sender-blocked-all-orders.md)
@@ -458,6 +505,8 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An epoch that was put off began all the same](bug-an-epoch-that-was-put-off-began.md)
 - [On a short period an epoch's first run had no plans, and aborted](bug-an-epochs-first-run-had-no-plans.md)
 - [An erased draft shaped later epochs](bug-an-erased-draft-shaped-later-epochs.md)
+- [An erased round by hand barred a theft, and the command exited 0](bug-an-erased-round-by-hand-barred-a-theft-unseen.md)
+- [An export had aborted runs under skipped numbers](bug-an-export-had-aborts-under-skipped-numbers.md)
 - [An export took its names from a relay](bug-an-export-took-its-names-from-a-relay.md)
 - [An image of a machine sent an order again that had been delivered](bug-an-image-sent-a-delivered-order-again.md)
 - [An inbox told orders falsely](bug-an-inbox-told-orders-falsely.md)
@@ -467,22 +516,30 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An input that returning hardware had kept under 0.6.0 was dropped at its next return, and called counted](bug-an-input-that-0.6.0-kept-was-dropped-unseen.md)
 - [An old disk was told by its totals](bug-an-old-disk-was-told-by-its-totals.md)
 - [An old operator's folder began a second chain](bug-an-old-operator-folder-began-a-second-chain.md)
+- [An old result stayed retained](bug-an-old-result-stayed-retained.md)
 - [An old season's input was called counted in the new one](bug-an-old-season-s-input-was-named-in-the-new.md)
 - [After the relays lost power, an older book took the parcels from the newest](bug-an-older-book-took-the-parcels.md)
 - [`--key` with no value took the next option for the key](bug-an-option-was-taken-for-a-key.md)
 - [An order was told as `expired`, and then as `withdrawn`](bug-an-order-expired-and-was-then-withdrawn.md)
+- [An order missed an epoch's first run](bug-an-order-missed-an-epoch-s-first-run.md)
 - [An order that was given on a stalled clock was backdated](bug-an-order-on-a-stalled-clock-was-backdated.md)
+- [An order for a rover that came for one run at a time ended `expired`](bug-an-order-to-a-sleeper-was-never-confirmed.md)
 - [An order to a rover that only a taken-back epoch had crashed its sender in every run](bug-an-order-to-a-taken-back-rover.md)
 - [A rover that overflowed as it recovered stayed out for good](bug-an-overflow-could-not-be-corrected.md)
 - [A key counted twice if the own entry outlived `taken-keys`](bug-an-own-entry-with-no-log-hid-a-twin.md)
 - [A rover that had missed a season corrected the next one](bug-an-unaware-rover-corrected-the-next-season.md)
+- [Posts heard a slow algorithm in a parked rover's powers](bug-an-understudy-forgot-a-run-s-measurements.md)
+- [An unproven clock left inputs `unknown`, and a wrong one counted them twice](bug-an-unproven-clock-left-inputs-unknown.md)
 - [A recovery that no client saw made a waiting client's input `unknown`](bug-an-unseen-recovery-hid-a-fate.md)
+- [A queue that was never sent ended `unknown`](bug-an-unsent-queue-ended-unknown.md)
 - [After a lost store, an unanswered input that it never took was `unknown`](bug-an-untaken-input-was-unknown.md)
 - [An upgrade and a lost store turned a commit into an abort](bug-an-upgrade-and-a-lost-store-turned-a-commit-into-an-abort.md)
 - [An upgrade took relays over Europe's duty limit](bug-an-upgrade-crossed-a-duty-limit.md)
 - [An upgrade doubled an old fence's period](bug-an-upgrade-doubled-an-old-fence-s-period.md)
 - [A fenced station of 0.3.0 did not start if its run had outgrown its period](bug-an-upgraded-fence-did-not-start.md)
+- [An upgraded gateway dated its queue at run 0](bug-an-upgraded-gateway-dropped-its-queue.md)
 - [Old announcement keys stayed on the stack of a station that had started while shut out](bug-announcement-keys-stayed-on-the-stack.md)
+- [A rover that had missed a run aborted the next while an announcement travelled](bug-announcements-crowded-out-the-state.md)
 - [Orders that had arrived were called expired](bug-arrived-orders-were-called-expired.md)
 - [A book of an epoch that had gone on by itself could stand for a later epoch's](bug-books-compared-by-run-alone.md)
 - [A fence that was built in pieces got no report](bug-broken-fence-no-report.md)
@@ -490,6 +547,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A camp with one cell, or whose listener died, lost members](bug-camps-that-run-out-of-contests.md)
 - [A change of epoch swapped nodes during a write, and lost what clients had been told](bug-change-of-epoch-swapped-nodes-during-a-write.md)
 - [The real clock lost its beat at every restart and every new period](bug-channel-lost-the-beat.md)
+- [The judges excused a third start, and had blind spots](bug-check-excused-a-third-start.md)
 - [`check` failed a sound record that spans an epoch with another length of run](bug-check-failed-a-new-length-of-run.md)
 - [`check` called sound results wrong after an epoch](bug-check-knew-one-roster.md)
 - [`check` passed an order that was called delivered to a rover that was down](bug-check-passed-a-delivery-to-a-dead-rover.md)
@@ -501,11 +559,14 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [On `802.15.4`, one relay that was down left rovers with no cell](bug-coarse-steps-left-no-spare-guard.md)
 - [`submit` gave up at once on a station that was restarting](bug-commands-gave-up-at-once.md)
 - [Copies of a folder could give a run two results, or displace a counted tally unreported](bug-copies-of-a-folder.md)
+- [`counted` named a run of another log](bug-counted-named-another-log-s-run.md)
 - [`counted` was said with no proof](bug-counted-without-proof.md)
 - [Relays that were still in their crates stopped every run](bug-crated-relays-stopped-every-run.md)
+- [Rovers that were still switched off kept an order to all from being delivered](bug-crated-rovers-kept-an-order-undelivered.md)
 - [An outline that crossed itself was turned inside out](bug-crossed-outlines.md)
 - [Decoys could not become relays](bug-decoys-could-not-become-relays.md)
 - [A coordinator that had been deposed got its seat back](bug-deposed-coordinator.md)
+- [`dropped --key` failed when it was repeated](bug-dropped-failed-when-repeated.md)
 - [Two copies of a new folder that entered equal values passed for one](bug-equal-copies-of-a-new-folder.md)
 - [Errors and logs quoted secrets](bug-errors-and-logs-quoted-secrets.md)
 - [Once its oldest keys had expired, a rover called a lost input `unknown`](bug-expired-keys-made-a-lost-input-unknown.md)
@@ -514,6 +575,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A shape in another frame, or with a stray point, was taken as it stood](bug-far-and-stray-shapes.md)
 - [After a lost store, one void correction made every earlier fate unknown](bug-fates-that-an-own-entry-could-not-tell.md)
 - [Feet, a cell split in every row, and a stray last point were read as they stood](bug-feet-and-split-cells.md)
+- [`provision` took fences that were known to leak](bug-fences-that-leak-were-provisioned.md)
 - [Runs with too few rovers said `fetching-book` for ever](bug-fetching-book-with-no-quorum.md)
 - [Sound degrees were refused, and three small things were dropped in silence](bug-files-saved-otherwise.md)
 - [A run that was followed could count though nobody ever told its result](bug-followed-run-never-learned.md)
@@ -538,6 +600,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Longer phases ran into the air of an epoch that 0.5.0 had placed](bug-longer-phases-overlapped-the-next-epoch.md)
 - [Rovers that had lost their stores counted toward a quorum, and so undid committed runs](bug-lost-disks-count-toward-a-quorum.md)
 - [`lost` licensed a second count](bug-lost-licensed-a-second-count.md)
+- [Relays that lost power showed rovers that had left the floor](bug-lost-power-added-up.md)
 - [`order --to '#5'` was refused as ambiguous when a rover was named "#5"](bug-marked-id-taken-for-a-name.md)
 - [Missed results expired on their way to a rover](bug-missed-results-expired-on-their-way.md)
 - [A rover on a fence could fail to learn a result that it had missed](bug-missed-results-on-a-fence.md)
@@ -569,6 +632,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Orders went in every other run while an announcement spread](bug-orders-waited-for-an-announcement.md)
 - [A motion put orders off although it had room for them](bug-orders-waited-while-a-motion-had-room.md)
 - [`own-entry` went backward, or lacked the entry that a run had counted](bug-own-entry-went-backward.md)
+- [Where powers add, posts heard who sent an order, and that a run was lost](bug-parcels-showed-orders-and-lost-runs.md)
 - [`--park 7` parked whichever of id 7 and the name 7 came first](bug-park-takes-wrong-rover.md)
 - [A long `floor` with a fifth of its frames lost aborted half of its runs](bug-phases-too-short-for-poor-links.md)
 - [`plan --algorithms` cut a name at its commas](bug-plan-cut-an-algorithm-at-its-commas.md)
@@ -576,6 +640,8 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Planning a folder again dropped its polygons and its span of power](bug-planning-again-forgets.md)
 - [Runs that the fleet had played were called skipped](bug-played-runs-were-called-skipped.md)
 - [Several polygons were read as one, and a walked outline as its landmarks](bug-polygons-run-together.md)
+- [Posts heard an added rover retire](bug-posts-heard-an-added-rover-retire.md)
+- [Posts in hollows heard rovers, on ground that was known to be rough](bug-posts-in-hollows-heard-rovers.md)
 - [Private files followed the umask](bug-private-files-followed-the-umask.md)
 - [`check` held later epochs to what the first one's fence could serve](bug-progress-was-owed-by-the-first-epoch.md)
 - [`provision` made a fleet that could not be fielded, without a word](bug-provision-said-nothing-of-radio-or-survey.md)
@@ -604,6 +670,8 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Hardware that came back judged a key by its own taking alone](bug-returning-hardware-went-by-its-own-taking-of-a-key.md)
 - [`plan --built` moved relays to their rounded degrees](bug-rounded-degrees-moved-a-relay.md)
 - [After the relays restarted, a camp handed back one old result a run](bug-rovers-handed-back-one-result-a-run.md)
+- [The rows did not add up to `season_sum`](bug-rows-did-not-add-up-to-the-season.md)
+- [The rows gave readings one too high](bug-rows-gave-readings-one-too-high.md)
 - [Run 4,294,967,295 committed with no members](bug-run-number-wraps-in-a-row.md)
 - [A cell's seats and its polls were counted apart, which showed a depot and lost votes](bug-seats-that-are-not-polled.md)
 - [Rovers on floor that was proved served were never counted](bug-served-floor-at-a-junction-was-dead.md)
@@ -636,17 +704,20 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The command that `search` gave to replay a seed played another history](bug-the-command-to-replay-lost-its-flags.md)
 - [On poor links the count brought barely a quorum to the centre](bug-the-count-dropped-votes-on-poor-links.md)
 - [The firmware could not start after many orders](bug-the-firmware-could-not-start-after-orders.md)
+- [The firmware counted an expired key again](bug-the-firmware-counted-an-expired-key-again.md)
 - [The firmware denied a commit after a restart](bug-the-firmware-denied-a-commit.md)
 - [The firmware dropped lines in silence](bug-the-firmware-dropped-lines.md)
 - [The firmware stayed shut out after a take-back](bug-the-firmware-stayed-shut-out.md)
 - [The gateway believed the broker's acknowledgements](bug-the-gateway-believed-acknowledgements.md)
 - [The gateway's queue lost its order and its dates](bug-the-gateway-s-queue-lost-its-order.md)
+- [The gateway's test messages harmed base camp](bug-the-gateway-s-tests-harmed-base-camp.md)
 - [The gateway's words misled](bug-the-gateway-s-words-misled.md)
 - [`check` took a relay that had lost its disk for a rover](bug-the-judge-took-a-wiped-relay-for-a-rover.md)
 - [On the real clock, `cluster` left out the stations whose outcomes came late](bug-the-launcher-left-out-late-outcomes.md)
 - [The live page ended by saying that the posts heard nothing](bug-the-live-page-ended-with-nothing-heard.md)
 - [The live page lost clicks, and painted live relays dead](bug-the-live-page-lost-clicks-and-misnamed-relays.md)
 - [The log of keys lost a key, kept the wrong taking of one, or kept a rover from starting](bug-the-log-of-keys-missed-some.md)
+- [The test of memory measured a smaller build than users get](bug-the-memory-test-measured-a-smaller-build.md)
 - [The model check took a settled book for a second motion](bug-the-model-took-a-settled-book-for-a-motion.md)
 - [The manual's table of modems was stale](bug-the-modem-table-was-stale.md)
 - [The order of a tap's rows named the mesh](bug-the-order-of-a-tap-s-rows.md)
@@ -668,6 +739,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Two stations shared a leaf](bug-two-stations-shared-a-leaf.md)
 - [A card that 0.3.0 tolerated missed its vote in 0.4.0](bug-two-syncs-halved-the-time-for-each.md)
 - [A rover that no run had counted dropped its inputs when its replacement was taken back](bug-uncounted-hardware-dropped-its-inputs.md)
+- [Radios of unlike power passed for rough ground](bug-unlike-powers-passed-for-rough-ground.md)
 - [While no run committed, each write grew, and results beyond 256 were never learned](bug-unproven-results-grew-every-write.md)
 - [After an upgrade a rover could save an abort over its own commit](bug-upgrade-turns-a-commit-into-an-abort.md)
 - [Valid GPX was refused, and half of a joined file dropped](bug-valid-gpx-refused.md)
@@ -675,3 +747,4 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`next_run.starts_at` ignored the next epoch's timing](bug-wake-time-ignored-the-next-epoch.md)
 - [Going back undid a chosen list of things, and the rest kept the wrong time](bug-what-a-wrong-clock-left-behind.md)
 - [Provoking the process tests](provoking-the-process-tests.md)
+- [With no fence, a station that was cut off began a change alone](bug-with-no-fence-a-station-began-a-change-alone.md)
