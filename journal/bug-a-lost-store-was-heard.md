@@ -7,8 +7,10 @@ A store that was put back from a backup did the same.
 
 **Cause.** The steps of power that a fixed station has measured, its gauges, were only in the store. Without them it began again from the survey.
 
-**Fix.** Each write of the gauges also goes to `identity/gauges`, with its time. A start takes that copy if it is later than the store's last write, and saves it with its own first write.
-Without that last step, a parked rover that took an input and restarted again would have had a later store with no gauges in it. The simulator keeps the same copy beside a station's keys.
+**Fix.** The record of the gauges now ends with its time, and each write of it also goes to `identity/gauges`. A start takes the later of the two. The simulator keeps the same copy beside a station's keys.
+
+Our first attempt held the copy's time against the store's last write. An independent test of the fix, by a model, found that this missed the main case: that time is in the log, which outlives a lost store.
+Our test had passed since its faults removed the log too. It now has both kinds.
 
 The copy is written in place and is not synced, so no outcome waits for it. A checksum shows one that is torn, and the store then has the gauges.
 

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use quiet_mesh_core::{
-    Block, Boot, Decision, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Plan, Role, Run,
-    Slot, StationId, Store, StoreError, Time, Timing, Write, first_write,
+    Block, Boot, Decision, Event, Fleet, Input, Keys, MemoryStore, Node, Outcome, Plan, Record,
+    Role, Run, Slot, StationId, Store, StoreError, Time, Timing, Write, first_write,
 };
 
 use crate::RunAnswer;
@@ -62,7 +62,7 @@ pub struct Host<S = MemoryStore> {
     pub store: S,
     /// Its saved keys, which outlive the store.
     pub keys: Keys,
-    /// So does a fixed station's [copy of its gauges](Node::copy_of_gauges).
+    /// So does a fixed station's [copy of its gauges](Node::recall_gauges).
     pub gauges: Option<Vec<u8>>,
     /// How the store's writes go from now on.
     pub disk: Disk,
@@ -156,8 +156,10 @@ impl<S: Store> Host<S> {
         loop {
             if self.writing.is_none() {
                 self.writing = self.node.poll_write(&self.store).map(|write| (write, 0));
-                let copy = (self.writing.as_ref()).and_then(|it| self.node.copy_of_gauges(&it.0));
-                self.gauges = copy.or(self.gauges.take());
+                let mut records = self.writing.iter().flat_map(|it| &it.0);
+                if let Some((_, copy)) = records.find(|it| it.0 == Record::Gauges) {
+                    self.gauges = Some(copy.clone());
+                }
             }
             match self.writing {
                 Some((_, waited)) if waited >= self.disk.delay_blocks => {

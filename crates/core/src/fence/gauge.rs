@@ -124,6 +124,9 @@ pub struct Gauges {
     pub(crate) senior_in: Option<crate::Run>,
     #[serde(skip)]
     pub(crate) was_heard_badly: bool,
+    /// When those that this start found in its store were saved.
+    #[serde(skip)]
+    pub(crate) stored_at: Option<crate::Time>,
 }
 
 impl Gauges {
@@ -152,6 +155,7 @@ impl Gauges {
             fresh: Vec::new(),
             senior_in: None,
             was_heard_badly: false,
+            stored_at: None,
             gauges: listeners.map(|(it, _)| (it, gauge(it))).collect(),
         }
     }

@@ -6,10 +6,13 @@ use super::Node;
 use crate::fence::{Gauges, Index};
 use crate::fleet::hash;
 use crate::storage::store::{encode, load};
-use crate::{Fleet, Place, Plan, Record, StationId, Store, Time, Write};
+use crate::{Fleet, Place, Plan, Record, StationId, Store, Time};
 
 /// Gauges, and a hash of the fence and the place that they were measured for.
 pub type Measured = ([u8; 32], Gauges);
+
+/// The record of those. The time comes last, since earlier releases wrote none.
+type Dated = (Measured, Option<Time>);
 
 impl Node {
     /// On a fence, what the radio does in the block that the station has advanced to, or in one that a
@@ -86,34 +89,32 @@ impl Node {
         }
     }
 
-    /// A copy of the gauges, if `write` has them. The driver keeps it apart from the store, since posts
-    /// would hear the steps of power start again.
-    pub fn copy_of_gauges(&self, write: &Write) -> Option<Vec<u8>> {
-        write.iter().find(|it| it.0 == Record::Gauges)?;
-        Some(Record::Gauges.encode(&(self.now?, self.measured()?)))
-    }
-
-    /// Takes that `copy` after a start, unless it is damaged, or the store has been written since.
+    /// Takes a `copy` of [`Record::Gauges`] after a start, unless it is damaged or the store had later ones.
+    /// The driver keeps that apart from the store, since posts would hear the steps of power start again.
     pub fn recall_gauges(&mut self, copy: &[u8]) {
-        if let Ok((time, measured)) = Record::Gauges.decode::<(Time, Measured)>(copy)
-            && Some(time) > self.saved_at()
+        let stored_at = self.measured().and_then(|it| it.1.stored_at);
+        if let Ok((measured, time)) = Record::Gauges.decode::<Dated>(copy)
+            && stored_at < time
         {
             self.take_measured(Some(measured));
-            // Any write makes the store the later of the two.
-            self.save_gauges();
         }
     }
 
     /// Gauges that cannot be read are measured again.
     pub(super) fn load_gauges(&mut self, store: &dyn Store) {
-        self.take_measured(load(store, Record::Gauges).ok().flatten());
+        let dated: Option<Dated> = load(store, Record::Gauges).ok().flatten();
+        let dated = dated.map(|(mut measured, time)| {
+            measured.1.stored_at = time;
+            measured
+        });
+        self.take_measured(dated.or_else(|| load(store, Record::Gauges).ok()?));
     }
 
     pub(super) fn save_gauges(&mut self) {
         if let Some(measured) = self.measured() {
             self.account
                 .saver
-                .save_record(encode(Record::Gauges, &measured));
+                .save_record(encode(Record::Gauges, &(measured, self.now)));
         }
     }
 }

@@ -4,7 +4,7 @@
 use std::mem::replace;
 
 use quiet_mesh_client::AbortReport;
-use quiet_mesh_core::{Run, Stall};
+use quiet_mesh_core::{Record, Run, Stall};
 
 use super::saves::Save;
 use super::{Shared, State};
@@ -66,10 +66,10 @@ pub(super) fn serve(folder: &Folder, shared: &Shared) {
             runs: runs.filter_map(|run| notes.remove_entry(&run)).collect(),
             taken_back_from: prepared.taken_back_from(),
         };
-        let write = prepared.write().ok();
-        if let Some(copy) = write.and_then(|it| shared.lock().node.copy_of_gauges(it)) {
+        let mut records = prepared.write().into_iter().flatten();
+        if let Some((_, copy)) = records.find(|it| it.0 == Record::Gauges) {
             // The store has them too.
-            drop(folder.keep_gauges(&copy));
+            drop(folder.keep_gauges(copy));
         }
         let epoch = shared.lock().identity.path.clone();
         let unsaved = unsaved::save(&epoch).err();

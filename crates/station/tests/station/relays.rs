@@ -78,12 +78,15 @@ fn posts_hear_a_lost_or_old_store_as_a_restart() {
         heard(&site, 5)
     };
     let restart = after(|_, _| {});
-    let faults: [fn(&Site, StationId); 3] = [
+    let faults: [fn(&Site, StationId); 5] = [
+        // These two leave the log.
+        |site, id| fs::remove_file(site.folder(id).store()).unwrap(),
+        |site, id| _ = fs::copy(site.file(id, "backup"), site.folder(id).store()).unwrap(),
         |site, id| site.folder(id).wipe().unwrap(),
         |site, id| (site.folder(id).roll_back(&site.file(id, "backup"))).unwrap(),
         |site, id| fs::write(site.file(id, "identity/gauges"), "torn").unwrap(),
     ];
-    assert_eq!(faults.map(|it| after(it) == restart), [true; 3]);
+    assert_eq!(faults.map(|it| after(it) == restart), [true; 5]);
     let both_lost = after(|site, id| {
         site.folder(id).wipe().unwrap();
         fs::remove_file(site.file(id, "identity/gauges")).unwrap();
