@@ -23,7 +23,8 @@ pub fn time_of(at: f64, timing: &Timing) -> Time {
 
 /// The slot under way at this share of the time from a run's start to its deadline.
 fn slot_of(share: f64, timing: &Timing) -> Slot {
-    timing.slot_at((share * timing.ns_at(timing.slots_per_run) as f64) as u64)
+    // The share of a slot's first moment may come out a hair too small.
+    timing.slot_at((share * timing.ns_at(timing.slots_per_run) as f64).round() as u64)
 }
 
 /// The reverse of [`slot_of`].
