@@ -276,14 +276,14 @@ These apply to a fleet with no fence.
 | [What the ledger cannot promise](what-the-ledger-cannot-promise.md) | Why its remaining limits have no fix | Record |
 | [An abort beside a killed channel](an-abort-beside-a-killed-channel.md) | Overload explains it | Record |
 | [What the fixes of 0.11.0 cost](what-the-fixes-of-0.11.0-cost.md) | Time, memory and air, and the tests that are weaker | Record |
-- [Why the announcement's Reed-Solomon code is our own](a-library-for-the-erasure-code.md)
-- [A season on real processes](a-season-on-real-processes.md)
-- [The outside cases that can no longer be set up](cases-that-can-no-longer-be-set-up.md)
-- [Planted bugs in the clients, the gateway and the fleet's commands](planted-bugs-outside-the-core.md)
-- [The eased tests, put back](the-eased-tests-put-back.md)
-- [The hiding scores with four covers](the-hiding-scores-with-four-covers.md)
-- [Three suspected leaks, measured](three-suspected-leaks-measured.md)
-- [Three gains of a thief that stay](what-a-thief-still-gets.md)
+| [Why the announcement's Reed-Solomon code is our own](a-library-for-the-erasure-code.md) | No library fits the firmware | Record |
+| [A season on real processes](a-season-on-real-processes.md) | What it plays, and what its judge excuses | Record |
+| [The outside cases that can no longer be set up](cases-that-can-no-longer-be-set-up.md) | The test that stands for each | Record |
+| [Planted bugs in the clients, the gateway and the fleet's commands](planted-bugs-outside-the-core.md) | Which test catches each | Record |
+| [The eased tests, put back](the-eased-tests-put-back.md) | What each easing hid | Record |
+| [The hiding scores with four covers](the-hiding-scores-with-four-covers.md) | Each seed and figure | Record |
+| [Three suspected leaks, measured](three-suspected-leaks-measured.md) | Which of them is real | Record |
+| [Three gains of a thief that stay](what-a-thief-still-gets.md) | The cures that were weighed | Record |
 
 ## Bugs
 
