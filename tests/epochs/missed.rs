@@ -1,5 +1,7 @@
 //! Stations that hold a later epoch, and lack the one that the fleet is in.
 
+use quiet_mesh_testing::wait_until;
+
 use crate::fleet::{Fleet, ROVERS};
 use crate::history::AIR;
 
@@ -231,4 +233,31 @@ fn on_the_real_clock_a_rover_that_has_missed_a_longer_period_ends_every_run() {
     fleet.play(0..=6);
     quiet_mesh_testing::wait_until(|| fleet.status(5)["last_run"].as_u64() >= Some(6));
     assert!(fleet.result(5, 6).is_null());
+}
+
+#[test]
+fn a_rover_that_was_out_of_reach_when_the_period_became_shorter_catches_up() {
+    let fleet = crate::field::in_the_field();
+    fleet.run("steer air cut 3");
+    fleet.change_scenario(|it| it.class.period_s = 60);
+    fleet.announce(5, "--via fleet/station-0");
+    fleet.play(2..=9);
+    fleet.run("steer air heal");
+    fleet.play_until(10..20, |run| fleet.result(0, run)["count"] == ROVERS);
+}
+
+#[test]
+fn a_shorter_period_that_begins_late_goes_on_from_the_time_that_the_fleet_has_reached() {
+    let fleet = crate::field::in_the_field();
+    fleet.change_scenario(|it| it.class.period_s = 60);
+    fleet.announce(5, "--via fleet/station-0");
+    fleet.run("steer air cut 0");
+    fleet.play(2..=7);
+    fleet.run("steer air heal");
+    fleet.play_until(8..11, |_| fleet.status(1)["epoch"] == 1);
+    wait_until(|| fleet.status(1)["clock"]["run"].as_u64() > Some(20));
+    let next = fleet.status(1)["clock"]["run"].as_u64().unwrap() + 1;
+    fleet.play_until(next..next + 3, |run| {
+        fleet.result(1, run)["count"] == ROVERS
+    });
 }

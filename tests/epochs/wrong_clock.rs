@@ -121,3 +121,44 @@ fn a_rover_that_has_erased_its_keys_on_a_wrong_clock_comes_back_with_an_announce
     assert_eq!(fleet.result(0, 5)["count"], ROVERS - 1);
     fleet.play_until(6..12, |run| fleet.result(0, run)["count"] == ROVERS);
 }
+
+impl Fleet {
+    fn erase_on_the_wrong_clock_until(&self, run: u64) {
+        self.run(&format!("steer wrong-air hold {run} --wait"));
+        wait_until(|| crate::erasure::keys_of(self, 3, 0).run() == run);
+    }
+
+    fn await_words_of_rover(&self, words: &str) {
+        wait_until(|| self.status(3).to_string().contains(words));
+    }
+}
+
+#[test]
+fn a_rover_comes_back_with_an_epoch_that_was_made_before_its_clock_was_mended() {
+    let mut fleet = Fleet::huddled();
+    fleet.announce(6, "");
+    fleet.leave_misled(0, |fleet| fleet.erase_on_the_wrong_clock_until(903));
+    fleet.play(1..=7);
+    fleet.switch_on(3);
+    fleet.await_words_of_rover("has seen run 903");
+    fleet.give([3], "next --catch-up");
+    fleet.await_epoch(3, 1);
+    fleet.play_until(8..14, |run| fleet.result(0, run)["count"] == ROVERS);
+}
+
+#[test]
+fn a_misled_rover_that_overhears_an_epoch_waits_for_its_ratchet() {
+    let mut fleet = Fleet::huddled();
+    fleet.leave_misled(0, |fleet| fleet.erase_on_the_wrong_clock_until(903));
+    fleet.change_scenario(|it| it.class.period_s = 1200);
+    fleet.announce(6, "");
+    fleet.play(1..=7);
+    fleet.switch_on(3);
+    fleet.await_words_of_rover("the clock is behind");
+    let run = fleet.play_until(8..40, |_| fleet.status(3).to_string().contains("`ratchet`"));
+    fleet.give([3], "next --catch-up");
+    fleet.await_epoch(3, 1);
+    fleet.play_until(run + 1..run + 7, |run| {
+        fleet.result(0, run)["count"] == ROVERS
+    });
+}

@@ -16,6 +16,9 @@ use crate::control::Clock;
 /// The version of this protocol.
 pub const VERSION: u32 = 9;
 
+/// These words are in the refusal of a station that has seen a later run than the channel.
+pub const AHEAD_OF_CHANNEL: &str = "neither the channel nor most of the roster has";
+
 /// The limit on a message that carries no plan and no frame. A hello lists the blocks of a run.
 pub const MAX_SMALL_MESSAGE: usize = 16 * 1024;
 

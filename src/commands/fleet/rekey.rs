@@ -5,9 +5,9 @@ use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Error;
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{
-    Folder, Installed, OperatorFolder, Spreading, catch_up, check_time_to_spread, epoch_of,
-    epochs_held, hand_announcement, install_epoch, is_replaced_in, mark_next_epoch, ratchet_beside,
-    replace_lost_epochs, station_of,
+    Folder, Installed, OperatorFolder, RadioClock, Recovery, Spreading, catch_up,
+    check_time_to_spread, epoch_of, epochs_held, hand_announcement, install_epoch, is_replaced_in,
+    mark_next_epoch, ratchet_beside, replace_lost_epochs, station_of,
 };
 use serde_json::json;
 
@@ -93,7 +93,12 @@ impl Rekey {
         let installed = if self.catch_up {
             let runs = (next_run, last_run_with_fleet(folder));
             let fresh = ratchet_beside(file, &bytes);
-            catch_up(folder, (&bytes, fresh.as_ref()), runs, catalog)
+            let status = folder.client().status();
+            let recovery = Recovery {
+                clock: status.map_or(RadioClock::Unknown, |it| RadioClock::of(&it)),
+                fresh: fresh.as_ref(),
+            };
+            catch_up(folder, (&bytes, recovery), runs, catalog)
         } else {
             check_time_to_spread(folder, &bytes, next_run, catalog)?;
             ensure!(

@@ -14,7 +14,7 @@ use super::gate::Gate;
 use super::{Shared, State, random_salt};
 use crate::Folder;
 use crate::fleet::{
-    Identity, Offer, Outlook, ShutOut, Unwanted, epochs, install_heard, signed_serial,
+    Identity, Offer, Outlook, RadioClock, ShutOut, Unwanted, epochs, install_heard, signed_serial,
 };
 
 impl Disk {
@@ -45,13 +45,16 @@ impl Disk {
         {
             return Ok(());
         }
-        if let Some(offer) = serial.and_then(|it| Offer::new(it, bytes, &current, &[]))
+        // One that it may not install must stay news to it.
+        let clock = shared.lock().radio_clock();
+        if clock == RadioClock::Believed
+            && let Some(offer) = serial.and_then(|it| Offer::new(it, bytes, &current, &[]))
             && let Some(courier) =
                 (shared.lock().courier.as_mut()).filter(|it| it.latest() < offer.fountain.serial)
         {
             courier.pass_on(offer.fountain, offer.allowance.runs);
         }
-        let installed = install_heard(&self.folder, bytes, &self.catalog);
+        let installed = install_heard(&self.folder, bytes, clock, &self.catalog);
         self.find_next_epoch(shared)?;
         match installed.map_err(|error| error.downcast::<ShutOut>()) {
             Ok(_) => Ok(()),

@@ -16,6 +16,7 @@ pub(crate) mod hearing;
 mod last_run;
 mod lead;
 mod proof;
+mod radio_clock;
 mod saver;
 mod saves;
 mod shared;

@@ -18,10 +18,12 @@ const FOLLOWED_STEP: Run = 1000;
 /// A real clock may get this far ahead of the computer's.
 const TOLERANCE_NS: i128 = 2_000_000_000;
 
+pub(super) const BEHIND: &str = "the clock is behind what the station has seen";
+
 /// Why a reading is not believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum BadReading {
-    #[error("the clock is behind what the station has seen, which is run {0}")]
+    #[error("{BEHIND}, which is run {0}")]
     Behind(Run),
     #[error(
         "the clock has leapt to run {0}, and is not believed until it has kept time from there"
@@ -139,6 +141,14 @@ impl Timekeeper {
     /// The same for the next epoch, whose readings are held against this one's. Its keys are at
     /// `keys_run`, and what was believed of any later time must be proven again.
     pub fn succeed(&self, calendar: Calendar, latest: Time, keys_run: Run) -> Self {
+        // A shorter period that begins late has had runs go by. A virtual clock skips them only if it is told.
+        if self.lead.is_none() && keys_run > latest.next_run() {
+            let reached = Time::At {
+                run: keys_run,
+                slot: 0,
+            };
+            return Timekeeper::new(calendar, reached, keys_run);
+        }
         let mut fresh = Timekeeper::new(calendar.clone(), latest, self.sure_run().min(keys_run));
         fresh.proof.unproven = (fresh.proof.unproven).map(|it| self.proof.unproven.unwrap_or(it));
         let loosen = |lead: Lead| {

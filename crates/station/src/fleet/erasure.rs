@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Keys, Ratchet};
 
 use super::epochs::{Epochs, hold};
@@ -10,22 +10,43 @@ use super::identity::KEYS;
 use super::{Identity, Roster};
 use crate::Folder;
 
+/// How a station's radio has the time. Its keys alone do not tell a wrong clock from a long absence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RadioClock {
+    /// The station follows it.
+    #[default]
+    Believed,
+    /// It is behind what the station has seen.
+    Behind,
+    /// The station is stopped, or has no reading.
+    Unknown,
+}
+
+/// What decides whether an announced epoch's keys start before those that the station has.
+#[derive(Clone, Copy, Default)]
+pub struct Recovery<'a> {
+    /// The station's clock at present.
+    pub clock: RadioClock,
+    /// The operator's ratchet for that epoch's first run.
+    pub fresh: Option<&'a Ratchet>,
+}
+
 impl Identity {
     /// The time that its `keys` have reached, unless they still wait for its first run.
     fn time_of(&self, keys: &Keys) -> Option<i128> {
         (keys.run() >= self.first_run()).then(|| self.card.roster.run_times().ns_of(keys.run()))
     }
 
-    /// Whether its keys were past the first run of `later` before that epoch was made, by the two computers'
-    /// clocks. A wrong time has then taken them there, and the station has missed no run of it.
-    pub(super) fn was_misled(&self, later: &Roster) -> bool {
+    /// Whether a wrong time has taken its keys past the first run of `later`. Either its `clock` has since gone
+    /// back, or they were there before that epoch was made, by the two computers' clocks.
+    pub(super) fn was_misled(&self, later: &Roster, clock: RadioClock) -> bool {
         let made = UNIX_EPOCH + Duration::from_millis(later.issued_ms);
         let reached_ns = self.open_keys().ok().and_then(|it| self.time_of(&it.1));
         let written = self.path.join(KEYS).metadata().and_then(|it| it.modified());
         // A computer that dates them before their own epoch has no sound clock.
         let own = UNIX_EPOCH + Duration::from_millis(self.card.roster.issued_ms);
         reached_ns > Some(later.run_times().ns_of(later.first_run))
-            && written.is_ok_and(|it| (own..made).contains(&it))
+            && (clock == RadioClock::Behind || written.is_ok_and(|it| (own..made).contains(&it)))
     }
 
     /// Moves the keys of this epoch, which waits in `folder`, on as far as the `keys` of the one that is `running`.
@@ -46,19 +67,29 @@ impl Identity {
 
 impl Epochs<'_> {
     /// Gives the `keys` that an announcement has for `roster` the station's ratchet, and moves them on as far
-    /// as its own. With a `fresh` ratchet from the operator, they stay where they are.
+    /// as its own. At a station that was misled they stay where they are, and need a fresh ratchet.
     pub(super) fn bring_up_to_date(
         &self,
         keys: &mut Keys,
         roster: &Roster,
-        fresh: Option<&Ratchet>,
+        Recovery { clock, fresh }: Recovery,
     ) -> Result<()> {
         let times = roster.run_times();
-        if let Some(ratchet) = fresh {
-            if roster.has_ratchet {
-                keys.take_ratchet(ratchet, times, true);
+        if self.in_force.was_misled(roster, clock) {
+            if !roster.has_ratchet {
+                return Ok(());
             }
-            return Ok(());
+            if let Some(ratchet) = fresh {
+                keys.take_ratchet(ratchet, times, true);
+                return Ok(());
+            }
+            // The station could not open this announcement a second time.
+            ensure!(
+                clock == RadioClock::Believed,
+                "a wrong clock has made this station erase its keys beyond run {}: give it epoch {} with `rekey --catch-up`, with the file `ratchet` from that epoch's folder beside the announcement, and erase the copy afterwards",
+                roster.first_run,
+                roster.epoch
+            );
         }
         if roster.has_ratchet {
             let kin = (self
@@ -77,8 +108,7 @@ impl Epochs<'_> {
             }
         }
         let now_ns = self.in_force.time_of(&self.in_force.open_keys()?.1);
-        (now_ns.filter(|_| roster.has_ratchet || !self.in_force.was_misled(roster)))
-            .inspect(|&ns| keys.erase_before(ns, times));
+        now_ns.inspect(|&ns| keys.erase_before(ns, times));
         Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{
-    Catalog, Ratchet, Recipient, Role, Run, Serial, Site, StationId, StoreError, erasing_stack,
+    Catalog, Recipient, Role, Run, Serial, Site, StationId, StoreError, erasing_stack,
     taken_back_from,
 };
 
@@ -15,7 +15,7 @@ use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::roster::FORMAT;
 use super::unsaved::{Files, write_folder};
-use super::{Identity, Roster};
+use super::{Identity, RadioClock, Recovery, Roster};
 use crate::{DiskStore, FileVolume, Folder};
 
 /// An epoch that the station would never play.
@@ -119,27 +119,37 @@ fn check_store_is_for(folder: &Folder, new: &Identity) -> Result<()> {
 /// Installs the epoch of an announcement in the place of any that it cancels, if the operator
 /// has signed it and left this station in.
 pub fn install_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
-    install_marked(folder, (bytes, None), None, catalog)
+    install_marked(folder, (bytes, Recovery::default()), None, catalog)
 }
 
-/// The same, with any empty file `mark` in the epoch from the start, and any `fresh` ratchet.
+/// The same, with any empty file `mark` in the epoch from the start.
 pub(super) fn install_marked(
     folder: &Folder,
-    (bytes, fresh): (&[u8], Option<&Ratchet>),
+    (bytes, recovery): (&[u8], Recovery),
     mark: Option<&str>,
     catalog: &Catalog,
 ) -> Result<Installed> {
-    open_announcement(folder, (bytes, fresh), catalog, |epochs, _, mut files| {
-        files.extend(mark.map(|it| (it.into(), Vec::new().into())));
-        epochs.install(catalog, |path| write_folder(path, &files))
-    })
+    open_announcement(
+        folder,
+        (bytes, recovery),
+        catalog,
+        |epochs, _, mut files| {
+            files.extend(mark.map(|it| (it.into(), Vec::new().into())));
+            epochs.install(catalog, |path| write_folder(path, &files))
+        },
+    )
 }
 
 /// The same for a running station, which keeps in memory an epoch that its disk does not take.
-pub(crate) fn install_heard(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Result<Installed> {
+pub(crate) fn install_heard(
+    folder: &Folder,
+    bytes: &[u8],
+    clock: RadioClock,
+    catalog: &Catalog,
+) -> Result<Installed> {
     open_announcement(
         folder,
-        (bytes, None),
+        (bytes, Recovery { clock, fresh: None }),
         catalog,
         |epochs, roster, files| match epochs.install(catalog, |path| write_folder(path, &files)) {
             Err(error)
@@ -155,7 +165,7 @@ pub(crate) fn install_heard(folder: &Folder, bytes: &[u8], catalog: &Catalog) ->
 /// Has `keep` take the files of the announced epoch, unless the station holds that already.
 fn open_announcement(
     folder: &Folder,
-    (bytes, fresh): (&[u8], Option<&Ratchet>),
+    (bytes, recovery): (&[u8], Recovery),
     catalog: &Catalog,
     keep: impl FnOnce(&Epochs, &Roster, Files) -> Result<()>,
 ) -> Result<Installed> {
@@ -192,7 +202,7 @@ fn open_announcement(
     );
     let (mut keys, ground_secret) =
         secrets.ok_or_else(|| shut_out(&roster, "it is retired or replaced".into()))?;
-    erasing_stack(|| epochs.bring_up_to_date(&mut keys, &roster, fresh))?;
+    erasing_stack(|| epochs.bring_up_to_date(&mut keys, &roster, recovery))?;
     let known = |it: &Identity| it.card.roster.terrain(it.site.as_ref());
     let terrain = epochs
         .all()

@@ -28,6 +28,7 @@ pub(crate) mod unsaved;
 
 pub use ancestry::WITH_OLD_FOLDERS;
 pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of};
+pub use erasure::{RadioClock, Recovery};
 pub use fresh_ratchet::ratchet_beside;
 pub(crate) use identity::{BY_HAND, Identity};
 pub use in_time::mark_next_epoch;

@@ -1,13 +1,13 @@
 //! Whether an epoch that is given to one station can reach the others before its first run.
 
 use anyhow::{Result, bail, ensure};
-use quiet_mesh_core::{Catalog, Ratchet, Run};
+use quiet_mesh_core::{Catalog, Run};
 
 use super::ancestry::{Ancestry, of_another_chain};
 use super::courier::{CAUGHT_UP, UNSPREAD};
 use super::epochs::{Epochs, current};
 use super::install::install_marked;
-use super::{Installed, Roster};
+use super::{Installed, RadioClock, Recovery, Roster};
 use crate::Folder;
 
 /// What a station does with an announcement that it was given.
@@ -114,18 +114,17 @@ pub fn hand_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Re
         && (own.fence.is_some() || folder.is_in_use() && in_force.fleet.rovers() > 2);
     install_marked(
         folder,
-        (bytes, None),
+        (bytes, Recovery::default()),
         may_be_late.then_some(UNSPREAD),
         catalog,
     )
 }
 
 /// Installs an announcement that the other stations are said to have. `next_run` is as above. A station
-/// that has just played a run with the fleet, from that epoch's first on, shows that they do not. Any `fresh`
-/// ratchet takes the place of one that a wrong clock has erased.
+/// that has just played a run with the fleet, from that epoch's first on, shows that they do not.
 pub fn catch_up(
     folder: &Folder,
-    (bytes, fresh): (&[u8], Option<&Ratchet>),
+    (bytes, recovery): (&[u8], Recovery),
     (next_run, run_with_fleet): (Option<Run>, Option<Run>),
     catalog: &Catalog,
 ) -> Result<(Installed, Spreading)> {
@@ -141,13 +140,13 @@ pub fn catch_up(
         "the other stations do not have this epoch: this one has just played a run with them in epoch {}, and has not heard of it. Make an epoch --after it with a later --first-run, and give it without --catch-up",
         in_force.fleet.epoch()
     );
-    let is_misled = is_new && new.has_ratchet && in_force.was_misled(&new);
     ensure!(
-        !is_misled || fresh.is_some() || next_run.is_some(),
-        "a wrong clock has made this station erase its keys beyond run {}: put the file `ratchet` from that epoch's folder beside the announcement, and erase the copy afterwards",
-        new.first_run
+        !(epochs.holds(&announced.enclosure.key_id)
+            && recovery.clock == RadioClock::Behind
+            && in_force.fleet.epoch() == new.epoch
+            && in_force.was_misled(&new, recovery.clock)),
+        "this station is in that epoch already, and its clock is behind what it has seen. Mend the clock or wait for it, or else give the station a new epoch"
     );
-    let fresh = fresh.filter(|_| is_misled);
     let until = first_run.checked_sub(in_force.allowance(bytes)?.forced);
     let mark = is_new.then_some(CAUGHT_UP);
     let spreading = match next_run {
@@ -158,7 +157,7 @@ pub fn catch_up(
     };
     drop(epochs);
     Ok((
-        install_marked(folder, (bytes, fresh), mark, catalog)?,
+        install_marked(folder, (bytes, recovery), mark, catalog)?,
         spreading,
     ))
 }

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use quiet_mesh_core::{MAX_RUN_JUMP, Phase, Time, Timing};
 use quiet_mesh_radio::PublicFleet;
-use quiet_mesh_radio::wire::Hello;
+use quiet_mesh_radio::wire::{AHEAD_OF_CHANNEL, Hello};
 
 use crate::channel::calendar::Calendar;
 use crate::channel::folder::{MAX_RUN, is_playable};
@@ -106,8 +106,7 @@ pub(crate) fn check(
             return Ok(Admission::Later);
         }
         return Err(format!(
-            "this station has seen run {run}, but neither the channel nor most of the roster has: \
-             it is silent until they get there"
+            "this station has seen run {run}, but {AHEAD_OF_CHANNEL}: it is silent until they get there"
         ));
     }
     let seat = &seats[id];

@@ -1,0 +1,34 @@
+//! Whether a station is ahead of its radio, as the station and its clients see that.
+
+use quiet_mesh_client::Status;
+use quiet_mesh_radio::wire::AHEAD_OF_CHANNEL;
+
+use super::State;
+use super::timekeeper::BEHIND;
+use crate::fleet::RadioClock;
+
+impl RadioClock {
+    /// That of the station with this status.
+    pub fn of(status: &Status) -> Self {
+        Self::new(status.clock.is_some(), status.alarms.iter())
+    }
+
+    /// A channel gives no reading to a station that is ahead of it, but only a refusal.
+    fn new<'a>(has_time: bool, mut complaints: impl Iterator<Item = &'a String>) -> Self {
+        if has_time {
+            RadioClock::Believed
+        } else if complaints.any(|it| it.contains(BEHIND) || it.contains(AHEAD_OF_CHANNEL)) {
+            RadioClock::Behind
+        } else {
+            RadioClock::Unknown
+        }
+    }
+}
+
+impl State {
+    pub(super) fn radio_clock(&self) -> RadioClock {
+        let (silence, link) = (self.silence.map(|it| it.to_string()), self.link.to_string());
+        let has_time = self.node.status().time.is_some();
+        RadioClock::new(has_time, silence.iter().chain([&link]))
+    }
+}
