@@ -16,6 +16,9 @@ use crate::control::Clock;
 /// The version of this protocol.
 pub const VERSION: u32 = 9;
 
+/// These words are in the refusal of a station whose calendar puts the channel's run numbers in the future.
+pub const NUMBERED_AHEAD: &str = ", and numbered ahead of this station's";
+
 /// These words are in the refusal of a station that has seen a later run than the channel.
 pub const AHEAD_OF_CHANNEL: &str = "neither the channel nor most of the roster has";
 

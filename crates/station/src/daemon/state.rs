@@ -581,7 +581,7 @@ impl State {
     /// A card syncs one file at a time, and a run on the fence has time for a rover's two saves alone.
     /// So its keys wait for a save that shows the card to be quick, or else for the deadline.
     pub(super) fn erase_keys_before(&mut self, run: Run) {
-        if run <= self.keys_from {
+        if run <= self.keys_from || self.counts_borrowed_runs() {
             return;
         }
         self.keys_from = run;

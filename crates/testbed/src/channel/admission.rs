@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use quiet_mesh_core::{MAX_RUN_JUMP, Phase, Time, Timing};
 use quiet_mesh_radio::PublicFleet;
-use quiet_mesh_radio::wire::{AHEAD_OF_CHANNEL, Hello};
+use quiet_mesh_radio::wire::{AHEAD_OF_CHANNEL, Hello, NUMBERED_AHEAD};
 
 use crate::channel::calendar::Calendar;
 use crate::channel::folder::{MAX_RUN, is_playable};
@@ -83,8 +83,13 @@ pub(crate) fn check(
                 it.timing.slots_per_run,
                 Duration::from_nanos(it.timing.period_ns),
             );
+            let starts = |fleet, run| Calendar::of(fleet).air_time(Time::At { run, slot: 0 });
+            let is_ahead = it.fingerprint == hello.fleet.fingerprint
+                && (it.timing.period_ns < hello.fleet.timing.period_ns
+                    || starts(it, time.next_run() + 1) < starts(&hello.fleet, time.next_run()));
+            let numbered = if is_ahead { NUMBERED_AHEAD } else { "" };
             format!(
-                ", whose runs take {slots} slots every {period:?}, shifted by {} ns",
+                ", whose runs take {slots} slots every {period:?}, shifted by {} ns{numbered}",
                 it.shift_ns
             )
         });

@@ -68,8 +68,6 @@ pub(crate) struct Seat {
     pub is_rover: bool,
     /// The calendar of a station that is of another epoch, and only overhears the notice.
     pub astray: Option<Calendar>,
-    /// Whether such a station has missed only announced epochs, whose keys it must not outrun.
-    pub shares_ratchet: bool,
     /// Whether its station is shut out of the coming runs, and so gives the seat up to any other.
     pub is_shut_out: bool,
     /// Whether its late frames are dropped.

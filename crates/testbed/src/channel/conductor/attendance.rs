@@ -99,8 +99,6 @@ impl Conductor {
         let seat = &mut self.seats[id];
         (seat.connection, seat.pid, seat.astray) =
             (Some(connection), pid, Some(Calendar::of(&hello.fleet)));
-        seat.shares_ratchet =
-            (self.fleet.as_ref()).is_some_and(|it| it.fingerprint == hello.fleet.fingerprint);
         self.seats.send(id, &ToStation::Welcome(self.clock));
         self.strays.insert(id);
         self.join(id);
@@ -114,11 +112,6 @@ impl Conductor {
             let Some(own) = &seats[id].astray else {
                 return false;
             };
-            // At a longer period the fleet's run numbers would have it erase the keys of times to come.
-            let starts = |it: &Calendar, run| it.air_time(Time::At { run, slot: 0 });
-            let would_be_ahead = seats[id].shares_ratchet
-                && (now.run()).is_some_and(|run| starts(own, run) > starts(calendar, run + 1));
-            let air = air.or(would_be_ahead.then(|| calendar.air_time(now)));
             let by_own = air.map(|air| (own, own.reading_at(air)));
             let (by, time) =
                 (by_own.filter(|it| it.1.run() <= Some(now.next_run()))).unwrap_or((calendar, now));
