@@ -319,6 +319,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A `rekey` by root that failed barred every later epoch](bug-a-failed-rekey-as-root-barred-epochs.md)
 - [One failed sync and a restart destroyed the store](bug-a-failed-sync-and-a-restart.md)
 - [An announcement from a far guard took a third run](bug-a-far-guard-wasted-a-turn.md)
+- [A fault at a block's first slot could strike a block early](bug-a-fault-struck-a-block-early.md)
 - [A fence was laid for an exact survey, and built with a rough one](bug-a-fence-was-laid-for-an-exact-survey.md)
 - [`provision` took a first run just before the book's numbers end](bug-a-first-run-near-the-last.md)
 - [A fleet command was no transaction](bug-a-fleet-command-was-no-transaction.md)
@@ -364,6 +365,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The mend of a lost epoch took another station's folder, and outlasted a later epoch](bug-a-mend-takes-any-folder.md)
 - [`plan --built` sent a mended relay back to the wrong place](bug-a-mended-relay-was-sent-back.md)
 - [A million keys held up the start after a lost store for minutes](bug-a-million-keys-held-up-a-start.md)
+- [A misled rover was not given its fresh ratchet](bug-a-misled-rover-lost-its-fresh-ratchet.md)
 - [A rover that missed the motion that first counted it was excluded from the next run](bug-a-missed-first-motion-cost-a-run.md)
 - [The model check did not repeat, and a breach that it found did not replay](bug-a-model-check-that-did-not-repeat.md)
 - [One bad cell made a move drop every stated width](bug-a-move-dropped-stated-widths.md)
@@ -722,6 +724,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The manual's table of modems was stale](bug-the-modem-table-was-stale.md)
 - [The order of a tap's rows named the mesh](bug-the-order-of-a-tap-s-rows.md)
 - [Hardware that was about to be replaced called its successor's input lost](bug-the-original-called-a-spare-s-input-lost.md)
+- [The ratchet outran the virtual clock after a shorter period](bug-the-ratchet-outran-the-virtual-clock.md)
 - [The real clock stayed late after its channel was dead, or lost its folder](bug-the-real-clock-stayed-late.md)
 - [The list of relays that are down could make a small fleet's motion too long](bug-the-relays-that-were-down-had-no-room.md)
 - [The log's second copy was taken on trust](bug-the-second-copy-was-taken-on-trust.md)

@@ -11,3 +11,5 @@
 **Test.** `an_order_to_all_is_delivered_while_added_rovers_are_still_in_their_crates`.
 
 **Cost.** Rovers must agree on receipts, so it is a change of the frames.
+
+**An attempt that was undone.** `check` asks that over half of the newest roster has an order to all, so it fails this true answer. We first let it use the smallest roster since a run had counted everyone. A second reader found that a false `delivered` would then pass for as long as any rover stayed down. The old rule is back, and its false alarm is a known issue.

@@ -84,8 +84,7 @@ fn untruth(
                     .filter(lacks_it)
                     .count()
                     > unconfirmed.into()
-                    || 2 * facts.rovers_known(later).saturating_sub(unconfirmed.into())
-                        <= fewest_voters(facts, run, later)
+                    || 2 * usize::from(unconfirmed) >= facts.rovers_known(later)
             };
             let is_false = (run + 1..=last).filter(may_have_made).all(is_false_in);
             is_false.then_some("too many rovers lack it")
@@ -119,15 +118,4 @@ fn may_have_missed_receipts(
         let mut runs = facts.decisions.range(away).filter(|it| it.0 + 1 < back);
         back >= last_run && runs.any(|it| it.1.result["orders"].get(0).is_some())
     })
-}
-
-/// The smallest roster that may have the vote in run `later`. Added rovers are sure to have it only
-/// once a run, up to the `committed` one, has counted them all.
-fn fewest_voters(facts: &Facts, committed: Run, later: Run) -> usize {
-    let mut decisions = facts.decisions.range(..=committed);
-    let full = decisions
-        .rfind(|it| it.1.excluded.is_empty())
-        .map_or(0, |it| *it.0);
-    let rosters = facts.epochs.range(full..=later).map(|it| it.1.rovers.len());
-    rosters.fold(facts.rovers_known(full), usize::min)
 }
