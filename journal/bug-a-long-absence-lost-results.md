@@ -17,3 +17,5 @@ A start asks the store for its first record of all.
 **Cost.** It is a change of the frames. With no fence a rover holds about 200 kB more for a census, after a start and while it passes on old results. After a restart it spends spare frames on old aborted runs for 24 runs.
 
 **What is left.** A rover that is away for over 768 runs, which is five days, still misses an order to all from before those. It is among that order's `unconfirmed`.
+
+**Two tests then failed in CI.** A start now read 768 results, so damage to any of them stopped it. Beyond the last 32 it is again told only when that result is asked for, and `a_stalled_read_…` is unchanged. The test of an export with a gap kept its rover away for 44 runs, which now leave no gap. It stays away for 780, with the same assertions. No second reader has seen either change.

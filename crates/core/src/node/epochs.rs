@@ -9,7 +9,10 @@ use crate::account::Account;
 use crate::book::decision::PackedDecision;
 use crate::carrier::carrier_of;
 use crate::chain::Heading;
-use crate::{Decision, Fleet, KEPT_RUNS, Keys, Run, RunCount, StationId, Store, StoreError, Time};
+use crate::{
+    Decision, Fleet, KEPT_RUNS, Keys, LEARNABLE_RUNS, Run, RunCount, StationId, Store, StoreError,
+    Time,
+};
 
 /// The decisions that a station passes on to those who missed them.
 pub struct Recent {
@@ -31,8 +34,16 @@ impl Recent {
         if let Some(run) = store.next_run(0)? {
             self.note_record(run, store)?;
         }
-        for run in core::mem::take(&mut self.runs).into_iter().flatten() {
-            (self.decisions).extend(Decision::known(run, store)?.map(|it| packed((run, it))));
+        let runs = core::mem::take(&mut self.runs).into_iter().flatten();
+        let ages = (0..runs.clone().count() as Run).rev();
+        for (age, run) in ages.zip(runs) {
+            match Decision::known(run, store) {
+                // Others can pass an old result on, so its damage is told only when it is asked for.
+                Err(StoreError::Damaged(_)) if age > LEARNABLE_RUNS => {
+                    self.decisions.push((run, None))
+                }
+                known => self.decisions.extend(known?.map(|it| packed((run, it)))),
+            }
             self.note_record(run, store)?;
         }
         Ok(())
