@@ -276,6 +276,7 @@ These apply to a fleet with no fence.
 | [What the ledger cannot promise](what-the-ledger-cannot-promise.md) | Why its remaining limits have no fix | Record |
 | [An abort beside a killed channel](an-abort-beside-a-killed-channel.md) | Overload explains it | Record |
 | [What the fixes of 0.11.0 cost](what-the-fixes-of-0.11.0-cost.md) | Time, memory and air, and the tests that are weaker | Record |
+| [The tests that are weaker in 0.12.0](tests-that-changed-in-0.12.0.md) | What each no longer asks | Record |
 | [Why the announcement's Reed-Solomon code is our own](a-library-for-the-erasure-code.md) | No library fits the firmware | Record |
 | [A season on real processes](a-season-on-real-processes.md) | What it plays, and what its judge excuses | Record |
 | [The outside cases that can no longer be set up](cases-that-can-no-longer-be-set-up.md) | The test that stands for each | Record |
