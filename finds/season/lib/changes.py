@@ -1,7 +1,11 @@
 """The operator's commands, for the cases that seasons have found."""
 
 import json
+import os
+import shutil
 import subprocess
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from fleet import Fleet, tool
@@ -32,3 +36,41 @@ def move(f: Fleet, end_m: int) -> None:
         f.until(lambda: f.get(id, "/v1/status")["radio"] != "down", "a new relay did not start")
     f.slots = 2**64 - 1
     f.play(told["first_run"] + 2)
+
+
+def submit(f: Fleet, id: int, key: str, add: int, *words: str) -> subprocess.Popen[str]:
+    line = ["quiet-mesh", "submit", f.folders[id], f"--key={key}", f"--add={add}", "--json", *words]
+    return subprocess.Popen(
+        list(map(str, line)),
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        env=os.environ | {"XDG_STATE_HOME": str(f.home)},
+    )
+
+
+def last_word(f: Fleet, client: subprocess.Popen[str]) -> str:
+    """Plays runs until the client has ended."""
+    for _ in range(10):
+        with suppress(subprocess.TimeoutExpired):
+            client.wait(1)
+            break
+        f.play(f.now()[0] + 1)
+    client.kill()
+    return client.communicate()[0].splitlines()[-1]
+
+
+def image(f: Fleet, id: int) -> Callable[[], None]:
+    """Copies a station's whole folder, and gives what puts that back."""
+
+    def put_back() -> None:
+        f.kill(id)
+        shutil.rmtree(f.folders[id])
+        shutil.copytree(copy, f.folders[id])
+        f.start(id)
+
+    f.kill(id)
+    copy = f.home / f"image-{f.now()[0]}"
+    shutil.copytree(f.folders[id], copy, ignore=shutil.ignore_patterns("*.sock"))
+    f.start(id)
+    return put_back
