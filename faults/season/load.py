@@ -5,7 +5,7 @@ import random
 
 from ..log import Line
 from .record import BURST_FIELD, BY_BROKER
-from .requests import LOCAL, Request, Requests
+from .requests import LOCAL, Request, Requests, notes_of
 from .site import CARELESS, ROVERS, Site
 
 REQUESTS_A_STEP = 3
@@ -89,6 +89,8 @@ class Load:
             order.is_withdrawn = True
             words = ["--withdraw", "--key", order.key, "--json", "--timeout=5"]
             self.site.note("withdrawing", key=order.key)
-            _, out, _ = await self.site.command("order", machine.station.folder, *words)
+            # A rover's clients run under one account, and so share their notes.
+            env = "env", f"XDG_STATE_HOME={notes_of(order.station)}"
+            _, out, _ = await self.site.command("order", machine.station.folder, *words, prefix=env)
             if out and json.loads(out)["status"] == "withdrawn":
                 self.site.note("withdrawn", key=order.key, machine=machine.name)
