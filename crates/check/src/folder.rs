@@ -23,9 +23,14 @@ pub fn check_folder(folder: &Path, functions: Option<&dyn Functions>) -> Result<
 
 /// A judge that has read the record in `folder`.
 pub fn read_folder(folder: &Path) -> Result<Judge> {
-    let mut judge = Judge::new(read_summary(&folder.join(SUMMARY_FILE))?);
+    let mut summary = read_summary(&folder.join(SUMMARY_FILE))?;
     let events = folder.join(EVENTS_FILE);
     let events = events.exists().then(|| read_lines::<EventLine>(&events));
+    if events.is_none() {
+        // A history may be judged alone, and then nothing excuses a loss.
+        summary.event_lines = summary.event_lines.and(Some(0));
+    }
+    let mut judge = Judge::new(summary);
     let mut events = events.transpose()?.into_iter().flatten().peekable();
     let mut events_until = |judge: &mut Judge, lines: u64| -> Result<()> {
         let due = |event: &Result<EventLine>| !matches!(event, Ok(event) if event.after > lines);

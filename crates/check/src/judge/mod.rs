@@ -180,8 +180,7 @@ impl Judge {
         let (events, noted) = (self.events, facts.summary.event_lines.unwrap_or(0));
         let lacks_events = format!("{events} of the {noted} events that were written");
         let gaps = [
-            // With no events at all, nothing excuses a loss.
-            ((1..noted).contains(&events), &*lacks_events),
+            (events < noted, &*lacks_events),
             (lines < written, &*cut_short),
             (report.outcomes == 0, "no outcome"),
         ];

@@ -33,6 +33,25 @@ fn a_history_that_has_lost_lines_cannot_pass() {
 }
 
 #[test]
+fn nor_can_one_whose_file_of_events_has_been_emptied() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut recorder = HistoryWriter::create(folder.path()).unwrap();
+    let early = RecordedEvent::Seen { station: 0, run: 0 };
+    (recorder.event(ClockReading::BEFORE_FIRST_RUN, early)).unwrap();
+    let mut result = census(0, 3, 0);
+    result["season_sum"] = 0.into();
+    (recorder.line(&Line::Outcome(commit(0, 0, &[], result)))).unwrap();
+    recorder.finish(&mut summary()).unwrap();
+    let passes = || check_folder(folder.path(), None).unwrap().passed;
+    assert!(!passes());
+    let events = folder.path().join("events.jsonl");
+    fs::write(&events, "").unwrap();
+    assert!(!passes(), "the early outcome went unseen");
+    fs::remove_file(events).unwrap();
+    assert!(passes(), "the history alone is sound");
+}
+
+#[test]
 fn a_recorder_keeps_the_order_of_its_two_logs() {
     for (wipe_after_ack, sound) in [(true, true), (false, false)] {
         let folder = tempfile::tempdir().unwrap();
