@@ -180,8 +180,22 @@ fn assert_radios_as_simulated(canyon: &str, radios: &[&str]) {
 
 #[test]
 fn each_radio_s_figures_are_those_of_a_fleet_on_that_radio() {
-    assert_radios_as_simulated("--stations 200 --winding", &["lr2021", "sx1262-sf5"]);
+    // A rover listens for longer after a run with faults, so the first runs are no sample of a season.
+    let season = "--stations 200 --winding --runs 20";
+    assert_radios_as_simulated(season, &["lr2021", "sx1262-sf5"]);
     assert_radios_as_simulated("--stations 40 --fence none --runs 1", &["lr2021"]);
+}
+
+#[test]
+fn a_rover_s_energy_allows_for_faults_that_the_scenario_does_not_list() {
+    let folder = &Scratch::with(&[
+        "canyon --stations 100 --faults 0 --out calm",
+        "canyon --stations 100 --runs 20 --out season",
+    ]);
+    let told = &folder.plan("calm --runs 0")["run"]["rover"];
+    let real = &json(folder, "simulate season --seed 1 --out played");
+    let [told, real] = [told, real].map(|it| it["listen_seconds"].as_f64().unwrap());
+    assert!((told - real).abs() <= 0.1 * real, "{told} for {real}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use indicatif::ProgressBar;
 use quiet_mesh_core::{Change, Field, FieldKind, Role, Run, StationId, Timing};
-use quiet_mesh_scenario::{Fault, FaultKind, Scenario, ScriptedInput};
+use quiet_mesh_scenario::{Fault, FaultKind, Scenario, ScriptedInput, generate};
 use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::player::{rehearse_mid_season, setup};
 use quiet_mesh_sim::{Block, Probe};
@@ -94,7 +94,7 @@ impl Trial {
             [Role::Rover, Role::Relay].map(|role| strike(&mut one, role, asked.down_share, rng));
         let setup = setup(&one, asked.algorithm.clone(), seed)?;
         let counted = one.stations.len() * usize::from(nth == 0 && one.has_fence());
-        let mut meter = Meter(Metered::new(&setup, counted), &asked.progress);
+        let mut meter = Meter(Metered::new(&setup, counted), &asked.progress, 0);
         let sim = rehearse_mid_season(one, setup, &mut meter)?;
         let mut trial = Trial {
             up: up.len(),
@@ -111,39 +111,40 @@ impl Trial {
     }
 }
 
-/// What each station behind a fence does in the scenario's first runs. A rover does more in those
-/// that follow a fault. No rover changes what a relay does, so a large fleet plays with only one.
+/// What each station behind a fence does in a run of a season, in which a fresh share always fails.
+/// No rover changes what a relay does, so a large fleet plays with only one.
 pub(crate) fn metered(scenario: &Scenario, asked: &PlanQuestions) -> Result<Option<Metered>> {
     if !scenario.has_fence() {
         return Ok(None);
     }
     let (mut first, is_large) = (scenario.clone(), scenario.stations.len() > QUICK_STATIONS);
-    (first.runs, first.posts) = (scenario.runs.min(METERED_RUNS), Vec::new());
-    // So that every relay has a figure.
-    first.faults.retain(|it| it.at >= 1.0);
+    (first.runs, first.posts) = (METERED_RUNS, Vec::new());
+    first.faults = generate::faults(&first, asked.down_share, 0..METERED_RUNS, asked.seed);
     if is_large {
         first = one_run(&first, 0);
-        first.inputs.clear();
+        (first.inputs, first.faults) = Default::default();
         let rovers = first.stations.iter_mut().filter(|it| it.is_free_rover());
         rovers.rev().skip(1).for_each(|it| it.role = Role::Retired);
     }
     let hidden = ProgressBar::hidden();
     let setup = setup(&first, asked.algorithm.clone(), asked.seed)?;
-    let mut meter = Meter(Metered::new(&setup, first.stations.len()), &hidden);
+    // A fleet's first run follows no other, so its rovers do less.
+    let from = Run::from(!is_large);
+    let mut meter = Meter(Metered::new(&setup, first.stations.len()), &hidden, from);
     rehearse_mid_season(first, setup, &mut meter)?;
     let all = meter.0.duties.iter_mut().zip(&scenario.stations);
     (all.filter(|it| is_large && it.1.is_free_rover())).for_each(|it| *it.0 = Duty::default());
     Ok(Some(meter.0))
 }
 
-/// Counts the plans of the stations that are up.
-struct Meter<'a>(Metered, &'a ProgressBar);
+/// Counts the plans of the stations that are up, from a run on.
+struct Meter<'a>(Metered, &'a ProgressBar, Run);
 
 impl Probe for Meter<'_> {
     fn plans(&mut self, block: Block<'_>) {
-        let Meter(Metered { timing, duties }, progress) = self;
+        let Meter(Metered { timing, duties }, progress, from) = self;
         let stations = duties.iter_mut().zip(&*block.plans).zip(block.nodes);
-        for ((duty, plan), _) in stations.filter(|it| it.1.is_some()) {
+        for ((duty, plan), _) in stations.filter(|it| it.1.is_some() && block.run >= *from) {
             duty.count(plan, &block.layout, timing);
         }
         let step = |slot| RUN_STEPS * slot / timing.slots_per_run;
@@ -225,7 +226,6 @@ fn strike_early(one: &mut Scenario, relays: &[StationId], share: f64) {
 #[cfg(test)]
 mod tests {
     use quiet_mesh_core::ScheduleKind;
-    use quiet_mesh_scenario::generate;
 
     use super::*;
 

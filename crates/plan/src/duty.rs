@@ -15,6 +15,8 @@ const LEAST_GAP_NS: u64 = 3_500_000;
 pub(crate) const LEGAL_BURST_NS: u64 = 10_000_000;
 const SECOND_NS: u64 = 1_000_000_000;
 const TENTH_NS: u64 = SECOND_NS / 10;
+/// A second can touch so many tenths.
+const TENTHS: usize = 11;
 
 /// One station's use of its radio.
 #[derive(Clone, Default)]
@@ -30,7 +32,7 @@ pub(crate) struct Duty {
     burst: Range<u64>,
     /// The same weighted time in the last second, and in each tenth of it.
     second_ns: f64,
-    tenths: [f64; 10],
+    tenths: [f64; TENTHS],
 }
 
 /// Each station's duty in runs that were played behind a fence.
@@ -124,11 +126,11 @@ impl Duty {
 
     fn transmit(&mut self, Range { start, end }: Range<u64>, range_share: f64) {
         let last = self.burst.clone();
-        for tenth in (last.end / TENTH_NS + 1..end / TENTH_NS + 1).take(10) {
-            self.second_ns -= std::mem::take(&mut self.tenths[tenth as usize % 10]);
+        for tenth in (last.end / TENTH_NS + 1..end / TENTH_NS + 1).take(TENTHS) {
+            self.second_ns -= std::mem::take(&mut self.tenths[tenth as usize % TENTHS]);
         }
         let weighted_ns = (end - start) as f64 * range_share.powi(3);
-        self.tenths[(end / TENTH_NS) as usize % 10] += weighted_ns;
+        self.tenths[(end / TENTH_NS) as usize % TENTHS] += weighted_ns;
         self.second_ns += weighted_ns;
         self.busiest_second_ns = self.busiest_second_ns.max(self.second_ns);
         let has_rested =
@@ -155,4 +157,5 @@ fn a_burst_ends_only_at_a_gap_as_long_and_a_second_slides() {
     assert_eq!(after(&[(0, 8), (15, 16)], 1.0), (16, 9.0));
     assert_eq!(after(&[(0, 80), (90, 95)], 1.0), (80, 85.0));
     assert_eq!(after(&[(0, 8), (900, 908), (1_200, 1_204)], 0.5), (8, 2.0));
+    assert_eq!(after(&[(90, 98), (1_010, 1_018)], 1.0), (8, 16.0));
 }

@@ -10,6 +10,7 @@ use crate::duty::{Duty, LEGAL_BURST_NS};
 
 /// EN 300 328 V2.2.2 sets no duty limit under this power.
 const FREE_DBM: f64 = 10.0;
+const HOUR_S: f64 = 3_600.0;
 
 /// A radio over flat, open ground, with no margin for fading.
 #[derive(Clone, Copy, Serialize)]
@@ -88,7 +89,8 @@ impl DutyLimit {
             most(|it| it.radio.planned.as_secs_f64()),
         ];
         let seconds = sent / planned.max(1e-9) * timing.air_seconds();
-        let duty = (seconds / (timing.period_ns as f64 / 1e9).min(3_600.0)).min(1.0);
+        let runs = (HOUR_S * 1e9 / timing.period_ns as f64).ceil();
+        let duty = (runs * seconds / HOUR_S).min(1.0);
         // In percent, it is the mean power in milliwatts.
         let utilisation = most(|it| it.busiest_second_ns) / 1e9 * 10_f64.powf(output_dbm / 10.0);
         let burst_ms = most(|it| it.longest_burst_ns as f64) / 1e6;
@@ -132,6 +134,21 @@ mod tests {
         // 250 m take -3 dBm, and a cover of a quarter of that -23, where the lowest is -9.
         assert_eq!(reach(250.0, 0.25).attenuator_db.round(), 7.0);
         assert_eq!(reach(700.0, 0.25).attenuator_db, 0.0);
+    }
+
+    #[test]
+    fn an_hour_s_duty_has_every_run_that_can_start_in_it() {
+        let mut class = quiet_mesh_scenario::generate::class(100);
+        let mut duty = Duty::default();
+        duty.radio.planned = std::time::Duration::from_secs(1);
+        duty.radio.transmit = duty.radio.planned;
+        for (period_s, runs) in [(600, 6.0), (1_500, 3.0), (3_000, 2.0), (7_200, 1.0)] {
+            class.period_s = period_s;
+            let timing = Timing::of(&class);
+            let percent = DutyLimit::of(Band::Mhz868, 14.0, &[&duty], &timing).value;
+            let told = percent * 36.0 / timing.air_seconds();
+            assert!((told - runs).abs() < 1e-6, "{told} runs of {period_s} s");
+        }
     }
 
     #[test]

@@ -64,7 +64,7 @@ pub struct PlanOptions {
     /// What each run computes [default: the scenario's, or census]
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     algorithms: Vec<String>,
-    /// The share of rovers and of relays down when commits are measured
+    /// The share of rovers and of relays down when commits and energy are measured
     #[arg(long, value_name = "SHARE", default_value_t = 0.05, value_parser = share)]
     down: f64,
     /// The runs to play, or 0 for none and no audit [default: up to 100, fewer for a large fleet]
