@@ -19,3 +19,5 @@
 ## Left
 
 `volatile` is not seen from inside a container, or if the program is another user's and the station is not root's.
+
+**Cost.** A few more system calls at a start. They were not timed.

@@ -9,3 +9,5 @@
 **Fix.** It now adds that relays keep none, and to name a rover's folder. Its JSON and its exit code are the same.
 
 **Test.** `test_a_low_battery_and_a_dead_relay_are_to_be_visited`.
+
+**Cost.** None but the longer message.

@@ -9,3 +9,5 @@
 The store's format stays 10, but 0.10.0 cannot read a record in the new state.
 
 **Test.** `a_store_that_is_put_back_beside_a_log_that_was_begun_since_keeps_its_keys`.
+
+**Cost.** One record for each such key, and the new state above.

@@ -7,3 +7,5 @@
 **Fix.** It also writes each run that may have been the last of its season to count the rover. A folder that an earlier release has already converted is not mended.
 
 **Test.** `the_log_names_a_closed_season_s_last_run_since_the_outcomes_go_with_the_store`.
+
+**Cost.** A few more records in a converted log.

@@ -9,3 +9,5 @@
 **Not taken.** Dropping the input that overflows would need no operator, but would give up an acknowledged input on a sound disk.
 
 **Test.** `a_correction_ends_the_overflow_of_a_recovery`.
+
+**Cost.** None in air or format.

@@ -11,3 +11,5 @@
 **Test.** `an_undated_input_that_was_never_sent_is_dated_after_its_store_s_last_commit`.
 
 **An order had the opposite fault,** which the same test found. One that 0.10.0 had queued has no time of day, so it was sent as new, and passed for the newest order after twelve runs of waiting. It now has the same date. `test_the_state_that_0_10_0_wrote_opens_whole` checks that after an absence of three runs.
+
+**Cost.** One more write at the first start after the upgrade.

@@ -14,3 +14,5 @@
 |---|---|---|
 | Every deputy counts as having heard nothing | `a_deputy_that_has_missed_the_entries_is_not_the_author` | The deputy must be deaf through the pool too. On a fence of 1 km the test found nothing, and on one of 4 km it does |
 | The vote never passes to added rovers | The judge's "decided on too few votes", in `a_quorum_of_the_old_roster_decides_nothing_…` | One dead rover, so that no run counts everyone |
+
+**Cost.** A record with many restarts can now fail on progress.

@@ -9,3 +9,5 @@
 **Fix.** No run after the log's own row is named. The answer is `waiting` until the next commit.
 
 **Test.** That seed, in `the_seeds_that_once_failed_pass`.
+
+**Cost.** After such a restore, a fate can take one more run.

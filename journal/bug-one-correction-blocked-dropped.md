@@ -7,3 +7,5 @@
 **Fix.** The correction stays listed, its key is named, and the command goes on.
 
 **Test.** `a_dropped_correction_that_nothing_covers_holds_up_no_later_input`.
+
+**Cost.** None.
