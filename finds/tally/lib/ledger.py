@@ -124,7 +124,10 @@ class Ledger:
             if "set" in sent:
                 yield from self.reading(sent, words, values)
                 continue
+            if self.has_carried_fix(sent):
+                continue
             is_fix = sent["add"] < 0
+            is_sound &= not is_fix or self.season(sent["at"]) == self.season(end + 1)
             unit = abs(sent["add"]) // (2 if is_fix else 3)
             digits = {run: it // unit % 8 for run, it in values.items()}
             has = [run for run, it in digits.items() if it in ([1] if is_fix else [1, 3])]
@@ -145,6 +148,18 @@ class Ledger:
                     yield f"reported: {name} is not in run {it['run']}, but from {has[:1]}"
                 if it["fate"] == "refused" and is_sound and it.get("error") != "shut-out":
                     yield f"refused: {name}: {it.get('error')}"
+
+    def has_carried_fix(self, sent: Json) -> bool:
+        """Whether a correction of this tally went on into a season, as a covered one may."""
+        runs = {it["key"]: it["run"] for it in self.of["word"] if it["fate"] == "counted"}
+        acks = {it["key"]: it["first_run"] for it in self.of["ack"]}
+        keys = [
+            it["key"]
+            for it in self.of["sent"]
+            if (it["id"], it["field"]) == (sent["id"], sent["field"])
+        ]
+        keys = [it for it in keys if it.endswith("-fix") and it in runs and it in acks]
+        return any(self.season(acks[it]) < self.season(runs[it]) for it in keys)
 
     def reading(self, sent: Json, words: list[Json], values: Json) -> Iterator[str]:
         """A counted reading gives way only to one that was first acknowledged after it was sent."""

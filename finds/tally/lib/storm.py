@@ -1,7 +1,8 @@
 """Usage: storm.py SEED KIND [STEPS [ROVERS]]. Clients that go step by step, under random faults.
 
 KIND has one of fence, apertures and speaker, and any of clock (wrong clocks), loss (lost logs and
-images), copy (a live copy of rover 1), spare (hardware that is replaced, and comes back) and season.
+images), copy (a live copy of rover 1), spare (hardware that is replaced, and comes back), season,
+sleep (two rovers are off between runs) and stack (a second fault strikes a rover that is away).
 
 Each addition has an octal digit of a tally to itself. It adds 3 there, and its correction takes 2.
 """
@@ -21,6 +22,7 @@ from pathlib import Path
 import quiet_mesh
 from fleet import Json, NoAnswer, SetupError, free_port
 from ledger import TALLIES, judge
+from tally import wrong_air
 from upkeep import Crew, case
 
 SEED, KIND = int(sys.argv[1]), sys.argv[2]
@@ -28,7 +30,8 @@ STEPS, ROVERS = map(int, sys.argv[3:] + ["50", "7"][len(sys.argv) - 3 :])
 FAULTS = ["kill", "bounce", "pause", "cut", "wipe", "hot", "restore", "full", "dark", "air", "move"]
 FAULTS += ["tight", "unlog", "image", "burst"]
 FAULTS += ["clock"] * 6 * ("clock" in KIND) + ["log", "log", "reimage"] * ("loss" in KIND)
-COPY = 1001
+COPY, LOSES = 1001, "loss" in KIND
+FAULTS += ["cut"] * 6 * ("stack" in KIND)
 rng = random.Random(SEED)
 
 
@@ -45,6 +48,8 @@ class Storm:
         self.ids = f.rovers[:-1] if "copy" in KIND else list(f.rovers)
         self.record: list[Json] = []
         self.open: list[Json] = []
+        self.counted: list[Json] = []
+        self.seasons: list[int] = []
         self.orders: list[Json] = []
         self.hurt: dict[int, str] = {}
         self.digits: Counter[int] = Counter()
@@ -139,10 +144,18 @@ class Storm:
             word = error.answer
         self.open.remove(it)
         self.note("word", key=key, **{k: word.get(k) for k in ["fate", "run", "error"]})
-        if word["fate"] == "counted" and it.get("add", 0) > 0 and "season" not in KIND:
-            fix = {"add": -it["add"] // 3 * 2, "key": key + "-fix", "field": it["field"]}
-            if rng.random() < 0.4 and self.now < STEPS:
-                self.send({"id": id, "how": "py"} | fix)
+        if word["fate"] == "counted" and it.get("add", 0) > 0:
+            self.counted.append(it | {"run": word["run"]})
+
+    def correct(self) -> None:
+        """Corrects a counted input, if its season has yet to end."""
+        last = max([it for it in self.seasons if it <= self.now], default=0)
+        self.counted = [it for it in self.counted if it["run"] >= last]
+        if self.counted:
+            it = self.counted.pop(rng.randrange(len(self.counted)))
+            fix = {"add": -it["add"] // 3 * 2, "key": it["key"] + "-fix", "field": it["field"]}
+            if self.is_up(it["id"]):
+                self.send({"id": it["id"], "how": "py"} | fix)
 
     def acked(self, it: Json, ack: Json) -> None:
         is_true = self.hurt.get(it["id"]) != "clock"
@@ -183,14 +196,7 @@ class Storm:
                         self.note("dropped", key=it["key"], now=it["now"])
 
     def wrong_air(self, id: int) -> Path:
-        f, air = self.f, self.fresh("air")
-        air.mkdir(mode=0o700)
-        at = {"At": {"run": self.now + rng.choice([12, 30, 500]), "slot": 99_999_999}}
-        (air / "clock.json").write_text(json.dumps({"version": 1, "resume_at": at}))
-        args = ["channel", f.scenario, "--dir", air, "--clock", "virtual", "--hold"]
-        f.procs[-id] = f.spawn("wrong", [*args, "--listen", f"127.0.0.1:{free_port()}"])
-        f.until((air / "control.sock").exists, "the second channel did not start")
-        return air
+        return wrong_air(self.f, id, self.now + rng.choice([12, 30, 500]))
 
     def strike(self) -> None:
         f, kind = self.f, rng.choice(FAULTS)
@@ -250,6 +256,21 @@ class Storm:
         if kind in ("pause", "full", "tight", "kill", "clock"):
             self.hurt[id] = kind
 
+    def strike_again(self, id: int) -> None:
+        """Restarts a rover that is still away, perhaps with another disk."""
+        f, kind = self.f, rng.choice(["bounce", "wipe", "restore", "unlog"] + ["log"] * LOSES)
+        self.note("fault", kind=kind, id=id)
+        if id in f.procs:
+            f.kill(id)
+        if kind in ("wipe", "log"):
+            f.wipe(id)
+        if kind in ("unlog", "log"):
+            (f.folders[id] / "identity/own-entry").unlink(missing_ok=True)
+        if kind == "restore":
+            with suppress(FileNotFoundError):
+                shutil.copy(f"{f.folders[id]}.store", f.store(id))
+        self.start(id)
+
     def cut(self) -> None:
         self.f.cut(*[[min(id, ROVERS - 1)] for id, kind in self.hurt.items() if kind == "cut"])
 
@@ -259,6 +280,8 @@ class Storm:
             self.note("heal", id=id, kind=kind)
             if kind == "clock":
                 self.f.kill(id, -id)
+            if "stack" in KIND and kind in ("clock", "cut", "kill") and rng.random() < 0.6:
+                self.strike_again(id)
             if kind == "cut":
                 self.cut()
             elif id not in self.f.procs:
@@ -297,6 +320,7 @@ class Storm:
             self.latest, self.swap = out, next(out.glob("station-*"), None)
             self.first_run = json.loads((out / "roster.json").read_text())["first_run"]
             self.note(kind, id=id, first_run=self.first_run)
+            self.seasons += [self.first_run] * (kind == "season")
 
     def change_hardware(self, new: Path) -> None:
         f, id = self.f, int(new.name.split("-")[1])
@@ -334,6 +358,14 @@ class Storm:
                     self.now = run
                     self.ask(range(run, run + 1), 0.3, f.now()[1] < slots)
                 self.heal(0.3)
+                self.correct()
+                for id in [id for id, kind in self.hurt.items() if kind == "clock"]:
+                    if "stack" in KIND and rng.random() < 0.3:
+                        shutil.copy(f.store(id), f"{f.folders[id]}.store")
+                for id in [1, 2] * ("sleep" in KIND and slot is None):
+                    if self.hurt.get(id, "cut") == "cut":
+                        f.stop(id)
+                        self.start(id)
                 for _ in range(rng.choice([0, 1, 2, 5])):
                     self.offer()
                 if len(self.hurt) < 2 and rng.random() < 0.5:

@@ -1,6 +1,10 @@
 """What the cases share."""
 
-from fleet import SetupError
+import json
+import tempfile
+from pathlib import Path
+
+from fleet import SetupError, free_port
 from upkeep import Crew
 
 
@@ -31,5 +35,16 @@ def leave_reach(f: Crew, id: int, run: int, commits: bool) -> None:
     need((f.report(id, run)["status"] == "committed") == commits, f.report(id, run))
 
 
-def new_season(f: Crew, run: int) -> None:
-    f.announce(f.roster / "scenario", f.roster, run, "--new-season")
+def new_season(f: Crew, run: int) -> Path:
+    return f.announce(f.roster / "scenario", f.roster, run, "--new-season")
+
+
+def wrong_air(f: Crew, id: int, run: int) -> Path:
+    """A second, empty channel for rover `id`, which is held at the deadline of `run`."""
+    air = Path(tempfile.mkdtemp(prefix="air-", dir=f.home))
+    at = {"At": {"run": run, "slot": 99_999_999}}
+    (air / "clock.json").write_text(json.dumps({"version": 1, "resume_at": at}))
+    args = ["channel", f.scenario, "--dir", air, "--clock", "virtual", "--hold"]
+    f.procs[-id] = f.spawn(air.name, [*args, "--listen", f"127.0.0.1:{free_port()}"])
+    f.until((air / "control.sock").exists, "the second channel did not start")
+    return air
