@@ -19,3 +19,17 @@ An independent test of the first version found three faults, all mended:
 | A station lost its radio for 3 s, and a correction was refused, since its process had begun in an earlier season | With no clock, `down_from` is the run in which that went. A client keeps the first that it is told, and no other error counts as a wait |
 | After a long stop the status's own date was kept, and with it the cover of a later addition | A wait always replaces the date |
 | A spare gave its own first run | New hardware gives 0. So in any season but the first, a correction that waited for a spare needs a new key |
+
+## The date is now read as the wait begins
+
+A second independent test found three more faults. `down_from` is told after the wait, and speaks only of the latest stop. So it missed a pause, and a wait across two starts. And a spare's 0 was advised as a receipt, which reads as a sending before run 0, so the repeat ended `unknown`.
+
+**Fix.** At its start and at each deadline a station writes the proven next run to `api.date`, beside each socket. A client reads that before it asks for the status, and takes it as the date if no status with a clock comes within 2 s. Whatever was written earlier is a lower bound, so no clock and no count of starts is needed. The wait is noted under its key, so a later process that repeats the key keeps it too. The advised receipt has the wait and the sending as two runs.
+
+**Not taken.** The station could look the time of the wait up in its runs' starting times. That rests on the wall clock, and goes with the store.
+
+**Cost.** One unsynced write of 70 bytes a run. With no such file the date is 0, so after the first season a correction needs a new key if it began to wait before the first start of this release, or before a reboot's first start with `--api` in memory. `down_from` stays for earlier clients.
+
+**Left.** A process that gives up on a folder with no such file notes nothing, since it cannot name the fleet. Its repeat is a new correction.
+
+**Tests.** `test_a_correction_that_gave_up_on_its_station_stays_in_its_season` and `test_the_advice_for_a_correction_that_waited_for_a_spare_has_it_counted`. Both fail on 0.12.0.

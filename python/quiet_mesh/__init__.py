@@ -23,7 +23,7 @@ from threading import Lock
 from typing import Any
 from urllib.parse import urlencode
 
-from .notes import Line, Note, first_sending
+from .notes import Line, Note, first_sending, last_seen
 
 Json = dict[str, Any]
 _NOTE_ERRORS = (OSError, RuntimeError)
@@ -86,8 +86,8 @@ class _Call:
     # How many of its key's lines it has seen in the notes, and whether it has yet to add one.
     noted: int = 0
     must_note: bool = True
-    # Whether it has had to wait for its station before it could be dated.
-    has_waited: bool = False
+    # If it began before the station could date it: no earlier run was the next then.
+    waited_from: int | None = None
     lock: Lock = field(default_factory=Lock)
 
 
@@ -156,7 +156,13 @@ class Station(Sender):
             if not (receipt := self._offer(call)):
                 return None
             query.update(key=body["key"], receipt=receipt)
-        fate = self.call(f"/v1/fate?wait=1&{urlencode(query)}")
+        try:
+            fate = self.call(f"/v1/fate?wait=1&{urlencode(query)}")
+        except Refused as refusal:
+            if refusal.error != "shut-out":
+                raise
+            # It may have been counted, and this station will never hear.
+            return {"fate": "waiting", "receipt": query["receipt"], "message": str(refusal)}
         query.update(receipt=fate["receipt"], known_exclusions=len(fate.get("excluded_from", [])))
         if fate["fate"] == "lost":
             query.clear()
@@ -178,8 +184,12 @@ class Station(Sender):
         if status["clock"] is None:
             return None
         resend = status.get("resend") or {"unanswered": 0, "epoch": status["epoch"]}
-        if call.has_waited and "date" in body:
-            resend["date"] = body["date"]
+        if _needs_date(body):
+            with suppress(*_NOTE_ERRORS):
+                wait = Note(self.state, status["fleet"], status["station"], body["key"], "wait/")
+                call.waited_from = next(iter(wait.read()), call.waited_from)
+            if call.waited_from is not None:
+                resend["date"] = body["date"] = str(call.waited_from)
         body.update(self._note(status, resend, call))
         # An earlier station knows no such field.
         if "date" in body and "down_from" in status:
@@ -205,17 +215,21 @@ class Station(Sender):
         return str(ack["receipt"])
 
     def _status(self, call: _Call) -> Json:
-        """A correction that waits for a status with a clock is of the season in which that went."""
-        is_undated = call.body.get("add", 0) < 0 and "date" not in call.body
+        """A correction that this cannot date at once is of the season that was last seen."""
+        if not _needs_date(call.body) or call.waited_from is not None:
+            return self.call("/v1/status")
+        asked, seen, is_dated = time.monotonic(), last_seen(self.folder), False
         try:
             status = self.call("/v1/status")
-        except (FileNotFoundError, ConnectionRefusedError):
-            call.has_waited |= is_undated
-            raise
-        call.has_waited |= is_undated and status["clock"] is None
-        if call.has_waited and is_undated and "down_from" in status:
-            call.body["date"] = str(status["down_from"])
-        return status
+            is_dated = status["clock"] is not None and time.monotonic() <= asked + 2
+            return status
+        finally:
+            if not is_dated:
+                call.waited_from = seen.next_run if seen else 0
+            if seen and not is_dated:
+                with suppress(*_NOTE_ERRORS):
+                    wait = Note(self.state, seen.fleet, seen.station, call.body["key"], "wait/")
+                    wait.append(seen.next_run, only_after=0)
 
     def _note(self, status: Json, resend: Json, call: _Call) -> Json:
         """Notes a key. Returns what its first sending knew, if another call has sent it since."""
@@ -246,11 +260,18 @@ class Station(Sender):
         is_withdrawn = False
         with suppress(*_NOTE_ERRORS):
             lines = note(body["key"], "order/").read()
-            if noted := next((it for it in lines if it and it["text"] in (text, None)), {}):
+            if noted := next((it for it in lines if it["text"] == text), {}):
                 body.setdefault("given", noted["given"])
-                is_withdrawn = any(note(noted["id"], "withdrawn/").read())
-        if is_withdrawn and self.call(f"/v1/orders/{noted['id']}")["status"] == "no-record":
-            return {"id": noted["id"], "given": noted["given"], "fate": "withdrawn"}
+            if line := noted or next((it for it in lines if it["text"] is None), {}):
+                withdrawals = note(line["id"], "withdrawn/").read()
+                is_withdrawn = any(it is True or it == text for it in withdrawals)
+        if is_withdrawn and self.call(f"/v1/orders/{line['id']}")["status"] == "no-record":
+            if noted:
+                return {"id": noted["id"], "given": noted["given"], "fate": "withdrawn"}
+            message = "an order with this key was withdrawn, and its text is not known"
+            raise Refused(
+                {"error": "key-reused", "message": f"{message}: give a new order a new key"}
+            )
         report = self.call("/v1/orders", body)
         if "given" in report:
             body.setdefault("given", report["given"])
@@ -267,6 +288,11 @@ class Station(Sender):
             return {"fate": report.pop("status"), **report}
         report["fate"] = report.pop("status")
         return None if report["fate"] in ("waiting", "carried", "no-record") else report
+
+
+def _needs_date(body: Json) -> bool:
+    """Whether it is a correction that nothing has tied to a season yet."""
+    return bool(body.get("add", 0) < 0) and "date" not in body
 
 
 def _persist(attempt: Callable[[], Json | None], end: float) -> Json:

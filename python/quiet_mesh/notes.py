@@ -11,7 +11,7 @@ import zlib
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 # What a sending knew, or None once the station has refused every earlier one.
 Line = dict[str, Any] | None
@@ -35,7 +35,7 @@ class Note:
         self._name = f"{fleet}/{station}/{kind}{text.hex()} "
         self._row = None if kind else json.dumps([fleet, station, key])
 
-    def read(self) -> list[Line]:
+    def read(self) -> list[Any]:
         """A torn line is left out. It was never synced, so no sending followed it."""
         lines = self._read_database()
         with suppress(OSError):
@@ -45,7 +45,7 @@ class Note:
                         lines.append(json.loads(line.removeprefix(self._name)))
         return lines
 
-    def append(self, line: Line, only_after: int | None = None) -> list[Line]:
+    def append(self, line: Line | int, only_after: int | None = None) -> list[Any]:
         """Appends `line`, perhaps `only_after` so many others. Returns the earlier ones."""
         folders = [self._folder, self._path.parent]
         for folder in folders:
@@ -86,6 +86,22 @@ def first_sending(lines: list[Line]) -> dict[str, Any]:
             # An old disk has dated a later sending earlier.
             first = line | {"first_date": None}
     return first
+
+
+class LastSeen(NamedTuple):
+    """What a station leaves beside its socket. crates/client/src/last_seen.rs has its form."""
+
+    fleet: str
+    station: int
+    next_run: int
+
+
+def last_seen(folder: str | os.PathLike[str]) -> LastSeen | None:
+    with suppress(OSError, ValueError):
+        fleet, station, run, checksum, *_ = Path(folder, "api.date").read_text().split()
+        if zlib.crc32(f"{fleet} {station} {run}".encode()) == int(checksum, 16):
+            return LastSeen(fleet, int(station), int(run))
+    return None
 
 
 def _sync(folder: Path) -> None:

@@ -162,3 +162,94 @@ def test_a_correction_that_waits_for_a_clock_is_of_the_season_that_lost_it(camp:
     camp.stations()
     until(lambda: (camp.play(), is_counted())[1])
     assert camp.play()["sum"] == 97
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_correction_that_gave_up_on_its_station_stays_in_its_season(
+    camp: Camp, is_paused: bool
+) -> None:
+    camp.run(f"submit {ROVER} --add 40")
+    camp.play(2)
+    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
+    for it in range(4):
+        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    if is_paused:
+        camp.processes["0"].send_signal(signal.SIGSTOP)
+    else:
+        camp.kill("0")
+    station = Station(ROVER, 0)
+    for key in ("same", "python"):
+        with pytest.raises(TimeoutError):
+            station.add(-3, key=key)
+    camp.run(f"submit {ROVER} --add=-3 --key submit --timeout 0", code=2)
+    if is_paused:
+        camp.processes["0"].send_signal(signal.SIGCONT)
+        camp.stations()
+    else:
+        camp.stations(0)
+        camp.play(4)
+        camp.report(camp.last_run)
+        camp.kill("0")
+        camp.stations(0)
+    camp.play(4)
+    camp.report(camp.last_run)
+    camp.run(f"submit {ROVER} --add 100")
+    for client, key in [(station, "same"), (Station(ROVER, 0), "submit")]:
+        with pytest.raises(Refused, match="season"):
+            client.add(-3, key=key)
+    assert "season" in camp.run(f"submit {ROVER} --add=-3 --key python", code=2)
+    camp.run(f"submit {ROVER} --add=-1 --key new")
+    assert camp.play()["sum"] == 99
+
+
+def replace_rover_0(camp: Camp) -> None:
+    camp.run("provision mesh --after fleet --out next --first-run 3 --replace 0")
+    for it in range(1, 4):
+        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+
+
+def test_the_advice_for_a_correction_that_waited_for_a_spare_has_it_counted(camp: Camp) -> None:
+    camp.run(f"submit {ROVER} --add 100")
+    camp.play(2)
+    camp.kill("0")
+    replace_rover_0(camp)
+    camp.play()
+    line = "submit next/station-0 --add=-5"
+    camp.start("submit", f"{line} --key k --timeout 150")
+    camp.logged("submit", "trying again")
+    camp.start("0", "station next/station-0 --channel air")
+    camp.logged("submit", "must first catch up")
+    camp.kill("submit")
+    advice = camp.run(f"{line} --key k --timeout 0", code=2).partition("again with ")[2]
+    camp.stations()
+    camp.play(3)
+    camp.run(f"result next/station-0 --run {camp.last_run} --wait")
+    camp.run(f"{line} {advice.partition(':')[0]}")
+    assert camp.play()["sum"] == 95
+
+
+def test_a_withdrawal_speaks_only_for_its_own_text(camp: Camp) -> None:
+    station = Station(ROVER, 0)
+    for key in ("a", "b"):
+        station.call("/v1/orders", {"text": "ford", "key": key})
+        camp.run(f"order {ROVER} --withdraw --key {key}")
+    for _ in range(2):
+        lose_the_log(camp)
+        camp.run(f"order {ROVER} camp --key a")
+        with pytest.raises(TimeoutError):
+            station.order("camp", key="b")
+    camp.play(3)
+    inbox = json.loads(camp.run("inbox fleet/station-1 --json"))
+    assert [(it["text"], it["given"]) for it in inbox] == [("camp", 2)] * 2
+
+
+def test_a_wait_for_an_input_ends_at_hardware_that_is_shut_out(camp: Camp) -> None:
+    camp.play()
+    change = json.loads(camp.run("fleet replace fleet id:0 --via fleet/station-1 --json"))
+    camp.play(change["first_run"] - 2 - camp.last_run)
+    camp.run(f"submit {ROVER} --add 5 --key k")
+    camp.kill("2", "3")
+    camp.play()
+    assert "not known to be counted" in camp.run(f"submit {ROVER} --add 5 --key k --wait", code=1)
+    with pytest.raises(Unconfirmed, match="waiting"):
+        Station(ROVER, 150).add(5, key="k")

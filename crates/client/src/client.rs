@@ -6,8 +6,8 @@ use serde::de::DeserializeOwned;
 
 use crate::notes::{self, Note, first_sending};
 use crate::{
-    Battery, Delivery, Error, FenceReport, MAX_WAIT_S, Pending, Problem, RosterEntry, Rows,
-    RunHistory, RunPage, RunReport, RunStatus, SOCKET, Status, Submission,
+    Battery, Delivery, Error, FenceReport, LastSeen, MAX_WAIT_S, Pending, Problem, RosterEntry,
+    Rows, RunHistory, RunPage, RunReport, RunStatus, SOCKET, Status, Submission,
 };
 
 /// How long a delivery waits before it tries again.
@@ -93,15 +93,7 @@ impl Client {
             delivery.tracked(self.track(receipt, Some(delivery.key()), known, wait)?);
             return Ok(());
         }
-        let status = self.status();
-        // A program that saves its deliveries dates their waits too.
-        let must_wait = status
-            .as_ref()
-            .map_or_else(Error::is_down, |it| it.clock.is_none());
-        if self.notes.is_some() && must_wait {
-            delivery.waits_for_station();
-        }
-        let status = status?;
+        let status = self.status_for(delivery)?;
         let now = self.prepare_by(delivery, &status)?;
         match self.submit(delivery.submission()) {
             Ok(ack) => delivery.acknowledged(ack),
@@ -125,16 +117,50 @@ impl Client {
 
     /// Readies a delivery for its next sending, which is [now](Self::now). [`Self::advance`] does so itself.
     pub fn prepare(&self, delivery: &mut Delivery) -> Result<Stamp, Error> {
-        self.prepare_by(delivery, &self.status()?)
+        let status = self.status_for(delivery)?;
+        self.prepare_by(delivery, &status)
+    }
+
+    /// [`Self::status`], for a delivery that is yet to be sent. A correction that this cannot date at once is
+    /// of the season in which the station was [last seen](LastSeen). [`Self::advance`] asks so itself.
+    pub fn status_for(&self, delivery: &mut Delivery) -> Result<Status, Error> {
+        let is_undated = delivery.needs_date() && delivery.waited_from.is_none();
+        // A program that saves its deliveries dates their waits too.
+        let Some(folder) = self.notes.as_ref().filter(|_| is_undated) else {
+            return self.status();
+        };
+        let (asked, seen) = (Instant::now(), LastSeen::beside(&self.socket));
+        let status = self.status();
+        if !status.as_ref().is_ok_and(|it| it.clock.is_some()) || asked.elapsed() > LAST_ANSWER {
+            delivery.waited_from = Some(seen.as_ref().map_or(0, |it| it.next_run));
+            if let Some(seen) = seen.filter(|_| delivery.noting.is_due) {
+                let note = Note::of_wait(folder, &seen.fleet, seen.station, delivery.key());
+                // Notes that cannot be written are dealt with at the first sending.
+                let _ = note.append_if(&seen.next_run, |lines| lines == 0);
+            }
+        }
+        status
+    }
+
+    /// The date of a correction that has waited for its station, in this process or an earlier one.
+    fn date_of_wait(&self, delivery: &Delivery, status: &Status) -> Option<Receipt> {
+        let folder = self.notes.as_ref().filter(|_| delivery.needs_date())?;
+        let noted = Note::of_wait(folder, &status.fleet, status.station, delivery.key()).read();
+        let runs = noted.into_iter().chain(delivery.waited_from);
+        runs.map(Receipt::unanswered).next()
     }
 
     fn prepare_by(&self, delivery: &mut Delivery, status: &Status) -> Result<Stamp, Error> {
-        let resend = delivery.resend_by(status);
+        let (mut resend, wait) = (status.resend.clone(), self.date_of_wait(delivery, status));
+        if let Some(resend) = resend.as_mut().filter(|_| wait.is_some()) {
+            resend.date.clone_from(&wait);
+        }
         self.note(delivery, status, resend.as_ref());
         if let Some(why) = delivery.unnoted().filter(|_| delivery.needs_notes()) {
             check_knows_every_key(delivery.submission(), status, why)?;
         }
         let now = now_by(status, delivery.submission().unanswered.is_some())?;
+        delivery.date_by_wait(wait.as_ref());
         delivery.sending(now);
         delivery.date(resend);
         Ok(now)
@@ -411,7 +437,7 @@ fn now_by(status: &Status, was_sent: bool) -> Result<Stamp, Error> {
 fn check_knows_every_key(submission: &Submission, status: &Status, why: &str) -> Result<(), Error> {
     let (station, retry) = if status.forgot_keys {
         ("has lost some of its keys", false)
-    } else if status.season > 0 && submission.add.is_some_and(i64::is_negative) {
+    } else if status.season > 0 && submission.is_correction() {
         (
             "may have refused this correction in an earlier season",
             false,

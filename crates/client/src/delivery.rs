@@ -5,7 +5,7 @@
 use quiet_mesh_core::{Ack, Fate, Receipt, Resend, Run, Stamp, Tracked};
 use serde::{Deserialize, Serialize};
 
-use crate::{Status, Submission};
+use crate::Submission;
 
 /// One input on its way to being counted, whatever becomes of the station's disk.
 ///
@@ -31,9 +31,9 @@ pub struct Delivery {
     /// What the status gave before that sending.
     #[serde(default)]
     resend: Option<Resend>,
-    /// Whether it began before the station could date it.
+    /// If it began before the station could date it: no earlier run was the next then.
     #[serde(skip)]
-    has_waited: bool,
+    pub(crate) waited_from: Option<Run>,
     #[serde(default, rename = "notes")]
     pub(crate) noting: Noting,
 }
@@ -72,7 +72,7 @@ impl Delivery {
             fate: None,
             last_sent: None,
             resend: None,
-            has_waited: false,
+            waited_from: None,
             noting,
         }
     }
@@ -83,24 +83,17 @@ impl Delivery {
         self
     }
 
-    /// The station is down. A correction is then of the season in which it stopped.
-    pub fn waits_for_station(&mut self) {
-        self.has_waited |= self.last_sent.is_none() && self.earlier.is_none();
+    /// Whether it is a correction that nothing has tied to a season yet.
+    pub(crate) fn needs_date(&self) -> bool {
+        let is_dated = self.submission.date.is_some() || self.earlier.is_some();
+        self.submission.is_correction() && self.last_sent.is_none() && !is_dated
     }
 
-    /// What the `status` gives for its next sending.
-    pub(crate) fn resend_by(&mut self, status: &Status) -> Option<Resend> {
-        let mut resend = status.resend.clone();
-        let is_correction = self.submission.add.is_some_and(i64::is_negative);
-        let has_waited = self.has_waited && is_correction && self.last_sent.is_none();
-        if let Some(run) = status.down_from.filter(|_| has_waited) {
-            // Only the first status tells of this wait.
-            let date = (self.submission.date).get_or_insert(Receipt::unanswered(run).into());
-            resend
-                .iter_mut()
-                .for_each(|it| it.date = Some(Receipt::clone(date)));
+    /// Dates it by its wait, unless an earlier sending has.
+    pub(crate) fn date_by_wait(&mut self, date: Option<&Receipt>) {
+        if self.needs_date() {
+            self.submission.keep_date(date);
         }
-        resend
     }
 
     /// Whether nothing but its notes could tell that an earlier process has sent its key.
@@ -112,7 +105,8 @@ impl Delivery {
     ///
     /// The input is first sent as one that was unanswered. So the station says whether its disk has
     /// this very input, and takes it only if no run can have counted it.
-    pub fn resume(mut submission: Submission, receipt: Receipt) -> Self {
+    pub fn resume(mut submission: Submission, mut receipt: Receipt) -> Self {
+        submission.keep_date(receipt.take_wait().map(Receipt::unanswered).as_ref());
         // A station that does not go by the receipt must take it to have been sent before any run.
         submission.unanswered = Some(receipt.number.map_or(receipt.since().run, |_| 0));
         submission.receipt = receipt.number.map(|_| receipt.clone());
@@ -174,7 +168,7 @@ impl Delivery {
         let resumed = self.earlier.as_ref().map(|it| Resend {
             unanswered: it.since().run,
             epoch: it.since().epoch,
-            date: Some(it.clone()),
+            date: Some(self.wait().map_or(it.clone(), Receipt::unanswered)),
         });
         resumed.or(resend.cloned()).filter(|_| self.noting.is_due)
     }
@@ -186,6 +180,21 @@ impl Delivery {
 
     /// What to keep beside the key, to [resume](Self::resume) later. None if the key alone will do.
     pub fn resume_with(&self) -> Option<Receipt> {
+        let mut told = [&self.receipt, &self.earlier, &self.lost]
+            .into_iter()
+            .flatten();
+        // A wait dates the season, but is no sending.
+        if let Some(run) = self.wait().filter(|_| told.all(|it| it.number.is_none()))
+            && let Some(Resend {
+                unanswered, epoch, ..
+            }) = self.resend
+        {
+            let sent = Receipt::sent(Stamp {
+                epoch,
+                run: unanswered,
+            });
+            return Some(self.stand_in().unwrap_or(sent).after_wait(run));
+        }
         // Only a receipt with a number keeps a lost reading from going over a newer one.
         // Of the others, the earliest keeps that or a correction in its place.
         let mut dated = self.submission.clone();
@@ -199,6 +208,13 @@ impl Delivery {
             .flatten();
         let receipt = known.min_by_key(|it| it.number.is_none().then_some(it.first_run));
         receipt.cloned().or_else(|| self.stand_in())
+    }
+
+    /// The run of a correction's date, if no status gave that.
+    fn wait(&self) -> Option<Run> {
+        let date = self.submission.date.as_deref()?;
+        let is_bare = *date == Receipt::unanswered(date.first_run);
+        (is_bare && self.submission.is_correction()).then_some(date.first_run)
     }
 
     /// What stands for the receipt of an input that got no answer.

@@ -18,6 +18,7 @@ mod delivery;
 mod dropped;
 mod error;
 mod events;
+mod last_seen;
 mod notes;
 mod orders;
 mod report;
@@ -31,6 +32,7 @@ pub use dropped::{DroppedInput, DroppedPage, Settlement};
 pub use error::{Error, Problem};
 pub use events::RunEvents;
 pub use jiff::Timestamp;
+pub use last_seen::LastSeen;
 pub use orders::{CarriedOrder, NewOrder, OrderReport, OrderStatus};
 pub use quiet_mesh_core::{Ack, Decision, Fate, OrderId, Receipt, Resend, Run, StationId, Tracked};
 pub use report::{

@@ -4,13 +4,14 @@
 //! spread over 256 of them, by the last byte of their CRC-32. A delivery appends a line as it first
 //! sends its key, and after each loss: `FLEET/STATION/KEY-IN-HEX`, and a [`Resend`] in JSON. A `null`
 //! in its place says that the station took no earlier sending. Orders have lines under
-//! `FLEET/STATION/order/KEY-IN-HEX`, and withdrawals under `FLEET/STATION/withdrawn/ID-IN-HEX`.
+//! `FLEET/STATION/order/KEY-IN-HEX`, withdrawals under `FLEET/STATION/withdrawn/ID-IN-HEX`, and a
+//! correction that had to wait for its station has a run under `FLEET/STATION/wait/KEY-IN-HEX`.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use quiet_mesh_core::{Receipt, Resend};
+use quiet_mesh_core::{Receipt, Resend, StationId};
 use quiet_mesh_private::{create_private_folder, open_private};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -71,13 +72,22 @@ impl Note {
 
     /// The same for a key of another `kind` than an input's.
     pub fn under(kind: &str, folder: &Path, status: &Status, key: &str) -> Self {
+        Note::new(kind, folder, (&status.fleet, status.station), key)
+    }
+
+    /// The run from which a correction has waited for its station.
+    pub fn of_wait(folder: &Path, fleet: &str, station: StationId, key: &str) -> Self {
+        Note::new("wait/", folder, (fleet, station), key)
+    }
+
+    fn new(kind: &str, folder: &Path, (fleet, station): (&str, StationId), key: &str) -> Self {
         let hex = String::from_iter(key.bytes().map(|it| format!("{it:02x}")));
         Note {
             path: folder.join(format!(
                 "keys/{:02x}",
                 crc32fast::hash(key.as_bytes()) as u8
             )),
-            name: format!("{}/{}/{kind}{hex} ", status.fleet, status.station),
+            name: format!("{fleet}/{station}/{kind}{hex} "),
         }
     }
 

@@ -186,13 +186,7 @@ impl Client {
     /// Stops offering an order, and returns once the disk holds that. A run that has started may
     /// still carry it.
     pub fn withdraw(&self, id: OrderId) -> Result<OrderReport, Error> {
-        let note = self.notes_of_orders()?.map(|it| it.withdrawal(id));
-        let report: OrderReport = self.send(&format!("DELETE /v1/orders/{id}"))?.finish()?;
-        if let Some(note) = note.filter(|_| report.status == OrderStatus::Withdrawn) {
-            // The order is withdrawn all the same, and both copies of the log say so.
-            let _ = note.append_if(&true, |lines| lines == 0);
-        }
-        Ok(report)
+        self.withdraw_noted(id, None)
     }
 
     /// Sends an order that has a key and waits for it to arrive, at most for `wait`. It goes on through

@@ -49,7 +49,7 @@ pub struct Status {
     /// What an input that is first sent now must carry whenever it is sent again. None with no clock.
     #[serde(default)]
     pub resend: Option<Resend>,
-    /// No earlier run was the next while the station was down. It dates a correction that waited for this start.
+    /// No earlier run was the next while the station was last down. Earlier clients date a wait by it.
     #[serde(default)]
     pub down_from: Option<Run>,
     /// Whether a run may have counted keys that the log lacks. A repeat of one with no date counts again.

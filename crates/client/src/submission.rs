@@ -84,6 +84,10 @@ impl Submission {
         self
     }
 
+    pub(crate) fn is_correction(&self) -> bool {
+        self.add.is_some_and(i64::is_negative)
+    }
+
     /// Whether it matters what came before it: it is a reading or a correction.
     pub(crate) fn has_place(&self) -> bool {
         self.add.is_none_or(i64::is_negative)

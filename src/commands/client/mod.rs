@@ -68,11 +68,19 @@ fn connect(folder: &Path) -> Result<(Client, Status)> {
 
 /// The same, but until the `limit` it waits for a station that is down or restarts.
 fn connect_within(folder: &Path, limit: Limit) -> Result<(Client, Status)> {
+    connect_asking(folder, limit, Client::status)
+}
+
+fn connect_asking(
+    folder: &Path,
+    limit: Limit,
+    mut ask: impl FnMut(&Client) -> Result<Status, Error>,
+) -> Result<(Client, Status)> {
     greet(
         folder,
         limit.bind(&Client::new(folder)),
         |client| match check_folder(folder) {
-            Ok(()) => limit.persist(|| client.status()),
+            Ok(()) => limit.persist(|| ask(client)),
             Err(_) => client.status(),
         },
     )

@@ -7,7 +7,7 @@ use quiet_mesh_client::{Ack, Client, Delivery, Error, Fate, Receipt, Run, Statio
 use serde::Serialize;
 
 use super::{
-    Limit, OFFER_S, connect_within, key_option, last_one_counts, parse_key, remark, tell, verdict,
+    Limit, OFFER_S, connect_asking, key_option, last_one_counts, parse_key, remark, tell, verdict,
 };
 
 #[derive(Debug, clap::Args)]
@@ -66,13 +66,6 @@ impl Submit {
     pub(super) fn run(self) -> Result<ExitCode> {
         let limit = Limit::after(self.timeout);
         let offering = Limit::after(self.timeout.or((!self.wait).then_some(OFFER_S)));
-        let is_correction = self.add.is_some_and(i64::is_negative);
-        let was_down = is_correction
-            && offering
-                .bind(&Client::new(&self.folder))
-                .status()
-                .is_err_and(|it| it.is_down());
-        let (client, status) = connect_within(&self.folder, offering)?;
         let has_key = self.key.is_some();
         let submission = Submission {
             field: self.field,
@@ -86,9 +79,8 @@ impl Submit {
             // A random key is printed for a repeat, so it is noted as a chosen one is.
             None => Delivery::new(submission).noted(),
         };
-        if was_down {
-            delivery.waits_for_station();
-        }
+        let (client, status) =
+            connect_asking(&self.folder, offering, |it| it.status_for(&mut delivery))?;
         if !has_key {
             remark(format!("offering the input with {}", options(&delivery)));
         }
@@ -106,8 +98,13 @@ impl Submit {
                 "warning: cannot note the key in {why}. Set XDG_STATE_HOME, or repeat this only with {options}"
             ));
         }
-        (errand.follow(offering, limit))
-            .map_err(|it| advise(it, "not counted", &errand.delivery))?;
+        match errand.follow(offering, limit) {
+            // The input is not refused, and may yet count.
+            Err(error) if is_shut_out(&error) && errand.delivery.receipt().is_some() => {
+                remark(error)
+            }
+            end => end.map_err(|it| advise(it, "not counted", &errand.delivery))?,
+        }
         let delivery = &errand.delivery;
         tell(match self.json {
             true => serde_json::to_string(&Printed {
@@ -200,6 +197,10 @@ impl Errand {
             _ => Vec::new(),
         }
     }
+}
+
+fn is_shut_out(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Refused(it)) if it.error == "shut-out")
 }
 
 /// Says how to go on, unless the station has refused for good.

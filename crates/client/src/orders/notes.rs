@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use quiet_mesh_core::{OrderId, Run};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::notes::Note;
-use crate::{Client, Error, NewOrder, OrderReport, OrderStatus, Status};
+use crate::{Client, Error, NewOrder, OrderReport, OrderStatus, Problem, Status};
 
 /// The [notes](crate::notes) of one station's orders.
-pub(crate) struct OrderNotes<'a> {
+struct OrderNotes<'a> {
     folder: &'a Path,
     status: Status,
 }
@@ -21,12 +22,24 @@ struct Acknowledged {
     id: OrderId,
     given: Run,
     /// The CRC-32 of its text, since a key may be used again once the station has forgotten it.
-    /// A withdrawal does not know it.
+    /// It is not known of an order that had ended before it was noted.
     text: Option<u32>,
 }
 
+/// What a station holds of an order.
+#[derive(Deserialize)]
+struct Held {
+    given: Option<Run>,
+    text: Option<String>,
+}
+
+/// The line of a withdrawal: the CRC-32 of its order's `text`, or `true` for any.
+fn withdrawal_of(text: Option<u32>) -> Value {
+    text.map_or(true.into(), Value::from)
+}
+
 impl OrderNotes<'_> {
-    pub fn withdrawal(&self, id: OrderId) -> Note {
+    fn withdrawal(&self, id: OrderId) -> Note {
         Note::under("withdrawn/", self.folder, &self.status, &id.to_string())
     }
 
@@ -49,12 +62,37 @@ impl Client {
 
     /// [`Self::withdraw`] for the order with `key`, which need not have been noted.
     pub fn withdraw_key(&self, key: &str) -> Result<OrderReport, Error> {
-        let (notes, id) = (self.notes_of_orders()?, OrderId::of_key(key));
-        let report = self.withdraw(id)?;
-        if let Some((notes, given)) = notes.zip(report.given) {
-            let (line, text) = (notes.order(key), None);
-            // The order is withdrawn all the same.
-            let _ = line.append_if(&Acknowledged { id, given, text }, |lines| lines == 0);
+        self.withdraw_noted(OrderId::of_key(key), Some(key))
+    }
+
+    pub(super) fn withdraw_noted(
+        &self,
+        id: OrderId,
+        key: Option<&str>,
+    ) -> Result<OrderReport, Error> {
+        let withdraw = || {
+            self.send::<OrderReport>(&format!("DELETE /v1/orders/{id}"))?
+                .finish()
+        };
+        let Some(notes) = self.notes_of_orders()? else {
+            return withdraw();
+        };
+        // A withdrawn order has no text any more, so that is noted first.
+        let Held { given, text } = self.send(&format!("GET /v1/orders/{id}"))?.finish()?;
+        let mut text = text.map(|it| crc32fast::hash(it.as_bytes()));
+        // If a note fails, the order is withdrawn all the same, and both copies of the log say so.
+        if let Some((note, given)) = key.map(|it| notes.order(it)).zip(given) {
+            let is_it =
+                |it: &Acknowledged| it.given == given && (text.is_none() || it.text == text);
+            match note.read().into_iter().rfind(is_it) {
+                Some(line) => text = line.text,
+                None => drop(note.append_if(&Acknowledged { id, given, text }, |_| true)),
+            }
+        }
+        let report = withdraw()?;
+        let (note, line) = (notes.withdrawal(id), withdrawal_of(text));
+        if report.status == OrderStatus::Withdrawn && !note.read().contains(&line) {
+            drop(note.append_if(&line, |_| true));
         }
         Ok(report)
     }
@@ -69,17 +107,29 @@ impl Client {
             OrderId::of_key(key),
             Some(crc32fast::hash(order.text.as_bytes())),
         );
-        let mut lines = notes.order(key).read::<Acknowledged>().into_iter();
-        let noted = lines
-            .find(|it| it.text.is_none() || it.text == text)
-            .map(|it| it.given);
+        let lines = notes.order(key).read::<Acknowledged>();
+        let noted = lines.iter().find(|it| it.text == text).map(|it| it.given);
         order.given = order.given.or(noted);
-        if order.given.is_some() && notes.withdrawal(id).read::<bool>().contains(&true) {
-            let report = self.wait_for_order(id, Duration::ZERO)?;
-            if report.status == OrderStatus::NoRecord {
-                let (status, given) = (OrderStatus::Withdrawn, order.given);
-                return Ok(OrderReport { id, status, given });
-            }
+        let may_be_known = order.given.is_some() || lines.iter().any(|it| it.text.is_none());
+        let withdrawals = notes.withdrawal(id).read();
+        if may_be_known
+            && [text, None]
+                .iter()
+                .any(|&it| withdrawals.contains(&withdrawal_of(it)))
+            && self.wait_for_order(id, Duration::ZERO)?.status == OrderStatus::NoRecord
+        {
+            let (status, given) = (OrderStatus::Withdrawn, order.given);
+            return match given {
+                Some(_) => Ok(OrderReport { id, status, given }),
+                None => Err(Error::from(Problem {
+                    error: "key-reused".to_owned(),
+                    message: "an order with this key was withdrawn, and its text is not known: \
+                              give a new order a new key"
+                        .to_owned(),
+                    retry: false,
+                    receipt: None,
+                })),
+            };
         }
         let report = self.order(order)?;
         if let Some(given) = report.given.filter(|_| noted.is_none()) {
@@ -89,7 +139,7 @@ impl Client {
         Ok(report)
     }
 
-    pub(crate) fn notes_of_orders(&self) -> Result<Option<OrderNotes<'_>>, Error> {
+    fn notes_of_orders(&self) -> Result<Option<OrderNotes<'_>>, Error> {
         let notes = |folder| {
             Ok(OrderNotes {
                 folder,

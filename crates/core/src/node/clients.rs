@@ -110,6 +110,11 @@ impl Node {
         self.account.saved_outbox.given(id)
     }
 
+    /// The text of an order that is still offered.
+    pub fn order_text(&self, id: OrderId) -> Option<&str> {
+        self.account.saved_outbox.text(id)
+    }
+
     /// The outcome of `run`. There is none before the deadline, or if the station has no record.
     pub fn outcome(&self, run: Run, store: &dyn Store) -> Result<Option<Outcome>, StoreError> {
         if !self.is_over(run) || self.is_saving(run) {

@@ -206,6 +206,10 @@ impl Outbox {
         Some(self.find(id)?.span?.0)
     }
 
+    pub fn text(&self, id: OrderId) -> Option<&str> {
+        Some(&self.open.iter().find(|it| it.letter.id == id)?.letter.text)
+    }
+
     /// What station `from` offers to `run`, given the newest `book` that it holds. It leaves out what
     /// has ended in the `latest` outbox, which the disk may not have yet.
     pub fn bundle(

@@ -267,4 +267,12 @@ impl State {
         let next_run = started.max(self.last_run).map_or(0, |run| run + 1);
         self.shut_out.as_ref().filter(|it| it.first_run <= next_run)
     }
+
+    /// The same, once the last run that could have told it anything is saved.
+    pub fn shut_out_for_good(&self) -> Option<&ShutOut> {
+        let saved = self.last_run.filter(|&run| !self.node.is_saving(run))?;
+        self.shut_out
+            .as_ref()
+            .filter(|it| it.first_run <= saved + 1)
+    }
 }

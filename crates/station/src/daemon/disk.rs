@@ -1,5 +1,7 @@
 //! The thread that keeps the identity: it erases keys, and installs and begins epochs.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use quiet_mesh_core::{Catalog, Keys, Run, erase_stack};
 
@@ -25,6 +27,10 @@ pub(super) struct Disk {
     pub gathered: Gathered,
     /// The epoch in force, until all before it are erased.
     pub unerased_before: Option<u32>,
+    /// The folder of `--api`.
+    pub shared_api: Option<PathBuf>,
+    /// The next run, as it was last left beside the sockets.
+    pub last_seen: Option<Run>,
 }
 
 impl Disk {
@@ -98,7 +104,7 @@ impl Disk {
         Ok(())
     }
 
-    fn note_last_run(&self, shared: &Shared, run: Run) {
+    fn note_last_run(&mut self, shared: &Shared, run: Run) {
         let step = shared.lock().unproven;
         if let Some(step) = step {
             drop(
@@ -107,6 +113,7 @@ impl Disk {
             );
         }
         drop(self.last_run.write(run));
+        self.note_last_seen(shared);
     }
 
     fn erase_in_waiting(&self, shared: &Shared, running: &Identity) -> Result<()> {

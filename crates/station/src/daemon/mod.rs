@@ -14,6 +14,7 @@ mod gate;
 mod gathered;
 pub(crate) mod hearing;
 mod last_run;
+mod last_seen;
 mod lead;
 mod proof;
 mod radio_clock;
@@ -145,7 +146,7 @@ impl Daemon {
         let air_poll = Poll::new()?;
         let air = Waker::new(air_poll.registry(), WAKE)?;
         let shared = Arc::new(Shared::new(state, gate, store, air));
-        let disk = Disk {
+        let mut disk = Disk {
             folder: folder.clone(),
             catalog: catalog.clone(),
             key_file,
@@ -155,7 +156,10 @@ impl Daemon {
             earlier_steps,
             gathered,
             unerased_before: Some(epoch),
+            shared_api: None,
+            last_seen: None,
         };
+        disk.note_last_seen(&shared);
         // In this order, since a `rekey` that finds no socket leaves its epoch for the start to find.
         let server = Server::bind(folder, shared.clone())?;
         erasing_stack(|| disk.find_next_epoch(&shared))?;
@@ -178,7 +182,10 @@ impl Daemon {
 
     /// Also answers clients in `folder`, which holds no key. Its group may connect.
     pub fn share_api(&mut self, folder: &Path) -> Result<()> {
-        self.server.share(folder)
+        self.server.share(folder)?;
+        self.disk.shared_api = Some(folder.into());
+        self.disk.note_last_seen(&self.shared);
+        Ok(())
     }
 
     /// Adds an alarm that stands for as long as the station runs.

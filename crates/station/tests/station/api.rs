@@ -233,7 +233,9 @@ fn a_shared_socket_lies_apart_from_the_keys_and_serves_one_station() {
     assert_eq!(Client::new(&shared).status().unwrap().station, 0);
     let mode = |folder: &Path| folder.join(SOCKET).metadata().unwrap().mode() & 0o777;
     assert_eq!([mode(&shared), mode(site.folder(0).path())], [0o660, 0o600]);
-    assert_eq!(shared.read_dir().unwrap().count(), 2);
+    assert_eq!(shared.read_dir().unwrap().count(), 3);
+    let date = shared.join(quiet_mesh_client::LastSeen::FILE);
+    assert_eq!(date.metadata().unwrap().mode() & 0o777, 0o640);
     let lock = shared.join(quiet_mesh_client::API_LOCK).metadata().unwrap();
     assert_eq!((lock.len(), lock.mode() & 0o777), (0, 0o600));
     let mut other = site.open(&site.folder(1)).unwrap();

@@ -169,6 +169,7 @@ impl Inquiry {
         store: &dyn Store,
     ) -> Result<Tracked, StoreError> {
         receipt.key = receipt.key.or(key.map(hash_key));
+        receipt.take_wait();
         let state = self.look_up(&mut receipt, store)?;
         let fate = self.of(&mut receipt, state, store)?;
         let salts = self

@@ -125,6 +125,21 @@ impl Receipt {
         (self.clues.leap > 0).then(|| self.since().run.saturating_add(self.clues.leap))
     }
 
+    /// For one with no number: its input has waited for a station from `run` until it was first sent.
+    pub fn after_wait(mut self, run: Run) -> Self {
+        if run < self.since().run {
+            (self.since, self.first_run) = (Some(self.since()), run);
+        }
+        self
+    }
+
+    /// Takes the run of [`Self::after_wait`] out again.
+    pub fn take_wait(&mut self) -> Option<Run> {
+        let sent = self.since().run;
+        (self.number.is_none() && self.first_run < sent)
+            .then(|| core::mem::replace(&mut self.first_run, sent))
+    }
+
     /// Leaves only the sure run, since an earlier sending may have come before the clock's.
     pub fn forget_leap(&mut self) {
         self.clues.leap = 0;

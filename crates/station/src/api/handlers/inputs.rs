@@ -1,5 +1,7 @@
 //! Inputs, and what has become of them.
 
+use std::time::Duration;
+
 use quiet_mesh_client::Settlement;
 use quiet_mesh_core::{Fate, Input, Refusal, Run, Screened, Stamp, Tracked};
 
@@ -112,7 +114,7 @@ impl Handlers {
             (Some(receipt), None) => {
                 let look = || self.read(|records| records.track(receipt.clone(), key));
                 let has_news = |it: &Tracked| has_news(&it.fate) || it.receipt != receipt;
-                let tracked = self.watch(query.wait, look, has_news).await?;
+                let tracked = self.watch_fate(query.wait, look, has_news).await?;
                 if tracked.receipt.number.is_some() {
                     self.note_fate(tracked.receipt.first_run, &tracked.fate);
                 }
@@ -120,7 +122,7 @@ impl Handlers {
             }
             (None, Some(first_run)) => {
                 let look = || self.read(|records| records.fate(first_run, key));
-                let fate = self.watch(query.wait, look, has_news).await?;
+                let fate = self.watch_fate(query.wait, look, has_news).await?;
                 self.note_fate(first_run, &fate);
                 Ok(Response::json(&fate))
             }
@@ -128,6 +130,32 @@ impl Handlers {
                 "the query needs either `receipt` or `first_run`",
             )),
         }
+    }
+
+    /// [`Self::watch`], but a wait that no run can end is refused.
+    async fn watch_fate<T>(
+        &self,
+        wait: Duration,
+        look: impl Fn() -> Result<T, Failure>,
+        has_news: impl Fn(&T) -> bool,
+    ) -> Result<T, Failure> {
+        let look = || {
+            let shut_out = self
+                .shared
+                .lock()
+                .shut_out_for_good()
+                .map(|it| it.to_string());
+            match (look()?, shut_out) {
+                (fate, Some(why)) if !has_news(&fate) && !wait.is_zero() => {
+                    Err(Cause::ShutOut.because(format!(
+                        "{why}. The input is not known to be counted: go on with its key and receipt \
+                         at the hardware that has this id, once any has"
+                    )))
+                }
+                (fate, _) => Ok(fate),
+            }
+        };
+        self.watch(wait, look, &has_news).await
     }
 
     /// A rollback that took only uncounted inputs shows in nothing but a client's question.

@@ -88,11 +88,8 @@ impl Handlers {
         let look = || {
             let state = self.shared.lock();
             let report = orders::report(&state.node, id);
-            let saved = state.last_run.filter(|&run| !state.node.is_saving(run));
-            match (&state.shut_out, saved) {
-                (Some(it), Some(run))
-                    if it.first_run <= run + 1 && report.status.is_open() && !wait.is_zero() =>
-                {
+            match state.shut_out_for_good() {
+                Some(it) if report.status.is_open() && !wait.is_zero() => {
                     Err(Cause::ShutOut.because(format!(
                         "{it}. The order is not known to have arrived, and is offered again only if \
                          an epoch takes this hardware back: withdraw it, and give it at another rover"
@@ -102,6 +99,16 @@ impl Handlers {
             }
         };
         let report = self.watch(wait, look, |it| !it.status.is_open()).await?;
+        let mut report = serde_json::to_value(report).expect("plain data");
+        if let Some(text) = self
+            .shared
+            .lock()
+            .node
+            .order_text(id)
+            .filter(|_| wait.is_zero())
+        {
+            report["text"] = text.into();
+        }
         Ok(Response::json(&report))
     }
 

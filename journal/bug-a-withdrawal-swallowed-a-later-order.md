@@ -1,0 +1,15 @@
+# A withdrawal swallowed a later order with the same key
+
+**Found by** an independent test of the fixes to the clients' notes.
+
+**How it showed.** An order was given by HTTP and withdrawn with `order --withdraw`. Its rover was replaced. Another text under that key was then told `withdrawn`, and never sent.
+
+**Cause.** The withdrawal did not know the text, so its note matched every text. The note of the withdrawal itself had only the key's id, so it also caught a later order after a second lost log.
+
+**Fix.** A station tells an open order's text. A client reads and notes that before it withdraws, and the withdrawal's line has the text's CRC-32. If the text is not known, as in a note of 0.12.0, a new order under that key is refused with `key-reused`.
+
+**Cost.** One more request and one more sync for a withdrawal.
+
+**Left.** A log keeps only the ids of its withdrawals. So after a lost store the station itself calls another text under a withdrawn key `withdrawn`, where a sound store refuses it with 422.
+
+**Test.** `test_a_withdrawal_speaks_only_for_its_own_text`, which fails on 0.12.0.
