@@ -6,8 +6,16 @@
 
 **Cause.** Only the gateway's store kept a refusal. A station logs what it takes, and the broker's keys said only when each came.
 
-**Fix.** Before it tells of an `underflow` or an `overflow`, the gateway adds a hash of the key and that word to the keys at the broker. These two refusals depend on the tally, so only they can pass with time. A loaded or repeated input with such a hash is refused again. Earlier releases take the hash for one more key.
+**Fix.** Before it tells of an `underflow` or an `overflow`, the gateway adds a hash of the key and that word to the keys at the broker. A loaded or repeated input with such a hash is refused again. Earlier releases take the hash for one more key.
 
 **Test.** `test_a_refusal_outlasts_the_state`, with a backup and with an empty state.
 
-**Left.** A restored gateway that cannot reach its broker sends its queue without this knowledge.
+## With no broker
+
+A restored gateway waited 20 s for those hashes, or until one connection had failed, and then sent its queue. Now no input is sent until the broker has been heard once since the start, and an alarm says so. Inputs that the station holds are still asked after, and orders go as before.
+
+A model's reading found two more refusals that can pass. An epoch can add an `unknown-field`. A correction from the broker's backlog was `superseded` by its date, but its key had the later date of its arrival, so a repeat after a lost state took from the new season. Both are now kept as hashes, and a key gets its request's earliest date.
+
+**Tests.** `test_a_backup_sends_nothing_until_it_has_heard_its_broker` and `test_an_old_season_s_correction_stays_so_after_a_lost_state`. Both fail on 0.12.0. `unknown-field` has no test.
+
+**Cost.** A gateway that restarts with a queue while its broker is away holds that queue, as does one that is started with no `--mqtt`.

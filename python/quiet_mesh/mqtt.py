@@ -8,66 +8,205 @@ fate = Gateway(broker, station=3).add(5, key="sample-17")
 
 import json
 import math
+import os
 import time
+import warnings
+import zlib
 from contextlib import suppress
 from queue import Empty, SimpleQueue
-from typing import ClassVar
+from typing import Any, ClassVar
 
 from paho.mqtt.client import Client, MQTTMessage
 
-from . import Json, Refused, Sender
+from . import _NOTE_ERRORS, Json, Refused, Sender
+from .notes import Note, first_sending
 
 MAX_MESSAGE_BYTES = 8192
 RESEND_SECONDS = 5.0
+# How long it waits for a date where it has never heard one. A gateway before 0.13.0 gives none.
+DATE_SECONDS = 1.0
 
 
 class Gateway(Sender):
-    """The gateway beside `station`. Threads may share it."""
+    """The gateway beside `station`. Threads may share it.
+
+    It notes each key in the folder `state`, as `Station` does. It takes the station's `fate`,
+    `online` and `keys/date`, which then reach the broker's other callbacks but not `on_message`.
+    """
 
     # A broker client keeps one callback for each topic, so that one answers for every instance.
-    _waiting: ClassVar[dict[SimpleQueue[Json], tuple[Client, str, str, Json]]] = {}
+    _calls: ClassVar[set["_Call"]] = set()
 
     def __init__(
-        self, broker: Client, station: int, prefix: str = "quiet-mesh", timeout: float = math.inf
+        self,
+        broker: Client,
+        station: int,
+        prefix: str = "quiet-mesh",
+        timeout: float = math.inf,
+        state: str | os.PathLike[str] | None = None,
     ) -> None:
-        self.timeout = timeout
-        self._broker, self._topic = broker, f"{prefix}/station/{station}"
-        broker.message_callback_add(f"{self._topic}/fate", self._hear)
+        self.timeout, self.station, self.state = timeout, station, state
+        self.broker, self.topic = broker, f"{prefix}/station/{station}"
+        for name in ("fate", "online", "keys/date"):
+            # With the wildcard, it replaces no callback of the program's own.
+            broker.message_callback_add(f"{prefix}/+/{station}/{name}", self._hear)
 
     def _hear(self, _client: Client, _data: object, message: MQTTMessage) -> None:
         # Anyone may publish here, and an exception would end paho's thread.
         with suppress(ValueError, LookupError, TypeError):
-            answer = json.loads(message.payload)
-            for answers, (broker, topic, kind, body) in list(self._waiting.items()):
-                if (broker, topic) != (self._broker, self._topic):
-                    continue
-                # The answer to another request with this key says nothing of this one.
-                # One that was too long for the broker has only the key.
-                quoted = answer["request"] or body | {"key": answer["key"]}
-                request = dict.fromkeys(body) | quoted
-                if answer["final"] and (kind, body) == (answer["kind"], request):
-                    answers.put(answer)
+            news = json.loads(message.payload)
+            for call in list(self._calls):
+                if call.to.broker is self.broker:
+                    call.hear(message.topic.removeprefix(f"{call.to.topic}/"), news)
 
     def _deliver(self, kind: str, body: Json) -> Json:
-        message, end = (
-            json.dumps(body, ensure_ascii=False).encode(),
-            time.monotonic() + self.timeout,
-        )
         # The gateway could not read such a message's key, so no answer would name it.
         if any(isinstance(it, (int, float)) and not abs(it) < 2**64 for it in body.values()):
             raise Refused({"error": "bad-request", "message": "a number is out of range"})
-        if len(message) > MAX_MESSAGE_BYTES:
+        if len(_encode(body)) > MAX_MESSAGE_BYTES:
             raise Refused({"error": "too-large", "message": f"over {MAX_MESSAGE_BYTES} bytes"})
-        answers: SimpleQueue[Json] = SimpleQueue()
-        self._waiting[answers] = (self._broker, self._topic, kind, body)
+        call, end = _Call(self, kind, body), time.monotonic() + self.timeout
+        self._calls.add(call)
         try:
-            while (left := end - time.monotonic()) > 0:
-                # A broker that restarts can forget the subscription, the message or its answer.
-                if is_up := self._broker.is_connected():
-                    self._broker.subscribe(f"{self._topic}/fate", qos=1)
-                    self._broker.publish(f"{self._topic}/{kind}", message)
-                with suppress(Empty):
-                    return answers.get(timeout=min(left, RESEND_SECONDS if is_up else 0.1))
-            raise TimeoutError("there is no last word yet: call again with the same key")
+            while time.monotonic() < end:
+                if answer := call.attempt(min(end, time.monotonic() + RESEND_SECONDS)):
+                    return answer
         finally:
-            del self._waiting[answers]
+            self._calls.remove(call)
+            call.wait_from_last_seen()
+        why = "there is no last word yet" if call.is_sent else "no gateway is online with a date"
+        raise TimeoutError(f"{why}: call again with the same key")
+
+
+class _Call:
+    """One input or order on its way. Every sending after the first carries what that one knew."""
+
+    def __init__(self, to: Gateway, kind: str, body: Json) -> None:
+        self.to, self.kind, self.body = to, kind, body
+        self.is_sent, self.is_online = False, True
+        self._news: SimpleQueue[tuple[str, Any]] = SimpleQueue()
+        # By fleet, what a repeat carries.
+        self._first: dict[str, Json] = {}
+        self._fleet = ""
+        self._began = time.monotonic()
+        # If it is a correction that could not be sent at once: no earlier run was the next then.
+        self._waited_from: int | None = None
+        place = f"{to.broker.host}:{to.broker.port}/{to.topic}"
+        self._seen = Note(to.state, "", to.station, place, "seen/")
+
+    def hear(self, name: str, news: Any) -> None:
+        """Runs on paho's thread."""
+        if name == "online":
+            self._news.put((name, news is not False))
+        elif name == "keys/date":
+            resend = {it: news["resend"][it] for it in ("unanswered", "epoch", "date")}
+            self._news.put((name, (str(news["fleet"]), resend)))
+        elif name == "fate":
+            # The answer to another request with this key says nothing of this one.
+            # One that was too long for the broker has only the key.
+            quoted = news["request"] or self.body | {"key": news["key"]}
+            if (self.kind, self.body) == (news["kind"], dict.fromkeys(self.body) | quoted):
+                self._news.put((name, news))
+
+    def attempt(self, end: float) -> Json | None:
+        """Sends it once at most, and listens until `end` for its last word."""
+        broker, began = self.to.broker, time.monotonic()
+        # A broker that restarts can forget the subscription, the message or its answer.
+        if is_due := broker.is_connected():
+            for name, qos in ("fate", 1), ("online", 0), ("keys/date", 0):
+                broker.subscribe(f"{self.to.topic}/{name}", qos)
+        else:
+            end = min(end, began + 0.1)
+        undated_at = began + min(DATE_SECONDS, (end - began) / 2)
+        while (left := end - time.monotonic()) > 0:
+            try:
+                name, news = self._news.get(timeout=min(left, 0.1))
+            except Empty:
+                if is_due and not self._fleet and time.monotonic() > undated_at:
+                    undated_at = math.inf
+                    if not self._seen.read():
+                        self._publish({})
+                continue
+            if name == "online":
+                is_due |= news and not self.is_online
+                self.is_online = news
+            elif name == "keys/date" and is_due:
+                self._see(*news)
+                if self.is_online:
+                    self._publish(self._carried(news[1]))
+                    is_due = False
+            elif name == "fate":
+                if self.kind == "order":
+                    self._note_order(news)
+                if news.get("final"):
+                    if not self._fleet:
+                        warnings.warn(
+                            f"cannot note keys until it can read {self.to.topic}/keys/date"
+                        )
+                    return dict(news)
+        return None
+
+    def _publish(self, first: Json) -> None:
+        self.to.broker.publish(f"{self.to.topic}/{self.kind}", _encode(self.body | first))
+        self.is_sent = True
+
+    def _see(self, fleet: str, resend: Json) -> None:
+        if time.monotonic() > self._began + RESEND_SECONDS:
+            self.wait_from_last_seen()
+        self._fleet, seen = fleet, {"fleet": fleet, "run": resend["unanswered"]}
+        with suppress(*_NOTE_ERRORS):
+            if self._seen.read()[-1:] != [seen]:
+                self._seen.append(seen)
+        if not self.is_online:
+            self._wait_from(**seen)
+
+    def wait_from_last_seen(self) -> None:
+        if not self._fleet:
+            self._wait_from(**[{"fleet": "", "run": 0}, *self._seen.read()][-1])
+
+    def _wait_from(self, fleet: str, run: int) -> None:
+        """A correction that has to wait is of the season that was last seen."""
+        if self.body.get("add", 0) < 0 and self._waited_from is None and not self._first:
+            self._waited_from = run
+            with suppress(*_NOTE_ERRORS):
+                self._note(fleet, "wait/").append(run, only_after=0)
+
+    def _note(self, fleet: str, kind: str = "") -> Note:
+        return Note(self.to.state, fleet, self.to.station, self.body["key"], kind)
+
+    def _carried(self, resend: Json) -> Json:
+        """What this sending must say of the first. If it is the first, it is noted with `resend`."""
+        fleet = self._fleet
+        if fleet in self._first:
+            return self._first[fleet]
+        if self.kind == "order":
+            noted = (it for it in self._note(fleet, "order/").read() if it["text"] == self._text())
+            if line := next(noted, None):
+                self._first[fleet] = {"given": line["given"]}
+            return self._first.get(fleet, {})
+        if self.body.get("add", 0) < 0:
+            self._waited_from = next(iter(self._note(fleet, "wait/").read()), self._waited_from)
+        if self._waited_from is not None:
+            resend = resend | {"date": str(self._waited_from)}
+        try:
+            first = first_sending(self._note(fleet).append(resend))
+        except _NOTE_ERRORS as error:
+            warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
+            first = first_sending(self._note(fleet).read()) or {"unanswered": 0, "epoch": 0}
+        self._first[fleet] = {it: first[it] for it in resend if it in first} or resend
+        return self._first[fleet] if first or self._waited_from is not None else {}
+
+    def _note_order(self, answer: Json) -> None:
+        """By its note an order keeps its age, though the log and the gateway are lost."""
+        if self._fleet and self._fleet not in self._first and answer.get("given") is not None:
+            self._first[self._fleet] = {"given": answer["given"]}
+            line = {"id": answer.get("id"), "given": answer["given"], "text": self._text()}
+            with suppress(*_NOTE_ERRORS):
+                self._note(self._fleet, "order/").append(line)
+
+    def _text(self) -> int:
+        return zlib.crc32(self.body["text"].encode(errors="replace"))
+
+
+def _encode(message: Json) -> bytes:
+    return json.dumps(message, ensure_ascii=False).encode()

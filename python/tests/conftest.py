@@ -109,6 +109,13 @@ class Camp:
             self.start(str(it), f"station fleet/station-{it} --channel air")
         until(lambda: re.search("absent +none", self.run("steer air status", code=None)))
 
+    def new_season(self, run: int) -> None:
+        self.run(
+            f"provision mesh --out next --after fleet --first-run {run} --new-season --unfenced"
+        )
+        for rover in range(4):
+            self.run(f"rekey fleet/station-{rover} --from next")
+
     def broker(self, settings: str = "allow_anonymous true") -> None:
         Path("broker.conf").write_text(f"user root\nlistener {PORT} {HOST}\n{settings}\n")
         self.start("broker", "-c broker.conf", "mosquitto")

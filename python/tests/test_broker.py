@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import resource
 import shutil
 import signal
@@ -420,7 +421,7 @@ def test_a_retained_input_does_not_count_in_the_next_fleet(camp: Camp) -> None:
     camp.gateway()
     crew.send("input", '{"add": 7, "key": "b"}')
     crew.wait(FATE, key="b", fate="waiting")
-    pages = [json.loads(it.payload) for it in crew.messages if "/keys/" in it.topic]
+    pages = [json.loads(it.payload) for it in crew.messages if re.search(r"/keys/\d", it.topic)]
     assert {run for page in pages for run in page.values()} == {0}
     assert camp.play()["sum"] == 7
 

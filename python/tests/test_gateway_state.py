@@ -103,8 +103,7 @@ def test_known_issue_an_unsent_queue_counts_after_a_lost_log(camp: Camp, crew: S
     assert queue_and_lose_log(camp, crew, None) == ("counted", 5)
 
 
-@pytest.mark.parametrize("state", ["backup", "empty"])
-def test_a_refusal_outlasts_the_state(camp: Camp, crew: Subscriber, state: str) -> None:
+def refuse_after_a_backup(camp: Camp, crew: Subscriber) -> None:
     camp.kill("0")
     send(crew, "typo", "queued", add=-400)
     camp.kill("gateway")
@@ -114,6 +113,24 @@ def test_a_refusal_outlasts_the_state(camp: Camp, crew: Subscriber, state: str) 
     assert last_word(camp, crew, "typo") == "underflow"
     send(crew, "more", "waiting", add=1000)
     camp.kill("gateway")
+
+
+@pytest.mark.parametrize("has_address", [False, True])
+def test_a_backup_sends_nothing_until_it_has_heard_its_broker(
+    camp: Camp, crew: Subscriber, has_address: bool
+) -> None:
+    refuse_after_a_backup(camp, crew)
+    url = camp.gateway("--state backup" + f" --mqtt {HOST}:{PORT + 1}" * has_address)
+    until(lambda: camp.play()["sum"] < 1000 or "sends no input until" in camp.get(url))
+    camp.kill("gateway")
+    crew = camp.subscribe()
+    camp.gateway(f"--state backup --mqtt {HOST}:{PORT}")
+    assert last_word(camp, crew, "typo") == "underflow" and camp.play()["sum"] == 1000
+
+
+@pytest.mark.parametrize("state", ["backup", "empty"])
+def test_a_refusal_outlasts_the_state(camp: Camp, crew: Subscriber, state: str) -> None:
+    refuse_after_a_backup(camp, crew)
     crew = camp.subscribe()
     camp.gateway(f"--state {state} --mqtt {HOST}:{PORT}")
     crew.send("input", '{"add": -400, "key": "typo"}')
@@ -216,9 +233,7 @@ def test_a_correction_that_waited_takes_from_no_later_season(
     camp: Camp, crew: Subscriber, away: str
 ) -> None:
     send(crew, "typo", "waiting", add=40)
-    camp.run("provision mesh --out next --after fleet --first-run 5 --new-season --unfenced")
-    for rover in range(4):
-        camp.run(f"rekey fleet/station-{rover} --from next")
+    camp.new_season(5)
     camp.play()
     crew.wait(FATE, key="typo", fate="counted")
     camp.kill(away)
@@ -236,9 +251,7 @@ def test_a_correction_that_waited_takes_from_no_later_season(
 def test_a_correction_at_the_end_of_an_outage_is_of_the_new_season(
     camp: Camp, crew: Subscriber
 ) -> None:
-    camp.run("provision mesh --out next --after fleet --first-run 4 --new-season --unfenced")
-    for rover in range(4):
-        camp.run(f"rekey fleet/station-{rover} --from next")
+    camp.new_season(4)
     # Only the gateway's way to the station is cut, so that the outage ends at once.
     camp.kill("gateway")
     (way := Path("way")).symlink_to(ROVER)
@@ -256,6 +269,62 @@ def test_a_correction_at_the_end_of_an_outage_is_of_the_new_season(
     way.symlink_to(ROVER)
     until(lambda: sum('"fix"' in it for it in crew.texts(FATE)) > 1)
     assert last_word(camp, crew, "fix") == "counted" and camp.play()["sum"] == 70
+
+
+@pytest.mark.parametrize("amount, word, total", [(-100, "counted", 7), (-101, "superseded", 107)])
+def test_a_correction_goes_with_the_additions_that_cover_it_whatever_the_clock(
+    camp: Camp, crew: Subscriber, amount: int, word: str, total: int
+) -> None:
+    camp.new_season(4)
+    camp.kill("0")
+    began = time.monotonic()
+    camp.play(3)
+    send(crew, "sample", "queued", add=100)
+    send(crew, "fix", "queued", add=amount)
+    # By the time of day, both came early in the outage.
+    time.sleep(time.monotonic() - began)
+    camp.kill("gateway")
+    camp.stations(0)
+    camp.run(f"submit {ROVER} --add 7")
+    camp.gateway()
+    assert last_word(camp, crew, "fix") == word
+    assert last_word(camp, crew, "sample") == "counted" and camp.play()["sum"] == total
+
+
+def test_a_correction_that_waited_for_a_lost_state_is_of_its_season(
+    camp: Camp, crew: Subscriber
+) -> None:
+    camp.new_season(4)
+    camp.play(4)
+    camp.run(f"submit {ROVER} --add 100")
+    crew.wait(f"{OWN}/runs/5")
+    camp.kill("gateway")
+    crew.send("input", '{"add": -30, "key": "fix"}')
+    camp.gateway(f"--state empty --mqtt {HOST}:{PORT}")
+    assert last_word(camp, crew, "fix") == "counted" and camp.play()["sum"] == 70
+
+
+@pytest.mark.parametrize("fate", ["queued", "refused"])
+def test_an_old_season_s_correction_stays_so_after_a_lost_state(
+    camp: Camp, crew: Subscriber, fate: str
+) -> None:
+    camp.new_season(4)
+    camp.kill("gateway")
+    crew.send("input", fix := '{"add": -30, "key": "fix"}')
+    camp.play(4)
+    camp.run(f"submit {ROVER} --add 100")
+    if fate == "queued":
+        camp.kill("0")
+        camp.stations(0)
+    camp.gateway()
+    crew.wait(FATE, key="fix", fate=fate)
+    camp.kill("gateway")
+    camp.gateway(f"--state empty --mqtt {HOST}:{PORT}")
+    camp.play(2)
+    send(crew := camp.subscribe(), "tick", "waiting", add=0)
+    send(crew, "tock", "waiting", add=0)
+    crew.send("input", fix)
+    assert last_word(camp, crew, "fix") == "superseded" and camp.play()["sum"] == 100
 
 
 def test_an_older_result_does_not_make_a_gateway_forget_the_newest(
@@ -287,6 +356,18 @@ def test_an_order_that_waited_for_its_station_keeps_its_age(camp: Camp, crew: Su
     assert last_word(camp, crew, "north") == "delivered"
     inbox = json.loads(camp.run("inbox fleet/station-2 --json"))
     assert [(it["text"], it["given"]) for it in inbox] == [("North", 2), ("Return", 4)]
+
+
+def test_an_order_gets_a_last_word_at_hardware_that_is_shut_out(
+    camp: Camp, crew: Subscriber
+) -> None:
+    camp.kill("2")
+    send(crew, "north", "waiting", "order", text="North", to=2)
+    send(crew, "south", "waiting", "order", text="South", to=2)
+    camp.run("fleet replace fleet 0 --via fleet/station-1")
+    camp.play(8)
+    for key in ["north", "south"]:
+        crew.wait(FATE, key=key, fate="unknown", error="shut-out", final=True)
 
 
 def test_an_abort_on_a_wrong_clock_is_taken_back(camp: Camp, crew: Subscriber) -> None:

@@ -75,10 +75,11 @@ impl Batch {
             None => {
                 request.arrive([since.unwrap_or(self.now), self.now], origin.waited_since, self.reading);
                 match since {
-                    None => keys.note(&request, self.now),
+                    None => keys.note(&request, request.earliest()),
                     Some(_) if keys.is_arriving(&request) => request.load(),
                     Some(_) => request.resume(),
                 }
+                request.heed_sender();
                 keys.refusal(&request).inspect(|it| request.refuse_again(it));
                 self.places.insert(name, self.new.len());
                 self.new.push(request);

@@ -14,8 +14,8 @@ use crate::store::Store;
 
 const ARRIVING: &str = "arriving";
 
-/// The refusals that a later sending might not get, since they depend on the tally.
-const PASSING: [&str; 2] = ["underflow", "overflow"];
+/// The refusals that a later sending might not get, since they depend on the tally, the epoch or the date.
+const PASSING: [&str; 4] = ["underflow", "overflow", "unknown-field", "superseded"];
 
 /// The hashes with the same first byte, each with the earliest time at which it can have been sent.
 pub(crate) type Page = BTreeMap<String, Since>;

@@ -164,8 +164,6 @@ pub async fn run(options: Options) -> Result<()> {
     start(Part::Delivery, Box::new(requests::deliver));
     if let Some(broker) = broker {
         start(Part::Broker, Box::new(move |it| broker::serve(it, &broker)));
-    } else {
-        gateway.requests.stop_awaiting_greeting();
     }
     tokio::select! {
         Some(error) = failures.recv() => Err(error),

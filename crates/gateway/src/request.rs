@@ -67,6 +67,33 @@ pub(crate) struct Request {
     /// Whether it comes from the store, which may be a backup, and has not been sent since.
     #[serde(skip)]
     is_loaded: bool,
+    /// Until it has been [heeded](Self::heed_sender).
+    #[serde(skip)]
+    first: First,
+}
+
+/// What a message says of its key's first sending, which another gateway may have taken.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct First {
+    since: Option<Stamp>,
+    date: Option<Box<Receipt>>,
+    given: Option<Run>,
+}
+
+impl Body {
+    /// Leaves what every sending has in common.
+    fn take_first(&mut self) -> First {
+        let mut first = First::default();
+        match self {
+            Body::Input(it) => {
+                let epoch = it.epoch.take().unwrap_or(0);
+                first.since = it.unanswered.take().map(|run| Stamp { epoch, run });
+                first.date = it.date.take();
+            }
+            Body::Order(it) => first.given = it.given.take(),
+        }
+        first
+    }
 }
 
 /// What a sender is told. It repeats the request, since two can come with one key.
@@ -124,14 +151,7 @@ impl Request {
             Kind::Order => serde_path_to_error::deserialize(fields).map(Body::Order),
         };
         let mut body = body.map_err(|it| bad(it.to_string()))?;
-        let own = [
-            "unanswered",
-            "epoch",
-            "replaces",
-            "receipt",
-            "date",
-            "given",
-        ];
+        let own = ["replaces", "receipt"];
         if let Some(field) = own.iter().find(|it| !json[it].is_null()) {
             return Err(bad(format!(
                 "the gateway does the resending: leave out `{field}`"
@@ -144,6 +164,7 @@ impl Request {
             place: 0,
             kind,
             key: key.to_owned(),
+            first: body.take_first(),
             body,
             news: json!({"fate": "queued"}),
             is_over: false,
@@ -166,28 +187,61 @@ impl Request {
     ) {
         self.since = Some(since);
         self.date = self.is_correction().then(|| waited_since.unwrap_or(now));
-        let is_timed = self.kind == Kind::Order || self.is_correction() && waited_since.is_none();
-        self.taken = reading
-            .filter(|_| is_timed)
-            .map(|it| (Timestamp::now(), it));
+        let reading = reading.filter(|_| self.kind == Kind::Order);
+        self.taken = reading.map(|it| (Timestamp::now(), it));
     }
 
-    /// Dates a new correction by this machine's clock. That is no proof, so it must not take more than
-    /// was `added` before it in the same outage, which no closed season has counted.
-    pub fn date_correction(&mut self, now: Option<Reading>, added: impl Fn() -> i64) {
-        if let (Some(date), Some((at, before)), None) = (self.date, self.taken, &self.delivery)
-            && let Some(now) = now
-            && let run = before.next_run_at(at, now)
-            && run > date.run
-            && added() + self.amount() >= 0
-        {
+    /// The earliest of its dates, which is what a gateway that knows only its key must go by.
+    pub fn earliest(&self) -> Stamp {
+        let told = self.first.date.as_ref().map(|it| it.since());
+        let dates = [self.since, self.date, self.first.since, told];
+        let earliest = dates
+            .into_iter()
+            .flatten()
+            .min_by_key(|it| (it.run, it.epoch));
+        earliest.unwrap_or_default()
+    }
+
+    /// Takes what its sender knows of an earlier sending.
+    pub fn heed_sender(&mut self) {
+        let First { since, date, given } = std::mem::take(&mut self.first);
+        self.order.1 = given.or(self.order.1);
+        if since.is_some() || date.is_some() {
+            self.resume();
+            let first = sent(since.or(self.since).unwrap_or_default(), date.map(|it| *it));
+            (self.delivery().expect("it is an input")).may_have_been_sent(&first);
+        }
+    }
+
+    /// Whether it is a correction that nobody is known to have sent.
+    pub fn is_new_correction(&self) -> bool {
+        self.is_correction() && self.delivery.is_none()
+    }
+
+    /// Dates a new correction with the additions that waited ahead of it, if those cover it. No earlier
+    /// run can count them, so it takes only from what they bring to their season.
+    pub fn follow<'a>(&mut self, ahead: impl Iterator<Item = &'a Request>) {
+        let Some(date) = self.date else { return };
+        let (mut sum, mut run) = (self.amount(), Run::MAX);
+        for other in ahead.filter(|it| it.field() == self.field() && it.amount() != 0) {
+            if let Some(ack) = other.delivery.as_ref().and_then(Delivery::ack)
+                && ack.first_run > date.run
+            {
+                (sum, run) = (sum + other.amount(), run.min(ack.first_run));
+            }
+        }
+        if sum >= 0 {
             self.date = Some(Stamp { run, ..date });
         }
     }
 
     /// What it adds to a tally.
-    pub fn amount(&self) -> i64 {
+    fn amount(&self) -> i64 {
         self.submission().and_then(|it| it.add).unwrap_or(0)
+    }
+
+    fn field(&self) -> Option<&str> {
+        self.submission()?.field.as_deref()
     }
 
     /// It comes from the store. If that is a backup, it has been sent since, perhaps more than once.
@@ -198,11 +252,6 @@ impl Request {
     /// Whether it has no trace of a sending.
     pub fn has_no_sending(&self) -> bool {
         self.is_unsent() && !self.is_over && !self.is_lost() && !self.may_have_been_sent()
-    }
-
-    /// Whether it comes from the store, and is about to be sent.
-    pub fn is_loaded_unsent(&self) -> bool {
-        self.kind == Kind::Input && self.is_loaded && self.is_unsent() && !self.is_over
     }
 
     /// Its sender has been told that it is refused for good, with this `error`.
@@ -273,7 +322,12 @@ impl Request {
     }
 
     pub fn answer(&self) -> Answer {
-        self.answer_with(self.news.clone(), self.is_over)
+        self.answer_with(self.news.clone(), self.is_over || self.is_stranded())
+    }
+
+    /// Whether it is open at hardware that is shut out. It goes on only if an epoch takes that back.
+    pub fn is_stranded(&self) -> bool {
+        !self.is_over && self.news["error"] == SHUT_OUT
     }
 
     pub fn answer_with(&self, news: Value, is_final: bool) -> Answer {
@@ -302,9 +356,8 @@ impl Request {
     }
 
     fn may_have_been_sent(&self) -> bool {
-        self.delivery
-            .as_ref()
-            .is_some_and(|it| it.submission().unanswered.is_some())
+        self.given().is_some()
+            || (self.delivery.as_ref()).is_some_and(|it| it.submission().unanswered.is_some())
     }
 
     /// An order's `given`.
@@ -348,22 +401,32 @@ impl Request {
     }
 
     /// Sends it or asks after it, once. A correction that does not fit waits if its tally `may_grow`.
-    pub fn advance(&mut self, station: &Client, may_grow: impl Fn() -> bool) -> Result<(), Error> {
+    pub fn advance(
+        &mut self,
+        station: &Client,
+        wait: Duration,
+        may_grow: impl Fn() -> bool,
+    ) -> Result<(), Error> {
         let is_unsent = self.is_unsent();
         let news = match self.body.clone() {
-            Body::Input(_) => self.advance_input(station),
-            Body::Order(order) => self.advance_order(order, station),
+            Body::Input(_) => self.advance_input(station, wait),
+            Body::Order(order) => self.advance_order(order, station, wait),
         };
         (self.news, self.is_over) = match news {
             Err(Error::Refused(it)) if it.error == "underflow" && may_grow() => {
                 return Err(it.into());
             }
             Err(Error::Refused(it))
-                if is_unsent
-                    && !it.retry
-                    && it.error != DAMAGED
-                    && !(it.error == SHUT_OUT && self.may_have_been_sent()) =>
+                if it.error == SHUT_OUT && (!is_unsent || self.may_have_been_sent()) =>
             {
+                let mut news = refusal(
+                    SHUT_OUT,
+                    "this hardware is retired or replaced, and will not hear what became of it: send it again with its key once any hardware has the id",
+                );
+                news["fate"] = "unknown".into();
+                (news, false)
+            }
+            Err(Error::Refused(it)) if is_unsent && !it.retry && it.error != DAMAGED => {
                 (refusal(&it.error, &it.message), true)
             }
             news => news?.unwrap_or((json!({"fate": "queued"}), false)),
@@ -371,18 +434,18 @@ impl Request {
         Ok(())
     }
 
-    fn advance_input(&mut self, station: &Client) -> News {
+    fn advance_input(&mut self, station: &Client, wait: Duration) -> News {
         let delivery = self.delivery().expect("it is an input");
-        station.advance(delivery, Duration::ZERO)?;
+        station.advance(delivery, wait)?;
         // A sender that is told `lost` might send it again under another key.
         let fate = (delivery.fate()).filter(|it| !matches!(it, Fate::Lost { .. }));
         Ok(fate.map(|it| (json!(it), delivery.is_over())))
     }
 
-    fn advance_order(&mut self, order: NewOrder, station: &Client) -> News {
+    fn advance_order(&mut self, order: NewOrder, station: &Client, wait: Duration) -> News {
         let (id, given) = self.order;
         let report = match id {
-            Some(id) => station.wait_for_order(id, Duration::ZERO)?,
+            Some(id) => station.wait_for_order(id, wait)?,
             None => station.order(&NewOrder { given, ..order })?,
         };
         let is_held = report.status != OrderStatus::NoRecord;
@@ -402,7 +465,7 @@ fn no_clock() -> Problem {
     }
 }
 
-fn sent(since: Stamp, date: Option<Receipt>) -> Resend {
+pub(crate) fn sent(since: Stamp, date: Option<Receipt>) -> Resend {
     Resend {
         unanswered: since.run,
         epoch: since.epoch,
@@ -412,18 +475,3 @@ fn sent(since: Stamp, date: Option<Receipt>) -> Resend {
 
 /// The station's word of a request that it has taken, and whether that is the last.
 type News = Result<Option<(Value, bool)>, Error>;
-
-#[test]
-fn a_correction_in_an_outage_has_the_next_run_of_its_time_if_additions_cover_it() {
-    let reading = |next_run: Run, minutes_ago: u64| {
-        let at = Timestamp::now() - Duration::from_secs(60 * minutes_ago);
-        serde_json::from_value(json!({"next_run": next_run, "at": at})).ok()
-    };
-    let date = |added| {
-        let mut it = Request::parse(Kind::Input, br#"{"add": -30, "key": "a"}"#).unwrap();
-        it.arrive([Stamp { epoch: 0, run: 6 }; 2], None, reading(6, 30));
-        it.date_correction(reading(9, 0), || added);
-        it.date.unwrap().run
-    };
-    assert_eq!([30, 29].map(date), [9, 6]);
-}

@@ -3,15 +3,14 @@
 //! A request is on the disk before the broker is told that it arrived. It stays open until the
 //! broker has its last answer, and its key is kept for good, so no repeat reaches the station.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use quiet_mesh_client::{Client, Error, Run, StationId, Status};
 use serde_json::{Value, json};
 
-use crate::clock::Reading;
 use crate::keys::Keys;
 use crate::request::{Kind, Request};
 use crate::store::Store;
@@ -26,15 +25,18 @@ const BATCH: usize = 64;
 
 const PAUSE: Duration = Duration::from_millis(100);
 
-/// How long after a start queued inputs wait to hear which of them the broker has as refused.
-const GREETING: Duration = Duration::from_secs(20);
+/// A station that is shut out says so only to one who waits. A pass does for one request of each kind.
+const MOMENT: Duration = Duration::from_millis(1);
+
+const UNGREETED: &str = "the gateway's state may be a backup, so it sends no input until its broker (--mqtt) has said which were refused";
 
 pub(crate) struct Requests {
     store: Arc<Store>,
     /// By place. The store has the same, under `open/`.
     open: Mutex<BTreeMap<u64, Request>>,
-    /// Until when loaded inputs wait for [the broker's refusals](Self::recall_refusals).
-    greeting_by: Mutex<Option<Instant>>,
+    /// By key, the errors with which a later state of the store has ended inputs that are open here.
+    /// Only the broker knows them, so no input is sent until it has been heard.
+    refusals: OnceLock<HashMap<String, &'static str>>,
 }
 
 fn name(shelf: &str, request: &Request) -> String {
@@ -46,7 +48,7 @@ impl Requests {
         let requests = Requests {
             store: store.clone(),
             open: Mutex::default(),
-            greeting_by: Mutex::new(Some(Instant::now() + GREETING)),
+            refusals: OnceLock::new(),
         };
         let (fleet, _): (String, StationId) = store.get(ROVER)?.unwrap_or_default();
         let mut changed = Vec::new();
@@ -69,33 +71,13 @@ impl Requests {
         Ok(requests)
     }
 
-    /// Ends the loaded inputs that a later state of the store has told as refused. None is being sent
-    /// while the greeting is awaited.
-    pub fn recall_refusals(&self, keys: &Keys) -> Result<()> {
-        let (mut greeting_by, mut refused) = (self.greeting_by(), Vec::new());
-        for request in self
-            .lock()
-            .values()
-            .filter(|it| greeting_by.is_some() && it.is_loaded_unsent())
-        {
-            if let Some(error) = keys.refusal(request) {
-                let mut request = request.clone();
-                request.refuse_again(error);
-                refused.push(request);
-            }
-        }
-        self.save(&mut refused)?;
-        *greeting_by = None;
-        Ok(())
-    }
-
-    fn greeting_by(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.greeting_by.lock().expect("a panic ends the gateway")
-    }
-
-    /// There is no broker to ask for refusals.
-    pub fn stop_awaiting_greeting(&self) {
-        *self.greeting_by() = None;
+    /// These `keys` have come with the broker's greeting.
+    pub fn recall_refusals(&self, keys: &Keys) {
+        self.refusals.get_or_init(|| {
+            let open = self.lock();
+            let inputs = open.values().filter(|it| it.kind == Kind::Input);
+            HashMap::from_iter(inputs.filter_map(|it| Some((it.key.clone(), keys.refusal(it)?))))
+        });
     }
 
     pub fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, Request>> {
@@ -165,13 +147,12 @@ impl Requests {
         station: &Client,
         status: &Status,
         asks: bool,
-    ) -> Result<(bool, Option<Error>)> {
-        self.greeting_by().take_if(|it| *it < Instant::now());
-        let awaits_greeting = self.greeting_by().is_some();
+    ) -> Result<(bool, Option<String>)> {
+        let (refusals, mut awaits_broker) = (self.refusals.get(), false);
         let is_due = |it: &&Request| !it.is_over && (asks || it.news["fate"] == "queued");
         let due = Vec::from_iter(self.lock().values().filter(is_due).map(|it| it.place));
         let (mut changed, mut held_up, mut trouble) = (Vec::new(), Vec::new(), None);
-        let (mut has_moved, mut first_sent) = (false, None);
+        let (mut has_moved, mut first_sent, mut has_waited) = (false, None, Vec::new());
         for place in due {
             let (was_unsent, kind) = {
                 let request = &self.lock()[&place];
@@ -189,19 +170,23 @@ impl Requests {
             if self.yields(&request) {
                 continue;
             }
-            if awaits_greeting && request.is_loaded_unsent() {
-                held_up.push(kind);
-                continue;
-            }
             let mut saved = request.clone();
-            request.date_correction(Reading::of(status), || {
-                let open = self.lock();
-                let earlier = open.range(..place).map(|it| it.1);
-                earlier
-                    .filter(|it| it.since == saved.since && !it.is_over)
-                    .map(Request::amount)
-                    .sum()
-            });
+            if was_unsent && kind == Kind::Input {
+                let Some(refusals) = refusals else {
+                    awaits_broker = true;
+                    held_up.push(kind);
+                    continue;
+                };
+                if let Some(error) = refusals.get(&request.key) {
+                    request.refuse_again(error);
+                    changed.push(request);
+                    continue;
+                }
+                if request.is_new_correction() {
+                    self.save(&mut changed)?;
+                    request.follow(self.lock().range(..place).map(|it| it.1));
+                }
+            }
             let last_given = (was_unsent && kind == Kind::Order).then(|| {
                 let open = self.lock();
                 let earlier = open.range(..place).map(|it| it.1).chain(&changed);
@@ -222,9 +207,16 @@ impl Requests {
                     .range(..place)
                     .any(|it| it.1.is_overdue(next_run))
             };
+            let waits = request.is_stranded() || !has_waited.contains(&kind);
+            let wait = if waits { MOMENT } else { Duration::ZERO };
             let error = in_doubt
-                .and_then(|_| request.advance(station, may_grow))
+                .and_then(|_| request.advance(station, wait, may_grow))
                 .err();
+            if request.is_stranded() && error.is_none() {
+                changed.extend((request != saved).then_some(request));
+                continue;
+            }
+            has_waited.extend((waits && !was_unsent).then_some(kind));
             has_moved |= error.is_none() && (was_unsent || request.is_unsent());
             trouble = error.or(trouble);
             // A lost correction waits for the input that it corrects, which may come after it.
@@ -238,7 +230,11 @@ impl Requests {
             }
         }
         self.save(&mut changed)?;
-        Ok((has_moved, trouble))
+        let trouble = trouble.map(|it| it.to_string());
+        Ok((
+            has_moved,
+            trouble.or(awaits_broker.then(|| UNGREETED.into())),
+        ))
     }
 }
 
@@ -261,9 +257,7 @@ pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
                 (asked_in, ask_at) = (state, began + ASK_AGAIN + 10 * began.elapsed());
             }
         }
-        gateway
-            .view()
-            .report(Part::Delivery, trouble.map(|it| it.to_string()));
+        gateway.view().report(Part::Delivery, trouble);
         if !has_moved {
             std::thread::sleep(PAUSE);
         }

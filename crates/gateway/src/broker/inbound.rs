@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use quiet_mesh_core::{Run, Stamp};
 
 use super::Session;
 use crate::clock::Reading;
@@ -18,7 +17,7 @@ const MESSAGES: usize = 2048;
 
 impl<'a> Session<'a> {
     /// The store's keys, with those that came with the greeting.
-    pub(super) fn keys(&self, fleet: String) -> Result<Keys<'a>> {
+    pub(super) fn keys(&self) -> Result<Keys<'a>> {
         let pages = self
             .link
             .inbox
@@ -28,27 +27,7 @@ impl<'a> Session<'a> {
                 let number = it.topic.strip_prefix(&self.topic("keys/"))?.parse().ok()?;
                 Some((number, serde_json::from_slice(&it.payload).ok()?))
             });
-        Keys::load(&self.gateway.store, fleet, pages.collect())
-    }
-
-    /// The latest time that is known to have come. No wrong clock can have put a committed run too late.
-    pub(super) fn now(&self) -> Stamp {
-        let told = *self.gateway.now();
-        // What the broker has retained may be another fleet's, and proves nothing.
-        let committed = self.results.newest.iter().map(|it| it.run + 1);
-        Stamp {
-            epoch: if told == Stamp::default() {
-                self.heard.epoch
-            } else {
-                told.epoch
-            },
-            run: committed.fold(told.run.max(self.heard.run), Run::max),
-        }
-    }
-
-    pub(super) fn note_heard(&mut self) -> Result<()> {
-        self.heard = self.now();
-        self.gateway.store.set(&self.heard_mark, &self.heard)
+        Keys::load(&self.gateway.store, self.fleet_id.clone(), pages.collect())
     }
 
     /// The broker has a key before the store has its request, and forgets the message only after that.
@@ -100,11 +79,7 @@ impl<'a> Session<'a> {
         messages
             .iter()
             .for_each(|it| self.link.wire.acknowledge(it));
-        (batch.answers.into_iter()).try_for_each(|it| self.answer(it))?;
-        if !self.probes.is_in_backlog() && self.gateway.now().run > 0 && self.heard != self.now() {
-            self.note_heard()?;
-        }
-        Ok(())
+        (batch.answers.into_iter()).try_for_each(|it| self.answer(it))
     }
 
     /// Gives the store and the broker the keys that they lack.

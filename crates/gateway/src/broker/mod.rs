@@ -1,5 +1,6 @@
 //! One connection's session with the broker: its greeting, and the turns that its parts take.
 
+mod date;
 mod inbound;
 mod outbound;
 mod vigil;
@@ -8,7 +9,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use quiet_mesh_client::{RunReport, StationId, Timestamp};
+use quiet_mesh_client::{RunReport, Timestamp};
 use quiet_mesh_core::Stamp;
 use rumqttc::QoS;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,7 @@ struct Session<'a> {
     /// What the topics of the fleet begin with, and those of this station.
     fleet: &'a str,
     own: String,
+    fleet_id: String,
     /// Whether no gateway of any fleet had used this station's topics before.
     is_first: bool,
     /// When the gateway last had all that the broker held for it, and the name of that in the store.
@@ -73,12 +75,6 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
     let Some((fleet, station)) = gateway.rover()? else {
         return Ok(());
     };
-    let end = connect(gateway, broker, fleet, station);
-    gateway.requests.stop_awaiting_greeting();
-    end
-}
-
-fn connect(gateway: &Gateway, broker: &Broker, fleet: String, station: StationId) -> Result<()> {
     let own = format!("{}/station/{station}", broker.prefix);
     // Every broker takes an id of 23 letters and digits.
     let hash = blake3::hash(format!("{fleet} {own}").as_bytes()).to_hex();
@@ -114,6 +110,7 @@ fn connect(gateway: &Gateway, broker: &Broker, fleet: String, station: StationId
         link,
         fleet: &broker.prefix,
         own,
+        fleet_id: fleet,
         is_first: true,
         heard: heard.unwrap_or_default(),
         heard_mark,
@@ -138,7 +135,7 @@ fn connect(gateway: &Gateway, broker: &Broker, fleet: String, station: StationId
     session.link.subscribe(&queued, QoS::AtLeastOnce)?;
     session.ask_for_uptime()?;
     loop {
-        session.publish_from_store(&fleet)?;
+        session.publish_from_store()?;
     }
 }
 
@@ -148,16 +145,17 @@ impl<'a> Session<'a> {
     }
 
     /// Goes on from what the broker is known to have, until a topic that it dropped comes to work.
-    fn publish_from_store(&mut self, fleet: &str) -> Result<()> {
+    fn publish_from_store(&mut self) -> Result<()> {
         self.results = self.gateway.store.get(&self.mark)?.unwrap_or_default();
         (self.link.is_mended, self.has_retained, self.view_edition) = (false, false, None);
         (self.said, self.answered) = Default::default();
         let mut next_run = self.greet()?;
         self.gateway.ask_the_time()?;
-        self.probes.heed_last(&self.link, fleet, self.now().epoch)?;
+        (self.probes).heed_last(&self.link, &self.fleet_id, self.now().epoch)?;
+        self.recall_date();
         self.said.insert(self.topic("online"), true.into());
-        let mut keys = self.keys(fleet.to_owned())?;
-        self.gateway.requests.recall_refusals(&keys)?;
+        let mut keys = self.keys()?;
+        self.gateway.requests.recall_refusals(&keys);
         // A fleet with no session may be new here, and the keys another's.
         if keys.forgotten > 0 && self.link.has_session {
             self.gateway.note_loss(Loss::State)?;
@@ -166,6 +164,7 @@ impl<'a> Session<'a> {
         self.gateway.view().report(Part::Broker, None);
         while !self.link.is_mended {
             self.take_messages(&mut keys)?;
+            self.publish_date()?;
             self.test_reading()?;
             let is_behind = self.publish_fates(&mut keys)?
                 | self.publish_results()?

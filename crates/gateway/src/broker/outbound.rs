@@ -140,6 +140,9 @@ impl Session<'_> {
         let Some(last) = reports.last() else {
             return Ok(false);
         };
+        // What is sent after these reports must not be dated before them.
+        self.gateway.ask_the_time()?;
+        self.publish_date()?;
         // A subscription to them all would bring every run that is retained.
         let runs = self.topic("runs");
         let topic = |it: &RunReport| format!("{runs}/{}", it.run);
@@ -196,10 +199,18 @@ impl Session<'_> {
         let later_run = (self.results.newest.as_ref()).and_then(|it| self.later_run(it));
         for (topic, value) in state.into_iter().filter(|it| !it.1.is_null()) {
             let is_old = value["run"].as_u64().is_some_and(|it| Some(it) < later_run);
-            if !is_old && self.said.get(&topic) != Some(&value) {
-                self.link.publish(&topic, true, value.to_string())?;
-                self.said.insert(topic, value);
+            if !is_old {
+                self.say(topic, value)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Has the broker retain a `value`, unless this connection already has.
+    pub(super) fn say(&mut self, topic: String, value: Value) -> Result<()> {
+        if self.said.get(&topic) != Some(&value) {
+            self.link.publish(&topic, true, value.to_string())?;
+            self.said.insert(topic, value);
         }
         Ok(())
     }

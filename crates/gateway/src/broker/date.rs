@@ -1,0 +1,68 @@
+//! The fleet's time, as the broker retains it. A sender notes it beside each key, and a gateway that
+//! has lost its state dates its backlog by it.
+
+use anyhow::Result;
+use quiet_mesh_core::{Receipt, Resend, Run, Stamp};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::Session;
+use crate::request::sent;
+
+/// Every access list that allows the keys allows this.
+const TOPIC: &str = "keys/date";
+
+#[derive(Serialize, Deserialize)]
+struct Date {
+    fleet: String,
+    /// The next run when a gateway last had all that the broker held for it.
+    heard: Run,
+    /// What a message that is first sent now carries whenever it is sent again.
+    resend: Resend,
+}
+
+impl Session<'_> {
+    /// The latest time that is known to have come. No wrong clock can have put a committed run too late.
+    pub(super) fn now(&self) -> Stamp {
+        let told = *self.gateway.now();
+        // A result that the broker has retained may be another fleet's, and proves nothing.
+        let committed = self.results.newest.iter().map(|it| it.run + 1);
+        Stamp {
+            epoch: if told == Stamp::default() {
+                self.heard.epoch
+            } else {
+                told.epoch
+            },
+            run: committed.fold(told.run.max(self.heard.run), Run::max),
+        }
+    }
+
+    pub(super) fn note_heard(&mut self) -> Result<()> {
+        self.heard = self.now();
+        self.gateway.store.set(&self.heard_mark, &self.heard)
+    }
+
+    /// Takes the run of the date that came with the greeting. Its epoch may be other hardware's.
+    pub(super) fn recall_date(&mut self) {
+        let topic = self.topic(TOPIC);
+        let kept = (self.link.inbox.iter()).rfind(|it| it.is_replay && it.topic == topic);
+        if let Some(date) = kept.and_then(|it| serde_json::from_slice::<Date>(&it.payload).ok())
+            && date.fleet == self.fleet_id
+            && (self.gateway.reading()).is_none_or(|it| date.heard <= it.next_run)
+        {
+            self.heard.run = self.heard.run.max(date.heard);
+        }
+    }
+
+    pub(super) fn publish_date(&mut self) -> Result<()> {
+        if !self.probes.is_in_backlog() && self.gateway.now().run > 0 && self.heard != self.now() {
+            self.note_heard()?;
+        }
+        let date = Date {
+            fleet: self.fleet_id.clone(),
+            heard: self.heard.run,
+            resend: sent(self.now(), Some(Receipt::sent(self.now()))),
+        };
+        self.say(self.topic(TOPIC), json!(date))
+    }
+}

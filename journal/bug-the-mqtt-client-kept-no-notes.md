@@ -1,0 +1,21 @@
+# The MQTT client kept no notes
+
+**Found by** [the fault test of a season](a-season-on-real-processes.md), in seed 3.
+
+**How it showed.** An input was counted through a gateway. The rover was replaced, and the broker went back to an old save. `quiet_mesh.mqtt` repeated the key to the spare's gateway, and it counted again. The same gap let a repeated reading go over a newer one, and gave a repeated order a new age. With no fault but an outage, a correction that waited for the gateway or the broker took from the next season.
+
+**Cause.** Only the sender had seen the key, and a message had no way to say when.
+
+**Fix.** The gateway retains the fleet's id and a `resend` as `keys/date`. The client notes that before its first sending, in the files that `submit` and `Station` use, and adds it to every repeat. The gateway takes the earliest of what it, the broker and the message know. An order is noted with its `given`. A correction that has to wait is dated by the last date that this machine has seen.
+
+The client sends nothing while `online` is false. Otherwise a call during a long outage would be noted with an old date, and end `unknown` if the rover had lost its log meanwhile.
+
+| Considered | Why not |
+|---|---|
+| A topic outside `keys/` | An access list that names each topic would deny it, and some brokers then hang up |
+| A date on the first sending too | The broker's keys say more of it, and an earlier gateway refuses the fields |
+| Always waiting for a date | An earlier gateway gives none, and a sender may be allowed to read only `fate`. So a client that has never heard one at that address sends after 1 s, with a warning. One that has heard one waits |
+
+**Tests.** `python/tests/test_mqtt_notes.py`. With the client and the gateway of 0.12.0 all fail but `test_a_call_while_the_gateway_is_off_is_no_sending`, which guards this fix.
+
+**Cost.** One round trip and one or two syncs for each call. A program that shares its paho client no longer gets that station's `online` in `on_message`. If the notes cannot be written, every key is taken for a repeat, as by `Station`.

@@ -1,0 +1,143 @@
+"""What `quiet_mesh.mqtt` notes, for when the rover, its gateway and the broker have all forgotten."""
+
+import json
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from conftest import FATE, OWN, Camp, Subscriber, until
+from quiet_mesh import Json, Refused, Unconfirmed
+from quiet_mesh.mqtt import Gateway
+
+Call = Callable[[Gateway], Json]
+
+
+def connect(camp: Camp) -> Subscriber:
+    camp.gateway()
+    camp.logged("gateway", "drops no topic")
+    return camp.subscribe()
+
+
+def attempt(line: Subscriber, call: Call) -> str | None:
+    """Makes the call as a new process would, and gives its last word, if it has one yet."""
+    try:
+        return str(call(Gateway(line.client, station=0, timeout=0.3))["fate"])
+    except TimeoutError:
+        return None
+    except Refused as it:
+        return it.error
+    except Unconfirmed as it:
+        return str(it.answer["fate"])
+
+
+def last_word(camp: Camp, call: Call) -> str:
+    line = camp.subscribe()
+    return until(lambda: camp.play() and attempt(line, call))
+
+
+def lose_everything(camp: Camp) -> Subscriber:
+    camp.kill("gateway", "broker")
+    camp.wipe_rover_0()
+    shutil.rmtree("fleet/station-0/gateway")
+    camp.stations(0)
+    camp.play(3)
+    camp.broker()
+    return connect(camp)
+
+
+def stop_gateway(camp: Camp, crew: Subscriber) -> None:
+    camp.kill("gateway")
+    until(lambda: "false" in crew.texts(f"{OWN}/online"))
+
+
+@pytest.fixture
+def crew(camp: Camp) -> Subscriber:
+    camp.broker()
+    camp.play()
+    return connect(camp)
+
+
+@pytest.mark.parametrize("first", ["mqtt", "submit"])
+def test_a_key_counts_once_though_only_its_sender_knows_it(
+    camp: Camp, crew: Subscriber, first: str
+) -> None:
+    if first == "submit":
+        camp.run("submit fleet/station-0 --add 5 --key old")
+        camp.play()
+    else:
+        assert last_word(camp, lambda it: it.add(5, key="old")) == "counted"
+    lose_everything(camp)
+    assert last_word(camp, lambda it: it.add(5, key="old")) == "unknown"
+    assert last_word(camp, lambda it: it.add(10, key="new")) == "counted"
+    assert camp.play()["sum"] == 15
+
+
+def test_a_repeated_reading_goes_over_no_later_one(camp: Camp, crew: Subscriber) -> None:
+    line = camp.subscribe()
+    until(lambda: attempt(line, lambda it: it.set("priority", 1, key="old")) or crew.texts(FATE))
+    lose_everything(camp)
+    assert last_word(camp, lambda it: it.set("priority", 2, key="new")) == "counted"
+    assert last_word(camp, lambda it: it.set("priority", 1, key="old")) == "superseded"
+
+
+def test_a_repeated_order_keeps_its_age(camp: Camp, crew: Subscriber) -> None:
+    def order(gateway: Gateway) -> Json:
+        answers.append(gateway.order("North", to=2, key="north"))
+        return answers[-1]
+
+    answers = list[Json]()
+    assert last_word(camp, order) == "delivered"
+    lose_everything(camp)
+    assert last_word(camp, order) == "delivered" and answers[0]["given"] == answers[1]["given"]
+
+
+@pytest.mark.parametrize("away", ["gateway", "broker"])
+def test_a_correction_that_waited_stays_in_its_season(
+    camp: Camp, crew: Subscriber, away: str
+) -> None:
+    assert last_word(camp, lambda it: it.add(40, key="typo")) == "counted"
+    camp.new_season(camp.last_run + 3)
+    line = camp.subscribe()
+    stop_gateway(camp, crew)
+    if away == "broker":
+        camp.kill("broker")
+    assert attempt(line, lambda it: it.add(-36, key="fix")) is None
+    camp.play(5)
+    camp.run("submit fleet/station-0 --add 100")
+    if away == "broker":
+        camp.broker()
+    connect(camp).wait(f"{OWN}/runs/{camp.last_run}")
+    assert last_word(camp, lambda it: it.add(1, key="sample")) == "counted"
+    assert last_word(camp, lambda it: it.add(-1, key="new")) == "counted"
+    assert last_word(camp, lambda it: it.add(-36, key="fix")) == "superseded"
+
+
+def test_a_call_while_the_gateway_is_off_is_no_sending(camp: Camp, crew: Subscriber) -> None:
+    assert last_word(camp, lambda it: it.add(1, key="first")) == "counted"
+    stop_gateway(camp, crew)
+    assert attempt(camp.subscribe(), lambda it: it.add(5, key="a")) is None
+    camp.play(2)
+    camp.wipe_rover_0()
+    camp.stations(0)
+    connect(camp)
+    assert last_word(camp, lambda it: it.add(5, key="a")) == "counted"
+
+
+def test_a_sender_that_may_read_only_fates_is_served(camp: Camp) -> None:
+    own = f"quiet-mesh/{OWN}"
+    rights = "".join(f"topic {own}/{it}\n" for it in ("hello", "input", "fate"))
+    Path("acl").write_text(f"topic #\nuser crew\n{rights}")
+    camp.broker("allow_anonymous true\nacl_file acl")
+    connect(camp)
+    with pytest.warns(match="keys/date"):
+        assert last_word(camp, lambda it: it.add(5, key="a")) == "counted"
+
+
+def test_any_sender_can_date_its_repeat(camp: Camp, crew: Subscriber) -> None:
+    body, resend = {"add": 5, "key": "a"}, crew.wait(f"{OWN}/keys/date")["resend"]
+    crew.send("input", json.dumps(body))
+    crew.wait(FATE, fate="waiting")
+    camp.play()
+    (crew := lose_everything(camp)).send("input", json.dumps(body | resend))
+    assert crew.wait(FATE, request=body | {"field": "tally"}, final=True)["fate"] == "unknown"
