@@ -42,7 +42,7 @@ On 0.10.0, seed 201 fails with a committed run undone and tallies lost, among ot
 | Never together | Known issue |
 |---|---|
 | A client's lost notes, and a lost log or new hardware | A repeated key counts twice if its sender kept no date |
-| A broker that goes back to an old save, and a lost log or new hardware | A key that is repeated through a spare's gateway counts twice. Seed 3 showed it before they were parted |
+| A broker that goes back to an old save, and a lost log or new hardware | A key that is repeated through a spare's gateway [with no date](bug-the-mqtt-client-kept-no-notes.md) counts twice. Seed 3 showed it before they were parted |
 | Two lost logs with under two commits between | None: the promises allow one among so few rovers |
 | A lost log, and a change that this rover alone may hold | None: an image takes the announcement with it |
 | An image, and a move since it was made | None: its alarm asks for `rekey` |

@@ -14,6 +14,20 @@
 | A count of sendings at the broker | Either no input is sent while the broker is away, or the count misses those sendings. One restore may also put back both |
 | A synced write after each sending | It was tried, and a burst of 10,000 took 66 s in place of 33, on a busy machine |
 
-**Why it is hard.** Take two histories. In one, the gateway is off with a queue, and its rover is counted in some runs and loses its log. In the other, a copy of the state or another client sends the same keys before those runs. The gateway's disk and the broker can be the same in both, and the fleet's row holds no keys.
+**No fix is possible.** Take two histories. In both, the gateway is off with +5 queued under key A, a run counts +5 from a bare HTTP request, and the rover loses its log. In one that request had key A, and in the other key B. Only the log held the key, so the gateway's disk, the broker and the mesh are the same in both. A must count in the second, and not in the first.
 
-**Tests.** `test_known_issue_an_unsent_queue_counts_after_a_lost_log` is expected to fail. `test_a_death_in_mid_sending_counts_no_input_twice` asks what it asked in 0.11.0.
+Nor does a tally that has not moved show that nothing was sent, since a correction may have followed. So `test_a_death_in_mid_sending_counts_no_input_twice` cannot ask for 299 of 300, as it did at 5199709a. That release took an input with no saved sending for unsent, which is false in the first history.
+
+**Tests.** `test_known_issue_an_unsent_queue_counts_after_a_lost_log` is expected to fail. `test_a_queued_input_that_another_has_sent_counts_once_after_a_lost_log` plays the first history, with `submit`.
+
+## A queue from after the loss
+
+**Found by** the fault test of a season, in seed 367491683. An old image of a rover was started. Only then came 20 additions, and the gateway was restarted before the rover had recovered. 18 ended `unknown`.
+
+**Cause.** The gateway kept only the run that the image was sure of, which the lost log had passed. It dropped [the clock's run](bug-an-unproven-clock-left-inputs-unknown.md).
+
+**Fix.** An addition with a new key is saved with both runs. Every sending carries the clock's, or a later one, with `first_date`.
+
+**Test.** `test_a_queue_that_an_old_image_took_outlasts_a_restart`, which failed without the fix.
+
+**Cost.** None.

@@ -189,11 +189,11 @@ def take_in_turn(crew: Subscriber, keys: range) -> None:
         crew.wait(FATE, key=str(key))
 
 
-@known_issue
-def test_known_issue_a_queue_that_lost_its_oldest_is_an_alarm(camp: Camp) -> None:
+@pytest.mark.parametrize("refuses_5", [False, True])
+def test_a_queue_that_lost_its_oldest_is_an_alarm(camp: Camp, refuses_5: bool) -> None:
     camp.broker()
     crew = camp.subscribe()
-    with proxy(oldest_dropped=(to_drop := list[int]())) as mqtt:
+    with proxy(refuses_5, oldest_dropped=(to_drop := list[int]())) as mqtt:
         camp.gateway(mqtt)
         camp.logged("gateway", "drops no topic")
         camp.kill("gateway")

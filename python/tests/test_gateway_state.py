@@ -103,6 +103,24 @@ def test_known_issue_an_unsent_queue_counts_after_a_lost_log(camp: Camp, crew: S
     assert queue_and_lose_log(camp, crew, None) == ("counted", 5)
 
 
+def test_a_queue_that_an_old_image_took_outlasts_a_restart(camp: Camp, crew: Subscriber) -> None:
+    camp.kill("gateway", "0")
+    back_up(camp)
+    camp.stations(0)
+    camp.play(4)
+    camp.kill("0")
+    put_back()
+    camp.stations(0)
+    until(lambda: '"clock":{' in camp.run(f"status {ROVER} --json", code=None))
+    camp.gateway()
+    # A station that recovers takes no correction, which holds up the rest.
+    send(crew, "fix", "queued", add=-1)
+    send(crew, "a", "queued", add=5)
+    camp.kill("gateway")
+    camp.gateway()
+    assert last_word(camp, crew, "a") == "counted" and camp.play()["sum"] == 5
+
+
 def refuse_after_a_backup(camp: Camp, crew: Subscriber) -> None:
     camp.kill("0")
     send(crew, "typo", "queued", add=-400)

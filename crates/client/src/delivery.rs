@@ -131,7 +131,7 @@ impl Delivery {
     }
 
     /// The same. An old disk can date a later sending earlier, so it may not be known that this one `is_first`.
-    pub(crate) fn was_noted(&mut self, first: &Resend, is_first: bool) {
+    pub fn was_noted(&mut self, first: &Resend, is_first: bool) {
         let submission = &mut self.submission;
         if submission.replaces.is_none() {
             submission.take_leap(first.date.as_ref(), is_first);

@@ -99,7 +99,7 @@ impl<'a> Link<'a> {
     /// Connects as `id`. When the connection ends, the broker publishes `false` as `online`.
     pub fn open(broker: &'a Broker, id: &str, online: &str) -> Result<Self> {
         let (wire, terms) = Wire::open(broker, id, Purpose::Session, (online, "false"))?;
-        let mut link = Link {
+        Ok(Link {
             broker,
             wire,
             has_session: terms.has_session,
@@ -117,18 +117,22 @@ impl<'a> Link<'a> {
             opened_at: Instant::now(),
             is_mended: false,
             too_large: BTreeSet::new(),
-        };
-        // The backlog may crowd out the first answers, so it asks something harmless until one comes.
+        })
+    }
+
+    /// The backlog may crowd out the first answers, so it asks until one comes. It asks to leave `online`,
+    /// or each connection that fails would add its will to the queue.
+    pub fn await_answer(&mut self, online: &str) -> Result<()> {
         let began = Instant::now();
-        while !link.has_answered {
+        while !self.has_answered {
             ensure!(
-                began.elapsed() < PATIENCE || link.inbox.len() >= FLOOD,
+                began.elapsed() < PATIENCE || self.inbox.len() >= FLOOD,
                 "it does not answer"
             );
-            link.wire.unsubscribe(online);
-            link.listen(RETEST, |it| it.has_answered)?;
+            self.wire.unsubscribe(online);
+            self.listen(RETEST, |it| it.has_answered)?;
         }
-        Ok(link)
+        Ok(())
     }
 
     /// Returns once the broker has granted them all.
@@ -199,11 +203,13 @@ impl<'a> Link<'a> {
     }
 
     /// Whether the broker gives what it has retained on `topic`. It need not say that it denies a reader.
-    pub fn can_read(&mut self, topic: String) -> Result<bool> {
+    /// At QoS 1 that may wait behind any message that is yet to be acknowledged.
+    pub fn can_read(&mut self, topic: String, qos: QoS) -> Result<bool> {
         let before = self.inbox.len();
-        self.subscribe(std::slice::from_ref(&topic), QoS::AtMostOnce)?;
+        self.subscribe(std::slice::from_ref(&topic), qos)?;
         self.listen(ECHO_PATIENCE, |it| {
             it.inbox[before..].iter().any(|it| it.topic == topic)
+                || qos == QoS::AtLeastOnce && it.inbox.iter().any(|it| it.id.is_some())
         })
     }
 

@@ -61,6 +61,9 @@ pub(crate) struct Request {
     /// The earliest that a correction can have been published.
     #[serde(default)]
     date: Option<Stamp>,
+    /// The later run that the station's unproven clock had as the next, when an addition's key was new.
+    #[serde(default)]
+    leap: Option<Run>,
     /// When an order was taken, and the last reading of the station's clock before that.
     #[serde(default)]
     taken: Option<(Timestamp, Reading)>,
@@ -172,6 +175,7 @@ impl Request {
             order: (None, None),
             since: None,
             date: None,
+            leap: None,
             taken: None,
             is_loaded: false,
         })
@@ -187,6 +191,8 @@ impl Request {
     ) {
         self.since = Some(since);
         self.date = self.is_correction().then(|| waited_since.unwrap_or(now));
+        let leap = reading.map(|it| it.next_run).filter(|&it| it > since.run);
+        self.leap = leap.filter(|_| self.amount() > 0);
         let reading = reading.filter(|_| self.kind == Kind::Order);
         self.taken = reading.map(|it| (Timestamp::now(), it));
     }
@@ -262,6 +268,7 @@ impl Request {
 
     /// An earlier gateway took it, and may have sent it before or after any other.
     pub fn resume(&mut self) {
+        self.leap = None;
         let since = self.since.unwrap_or_default();
         match self.delivery() {
             Some(it) => it.may_have_been_sent(&sent(since, Some(Receipt::sent(since)))),
@@ -281,6 +288,13 @@ impl Request {
             })
         };
         Some(self.delivery.get_or_insert_with(new))
+    }
+
+    fn leapt(&self) -> Option<Receipt> {
+        let (since, leap) = self.since.zip(self.leap)?;
+        let mut date = Receipt::sent(since);
+        date.set_since(since, Some(leap));
+        Some(date)
     }
 
     /// Has it say how long it has waited, and that it may have been sent: by a later state of this
@@ -304,6 +318,17 @@ impl Request {
             // An earlier release noted no time of day.
             given = Some(since.run);
         }
+        // A wrong clock may have given the leap. Then a station must hear of it with every sending.
+        let leapt = self.leapt();
+        if let Some(submission) = self.submission().filter(|_| is_new && leapt.is_some()) {
+            let told = status.resend.iter().flat_map(|it| &it.date);
+            let date = leapt.iter().chain(told).max_by_key(|it| it.leap());
+            self.delivery = Some(Delivery::new(Submission {
+                date: date.cloned().map(Box::new),
+                first_date: true,
+                ..submission.clone()
+            }));
+        }
         if !(self.is_loaded || is_new && has_waited) {
             return Ok(());
         }
@@ -314,6 +339,7 @@ impl Request {
         };
         match self.delivery() {
             Some(it) if it.receipt().is_none() && it.submission().unanswered.is_some() => {}
+            Some(it) if leapt.is_some() => it.was_noted(&sent(since, leapt), true),
             Some(it) => it.may_have_been_sent(&sent(since, date)),
             None => self.order.1 = self.order.1.or(given.and(last_given.max(given))),
         }

@@ -35,6 +35,7 @@ impl<'a> Session<'a> {
         self.link
             .listen(Duration::ZERO, |it| it.inbox.len() >= MESSAGES)?;
         let has_requests = self.link.inbox.iter().any(|it| self.kind(it).is_some());
+        self.vigil.has_requests |= has_requests;
         if has_requests {
             self.gateway.ask_the_time()?;
         }

@@ -124,6 +124,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
         answered: HashMap::new(),
         view_edition: None,
     };
+    session.link.await_answer(&session.topic("online"))?;
     if !session.link.has_session {
         if heard.is_some() {
             gateway.note_loss(Loss::Session)?;
@@ -149,6 +150,7 @@ impl<'a> Session<'a> {
         self.results = self.gateway.store.get(&self.mark)?.unwrap_or_default();
         (self.link.is_mended, self.has_retained, self.view_edition) = (false, false, None);
         (self.said, self.answered) = Default::default();
+        self.vigil.note_will(&self.gateway.store, false)?;
         let mut next_run = self.greet()?;
         self.gateway.ask_the_time()?;
         (self.probes).heed_last(&self.link, &self.fleet_id, self.now().epoch)?;
@@ -164,6 +166,7 @@ impl<'a> Session<'a> {
         self.gateway.view().report(Part::Broker, None);
         while !self.link.is_mended {
             self.take_messages(&mut keys)?;
+            self.judge_backlog()?;
             self.publish_date()?;
             self.test_reading()?;
             let is_behind = self.publish_fates(&mut keys)?
@@ -198,7 +201,8 @@ impl<'a> Session<'a> {
         // What it has retained comes before the echo.
         link.publish(online, true, "true")?;
         link.confirm()?;
-        if self.heard != Stamp::default() && link.inbox.iter().all(|it| it.topic != *online) {
+        let can_read = (link.inbox.iter()).any(|it| it.topic == *online && it.id.is_none());
+        if self.heard != Stamp::default() && !can_read {
             self.gateway.note_loss(Loss::Access)?;
         }
         ensure!(

@@ -50,7 +50,7 @@ impl Session<'_> {
         let heard: Value = serde_json::from_slice(&message.payload).unwrap_or_default();
         // An empty message clears the topic. The last will of an earlier connection may come late.
         if message.payload.is_empty()
-            || heard == false
+            || heard == false && (message.id.is_none() || self.vigil.queues_will)
             || said["run"].as_u64()? > heard["run"].as_u64()?
         {
             self.say_again(&message.topic);

@@ -191,7 +191,8 @@ impl Receipt {
         self.claims.retain(|_, &mut holds| holds);
     }
 
-    pub(crate) fn set_since(&mut self, since: Stamp, leap: Option<Run>) {
+    /// Dates the first sending, and gives the run that an unproven clock had as the next then.
+    pub fn set_since(&mut self, since: Stamp, leap: Option<Run>) {
         let runs = leap.unwrap_or(0).saturating_sub(since.run);
         self.clues.leap = runs.min(LEAPS.end - LEAPS.start - 1);
         self.since = None;
