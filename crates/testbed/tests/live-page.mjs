@@ -24,13 +24,13 @@ function launch(name, live, { pace = 3, out = `${name}-out` } = {}) {
   return { says, signal: (name) => child.kill(name), stop: () => child.kill("SIGINT") && once(child, "exit") };
 }
 
-// Before run N, rover 0 drives to rover 100 + N, so the map tells which run it is of.
+// Before run N, rover 0 drives to rover 100 + N % 100, so the map tells which run it is of.
 const [header, ...rows] = readFileSync("fenced/stations.csv", "utf8").trim().split("\n");
 const column = (name) => rows.map((row) => row.split(",")[header.split(",").indexOf(name)]);
 const [xs, ys, roles] = ["x_m", "y_m", "role"].map(column);
 const rovers = roles.filter((it) => it === "rover").length;
 writeRows("fenced/stations.csv", [`${header},name`, ...rows.map((row, id) => `${row},${["<img src=x>", "7", "Ame\u0301lie"][id] ?? ""}`)]);
-writeRows("fenced/moves.csv", ["run,station,x_m,y_m", ...xs.slice(100, 200).map((x, at) => `${at},0,${x},${ys[100 + at]}`)]);
+writeRows("fenced/moves.csv", ["run,station,x_m,y_m", ...Array.from(Array(1000).keys(), (at) => `${at},0,${xs[100 + (at % 100)]},${ys[100 + (at % 100)]}`)]);
 
 const cluster = launch("fenced", "--live");
 const url = await cluster.says(/http:\S+\/(?=\n)/);
@@ -86,33 +86,7 @@ const counts = await page.evaluate(() => [
 assert.deepEqual(counts.slice(0, 3), Array(3).fill(rovers - 10));
 assert.ok(counts[3] > 10);
 
-// A flood breaks the fence.
-const [weak] = listeners.toSorted((a, b) => xs[a] - xs[b]).slice(listeners.length / 3);
-fault("heal");
-fault("crash", `${weak}`, "--for", "4");
-fault("crash", `${relays.filter((id) => id !== weak && Math.abs(xs[id] - xs[weak]) < 760)}`);
-
-// Relays that lie behind dead ones may be dead too, and no long list is cut off in silence.
-await page.getByRole("cell", { name: /\d+ in all/ }).first().waitFor();
-await page.getByText(/and [1-9]\d* more down or cut off/).waitFor();
-await page.getByLabel("who committed").check();
-await page.locator('[data-state="relay up but not heard"]').first().waitFor();
-const painted = () => page.locator('[data-state="relay down"]').count();
-const inLastRun = await painted();
 await page.getByLabel("this run's progress").check();
-assert.ok(inLastRun <= (await painted()), "live relays behind the break are painted dead");
-
-// The listener comes back, and the fence hangs on it.
-await page.getByText(`If relay ${weak} fails too`).waitFor();
-await page.locator("circle.weak").first().waitFor();
-await page.getByLabel("this run's progress").check();
-await page.waitForFunction(() => {
-  const raster = document.getElementById("raster");
-  const isBusy = /entries|gather|spread|votes/.test(document.getElementById("title").textContent);
-  return isBusy && raster.getContext("2d").getImageData(0, 0, raster.width, raster.height).data.some((byte) => byte > 0);
-});
-await page.screenshot({ path: process.argv[2] });
-assert.equal(await page.locator("#counts div").count(), await page.locator("path.post").count());
 fault("heal");
 await page.getByText(/heard of (\d+) of \1 relays: 0 down\./).waitFor();
 
@@ -146,7 +120,7 @@ assert.equal(foreign.resume().statusCode, 403);
 await page.getByLabel("who committed").check();
 await page.waitForFunction(() => {
   const [last, x] = [Number(document.querySelector("#runs td").textContent), (id) => document.querySelector(`[data-station="${id}"]`).getAttribute("cx")];
-  return document.getElementById("title").textContent.includes(`run ${last + 1},`) && x(0) === x(100 + last);
+  return document.getElementById("title").textContent.includes(`run ${last + 1},`) && x(0) === x(100 + (last % 100));
 });
 await page.getByLabel("this run's progress").check();
 await page.waitForFunction(
@@ -173,7 +147,7 @@ await page.getByText("The cluster has ended").waitFor();
 assert.match(await page.locator("#heard").textContent(), /channel is not running/);
 const last = JSON.parse(readFileSync("fenced-out/summary.json")).runs - 1;
 assert.equal(await page.locator("#runs td").first().textContent(), `${last}`);
-assert.equal(await station(0).getAttribute("cx"), await station(100 + last).getAttribute("cx"));
+assert.equal(await station(0).getAttribute("cx"), await station(100 + (last % 100)).getAttribute("cx"));
 
 // Another cluster takes the port, and the page follows it.
 const samePort = `--live=${new URL(url).port}`;
@@ -203,6 +177,39 @@ await page.unroute("**/events");
 await page.getByText("does not answer").waitFor({ state: "hidden" });
 await next.stop();
 
+// A flood breaks the fence. The scenario has it, so `heal` brings back only one listener.
+const [weak] = listeners.toSorted((a, b) => xs[a] - xs[b]).slice(listeners.length / 3);
+const flood = relays.filter((id) => id !== weak && Math.abs(xs[id] - xs[weak]) < 760);
+writeRows("fenced/faults.csv", ["at,until,kind,stations", `1,2,crash,${weak}`, `1,,crash,${flood.join(" ")}`]);
+const flooded = launch("fenced", samePort, { out: "flooded-out" });
+await page.goto(await flooded.says(/http:\S+\/(?=\n)/));
+await flooded.says(/run 0:/);
+run("fault", "flooded-out", "crash", `${weak}`);
+
+// Relays that lie behind dead ones may be dead too, and no long list is cut off in silence.
+await page.getByRole("cell", { name: /\d+ in all/ }).first().waitFor();
+await page.getByText(/and [1-9]\d* more down or cut off/).waitFor();
+await page.getByLabel("who committed").check();
+await page.locator('[data-state="relay up but not heard"]').first().waitFor();
+const painted = () => page.locator('[data-state="relay down"]').count();
+const inLastRun = await painted();
+await page.getByLabel("this run's progress").check();
+assert.ok(inLastRun <= (await painted()), "live relays behind the break are painted dead");
+
+// The listener comes back, and the fence hangs on it.
+run("fault", "flooded-out", "heal");
+await page.getByText(`If relay ${weak} fails too`).waitFor();
+await page.locator("circle.weak").first().waitFor();
+await page.getByLabel("this run's progress").check();
+await page.waitForFunction(() => {
+  const raster = document.getElementById("raster");
+  const isBusy = /entries|gather|spread|votes/.test(document.getElementById("title").textContent);
+  return isBusy && raster.getContext("2d").getImageData(0, 0, raster.width, raster.height).data.some((byte) => byte > 0);
+});
+await page.screenshot({ path: process.argv[2] });
+assert.equal(await page.locator("#counts div").count(), await page.locator("path.post").count());
+await flooded.stop();
+
 // In hairpins, the floor between two ends of a stretch is no straight line.
 const bent = launch("hairpins", samePort);
 const strike = (...words) => run("fault", "hairpins-out", ...words);
@@ -230,12 +237,18 @@ strike("heal");
 await page.getByText(/relays: 0 down/).waitFor();
 await bent.stop();
 
-// Every rover is paused from the last silence of run 1 until run 2 has ended, and loses its store before run 5.
+// Every rover is paused from the last silence of run 1.
+const outcome = (number, text) => page.locator("#runs tr").filter({ has: page.locator(`td:first-child:text-is("${number}")`), hasText: text });
+writeRows("small/faults.csv", ["at,until,kind,stations", "1.999,,pause,0 1 2 3 4 5 6 7"]);
+const paused = launch("small", samePort, { out: "paused-out" });
+await page.goto(await paused.says(/http:\S+\/(?=\n)/));
+await outcome(1, "no answer").waitFor();
+await paused.stop();
+
+// Now each wakes once run 2 has ended, and loses its store before run 5.
 writeRows("small/faults.csv", ["at,until,kind,stations", "1.999,3,pause,0 1 2 3 4 5 6 7", "4.999,5,wipe-all,0 1 2 3 4 5 6 7"]);
 const small = launch("small", samePort);
 await page.goto(await small.says(/http:\S+\/(?=\n)/));
-const outcome = (number, text) => page.locator("#runs tr").filter({ has: page.locator(`td:first-child:text-is("${number}")`), hasText: text });
-await outcome(1, "no answer").waitFor();
 await outcome(1, "count 8").waitFor();
 await outcome(5, "committed with no members").waitFor();
 await small.stop();
