@@ -255,7 +255,11 @@ pub(super) fn confirm(
         // The receipt was in the book of this run, at the latest.
         let shown_by = follows.min(Some(it.run + 1 + it.to.map_or(0, |_| AWAITED_RUNS)));
         // Only a later row shows the sender that a disk which it gets back is too old to know.
-        let has_seen = |sender: Standing| sender.is_owner && sender.committed() >= shown_by;
+        // One that sleeps between runs is never an owner, and writes its row by a claim.
+        let has_seen = |sender: Standing| {
+            sender.committed() >= shown_by
+                && (sender.is_owner || book.row(it.from).name.run > shown_by)
+        };
         let is_known = it.unconfirmed.is_some() && standing(it.from).is_some_and(has_seen);
         it.unconfirmed = it.unconfirmed.or_else(|| match it.to {
             Some(to) => (standing(to)?.committed() == run).then_some(0),

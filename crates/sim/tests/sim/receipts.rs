@@ -101,6 +101,28 @@ fn nor_does_it_ride_on_the_bid_of_its_sender_s_new_order() {
 }
 
 #[test]
+fn the_receipts_of_a_sender_that_sleeps_between_runs_crowd_out_no_other() {
+    for mut sim in [camp(), fleet(8, ALL)] {
+        for run in 0..8 {
+            for nth in 0..12 {
+                let sent = order(&format!("{run} {nth}"), Some(2 + nth % 5), 2);
+                sim.order(1, sent).unwrap();
+            }
+            sim.crash(1);
+            sim.restart(1).unwrap();
+            play(&mut sim);
+        }
+        let run = send(&mut sim, Some(1));
+        for apart in [0..0, 7..8, 0..0] {
+            sim.crash(1);
+            sim.restart(1).unwrap();
+            play_without(&mut sim, apart);
+        }
+        assert_eq!(fate(&sim, 0, "a"), delivered(run, 0));
+    }
+}
+
+#[test]
 fn more_orders_than_the_book_has_room_for_await_a_sleeper_together() {
     let mut sim = fleet(16, "census orders");
     for to in 12..16 {
