@@ -76,7 +76,13 @@ impl Node {
         let (sure, likely) = (self.numbering(), self.skips.likely());
         let runs = latest.into_iter().flat_map(|run| {
             let [first, first_likely] = [sure, &likely].map(|it| it.back(run, RunCount(KEPT_RUNS)));
-            (likely.stretches(first_likely..first)).chain(sure.stretches(first..run + 1))
+            // The saved time may be a wrong clock's, from which the station is about to go back.
+            let heard = self.heard_run().unwrap_or(0);
+            let before =
+                sure.back(heard, RunCount(KEPT_RUNS))..first_likely.min(first).min(heard + 1);
+            (sure.stretches(before))
+                .chain(likely.stretches(first_likely..first))
+                .chain(sure.stretches(first..run + 1))
         });
         Recent {
             runs: runs.collect(),

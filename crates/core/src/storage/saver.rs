@@ -5,16 +5,27 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 use core::mem::{replace, take};
 
+use crate::basics::IS_SMALL;
 use crate::book::count;
 use crate::book::decision::PackedDecision;
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::intake::Answers;
 use crate::storage::log::keeper::{Ended, Keeper, Step};
 use crate::storage::store::{Edit, encode};
-use crate::{Decision, Outcome, Record, Refusal, Run, Screened, Store, StoreError, Time, Write};
+use crate::{
+    Decision, KEPT_RUNS, Outcome, Record, Refusal, Run, Screened, Store, StoreError, Time, Write,
+};
 
 /// The most outcomes that wait for the disk. Of any earlier run the station has no record.
 pub(crate) const MAX_UNSAVED_OUTCOMES: usize = 256;
+
+/// A carrier asks for no result twice, so all that can be learned wait for the disk. A microcontroller
+/// has no room for that, and asks for the older ones after its next start.
+const MAX_UNSAVED_LEARNED: usize = if IS_SMALL {
+    MAX_UNSAVED_OUTCOMES
+} else {
+    KEPT_RUNS as usize
+};
 
 /// The most inputs that wait for the disk.
 const MAX_REQUESTS: usize = 1024;
@@ -298,8 +309,11 @@ impl Saver {
     }
 
     pub fn save_learned(&mut self, run: Run, decision: Decision) {
-        if self.waiting.learned.len() < MAX_UNSAVED_OUTCOMES {
-            self.waiting.learned.push((run, decision));
+        let learned = &mut self.waiting.learned;
+        learned.push((run, decision));
+        if learned.len() > MAX_UNSAVED_LEARNED {
+            let oldest = (0..learned.len()).min_by_key(|&at| learned[at].0);
+            oldest.map(|at| learned.remove(at));
         }
     }
 

@@ -11,6 +11,7 @@ use quiet_mesh_sim::air::Reception;
 use quiet_mesh_sim::{Disk, Probe, Sim, WriteFault, on_frames};
 use serde_json::{Value, json};
 
+use crate::fenced_orders::camp;
 use crate::fleets::*;
 
 /// Plays runs that each have another sum.
@@ -120,6 +121,49 @@ fn a_decision_is_reported_once_it_is_on_the_disk() {
     sim.step(&mut ());
     assert!(sim.take_events().contains(&(0, Event::Learned(0))));
     assert_learned(&sim, 0..1, 0..1);
+}
+
+#[test]
+fn a_disk_that_was_full_for_three_hundred_runs_gets_every_result() {
+    let mut sim = fleet(4, "census");
+    sim[0].disk = Disk::new(0, Some(WriteFault::Lost));
+    play_runs(&mut sim, 300);
+    sim[0].disk = Disk::default();
+    play_runs(&mut sim, 2);
+    let missing = (0..300).filter(|&run| learned(&sim, 0, run).is_none());
+    assert_eq!(missing.count(), 0);
+}
+
+#[test]
+fn a_rover_that_visits_for_one_run_in_three_learns_old_results() {
+    let mut sim = fleet(4, "census");
+    miss(&mut sim, 0..1, 43);
+    for _ in 0..3 {
+        play_runs(&mut sim, 1);
+        miss(&mut sim, 0..1, 2);
+    }
+    assert_learned(&sim, 0..1, 0..43);
+}
+
+#[test]
+fn a_rover_that_goes_back_from_a_wrong_clock_asks_for_no_result_that_it_has() {
+    let mut sim = camp();
+    play_runs(&mut sim, 40);
+    let (time, keys) = (sim.time(), sim[3].keys.clone());
+    let slot = sim.fleet().timing().slots_per_run;
+    for run in [1_000, 1_001] {
+        sim[3].advance(Time::At { run, slot: 0 });
+        sim[3].advance(Time::At { run, slot });
+    }
+    assert!(sim[3].node.saved_at() > Some(time));
+    let (mut recent, fleet) = (sim[3].node.recent(), sim.fleet().clone());
+    recent.read(&sim[3].store).unwrap();
+    sim[3].call(|node, _| node.go_back(time, fleet, (keys, 9), recent).unwrap());
+    sim.tell_time(3);
+    sim.take_events();
+    play_runs(&mut sim, 3);
+    let is_relearned = |it: &(_, _)| matches!(it, (3, Event::Learned(..40)));
+    assert!(!sim.take_events().iter().any(is_relearned));
 }
 
 /// The census with a text of the given length.

@@ -74,8 +74,10 @@ pub(crate) struct CatchUp {
     known: BTreeSet<Run>,
     /// Those that can be passed on: the last [`LEARNABLE_RUNS`], and older ones while they are in demand.
     held: BTreeMap<Run, PackedDecision>,
-    /// Whether it has been given older ones, or asked for them, since this run began.
-    is_in_demand: bool,
+    /// Whether it has been given older ones since this run began.
+    was_given_older: bool,
+    /// The last run in which it was asked for one. The asker may come only now and then.
+    asked_in: Option<Run>,
     /// Those that neighbours have asked for, and that only the disk has.
     pub recalls: BTreeSet<Run>,
 }
@@ -105,7 +107,9 @@ impl CatchUp {
         while self.known.len() - self.known.range(run..).count() > most {
             self.known.pop_first();
         }
-        let is_in_demand = core::mem::take(&mut self.is_in_demand) || self.is_learning;
+        let is_in_demand = core::mem::take(&mut self.was_given_older)
+            || self.is_learning
+            || self.asked_in.is_some_and(|it| self.age(it).is_some());
         let most_held = if is_in_demand {
             most
         } else {
@@ -143,7 +147,7 @@ impl CatchUp {
     /// Holds a decision that the station has committed.
     pub fn keep(&mut self, run: Run, decision: Option<PackedDecision>) {
         // At a start it is given all, and the asks of the last run are forgotten.
-        self.is_in_demand |= run != self.run;
+        self.was_given_older |= run != self.run;
         self.known.insert(run);
         self.held.extend(decision.map(|it| (run, it)));
     }
@@ -159,7 +163,9 @@ impl CatchUp {
             if self.has(Topic::Decision(run)) || !self.known.contains(&run) {
                 continue;
             }
-            self.is_in_demand |= self.age(run) >= Some(LEARNABLE_RUNS as usize);
+            if self.age(run) >= Some(LEARNABLE_RUNS as usize) {
+                self.asked_in = Some(self.run);
+            }
             if let Some(packed) = self.held.get(&run) {
                 self.hold(Topic::Decision(run), &packed.clone());
             } else if self.recalls.len() < MAX_RECALLS {
