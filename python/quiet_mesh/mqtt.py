@@ -91,8 +91,6 @@ class _Call:
         self._began = time.monotonic()
         # If it is a correction that could not be sent at once: no earlier run was the next then.
         self._waited_from: int | None = None
-        place = f"{to.broker.host}:{to.broker.port}/{to.topic}"
-        self._seen = Note(to.state, "", to.station, place, "seen/")
 
     def hear(self, name: str, news: Any) -> None:
         """Runs on paho's thread."""
@@ -124,7 +122,7 @@ class _Call:
             except Empty:
                 if is_due and not self._fleet and time.monotonic() > undated_at:
                     undated_at = math.inf
-                    if not self._seen.read():
+                    if not self._read("", "seen/"):
                         self._publish({})
                 continue
             if name == "online":
@@ -155,14 +153,14 @@ class _Call:
             self.wait_from_last_seen()
         self._fleet, seen = fleet, {"fleet": fleet, "run": resend["unanswered"]}
         with suppress(*_NOTE_ERRORS):
-            if self._seen.read()[-1:] != [seen]:
-                self._seen.append(seen)
+            if self._read("", "seen/")[-1:] != [seen]:
+                self._note("", "seen/").append(seen)
         if not self.is_online:
             self._wait_from(**seen)
 
     def wait_from_last_seen(self) -> None:
         if not self._fleet:
-            self._wait_from(**[{"fleet": "", "run": 0}, *self._seen.read()][-1])
+            self._wait_from(**[{"fleet": "", "run": 0}, *self._read("", "seen/")][-1])
 
     def _wait_from(self, fleet: str, run: int) -> None:
         """A correction that has to wait is of the season that was last seen."""
@@ -172,7 +170,17 @@ class _Call:
                 self._note(fleet, "wait/").append(run, only_after=0)
 
     def _note(self, fleet: str, kind: str = "") -> Note:
-        return Note(self.to.state, fleet, self.to.station, self.body["key"], kind)
+        """The lines of its key, or the dates that were `seen/` at its gateway's address."""
+        to = self.to
+        key = (
+            f"{to.broker.host}:{to.broker.port}/{to.topic}" if kind == "seen/" else self.body["key"]
+        )
+        return Note(to.state, fleet, to.station, key, kind)
+
+    def _read(self, fleet: str, kind: str = "") -> list[Any]:
+        with suppress(*_NOTE_ERRORS):
+            return self._note(fleet, kind).read()
+        return []
 
     def _carried(self, resend: Json) -> Json:
         """What this sending must say of the first. If it is the first, it is noted with `resend`."""
@@ -180,19 +188,20 @@ class _Call:
         if fleet in self._first:
             return self._first[fleet]
         if self.kind == "order":
-            noted = (it for it in self._note(fleet, "order/").read() if it["text"] == self._text())
+            noted = (it for it in self._read(fleet, "order/") if it["text"] == self._text())
             if line := next(noted, None):
                 self._first[fleet] = {"given": line["given"]}
             return self._first.get(fleet, {})
         if self.body.get("add", 0) < 0:
-            self._waited_from = next(iter(self._note(fleet, "wait/").read()), self._waited_from)
+            waits = self._read(fleet, "wait/") + self._read("", "wait/")
+            self._waited_from = next(iter(waits), self._waited_from)
         if self._waited_from is not None:
             resend = resend | {"date": str(self._waited_from)}
         try:
             first = first_sending(self._note(fleet).append(resend))
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
-            first = first_sending(self._note(fleet).read()) or {"unanswered": 0, "epoch": 0}
+            first = first_sending(self._read(fleet)) or {"unanswered": 0, "epoch": 0}
         self._first[fleet] = {it: first[it] for it in resend if it in first} or resend
         return self._first[fleet] if first or self._waited_from is not None else {}
 

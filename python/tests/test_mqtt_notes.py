@@ -134,6 +134,33 @@ def test_a_sender_that_may_read_only_fates_is_served(camp: Camp) -> None:
         assert last_word(camp, lambda it: it.add(5, key="a")) == "counted"
 
 
+def test_a_date_that_is_ahead_holds_nothing_up(camp: Camp, crew: Subscriber) -> None:
+    camp.play()
+    crew.wait(f"{OWN}/runs/1")
+    late = {"unanswered": 0, "epoch": 9, "date": "0.10000000090y", "first_date": True}
+    for key, name in enumerate(late):
+        body = {"field": "priority", "set": 1, "key": str(key)}
+        crew.send("input", json.dumps(body | {name: late[name]}))
+        crew.send("input", json.dumps(body | late))
+    crew.send("input", '{"add": 5, "key": "a", "unanswered": 99}')
+    crew.send("order", '{"text": "North", "to": 2, "key": "b", "given": 99}')
+    assert last_word(camp, lambda it: it.add(5, key="a")) == "counted"
+    assert last_word(camp, lambda it: it.order("North", to=2, key="b")) == "delivered"
+    assert "key-reused" not in str(crew.texts(FATE))
+
+
+@pytest.mark.parametrize("state", ["mesh/stations.csv", "~nobody-has-this-home"])
+def test_with_no_notes_every_key_is_a_repeat(camp: Camp, crew: Subscriber, state: str) -> None:
+    def add(gateway: Gateway) -> Json:
+        gateway.state = state
+        return gateway.add(5, key="a")
+
+    with pytest.warns(match="cannot note"):
+        assert last_word(camp, add) == "counted"
+        lose_everything(camp)
+        assert last_word(camp, add) == "unknown"
+
+
 def test_any_sender_can_date_its_repeat(camp: Camp, crew: Subscriber) -> None:
     body, resend = {"add": 5, "key": "a"}, crew.wait(f"{OWN}/keys/date")["resend"]
     crew.send("input", json.dumps(body))

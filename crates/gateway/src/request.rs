@@ -91,7 +91,7 @@ impl Body {
             Body::Input(it) => {
                 let epoch = it.epoch.take().unwrap_or(0);
                 first.since = it.unanswered.take().map(|run| Stamp { epoch, run });
-                first.date = it.date.take();
+                (first.date, it.first_date) = (it.date.take(), false);
             }
             Body::Order(it) => first.given = it.given.take(),
         }
@@ -190,6 +190,15 @@ impl Request {
         reading: Option<Reading>,
     ) {
         self.since = Some(since);
+        // A station waits for a date's epoch, and the whole queue with it.
+        if let Some(date) = self
+            .first
+            .date
+            .as_mut()
+            .filter(|it| it.since().epoch > now.epoch)
+        {
+            **date = Receipt::unanswered(date.since().run);
+        }
         self.date = self.is_correction().then(|| waited_since.unwrap_or(now));
         let leap = reading.map(|it| it.next_run).filter(|&it| it > since.run);
         self.leap = leap.filter(|_| self.amount() > 0);
@@ -201,11 +210,11 @@ impl Request {
     pub fn earliest(&self) -> Stamp {
         let told = self.first.date.as_ref().map(|it| it.since());
         let dates = [self.since, self.date, self.first.since, told];
-        let earliest = dates
-            .into_iter()
-            .flatten()
-            .min_by_key(|it| (it.run, it.epoch));
-        earliest.unwrap_or_default()
+        let meet = |a: Stamp, b: Stamp| Stamp {
+            epoch: a.epoch.min(b.epoch),
+            run: a.run.min(b.run),
+        };
+        dates.into_iter().flatten().reduce(meet).unwrap_or_default()
     }
 
     /// Takes what its sender knows of an earlier sending.
@@ -219,9 +228,12 @@ impl Request {
         }
     }
 
-    /// Whether it is a correction that nobody is known to have sent.
-    pub fn is_new_correction(&self) -> bool {
-        self.is_correction() && self.delivery.is_none()
+    /// Whether it is a correction from before the next run, which nobody is known to have sent.
+    pub fn is_late_correction(&self, status: &Status) -> bool {
+        let runs = self.date.zip(Reading::of(status));
+        self.delivery.is_none()
+            && self.is_correction()
+            && runs.is_none_or(|it| it.0.run < it.1.next_run)
     }
 
     /// Dates a new correction with the additions that waited ahead of it, if those cover it. No earlier

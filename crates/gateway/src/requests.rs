@@ -182,7 +182,7 @@ impl Requests {
                     changed.push(request);
                     continue;
                 }
-                if request.is_new_correction() {
+                if request.is_late_correction(status) {
                     self.save(&mut changed)?;
                     request.follow(self.lock().range(..place).map(|it| it.1));
                 }
