@@ -26,3 +26,7 @@ That costs one status request and one sync for each order.
 What stays is a withdrawal that the sender has no note of. A rover takes an order, and in one of two histories another client withdraws it. The log is lost before the next run. Nothing that is left differs, and in the other history the resent order must be carried.
 
 The tests are `a_withdrawal_is_confirmed_only_once_both_copies_of_the_log_have_it` and `test_orders_keep_their_age_or_stay_withdrawn_through_a_lost_log`.
+
+## Through a gateway
+
+The fault test of a season, with more faults of gateways, showed that a gateway had no such notes. An order was withdrawn while the gateway was off, the log was lost, and the gateway had the order carried. It now sends orders by its user's notes, which costs it the same request and sync. `test_an_order_that_was_withdrawn_unseen_stays_so_after_a_lost_log` failed without that.

@@ -16,6 +16,6 @@ The client sends nothing while `online` is false. Otherwise a call during a long
 | A date on the first sending too | The broker's keys say more of it, and an earlier gateway refuses the fields |
 | Always waiting for a date | An earlier gateway gives none, and a sender may be allowed to read only `fate`. So a client that has never heard one at that address sends after 1 s, with a warning. One that has heard one waits |
 
-**Tests.** `python/tests/test_mqtt_notes.py`. With the client and the gateway of 0.12.0 all fail but `test_a_call_while_the_gateway_is_off_is_no_sending`, which guards this fix.
+**Tests.** `python/tests/test_mqtt_notes.py`. Those of a repeated key, reading and order, and of a correction that waited, fail with 0.12.0. The first version of this fix let a date of a later epoch hold up the whole queue, and failed for a user with no home folder. Each has a test that failed on it.
 
 **Cost.** One round trip and one or two syncs for each call. A program that shares its paho client no longer gets that station's `online` in `on_message`. If the notes cannot be written, every key is taken for a repeat, as by `Station`.

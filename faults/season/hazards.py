@@ -10,8 +10,8 @@ from pathlib import Path
 
 from ..host import OWN_LOG, STORE
 from .record import LOG_LOSSES, STORE_LOSSES
-from .requests import Requests, notes_of
-from .site import CARELESS, Machine, Site
+from .requests import Requests
+from .site import CARELESS, Machine, Site, notes_of
 
 Fault = AsyncIterator[None]
 OF_RELAYS = ("kill", "pause", "cut", "full-disk", "wipe", "restore")

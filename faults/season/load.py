@@ -5,8 +5,8 @@ import random
 
 from ..log import Line
 from .record import BURST_FIELD, BY_BROKER
-from .requests import LOCAL, Request, Requests, notes_of
-from .site import CARELESS, ROVERS, Site
+from .requests import LOCAL, Request, Requests
+from .site import CARELESS, ROVERS, Site, notes_of
 
 REQUESTS_A_STEP = 3
 # The judge tells which inputs a tally has by their amounts, so those must be many and these few.

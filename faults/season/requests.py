@@ -15,7 +15,7 @@ from pathlib import Path
 from ..log import Line
 from .camp import Camp
 from .record import BY_BROKER, FINAL
-from .site import BROKER, CARELESS, Machine, Site
+from .site import BROKER, CARELESS, Machine, Site, notes_of
 
 # `command` is `submit` or `order` with --wait, and `poll` repeats them without.
 LOCAL = ("command", "poll", "rust", "python")
@@ -162,10 +162,6 @@ class Requests:
         for client, (request, machine) in self.clients.items():
             if self.site.holders[request.station] is not machine:
                 self.signal(client, signal.SIGKILL)
-
-
-def notes_of(station: int) -> Path:
-    return Path(f"notes/{station}").absolute()
 
 
 def answer_in(line: str) -> Line | None:

@@ -27,6 +27,10 @@ ROVERS = 9
 CARELESS = 0
 
 
+def notes_of(station: int) -> Path:
+    return Path(f"notes/{station}").absolute()
+
+
 @dataclass(eq=False)
 class Machine:
     """One piece of hardware. Several may have had one station's id."""
@@ -125,6 +129,7 @@ class Site:
             words = ["gateway", str(folder), "--state", str(home / "gateway")]
             words += ["--mqtt", f"{HERE}:{port}", "--listen", f"{HERE}:0"]
             machine.gateway = Process(self.program, words, Path(f"logs/{name}-gateway.log"))
+            machine.gateway.prefix = ["env", f"XDG_STATE_HOME={notes_of(machine.id)}"]
             self.processes.append(machine.gateway)
         return machine
 

@@ -376,6 +376,18 @@ def test_an_order_that_waited_for_its_station_keeps_its_age(camp: Camp, crew: Su
     assert [(it["text"], it["given"]) for it in inbox] == [("North", 2), ("Return", 4)]
 
 
+def test_an_order_that_was_withdrawn_unseen_stays_so_after_a_lost_log(
+    camp: Camp, crew: Subscriber
+) -> None:
+    send(crew, "north", "waiting", "order", text="North", to=2)
+    camp.kill("gateway")
+    camp.run(f"order {ROVER} --withdraw --key north")
+    camp.wipe_rover_0()
+    camp.stations(0)
+    camp.gateway()
+    assert last_word(camp, crew, "north") == "withdrawn"
+
+
 def test_an_order_gets_a_last_word_at_hardware_that_is_shut_out(
     camp: Camp, crew: Subscriber
 ) -> None:

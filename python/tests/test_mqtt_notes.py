@@ -157,7 +157,8 @@ def test_with_no_notes_every_key_is_a_repeat(camp: Camp, crew: Subscriber, state
 
     with pytest.warns(match="cannot note"):
         assert last_word(camp, add) == "counted"
-        lose_everything(camp)
+    lose_everything(camp)
+    with pytest.warns(match="cannot note"):
         assert last_word(camp, add) == "unknown"
 
 

@@ -52,6 +52,8 @@ const ROVER: &str = "rover";
 
 struct Gateway {
     station: Client,
+    /// The same with its user's notes, in which `order --withdraw` outlasts the log.
+    for_orders: Client,
     store: Arc<Store>,
     requests: Requests,
     view: Mutex<View>,
@@ -149,6 +151,7 @@ pub async fn run(options: Options) -> Result<()> {
     let store = Arc::new(store);
     let gateway = Arc::new(Gateway {
         station: Client::new(&options.folder).with_notes(None),
+        for_orders: Client::new(&options.folder),
         now: Mutex::default(),
         reading: Mutex::default(),
         requests: Requests::open(store.clone())?,

@@ -484,7 +484,7 @@ impl Request {
         let (id, given) = self.order;
         let report = match id {
             Some(id) => station.wait_for_order(id, wait)?,
-            None => station.order(&NewOrder { given, ..order })?,
+            None => station.offer_order(&mut NewOrder { given, ..order })?,
         };
         let is_held = report.status != OrderStatus::NoRecord;
         self.order = (is_held.then_some(report.id), given.or(report.given));

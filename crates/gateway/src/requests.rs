@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use quiet_mesh_client::{Client, Error, Run, StationId, Status};
+use quiet_mesh_client::{Error, Run, StationId, Status};
 use serde_json::{Value, json};
 
 use crate::keys::Keys;
@@ -144,7 +144,7 @@ impl Requests {
     /// A reading has a write of its own before it is sent, so that any later sending has its date.
     fn advance(
         &self,
-        station: &Client,
+        gateway: &Gateway,
         status: &Status,
         asks: bool,
     ) -> Result<(bool, Option<String>)> {
@@ -171,6 +171,10 @@ impl Requests {
                 continue;
             }
             let mut saved = request.clone();
+            let station = match kind {
+                Kind::Input => &gateway.station,
+                Kind::Order => &gateway.for_orders,
+            };
             if was_unsent && kind == Kind::Input {
                 let Some(refusals) = refusals else {
                     awaits_broker = true;
@@ -251,7 +255,7 @@ pub(crate) fn deliver(gateway: &Gateway) -> Result<()> {
             let state = Some((it.clock.map(|it| it.run), it.last_run, it.recovering));
             let began = Instant::now();
             let asks = asked_in != state || began > ask_at;
-            (has_moved, trouble) = gateway.requests.advance(&gateway.station, &it, asks)?;
+            (has_moved, trouble) = gateway.requests.advance(gateway, &it, asks)?;
             if asks {
                 // Thousands of open inputs must not keep a rover busy until its next run.
                 (asked_in, ask_at) = (state, began + ASK_AGAIN + 10 * began.elapsed());
