@@ -12,4 +12,7 @@
 
 **Cost.** Rovers must agree on receipts, so it is a change of the frames.
 
-**An attempt that was undone.** `check` asks that over half of the newest roster has an order to all, so it fails this true answer. We first let it use the smallest roster since a run had counted everyone. A second reader found that a false `delivered` would then pass for as long as any rover stayed down. The old rule is back, and its false alarm is a known issue.
+**An attempt that was undone.** `check` asked that over half of the newest roster has an order to all, so it failed this true answer. We first let it use the smallest roster since a run had counted everyone. A second reader found that a false `delivered` would then pass for as long as any rover stayed down.
+
+**The checker's rule.** `check` now works the voters out as the fleet does: a roster has the vote from the first committed run that counts as many added rovers as they add to the quorum. So a rover that stays down excuses nothing.
+`added_rovers_must_have_an_order_to_all_only_once_…` has the true answer, and the same answer as a lie once two of four have come.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 
 use crate::facts::{Facts, SentOrder, StationFacts};
+use crate::quorum::voters;
 use crate::{ClockReading, Report, Rule, Run, StationId, ToldOrder};
 
 /// An order as a result shows it.
@@ -84,7 +85,8 @@ fn untruth(
                     .filter(lacks_it)
                     .count()
                     > unconfirmed.into()
-                    || 2 * usize::from(unconfirmed) >= facts.rovers_known(later)
+                    || 2 * facts.rovers_known(later).saturating_sub(unconfirmed.into())
+                        <= voters(facts, later).min(facts.rovers_known(later))
             };
             let is_false = (run + 1..=last).filter(may_have_made).all(is_false_in);
             is_false.then_some("too many rovers lack it")

@@ -65,6 +65,24 @@ pub(crate) fn can_commit(facts: &Facts, run: Run, joined: &[StationId]) -> bool 
         || known().any(|own| has_committed_since(own, run.saturating_sub(1)))
 }
 
+/// How many rovers have the vote in `run`. A roster takes it over with the first committed run that counts
+/// as many of its added rovers as they add to the quorum.
+pub(crate) fn voters(facts: &Facts, run: Run) -> usize {
+    let Some(mut voters) = facts.epoch(0) else {
+        return facts.rovers_known(run);
+    };
+    for decision in facts.decisions.range(..=run).map(|it| it.1) {
+        if let Some(own) = decision.epoch.as_ref().filter(|it| it.run != voters.run) {
+            let added = own.rovers.difference(&voters.rovers);
+            let come = added.filter(|&&id| decision.counts(id)).count();
+            if quorum_of(voters.rovers.len()) + come >= quorum_of(own.rovers.len()) {
+                voters = own;
+            }
+        }
+    }
+    voters.rovers.len()
+}
+
 fn quorum_of(rovers: usize) -> usize {
     (rovers + disks_tolerated(rovers)) / 2 + 1
 }

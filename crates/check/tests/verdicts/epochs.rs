@@ -122,3 +122,24 @@ fn an_order_to_all_is_confirmed_by_the_roster_of_a_run_that_may_have_counted_it(
         }
     }
 }
+
+/// Four rovers are added to three, of which rover 2 aborts the run that carries an order to all.
+#[test]
+fn added_rovers_must_have_an_order_to_all_only_once_enough_have_come_to_take_the_vote() {
+    const SEVEN: [StationId; 7] = [0, 1, 2, 3, 4, 5, 6];
+    for (come, true_counts) in [(0, &[5][..]), (1, &[5]), (2, &[]), (4, &[])] {
+        for unconfirmed in 5..=7 {
+            let (on, off) = SEVEN.split_at(ALL.len() + come);
+            let story = play(epoch(Story::new().runs(1, 0), &SEVEN, 0), on, off, [0, 0]);
+            let crated = &SEVEN[ALL.len()..];
+            let story = story.play(|id, run| match id {
+                2 => abort(id, run),
+                _ => commit(id, run, crated, with_order(census(0, 3, 0), None)),
+            });
+            let story = story.order(None, None).result(crated, census(0, 3, 0));
+            let report = story.delivered(2, unconfirmed).report();
+            let is_believed = !report.breach_counts.contains_key(&Rule::Orders);
+            assert_eq!(is_believed, true_counts.contains(&unconfirmed), "{report}");
+        }
+    }
+}
