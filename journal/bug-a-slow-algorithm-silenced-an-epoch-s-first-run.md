@@ -26,8 +26,9 @@ one change of epoch. Any one of them used up the gap in which the radio had to b
 
 **Fix.** On a fence and a real clock, the thread does not wait from an epoch's last run until the next one's first. It waits on being told the clock only if that is virtual.
 
-**Tests.** `radios_change_epoch_between_runs_and_never_wait_for_the_algorithm` counts the waits. `an_epoch_s_first_run_is_on_a_running_clock_s_air_while_the_algorithm_overruns` holds no clock.
-A busy machine can spoil any one play, so it asks for one of up to 20, where the bug spoiled 30 of 30.
+**Tests.** `radios_change_epoch_between_runs_and_never_wait_for_the_algorithm` counts the waits. `an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns` plays once, in lockstep.
+In both, no wait of the radio's for the node times out, so a wait for the algorithm hangs the play, and a busy machine cannot spoil it.
+We also tried to leave the virtual clock running between the runs. It then outruns the sync that the change needs, so the gap ends with the radio's hello.
 
 **Cost.** A real clock that is held at an epoch's end may say so a moment before a station shows that run's outcome.
 

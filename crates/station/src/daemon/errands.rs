@@ -29,6 +29,8 @@ type Errand = Box<dyn FnOnce(&Shared) + Send>;
 pub(super) struct Errands<'a> {
     shared: &'a Shared,
     pub clock_waits: bool,
+    /// [`Daemon::never_time_out`](super::Daemon::never_time_out).
+    pub never_times_out: bool,
     queue: Sender<Errand>,
     /// The errands that are not done yet.
     pending: Arc<AtomicUsize>,
@@ -47,6 +49,7 @@ impl<'a> Errands<'a> {
         let errands = Errands {
             shared,
             clock_waits: false,
+            never_times_out: false,
             queue,
             pending: pending.clone(),
             overdue: None,
@@ -158,7 +161,8 @@ impl<'a> Errands<'a> {
         let (reply, answer) = mpsc::sync_channel(1);
         self.tell(move |state| drop(reply.send(question(state))));
         let asked = Instant::now();
-        let is_patient = || asked.elapsed() < patience && !self.worker.holds_up_a_run();
+        let has_time = || self.never_times_out || asked.elapsed() < patience;
+        let is_patient = || has_time() && !self.worker.holds_up_a_run();
         let answer = from_fn(|| is_patient().then(|| answer.recv_timeout(GLANCE)));
         answer.flatten().next().unwrap_or_else(|| {
             let (marker, overdue) = mpsc::channel();

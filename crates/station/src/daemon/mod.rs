@@ -65,6 +65,7 @@ pub struct Daemon {
     air_poll: Poll,
     disk: Disk,
     server: Server,
+    never_times_out: bool,
     _lock: Lock,
 }
 
@@ -171,6 +172,7 @@ impl Daemon {
             shared,
             driver: Box::new(driver),
             air_poll,
+            never_times_out: false,
             _lock: lock,
         })
     }
@@ -193,6 +195,13 @@ impl Daemon {
         self.server.alarms.push(alarm);
     }
 
+    /// For tests: no wait of the radio's for the node ends by time. So a wait for a stalled algorithm
+    /// lasts, and a busy machine cuts no other short.
+    #[doc(hidden)]
+    pub fn never_time_out(&mut self) {
+        self.never_times_out = true;
+    }
+
     /// Has SIGINT and SIGTERM end [`Self::run`]. Any other death is just as safe.
     pub fn stop_on_signals(&mut self) -> Result<()> {
         self.server.stop_on_signals()
@@ -209,7 +218,8 @@ impl Daemon {
             // The change of epoch will meet the same fault, and report it.
             let move_gate = |()| drop(changeover::move_gate_if_due(folder, shared));
             let epoch = shared.spawn(scope, "epoch", move || rings.iter().for_each(move_gate))?;
-            let (errands, run_errands) = Errands::new(shared);
+            let (mut errands, run_errands) = Errands::new(shared);
+            errands.never_times_out = self.never_times_out;
             let protocol = shared.spawn(scope, "protocol", run_errands)?;
             let air = shared.spawn(scope, "radio", || {
                 Air::new(shared, errands, epoch_bell).serve(&mut *self.driver, &mut self.air_poll)

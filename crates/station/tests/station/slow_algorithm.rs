@@ -85,8 +85,8 @@ struct Fenced {
 }
 
 impl Fenced {
-    /// The rovers take either `clock` for a real one.
-    fn start(clock: Clock) -> Fenced {
+    /// The rovers take either `clock` for a real one. Each daemon is `set_up` before it runs.
+    fn start(clock: Clock, set_up: fn(&mut Daemon)) -> Fenced {
         let mut scenario = canyon(2);
         let mut stations = scenario.stations.iter();
         let parked = (stations.position(|it| it.duty == Some(FenceDuty::Listener))).unwrap();
@@ -106,8 +106,9 @@ impl Fenced {
                 true => line.clone(),
                 false => site.address(),
             };
-            let daemon = Daemon::open(&site.folder(id), address, &catalog);
-            site.stations.insert(id, Running::start(daemon.unwrap()));
+            let mut daemon = Daemon::open(&site.folder(id), address, &catalog).unwrap();
+            set_up(&mut daemon);
+            site.stations.insert(id, Running::start(daemon));
         }
         site.await_time();
         let parked = parked as StationId;
@@ -120,7 +121,7 @@ impl Fenced {
 
     /// With an epoch by hand that begins with run 1, for which every radio is opened anew.
     fn start_before_an_epoch(clock: Clock) -> Fenced {
-        let it = Fenced::start(clock);
+        let it = Fenced::start(clock, Daemon::never_time_out);
         let (site, catalog) = (&it.site, Catalog::default().with(Slow(it.stall.clone())));
         let mut next = site.roster.clone();
         next.first_run = 1;
@@ -134,6 +135,22 @@ impl Fenced {
     }
 }
 
+/// Names the epoch that the channel plays.
+fn played(site: &Site) -> Vec<u8> {
+    std::fs::read(site.path("air/fleet.json")).unwrap()
+}
+
+/// How many frames the post beside station `id` has heard in this phase of `run`.
+fn frames_beside(site: &Site, id: StationId, run: Run, phase: PhaseKind) -> usize {
+    let timing = site.timing();
+    let is_one = |line: &&String| {
+        let mut cells = line.split(',').map(|it| it.parse::<u64>().unwrap());
+        let block = cells.next().and_then(|slot| timing.block_at(slot));
+        block.unwrap().kind == phase && cells.next() == Some(id.into())
+    };
+    heard(site, run)[1..].iter().filter(is_one).count()
+}
+
 /// What the posts hear in six runs, of which the algorithm of run 0 outlasts three more if it `overruns`.
 fn heard_in_lockstep(has_epoch: bool, overruns: bool) -> Vec<Vec<String>> {
     let Fenced {
@@ -142,9 +159,8 @@ fn heard_in_lockstep(has_epoch: bool, overruns: bool) -> Vec<Vec<String>> {
         parked,
     } = match has_epoch {
         true => Fenced::start_before_an_epoch(Clock::Virtual),
-        false => Fenced::start(Clock::Virtual),
+        false => Fenced::start(Clock::Virtual, |_| ()),
     };
-    let played = |site: &Site| std::fs::read(site.path("air/fleet.json")).unwrap();
     let (old_epoch, ids) = (played(&site), Vec::from_iter(site.roster.ids()));
     let mut held = overruns.then(|| stall.gate.write());
     let play = |run: Run| {
@@ -161,7 +177,14 @@ fn heard_in_lockstep(has_epoch: bool, overruns: bool) -> Vec<Vec<String>> {
         }
         heard(&site, run)
     };
-    (0..6).map(play).collect()
+    let heard = (0..6).map(play).collect();
+    site.stop(parked);
+    play_in_its_time(&mut site, 6);
+    let invitations = |run| frames_beside(&site, parked, run, PhaseKind::Invitations);
+    // Three runs' measurements of this rough ground may shut its cell.
+    let closed = Vec::from_iter((0..3).filter(|&run| invitations(run) <= invitations(6)));
+    assert_eq!(closed, [0; 0], "the parked rover has not invited");
+    heard
 }
 
 fn assert_overrun_is_not_heard(has_epoch: bool) {
@@ -217,24 +240,21 @@ fn radios_change_epoch_between_runs_and_never_wait_for_the_algorithm() {
     );
 }
 
-/// A busy machine can cost any play its first run. A wait for the algorithm would cost every play that.
+/// The gap between the runs ends with the radio's hello. Any wait for the algorithm would never end.
 #[test]
-fn an_epoch_s_first_run_is_on_a_running_clock_s_air_while_the_algorithm_overruns() {
-    let is_heard = |_| {
-        let Fenced {
-            mut site,
-            stall,
-            parked,
-        } = Fenced::start_before_an_epoch(Clock::Real);
-        let _held = stall.gate.write();
-        site.stations.retain(|&id, _| id == parked);
-        site.play_through(1);
-        wait_until(|| stall.has_begun.load(Ordering::SeqCst));
-        let timing = site.timing();
-        let is_roll_call = |&it: &u64| timing.block_at(it).unwrap().kind == PhaseKind::RollCall;
-        site.path("air/tap/run-1.csv").exists() && site.slots_heard([1]).iter().any(is_roll_call)
-    };
-    assert!((0..20).any(is_heard));
+fn an_epoch_s_first_run_is_on_the_air_while_the_algorithm_overruns() {
+    let Fenced {
+        mut site,
+        stall,
+        parked,
+    } = Fenced::start_before_an_epoch(Clock::Virtual);
+    let _held = stall.gate.write();
+    site.stations.retain(|&id, _| id == parked);
+    let old_epoch = played(&site);
+    play_in_its_time(&mut site, 0);
+    wait_until(|| stall.has_begun.load(Ordering::SeqCst) && played(&site) != old_epoch);
+    play_in_its_time(&mut site, 1);
+    assert_ne!(frames_beside(&site, parked, 1, PhaseKind::RollCall), 0);
 }
 
 #[test]
@@ -298,7 +318,6 @@ fn it_keeps_it_through_a_change_of_epoch_too() {
         (site, stall)
     });
     let held = stall.gate.write();
-    let played = |site: &Site| std::fs::read(site.path("air/fleet.json")).unwrap();
     let old_epoch = played(&site);
     site.play_through(3);
     // The change needs a sync, for which a busy disk may take any time.
