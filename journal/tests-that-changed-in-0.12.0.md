@@ -4,11 +4,8 @@ Second readers went through most of the tests that changed. Their verdicts are m
 
 | Test | What it no longer asks |
 |---|---|
-| `an_epoch_s_first_run_…`, with a slow algorithm | That every play is heard. Its clock is no longer held, but one good play of 20 passes |
-| The two lockstep tests of slow algorithms | That the parked rover invites at all. They compare whole taps |
 | `callers_hide_rovers_from_single_deaf_posts_…` | Anything of posts under 150 m apart. Those acted as a pair on the new fence, and it failed |
 | The budgets of relays and air | 260 and 52 relays, and 1.0 s. Four covers and the salts cost more |
-| Two controls of the placer | They break the fence further before they fail |
 | A flood on the winding floor | It passes by the new fence's layout. The carrier is unchanged |
 | Rough terrain | The former known issue had a shadowing of 0.3, and its successor has 0.2 |
 | An epoch by hand that is brought forward | It was expected to fail. It now often passes, so CI does not play it |

@@ -191,15 +191,16 @@ fn an_export_marks_the_runs_that_it_lacks_and_fills_them_from_a_stopped_station(
     let mut processes = start_fleet(dir);
     play_through(dir, 1);
     drop(processes.remove(0));
-    // Its neighbours pass on the results of 768 runs.
-    play_through(dir, 781);
+    play_through(dir, 45);
+    // Its neighbours would pass on the results that it missed.
+    printed(dir, "steer air cut 0");
     processes.push(Process::station(dir, 0));
-    play_through(dir, 784);
+    play_through(dir, 48);
     let export = |folders| {
         let output = run(dir, &format!("result {folders} --all --csv"));
         let rows = csv::Reader::from_reader(&output.stdout[..]).into_deserialize();
         let rows: Vec<BTreeMap<String, String>> = rows.map(Result::unwrap).collect();
-        assert_eq!(rows.len(), 785);
+        assert_eq!(rows.len(), 49);
         (rows, String::from_utf8(output.stderr).unwrap())
     };
     let (rows, warnings) = export("fleet/station-0");

@@ -21,7 +21,13 @@ pub fn run(folder: &Path, line: &str) -> Output {
         .unwrap();
     // Whether a command has time for a heartbeat depends on the machine.
     let said = String::from_utf8_lossy(&output.stderr);
-    let is_heartbeat = |line: &str| line.contains(", after ") && line.ends_with(" s\n");
+    let is_heartbeat = |line: &str| {
+        let parts = line
+            .strip_suffix(" s\n")
+            .and_then(|it| it.rsplit_once(", after "));
+        let is_complaint = line.starts_with("error") || line.starts_with("warning");
+        !is_complaint && parts.is_some_and(|it| it.1.parse::<u32>().is_ok())
+    };
     let lines = said.split_inclusive('\n').filter(|it| !is_heartbeat(it));
     output.stderr = String::from_iter(lines).into();
     output

@@ -249,7 +249,7 @@ fn leaks_under(powers: Powers, seed: u64, fault: Option<Fault>) -> Option<bool> 
     let furthest_m = invited_m + design.travel_m + when(Fault::RoversTravelFurther, 20.0);
     let turn: f64 = random.random();
     let rovers = (0..16).map(|nth| toward(centre, turn + f64::from(nth) / 16.0, furthest_m));
-    let off_db = when(Fault::CallersAreLouder, 8.0) - when(Fault::CallersAreQuieter, 3.0);
+    let off_db = when(Fault::CallersAreLouder, 8.0) - when(Fault::CallersAreQuieter, 2.75);
     let callers = opening
         .callers()
         .iter()

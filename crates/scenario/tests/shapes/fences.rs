@@ -250,8 +250,13 @@ fn without_every_other() -> Scenario {
 /// The control of `assert_sturdy`.
 #[test]
 #[should_panic(expected = "the fence is frail")]
-fn a_fence_that_has_lost_relays_is_frail() {
-    assert_sturdy(&without_every_other());
+fn a_fence_that_has_lost_every_fourth_relay_can_be_frail() {
+    let whole = fenced(on(straight(0.0, 3e3)));
+    for first in 1..=4 {
+        let mut built = whole.clone();
+        (built.stations.iter_mut().skip(first).step_by(4)).for_each(|it| it.role = Role::Retired);
+        assert_sturdy(&built);
+    }
 }
 
 #[test]

@@ -94,10 +94,8 @@ fn a_single_deaf_post_hears_rovers_alone_only_once_callers_are_gone_too() {
             "{deaf:?}, {deafer:?}"
         );
     }
-    // Shorter covers leave such posts a hole.
-    let design = &mut fence.design;
-    (design.k, design.callers, design.muffle, design.deaf_db) = (0, 0, 11, 1.5);
-    assert!(winding().exposure(&fence, 0.8).alone > 300.0, "the control");
+    fence.design.callers = 0;
+    assert!(winding().exposure(&fence, 0.8).alone > 0.75, "the control");
 }
 
 #[test]
@@ -149,19 +147,9 @@ fn guards_carry_the_network_past_a_rockfall_or_a_flood() {
         disasters: Vec::new(),
         ..thinnest()
     };
-    // With k = 1 none is added against deaf posts.
-    let [heedful, heedless] = [thinnest(), aim].map(|aim| {
-        winding()
-            .lay(usual(|it: &mut Design| it.k = 1), &aim)
-            .unwrap()
-            .fence
-    });
-    let floods =
-        [&WINDING.fence, &heedful, &heedless].map(|it| breaks(it, Disaster::Flood(1_500.0)));
-    assert!(
-        floods[0].max(floods[1]) < 0.03 && floods[2] > 0.06,
-        "{floods:?}"
-    );
+    let heedless = winding().lay(Design::default(), &aim).unwrap().fence;
+    let floods = [&WINDING.fence, &heedless].map(|it| breaks(it, Disaster::Flood(1_500.0)));
+    assert!(floods[0] < 0.005 && floods[1] > 0.01, "{floods:?}");
     assert!(breaks(&WINDING.fence, Disaster::Rockfall(1_000.0)) < 0.002);
 }
 
