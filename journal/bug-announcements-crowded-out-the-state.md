@@ -11,3 +11,22 @@
 **Left.** A longer state still waits for the announcement, since it would otherwise delay a theft.
 
 **Test.** `a_rover_that_has_missed_a_run_commits_the_next_though_an_announcement_fills_the_parcels`. With the announcement at only one rover it passed without the fix.
+
+## A rover that brings an announcement itself
+
+The season still failed so in 4 seeds of 74, though its state is short.
+
+**Cause.** A rover that lacks the state left its cells' parcels to the others, unless it had an announcement. One that has restarted, or was given a change and then cut off, takes its announcement for news. In a small fleet it then won every cell, and nobody handed in the state.
+
+**Fix.** Such a rover asks for the parcels in only every second cell, and in none if the root has its announcement.
+
+**Cost.** For one run its announcement has half of its cells.
+
+**Left.** A rover that has one cell, and news, still takes that cell. Otherwise one that is there for every second run would never bring a theft.
+
+**Test.** `so_does_one_that_brings_an_announcement_itself`. Without the fix, two of its six layouts failed, in a version that also had an order under way.
+
+## A rover that has no book
+
+One more seed lost a whole run after two power cuts. The relays had no book, and a rover that had lost its store won the cells for an announcement, since one that has waited ranked with a book that is three runs old.
+It now ranks below every book if its rover has none, at no cost. `a_rover_with_no_book_leaves_its_cells_…` failed before the fix. The season's record does not show who had the cells, so only that test shows the cause.

@@ -169,3 +169,32 @@ fn a_rover_that_has_missed_a_run_commits_the_next_though_an_announcement_fills_t
     assert_eq!(decision(&sim, 0, run).unwrap().excluded, [0; 0]);
     assert!(decision(&sim, 4, run).is_some());
 }
+
+#[test]
+fn so_does_one_that_brings_an_announcement_itself() {
+    for seed in 0..6 {
+        let mut sim = crate::fenced_orders::start(&mut canyon(9, 200.0, seed));
+        sim.crash(4);
+        let missed = sim.play_run(&mut ());
+        sim.restart(4).unwrap();
+        assert_eq!(announce(&mut sim, 4, &noise(4, 2_500), &mut ())[1], 0);
+        assert!(decision(&sim, 4, missed + 1).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_rover_with_no_book_leaves_its_cells_to_those_who_bring_one_after_a_power_cut() {
+    for seed in 0..6 {
+        let mut sim = crate::fenced_orders::start(&mut canyon(9, 200.0, seed));
+        let all = 0..sim.fleet().class().stations as StationId;
+        all.clone().for_each(|id| sim.crash(id));
+        sim[4].store = Default::default();
+        sim.restart(4).unwrap();
+        sim[4].node.announce(&[(Serial::MAX, &noise(4, 700))]);
+        (0..2).for_each(|_| _ = sim.play_run(&mut ()));
+        sim.order(4, order("a", Some(1), 20)).unwrap();
+        all.filter(|&id| id != 4).for_each(|id| sim.restart(id).unwrap());
+        let run = sim.play_run(&mut ());
+        assert!(decision(&sim, 0, run).is_some(), "seed {seed}");
+    }
+}

@@ -172,7 +172,8 @@ impl Member {
 
     /// How much it wants its cell's parcels, if its most urgent has this `label`.
     pub fn urgency(&self, label: Label, freight: &Freight) -> u8 {
-        let has_waited = freight.has_waited(label);
+        // One that has lost its book must not win a cell from any that brings one.
+        let has_waited = freight.has_waited(label) && self.book.run().is_some();
         let load = self.timetable.load();
         // Of the rovers that would bring a book or an announcement, one with orders brings those too.
         let order_bits = u32::from(load.bundle_len > 0);
@@ -202,7 +203,11 @@ impl Member {
         let last_counted = self.book.row(self.id).name.run;
         let is_overdue =
             kind == Kind::Orders && last_counted.is_some_and(|it| it + wait > self.run);
-        self.lacks_state && !self.has_many_cells() && !is_overdue
+        self.needs_state_from_its_cells() && !is_overdue
+    }
+
+    pub fn needs_state_from_its_cells(&self) -> bool {
+        self.lacks_state && !self.has_many_cells()
     }
 
     /// Takes the results that have arrived, and the `asks` that the deputies have repeated.

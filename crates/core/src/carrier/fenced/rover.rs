@@ -33,6 +33,8 @@ pub struct Rover {
     entry: Option<Vec<u8>>,
     /// What it says with its entry: how much it wants the parcels, and which results it lacks.
     pub(super) urgency: u8,
+    /// Whether it can commit only if another rover in its cells hands in the state.
+    pub(super) needs_state: bool,
     pub(super) ask: Option<Ask>,
     /// The oldest ask that its listeners have echoed.
     pub(super) asked: [u8; 3],
@@ -87,6 +89,7 @@ impl Rover {
             guest: Guest::new(number, salt, layout.shape().colours),
             entry: None,
             urgency: 0,
+            needs_state: false,
             announcement: 0,
             is_pressed: false,
             may_leave_book: false,
@@ -249,6 +252,13 @@ impl Rover {
             && (is_busy || draw.is_multiple_of(2))
     }
 
+    /// One that needs the state leaves every second cell to others, and all if its announcement is no news.
+    fn urgency_at(&self, listener: Index) -> u8 {
+        let is_spare = self.cells.range(..listener).count() % 2 == 1;
+        let leaves = self.needs_state && self.is_pressed;
+        self.urgency * u8::from(!(leaves && (is_spare || self.root_has_announcement())))
+    }
+
     /// Writes what it says at `offset` in the block, or returns None for filler.
     pub fn frame(&self, offset: usize, body: &mut [u8]) -> Option<()> {
         let bits = &mut BitWriter::new(body);
@@ -258,7 +268,7 @@ impl Rover {
                 let (entry, [len, urgency, flag]) =
                     (self.entry.as_ref()?, self.timetable.load().entry_head());
                 bits.put(entry.len() as u64, len);
-                bits.put(self.urgency.into(), urgency);
+                bits.put(self.urgency_at(self.listener_at(offset)?).into(), urgency);
                 let asked = self
                     .cells
                     .get(&self.listener_at(offset)?)?

@@ -185,6 +185,7 @@ impl Fenced {
             Player::Rover(rover) => {
                 rover.enter(row);
                 member.offer(rover.deputies_holdings()?.book, &mut rover.freight);
+                rover.needs_state = member.needs_state_from_its_cells();
                 rover.may_leave_book = member.may_leave_book(&rover.freight);
                 let urgency = rover
                     .freight
