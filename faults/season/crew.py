@@ -5,10 +5,12 @@ import json
 import random
 import re
 import shutil
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
 from ..log import Line
+from .record import DROPPED, REMADE
 from .site import Machine, Site
 
 FLEET = Path("operator/fleet")
@@ -27,6 +29,11 @@ class Crew:
         # The change that waits for a distant run, and is to be taken back.
         self.draft: Line | None = None
         self.last_first_run = site.first_run
+        # The change that each epoch makes, and its new hardware.
+        self.epochs: dict[int, tuple[Line, list[Machine]]] = {}
+        # What commands have told the crew, and it has yet to act on.
+        self.news: list[str] = []
+        self.cancelled: set[int] = set()
 
     async def step(self) -> None:
         draw = self.site.draw("crew")
@@ -39,6 +46,31 @@ class Crew:
             await asyncio.gather(*map(self.change, kinds, draws))
         elif draw.random() < 0.012:
             await self.change("period", draw)
+        await self.give_up_dropped()
+
+    async def give_up_dropped(self) -> None:
+        """A theft drops a waiting change that would leave it no quorum."""
+        site, news, self.news = self.site, str(self.news), []
+        for old, again in sorted((int(it[0]), int(it[1])) for it in REMADE.findall(news)):
+            if old in self.epochs:
+                self.epochs[again] = self.epochs[old]
+        for epoch in self.epochs.keys() & map(int, DROPPED.findall(news)):
+            change, new = self.epochs.pop(epoch)
+            site.note("cancelled", of=change["change"])
+            self.cancelled.add(change["change"])
+            for machine in (it for it in new if it in site.machines):
+                await site.switch_off(machine)
+            if change.get("is_draft"):
+                self.draft = None
+            elif change["kind"] == "retire":
+                site.retired.discard(change["station"])
+
+    def later(self, change: Line, at: float, errand: Callable[[], Awaitable[None]]) -> None:
+        async def unless_cancelled() -> None:
+            if change["change"] not in self.cancelled:
+                await errand()
+
+        self.site.later(at, unless_cancelled)
 
     def is_free(self, station: int) -> bool:
         return self.busy_until.get(station, 0) <= self.site.at
@@ -194,6 +226,8 @@ class Crew:
             hardware=hardware,
             crew=told.get("crew"),
         )
+        self.epochs.setdefault(told["epoch"], (change, new))
+        self.news += told.get("crew") or []
         if change.get("is_draft"):
             return
         self.last_first_run = max(self.last_first_run, first_run)
@@ -203,8 +237,8 @@ class Crew:
             self.busy_until[station] = first_run + 2
         for machine in new:
             lead, lag = draw.choice((3, 1, 0, 0, -1)), draw.choice((0, 0, 1, 2))
-            site.later(first_run - lead, partial(site.switch_on, machine))
-            site.later(first_run + max(lag, -lead), partial(site.hand_over, machine))
+            self.later(change, first_run - lead, partial(site.switch_on, machine))
+            self.later(change, first_run + max(lag, -lead), partial(site.hand_over, machine))
             self.busy_until[machine.id] = first_run + 3
         if change["kind"] == "move":
             site.fence_from = max(site.fence_from, first_run)
@@ -212,7 +246,7 @@ class Crew:
             for freed in (it for it in roster["retired"] if it in site.holders):
                 if not site.holders[freed].is_rover:
                     self.busy_until[freed] = float("inf")
-                    site.later(first_run + 3, partial(self.collect, freed))
+                    self.later(change, first_run + 3, partial(self.collect, freed))
 
     async def collect(self, relay: int) -> None:
         for machine in [it for it in self.site.machines if it.id == relay]:

@@ -20,6 +20,7 @@ STORE_LOSSES = ("wipe", "restore", *LOG_LOSSES)
 # Each input of a burst adds 1 to this tally.
 BURST_FIELD = "burst_tally"
 REMADE = re.compile(r"cancels epoch (\d+), so it is made again.*? as epoch-(\d+) from run (\d+)")
+DROPPED = re.compile(r"cancels epoch (\d+), and its changes are dropped")
 
 
 @dataclass
@@ -111,7 +112,7 @@ class Record:
             for old, new, first_run in REMADE.findall(str(theft.get("crew"))):
                 for it in (it for it in told if it.get("remade_as", it["epoch"]) == int(old)):
                     it.update(remade_as=int(new), first_run=int(first_run), via=theft["via"])
-        taken_back = {it.get("of") for it in told}
+        taken_back = {it.get("of") for it in (*told, *self.of_type["cancelled"])}
 
         def began(change: Line) -> float:
             epoch = change.get("remade_as") or change["epoch"]

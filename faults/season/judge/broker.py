@@ -1,7 +1,7 @@
 """The broker has every run that a gateway's rover has committed, and retains the newest."""
 
 from ...verdict import Verdict
-from ..record import Record
+from ..record import STORE_LOSSES, Record
 
 
 def judge_broker(record: Record, verdict: Verdict) -> None:
@@ -13,9 +13,11 @@ def judge_broker(record: Record, verdict: Verdict) -> None:
     for (station, run), report in reports.items():
         if report["status"] == "committed":
             kept = topics.get(f"station/{station}/runs/{run}", {})
-            is_there = kept.get("status") == "committed" and run <= topics.get("result", {}).get(
-                "run", 0
-            )
+            # A rover may have told it as learned before it got its store back.
+            faults = record.faults_of("station", station, run + 1, last["at"])
+            is_learned = "learned" in kept and any(it["kind"] in STORE_LOSSES for it in faults)
+            has_result = kept.get("status") == "committed" or is_learned
+            is_there = has_result and run <= topics.get("result", {}).get("run", 0)
             verdict.require(is_there, "published", station, run, "the broker lacks it")
     # Two gateways race for the topic, and can only mend it afterwards.
     if len(camps) == 1:
