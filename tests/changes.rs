@@ -280,8 +280,7 @@ fn a_replacement_gets_the_seat_of_hardware_that_still_runs() {
 }
 
 #[test]
-#[should_panic(expected = "is attached already")]
-fn known_issue_a_replacement_gets_the_seat_of_hardware_that_missed_the_news() {
+fn a_replacement_gets_the_seat_of_hardware_that_missed_the_news() {
     let field = Field::start();
     printed(&field.dir, "steer air cut 3");
     let (folder, first) = field.replace_rover_3();
@@ -289,4 +288,16 @@ fn known_issue_a_replacement_gets_the_seat_of_hardware_that_missed_the_news() {
     let _spare = field.start_late(&folder);
     let status = field.ask(format!("status {folder}"));
     assert_eq!(status["radio"], "attached", "{status}");
+}
+
+#[test]
+fn old_hardware_gets_its_seat_back_from_a_replacement_that_is_early() {
+    let mut field = Field::start();
+    let (folder, first) = field.replace_rover_3();
+    drop(field.stations.remove(3));
+    let _both = [&folder, "fleet/station-3"].map(|it| field.start_late(it));
+    for run in [first - 1, first + 2] {
+        field.play_through(run);
+        assert_eq!(field.outcome(0, run)["result"]["count"], ROVERS);
+    }
 }

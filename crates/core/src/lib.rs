@@ -66,7 +66,7 @@ pub use fleet::timing::Timing;
 pub use fleet::{Fleet, FleetError, ROVER_SPEED_M_S};
 pub use node::air::Measured;
 pub use node::epochs::{Recent, taken_back_from};
-pub use node::host::{Fix, Host, Planning};
+pub use node::host::{Fix, Hardware, Host, Planning};
 pub use node::status::{Event, NodeStatus};
 pub use node::understudy::Understudy;
 pub use node::work::{Work, Worked};

@@ -88,6 +88,7 @@ impl Driver for (Address, Option<Spot>) {
                     began: None,
                     spot: self.1,
                     place: None,
+                    hardware: Default::default(),
                 },
                 greeted_at: Instant::now(),
                 state: LinkState::Connecting,
@@ -118,6 +119,7 @@ impl ChannelRadio {
                 self.session.hello.began = host.began();
                 self.session.hello.planning = host.planning();
                 self.session.hello.place = host.place();
+                self.session.hello.hardware = host.hardware();
                 // It has been silent, so whoever has had its seat since is no clone.
                 self.session.hello.returning &= !take(&mut self.session.is_shut_out);
                 self.session.heard.clear();

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use quiet_mesh_core::{FULL_RANGE, Place, Plan, Run, Slot, StationId, Time, Timing};
+use quiet_mesh_core::{FULL_RANGE, Hardware, Place, Plan, Run, Slot, StationId, Time, Timing};
 use rustix::time::{ClockId, clock_gettime};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Planning;
 use crate::control::Clock;
@@ -86,6 +86,17 @@ pub struct Hello {
     pub spot: Option<Spot>,
     /// Where its epoch's fence has it.
     pub place: Option<Place>,
+    /// It stays last, since a hello may end before it.
+    #[serde(skip_serializing_if = "is_first", deserialize_with = "or_first")]
+    pub hardware: Hardware,
+}
+
+fn is_first(hardware: &Hardware) -> bool {
+    *hardware == Hardware::default()
+}
+
+fn or_first<'a, D: Deserializer<'a>>(rest: D) -> Result<Hardware, D::Error> {
+    Ok(Hardware::deserialize(rest).unwrap_or_default())
 }
 
 /// A message from the channel to a station.

@@ -90,6 +90,7 @@ fn only_playable_plans_unpack() {
 fn mutated_messages_parse_or_fail_cleanly() {
     let hello = Hello {
         place: None,
+        hardware: Default::default(),
         spot: None,
         station: 3,
         fleet: toy_fleet(),

@@ -39,7 +39,6 @@ def owed_in(record: Record, run: int) -> set[str]:
         sound -= {it for it in earlier if id_of(it) == change["station"]}
         if run <= change["began"] + 1:
             unsound |= change["hardware"].keys()
-    unsound |= {it["machine"] for it in record.faults if may_lose_seat(record, it, run)}
     relays = {it["machine"] for it in record.of_type["on"] if not it["is_rover"]}
     if any(it["target"] == "fleet" for it in faults) or len(relays & unsound) > 1:
         return set()
@@ -62,17 +61,6 @@ def hinders(record: Record, fault: Line, run: int) -> bool:
     if has_lost_store and fault["machine"] in record.roster(run).values():
         return not has_committed(record, fault["machine"], fault["until"], run)
     return bool(run < fault["until"] + has_lost_store) or lacks_epoch(record, fault, run)
-
-
-def may_lose_seat(record: Record, fault: Line, run: int) -> bool:
-    """The channel has one seat for an id, which a replacement takes if the old hardware restarts."""
-    if fault["target"] != "station" or fault["at"] >= run + 1:
-        return False
-    rivals = (it for it in record.of_type["on"] if it["station"] == fault["station"])
-    return any(
-        it["at"] <= fault["until"] and epoch_of(it["machine"]) > epoch_of(fault["machine"])
-        for it in rivals
-    )
 
 
 def lacks_epoch(record: Record, fault: Line, run: int) -> bool:

@@ -7,6 +7,25 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Place, Plan, Run, Slot, SyncWords, Time};
 
+/// Which of the machines that have had one id a station is, as far as it knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hardware {
+    /// The epoch that gave it the id.
+    pub joined: u32,
+    /// It is silent before this run.
+    pub first_run: Run,
+    /// And from this one on.
+    pub shut_out_from: Option<Run>,
+}
+
+impl Hardware {
+    /// The greatest has the id in `run`.
+    pub fn rank(&self, run: Run) -> impl Ord + use<> {
+        let runs = self.first_run..self.shut_out_from.unwrap_or(Run::MAX);
+        (runs.contains(&run), self.joined)
+    }
+}
+
 /// What a radio needs from the station that it serves.
 ///
 /// A station does not rely on its radio for order: it is silent under a clock that steps back or
@@ -47,6 +66,11 @@ pub trait Host {
     /// its id to any replacement.
     fn is_shut_out(&self) -> bool {
         false
+    }
+
+    /// A stand-in has one seat for an id, and gives it by this.
+    fn hardware(&self) -> Hardware {
+        Hardware::default()
     }
 
     /// Says that the clock is a virtual one, which `waits` for every call to return. Until then no

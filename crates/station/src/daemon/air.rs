@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token};
 use quiet_mesh_core::{
-    PhaseKind, Place, Plan, RUNS_OF_PROOF, Run, Slot, SyncWords, Time, Understudy, erase_stack,
+    Hardware, PhaseKind, Place, Plan, RUNS_OF_PROOF, Run, Slot, SyncWords, Time, Understudy,
+    erase_stack,
 };
 use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, PublicFleet, Radio};
 
@@ -425,6 +426,17 @@ impl Host for Air<'_> {
         let over = self.reading.and_then(|it| self.tuned.last_run_at(it.0));
         (self.shared.gate().shut_out_from.zip(over))
             .is_some_and(|(first, over)| first <= over.saturating_add(1))
+    }
+
+    fn hardware(&self) -> Hardware {
+        let gate = self.shared.gate();
+        let own = gate.identity();
+        let joined = own.card.roster.joined.get(&own.id());
+        Hardware {
+            joined: joined.copied().unwrap_or(0),
+            first_run: joined.map_or(0, |_| own.first_run()),
+            shut_out_from: gate.shut_out_from,
+        }
     }
 
     fn clock(&mut self, waits: bool) {

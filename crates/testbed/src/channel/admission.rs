@@ -115,16 +115,20 @@ pub(crate) fn check(
         ));
     }
     let seat = &seats[id];
+    let run = Calendar::of(&hello.fleet).last_deadline(time).next_run();
     match seat.boot {
         _ if is_other || seat.is_shut_out => Ok(Admission::Now),
+        _ if hello.hardware.rank(run) > seat.hardware.rank(run) => Ok(Admission::Now),
         Some(boot) if boot == hello.boot => Ok(Admission::Now),
         Some(_) if seat.connection.is_some() => Err(format!(
             "station {id} is attached already. If that lasts for over 15 s, this is a clone: is its folder a copy?"
         )),
         // It would go on as if nothing had happened in its name meanwhile.
-        Some(_) if hello.returning => Err(format!(
-            "a clone attached as station {id} while this process was away: stop one and restart the other"
-        )),
+        Some(_) if hello.returning && hello.hardware.joined == seat.hardware.joined => {
+            Err(format!(
+                "a clone attached as station {id} while this process was away: stop one and restart the other"
+            ))
+        }
         _ => Ok(Admission::Now),
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::Registry;
-use quiet_mesh_core::{StationId, Time};
+use quiet_mesh_core::{Hardware, StationId, Time};
 use quiet_mesh_radio::wire::{self, PackedPlan, ToStation};
 use quiet_mesh_radio::{Connection, Outlet, Planning, PublicFleet};
 
@@ -70,6 +70,7 @@ pub(crate) struct Seat {
     pub astray: Option<Calendar>,
     /// Whether its station is shut out of the coming runs, and so gives the seat up to any other.
     pub is_shut_out: bool,
+    pub hardware: Hardware,
     /// Whether its late frames are dropped.
     pub is_strict: bool,
     /// When it built its last frame, by the uptime of its machine.

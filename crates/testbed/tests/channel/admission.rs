@@ -30,6 +30,7 @@ fn hello_for(fleet: PublicFleet, station: u16, boot: u64, returning: bool) -> Ve
     let hello = Hello {
         spot: None,
         place: None,
+        hardware: Default::default(),
         station,
         fleet,
         planning: Default::default(),

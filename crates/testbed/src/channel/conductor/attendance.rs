@@ -78,6 +78,7 @@ impl Conductor {
         (seat.connection, seat.boot, seat.pid) = (Some(connection), Some(hello.boot), pid);
         (seat.wish, seat.planning) = (None, hello.planning);
         (seat.is_returning, seat.is_shut_out) = (hello.returning, false);
+        seat.hardware = hello.hardware;
         seat.tries.note_seat(self.time.next_run());
         self.seats.send(id, &ToStation::Welcome(self.clock));
         self.join(id);
