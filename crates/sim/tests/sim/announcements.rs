@@ -193,7 +193,8 @@ fn a_rover_with_no_book_leaves_its_cells_to_those_who_bring_one_after_a_power_cu
         sim[4].node.announce(&[(Serial::MAX, &noise(4, 700))]);
         (0..2).for_each(|_| _ = sim.play_run(&mut ()));
         sim.order(4, order("a", Some(1), 20)).unwrap();
-        all.filter(|&id| id != 4).for_each(|id| sim.restart(id).unwrap());
+        all.filter(|&id| id != 4)
+            .for_each(|id| sim.restart(id).unwrap());
         let run = sim.play_run(&mut ());
         assert!(decision(&sim, 0, run).is_some(), "seed {seed}");
     }
