@@ -6,8 +6,11 @@
 
 **Fix.** It also tries the key of an epoch by hand that waits. That notice has a sync word of its own, so on a real radio every second search between runs listens for it.
 
-**Test.** `known_issue_a_rover_that_missed_an_epoch_by_hand_being_brought_forward_catches_up`, in `tests/epochs/stolen.rs`. The search on a modem was not played.
+**That fixed it only in part.** In the stand-in the rover came back in run 7, 11, 15 or later, and one that had been switched off got no clock at all, as an independent test of the fixes found. Keeping a station with no clock in its own epoch did not cure it.
 
-**It is fixed only in part.** That test allows 15 runs, and failed in CI and in two of three replays. The rover now hears the notice only by chance. We tried keeping a station that has no clock in its own epoch, in place of trying each in turn. Then 14 of 15 plays passed, and the rover came back in about run 7, 11 or 15. So something else recurs every four runs, and we took that change out again. The test cannot be expected to fail, since it often passes, so it runs only with `--ignored`.
+**The second cause.** A station that the channel refuses tries each of its epochs, and settles down to overhear once it has tried them all. Only a refusal counted as a try. The channel seats the epoch by hand, whose time then shows that it has not begun, so the station left its seat five times a second for ever. A refusal in other words, for another epoch, also cleared the count.
+Now every epoch that it leaves counts as tried, and only a new answer for the epoch in force clears the count.
+
+**Tests.** `a_rover_that_missed_an_epoch_by_hand_being_brought_forward_catches_up`, which failed only in some plays, and `so_does_one_that_was_switched_off`, which was seen to fail without the second fix. Both are in `tests/epochs/stolen.rs`. The search on a modem was not played.
 
 **Cost.** While an epoch by hand waits, a lost station searches half as often for each notice.

@@ -8,4 +8,29 @@
 
 **Cost.** That evidence needs a station that runs on the mended clock. A stopped one still has only its file's time.
 
-**Tests.** `a_rover_comes_back_with_an_epoch_that_was_made_before_its_clock_was_mended` and `a_misled_rover_that_overhears_an_epoch_waits_for_its_ratchet`, in `tests/epochs/wrong_clock.rs`.
+**Tests.** `a_misled_rover_that_overhears_an_epoch_waits_for_its_ratchet`, in `tests/epochs/wrong_clock.rs`.
+
+## A slow clock passed for a mended one
+
+**Found by** an independent test of that fix. A stray rover was truly at run 14, and its radio was wrongly at run 0. `rekey --catch-up` gave it the keys of run 3.
+
+**Cause.** A radio that is behind shows that one of two times is wrong, and not which. A rover that was misled to run 14 and is now right at run 0 has the same files and the same readings.
+
+**Fix.** That evidence is gone again. Only an epoch that was made after the keys were written brings them back. With an older one, a station whose clock is behind refuses, and names both ways on: mend the clock, or make another epoch. If its computer had dated the keys ahead, the refusal dates them to the present, so that the next epoch serves.
+We weighed marking keys that had leapt further than the computer's clock bore out. A computer with no clock of its own makes such a leap at every start.
+
+**Cost.** An epoch that was made before the clock was mended no longer serves, so the crew may need a second one.
+
+**Tests.** `a_clock_that_is_wrongly_behind_brings_no_old_key_back` and `an_epoch_that_was_made_before_the_clock_was_mended_is_refused_and_the_next_serves` failed without the fix. The second replaces the test of the evidence that is gone.
+
+## A mended rover missed a sooner epoch
+
+**Found by** an independent test of the fixes to the keys. The rover was mended with an epoch for run 60, which was then brought forward to run 9. It played that with wrong keys.
+
+**Cause.** Its only ratchet was at run 60, and keys that wait for their first run never counted as misled.
+
+**Fix.** An epoch that is installed with a fresh ratchet is marked. While it waits, one that starts sooner needs a fresh ratchet too, and is not taken from the air. Without the mark, a sound station that has just entered an epoch could be given earlier keys.
+
+**Cost.** None, but the rover needs its second visit.
+
+**Test.** `a_mended_rover_follows_an_epoch_that_starts_before_the_one_that_mended_it`. Its first form failed for a mistake of its own, so only the finder's case was seen to fail without the fix.

@@ -146,3 +146,23 @@ fn a_station_takes_a_change_straight_after_a_skip_unless_it_was_cut_off() {
     fleet.run(&theft(3, 0));
     fleet.run(&theft(4, ROVERS));
 }
+
+#[test]
+fn a_fleet_that_is_late_for_a_shorter_period_lists_the_numbers_that_it_leaves_out() {
+    let fleet = Fleet::huddled();
+    fleet.change_scenario(|it| it.class.period_s = 200);
+    fleet.run("steer air cut 0");
+    fleet.announce(6, "");
+    fleet.play(1..=8);
+    fleet.run("steer air heal");
+    let mut played = Vec::from_iter(0..=8);
+    for last in 8..14 {
+        fleet.play_through(played[last] + 1);
+        played.push(fleet.status(1)["last_run"].as_u64().unwrap());
+    }
+    assert!(played[14] > 16, "none is left out: {played:?}");
+    assert_eq!(fleet.status(1)["last_commit"]["epoch"], 1);
+    let table = fleet.run("result fleet/station-1 --all --csv");
+    assert_eq!(table.lines().count(), 1 + played.len(), "{table}");
+    assert_ne!(fleet.status(1)["skipped"], json!([]));
+}

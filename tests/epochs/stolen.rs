@@ -224,8 +224,7 @@ fn a_rover_is_stolen_by_the_name_that_a_waiting_epoch_takes_from_it() {
 }
 
 #[test]
-#[ignore = "a known issue, which shows in only some plays"]
-fn known_issue_a_rover_that_missed_an_epoch_by_hand_being_brought_forward_catches_up() {
+fn a_rover_that_missed_an_epoch_by_hand_being_brought_forward_catches_up() {
     let fleet = in_the_field();
     fleet.make("hand", "fleet", 500, "");
     fleet.give(0..fleet.stations.len(), "hand");
@@ -235,6 +234,20 @@ fn known_issue_a_rover_that_missed_an_epoch_by_hand_being_brought_forward_catche
     fleet.play(2..=4);
     fleet.run("steer air heal");
     fleet.play_until(5..20, |run| fleet.result(0, run)["count"] == ROVERS);
+}
+
+#[test]
+fn so_does_one_that_was_switched_off() {
+    let mut fleet = Fleet::huddled();
+    fleet.make("hand", "fleet", 500, "");
+    fleet.give(0..ROVERS, "hand");
+    fleet.stations.remove(&7);
+    fleet.make("sooner", "hand", 6, AIR);
+    fleet.give([0], "sooner");
+    fleet.play(1..=7);
+    fleet.switch_on(7);
+    quiet_mesh_testing::wait_until(|| !fleet.status(7)["clock"].is_null());
+    fleet.play_until(8..14, |run| fleet.result(0, run)["count"] == ROVERS);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A rover whose first reading of the clock has begun epochs that the fleet still waits for.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use quiet_mesh_core::Time;
 use quiet_mesh_testing::wait_until;
@@ -8,6 +9,9 @@ use serde_json::json;
 
 use crate::common::process::Process;
 use crate::fleet::{Fleet, ROVERS};
+use crate::history::AIR;
+
+const CATCH_UP: &str = "rekey fleet/station-3 --from next --catch-up";
 
 impl Fleet {
     /// Has rover 3 begin `epoch` on a channel that is at run 900, do `act`, and go back to its own.
@@ -134,16 +138,59 @@ impl Fleet {
 }
 
 #[test]
-fn a_rover_comes_back_with_an_epoch_that_was_made_before_its_clock_was_mended() {
+fn an_epoch_that_was_made_before_the_clock_was_mended_is_refused_and_the_next_serves() {
     let mut fleet = Fleet::huddled();
     fleet.announce(6, "");
     fleet.leave_misled(0, |fleet| fleet.erase_on_the_wrong_clock_until(903));
     fleet.play(1..=7);
     fleet.switch_on(3);
     fleet.await_words_of_rover("has seen run 903");
+    // Its computer had taken the wrong time too.
+    let keys = fs::File::open(fleet.dir().join("fleet/station-3/identity/epoch-0/keys"));
+    let tomorrow = SystemTime::now() + Duration::from_secs(86_400);
+    keys.unwrap().set_modified(tomorrow).unwrap();
+    fleet.refuses(CATCH_UP, "make another epoch");
+    fleet.make("since", "next", 13, AIR);
+    fleet.give([0], "since");
+    fleet.give([3], "since --catch-up");
+    wait_until(|| fleet.status(3)["epoch"] == 2);
+    fleet.play_until(8..19, |run| fleet.result(0, run)["count"] == ROVERS);
+}
+
+#[test]
+fn a_clock_that_is_wrongly_behind_brings_no_old_key_back() {
+    let mut fleet = Fleet::huddled();
+    fleet.run("steer air cut 3");
+    fleet.announce(6, "");
+    fleet.play(1..=10);
+    wait_until(|| crate::erasure::keys_of(&fleet, 3, 0).run() == 10);
+    let line = "channel mesh --dir slow-air --hold --clock virtual";
+    let _channel = Process::start(fleet.dir(), line, "slow-air.log");
+    fleet.stations.remove(&3);
+    fleet.switch_on_in("fleet/station-3", 3, "slow-air");
+    fleet.await_words_of_rover("has seen run 10");
+    fleet.refuses(CATCH_UP, "mend it");
+    assert!(!fleet.has("fleet/station-3/identity/epoch-1"));
+    fleet.move_rover_to("air");
+    fleet.run(CATCH_UP);
+    assert!(crate::erasure::keys_of(&fleet, 3, 1).run() >= 10);
+}
+
+#[test]
+fn a_mended_rover_follows_an_epoch_that_starts_before_the_one_that_mended_it() {
+    let mut fleet = Fleet::huddled();
+    fleet.leave_misled(0, |fleet| fleet.erase_on_the_wrong_clock_until(903));
+    fleet.switch_on(3);
+    fleet.announce(60, "");
     fleet.give([3], "next --catch-up");
-    fleet.await_epoch(3, 1);
-    fleet.play_until(8..14, |run| fleet.result(0, run)["count"] == ROVERS);
+    wait_until(|| fleet.status(3)["epoch"] == 1);
+    fleet.make("sooner", "next", 6, AIR);
+    fleet.give([0], "sooner");
+    // It overhears that epoch before the crew comes.
+    fleet.play(1..=9);
+    fleet.give([3], "sooner --catch-up");
+    fleet.await_epoch(3, 2);
+    fleet.play_until(10..16, |run| fleet.result(0, run)["count"] == ROVERS);
 }
 
 #[test]

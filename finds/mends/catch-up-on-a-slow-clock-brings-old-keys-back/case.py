@@ -7,7 +7,7 @@ CONTROL=1 leaves it on the true clock.
 import time
 
 from calendars import WRONG_CHANNEL, keys_at
-from fleet import Fleet, case, free_port, tool
+from fleet import Fleet, SetupError, case, free_port, tool
 
 LAST = 14
 
@@ -30,7 +30,11 @@ def play(fleet: Fleet, control: bool) -> tuple[bool, str]:
         words: list[object] = ["station", fleet.folders[stray], "--channel", slow]
         fleet.procs[stray] = fleet.spawn(str(stray), words)
         fleet.until(lambda: "has seen" in str(fleet.get(stray, "/v1/status")), "it is not ahead")
-    tool("rekey", fleet.folders[stray], "--catch-up", "--from", fleet.roster / "epoch-1")
+    try:
+        tool("rekey", fleet.folders[stray], "--catch-up", "--from", fleet.roster / "epoch-1")
+    except SetupError as refusal:
+        is_safe = keys_at(fleet, stray) == {"epoch-0": LAST} and "mend it" in str(refusal)
+        return is_safe and not control, str(refusal)
     time.sleep(3)
     fleet.stop(stray)
     held = (fleet.folders[stray] / "identity" / "epoch-1" / "keys").read_bytes()

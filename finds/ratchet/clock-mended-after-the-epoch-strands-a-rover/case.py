@@ -3,7 +3,7 @@ bring it back. The wrong clock counts one more run before the crew mends it, and
 that epoch with its ratchet. CONTROL=1 leaves that run out."""
 
 from calendars import announce, keys_at, mend_clock, play_wrong_clock, start_wrong_clock, watch
-from fleet import Fleet, case, tool
+from fleet import Fleet, SetupError, case, tool
 
 
 def play(fleet: Fleet, control: bool) -> tuple[bool, str]:
@@ -16,7 +16,13 @@ def play(fleet: Fleet, control: bool) -> tuple[bool, str]:
     if not control:
         play_wrong_clock(fleet, id, 104)
     mend_clock(fleet, id)
-    said = tool("rekey", fleet.folders[id], "--catch-up", "--from", epoch).strip()
+    catch_up = ["rekey", fleet.folders[id], "--catch-up", "--from"]
+    try:
+        said = tool(*catch_up, epoch).strip()
+    except SetupError as refusal:
+        if "make another epoch" not in str(refusal):
+            raise
+        said = tool(*catch_up, announce(fleet, via, fleet.now()[0] + 4)).strip()
     seen = watch(fleet, via, 10)
     return [] in seen.values(), f"{said}. Runs excluded {seen}. Keys: {keys_at(fleet, id)}"
 

@@ -62,7 +62,9 @@ impl Node {
         skips.sure.forget_from(next.start.run);
         skips.unproven.take_if(|it| it.end > next.start.run);
         let numbers = own.start.run_at(&next.start).max(own.start.run)..next.start.run;
-        if next.number > own.number && !numbers.is_empty() {
+        if let Some(numbers) = self.left_out_by_lateness(next) {
+            skips.unproven = Some(numbers);
+        } else if next.number > own.number && !numbers.is_empty() {
             // The fleet was in this epoch, and another had either no number or no time to come between.
             let book = self.account.book.heading();
             let is_sure = book.filter(|it| it.epoch == own.number).is_some_and(|it| {
@@ -75,6 +77,15 @@ impl Node {
             skips.unproven = Some(numbers);
         }
         self.save_skips(skips);
+    }
+
+    /// The numbers of a quicker calendar that went by while the fleet was still committing in this one.
+    fn left_out_by_lateness(&self, next: &Epoch) -> Option<Range<Run>> {
+        let (own, book) = (self.fleet.link(), self.account.book.heading()?);
+        let last = self.now.max(self.saved_at())?.run()?;
+        let numbers = last + 1..next.start.next_run(own.start.ns_of(last) + 1);
+        let was_late = book.epoch == own.number && own.start.ns_of(book.run) >= next.start.ns;
+        (next.number > own.number && was_late && !numbers.is_empty()).then_some(numbers)
     }
 
     /// Takes the word of a committed `run` that none lies between it and the one that it `follows`.

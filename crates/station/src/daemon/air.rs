@@ -43,8 +43,10 @@ pub(super) struct Air<'a> {
     tuned: Arc<Identity>,
     /// The radio's last reading, and the salt of the draws that were given it.
     reading: Option<(Time, u64)>,
-    /// The epochs that a channel has turned away in a row, all for the reason in `link`.
-    refused: Vec<PublicFleet>,
+    /// A channel's last answer to the epoch in force.
+    answer: LinkState,
+    /// The epochs that were tried since that answer changed. Each was refused, or had not begun.
+    tried: Vec<PublicFleet>,
     /// Whether it has been on the air since it was last turned away.
     had_seat: bool,
     /// Those that the radio has yet to answer.
@@ -70,7 +72,8 @@ impl<'a> Air<'a> {
             epoch_bell,
             tuned,
             reading: None,
-            refused: Vec::new(),
+            answer: LinkState::Connecting,
+            tried: Vec::new(),
             had_seat: false,
             questions: Vec::new(),
             link: LinkState::Connecting,
@@ -90,7 +93,9 @@ impl<'a> Air<'a> {
             let mut radio = radio.context("cannot open the radio")?;
             if let Some(epoch) = self.serve_radio(&mut *radio, poll)? {
                 radio.retune();
-                self.tuned = epoch;
+                let left = replace(&mut self.tuned, epoch).radio_fleet();
+                self.tried.retain(|it| *it != left);
+                self.tried.push(left);
             }
             drop(radio);
             self.lose_time();
@@ -120,6 +125,7 @@ impl<'a> Air<'a> {
             if let Some(epoch) = self.epoch_to_tune_to() {
                 return Ok(Some(epoch));
             }
+            self.note_answer(radio.state());
             self.show_link(radio.state(), radio.trouble());
             self.had_seat |= *radio.state() == LinkState::Attached;
             let mut timeout = radio.timeout();
@@ -130,9 +136,6 @@ impl<'a> Air<'a> {
                 let pause = RETUNE_PAUSE * u32::from(!take(&mut self.had_seat));
                 let due = *retune_at.get_or_insert_with(|| Instant::now() + pause);
                 let Some(left) = due.checked_duration_since(Instant::now()) else {
-                    let fleet = self.tuned.radio_fleet();
-                    self.refused.retain(|it| *it != fleet);
-                    self.refused.push(fleet);
                     return Ok(Some(other));
                 };
                 timeout = Some(timeout.map_or(left, |it| it.min(left)));
@@ -174,12 +177,21 @@ impl<'a> Air<'a> {
         others.find(|it| !self.is_tuned_to(it)).cloned()
     }
 
-    /// Whether it is back in its own epoch, having been refused for each of the others.
+    /// A new answer may come from another fleet, so the other epochs are worth another try. The answers
+    /// to those differ in any case.
+    fn note_answer(&mut self, link: &LinkState) {
+        let is_news = *link != self.answer && *link != LinkState::Connecting;
+        if is_news && self.is_tuned_to(self.shared.gate().identity()) {
+            (self.answer, self.tried) = (link.clone(), Vec::new());
+        }
+    }
+
+    /// Whether it is back in its own epoch, having tried each of the others.
     fn has_tried_all(&self) -> bool {
         let gate = self.shared.gate();
         let mut others = gate.later_epochs().chain(&gate.former);
         self.is_tuned_to(gate.identity())
-            && others.all(|it| self.is_tuned_to(it) || self.refused.contains(&it.radio_fleet()))
+            && others.all(|it| self.is_tuned_to(it) || self.tried.contains(&it.radio_fleet()))
     }
 
     /// The epoch that `reading` falls in, if the station has left that too soon.
@@ -236,9 +248,6 @@ impl<'a> Air<'a> {
             (&self.link, link),
             (LinkState::Refused(_), LinkState::Connecting)
         );
-        if *link != self.link && !is_retry {
-            self.refused.clear();
-        }
         if (link, &trouble) != (&self.link, &self.trouble) && !is_retry {
             (self.link, self.trouble) = (link.clone(), trouble.clone());
             let link = link.clone();

@@ -1,8 +1,9 @@
 //! No epoch that a station holds opens a run from before the one that its keys in force are at.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::fs::File;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_core::{Keys, Ratchet};
 
 use super::epochs::{Epochs, hold};
@@ -10,13 +11,16 @@ use super::identity::KEYS;
 use super::{Identity, Roster};
 use crate::Folder;
 
+/// Marks an epoch that took the place of keys which a wrong clock had erased.
+pub(super) const MENDED: &str = "mended";
+
 /// How a station's radio has the time. Its keys alone do not tell a wrong clock from a long absence.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RadioClock {
     /// The station follows it.
     #[default]
     Believed,
-    /// It is behind what the station has seen.
+    /// It is behind what the station has seen. Either time may be the wrong one.
     Behind,
     /// The station is stopped, or has no reading.
     Unknown,
@@ -37,16 +41,39 @@ impl Identity {
         (keys.run() >= self.first_run()).then(|| self.card.roster.run_times().ns_of(keys.run()))
     }
 
-    /// Whether a wrong time has taken its keys past the first run of `later`. Either its `clock` has since gone
-    /// back, or they were there before that epoch was made, by the two computers' clocks.
-    pub(super) fn was_misled(&self, later: &Roster, clock: RadioClock) -> bool {
-        let made = UNIX_EPOCH + Duration::from_millis(later.issued_ms);
-        let reached_ns = self.open_keys().ok().and_then(|it| self.time_of(&it.1));
+    /// The time that its keys on the disk have reached.
+    fn reached_ns(&self) -> Option<i128> {
+        self.time_of(&self.open_keys().ok()?.1)
+    }
+
+    /// Whether its keys are past the first run of `later`.
+    pub(super) fn is_past(&self, later: &Roster) -> bool {
+        self.reached_ns() > Some(first_ns(later))
+    }
+
+    /// Whether they were there before that epoch was made, by the two computers' clocks. Only a wrong time
+    /// can have taken them there.
+    fn was_misled(&self, later: &Roster) -> bool {
         let written = self.path.join(KEYS).metadata().and_then(|it| it.modified());
         // A computer that dates them before their own epoch has no sound clock.
-        let own = UNIX_EPOCH + Duration::from_millis(self.card.roster.issued_ms);
-        reached_ns > Some(later.run_times().ns_of(later.first_run))
-            && (clock == RadioClock::Behind || written.is_ok_and(|it| (own..made).contains(&it)))
+        let before = made_at(&self.card.roster)..made_at(later);
+        self.is_past(later) && written.is_ok_and(|it| before.contains(&it))
+    }
+
+    /// Whether it was mended with a ratchet that it still waits for, and `later` needs an earlier one.
+    fn was_mended_beyond(&self, later: &Roster) -> bool {
+        self.path.join(MENDED).exists()
+            && self.reached_ns().is_none()
+            && first_ns(&self.card.roster) > first_ns(later)
+    }
+
+    /// A computer that followed a wrong clock has dated the keys ahead, so no epoch would be newer.
+    fn date_keys_back(&self, later: &Roster) -> std::io::Result<()> {
+        let (file, now) = (File::open(self.path.join(KEYS))?, SystemTime::now());
+        match (made_at(later)..file.metadata()?.modified()?).contains(&now) {
+            true => file.set_modified(now),
+            false => Ok(()),
+        }
     }
 
     /// Moves the keys of this epoch, which waits in `folder`, on as far as the `keys` of the one that is `running`.
@@ -65,30 +92,45 @@ impl Identity {
     }
 }
 
+fn first_ns(roster: &Roster) -> i128 {
+    roster.run_times().ns_of(roster.first_run)
+}
+
+fn made_at(roster: &Roster) -> SystemTime {
+    UNIX_EPOCH + Duration::from_millis(roster.issued_ms)
+}
+
 impl Epochs<'_> {
     /// Gives the `keys` that an announcement has for `roster` the station's ratchet, and moves them on as far
     /// as its own. At a station that was misled they stay where they are, and need a fresh ratchet.
+    /// Returns whether they got that.
     pub(super) fn bring_up_to_date(
         &self,
         keys: &mut Keys,
         roster: &Roster,
         Recovery { clock, fresh }: Recovery,
-    ) -> Result<()> {
-        let times = roster.run_times();
-        if self.in_force.was_misled(roster, clock) {
+    ) -> Result<bool> {
+        let (times, is_stuck) = (roster.run_times(), self.in_force.was_mended_beyond(roster));
+        if is_stuck || self.in_force.was_misled(roster) {
             if !roster.has_ratchet {
-                return Ok(());
+                return Ok(false);
             }
             if let Some(ratchet) = fresh {
                 keys.take_ratchet(ratchet, times, true);
-                return Ok(());
+                return Ok(true);
             }
             // The station could not open this announcement a second time.
             ensure!(
-                clock == RadioClock::Believed,
+                clock == RadioClock::Believed && !is_stuck,
                 "a wrong clock has made this station erase its keys beyond run {}: give it epoch {} with `rekey --catch-up`, with the file `ratchet` from that epoch's folder beside the announcement, and erase the copy afterwards",
                 roster.first_run,
                 roster.epoch
+            );
+        } else if clock == RadioClock::Behind && self.in_force.is_past(roster) {
+            drop(self.in_force.date_keys_back(roster));
+            bail!(
+                "this station's keys are beyond run {}, and its clock is behind them. If that clock is wrong, mend it and repeat this. If it is right, make another epoch now, and give the station that with `rekey --catch-up`",
+                roster.first_run
             );
         }
         if roster.has_ratchet {
@@ -109,6 +151,6 @@ impl Epochs<'_> {
         }
         let now_ns = self.in_force.time_of(&self.in_force.open_keys()?.1);
         now_ns.inspect(|&ns| keys.erase_before(ns, times));
-        Ok(())
+        Ok(false)
     }
 }

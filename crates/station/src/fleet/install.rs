@@ -11,6 +11,7 @@ use quiet_mesh_core::{
 use super::ancestry::{Ancestry, WITH_OLD_FOLDERS};
 use super::announcement::Announcement;
 use super::epochs::{self, Epochs};
+use super::erasure::MENDED;
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
 use super::roster::FORMAT;
@@ -202,7 +203,7 @@ fn open_announcement(
     );
     let (mut keys, ground_secret) =
         secrets.ok_or_else(|| shut_out(&roster, "it is retired or replaced".into()))?;
-    erasing_stack(|| epochs.bring_up_to_date(&mut keys, &roster, recovery))?;
+    let is_mended = erasing_stack(|| epochs.bring_up_to_date(&mut keys, &roster, recovery))?;
     let known = |it: &Identity| it.card.roster.terrain(it.site.as_ref());
     let terrain = epochs
         .all()
@@ -226,7 +227,9 @@ fn open_announcement(
         ..last.card.clone()
     };
     let files = || identity::files(&card, &extras, &card.roster.keys_of(card.station, &keys));
-    keep(&epochs, &card.roster, erasing_stack(files)?).map(|()| installed)
+    let mut files = erasing_stack(files)?;
+    files.extend(is_mended.then(|| (MENDED.into(), Vec::new().into())));
+    keep(&epochs, &card.roster, files).map(|()| installed)
 }
 
 /// Whether `roster` has given the id of the station in `folder` to other hardware.

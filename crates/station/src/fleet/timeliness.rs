@@ -144,7 +144,7 @@ pub fn catch_up(
         !(epochs.holds(&announced.enclosure.key_id)
             && recovery.clock == RadioClock::Behind
             && in_force.fleet.epoch() == new.epoch
-            && in_force.was_misled(&new, recovery.clock)),
+            && in_force.is_past(&new)),
         "this station is in that epoch already, and its clock is behind what it has seen. Mend the clock or wait for it, or else give the station a new epoch"
     );
     let until = first_run.checked_sub(in_force.allowance(bytes)?.forced);
