@@ -19,3 +19,12 @@ That refusal is left only where 0.11.0 or an earlier release made the erased epo
 **Tests.** `tests/epochs/repeats.rs`, the last tests of `stolen.rs`, and `folders_that_have_moved_together_find_each_other` in `old_folders.rs`.
 
 **Cost.** A duplicate takes as much disk as the epoch's scenario, roster and fence. On `apertures` it has the ground secret, as the folder around it has.
+
+## The wait
+
+`fleet stolen --wait` returned once the theft had committed, though only the station of `--via` might have the season that it had made again. The developers found that by reading.
+It now also waits until that station has heard another to have the epoch, and fails after six runs. An epoch with a longer period has no mark for that, so a rover goes by its roll, and a relay cannot tell.
+
+**Test.** `a_theft_waits_until_the_fleet_has_the_season_that_it_made_again`, which fails without the fix.
+
+**Cost.** The command may return some runs later.

@@ -27,5 +27,6 @@ mod stragglers;
 mod taken_back;
 mod theft;
 mod twins;
+mod unasked;
 mod upgrade;
 mod wrong_clock;

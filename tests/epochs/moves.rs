@@ -135,7 +135,7 @@ fn a_width_that_cannot_be_read_is_refused() {
 }
 
 #[test]
-fn rovers_on_apertures_keep_their_ground_until_a_move_is_repeated() {
+fn rovers_on_apertures_keep_their_ground_until_they_are_said_to_have_arrived() {
     let mut fleet = Fleet::provision("apertures");
     fleet.start("virtual");
     let change = fleet.move_to("1200,0\n1800,0");
@@ -143,7 +143,8 @@ fn rovers_on_apertures_keep_their_ground_until_a_move_is_repeated() {
     assert_eq!(lines(&change)[0], fleet.scenario().ground.unwrap().lines[0]);
     fleet.play(0..=change["first_run"].as_u64().unwrap());
     fleet.await_epoch(0, 1);
-    let repeat = fleet.move_to("1200,0\n1800,0");
+    assert_eq!(fleet.move_to("1200,0\n1800,0")["repeat"], true);
+    let repeat = fleet.change("move fleet --ground new.csv --arrived");
     assert_eq!(lines(&repeat), lines(&change)[1..]);
 }
 

@@ -81,6 +81,44 @@ fn a_repeated_theft_hands_over_the_season_that_it_made_again() {
 }
 
 #[test]
+fn a_theft_waits_until_the_fleet_has_the_season_that_it_made_again() {
+    let mut fleet = in_the_field();
+    fleet.make("season", "fleet", 500, SEASON);
+    fleet.give(0..fleet.stations.len(), "season");
+    fleet.run("fleet stolen fleet 3 --via fleet/station-7");
+    fleet.stations.remove(&7);
+    fleet.give([0], "fleet/epoch-2");
+    fleet.play(2..=5);
+    fleet.result(0, 5);
+    let mut last_run = 5;
+    let mut succeeds_via = |id| {
+        let (dir, line) = (
+            fleet.dir(),
+            format!("fleet stolen fleet 3 --via fleet/station-{id} --wait"),
+        );
+        std::thread::scope(|scope| {
+            let command = scope.spawn(|| crate::common::run(dir, &line));
+            wait_until(|| fleet.status(id)["next_epoch"]["epoch"] == 3);
+            last_run = fleet.play_until(last_run + 1..400, |_| command.is_finished());
+            command.join().unwrap().status.success()
+        })
+    };
+    fleet.run("steer air cut 0");
+    assert!(!succeeds_via(0) && succeeds_via(1));
+    wait_until(|| fleet.status(2)["next_epoch"]["first_run"] == 500);
+}
+
+/// The operator's folders and every station are then just as a plain repeat finds them.
+#[test]
+#[should_panic(expected = "the copy stays in")]
+fn known_issue_the_theft_of_an_unused_copy_of_a_relay_s_spare_is_no_repeat() {
+    let (fleet, line) = (in_the_field(), format!("stolen fleet {ROVERS}"));
+    fleet.change(&line);
+    fleet.copy(&format!("fleet/epoch-1/station-{ROVERS}"), "stolen");
+    assert!(fleet.change(&line)["repeat"] == false, "the copy stays in");
+}
+
+#[test]
 fn a_theft_keeps_a_season_that_another_station_has_just_been_given() {
     let fleet = in_the_field();
     fleet.make("season", "fleet", 9, SEASON);

@@ -22,7 +22,7 @@ pub use fleet::{
     Sighting, Spreading, TooSoon, Turn, WITH_OLD_FOLDERS, announce, catch_up, check_time_to_spread,
     epoch_of, epochs_held, fleet_of, hand_announcement, install_announcement, install_epoch,
     is_replaced_in, mark_next_epoch, outfit_of, provision, random_secret, ratchet_beside,
-    replace_lost_epochs, station_of, trial_announcement,
+    replace_lost_epochs, station_of, trial_announcement, unspread_epochs,
 };
 pub use folder::{Folder, sync_tree};
 pub use medium::SCRATCH_VARIABLE;

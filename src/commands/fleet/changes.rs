@@ -54,6 +54,10 @@ impl EpochDifference {
         (difference.settings).extend(freed.map(|id| {
             format!("{} leaves the fence. Before it drives, take a relay's mast and power from it, or posts will hear it beyond the covers", next.describe(id))
         }));
+        let moved = moved_relays(last, next);
+        (difference.settings).extend((!moved.is_empty()).then(|| {
+            format!("relays {moved:?} have other places, and each must stand at its new one")
+        }));
         let [was_s, is_s] = [last, next].map(|it| it.start().period_ns / 1_000_000_000);
         if was_s != is_s && is_s != next.class.period_s {
             (difference.settings).push(format!(
@@ -126,4 +130,12 @@ impl EpochDifference {
             .chain(settings)
             .collect()
     }
+}
+
+/// The stations that both fences have, in different places.
+fn moved_relays(last: &Roster, next: &Roster) -> Vec<StationId> {
+    let [was, is] = [last, next].map(|it| it.fence.iter().flat_map(|it| &it.stations));
+    let moved =
+        is.filter(|it| (was.clone()).any(|old| old.id == it.id && old.place() != it.place()));
+    moved.map(|it| it.id).collect()
 }

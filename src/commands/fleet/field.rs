@@ -3,17 +3,18 @@
 use std::io;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use quiet_mesh_core::chain::is_wanted;
 use quiet_mesh_core::{Catalog, Role};
 use quiet_mesh_scenario::Survey;
-use quiet_mesh_station::{Folder, NewEpoch, OperatorFolder, Roster, RosterChanges, TooSoon};
+use quiet_mesh_station::{Folder, NewEpoch, OperatorFolder, RosterChanges, TooSoon};
 
 use super::ground::NewGround;
 use super::issue::{Edit, Via};
+use super::kept;
 use super::outcome::{Outcome, await_commit};
 use super::place::Place;
-use super::provision::{SCENARIO, site_of};
+use super::provision::site_of;
 use super::repeat::Earlier;
 use super::request::{self, Request};
 use super::via::have_all_followed;
@@ -61,7 +62,7 @@ pub struct Target {
     /// The folder of any running station that takes part in runs
     #[arg(long, value_name = "FOLDER")]
     via: PathBuf,
-    /// The fleet's scenario, if a release that kept no copy provisioned it
+    /// The fleet's scenario, if the latest epoch's folder has no sound copy
     #[arg(long, value_name = "DIR")]
     scenario: Option<PathBuf>,
     /// Return only once a run has committed with the change
@@ -109,7 +110,7 @@ impl Change {
                 self.make(via, &mut place, earlier.as_ref())?
             }
         };
-        let known = last_held(via, outcome.given.epoch.min(last.roster.epoch));
+        let known = via.last_held(outcome.given.epoch.min(last.roster.epoch));
         outcome.report(via, &place.edit, known, target.json)?;
         // Only a commit shows that no erased epoch by hand bars the change. A virtual clock may be held.
         let mut rounds = via.erased_rounds(&outcome.given)?.into_iter();
@@ -228,13 +229,7 @@ impl Change {
         is_made: bool,
     ) -> Result<Edit<'a>> {
         let (status, catalog) = (&via.status, via.catalog);
-        let kept = Some(last.path().join(SCENARIO)).filter(|it| it.exists());
-        let folder = (kept.or(self.target().scenario.clone())).with_context(|| {
-            format!(
-                "{} has no copy of its scenario: give that with --scenario",
-                last.path().display()
-            )
-        })?;
+        let folder = kept::unedited(last, self.target().scenario.as_deref(), catalog)?;
         let mut survey = Survey::of_fleet(&folder, catalog)?;
         survey.warnings.clear();
         if let Some(fence) = &last.roster.fence {
@@ -298,12 +293,4 @@ impl Change {
             warnings,
         })
     }
-}
-
-/// The latest epoch up to that `number` that the station holds.
-fn last_held<'a>(via: &'a Via, number: u32) -> &'a Roster {
-    let earlier = via.seen.held.iter().filter(|it| it.epoch <= number);
-    earlier
-        .max_by_key(|it| it.epoch)
-        .unwrap_or(via.seen.in_force())
 }

@@ -19,6 +19,8 @@ const SLIVER: f64 = 0.005;
 /// With more of the new floor unserved, its relays are not up yet.
 const MOST_LOST: f64 = 0.02;
 
+const OLD_GROUND_STAYS: &str = "The old ground stays for now. Once the rovers are on the new one, repeat this command with --arrived.";
+
 #[derive(Debug, clap::Args)]
 pub struct NewGround {
     /// The centre lines of the whole new ground, as CSV, GeoJSON or GPX
@@ -27,6 +29,9 @@ pub struct NewGround {
     /// How wide the floor is along those lines [default: their width_m, or the old ground's greatest]
     #[arg(long, value_name = "METRES", value_parser = metres, requires = "ground")]
     floor_width: Option<f64>,
+    /// State that the rovers are on the new ground. On apertures, a repeat keeps the old one without this
+    #[arg(long, requires = "ground")]
+    arrived: bool,
     /// The surveyed places of relays that have been put up or moved since
     #[arg(long, value_name = "FILE", conflicts_with = "ground")]
     built: Option<PathBuf>,
@@ -60,13 +65,20 @@ impl NewGround {
             }
         }
         if let Some(path) = &self.built {
-            let left_out = survey.take_built(path, None)?;
-            unsurveyed.retain(|id| left_out.contains(id));
+            let first_surveyed = unsurveyed.clone();
+            survey.take_built(path, None, unsurveyed)?;
+            // A first survey may only find where a relay was sounded. The fleet then still counts on it.
+            let down = unheard_relays(last, &Folder::new(via).client())?;
+            let may_have_moved = |id| !first_surveyed.contains(&id) || down.contains(&id);
+            let unsounded = (survey.scenario).forget_moved_soundings(&before, may_have_moved);
             let errands = Errands::open(home)?;
             let mut work = CrewWork::to_mend(&errands.done(&before), &survey.scenario)?;
             work.unsurveyed.clone_from(unsurveyed);
             errands.add(&work, &survey.scenario)?;
             crew = crew_lines(&work);
+            crew.extend((!unsounded.is_empty()).then(|| {
+                format!("Relays {unsounded:?} have moved since they were sounded. On rough ground, sound them again for `provision --after`.")
+            }));
         }
         if let Some(path) = &self.ground {
             let (old, client) = (survey.scenario.clone(), Folder::new(via).client());
@@ -75,7 +87,7 @@ impl NewGround {
             crew = step(
                 &mut survey.scenario,
                 old,
-                self.mark(),
+                (self.mark(), self.arrived),
                 (
                     &unheard_relays(last, &client)?,
                     client.status()?.epoch >= last.epoch,
@@ -98,7 +110,7 @@ impl NewGround {
 fn step(
     scenario: &mut Scenario,
     old: Scenario,
-    mark: u32,
+    (mark, has_arrived): (u32, bool),
     (absent, has_begun): (&[StationId], bool),
 ) -> Result<Vec<String>> {
     let adds_floor = old.share_off_the_floor(scenario) > SLIVER;
@@ -106,6 +118,11 @@ fn step(
     if is_repeat && !has_begun {
         *scenario = old;
         return Ok(vec!["The old ground stays, since the last change has not begun. Once it has, and the rovers are on the new ground, repeat this command.".into()]);
+    }
+    // Relays show whether a new fence is up, but nothing shows where rovers are.
+    if is_repeat && !has_arrived && !scenario.has_fence() {
+        *scenario = old;
+        return Ok(vec![OLD_GROUND_STAYS.into()]);
     }
     let mut both = old.ground.clone().unwrap_or_default();
     let mut new = scenario.ground.clone().unwrap_or_default().lines;
@@ -115,7 +132,7 @@ fn step(
         let needs_ground = scenario.class.schedule == ScheduleKind::Apertures;
         if needs_ground && !is_repeat && scenario.share_off_the_floor(&old) > SLIVER {
             (scenario.ground, scenario.relays.unfinished_move) = (Some(both), Some(mark));
-            return Ok(vec!["The old ground stays for now. Once the rovers are on the new one, repeat this command.".into()]);
+            return Ok(vec![OLD_GROUND_STAYS.into()]);
         }
         return Ok(Vec::new());
     }

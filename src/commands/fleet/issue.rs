@@ -1,7 +1,7 @@
 //! How a `fleet` command times its epochs, writes them and hands them to a running station.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, ensure};
 use quiet_mesh_client::Status;
@@ -81,6 +81,16 @@ impl<'a> Via<'a> {
         self.all.iter().rfind(has_it).unwrap_or(self.latest())
     }
 
+    /// The latest epoch up to that `number` that the station holds.
+    pub fn last_held(&self, number: u32) -> &Roster {
+        let earlier = self.seen.held.iter().filter(|it| it.epoch <= number);
+        (earlier.max_by_key(|it| it.epoch)).unwrap_or(self.seen.in_force())
+    }
+
+    pub fn folder_of(&self, epoch: &Roster) -> Option<&OperatorFolder> {
+        self.all.iter().find(|it| it.roster.epoch == epoch.epoch)
+    }
+
     /// Whether this station is on `roster`.
     pub fn stays_in(&self, roster: &Roster) -> bool {
         let Status { epoch, station, .. } = self.status;
@@ -156,6 +166,11 @@ impl<'a> Via<'a> {
         Ok(Chain::new(links.map(Roster::link).collect()).earliest_start_ns(next_run_ns, needs))
     }
 
+    /// Where a `fleet` command puts an `epoch`.
+    pub fn path_for(&self, epoch: &Roster) -> PathBuf {
+        self.home.path().join(format!("epoch-{}", epoch.epoch))
+    }
+
     /// Writes the epoch of `edit`, which does not count yet.
     pub fn write(&self, edit: &Edit, start_ns: i128) -> Result<NewEpoch> {
         let (roster, mut site) = (self.roster(edit, start_ns)?, edit.site.clone());
@@ -164,7 +179,7 @@ impl<'a> Via<'a> {
         if let Some(site) = site.as_mut().filter(|_| difference.shuts_out_hardware()) {
             site.secret = *random_secret()?;
         }
-        let out = self.home.path().join(format!("epoch-{}", roster.epoch));
+        let out = self.path_for(&roster);
         let after = (edit.last, &edit.changes);
         let new = NewEpoch::over_the_air(&out, after, &roster, site.as_ref(), Secret::Random)?;
         if roster.fence != edit.last.roster.fence {

@@ -5,6 +5,7 @@ mod errands;
 mod field;
 mod ground;
 mod issue;
+mod kept;
 mod outcome;
 mod place;
 mod provision;

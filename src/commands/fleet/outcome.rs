@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Run, StationId};
-use quiet_mesh_station::{Folder, OperatorFolder, Roster};
+use quiet_mesh_station::{Folder, OperatorFolder, Roster, unspread_epochs};
 use serde_json::json;
 
 use super::changes::EpochDifference;
 use super::issue::{Edit, Via};
+use super::kept::have_one_ground;
+use super::request::Request;
 use super::via::lost_quorum;
 use super::warnings::warnings;
 use crate::commands::terminal::print;
@@ -46,7 +48,8 @@ impl Outcome {
         let mut taken_back = via.latest().successors()?;
         taken_back.retain(|it| it.epoch < epoch);
         difference.take_back(&taken_back, roster);
-        if edit.site != edit.last.site()? {
+        let held = via.folder_of(last).unwrap_or(edit.last).site()?;
+        if edit.site != edit.last.site()? || !have_one_ground(edit.site.as_ref(), held.as_ref()) {
             difference.note_new_ground();
         }
         let folder = |id| Folder::of(&out, id).path().display().to_string();
@@ -109,7 +112,7 @@ pub(super) fn await_commit(
         }
         let has_change = |epoch| epochs.iter().any(|it| it.epoch == epoch);
         if status.last_commit.is_some_and(|it| has_change(it.epoch)) && has_change(status.epoch) {
-            return Ok(());
+            return await_remade(via, &epochs, status.last_run);
         }
         let awaited = epochs
             .iter()
@@ -128,4 +131,34 @@ pub(super) fn await_commit(
         );
         sleep(Duration::from_millis(200));
     }
+}
+
+/// Returns once the fleet has each of these `epochs` that a theft has cancelled and made again. Until
+/// then it would be lost with the station. The theft committed by run `from`.
+fn await_remade(via: &Via, epochs: &[Roster], from: Option<Run>) -> Result<()> {
+    let is_remade =
+        |it: &&Roster| Request::of(&via.path_for(it)).is_some_and(|it| it.asked.is_none());
+    for remade in epochs.iter().filter(is_remade) {
+        loop {
+            let status = via.folder.client().status()?;
+            let next = (status.next_epoch).filter(|it| it.epoch == remade.epoch);
+            let mut others = (remade.ids())
+                .filter(|&id| id != status.station && remade.has_stayed_since(status.epoch, id));
+            // One with a longer period has no mark, but a rover knows who has confirmed it.
+            let is_alone = unspread_epochs(&via.folder, via.catalog)?.contains(&remade.epoch)
+                || remade.start().period_ns > via.seen.in_force().start().period_ns
+                    && (next.and_then(|it| it.lacking))
+                        .is_some_and(|it| others.all(|id| it.contains(&id)));
+            if !is_alone {
+                break;
+            }
+            ensure!(
+                status.last_run < Some(from.unwrap_or(0) + RUNS_AWAITED),
+                "the change is in force, but that station alone has epoch {}, which was made again: repeat the command --via another station",
+                remade.epoch
+            );
+            sleep(Duration::from_millis(200));
+        }
+    }
+    Ok(())
 }

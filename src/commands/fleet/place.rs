@@ -1,10 +1,12 @@
 //! Where a change goes among the epochs that wait, and when it is refused there.
 
 use anyhow::{Result, bail, ensure};
+use quiet_mesh_scenario::Survey;
 use quiet_mesh_station::{OperatorFolder, Roster};
 
 use super::field::Change;
 use super::issue::{Edit, Via};
+use super::kept::{self, have_one_ground};
 use super::repeat::Earlier;
 use super::via::lost_quorum;
 
@@ -93,9 +95,16 @@ impl Change {
             true => "",
             false => " --keep-season",
         };
+        // The rovers are still on the ground of the epoch before.
+        let source = if has_other_ground(last, latest)? {
+            last
+        } else {
+            latest
+        };
         ensure!(
             last.roster.has_operator_key_of(&latest.roster),
-            "an epoch that goes by hand still waits, and the stations that have it take no earlier operator key. Once all have it, bring it forward without that station: `provision --after {} --over-the-air{keep} --retire`, with a --first-run of {}, and repeat this command, so that the theft is on record. If no station has it yet, erase its folder and repeat this command",
+            "an epoch that goes by hand still waits, and the stations that have it take no earlier operator key. Once all have it, bring it forward without that station: `provision {} --after {} --over-the-air{keep} --retire`, with a --first-run of {}, and repeat this command, so that the theft is on record. If no station has it yet, erase its folder and repeat this command",
+            kept::path(source).display(),
             latest.path().display(),
             via.run_at(place.start_ns)
         );
@@ -158,6 +167,23 @@ impl Change {
             "this would start a new season, as {} does, which that station has not got. To go on without it, erase that folder. To start it, make an epoch --after it, and `rekey` that first",
             last.path().display()
         );
+        // Nor can a ground on which no rover stands, since the fleet then takes no change.
+        let held = via.folder_of(via.last_held(last.roster.epoch));
+        ensure!(
+            !has_other_ground(held.unwrap_or(last), last)? || via.was_given_out(last)?,
+            "this would change the ground, as the draft {} does, which no station is known to have. To go on without it, erase that folder. To change the ground, make an epoch --after it, and `rekey` that first",
+            last.path().display()
+        );
         Ok(())
     }
+}
+
+/// Whether two epochs serve different floors.
+fn has_other_ground(one: &OperatorFolder, other: &OperatorFolder) -> Result<bool> {
+    let floor = |it| Some(Survey::to_plan(&kept::path(it), None).ok()?.scenario.ground);
+    let are_apart = || floor(one).zip(floor(other)).is_some_and(|it| it.0 != it.1);
+    Ok(
+        !have_one_ground(one.site()?.as_ref(), other.site()?.as_ref())
+            || one.roster.fence != other.roster.fence && are_apart(),
+    )
 }

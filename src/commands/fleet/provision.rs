@@ -14,6 +14,7 @@ use quiet_mesh_testbed::roster_of;
 use serde_json::json;
 
 use super::changes::EpochDifference;
+use super::kept::{self, have_one_ground};
 use super::via::{have_all_followed, sight};
 use super::warnings::{field_warnings, warnings};
 use crate::commands::meter::metered;
@@ -23,8 +24,6 @@ use crate::commands::terminal::{counted, print};
 const UNFENCED: &str = "this fleet has no fence. A post then hears nothing where no rover is in \
     range, so posts can tell which ground the rovers are on. Well-placed ones also find where the \
     mesh is dense or narrow, and which rovers are down, and what they learn adds up over runs.";
-
-pub(super) const SCENARIO: &str = OperatorFolder::SCENARIO;
 
 /// The book counts runs in 32 bits. This leaves a fleet 68 years at one run a second.
 const LATEST_FIRST_RUN: Run = 1 << 31;
@@ -146,7 +145,7 @@ impl Provision {
             }));
             let unheld = |it| season_that_is_not_held(it, last, &roster);
             notes.extend(changes.sighting.as_ref().and_then(unheld));
-            notes.extend(brought_forward(folder, &roster)?);
+            notes.extend(brought_forward(folder, &roster, site.as_ref())?);
             if site != last_site || roster.origin != last.origin || roster.fence != last.fence {
                 difference.note_new_ground();
             }
@@ -211,7 +210,7 @@ impl Provision {
 
     fn read_scenario(&self, last: Option<&OperatorFolder>, catalog: &Catalog) -> Result<Scenario> {
         let ground = |path: &Path| Some(Survey::to_plan(path, None).ok()?.scenario.ground);
-        let kept = last.and_then(|it| ground(&it.path().join(SCENARIO)));
+        let kept = last.and_then(|it| ground(&kept::path(it)));
         let mut survey = match kept.is_some() && kept == ground(&self.scenario) {
             true => Survey::of_fleet(&self.scenario, catalog)?,
             false => Survey::of_folder(&self.scenario, Some(catalog))?,
@@ -395,7 +394,11 @@ impl Provision {
 }
 
 /// The changes of the `last` epoch that `roster` makes sooner than was planned.
-fn brought_forward(last: &OperatorFolder, roster: &Roster) -> Result<Vec<String>> {
+fn brought_forward(
+    last: &OperatorFolder,
+    roster: &Roster,
+    site: Option<&Site>,
+) -> Result<Vec<String>> {
     let start_ns = roster.start().ns;
     let before = last.ancestor_before(start_ns)?;
     let Some(before) = before.filter(|_| start_ns < last.roster.start().ns) else {
@@ -403,7 +406,16 @@ fn brought_forward(last: &OperatorFolder, roster: &Roster) -> Result<Vec<String>
     };
     let mut planned = last.roster.clone();
     planned.season = planned.season.min(roster.season);
-    let lines = EpochDifference::between(&before, &planned)?.lines(&before, &planned);
+    let mut difference = EpochDifference::between(&before, &planned)?;
+    if site.is_some() && have_one_ground(site, last.site()?.as_ref()) {
+        let all = last.all(&[])?;
+        let earlier = all.iter().find(|it| it.roster.epoch == before.epoch);
+        let earlier = earlier.map(OperatorFolder::site).transpose()?;
+        if earlier.is_some_and(|it| !have_one_ground(site, it.as_ref())) {
+            difference.note_new_ground();
+        }
+    }
+    let lines = difference.lines(&before, &planned);
     let from = |line| format!("brought forward from run {}: {line}", planned.first_run);
     Ok(lines.into_iter().map(from).collect())
 }
@@ -432,8 +444,10 @@ pub(super) fn keep(scenario: &Scenario, unsurveyed: &[StationId], new: &NewEpoch
     let out = new.path();
     let mut scenario = scenario.clone();
     (scenario.inputs, scenario.faults, scenario.moves) = Default::default();
-    scenario.save(out.join(SCENARIO))?;
-    write_unsurveyed(&out.join(SCENARIO), unsurveyed)?;
+    for copy in [OperatorFolder::SCENARIO, OperatorFolder::AS_MADE] {
+        scenario.save(out.join(copy))?;
+        write_unsurveyed(&out.join(copy), unsurveyed)?;
+    }
     let mesh = scenario.mesh();
     for id in new.roster.new_hardware() {
         let (place, range_m) = (mesh.stations[usize::from(id)], mesh.full_range_m(id.into()));
@@ -448,7 +462,7 @@ pub(super) fn keep(scenario: &Scenario, unsurveyed: &[StationId], new: &NewEpoch
 /// The flaw of an epoch's fence, on the ground as `scenario` has it.
 fn flaw_of(epoch: &OperatorFolder, scenario: &Scenario) -> Option<Flaw> {
     let mut scenario = scenario.clone();
-    if let Ok(kept) = Survey::to_plan(&epoch.path().join(SCENARIO), None) {
+    if let Ok(kept) = Survey::to_plan(&kept::path(epoch), None) {
         scenario.relays.bears = kept.scenario.relays.bears;
     }
     scenario.flaw(&epoch.roster.fence.as_ref()?.design)

@@ -132,8 +132,7 @@ impl Fencing {
                 survey.scenario.has_fence(),
                 "--built goes with the folder that `plan --out` wrote for the crew"
             );
-            let left_out = survey.take_built(path, self.survey_error)?;
-            unsurveyed.retain(|id| left_out.contains(id));
+            survey.take_built(path, self.survey_error, &mut unsurveyed)?;
         }
         Ok(unsurveyed)
     }

@@ -29,8 +29,13 @@ impl Survey {
     /// Moves the fence's stations to the positions in a CSV, GeoJSON or GPX file. Each goes by its
     /// id or name there, and one that is called `new`, with or without a number, joins the roster.
     /// The positions must be fine enough for `error_m`, or else for the scenario's bound or the usual one.
-    /// Returns those that the file leaves out.
-    pub fn take_built(&mut self, path: &Path, error_m: Option<f64>) -> Result<Vec<StationId>> {
+    /// Those that it lists are no longer `unsurveyed`.
+    pub fn take_built(
+        &mut self,
+        path: &Path,
+        error_m: Option<f64>,
+        unsurveyed: &mut Vec<StationId>,
+    ) -> Result<()> {
         let file = &Source::new(path);
         let mut table = formats::points(file, SCHEMA)?;
         let is_in_degrees =
@@ -94,16 +99,16 @@ impl Survey {
                 ..Station::new(place, Role::Relay)
             });
         }
-        let unseen = Vec::from_iter(fence.iter().filter(|it| !lines.contains_key(&it.0)));
-        if let Some((first, _)) = unseen.first() {
-            let count = unseen.len();
+        unsurveyed.retain(|id| fence.iter().any(|it| it.0 == *id) && !lines.contains_key(id));
+        if let Some(first) = unsurveyed.first() {
+            let count = unsurveyed.len();
             file.warn(format!(
                 "{count} of the relays, such as {first}, are not listed and keep their places; \
                  the fence hides rovers only if every place is as surveyed"
             ));
         }
         self.warnings.extend(file.take_warnings());
-        Ok(unseen.iter().map(|it| it.0).collect())
+        Ok(())
     }
 }
 

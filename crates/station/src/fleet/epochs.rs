@@ -109,6 +109,13 @@ pub fn epochs_held(folder: &Folder, catalog: &Catalog) -> Result<Vec<Roster>> {
     Ok(epochs.rosters().cloned().collect())
 }
 
+/// The numbers of those that the station was handed, and has not heard any other to have.
+pub fn unspread_epochs(folder: &Folder, catalog: &Catalog) -> Result<Vec<u32>> {
+    let epochs = Epochs::lock(folder, catalog)?;
+    let unspread = epochs.waiting.iter().filter(|it| it.is_unspread());
+    Ok(unspread.map(|it| it.fleet.epoch()).collect())
+}
+
 impl Folder {
     /// Whether a station has ever run here.
     pub fn has_started(&self) -> bool {

@@ -27,7 +27,7 @@ mod turn;
 pub(crate) mod unsaved;
 
 pub use ancestry::WITH_OLD_FOLDERS;
-pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of};
+pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of, unspread_epochs};
 pub use erasure::{RadioClock, Recovery};
 pub use fresh_ratchet::ratchet_beside;
 pub(crate) use identity::{BY_HAND, Identity};

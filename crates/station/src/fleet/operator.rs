@@ -32,6 +32,9 @@ impl OperatorFolder {
     /// The folder in it that has the epoch's scenario.
     pub const SCENARIO: &str = "scenario";
 
+    /// A second copy, since the operator may edit that one for the next epoch. Up to 0.12.0 there was none.
+    pub const AS_MADE: &str = ".as-made";
+
     /// Whether `path` is such a folder.
     pub fn is_at(path: &Path) -> bool {
         path.join(ROSTER_FILE).exists()

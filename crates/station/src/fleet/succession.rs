@@ -141,6 +141,7 @@ impl Roster {
             fence.stations.retain(|relay| stays(&relay.id));
             self.class.fence = None;
             self = (self.fenced(fence)).context("the fence does not hold without the retired")?;
+            self = self.on_fence_of(last).unwrap_or(self);
             self.count_retired_relays(history, last);
         }
         for &id in &changes.replace {
@@ -198,6 +199,19 @@ impl Roster {
         };
         let relays = FenceShape::retired_among(&Vec::from_iter(self.ids().map(as_was)));
         (self.class.fence.iter_mut()).for_each(|it| it.retired = relays);
+    }
+
+    /// This roster on the `last` one's fence, if only `travel_m` differs and invitations last no longer.
+    /// Each release works that out anew, and a change of the roster must not be one of the fence too.
+    fn on_fence_of(&self, last: &Roster) -> Option<Self> {
+        let (mut fence, standing) = (self.fence.clone()?, last.fence.as_ref()?);
+        let travel_m = std::mem::replace(&mut fence.design.travel_m, standing.design.travel_m);
+        let is_alike = (self.class.radio, &self.algorithms) == (last.class.radio, &last.algorithms);
+        (is_alike && fence == *standing && travel_m != standing.design.travel_m).then_some(())?;
+        let mut kept = self.clone();
+        kept.class.fence = None;
+        let kept = kept.fenced(fence).ok()?;
+        (kept.class.invited_seconds()? <= last.class.invited_seconds()?).then_some(kept)
     }
 
     /// Keeps every input field as the stations' stores may hold it, or fails. A station may have

@@ -57,7 +57,7 @@ impl OperatorFolder {
         };
         let write = || {
             let (from, to) = (new.path(), all.join(name_of(&new.roster)));
-            let names = [Self::SCENARIO, ANNOUNCEMENT, FENCE, SITE].into_iter();
+            let names = [Self::SCENARIO, Self::AS_MADE, ANNOUNCEMENT, FENCE, SITE].into_iter();
             for name in names.filter(|it| from.join(it).exists()) {
                 copy(&from.join(name), &to.join(name))?;
             }

@@ -1,0 +1,124 @@
+//! A `fleet` command sends no change but the one that it was asked for.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::common::run;
+use crate::field::{VIA, in_the_field};
+use crate::fleet::{Fleet, ROVERS};
+use crate::history::AIR;
+
+const ELSEWHERE: &str = "line,x_m,y_m,width_m\n0,3000,0,50\n0,3650,0,50\n";
+
+fn on_apertures() -> Fleet {
+    let mut fleet = Fleet::provision("apertures");
+    fleet.start("virtual");
+    fleet
+}
+
+impl Fleet {
+    fn plan_elsewhere(&self) {
+        self.change_scenario(|it| it.stations.iter_mut().for_each(|it| it.place.x_m += 3000.0));
+        self.write("mesh/ground.csv", ELSEWHERE);
+    }
+
+    fn ground_of(&self, epoch: &str) -> serde_json::Value {
+        let site = self.dir.read(&format!("{epoch}/site.json"));
+        let ground = serde_json::from_str::<serde_json::Value>(&site).unwrap()["ground"].take();
+        assert!(!ground.is_null());
+        ground
+    }
+}
+
+#[test]
+fn a_theft_takes_no_edit_of_the_kept_scenario() {
+    let fleet = on_apertures();
+    fleet.write("fleet/scenario/ground.csv", ELSEWHERE);
+    fleet.change("stolen fleet 3");
+    assert_eq!(fleet.ground_of("fleet/epoch-1"), fleet.ground_of("fleet"));
+
+    // An earlier release kept only that copy.
+    fleet.erase("fleet/epoch-1/.as-made");
+    fleet.write("fleet/epoch-1/scenario/ground.csv", ELSEWHERE);
+    fleet.refuses(&format!("fleet stolen fleet 4 {VIA}"), "has been edited");
+    let out = fleet.change("stolen fleet 4 --scenario mesh")["out"].take();
+    assert_eq!(
+        fleet.ground_of(out.as_str().unwrap()),
+        fleet.ground_of("fleet")
+    );
+}
+
+#[test]
+fn nor_the_ground_of_a_draft() {
+    let fleet = on_apertures();
+    fleet.plan_elsewhere();
+    fleet.make("draft", "fleet", 1, AIR);
+    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "the draft");
+    fleet.erase("draft");
+    fleet.change("stolen fleet 3");
+    assert_eq!(fleet.ground_of("fleet/epoch-2"), fleet.ground_of("fleet"));
+}
+
+#[test]
+fn nor_does_its_advice_bring_a_ground_forward() {
+    let fleet = on_apertures();
+    fleet.plan_elsewhere();
+    fleet.make("hand", "fleet", 500, "");
+    fleet.refuses(
+        &format!("fleet stolen fleet 3 {VIA}"),
+        "fleet/.as-made --after",
+    );
+    let brings_ground = |scenario| {
+        let line = format!("provision {scenario} --after hand --out sooner --first-run 9 {AIR}");
+        let told = fleet.run(&line);
+        fleet.erase("sooner");
+        told.contains("brought forward from run 500: changed: the ground")
+    };
+    assert_eq!(["mesh", "fleet/.as-made"].map(brings_ground), [true, false]);
+}
+
+#[test]
+fn an_epoch_from_a_stale_scenario_names_the_relays_that_it_puts_back() {
+    let fleet = in_the_field();
+    let relays = fleet.scenario().fence().unwrap().stations;
+    let survey = |count, off_m: f64| {
+        let rows = (relays.iter().take(count))
+            .map(|it| format!("{},{},{}\n", it.id, it.place().x_m + off_m, it.place().y_m));
+        fleet.write(
+            "built.csv",
+            &format!("id,x_m,y_m\n{}", String::from_iter(rows)),
+        );
+        let output = run(
+            fleet.dir(),
+            &format!("fleet move fleet --built built.csv {VIA}"),
+        );
+        assert!(output.status.success());
+        String::from_utf8(output.stderr)
+            .unwrap()
+            .contains("are not listed")
+    };
+    assert_eq!(
+        [survey(2, 0.0), survey(relays.len(), 0.0), survey(1, 5.0)],
+        [true, false, false]
+    );
+    let changes = fleet.make("stale", "fleet/epoch-3", 50, "")["changes"].to_string();
+    assert!(
+        changes.contains(&format!("relays {} have other places", json!([ROVERS]))),
+        "{changes}"
+    );
+}
+
+#[test]
+fn a_fence_keeps_the_travel_that_an_earlier_release_gave_it() {
+    let fleet = Fleet::fenced(&["census"]);
+    let mut fence = fleet.roster("fleet").fence.unwrap();
+    fence.design.travel_m -= 0.125;
+    fs::write(
+        fleet.dir().join("fleet/fence.json"),
+        json!(fence).to_string(),
+    )
+    .unwrap();
+    fleet.make("next", "fleet", 9, &format!("{AIR} --retire 3 --share-air"));
+    assert!(fleet.roster("next").fence == Some(fence));
+}
