@@ -59,6 +59,7 @@ fn a_fleet_takes_a_flawed_fence_only_on_request_and_can_then_shut_out_a_thief() 
     for options in [
         "--rule plain",
         "--bears 0.05",
+        "--k 2",
         "--shadowing 0.15 --deaf-posts 4",
     ] {
         let folder = &Scratch::planned(&format!("--fence new {options}"));

@@ -1,11 +1,12 @@
 //! The rival catches each flaw that is planted in a fence's cells, and finds nothing without them.
 
-use quiet_mesh_audit::Deployment::{self, Corners, Holes, Random, Slivers, Thin};
+use quiet_mesh_audit::Deployment::{self, Corners, Holes, Own, Random, Slivers, Thin};
 use quiet_mesh_audit::Finding::{Leak, Pass};
 use quiet_mesh_audit::Population::{self, Camps, Canyons, Depots, Strays, Stretches};
 use quiet_mesh_audit::{Arena, Conditions, Pooling, Recorder, RunCounts, Tournament};
 use quiet_mesh_scenario::generate::CanyonRecipe;
-use quiet_mesh_scenario::{Channel, FenceRule, Scenario, Shadows};
+use quiet_mesh_scenario::geometry::shifted;
+use quiet_mesh_scenario::{Channel, FenceRule, Post, Scenario, Shadows};
 
 /// Enough runs to show a leak, and to show a pass.
 const FEW: usize = 100;
@@ -140,19 +141,20 @@ fn posts_in_hollows_hear_rovers_only_through_a_fence_for_flat_ground() {
 
 #[test]
 fn callers_hide_rovers_from_single_deaf_posts_when_a_listener_dies() {
-    let verdict = |fence: &[Scenario], scored| {
-        let mut arena = Arena::new(fence, &[Holes], 1);
-        arena.conditions = Conditions::parse(&["reach=0.7", "failing=entries"]).unwrap();
-        // No two posts are nearer than an eighth of this. Two in one hole would be a pair.
-        (arena.population, arena.gap_m) = (Stretches, Some(1_200.0));
-        let runs = RunCounts::new(150, scored);
-        arena
-            .tournament(1, runs, Recorder::default())
-            .unwrap()
-            .verdict
-    };
-    assert_eq!(verdict(&muffled(), MANY), Pass);
-    assert_eq!(verdict(&frail(), 6 * FEW), Leak);
+    let (mut fence, settings) = (muffled(), "reach=0.7 failing=entries");
+    let listeners = fence[0].stations.iter().filter(|it| it.colour.is_some());
+    let mut places = Vec::from_iter(listeners.map(|it| shifted(it.place, 0.1, 0.0)));
+    // Two posts in one hole are a pair, so those of listeners that stand side by side take turns.
+    for way in [1.0, -1.0] {
+        places.sort_by_key(|it| (way * it.x_m) as i64);
+        let mut posts = places.clone();
+        posts.dedup_by(|next, last| next.distance(*last) < 30.0);
+        fence[0].posts = Post::numbered(posts);
+        let played = play(&fence, (Stretches, &[Own]), settings, MANY);
+        assert!(played.verdict == Pass && most_bared(&played) > 0.0, "{way}");
+    }
+    let control = play(&frail(), (Stretches, &[Holes]), settings, 6 * FEW);
+    assert_eq!(control.verdict, Leak);
 }
 
 #[test]
@@ -190,9 +192,13 @@ fn every_flaw_in_the_rule_the_contests_or_the_poll_is_caught() {
         ("half-vote", Canyons, Holes),
         ("stale-relay failing=whole", Camps, Holes),
     ];
+    // A spare caller makes up for some flaws.
+    let fence = fenced(|it| {
+        (it.relays.rule, it.relays.lacks_spare_caller) = (Some(FenceRule::Plain), true)
+    });
     for (flaw, population, posts) in flaws {
         let played = play(
-            &plain(),
+            &fence,
             (population, &[posts]),
             &format!("control={flaw}"),
             FEW,

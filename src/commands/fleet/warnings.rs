@@ -4,7 +4,6 @@ use std::path::Path;
 
 use anyhow::Result;
 use quiet_mesh_core::Role;
-use quiet_mesh_core::fence::Design;
 use quiet_mesh_scenario::{RadioProfile, Scenario};
 use quiet_mesh_station::Roster;
 use serde_json::Value;
@@ -71,14 +70,6 @@ pub(super) fn warnings(scenario: &Scenario, roster: &Roster) -> Result<Vec<Strin
                 corners[..corners.len().min(5)].join(", ")
             )
         }));
-    }
-    let usual = Design::default().k;
-    if let Some(Design { k, muffle: 1.., .. }) = roster.fence.as_ref().map(|it| it.design)
-        && k < usual
-    {
-        warnings.push(format!(
-            "this fence allows for {k} relays round a cell losing power, and more than that do often enough to show posts the rovers over a season. `quiet-mesh plan --k {usual}` mends it, with few new relays or none"
-        ));
     }
     Ok(warnings)
 }

@@ -40,8 +40,8 @@ pub struct Opening {
     pub hole_m: f64,
     /// No other weak ground is nearer than this.
     pub room_m: f64,
-    /// So many callers must acknowledge before the invitation is sent. A hole needs them all. With
-    /// none, one that hears badly must not shut its neighbours' cells.
+    /// So many callers must acknowledge before the invitation is sent. A hole needs `k` of them, and two
+    /// if it has two. With none, one that hears badly must not shut its neighbours' cells.
     pub fewest_callers: u8,
     callers: ([Caller; MAX_CALLERS], u8),
 }
@@ -364,7 +364,7 @@ impl Cell {
             call: call.map_or(loudest, |it| it.min(loudest)),
             hole_m,
             room_m,
-            fewest_callers: if has_hole { count } else { count.min(1) },
+            fewest_callers: count.min(if has_hole { design.k.max(2) } else { 1 }),
             callers: (chosen, count),
         })
     }

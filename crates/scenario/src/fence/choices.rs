@@ -53,4 +53,7 @@ pub struct RelaySettings {
     pub power_span_db: Option<f64>,
     /// Stands for the `fleet move` that has kept the old ground, so that only its repeat lets that go.
     pub unfinished_move: Option<u32>,
+    /// Whether its fleet's fence has the plain rule, and was laid for no more callers than `k`.
+    #[serde(skip)]
+    pub lacks_spare_caller: bool,
 }

@@ -45,7 +45,15 @@ impl Scenario {
                 let muffle = muffled.muffle.saturating_add(more);
                 Design { muffle, ..muffled }
             }
-            FenceRule::Plain => Design::reference(asked.k.unwrap_or(PLAIN_K)),
+            FenceRule::Plain => {
+                let plain = Design::reference(asked.k.unwrap_or(PLAIN_K));
+                // No other can take the place of one that dies as it is ordered, so one more is ordered.
+                let spare = u8::from(plain.k == PLAIN_K && !asked.lacks_spare_caller);
+                Design {
+                    callers: plain.callers + spare,
+                    ..plain
+                }
+            }
         };
         let k = asked.k.unwrap_or(usual.k);
         let (range_m, scale) = (self.range_m, self.range_m / usual.range_m);

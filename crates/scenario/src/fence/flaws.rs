@@ -32,6 +32,10 @@ pub enum Flaw {
         deaf_db: f64,
         shadowing: f64,
     },
+    /// It hides only while at most `k` relays round a cell lose power, which is fewer than usual.
+    FewCovers {
+        k: u8,
+    },
     /// It is laid to bear fewer relays down than the usual one.
     Sparse,
 }
@@ -39,13 +43,14 @@ pub enum Flaw {
 impl Flaw {
     /// Whether a fence that has this one gives nothing more away by having the `other`, on the same ground.
     pub fn is_as_bad_as(self, other: Flaw) -> bool {
-        let margin_db = |flaw| match flaw {
-            Flaw::NoCovers { .. } => f64::NEG_INFINITY,
-            Flaw::PlainRule => -1.0,
-            Flaw::TooThin { deaf_db, .. } => deaf_db,
-            Flaw::Sparse => f64::INFINITY,
+        let mildness = |flaw| match flaw {
+            Flaw::NoCovers { .. } => (0, 0.0),
+            Flaw::PlainRule => (1, 0.0),
+            Flaw::TooThin { deaf_db, .. } => (2, deaf_db),
+            Flaw::FewCovers { k } => (3, k.into()),
+            Flaw::Sparse => (4, 0.0),
         };
-        margin_db(self) <= margin_db(other)
+        mildness(self) <= mildness(other)
     }
 
     /// The options with which `plan` lays a fence that lacks it, if any do.
@@ -54,6 +59,7 @@ impl Flaw {
             Flaw::NoCovers { .. } => None,
             Flaw::PlainRule => Some(" --rule muffled"),
             Flaw::TooThin { .. } => Some(""),
+            Flaw::FewCovers { .. } => Some(" --k 3"),
             Flaw::Sparse => Some(" --bears 0.14"),
         }
     }
@@ -70,6 +76,11 @@ impl fmt::Display for Flaw {
             Flaw::PlainRule => f.write_str(
                 "this fence has the plain rule, which leaves a hole round each listener. Posts there that are a \
                  little deaf hear rovers in every run, and others do when relays lose power, which adds up.",
+            ),
+            Flaw::FewCovers { k } => write!(
+                f,
+                "this fence has k = {k}, so posts hear rovers whenever more relays than that lose power round a \
+                 cell, which adds up."
             ),
             Flaw::Sparse => f.write_str(
                 "this fence is laid to bear few relays down, so it has no covers to spare. Posts that are a \
@@ -111,6 +122,7 @@ impl Scenario {
             }),
             Design { muffle: 0, .. } => Some(Flaw::PlainRule),
             _ if deaf_db < margin_db(proven) => Some(Flaw::TooThin { deaf_db, shadowing }),
+            &Design { k, .. } if k < Design::default().k => Some(Flaw::FewCovers { k }),
             _ => (self.relays.bears? < self.usual_bears()).then_some(Flaw::Sparse),
         }
     }
@@ -123,9 +135,10 @@ impl Scenario {
         }
     }
 
-    /// Keeps the `k` of a fleet's `standing` fence unless it states another, so that a change of the
+    /// Keeps the callers and the `k` of a fleet's `standing` fence unless it states another, so that a change of the
     /// roster is not one of the fence too.
     pub fn follow_design(&mut self, standing: &Design) {
+        self.relays.lacks_spare_caller = standing.muffle == 0 && standing.callers == 2;
         let is_muffled = self.relays.rule.unwrap_or_default() == FenceRule::Muffled;
         if is_muffled && standing.muffle > 0 && self.wanted_design().k != standing.k {
             self.relays.k.get_or_insert(standing.k);
