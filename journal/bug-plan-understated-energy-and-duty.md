@@ -8,6 +8,8 @@
 
 **Fix.** A fresh share fails in each of the four runs, and the first is not counted. An hour has every run that can start in it, and a second every tenth that it can touch.
 
+A row for another radio also overstated a rover's transmissions by a tenth on LoRa, whose cells are smaller. They are now scaled by the root of that ratio, which fits the one fleet that was measured.
+
 **Tests.** `a_rover_s_energy_allows_for_faults_…`, `an_hour_s_duty_has_every_run_…` and `a_burst_ends_only_…` failed before. So did `each_radio_s_figures_…`, which now compares with 20 runs and not four.
 
 **Cost.** None in time. The busiest second can be overstated by a tenth.

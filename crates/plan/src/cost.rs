@@ -71,11 +71,22 @@ impl RunCost {
     ) -> Result<Self> {
         let (class, fence) = (&scenario.class, scenario.fence());
         let (profile, timing) = (RadioProfile::of(class.radio), Timing::of(class));
-        let duties = match metered {
+        let mut duties = match metered {
             Some(it) => it.on(&timing),
             None => Duty::as_planned(&setup(scenario, asked.algorithm.clone(), asked.seed)?)
                 .context("a fence's duties must be metered")?,
         };
+        // A slow radio's cells are smaller by a rover's travel, so fewer invite it. It seeks a seat in only some.
+        let [from_m, to_m] = [own, scenario]
+            .map(|it| it.design())
+            .map(|it| it.range_m * it.hearing(0) - it.travel_m);
+        let by = (to_m.max(1.0) / from_m.max(1.0)).sqrt();
+        for (station, Duty { radio, .. }) in own.stations.iter().zip(&mut duties) {
+            if metered.is_some() && station.is_free_rover() {
+                (radio.transmit, radio.full_power) =
+                    (radio.transmit.mul_f64(by), radio.full_power.mul_f64(by));
+            }
+        }
         let kit = fence.as_ref().and(scenario.kit());
         let rovers = (own.stations.iter().zip(&duties)).filter(|(station, duty)| {
             station.is_free_rover() && (fence.is_none() || !duty.radio.planned.is_zero())
