@@ -125,9 +125,30 @@ fn the_seeds_that_once_failed_pass() {
 }
 
 #[test]
-#[should_panic(expected = "kept the others from progress")]
-fn known_issue_rovers_are_heard_beside_five_ailing_relays() {
-    passes("--cells --lasting", 5_202_596..5_202_597, &[]);
+#[should_panic(expected = "fell short")]
+fn known_issue_a_guard_that_has_just_gone_deaf_costs_no_rover() {
+    passes(
+        "--lasting --orders --runs 4 --cells",
+        7_000_049..7_000_050,
+        &[],
+    );
+}
+
+#[test]
+fn ailing_relays_keep_no_rover_out_for_long() {
+    for (options, seed) in [
+        // A listener is short of covers, and one guard is too deaf to hear it ask for a raise.
+        ("--lasting --orders --runs 4 --cells", 7_000_049),
+        // Relays are carried off and back, and five others of the 15 then ail.
+        ("--cells --lasting", 5_202_596),
+    ] {
+        let report = Trial {
+            seed,
+            ..trial(options)
+        }
+        .play::<MemoryStore>();
+        assert_eq!(report.failures(), [""; 0], "{seed}");
+    }
 }
 
 #[test]

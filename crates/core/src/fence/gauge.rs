@@ -115,6 +115,13 @@ pub struct Gauges {
     /// Its last fix showed the same. A start needs its receiver for the time, and so gets a new one.
     #[serde(skip)]
     pub(crate) is_fix_elsewhere: bool,
+    /// The error of the last fix that did, until one would not with that error either.
+    #[serde(skip)]
+    away_m: Option<f64>,
+    /// These stand in for the `gauges` of paths that have one end away, by its fix. So such a move
+    /// is not taken for the other end's, and a station that is carried back finds its paths as it left them.
+    #[serde(skip)]
+    astray: Vec<(Index, Gauge)>,
     /// The listeners that then heard it and said so. Its other gauges have not followed the drift.
     #[serde(skip)]
     fresh: Vec<Index>,
@@ -152,6 +159,8 @@ impl Gauges {
             is_deaf: false,
             has_moved: false,
             is_fix_elsewhere: false,
+            away_m: None,
+            astray: Vec::new(),
             fresh: Vec::new(),
             senior_in: None,
             was_heard_badly: false,
@@ -170,16 +179,30 @@ impl Gauges {
         self.step(self.gauge(listener)?.reaching)
     }
 
+    /// Takes the word of `listener` on its own fix, before it [learns](Self::learn) from the rest.
+    pub(crate) fn hear_of_fix(&mut self, listener: Index, is_away: bool) {
+        let gauge = self.gauge(listener).copied();
+        self.astray.retain(|it| it.0 != listener);
+        if is_away || self.is_away() {
+            self.astray.extend(gauge.map(|it| (listener, it)));
+        }
+    }
+
+    /// Whether a fix has shown a move, and no later one its end. A poorer fix shows neither.
+    pub(crate) fn is_away(&self) -> bool {
+        self.away_m.is_some()
+    }
+
     /// Takes the word of `listener` on a probe or an answer at `step`. If no word comes, nothing
     /// is learned: the listener may be down.
     pub fn learn(&mut self, listener: Index, step: Step, heard: bool) {
         if self.design.powers_add {
             return;
         }
-        let Ok(found) = self.gauges.binary_search_by_key(&listener, |it| it.0) else {
+        let (mut all, top) = (self.astray.iter_mut().chain(&mut self.gauges), self.top);
+        let Some((_, gauge)) = all.find(|it| it.0 == listener) else {
             return;
         };
-        let (gauge, top) = (&mut self.gauges[found].1, self.top);
 
         match heard {
             true => gauge.heard(step.0.into()),
@@ -220,12 +243,19 @@ impl Gauges {
     /// Decides that from a `fix` that is at most `error_m` out, before a run.
     pub fn take_fix(&mut self, (fence, station): Own, fix: crate::Place, error_m: f64) {
         self.is_fix_elsewhere = fence.shows_move(station, fix, error_m);
+        let is_back = |it: &mut f64| !fence.shows_move(station, fix, *it);
+        if self.is_fix_elsewhere {
+            self.away_m = Some(error_m);
+        } else if self.away_m.take_if(is_back).is_some() {
+            self.astray.clear();
+        }
     }
 
     /// Decides that from its paths to the listeners whose word is `fresh`, and from what it was `told`.
     /// The ground `is_known` if most of those [find their own paths as stated](Self::is_as_stated).
     pub fn judge(&mut self, own: Own, fresh: &[Index], is_known: bool, told: &[(Index, i16)]) {
-        self.fresh = fresh.to_vec();
+        let is_sound = |it: &Index| self.is_away() || self.astray.iter().all(|path| path.0 != *it);
+        self.fresh = fresh.iter().copied().filter(is_sound).collect();
         let (design, had_moved) = (&self.design, self.has_moved);
         let shows = |since| {
             let it = self.changes(own, since);
@@ -311,7 +341,8 @@ impl Gauges {
 
     fn gauge(&self, listener: Index) -> Option<&Gauge> {
         let found = self.gauges.binary_search_by_key(&listener, |it| it.0);
-        found.ok().map(|it| &self.gauges[it].1)
+        let astray = self.astray.iter().find(|it| it.0 == listener);
+        Some(&astray.unwrap_or(&self.gauges[found.ok()?]).1)
     }
 
     fn step(&self, step: i16) -> Option<Step> {

@@ -55,6 +55,7 @@ impl Class {
             .filter(|_| self.schedule == ScheduleKind::Cells)?;
         let timetable_of = |load| fitted(fence.shape, load);
         let mut load = Load::of(self);
+        let crosses_twice = core::mem::take(&mut load.crosses_twice);
         let mut timetable = timetable_of(load);
         let period_ns = |it: &Timetable| Timing::with(self, Some(it)).period_ns;
         // Shared parcels must not change the period, and with it the numbers of a fleet's runs.
@@ -65,6 +66,14 @@ impl Class {
         if period_ns(&timetable) > self.period_s * 1_000_000_000 {
             load.motion_len -= self.sealed_lengths().salts;
             timetable = core::cmp::min_by_key(timetable, timetable_of(load), period_ns);
+        }
+        // Second crossings must also leave the saves their time, and the period room for another epoch's run.
+        load = timetable.load();
+        load.crosses_twice = crosses_twice;
+        let longer = timetable_of(load);
+        let [once, twice] = [&timetable, &longer].map(|it| Timing::with(self, Some(it)));
+        if twice.save_ns() == once.save_ns() && 2 * twice.run_ns() <= once.period_ns {
+            timetable = longer;
         }
         // A longer notice must not change the period. It must also end by the deadline of a run with the
         // least one, where an earlier release may have put another epoch's air.

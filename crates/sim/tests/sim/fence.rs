@@ -69,7 +69,7 @@ pub fn relays(scenario: &Scenario) -> Vec<StationId> {
 fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     let mut class = canyon(800, 30_000.0, 1).class;
     for (radio, air_s) in [
-        ("reference", 1.05),
+        ("reference", 1.3),
         ("802.15.4", 30.0),
         ("sx1262-sf5", 105.0),
     ] {
@@ -214,6 +214,30 @@ fn its_fix_names_it_at_once_from_just_beyond_its_survey_s_bound() {
             assert_eq!(*down, json!(named), "{moved_m} m");
         }
     }
+}
+
+#[test]
+fn two_listeners_that_slide_off_are_named_alone_and_serve_again_once_they_are_back() {
+    let scenario = canyon(12, 600.0, 1);
+    let (mut sim, mut listeners) = (fleet(&scenario), relays(&scenario));
+    listeners.retain(|&id| scenario.stations[usize::from(id)].colour.is_some());
+    let moved = &mut listeners[1..3];
+    moved.sort_unstable();
+    (0..4).for_each(|_| _ = sim.play_run(&mut ()));
+    for (moved_m, named) in [(60.0, &*moved), (0.0, &[])] {
+        for &id in &*moved {
+            let mut place = scenario.stations[usize::from(id)].place;
+            place.y_m += moved_m;
+            sim.medium().move_station(id, place);
+        }
+        for _ in 0..12 {
+            sim.play_run(&mut ());
+            let mut all = scenario.ids_of(Role::Relay);
+            all.retain(|&id| sim[id].node.has_moved());
+            assert_eq!(all, named);
+        }
+    }
+    counted(&mut sim, &scenario.rovers());
 }
 
 #[test]
@@ -371,5 +395,5 @@ fn the_frames_of_two_runs_are_pinned() {
             1_000 * (run + 1)
         );
     }
-    assert_eq!(&frames.finalize().to_hex()[..16], "91aa1a1e2731ad4d");
+    assert_eq!(&frames.finalize().to_hex()[..16], "2eb83c22c870c48b");
 }

@@ -60,10 +60,10 @@ fn counts_at_least(least: f64, scenario: &mut Scenario, camp: usize, blocks: u64
 
 #[test]
 fn rovers_are_counted_with_stations_down_or_dying_and_frames_lost() {
-    for (rule, least_as_they_die) in [(FenceRule::Muffled, 0.99), (FenceRule::Plain, 0.98)] {
+    for rule in [FenceRule::Muffled, FenceRule::Plain] {
         let mut scenario = under(rule);
         counts_at_least(0.99, &mut scenario, 1, 1);
-        counts_at_least(least_as_they_die, &mut scenario, 1, 80);
+        counts_at_least(0.99, &mut scenario, 1, 80);
         counts_at_least(0.99, &mut scenario, 40, 1);
         // Each camp is just out of the last one's range, so a cell may have two to itself.
         let mut spots = scenario.draw_from_floor(2_000, &mut StdRng::seed_from_u64(0));
@@ -72,13 +72,6 @@ fn rovers_are_counted_with_stations_down_or_dying_and_frames_lost() {
         (0..120).for_each(|it| scenario.stations[it].place = spots[it / 40]);
         assert_eq!(members(&scenario, &[]).len(), 120);
     }
-}
-
-/// It shuts a cell whose caller dies before it acknowledges.
-#[test]
-#[should_panic(expected = "too few count")]
-fn known_issue_the_plain_rule_counts_99_in_100_as_stations_die() {
-    counts_at_least(0.99, &mut under(FenceRule::Plain), 1, 80);
 }
 
 /// Under the plain rule each relay in turn dies before `phase`. That must cost no rover that is served without it.
@@ -106,8 +99,7 @@ fn a_caller_that_dies_just_after_the_roll_call_shuts_no_cell() {
 
 /// Its order cannot go to another, since only its acknowledgement may be lost, and both would then call as one.
 #[test]
-#[should_panic(expected = "has shut a cell")]
-fn known_issue_nor_does_one_that_dies_as_it_is_ordered() {
+fn nor_does_one_that_dies_as_it_is_ordered() {
     callers_die_before(PhaseKind::Orders);
 }
 
@@ -169,17 +161,31 @@ fn nor_does_a_flood_in_mid_run() {
     floods_before(PhaseKind::Invitations);
 }
 
-/// A detour needs a watch, and a second would cost 14 ms.
 #[test]
-#[should_panic(expected = "the flood has cost rovers")]
-fn known_issue_nor_does_one_in_the_gather() {
+fn nor_does_one_in_the_gather() {
     floods_before(PhaseKind::Gather);
 }
 
 #[test]
-#[should_panic(expected = "the flood has cost rovers")]
-fn known_issue_nor_does_one_in_the_spread() {
+fn nor_does_one_in_the_spread() {
     floods_before(PhaseKind::Spread);
+}
+
+#[test]
+fn nor_does_one_in_the_vote() {
+    each_counts(100, &floods_on(canyon(600, 7_500.0, 1), PhaseKind::Count));
+}
+
+/// Another period would renumber a fleet's runs, and the next epoch needs air of its own.
+#[test]
+fn second_crossings_take_only_a_period_that_has_room_for_two_runs() {
+    let mut class = canyon(60, 7_500.0, 1).class;
+    let crosses_twice = [4, 7, 9].map(|period_s| {
+        class.period_s = period_s;
+        assert_eq!(Timing::of(&class).period_ns, period_s * 1_000_000_000);
+        class.timetable().unwrap().load().crosses_twice
+    });
+    assert_eq!(crosses_twice, [false, false, true]);
 }
 
 fn floods_before(phase: PhaseKind) {

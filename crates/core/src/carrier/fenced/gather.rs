@@ -121,7 +121,7 @@ impl Gather {
         })
     }
 
-    /// The row has not gone further than `front` with its mark.
+    /// The row has not got past this `distance` with its mark.
     fn mark(&mut self, number: usize, front: i32) {
         if let Some(it) = self.rows.get_mut(number).filter(|it| !it.is_holder) {
             (it.is_holder, it.front) = (true, front);
@@ -203,6 +203,14 @@ impl Gather {
             held.front = held.front.min(turn.front.into()) - REPEAT;
         }
         self.rows.tighten();
+    }
+
+    /// Takes no row to have got past this `distance`, since those that took it on may have died with it.
+    pub(super) fn recall(&mut self, distance: u16) {
+        let front = i32::from(distance) + 1;
+        for number in 0..self.numbers {
+            (self.rows.get_mut(number).into_iter()).for_each(|it| it.front = it.front.max(front));
+        }
     }
 
     /// Writes which rows it lacks.

@@ -129,6 +129,11 @@ impl Relay {
         }
         self.block = *block;
         self.duty.begin(block);
+        if block.stage != Stage::Watch
+            && self.timetable.blocks()[block.index - 1].stage == Stage::Watch
+        {
+            self.end_watch();
+        }
         match block.stage {
             Stage::Raises if block.nth == 0 => {
                 self.duty.roll_call().conclude(&mut self.gauges);
@@ -160,15 +165,13 @@ impl Relay {
                 }
                 self.mark_own_row();
             }
-            Stage::Watch if block.nth == 1 => {
+            Stage::Watch if block.nth % 2 == 1 => {
                 let heard = self.hearsay.heard.count_ones() as usize;
                 (self.duty.roll_call_mut()).miss_the_flooded(&self.hearsay.heard_of, heard);
             }
-            Stage::Gather => {
-                let (naming, stations) = (self.naming.as_ref(), self.layout.shape().stations);
-                (self.duty).take_turns(naming.and_then(|it| it.deputies[0].number(stations)));
-                self.hearsay = Hearsay::of(self.station);
-            }
+            Stage::Gather if block.nth > 0 => self.entries.recall(self.distance()),
+            Stage::Spread if block.nth > 0 => self.spread.recall(),
+            Stage::Count if block.nth > 0 => self.votes.recall(self.distance()),
             Stage::Echoes if block.nth + GRANTING_ECHOES >= self.timetable.contests() => {
                 self.seating.grant();
             }
@@ -182,7 +185,7 @@ impl Relay {
                 let places = place.map(|it| [it, deputies[..it].iter().filter(is_up).count()]);
                 self.duty.appoint(places);
                 self.lock = place.map(|it| Lock::new(it, deputies.len()));
-                let heard = MERITS * self.gathered / self.timetable.blocks()[block.index - 1].slots;
+                let heard = MERITS * self.gathered / self.timetable.slots(Stage::Gather);
                 // Only those that pool their rows are sure to have all.
                 let pools = places.is_some_and(|it| it[1] < POOLERS);
                 let grade = heard + MERITS / 4 * usize::from(self.is_senior);
@@ -223,10 +226,23 @@ impl Relay {
         }
     }
 
-    /// See [`Duty::take_fix`].
-    pub(super) fn take_fix(&mut self, is_elsewhere: bool) {
-        self.gauges.is_fix_elsewhere = is_elsewhere;
-        self.duty.take_fix(is_elsewhere);
+    /// Takes turns that make up for those that are down, and is ready for the next watch.
+    fn end_watch(&mut self) {
+        let (naming, stations) = (self.naming.as_ref(), self.layout.shape().stations);
+        (self.duty).take_turns(naming.and_then(|it| it.deputies[0].number(stations)));
+        self.hearsay = Hearsay::of(self.station);
+    }
+
+    /// Takes a fix as the roll call begins. Returns whether that needs another plan.
+    pub(super) fn take_fix(&mut self, fix: crate::Place, error_m: f64) -> bool {
+        let word = |it: &Gauges| (it.is_fix_elsewhere, it.is_away());
+        let before = word(&self.gauges);
+        (self.gauges).take_fix((self.layout.fence(), self.station), fix, error_m);
+        let is_news = word(&self.gauges) != before;
+        if is_news {
+            self.duty.take_fix(&self.gauges);
+        }
+        is_news
     }
 
     /// What the radio does in each slot of the block.
@@ -283,12 +299,13 @@ impl Relay {
                 bits.put(self.duty.raise().into(), STEP);
                 bits.put(self.duty.pleads.into(), 1);
                 bits.put(self.duty.roll_call().is_as_stated.into(), 1);
+                bits.put(self.gauges.is_away().into(), 1);
                 verdict
                     .into_iter()
                     .for_each(|it| bits.put(it.into(), VERDICT));
                 bits.put(self.hearsay.heard, HEARD);
             }
-            Stage::Watch if self.block.nth == 0 => bits.put(self.hearsay.heard, HEARD),
+            Stage::Watch if self.block.nth.is_multiple_of(2) => bits.put(self.hearsay.heard, HEARD),
             Stage::Naming | Stage::Watch => self.write_naming(bits),
             Stage::Orders => {
                 bits.put(self.salt, WORD);
@@ -416,6 +433,7 @@ impl Relay {
                     self.duty.hear_plea(from?, raise);
                 }
                 let is_as_stated = bits.take_flag();
+                self.gauges.hear_of_fix(from?, bits.take_flag());
                 let mut roll = self.layout.roll(from?).iter();
                 let heard = || {
                     let passes = bits.take(VERDICT) as u8;
@@ -429,7 +447,7 @@ impl Relay {
                 roll_call.hear_verdict(from?, is_as_stated, heard, &mut self.gauges);
                 self.hearsay.verdicts.push((from?, sign, bits.take(HEARD)));
             }
-            Stage::Watch if self.block.nth == 0 => {
+            Stage::Watch if self.block.nth.is_multiple_of(2) => {
                 let (from, heard) = (from?, bits.take(HEARD));
                 let is_heard = |&it: &Index| heard & Hearsay::bit(&self.layout, from, it) != 0;
                 (self.hearsay.hearers).extend(is_heard(&self.station).then_some(from));

@@ -54,6 +54,12 @@ impl Spread {
         }
     }
 
+    /// Takes no sum to have passed, since those that took it on may have died with it.
+    pub fn recall(&mut self) {
+        self.progress.clear();
+        self.passed = Blob::default();
+    }
+
     /// That of the motion, as soon as one piece has come.
     pub fn digest(&self) -> Option<u64> {
         Some(self.followed.filter(|it| it.0)?.1)

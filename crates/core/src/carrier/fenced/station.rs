@@ -528,14 +528,11 @@ impl Carrier for Fenced {
 
     fn take_fix(&mut self, fix: crate::Place, error_m: f64) {
         let round = (self.round.as_deref_mut()).filter(|it| it.block.stage == Stage::RollCall);
-        if let Some((round, layout)) = round.zip(self.fleet.fence())
+        if let Some(round) = round
             && let Player::Relay(relay) = &mut round.player
+            && relay.take_fix(fix, error_m)
         {
-            let is_elsewhere = layout.fence().shows_move(relay.station(), fix, error_m);
-            if is_elsewhere != relay.gauges().is_fix_elsewhere {
-                relay.take_fix(is_elsewhere);
-                round.plan = Some(Plan::of_relay(&relay.plan(&round.voices), &self.fleet));
-            }
+            round.plan = Some(Plan::of_relay(&relay.plan(&round.voices), &self.fleet));
         }
     }
 

@@ -169,6 +169,10 @@ pub struct Load {
     /// Whether every seat has its own turns in the parcels, and sends in them whatever it has. With no
     /// callers a post hears each rover, so a grant would show who has an order, or that a run was lost.
     pub shares_parcels: bool,
+    /// Whether the gather, the spread and the count are each played again, after a watch. A flood that
+    /// breaks the first play has a detour in the second. None can part a fence so short that no two of its
+    /// stations share a slot of the muster.
+    pub crosses_twice: bool,
     /// The radio.
     pub radio: RadioRate,
 }
@@ -189,6 +193,7 @@ impl Load {
             bundle_len: lengths.bundle,
             state_len: lengths.state,
             shares_parcels: shape.is_some_and(|it| it.callers == 1),
+            crosses_twice: shape.is_some_and(|it| it.muster_slots < it.stations),
             radio: class.radio,
         }
     }
@@ -378,7 +383,7 @@ impl Timetable {
         it.push(
             Stage::Verdicts,
             shape.verdict_slots,
-            SIGN + widths::HEARD + STEP + 2 + ROLL as u32 * VERDICT,
+            SIGN + widths::HEARD + STEP + 3 + ROLL as u32 * VERDICT,
         );
         let (most, width) = widths::down(shape.stations);
         let name = name + most as u32 * width;
@@ -404,10 +409,9 @@ impl Timetable {
             );
         }
         it.push(Stage::Parcels, haul.parcels, rows);
-        it.push(Stage::Watch, shape.muster_slots, SIGN + widths::HEARD);
-        let lists = SIGN + widths::HEARD + most as u32 * width;
-        it.push(Stage::Watch, 2 * shape.muster_slots, lists);
+        it.watch();
         it.push(Stage::Gather, haul.gather, rows);
+        it.cross_again(haul.rows);
         it.push(Stage::Pool, haul.pool, rows);
         it.push(Stage::Offers, 2 * DEPUTIES, SIGN + COUNT + WORD);
         it.push(Stage::Locks, 2 * DEPUTIES, SIGN + COUNT + WORD);
@@ -420,7 +424,10 @@ impl Timetable {
         let (count, votes) = it.shortest(|len| Some(it.inward(it.frames_of_rows(len, 0, 0)?)))?;
         it.vote_frames = it.frames_of_rows(votes, 0, 0)?;
         it.push(Stage::Count, count, 8 * votes as u32);
-        it.push(Stage::Decision, flood, SIGN);
+        it.cross_again(count);
+        // One word needs no detour, but only a cycle in which the guard beside a flood has a turn.
+        let cycle = CYCLE * usize::from(load.crosses_twice);
+        it.push(Stage::Decision, flood + cycle, SIGN);
         it.push(Stage::Delivery, haul.delivery, rows);
         it.end_with(notice::least(shape, load));
         let fits = |block: &Block| block.body_len + TAG_LEN <= load.radio.max_frame_len;
@@ -467,6 +474,12 @@ impl Timetable {
     pub(crate) fn last(&self, stage: Stage) -> usize {
         let index = self.blocks.iter().rposition(|it| it.stage == stage);
         index.expect("a stage of every run")
+    }
+
+    /// The slots of all blocks of a `stage`.
+    pub(crate) fn slots(&self, stage: Stage) -> usize {
+        let blocks = self.blocks.iter().filter(|it| it.stage == stage);
+        blocks.map(|it| it.slots).sum()
     }
 
     pub(crate) fn haul(&self) -> Haul {
@@ -546,6 +559,23 @@ impl Timetable {
 
     fn silence(&mut self) {
         self.push(Stage::Silence, 0, 0);
+    }
+
+    /// In one block each station says whom it has heard, and in the next who is down.
+    fn watch(&mut self) {
+        let (slots, head) = (self.shape.muster_slots, widths::SIGN + widths::HEARD);
+        let (most, width) = widths::down(self.shape.stations);
+        self.push(Stage::Watch, slots, head);
+        self.push(Stage::Watch, 2 * slots, head + most as u32 * width);
+    }
+
+    /// Plays the last block again for so many `slots`, after a watch.
+    fn cross_again(&mut self, slots: usize) {
+        let last = self.blocks[self.blocks.len() - 1];
+        if self.load.crosses_twice {
+            self.watch();
+            self.push(last.stage, slots, 8 * last.body_len as u32);
+        }
     }
 
     fn open_cells(&mut self) {
@@ -640,6 +670,7 @@ impl Timetable {
         let launch = launch(len)?;
         self.push(Stage::Launch, launch, 8 * len as u32);
         self.push(Stage::Spread, slots - launch, 8 * len as u32);
+        self.cross_again(slots - launch);
         Some(())
     }
 

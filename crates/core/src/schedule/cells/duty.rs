@@ -141,9 +141,17 @@ impl Duty {
         }
     }
 
-    /// Takes the word of its fix, before it has planned the roll call that has begun.
-    pub(crate) fn take_fix(&mut self, is_elsewhere: bool) {
-        self.gauges.is_fix_elsewhere = is_elsewhere;
+    /// Takes its `gauges` as its fix has left them, before it has planned the roll call that has begun.
+    pub(crate) fn take_fix(&mut self, gauges: &Gauges) {
+        // Its covers follow from them too.
+        *self = Duty {
+            pledges: core::mem::take(&mut self.pledges),
+            ..Duty::new(
+                self.layout.clone(),
+                (self.station, self.salt),
+                gauges.clone(),
+            )
+        };
         self.roll_call = RollCall::new(self.layout.clone(), self.station, &self.gauges);
     }
 

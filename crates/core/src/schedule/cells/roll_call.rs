@@ -142,7 +142,8 @@ impl RollCall {
                 let reply = Reply {
                     sent_at,
                     cover: answers.map(|[it, _]| it.cover),
-                    headroom: answers.map_or(0, |[it, _]| it.headroom),
+                    // One that is deaf would hear no raise, so its listener must not count on any.
+                    headroom: answers.map_or(0, |[it, _]| it.headroom) * u8::from(!gauges.is_deaf),
                     is_deaf: gauges.is_deaf,
                     change: changes.iter().find(|it| it.0 == listener).map(|it| it.1),
                     has_moved: gauges.has_moved(),
