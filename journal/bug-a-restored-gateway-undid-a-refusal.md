@@ -12,7 +12,7 @@
 
 ## With no broker
 
-A restored gateway waited 20 s for those hashes, or until one connection had failed, and then sent its queue. Now no input is sent until the broker has been heard once since the start, and an alarm says so. Inputs that the station holds are still asked after, and orders go as before.
+A restored gateway waited 20 s for those hashes, or until one connection had failed, and then sent its queue. Now nothing is sent until the broker has been heard once since the start, and an alarm says so. What the station holds is still asked after.
 
 A model's reading found two more refusals that can pass. An epoch can add an `unknown-field`. A correction from the broker's backlog was `superseded` by its date, but its key had the later date of its arrival, so a repeat after a lost state took from the new season. Both are now kept as hashes, and a key gets its request's earliest date.
 

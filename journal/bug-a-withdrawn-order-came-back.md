@@ -30,3 +30,5 @@ The tests are `a_withdrawal_is_confirmed_only_once_both_copies_of_the_log_have_i
 ## Through a gateway
 
 The fault test of a season, with more faults of gateways, showed that a gateway had no such notes. An order was withdrawn while the gateway was off, the log was lost, and the gateway had the order carried. It now sends orders by its user's notes, which costs it the same request and sync. `test_an_order_that_was_withdrawn_unseen_stays_so_after_a_lost_log` failed without that.
+
+Another season showed a spare's gateway carrying an order that the old one had told as `withdrawn`. A withdrawal is now kept at the broker, [like a refusal](bug-a-restored-gateway-undid-a-refusal.md), and `quiet_mesh.mqtt` notes each that it hears. `test_a_withdrawal_outlasts_the_whole_machine` and `test_an_order_that_was_told_withdrawn_is_not_sent_again` failed without those.

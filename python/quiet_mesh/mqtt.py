@@ -130,6 +130,8 @@ class _Call:
                 self.is_online = news
             elif name == "keys/date" and is_due:
                 self._see(*news)
+                if self.kind == "order" and (withdrawal := self._withdrawal()):
+                    return withdrawal
                 if self.is_online:
                     self._publish(self._carried(news[1]))
                     is_due = False
@@ -169,17 +171,16 @@ class _Call:
             with suppress(*_NOTE_ERRORS):
                 self._note(fleet, "wait/").append(run, only_after=0)
 
-    def _note(self, fleet: str, kind: str = "") -> Note:
-        """The lines of its key, or the dates that were `seen/` at its gateway's address."""
+    def _note(self, fleet: str, kind: str = "", name: str = "") -> Note:
+        """The lines of its key or a `name`, or the dates that were `seen/` at its gateway."""
         to = self.to
-        key = (
-            f"{to.broker.host}:{to.broker.port}/{to.topic}" if kind == "seen/" else self.body["key"]
-        )
-        return Note(to.state, fleet, to.station, key, kind)
+        if kind == "seen/":
+            name = f"{to.broker.host}:{to.broker.port}/{to.topic}"
+        return Note(to.state, fleet, to.station, name or self.body["key"], kind)
 
-    def _read(self, fleet: str, kind: str = "") -> list[Any]:
+    def _read(self, fleet: str, kind: str = "", name: str = "") -> list[Any]:
         with suppress(*_NOTE_ERRORS):
-            return self._note(fleet, kind).read()
+            return self._note(fleet, kind, name).read()
         return []
 
     def _carried(self, resend: Json) -> Json:
@@ -188,8 +189,7 @@ class _Call:
         if fleet in self._first:
             return self._first[fleet]
         if self.kind == "order":
-            noted = (it for it in self._read(fleet, "order/") if it["text"] == self._text())
-            if line := next(noted, None):
+            if line := self._order_line():
                 self._first[fleet] = {"given": line["given"]}
             return self._first.get(fleet, {})
         if self.body.get("add", 0) < 0:
@@ -212,6 +212,20 @@ class _Call:
             line = {"id": answer.get("id"), "given": answer["given"], "text": self._text()}
             with suppress(*_NOTE_ERRORS):
                 self._note(self._fleet, "order/").append(line)
+        if self._fleet and answer.get("fate") == "withdrawn":
+            with suppress(*_NOTE_ERRORS):
+                self._note(self._fleet, "withdrawn/", str(answer.get("id"))).append(self._text())
+
+    def _order_line(self) -> Json:
+        lines = self._read(self._fleet, "order/")
+        return next((it for it in lines if it["text"] == self._text()), {})
+
+    def _withdrawal(self) -> Json | None:
+        if line := self._order_line():
+            texts = self._read(self._fleet, "withdrawn/", str(line["id"]))
+            if any(it is True or it == line["text"] for it in texts):
+                return {"id": line["id"], "given": line["given"], "fate": "withdrawn"}
+        return None
 
     def _text(self) -> int:
         return zlib.crc32(self.body["text"].encode(errors="replace"))

@@ -139,7 +139,7 @@ def test_a_backup_sends_nothing_until_it_has_heard_its_broker(
 ) -> None:
     refuse_after_a_backup(camp, crew)
     url = camp.gateway("--state backup" + f" --mqtt {HOST}:{PORT + 1}" * has_address)
-    until(lambda: camp.play()["sum"] < 1000 or "sends no input until" in camp.get(url))
+    until(lambda: camp.play()["sum"] < 1000 or "sends nothing until" in camp.get(url))
     camp.kill("gateway")
     crew = camp.subscribe()
     camp.gateway(f"--state backup --mqtt {HOST}:{PORT}")
@@ -385,6 +385,24 @@ def test_an_order_that_was_withdrawn_unseen_stays_so_after_a_lost_log(
     camp.wipe_rover_0()
     camp.stations(0)
     camp.gateway()
+    assert last_word(camp, crew, "north") == "withdrawn"
+
+
+@pytest.mark.parametrize("state", ["backup", "empty"])
+def test_a_withdrawal_outlasts_the_whole_machine(camp: Camp, crew: Subscriber, state: str) -> None:
+    send(crew, "north", "waiting", "order", text="North", to=2)
+    camp.kill("gateway")
+    shutil.copytree(ROVER / "gateway", "backup")
+    camp.run(f"order {ROVER} --withdraw --key north")
+    camp.gateway()
+    crew.wait(FATE, fate="withdrawn")
+    camp.kill("gateway")
+    camp.wipe_rover_0()
+    shutil.rmtree("quiet-mesh")
+    camp.stations(0)
+    crew = camp.subscribe()
+    camp.gateway(f"--state {state} --mqtt {HOST}:{PORT}")
+    crew.send("order", '{"text": "North", "to": 2, "key": "north"}')
     assert last_word(camp, crew, "north") == "withdrawn"
 
 

@@ -92,6 +92,20 @@ def test_a_repeated_order_keeps_its_age(camp: Camp, crew: Subscriber) -> None:
     assert last_word(camp, order) == "delivered" and answers[0]["given"] == answers[1]["given"]
 
 
+def test_an_order_that_was_told_withdrawn_is_not_sent_again(camp: Camp, crew: Subscriber) -> None:
+    def order(gateway: Gateway) -> Json:
+        gateway.state = "base-camp"
+        return gateway.order("North", to=2, key="north")
+
+    line = camp.subscribe()
+    until(lambda: attempt(line, order) or "waiting" in str(crew.texts(FATE)))
+    camp.run("order fleet/station-0 --withdraw --key north")
+    assert last_word(camp, order) == "withdrawn"
+    shutil.rmtree("quiet-mesh")
+    lose_everything(camp)
+    assert last_word(camp, order) == "withdrawn"
+
+
 @pytest.mark.parametrize("away", ["gateway", "broker"])
 def test_a_correction_that_waited_stays_in_its_season(
     camp: Camp, crew: Subscriber, away: str

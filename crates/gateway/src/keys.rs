@@ -9,13 +9,20 @@ use quiet_mesh_core::Stamp;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::request::{Kind, Request};
+use crate::request::{Kind, Request, WITHDRAWN};
 use crate::store::Store;
 
 const ARRIVING: &str = "arriving";
 
 /// The refusals that a later sending might not get, since they depend on the tally, the epoch or the date.
-const PASSING: [&str; 4] = ["underflow", "overflow", "unknown-field", "superseded"];
+/// A withdrawal counts as one, since it goes with the log.
+const PASSING: [&str; 5] = [
+    WITHDRAWN,
+    "underflow",
+    "overflow",
+    "unknown-field",
+    "superseded",
+];
 
 /// The hashes with the same first byte, each with the earliest time at which it can have been sent.
 pub(crate) type Page = BTreeMap<String, Since>;
@@ -105,7 +112,10 @@ impl<'a> Keys<'a> {
 
     /// Keeps a request's refusal, if a restored store could otherwise undo it. Returns whether it does.
     pub fn note_refusal(&mut self, request: &Request) -> bool {
-        let Some(error) = PASSING.into_iter().find(|&it| request.news["error"] == it) else {
+        let Some(error) = PASSING
+            .into_iter()
+            .find(|&it| request.news["error"] == it || request.news["fate"] == it)
+        else {
             return false;
         };
         let (number, hash) = self.hash_of_refusal(request, error);

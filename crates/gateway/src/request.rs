@@ -27,6 +27,8 @@ const DAMAGED: &str = "store-damaged";
 /// Nor is this one, on a request that the hardware which now has the id may have too.
 const SHUT_OUT: &str = "shut-out";
 
+pub(crate) const WITHDRAWN: &str = "withdrawn";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Kind {
@@ -275,7 +277,11 @@ impl Request {
     /// Its sender has been told that it is refused for good, with this `error`.
     pub fn refuse_again(&mut self, error: &str) {
         let why = "the station has refused this key before: use a new one";
-        (self.news, self.is_over) = (refusal(error, why), true);
+        self.news = match error {
+            WITHDRAWN => json!({"fate": WITHDRAWN, "id": OrderId::of_key(&self.key)}),
+            _ => refusal(error, why),
+        };
+        self.is_over = true;
     }
 
     /// An earlier gateway took it, and may have sent it before or after any other.

@@ -28,14 +28,14 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// A station that is shut out says so only to one who waits. A pass does for one request of each kind.
 const MOMENT: Duration = Duration::from_millis(1);
 
-const UNGREETED: &str = "the gateway's state may be a backup, so it sends no input until its broker (--mqtt) has said which were refused";
+const UNGREETED: &str = "the gateway's state may be a backup, so it sends nothing until its broker (--mqtt) has said what was refused or withdrawn";
 
 pub(crate) struct Requests {
     store: Arc<Store>,
     /// By place. The store has the same, under `open/`.
     open: Mutex<BTreeMap<u64, Request>>,
-    /// By key, the errors with which a later state of the store has ended inputs that are open here.
-    /// Only the broker knows them, so no input is sent until it has been heard.
+    /// By name, the errors with which a later state of the store has ended requests that are open here.
+    /// Only the broker knows them, so nothing is sent until it has been heard.
     refusals: OnceLock<HashMap<String, &'static str>>,
 }
 
@@ -75,8 +75,8 @@ impl Requests {
     pub fn recall_refusals(&self, keys: &Keys) {
         self.refusals.get_or_init(|| {
             let open = self.lock();
-            let inputs = open.values().filter(|it| it.kind == Kind::Input);
-            HashMap::from_iter(inputs.filter_map(|it| Some((it.key.clone(), keys.refusal(it)?))))
+            let refusal = |it| Some((name("open", it), keys.refusal(it)?));
+            HashMap::from_iter(open.values().filter_map(refusal))
         });
     }
 
@@ -175,13 +175,13 @@ impl Requests {
                 Kind::Input => &gateway.station,
                 Kind::Order => &gateway.for_orders,
             };
-            if was_unsent && kind == Kind::Input {
+            if was_unsent {
                 let Some(refusals) = refusals else {
                     awaits_broker = true;
                     held_up.push(kind);
                     continue;
                 };
-                if let Some(error) = refusals.get(&request.key) {
+                if let Some(error) = refusals.get(&name("open", &request)) {
                     request.refuse_again(error);
                     changed.push(request);
                     continue;
