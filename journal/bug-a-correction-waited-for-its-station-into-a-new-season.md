@@ -24,7 +24,7 @@ An independent test of the first version found three faults, all mended:
 
 A second independent test found three more faults. `down_from` is told after the wait, and speaks only of the latest stop. So it missed a pause, and a wait across two starts. And a spare's 0 was advised as a receipt, which reads as a sending before run 0, so the repeat ended `unknown`.
 
-**Fix.** At its start and at each deadline a station writes the proven next run to `api.date`, beside each socket. A client reads that before it asks for the status, and takes it as the date if no status with a clock comes within 2 s. Whatever was written earlier is a lower bound, so no clock and no count of starts is needed. The wait is noted under its key, so a later process that repeats the key keeps it too. The advised receipt has the wait and the sending as two runs.
+**Fix.** At its start and at each deadline a station writes the run after its last commit to `api.date`, beside each socket. A client reads that before it asks for the status, and takes it as the date if no status with a clock comes within 2 s. Whatever was written earlier is a lower bound, so no clock and no count of starts is needed. The wait is noted under its key, so a later process that repeats the key keeps it too. The advised receipt has the wait and the sending as two runs.
 
 **Not taken.** The station could look the time of the wait up in its runs' starting times. That rests on the wall clock, and goes with the store.
 

@@ -28,3 +28,15 @@ The row never needed to say whether a claim wrote it. Any other writer in an own
 An independent test of this fix found one answer that it costs. A client that has only heard `waiting` asks again after a second lost log, and another key was resent in between. It gets `unknown`, where 0.11.0 said `lost`. The row is the same as if a second holder had resent its own key with that amount, which is the history that counted twice. Only a row that lists keys could tell them apart. A client that waits is not affected, since its wait ends with a mark of the new salt. Seed 7000249 showed that nothing woke it for that, in the search or in the daemon. Both now do, and `a_wait_on_a_lost_input_ends_with_a_mark_of_the_salt_…` holds the daemon to it.
 
 **Tests.** In `crates/search/tests/ledger`: `the_row_s_salt_tells_its_own_input_from_a_copy_s_after_a_lost_log`, `clients_that_share_no_notes_count_one_key_once_through_two_lost_logs` and `a_resend_costs_no_run_and_no_earlier_receipt_its_proof`. The first two were expected failures. The first one's copy turned out to have its original's salt, which nothing had compared before.
+
+## What no row can tell
+
+Three listed `unknown`s have one cause: the log that could have taken the key is not there to ask, and a row has a fixed size.
+
+| Asked after | One history | The other |
+|---|---|---|
+| A lost input, after another key's resend and a second loss | Two inputs of 5 are lost, and a second holder resends the other key | It resends this key |
+| A copy's input, after the original's log is lost | The original took another key of that amount | It was given this key too |
+| An input that returning hardware drops | The replacement took another key of that amount | A client resent this key there |
+
+In each pair the row, the log that is asked and the receipt are the same, and `lost` would count the key twice in the second. A digest of the resent keys in the row would not do, since any number of keys can be resent. It would also show relays which rovers resend.

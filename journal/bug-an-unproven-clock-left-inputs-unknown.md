@@ -20,10 +20,16 @@ An image also tells the aborts of the wrong time. A start now erases the aborts 
 
 An image of the whole disk shows neither. It is byte for byte the disk of a rover that woke on a right clock, aborted a run and was switched off. Only erasing that rover's aborts too would cover it, and then no rover that is out of reach after a long stop would keep a record of its runs.
 
+## A date that is still ahead
+
+Such a receipt was `unknown` after a gap, and the promises had an exception for it. Take two histories in which a log takes an input on a wrong clock and is lost. In the second an image of it was made, and comes back once the date has passed. No row is early, so the image's input must count, as that of a right clock would. The station that is asked meanwhile sees the same in both.
+
+A resend is safe all the same, since taking it makes the row early. So a sending that got no answer is taken again, and so is one that is resumed from its receipt: `inputs_from_a_wrong_clock_are_taken_again_once_after_a_lost_log`.
+
+Now a question makes the row early too. The answer is `waiting` until this start has written an early row, which takes two runs, and then `lost`. `an_input_that_is_dated_ahead_and_lost_with_its_log_is_lost_for_good` failed before, and also brings the image back. The exception is gone.
+
 ## What stays
 
-A receipt whose date is still ahead is not called `lost` after a gap. Take two histories in which a log takes an input on a wrong clock and is lost. In the second an image of it was made, and comes back once the date has passed. No row is early, so the image's input must count, as that of a right clock would. The station that is asked meanwhile sees the same in both.
-
-A resend is safe all the same, since taking it makes the row early. So a sending that got no answer is taken again, and so is one that is resumed from its receipt: `inputs_from_a_wrong_clock_are_taken_again_once_after_a_lost_log`. A question could make the row early too. That was not tried, since no question writes to the log.
+We tried the same for a wrong clock that had passed its proof, and the image then counted an input that had been called `lost`. Its log keeps no second run for such an input, so an early row does not make it drop that. That receipt stays `unknown`. So does any unproven one at a rover that doubts such dates for good.
 
 **Tests.** In `crates/search/tests/ledger`: `an_input_from_a_clock_that_has_leapt_is_lost_unless_the_row_is_early`, `the_input_of_an_image_from_a_clock_that_has_leapt_counts_once` and `a_resend_that_counts_before_its_wrong_date_is_not_taken_again_after_that`. Also `a_store_from_a_wrong_time_that_has_passed_forgets_its_abort`, and seed 1201.

@@ -113,8 +113,7 @@ impl Delivery {
         submission.epoch =
             Some(receipt.since().epoch).filter(|&it| it > 0 && receipt.number.is_none());
         if receipt.number.is_none() {
-            submission.keep_date(Some(&receipt));
-            submission.take_leap(Some(&receipt), true);
+            submission.take_date(Some(&receipt), true);
         }
         Delivery {
             earlier: Some(receipt),
@@ -134,7 +133,7 @@ impl Delivery {
     pub fn was_noted(&mut self, first: &Resend, is_first: bool) {
         let submission = &mut self.submission;
         if submission.replaces.is_none() {
-            submission.take_leap(first.date.as_ref(), is_first);
+            submission.take_date(first.date.as_ref(), is_first);
         }
         if submission
             .unanswered
@@ -197,8 +196,9 @@ impl Delivery {
         }
         // Only a receipt with a number keeps a lost reading from going over a newer one.
         // Of the others, the earliest keeps that or a correction in its place.
-        let mut dated = self.submission.clone();
-        dated.keep_date(self.resend.as_ref().and_then(|it| it.date.as_ref()));
+        let mut next = self.clone();
+        next.date(None);
+        let dated = next.submission;
         let mut date = dated.date.map(|it| *it);
         if !dated.first_date {
             date.iter_mut().for_each(Receipt::forget_leap);
@@ -264,11 +264,15 @@ impl Delivery {
 
     /// The status that was read for this sending has `resend`. Any earlier one now dates the submission.
     pub fn date(&mut self, resend: Option<Resend>) {
-        if self.submission.unanswered.is_none() && self.submission.date.is_none() {
-            (self.submission).take_leap(resend.as_ref().and_then(|it| it.date.as_ref()), true);
+        let (submission, date) = (&mut self.submission, resend.clone().and_then(|it| it.date));
+        let earlier = std::mem::replace(&mut self.resend, resend).and_then(|it| it.date);
+        match (&submission.date, submission.has_place()) {
+            (None, true) => submission.take_date(earlier.as_ref(), submission.receipt.is_none()),
+            (None, false) if submission.unanswered.is_none() => {
+                submission.take_date(date.as_ref(), true)
+            }
+            _ => submission.keep_date(earlier.as_ref()),
         }
-        let earlier = std::mem::replace(&mut self.resend, resend);
-        (self.submission).keep_date(earlier.and_then(|it| it.date).as_ref());
     }
 
     /// The submission got no answer, or `not-saved`. Before it was sent, `next_run` had not started.
@@ -321,8 +325,10 @@ impl Delivery {
             // No input is known to be lost before its first run has ended.
             let may_be_replaced = std::mem::take(&mut self.may_be_replaced);
             let replaced = lost.filter(|_| may_be_replaced).map(|run| run + 1);
-            if let Some(date) = resend.as_ref().and_then(|it| it.date.as_ref()) {
-                submission.take_leap(Some(date), false);
+            if let Some(date) = resend.as_ref().and_then(|it| it.date.as_ref())
+                && !submission.has_place()
+            {
+                submission.take_date(Some(date), false);
             }
             let told = resend.as_ref().map(|it| it.unanswered);
             submission.unanswered = told.into_iter().chain(replaced).min();

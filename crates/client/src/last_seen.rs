@@ -14,7 +14,7 @@ pub struct LastSeen {
     pub fleet: String,
     /// Its place on the roster.
     pub station: StationId,
-    /// No earlier run has been the next since.
+    /// The run after its last commit.
     pub next_run: Run,
 }
 
@@ -28,7 +28,8 @@ impl LastSeen {
         format!("{text} {:08x}\n", crc32fast::hash(text.as_bytes()))
     }
 
-    pub(crate) fn beside(socket: &Path) -> Option<Self> {
+    /// What the station of this `socket` has left.
+    pub fn beside(socket: &Path) -> Option<Self> {
         let text = std::fs::read_to_string(socket.with_file_name(Self::FILE)).ok()?;
         let mut words = text.split(' ');
         let seen = LastSeen {

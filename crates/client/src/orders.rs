@@ -212,8 +212,11 @@ impl Client {
         order: &mut NewOrder,
         wait: Duration,
     ) -> Result<OrderReport, Error> {
-        let report = self.offer_order(order)?;
-        self.wait_for_order(report.id, wait)
+        match self.offer_order(order)? {
+            // The notes may know of a withdrawal that the station has forgotten.
+            report if report.status.is_over() => Ok(report),
+            report => self.wait_for_order(report.id, wait),
+        }
     }
 
     /// The orders for this station or for all, in its records from run `from` on. Each comes once, and

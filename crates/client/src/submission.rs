@@ -93,18 +93,23 @@ impl Submission {
         self.add.is_none_or(i64::is_negative)
     }
 
-    /// Gives an addition `date`, if that has a [leap](Receipt::leap), and otherwise none. It needs no other.
-    pub(crate) fn take_leap(&mut self, date: Option<&Receipt>, is_first: bool) {
-        if !self.has_place() {
-            self.date = date.filter(|it| it.leap().is_some()).cloned().map(Box::new);
-            self.first_date = is_first && self.date.is_some();
+    /// Takes the `date` of a sending, which perhaps `is_first`. An addition needs only one with a [leap](Receipt::leap).
+    pub(crate) fn take_date(&mut self, date: Option<&Receipt>, is_first: bool) {
+        match self.has_place() {
+            true => self.keep_date(date),
+            false => self.date = date.filter(|it| it.leap().is_some()).cloned().map(Box::new),
         }
+        let is_taken = date.is_some_and(|it| it.leap().is_some()) && self.date.as_deref() == date;
+        self.first_date = is_first && is_taken;
     }
 
     /// Takes `date`, if it needs one and has none as early.
     pub(crate) fn keep_date(&mut self, date: Option<&Receipt>) {
-        let dates = (self.date.as_deref().into_iter()).chain(date.filter(|_| self.has_place()));
-        self.date = dates.min_by_key(|it| it.since().run).cloned().map(Box::new);
+        let is_earlier =
+            |new: &Receipt| self.date.iter().all(|it| new.since().run < it.since().run);
+        if let Some(date) = date.filter(|it| self.has_place() && is_earlier(it)) {
+            (self.date, self.first_date) = (Some(date.clone().into()), false);
+        }
     }
 }
 

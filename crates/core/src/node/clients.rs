@@ -5,8 +5,8 @@ use alloc::vec::Vec;
 use super::{Event, Node};
 use crate::storage::log::keeper::Step;
 use crate::{
-    Decision, Fate, Input, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome, Refusal,
-    Resend, Run, Screened, Store, StoreError, Time,
+    Decision, Fate, Input, Inquiry, Order, OrderFate, OrderId, OrderRefusal, Outcome, Receipt,
+    Refusal, Resend, Run, Screened, Store, StoreError, Time,
 };
 
 impl Node {
@@ -46,7 +46,11 @@ impl Node {
     /// What an input that is first sent now must carry whenever it is sent again. None with no clock.
     pub fn resend(&self) -> Option<Resend> {
         let (saver, now) = (&self.account.saver, self.now.filter(|_| self.in_step)?);
-        Some((saver.keeper).first_sending(now.next_run(), saver.sure_next_run()))
+        Some((saver.keeper).first_sending(
+            now.next_run(),
+            saver.sure_next_run(),
+            self.fleet.season(),
+        ))
     }
 
     /// What it marks receipts with. A write may change that, and clients that wait on a fate must then be answered.
@@ -72,6 +76,30 @@ impl Node {
     /// `ticket` follows once the station has a clock, and the disk has that.
     pub fn settle_dropped(&mut self, ticket: u64, places: Vec<u64>) {
         self.account.saver.step(Step::Settle(ticket, places));
+    }
+
+    /// Whether a wrong clock has dated `receipt` ahead, and the log has yet to [hear of that](Self::doubt_date).
+    pub fn must_doubt_date(&self, receipt: &Receipt) -> bool {
+        let (saver, now) = (&self.account.saver, self.now.filter(|_| self.in_step));
+        receipt.leap().zip(now).is_some_and(|(leap, now)| {
+            let covers = |it: &Step| matches!(it, Step::DoubtUntil(run) if *run >= leap);
+            leap > now.next_run().max(saver.keeper.log.early_until)
+                && self.fleet.is_rover(self.id)
+                && !saver.steps().any(covers)
+        })
+    }
+
+    /// Takes the receipt of an answer [`Fate::Waiting`]. An input that is dated ahead can be lost only once the
+    /// row is early, since nothing else makes an image of its log drop it.
+    pub fn doubt_date(&mut self, receipt: &Receipt) {
+        if let Some(leap) = receipt.leap().filter(|_| self.must_doubt_date(receipt)) {
+            self.account.saver.step(Step::DoubtUntil(leap));
+        }
+    }
+
+    /// The last commit that its log has followed. It knows nothing of the tallies of any later season.
+    pub fn followed(&self) -> Option<Run> {
+        self.account.saver.keeper.log.followed
     }
 
     /// Offers an order. It is acknowledged once it has a [fate](Self::order_fate).

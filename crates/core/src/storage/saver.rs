@@ -250,6 +250,7 @@ impl Saver {
         let steps = &mut self.waiting.steps;
         match step {
             Step::Enter(_) => steps.retain(|it| !matches!(it, Step::Enter(_))),
+            Step::DoubtUntil(_) => steps.retain(|it| !matches!(it, Step::DoubtUntil(_))),
             Step::End(..) => {
                 // A commit matters more than an abort, and one that counts the rover most.
                 let worth = |at: &usize| match &steps[*at] {

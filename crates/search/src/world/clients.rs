@@ -52,6 +52,13 @@ impl Client {
     }
 
     pub fn send(&mut self, ticket: u64, host: &mut Host<impl Store>) {
+        let waiting =
+            (self.delivery.as_ref()).filter(|it| matches!(it.0.fate(), Some(Fate::Waiting { .. })));
+        if let Some(receipt) = waiting.and_then(|it| it.0.receipt())
+            && host.running().is_some_and(|it| it.must_doubt_date(receipt))
+        {
+            host.call(|node, _| node.doubt_date(receipt));
+        }
         self.is_due &= (self.delivery.iter()).all(|it| it.0.receipt().is_none());
         if !self.is_due || self.sent_before.is_some() || host.running().is_none() {
             return;

@@ -1,9 +1,7 @@
 //! Pairs of histories that leave X the same log and its client the same question, or nearly. No answer may
 //! be false in either.
 
-use quiet_mesh_core::{Fate, Receipt};
-
-use crate::{Fleet, Lost, X, by};
+use crate::*;
 
 /// X starts, is counted, and loses its log. Before it was counted, it or a copy took an input.
 fn taken_before_a_first_commit(by_a_copy: bool) -> (Fate, u64) {
@@ -185,4 +183,91 @@ fn the_input_of_an_image_from_a_clock_that_has_leapt_counts_once() {
         fleet.put_back(X, &image, Lost);
         assert_eq!(fleet.play(3), 600, "{is_clock_right}");
     }
+}
+
+fn assert_known(fate: Fate) {
+    assert!(!matches!(fate, Fate::Unknown { .. }), "it is unknown");
+}
+
+#[test]
+#[should_panic(expected = "it is unknown")]
+fn known_issue_a_lost_input_that_is_asked_after_with_no_receipt_has_a_fate() {
+    assert_known(asked_with_no_receipt(false).0);
+}
+
+#[test]
+#[should_panic(expected = "it is unknown")]
+fn known_issue_an_input_with_no_key_has_a_fate_by_its_run_after_a_restart() {
+    let mut fleet = Fleet::new();
+    fleet.restart(X);
+    let run = fleet.add(500).first_run;
+    assert_eq!(fleet.play(3), 600);
+    assert_known(fleet.by_run(run, None));
+}
+
+#[test]
+#[should_panic(expected = "it is unknown")]
+fn known_issue_a_copy_s_input_has_a_fate_after_its_original_has_lost_its_log() {
+    assert_known(taken_before_a_first_commit(true).0);
+}
+
+#[test]
+#[should_panic(expected = "it is carried")]
+fn known_issue_a_withdrawn_order_stays_so_after_a_lost_log() {
+    let mut fleet = Fleet::new();
+    let (given, id) = (Some(fleet.next_run()), fleet.order());
+    fleet.0[X].call(|node, _| node.withdraw(id));
+    fleet.wipe(Lost);
+    fleet.play(2);
+    fleet
+        .0
+        .order(
+            X,
+            Order {
+                given,
+                ..order("go")
+            },
+        )
+        .unwrap();
+    fleet.play(3);
+    let fate = fleet.0[X].node.order_fate(id);
+    assert!(
+        !matches!(fate, Some(OrderFate::Delivered { .. })),
+        "it is carried"
+    );
+}
+
+#[test]
+#[should_panic(expected = "it is called withdrawn")]
+fn known_issue_another_text_under_a_withdrawn_key_is_refused_after_a_lost_store() {
+    let mut fleet = Fleet::new();
+    let id = fleet.order();
+    fleet.0[X].call(|node, _| node.withdraw(id));
+    fleet.wipe(Kept);
+    fleet.play(2);
+    let _ = fleet.0.order(
+        X,
+        Order {
+            id,
+            ..order("stay")
+        },
+    );
+    let fate = fleet.0[X].node.order_fate(id);
+    assert_ne!(fate, Some(OrderFate::Withdrawn), "it is called withdrawn");
+}
+
+/// Both fleets draw the same salt for X's restart.
+#[test]
+#[should_panic(expected = "a counted input is gone")]
+fn known_issue_a_copy_with_the_same_salt_displaces_no_counted_input() {
+    let (mut fleet, mut copy) = (Fleet::new(), Fleet::new());
+    fleet.restart(X);
+    fleet.add(500);
+    fleet.enter_and_crash();
+    assert_eq!(fleet.play(2), 600);
+    copy.restart(X);
+    copy.cut_off(true);
+    copy.play(2);
+    fleet.put_back(X, &copy.0[X].store, Lost);
+    assert_eq!(fleet.play(3), 600, "a counted input is gone");
 }

@@ -308,3 +308,64 @@ fn a_resend_across_a_season_stays_counted_through_a_restart_and_a_lost_log() {
         (500, Fate::Counted { run: 5 })
     );
 }
+
+#[test]
+fn an_input_that_the_old_season_may_have_counted_covers_no_correction() {
+    let (mut fleet, mut correction) = (Fleet::new(), delivery(by(-30)));
+    fleet.add(50);
+    fleet.0.step(&mut ());
+    fleet.cut_off(true);
+    assert_eq!(fleet.play(1), 150);
+    assert_eq!(fleet.0.outcome(X, 1).unwrap().unwrap().decision, None);
+    fleet.new_season();
+    fleet.play(1);
+    assert_eq!(fleet.send(&mut correction), Err(Refusal::Busy));
+    fleet.add(40);
+    fleet.cut_off(false);
+    fleet.play(2);
+    assert_eq!(fleet.send(&mut correction), Err(Refusal::SeasonClosed));
+}
+
+#[test]
+fn a_correction_from_a_rover_that_missed_a_season_is_not_taken_in_that() {
+    for is_acknowledged in [false, true] {
+        let (mut fleet, mut unaware) = (Fleet::new(), Fleet::new());
+        let mut correction = delivery(by(-30));
+        unaware.cut_off(true);
+        unaware.play(3);
+        match is_acknowledged {
+            true => unaware.send(&mut correction).unwrap(),
+            false => drop(unaware.prepare(&mut correction)),
+        }
+        fleet.cut_off(true);
+        fleet.new_season();
+        fleet.play(3);
+        fleet.swap_hardware();
+        fleet.cut_off(false);
+        fleet.add(40);
+        fleet.play(3);
+        let kept = correction.resume_with().unwrap();
+        let mut resumed = Delivery::resume((&by(-30).key("k")).into(), kept);
+        assert_eq!(fleet.send(&mut resumed), Err(Refusal::SeasonClosed));
+    }
+}
+
+#[test]
+fn a_new_correction_at_an_old_image_is_dated_by_its_clock() {
+    for is_new_season in [false, true] {
+        let (mut fleet, mut correction) = (Fleet::new(), delivery(by(-2)));
+        is_new_season.then(|| fleet.new_season());
+        let (image, keys) = (fleet.0[X].store.clone(), fleet.0[X].keys.clone());
+        fleet.add(9);
+        let sum = fleet.play(6);
+        fleet.0.crash(X);
+        fleet.0[X].keys = keys;
+        fleet.put_back(X, &image, Lost);
+        assert_eq!(fleet.send(&mut correction), Err(Refusal::Busy));
+        fleet.play(2);
+        let kept = correction.resume_with().unwrap();
+        let mut resumed = Delivery::resume((&by(-2).key("k")).into(), kept);
+        assert_eq!(fleet.send(&mut resumed), Ok(()));
+        assert_eq!(fleet.play(1), sum - 2);
+    }
+}

@@ -160,3 +160,42 @@ fn stores_from_early_in_a_season_bring_none_of_it_into_the_next() {
     fleet.put_back_all(&backups);
     assert_eq!(fleet.play(3), 0);
 }
+
+#[test]
+fn a_correction_of_an_input_that_was_counted_unawares_takes_nothing_from_the_next_season() {
+    let [mut fleet, mut unaware] = [(); 2].map(|()| Fleet::unplayed());
+    for it in [&mut fleet, &mut unaware] {
+        it.play(1);
+        it.add(100);
+    }
+    fleet.enter_and_crash();
+    assert_eq!(fleet.play(1), 100);
+    fleet.restart(X);
+    fleet.cut_off(true);
+    fleet.new_season();
+    fleet.play(2);
+    unaware.cut_off(true);
+    unaware.play(3);
+    let (_, correction) = (unaware.add(40), unaware.add(-30));
+    fleet.put_back(X, &unaware.0[X].store, Lost);
+    fleet.cut_off(false);
+    assert_eq!(fleet.play(3), 40);
+    assert!(fleet.is_lost(&correction));
+}
+
+#[test]
+fn an_input_from_before_its_season_s_first_commit_stays_counted_after_a_lost_log() {
+    let mut fleet = Fleet::new();
+    fleet.new_season();
+    let sample = fleet.add(7);
+    let alone = Vec::from_iter(ROVERS.map(|it| vec![it]));
+    fleet.0.medium().set_cuts(&alone);
+    fleet.0.play_run(&mut ());
+    fleet.cut_off(false);
+    fleet.play(2);
+    fleet.wipe(Lost);
+    assert_eq!(
+        (fleet.play(2), fleet.fate(&sample)),
+        (7, Fate::Counted { run: 3 })
+    );
+}

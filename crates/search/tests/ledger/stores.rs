@@ -412,3 +412,31 @@ fn a_withdrawn_order_does_not_come_back_with_a_backup() {
     fleet.play(4);
     assert_eq!(fleet.0[X].node.order_fate(order), Some(OrderFate::Unknown));
 }
+
+#[test]
+fn an_order_that_is_lost_in_mid_run_stays_before_a_later_one() {
+    let mut fleet = Fleet::new();
+    fleet.0.step(&mut ());
+    let given = Some(fleet.next_run());
+    fleet.order();
+    fleet.wipe(Lost);
+    fleet.play(1);
+    for it in [
+        order("stay"),
+        Order {
+            given,
+            ..order("go")
+        },
+    ] {
+        fleet.0.order(X, it).unwrap();
+    }
+    fleet.play(3);
+    let results = (2..5).flat_map(|run| fleet.0.outcome(WITNESS, run).unwrap().unwrap().decision);
+    let mut orders =
+        Vec::from_iter(results.flat_map(|it| it.result["orders"].as_array().unwrap().clone()));
+    orders.sort_by_key(|it| it["place"].as_u64());
+    assert_eq!(
+        Vec::from_iter(orders.iter().map(|it| &it["text"])),
+        ["go", "stay"]
+    );
+}

@@ -109,3 +109,38 @@ fn an_image_from_a_wrong_time_that_has_passed_counts_its_input_once() {
     fleet.put_back(X, &image, Lost);
     assert_eq!(fleet.play(2), 107);
 }
+
+/// X takes an input on a clock that is ahead, and loses its log. An image of that is back after the date.
+fn dated_ahead_and_lost(is_proven: bool) -> (Fate, u64) {
+    let (mut receipt, image) = Fleet::new().mislead_to(11, |it| {
+        is_proven.then(|| it.0[X].node.prove_clock(11));
+        (it.add(500), it.0[X].store.clone())
+    });
+    let mut fleet = Fleet::new();
+    let keys = fleet.0[X].keys.clone();
+    fleet.play(2);
+    fleet.wipe(Lost);
+    fleet.play(2);
+    assert!(!matches!(fleet.track(&mut receipt), Fate::Lost { .. }));
+    fleet.0[X].call(|node, _| node.doubt_date(&receipt));
+    fleet.play(2);
+    let fate = fleet.fate(&receipt);
+    fleet.0.crash(X);
+    fleet.play(7);
+    fleet.0[X].keys = keys;
+    fleet.put_back(X, &image, Lost);
+    (fate, fleet.play(3))
+}
+
+#[test]
+fn an_input_that_is_dated_ahead_and_lost_with_its_log_is_lost_for_good() {
+    assert_eq!(dated_ahead_and_lost(false), (Fate::Lost { run: 5 }, 100));
+}
+
+#[test]
+#[should_panic(expected = "it is unknown")]
+fn known_issue_so_is_one_from_a_wrong_clock_that_had_passed_its_proof() {
+    let told = dated_ahead_and_lost(true);
+    assert!(!matches!(told.0, Fate::Unknown { .. }), "it is unknown");
+    assert!(matches!(told, (Fate::Lost { .. }, 100)));
+}

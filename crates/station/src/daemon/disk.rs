@@ -29,8 +29,6 @@ pub(super) struct Disk {
     pub unerased_before: Option<u32>,
     /// The folder of `--api`.
     pub shared_api: Option<PathBuf>,
-    /// The next run, as it was last left beside the sockets.
-    pub last_seen: Option<Run>,
 }
 
 impl Disk {
@@ -104,7 +102,7 @@ impl Disk {
         Ok(())
     }
 
-    fn note_last_run(&mut self, shared: &Shared, run: Run) {
+    fn note_last_run(&self, shared: &Shared, run: Run) {
         let step = shared.lock().unproven;
         if let Some(step) = step {
             drop(

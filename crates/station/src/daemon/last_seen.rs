@@ -13,18 +13,23 @@ use super::disk::Disk;
 
 impl Disk {
     /// If this fails, a correction that has to wait is only dated earlier than it need be.
-    pub fn note_last_seen(&mut self, shared: &Shared) {
-        let state = shared.lock();
-        // With no clock, what was last proven stays true.
-        let proven = state.node.resend().map(|it| it.unanswered);
-        self.last_seen = proven.or(self.last_seen);
-        let seen = LastSeen {
-            fleet: state.identity.fleet_id().to_owned(),
-            station: state.identity.id(),
-            next_run: self.last_seen.unwrap_or(state.node.down_from()),
+    pub fn note_last_seen(&self, shared: &Shared) {
+        let (identity, followed) = {
+            let state = shared.lock();
+            (state.identity.clone(), state.node.followed())
         };
-        self.last_seen = Some(seen.next_run);
-        drop(state);
+        let fleet = identity.fleet_id().to_owned();
+        // What a lost log had proven stays true.
+        let earlier = || LastSeen::beside(&self.folder.socket()).filter(|it| it.fleet == fleet);
+        // The clock would date a correction into a season that the rover has not heard of.
+        let next_run = followed
+            .map(|run| run + 1)
+            .or_else(|| Some(earlier()?.next_run));
+        let seen = LastSeen {
+            next_run: next_run.unwrap_or(0),
+            station: identity.id(),
+            fleet,
+        };
         drop(write(self.folder.path(), &seen, 0o600));
         drop(self.shared_api.as_ref().map(|it| write(it, &seen, 0o640)));
     }

@@ -147,7 +147,7 @@ impl Daemon {
         let air_poll = Poll::new()?;
         let air = Waker::new(air_poll.registry(), WAKE)?;
         let shared = Arc::new(Shared::new(state, gate, store, air));
-        let mut disk = Disk {
+        let disk = Disk {
             folder: folder.clone(),
             catalog: catalog.clone(),
             key_file,
@@ -158,7 +158,6 @@ impl Daemon {
             gathered,
             unerased_before: Some(epoch),
             shared_api: None,
-            last_seen: None,
         };
         disk.note_last_seen(&shared);
         // In this order, since a `rekey` that finds no socket leaves its epoch for the start to find.

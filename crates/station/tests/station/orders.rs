@@ -273,3 +273,19 @@ fn a_withdrawal_is_confirmed_only_once_both_copies_of_the_log_have_it() {
     std::fs::remove_dir_all(log).unwrap();
     wait_until(|| site.client(0).withdraw(id).is_ok());
 }
+
+#[test]
+fn the_delivery_of_an_order_that_was_withdrawn_ends_after_a_lost_log() {
+    let mut site = Site::start(&with_orders(rovers(3)));
+    let client = site.client(0).with_notes(Some(site.path("notes")));
+    let mut order = NewOrder::new("ford", None);
+    client
+        .withdraw(client.offer_order(&mut order).unwrap().id)
+        .unwrap();
+    site.stop(0);
+    std::fs::remove_dir_all(site.file(0, "state")).unwrap();
+    std::fs::remove_file(site.file(0, "identity/own-entry")).unwrap();
+    site.start_stations([0]);
+    let report = client.deliver_order(&order, Duration::ZERO);
+    assert_eq!(report.unwrap().status, OrderStatus::Withdrawn);
+}

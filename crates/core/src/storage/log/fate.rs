@@ -8,7 +8,7 @@ use super::keeper::Keeper;
 use super::receipt::digest_of_body;
 use super::records::{Logged, State, hash_key};
 use super::{Stamp, Writer};
-use crate::{Decision, Input, Outcome, Receipt, Resend, Run, Screened, Store, StoreError};
+use crate::{Change, Decision, Input, Outcome, Receipt, Resend, Run, Screened, Store, StoreError};
 
 /// What has become of an acknowledged input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +109,9 @@ impl Keeper {
                 receipt.marks.insert(self.log.row.term, true);
             } else if Some(since.run) < self.log.season_from {
                 receipt.clues.season = Some(self.log.season.into());
+            }
+            if matches!(input.change, Change::Subtract(_)) && Some(input.due) > self.log.row.run {
+                receipt.clues.dated_in.get_or_insert(self.log.season);
             }
         }
         receipt
@@ -338,14 +341,20 @@ impl Inquiry {
         if !has_slept && receipt.number.is_some() {
             receipt.claims.insert(self.keeper.standing.salt(), false);
         }
-        let last = receipt.last().join(self.since_of(receipt));
+        // Until a leap has come, only an early row makes an image drop the input.
+        let (since, next_run) = (
+            self.since_of(receipt),
+            self.next_run.unwrap_or(self.open_run),
+        );
+        let is_early = (next_run + 1..=self.keeper.row_early_until).contains(&since.run);
+        let last = receipt
+            .last()
+            .join(if is_early { receipt.since() } else { since });
         self.when_member(last, |run| Fate::Lost { run }, store)
     }
 
     fn since_of(&self, receipt: &Receipt) -> Stamp {
-        let next_run = self.next_run.unwrap_or(self.open_run);
-        // Until a leap has come, no row makes an image drop the input.
-        let is_true = |&leap: &Run| leap <= next_run && self.keeper.log.believes(leap);
+        let is_true = |&leap: &Run| self.keeper.log.believes(leap);
         receipt.since().not_before(receipt.leap().filter(is_true))
     }
 

@@ -241,7 +241,7 @@ impl Log {
     fn replay(
         &mut self,
         first: u64,
-        (run, gap, closed): (Run, Option<Gap>, Option<(Run, Values)>),
+        (run, gap, mut closed): (Run, Option<Gap>, Option<(Run, Values)>),
         followed: &mut Followed,
         edit: &mut Edit,
     ) -> Result<bool, StoreError> {
@@ -276,6 +276,13 @@ impl Log {
                     }
                     totals[field] = total;
                 }
+            }
+            // The rover may have missed the commit that put it into the closed season's tally.
+            if let Some(((_, tallies), field)) = closed.as_mut().zip(self.place_of(&input.field))
+                && let Change::Add(amount) = input.change
+                && !matches!(verdict, Verdict::Kept)
+            {
+                tallies[field] = tallies[field].saturating_add(amount);
             }
             if let Verdict::Dropped { is_void } = verdict {
                 input.state = State::Dropped {

@@ -353,6 +353,11 @@ impl Keeper {
             ..Receipt::default()
         };
         receipt.clues.seen = seen;
+        // No run of the old season is left to count it.
+        let is_sure = since.is_none() && input.replaces.is_none() && logged.earliest.is_none();
+        if is_sure && self.log.season < self.fleet.season() {
+            receipt.clues.season = Some(self.fleet.season().into());
+        }
         Ok(Ack::new(self.receipt(&logged, receipt), false))
     }
 
@@ -400,6 +405,21 @@ impl Keeper {
         since.is_some_and(|it| Some(it.run) <= overtaken_in)
     }
 
+    /// Whether a correction was first sent before its rover had committed a run of this season.
+    fn is_of_closed_season(&self, input: &Input, given: Option<Given>, run: Run) -> bool {
+        let log = &self.log;
+        // An old image is sure only of an old run, though a later log has been counted in this season.
+        let was_image = log
+            .gaps
+            .last()
+            .is_some_and(|it| it.row.run >= log.season_from);
+        let date = (input.date.as_ref()).filter(|_| input.first_date && was_image);
+        let leap = (date.and_then(|it| it.leap())).filter(|&it| log.early_until < it && it <= run);
+        let first_sent = given.map(|it| it.run).or(leap).or(input.dated(run));
+        first_sent.is_some_and(|it| Some(it) <= log.season_from)
+            || input.dated_in().is_some_and(|it| it < log.season)
+    }
+
     /// Refuses an input that no run should count.
     fn check_use(
         &self,
@@ -436,7 +456,7 @@ impl Keeper {
             Change::Subtract(amount) if is_season_over && amount <= pending => Err(Refusal::Busy),
             Change::Subtract(amount) if !is_season_over && has_waited(amount) => Ok(()),
             Change::Subtract(_)
-                if is_season_over || first_sent.is_some_and(|it| Some(it) <= log.season_from) =>
+                if is_season_over || self.is_of_closed_season(input, given, run) =>
             {
                 Err(Refusal::SeasonClosed)
             }

@@ -37,6 +37,8 @@ pub(crate) struct Keeper {
     pub unproven_from: Option<u64>,
     /// Whether the row that it was last granted did not fit a field together with the pending inputs.
     pub is_overflowing: bool,
+    /// Up to which date the row is early, if this start has written it so.
+    pub row_early_until: Run,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -66,6 +68,8 @@ pub(crate) enum Step {
     Adopt(Arc<Fleet>, u64),
     /// The clock was wrong beyond this time, and may have been from that run on.
     GoBack(Time, Run),
+    /// A wrong clock has dated an input of some log to this run.
+    DoubtUntil(Run),
     Enter(Run),
     /// A run's end, with what it says of the rover if it committed.
     End(Box<Outcome>, Option<Box<Sight>>),
@@ -93,7 +97,7 @@ impl Hash for Step {
         core::mem::discriminant(self).hash(state);
         match self {
             Step::Wake { time, .. } | Step::GoBack(time, _) => time.hash(state),
-            Step::Enter(run) => run.hash(state),
+            Step::Enter(run) | Step::DoubtUntil(run) => run.hash(state),
             Step::End(outcome, sight) => (outcome, sight).hash(state),
             Step::Adopt(..) | Step::Settle(..) => {}
         }
@@ -143,6 +147,7 @@ impl Keeper {
             needs_next_salt: false,
             unproven_from: None,
             is_overflowing: false,
+            row_early_until: 0,
         };
         keeper.claim_after(None, is_first);
         keeper
@@ -274,6 +279,7 @@ impl Keeper {
                 (self.log).go_back(time.next_run(), Stamp { epoch, run }, edit)?;
                 self.claim_after(time.run(), false);
             }
+            Step::DoubtUntil(run) => self.log.early_until = self.log.early_until.max(run),
             Step::Enter(run) => self.enter(run),
             Step::End(mut outcome, sight) => {
                 self.end(&mut outcome, sight.as_deref(), edit, ended)?;
@@ -372,6 +378,13 @@ impl Keeper {
         }
         if outcome.counted.is_some() || outcome.recovery.is_some() {
             outcome.fields = fields.iter().map(|it| it.name.clone()).collect();
+        }
+        if outcome.counted.is_some() {
+            self.row_early_until = if sight.row.is_early {
+                log.early_until
+            } else {
+                0
+            };
         }
         self.log = log;
         // A term that begins with a gap has put no mark on a receipt yet.

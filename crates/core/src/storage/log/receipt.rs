@@ -32,6 +32,9 @@ const COVER: u64 = 9;
 /// Below those lie the lengths of leaps. One that is cut short only dates its input earlier.
 const LEAPS: core::ops::Range<u64> = 4_500_000_000..BODY * SPAN;
 
+/// And below those, the seasons that stations were in.
+const DATED_IN: core::ops::Range<u64> = 4_400_000_000..LEAPS.start;
+
 /// A receipt has at most twice so many marks of each kind, and so fits a request.
 const MARKS_KEPT: usize = 16;
 
@@ -82,10 +85,13 @@ pub(crate) struct Clues {
     /// The digests of readings that came before it, which its run may not show, in ascending order.
     pub seen: Vec<u64>,
     /// In a date: the season that had begun, if the rover had yet to commit a run of it. With a number: one
-    /// that began after the first sending, and before any run had counted the input.
+    /// whose first commit came after the first sending, and before any run had counted the input.
     pub season: Option<u64>,
     /// With that: each tally's place, and how much of it went on into that season, if any did.
     pub covers: Vec<(u64, u64)>,
+    /// The season that its station was in, which the run does not show if that had missed an epoch.
+    /// Dates and corrections have it.
+    pub dated_in: Option<u32>,
     /// How many runs after its since a clock that was not proven has dated the first sending, or 0.
     leap: Run,
     /// The term that it [was new to](Receipt::was_new_to), once a claimant's mark hides that.
@@ -278,8 +284,9 @@ impl Receipt {
         let low = low.map(|(kind, &value)| (kind, value)).chain(covers);
         let low = low.map(|(kind, value)| (kind * SPAN + value, true));
         let leap = (self.clues.leap > 0).then_some((LEAPS.start + self.clues.leap, true));
+        let dated_in = (self.clues.dated_in).map(|it| (DATED_IN.start + u64::from(it), true));
         let parts = values.chain(claims).map(numbered).chain(low).chain(leap);
-        parts.chain(self.marks.clone()).collect()
+        parts.chain(dated_in).chain(self.marks.clone()).collect()
     }
 
     fn read_part(&mut self, part: &str) -> Option<()> {
@@ -292,6 +299,9 @@ impl Receipt {
                 (SEASON, season) => self.clues.season = Some(season),
                 (COVER, it) => self.clues.covers.push((it / MOST_COVER, it % MOST_COVER)),
                 (TAKER, term) => self.clues.taker = Some(term),
+                _ if DATED_IN.contains(&number) => {
+                    self.clues.dated_in = Some((number - DATED_IN.start) as u32)
+                }
                 _ if LEAPS.contains(&number) => self.clues.leap = number - LEAPS.start,
                 _ => drop(self.marks.insert(number, holds)),
             }

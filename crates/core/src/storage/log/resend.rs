@@ -26,16 +26,16 @@ pub struct Resend {
 
 impl Keeper {
     /// For an input that is first sent before `next_run`, on a clock that cannot go back before `sure_run`.
-    pub fn first_sending(&self, next_run: Run, sure_run: Run) -> Resend {
+    /// The station is in `season`, of which the keeper hears only with the next write.
+    pub fn first_sending(&self, next_run: Run, sure_run: Run, season: u32) -> Resend {
         let (epoch, run) = (self.fleet.epoch(), next_run.min(sure_run));
         let mut date = Receipt::sent(Stamp { epoch, run });
         date.set_since(Stamp { epoch, run }, Some(next_run));
+        date.clues.dated_in = Some(season);
         if self.log.season < self.fleet.season() {
             date.clues.season = Some(self.fleet.season().into());
             for (at, field) in self.log.fields.iter().enumerate() {
-                // A claimant's log may be old, and the old season may have counted its earlier inputs.
-                let most = (self.standing.term()).map_or(self.log.of_next_season[at], |_| u32::MAX);
-                let cover = u64::from(self.log.pending(at).min(most)).min(MOST_COVER - 1);
+                let cover = u64::from(self.sure_to_go_on(at)).min(MOST_COVER - 1);
                 if field.kind == FieldKind::Tally && cover > 0 {
                     date.clues.covers.push((at as u64, cover));
                 }
@@ -52,6 +52,22 @@ impl Keeper {
             epoch,
             date: Some(date),
         }
+    }
+
+    /// How much of what is pending in `field` the old season cannot have counted. A claimant's log may be old,
+    /// and an owner may have missed the commit of a run that it entered.
+    fn sure_to_go_on(&self, field: usize) -> u32 {
+        let (log, epoch) = (&self.log, self.fleet.epoch());
+        let unentered = match (log.stints.first(), log.stints.last()) {
+            _ if self.standing.term().is_none() => 0,
+            (_, Some(last)) if last.epoch < epoch => {
+                log.totals[field].saturating_sub(log.entry[field])
+            }
+            (Some(first), _) if first.epoch < epoch => 0,
+            _ => u32::MAX,
+        };
+        log.pending(field)
+            .min(unentered.max(log.of_next_season[field]))
     }
 
     /// For an input that is `lost`. The row lacks it, but any later row may have a sending by another
@@ -132,6 +148,12 @@ impl Input {
     pub(super) fn dated(&self, next_run: Run) -> Option<Run> {
         let run = self.date.as_ref()?.since().run;
         Some(if run > next_run { 0 } else { run })
+    }
+
+    /// The earliest season that a station was in as it dated or took it, if any says so.
+    pub(super) fn dated_in(&self) -> Option<u32> {
+        let receipts = self.receipt.iter().chain(self.date.as_deref());
+        receipts.filter_map(|it| it.clues.dated_in).min()
     }
 
     /// Whether its date shows that it takes `amount` from inputs that `season` had in `field` by then.

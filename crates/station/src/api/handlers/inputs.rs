@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quiet_mesh_client::Settlement;
-use quiet_mesh_core::{Fate, Input, Refusal, Run, Screened, Stamp, Tracked};
+use quiet_mesh_core::{Fate, Input, Receipt, Refusal, Run, Screened, Stamp, Tracked};
 
 use super::{Answer, FATE_KEY, Handlers};
 use crate::api::call::FateQuery;
@@ -112,7 +112,7 @@ impl Handlers {
                 Err(bad_request(Refusal::OtherReceipt))
             }
             (Some(receipt), None) => {
-                let look = || self.read(|records| records.track(receipt.clone(), key));
+                let look = || self.track(&receipt, key);
                 let has_news = |it: &Tracked| has_news(&it.fate) || it.receipt != receipt;
                 let tracked = self.watch_fate(query.wait, look, has_news).await?;
                 if tracked.receipt.number.is_some() {
@@ -130,6 +130,15 @@ impl Handlers {
                 "the query needs either `receipt` or `first_run`",
             )),
         }
+    }
+
+    fn track(&self, receipt: &Receipt, key: Option<&str>) -> Result<Tracked, Failure> {
+        let tracked = self.read(|records| records.track(receipt.clone(), key))?;
+        let is_waiting = matches!(tracked.fate, Fate::Waiting { .. });
+        if is_waiting && self.shared.lock().node.must_doubt_date(&tracked.receipt) {
+            (self.shared).update(|state| state.node.doubt_date(&tracked.receipt));
+        }
+        Ok(tracked)
     }
 
     /// [`Self::watch`], but a wait that no run can end is refused.
