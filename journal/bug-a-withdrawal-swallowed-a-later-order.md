@@ -13,3 +13,5 @@
 **Left.** A log keeps only the ids of its withdrawals. So after a lost store the station itself calls another text under a withdrawn key `withdrawn`, where a sound store refuses it with 422.
 
 **Test.** `test_a_withdrawal_speaks_only_for_its_own_text`, which fails on 0.12.0.
+
+The fault test of a season found that Rust's `deliver_order` never ended for an order that only the notes knew to be withdrawn, since it went on to ask the station. It now takes any last word. The test is `the_delivery_of_an_order_that_was_withdrawn_ends_after_a_lost_log`, which was not run without the fix.

@@ -37,6 +37,8 @@ pub(crate) struct Account {
     pub has_changed_in_time: bool,
     /// Its folder's name, until it holds a motion there.
     new_home: Option<u64>,
+    /// The run that was next as it started, if another log may have taken orders for that.
+    lacks_orders_of: Option<Run>,
     /// With every change made, and as the disk has it.
     pub outbox: Outbox,
     pub saved_outbox: Outbox,
@@ -98,6 +100,7 @@ impl Account {
             entered_behind: 0..0,
             has_changed_in_time: false,
             new_home: None,
+            lacks_orders_of: None,
             book: Arc::new(book),
             saved_outbox: outbox.clone(),
             outbox,
@@ -206,6 +209,9 @@ impl Account {
     pub fn wake(&mut self, time: Time) {
         let is_first = time.run().is_none() && !self.is_recovering();
         (time.run()).inspect(|&run| self.saver.lineage.note_clock(run));
+        if self.may_lack_orders() {
+            self.lacks_orders_of = Some(time.next_run());
+        }
         let wrong_from = self.saver.lineage.wrong_from.take();
         self.saver.step(Step::Wake {
             time,
@@ -301,14 +307,19 @@ impl Account {
     /// Takes an order that no run before `first_run` can carry. That is None with no clock.
     pub fn order(&mut self, order: Order, first_run: Option<Run>) -> Result<(), OrderRefusal> {
         let runs = (first_run, self.proven_runs(first_run.unwrap_or(0)));
-        let is_blank = self.saver.lineage.newest_book.is_none() && self.caveat.is_some();
-        let may_lack = is_blank || self.caveat == Some(Caveat::Copied);
+        let may_lack =
+            self.may_lack_orders() || first_run.is_some() && first_run == self.lacks_orders_of;
         let lineage = &mut self.saver.lineage;
         if (self.outbox).take(&self.fleet, self.id, order, runs, (lineage, may_lack))? {
             lineage.home = lineage.home.or(self.new_home);
             self.save_outbox();
         }
         Ok(())
+    }
+
+    fn may_lack_orders(&self) -> bool {
+        let is_blank = self.saver.lineage.newest_book.is_none() && self.caveat.is_some();
+        is_blank || self.caveat == Some(Caveat::Copied)
     }
 
     /// How many runs are sure to have started, if the clock says `runs`. An owner has followed it with no
