@@ -246,6 +246,11 @@ impl<D: Drive> World<D> {
         let Ok(tracked) = tracked else {
             return;
         };
+        if matches!(tracked.fate, Fate::Waiting { .. })
+            && host.node.must_doubt_date(&tracked.receipt)
+        {
+            (self.host_mut(machine)).call(|node, _| node.doubt_date(&tracked.receipt));
+        }
         let (fate, has_it) = (tracked.fate.clone(), self.has_taken(machine, mark));
         let digit = self.stories[mark].digit;
         let is_listed = self.lists(machine, mark);
