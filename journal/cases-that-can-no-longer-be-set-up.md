@@ -18,3 +18,12 @@ That is no pass, so this names the test that holds the same promise today. The m
 | `known-13-root-dies-in-mid-motion` | Its script fails on today's timetable | `a_run_commits_whenever_its_root_dies` |
 | `stuck-after-start-on-full-disk` | A start no longer writes | `a_station_that_starts_on_a_full_disk_sees_it_mended_with_no_clock` |
 | `keys-on-exfat-are-open` | It needs `exfatprogs` and `exfat-fuse` | Itself. With those installed it passes |
+
+Four more stop on 0.10.0 and 0.12.0 alike.
+
+| Case | Where it stops | Held by |
+|---|---|---|
+| `algorithm-abort-has-no-reason` | `sites` no longer fails | `a_run_that_the_algorithm_aborts_says_so` |
+| `modem-latest-not-stale` | Its mock modem brings the station to no run | `the_latest_run_is_stale_unless_the_modem_answers` |
+| `known-04-relay-silent-after-roll-call` | On a busy machine it outlasts ten minutes | `relays_that_lose_power_change_nothing_that_posts_hear_…` |
+| `census-shown-as-empty` | A restarted rover no longer sits out a run | `an_old_result_reads_the_same_after_rovers_are_retired` |
