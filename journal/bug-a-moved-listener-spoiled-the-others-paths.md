@@ -12,4 +12,6 @@
 
 **Tests.** The case, the seed in `ailing_relays_keep_no_rover_out_for_long`, and `two_listeners_that_slide_off_…`. The first two failed without the fix.
 
-**Cost.** One spare bit of the verdict. Where no fix shows the move, the paths alone decide, as before.
+At first the copies were only in memory, so posts could hear a restart. `a_restarted_relay_goes_on_…` caught that.
+
+**Cost.** One spare bit of the verdict, and an optional end to the record of gauges. Where no fix shows the move, the paths alone decide, as before.

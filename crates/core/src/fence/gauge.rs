@@ -41,7 +41,7 @@ enum Since {
 
 /// The path to one listener. Steps go from -1, under the lowest, to one over the highest.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Gauge {
+pub(crate) struct Gauge {
     /// The highest step that is taken not to reach. It is always under `reaching`.
     clear: i16,
     /// The lowest that is taken to reach.
@@ -117,11 +117,11 @@ pub struct Gauges {
     pub(crate) is_fix_elsewhere: bool,
     /// The error of the last fix that did, until one would not with that error either.
     #[serde(skip)]
-    away_m: Option<f64>,
+    pub(crate) away_m: Option<f64>,
     /// These stand in for the `gauges` of paths that have one end away, by its fix. So such a move
     /// is not taken for the other end's, and a station that is carried back finds its paths as it left them.
     #[serde(skip)]
-    astray: Vec<(Index, Gauge)>,
+    pub(crate) astray: Vec<(Index, Gauge)>,
     /// The listeners that then heard it and said so. Its other gauges have not followed the drift.
     #[serde(skip)]
     fresh: Vec<Index>,

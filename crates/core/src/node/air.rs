@@ -5,14 +5,11 @@ use alloc::vec::Vec;
 use super::Node;
 use crate::fence::{Gauges, Index};
 use crate::fleet::hash;
-use crate::storage::store::{encode, load};
+use crate::storage::store::encode;
 use crate::{Fleet, Place, Plan, Record, StationId, Store, Time};
 
 /// Gauges, and a hash of the fence and the place that they were measured for.
 pub type Measured = ([u8; 32], Gauges);
-
-/// The record of those. The time comes last, since earlier releases wrote none.
-type Dated = (Measured, Option<Time>);
 
 impl Node {
     /// On a fence, what the radio does in the block that the station has advanced to, or in one that a
@@ -93,8 +90,8 @@ impl Node {
     /// The driver keeps that apart from the store, since posts would hear the steps of power start again.
     pub fn recall_gauges(&mut self, copy: &[u8]) {
         let stored_at = self.measured().and_then(|it| it.1.stored_at);
-        if let Ok((measured, time)) = Record::Gauges.decode::<Dated>(copy)
-            && stored_at < time
+        if let Some(measured) = read_gauges(copy)
+            && stored_at < measured.1.stored_at
         {
             self.take_measured(Some(measured));
         }
@@ -102,21 +99,34 @@ impl Node {
 
     /// Gauges that cannot be read are measured again.
     pub(super) fn load_gauges(&mut self, store: &dyn Store) {
-        let dated: Option<Dated> = load(store, Record::Gauges).ok().flatten();
-        let dated = dated.map(|(mut measured, time)| {
-            measured.1.stored_at = time;
-            measured
-        });
-        self.take_measured(dated.or_else(|| load(store, Record::Gauges).ok()?));
+        let bytes = store.get(Record::Gauges).ok().flatten();
+        self.take_measured(bytes.and_then(|it| read_gauges(&it)));
     }
 
     pub(super) fn save_gauges(&mut self) {
         if let Some(measured) = self.measured() {
-            self.account
-                .saver
-                .save_record(encode(Record::Gauges, &(measured, self.now)));
+            self.account.saver.save_record(encode(
+                Record::Gauges,
+                &(&measured, self.now, measured.1.away_m, &measured.1.astray),
+            ));
         }
     }
+}
+
+/// Earlier releases saved no paths that are astray, and the earliest no time.
+fn read_gauges(bytes: &[u8]) -> Option<Measured> {
+    let record = Record::Gauges;
+    let dated = || (record.decode(bytes)).or_else(|_| record.decode(bytes).map(|it| (it, None)));
+    let read =
+        (record.decode(bytes)).or_else(|_| dated().map(|(it, time)| (it, time, None, Vec::new())));
+    let mut measured: Measured;
+    (
+        measured,
+        measured.1.stored_at,
+        measured.1.away_m,
+        measured.1.astray,
+    ) = read.ok()?;
+    Some(measured)
 }
 
 pub(super) fn post(fleet: &Fleet, id: StationId) -> Option<[u8; 32]> {
