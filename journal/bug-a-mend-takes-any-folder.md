@@ -11,7 +11,8 @@ The check is that of a start, so it holds for every format, and also refuses ano
 
 **Tests.** Both in `tests/epochs/lost_files.rs` failed before the fix, and the finder's two cases now pass.
 
-**What is left.** A folder in which nothing has an id takes any station's, as blank hardware does. That is a stopped relay with no `station.json`, since a relay saves nothing, or a rover that has no sound store either.
-We wrote a test for the relay before we saw that, and dropped it.
+**Relays.** A relay saves nothing, so each station's folder also has `owner`, which `provision` and every start write. `a_stopped_relay_that_has_lost_its_card_takes_no_other_station_s_folder` tests that.
+
+**What is left.** A folder in which nothing has an id takes any station's, as blank hardware does. It must have lost `owner`, every `station.json` and any store.
 
 **Cost.** `rekey` opens the store once, and only when it mends.

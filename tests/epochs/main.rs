@@ -1,5 +1,6 @@
 //! Keys and epochs in a fleet of real station processes.
 
+mod advice;
 #[path = "../common/mod.rs"]
 mod common;
 mod drafts;

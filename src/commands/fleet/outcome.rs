@@ -13,7 +13,7 @@ use super::changes::EpochDifference;
 use super::issue::{Edit, Via};
 use super::kept::have_one_ground;
 use super::request::Request;
-use super::via::lost_quorum;
+use super::via::{lost_quorum, too_few_rovers};
 use super::warnings::warnings;
 use crate::commands::terminal::print;
 
@@ -34,7 +34,9 @@ impl Outcome {
     pub fn report(&self, via: &Via, edit: &Edit, last: &Roster, as_json: bool) -> Result<()> {
         let (roster, out) = (&self.given, self.made.path());
         let lost = lost_quorum(&via.folder, &via.status, roster).filter(|_| !self.is_repeat);
-        for warning in (edit.warnings.iter().chain(&lost)).chain(&warnings(&edit.scenario, roster)?)
+        let too_few = too_few_rovers(&via.folder, &via.status);
+        for warning in (edit.warnings.iter().chain(&lost).chain(&too_few))
+            .chain(&warnings(&edit.scenario, roster)?)
         {
             eprintln!("warning: {warning}");
         }

@@ -321,7 +321,7 @@ impl Provision {
         let (epoch, run, mut notes) = (latest.epoch, latest.first_run, Vec::new());
         if epoch > roster.reached {
             notes.push(match latest.start().ns < roster.start().ns {
-                true => format!("A station that has epoch {epoch} plays it from run {run} until this one begins. To cancel it, say --first-run {run}."),
+                true => format!("A station that has epoch {epoch} plays it from run {run} until this one begins. If it has not begun, --first-run {run} cancels it."),
                 false => format!("This cancels epoch {epoch} at every station that gets it before run {run}."),
             });
         }

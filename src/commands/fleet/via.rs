@@ -152,3 +152,15 @@ pub(super) fn lost_quorum(via: &Folder, status: &Status, next: &Roster) -> Optio
         )
     })
 }
+
+/// A warning, if the last run of the rover `via` had too few rovers.
+pub(super) fn too_few_rovers(via: &Folder, status: &Status) -> Option<String> {
+    let run = status.last_run?;
+    let abort = via.client().run(run).ok()?.abort?;
+    let (heard, needed) = (abort.rovers_heard?, abort.rovers_needed);
+    (heard < needed).then(|| {
+        format!(
+            "run {run} heard {heard} of the {needed} rovers that it needed, and every run will abort until enough are back. If they are gone for good, retire them by hand with `provision --after --without-old-quorum`"
+        )
+    })
+}
