@@ -239,7 +239,11 @@ class Station(Sender):
         try:
             lines = (note := self._note_of(status, call)).read()
             if call.must_note:
-                lines, added = note.append(resend), 1
+                # An old disk would date this sending before the first, which only a wrong clock can
+                # have put too late.
+                first = first_sending(lines)
+                is_past = first and first["unanswered"] <= status["next_run"]["run"]
+                lines, added = note.append(first if is_past else resend), 1
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
             if call.must_note and "replaces" not in call.body:

@@ -253,3 +253,38 @@ def test_a_wait_for_an_input_ends_at_hardware_that_is_shut_out(camp: Camp) -> No
     assert "not known to be counted" in camp.run(f"submit {ROVER} --add 5 --key k --wait", code=1)
     with pytest.raises(Unconfirmed, match="waiting"):
         Station(ROVER, 150).add(5, key="k")
+
+
+def test_a_lost_input_is_resent_though_another_client_has_noted_it_at_an_old_image(
+    camp: Camp,
+) -> None:
+    def add(station: Station, key: str) -> bool:
+        with suppress(TimeoutError):
+            return bool(station.add(5, key=key))
+        return False
+
+    camp.play()
+    camp.kill("0")
+    shutil.copytree(ROVER, "backup", ignore=shutil.ignore_patterns("*.sock"))
+    camp.stations(0)
+    camp.play(12)
+    camp.report(camp.last_run)
+    add(first := Station(ROVER, 0), "python")
+    add(Station(ROVER, 0), "new")
+    camp.start("submit", f"submit {ROVER} --add 5 --key submit --wait")
+    camp.logged("submit", "cut short")
+    camp.kill("0")
+    camp.play()
+    shutil.rmtree(ROVER)
+    Path("backup").rename(ROVER)
+    camp.stations(0)
+    until(lambda: Station(ROVER).call("/v1/status")["clock"])
+    assert Station(ROVER).call("/v1/status")["resend"]["unanswered"] < camp.last_run
+    for key in ("python", "submit", "new"):
+        add(Station(ROVER, 0), key)
+        camp.run(f"submit {ROVER} --add 5 --key {key} --timeout 0", code=2)
+    until(lambda: camp.play() and camp.processes["submit"].poll() is not None)
+    assert camp.processes["submit"].returncode == 0
+    until(lambda: camp.play() and add(first, "python"))
+    until(lambda: camp.play() and add(Station(ROVER, 0), "new"))
+    assert camp.play()["sum"] == 15

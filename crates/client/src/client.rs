@@ -175,7 +175,10 @@ impl Client {
         earlier
             .flatten()
             .inspect(|it| delivery.may_have_been_sent(it));
-        let own = delivery.to_note(resend);
+        // An old disk would date this sending before the first, which only a wrong clock can have put too late.
+        let (lines, now) = (note.read(), status.next_run.as_ref().map(|it| it.run));
+        let first = first_sending(&lines).map(|it| it.0);
+        let own = delivery.to_note(first.filter(|it| Some(it.unanswered) <= now).or(resend));
         let noting = &mut delivery.noting;
         let (lines, added) = match own.map(|it| note.append_if(&Some(it), |_| true)) {
             Some(Ok(earlier)) => {

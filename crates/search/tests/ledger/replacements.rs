@@ -677,3 +677,27 @@ fn a_correction_that_is_lost_twice_stays_in_the_season_that_first_took_it() {
     let resent = fleet.offer(delivery.submission().try_into().unwrap());
     assert_eq!(resent, Err(Refusal::SeasonClosed));
 }
+
+#[test]
+fn a_spare_that_has_lost_its_log_in_a_new_season_vouches_for_no_resend() {
+    for (is_counted_anew, has_recovered) in [(false, false), (false, true), (true, true)] {
+        let input = by(500).key("k");
+        let (mut fleet, receipt, original) = Fleet::replaced_after(&input);
+        fleet.offer(again(input, &receipt)).unwrap();
+        assert_eq!(fleet.play(1), 600);
+        fleet.new_season();
+        fleet.play(1 + usize::from(is_counted_anew));
+        fleet.wipe(Lost);
+        has_recovered.then(|| fleet.play(3));
+        let (spare, its_store) = (fleet.0[X].node.inquiry(None), fleet.0[X].store.clone());
+        fleet.take_back(&original);
+        fleet.play(3);
+        assert_eq!(fleet.dropped(), [Change::Add(500)]);
+        let Host { node, store, .. } = &fleet.0[X];
+        let told = quiet_mesh_core::Inquiry::was_counted_by_any(
+            &receipt,
+            &[(&node.inquiry(None), store), (&spare, &its_store)],
+        );
+        assert_eq!(told.unwrap(), None);
+    }
+}

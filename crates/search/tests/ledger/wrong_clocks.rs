@@ -144,3 +144,27 @@ fn known_issue_so_is_one_from_a_wrong_clock_that_had_passed_its_proof() {
     assert!(!matches!(told.0, Fate::Unknown { .. }), "it is unknown");
     assert!(matches!(told, (Fate::Lost { .. }, 100)));
 }
+
+#[test]
+#[should_panic(expected = "a commit is told as an abort")]
+fn known_issue_an_image_of_a_whole_disk_from_a_wrong_time_forgets_its_abort() {
+    let mut fleet = Fleet::new();
+    let keys = fleet.0[X].keys.clone();
+    let image = fleet.mislead_to(4, |it| {
+        for slot in [0, it.0.fleet().timing().slots_per_run] {
+            assert!(it.0[X].advance(Time::At { run: 5, slot }));
+        }
+        it.0[X].store.clone()
+    });
+    fleet.play(6);
+    assert!(fleet.0.outcome(X, 5).unwrap().unwrap().decision.is_some());
+    fleet.0.crash(X);
+    fleet.0[X].keys = keys;
+    fleet.put_back(X, &image, Lost);
+    fleet.play(2);
+    let told = fleet.0.outcome(X, 5).unwrap();
+    assert!(
+        told.is_none_or(|it| it.decision.is_some()),
+        "a commit is told as an abort"
+    );
+}

@@ -329,3 +329,26 @@ fn a_wrong_clock_neither_ages_an_order_nor_calls_one_too_late() {
     assert_eq!((told.age, told.expired, told.stale), (Some(2), false, true));
     assert_eq!(problem(site.client(3).order(&until_40(0))), "no-time-lock");
 }
+
+#[test]
+fn a_delivery_from_a_wrong_clock_is_counted_after_a_lost_log() {
+    let mut site = counted_site();
+    let air = wrong_air(&mut site, 400, None);
+    let mut delivery = Delivery::new(Submission::add(7));
+    (site.client(3).advance(&mut delivery, Duration::ZERO)).unwrap();
+    site.stop(3);
+    drop(air);
+    fs::remove_file(site.folder(3).store()).unwrap();
+    fs::remove_file(site.file(3, "identity/own-entry")).unwrap();
+    site.start_stations([3]);
+    for run in 1..9 {
+        site.play_through(run);
+        site.report(3, run);
+        (site.client(3).advance(&mut delivery, Duration::ZERO)).unwrap();
+    }
+    assert!(
+        matches!(delivery.fate(), Some(Fate::Counted { .. })),
+        "{delivery:?}"
+    );
+    assert_eq!(site.census(3, 8), (4, 12));
+}
