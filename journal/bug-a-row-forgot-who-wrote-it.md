@@ -40,3 +40,5 @@ Three listed `unknown`s have one cause: the log that could have taken the key is
 | An input that returning hardware drops | The replacement took another key of that amount | A client resent this key there |
 
 In each pair the row, the log that is asked and the receipt are the same, and `lost` would count the key twice in the second. A digest of the resent keys in the row would not do, since any number of keys can be resent. It would also show relays which rovers resend.
+
+A reading suggested that `dropped --resend --other` might resend a counted input if the other machine had lost its log in a new season. It leaves that listed: `a_spare_that_has_lost_its_log_in_a_new_season_vouches_for_no_resend`.

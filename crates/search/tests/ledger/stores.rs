@@ -415,11 +415,22 @@ fn a_withdrawn_order_does_not_come_back_with_a_backup() {
 
 #[test]
 fn an_order_that_is_lost_in_mid_run_stays_before_a_later_one() {
+    lose_an_order_in_mid_run(false);
+}
+
+#[test]
+#[should_panic(expected = "it is overtaken")]
+fn known_issue_so_does_an_order_that_a_backup_lacks() {
+    lose_an_order_in_mid_run(true);
+}
+
+fn lose_an_order_in_mid_run(has_backup: bool) {
     let mut fleet = Fleet::new();
+    let backup = has_backup.then(|| fleet.0[X].store.clone());
     fleet.0.step(&mut ());
     let given = Some(fleet.next_run());
     fleet.order();
-    fleet.wipe(Lost);
+    fleet.put_back(X, &backup.unwrap_or_default(), Lost);
     fleet.play(1);
     for it in [
         order("stay"),
@@ -437,6 +448,7 @@ fn an_order_that_is_lost_in_mid_run_stays_before_a_later_one() {
     orders.sort_by_key(|it| it["place"].as_u64());
     assert_eq!(
         Vec::from_iter(orders.iter().map(|it| &it["text"])),
-        ["go", "stay"]
+        ["go", "stay"],
+        "it is overtaken"
     );
 }
