@@ -4,7 +4,7 @@ Second readers went through most of the tests that changed. Their verdicts are m
 
 | Test | What it no longer asks |
 |---|---|
-| `callers_hide_rovers_from_single_deaf_posts_…` | Anything of posts under 150 m apart. Those acted as a pair on the new fence, and it failed |
+| `callers_hide_rovers_from_single_deaf_posts_…` | Anything of the two posts that are 29 m apart, taken together. They share a hole, and as a pair score 92% with no failure at all. Every listener has its post again, and those two take turns |
 | The budgets of relays and air | 260 and 52 relays, and 1.0 s. Four covers and the salts cost more |
 | A flood on the winding floor | It passes by the new fence's layout. The carrier is unchanged |
 | Rough terrain | The former known issue had a shadowing of 0.3, and its successor has 0.2 |

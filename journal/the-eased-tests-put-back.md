@@ -26,7 +26,22 @@ Each flood is played in a fleet's first run, with a tenth of the frames lost. We
 | At a bend of the winding floor | 123 do not commit: the last 2.5 km | None |
 | At the bend before it | 4 do not commit: the last 50 m | 3, 4, 5 |
 
-So the large loss is that of a first run alone. The small one lasts, and is at the far end from the centre, so the motion probably arrives there too late after its detour. Neither is fixed.
+So the large loss is that of a first run alone. The small one lasts, and is at the far end from the centre, so the motion probably arrives there too late after its detour. Neither was fixed then.
+
+Since the fence is [crossed twice](bug-a-flood-in-a-crossing-lost-the-run.md), every rover commits on both floors, also with k = 2. One flood of ten on the straight floor still leaves out 7 members of 481. They stand within 80 m of each other on its shore, and are counted if no frame is lost.
+A third round of raises might mend that, for 12 ms. It was not tried.
+
+## The other shortfalls
+
+These were played again on the fence for k = 3.
+
+| Case | Then | Now |
+|---|---|---|
+| A basin of 8 km², with no fault | 795 of 800 | 800 in each of three runs, on a floor 2.8 km square. It is off the list |
+| A bad batch | 97.97% | 98.3%, where the rule serves 98.4%. So it takes more relays, and the carrier is not at fault |
+| A flood on `sinr` | 84 to 92% | 98.8% from seed 20100, and 93.0% from 9200. One run of those 32 is lost, which was not traced |
+| A daily drift of 3 dB, with two relays down and a tenth of the frames lost | 93% | 91.7%. With neither fault, a quarter of a day counts 99% |
+| An unsounded fence under shadowing of 0.15 | | Its first run is lost |
 
 ## The model
 

@@ -437,3 +437,38 @@ fn a_run_that_every_voter_has_lost_stands_though_its_motion_lacked_the_state() {
 fn known_issue_so_does_one_whose_sites_never_reached_a_relay() {
     outlives_a_motion_without_its_state(&["census", "sites"], false);
 }
+
+#[test]
+#[should_panic(expected = "it opens")]
+fn known_issue_a_row_that_a_relay_has_garbled_does_not_open() {
+    let table = Table::new(2, &["census"], 0);
+    let [a, b] = [0, 1].map(|alias| {
+        let (id, fleet) = (table.veil.id_of(alias), table.fleet.sealed());
+        let (row, _) = table.veil.seal_entry(id, 0, &table.entry(id).0, None);
+        let mut read = sealed::SealedEntry::from_bytes(&fleet, 0, &row).unwrap();
+        read.entry.values[0] ^= u32::from(alias);
+        read.to_bytes(&fleet, 0)
+    });
+    let bytes = (table.desk)
+        .draft(0, &[(0, &a), (1, &b)], &[], &[], table.most)
+        .unwrap();
+    assert!(
+        table.veil.open_motion(&bytes, &table.book).is_none(),
+        "it opens"
+    );
+}
+
+#[test]
+#[should_panic(expected = "it has no alias")]
+fn known_issue_a_rover_whose_votes_count_unlike_any_other_s_has_an_alias() {
+    let fleet = Table::new(40, &["census"], 0).fleet;
+    let mut link = fleet.link().clone();
+    link.rovers[7].as_mut().unwrap().since = 1;
+    let fleet = fleet.in_epoch(link);
+    let alias = |key| {
+        Veil::new(&fleet, &Keys::new(&[key; 32], 0))
+            .unwrap()
+            .alias(7)
+    };
+    assert!((0..8).any(|key| alias(key) != 7), "it has no alias");
+}

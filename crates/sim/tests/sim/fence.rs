@@ -202,6 +202,12 @@ fn a_relay_that_was_moved_is_named() {
 }
 
 #[test]
+#[should_panic(expected = "8 m after 5 runs")]
+fn known_issue_so_is_one_that_has_moved_by_less_than_its_fix_s_error() {
+    assert_moves_are_named(&[(5, 8.0)]);
+}
+
+#[test]
 fn its_fix_names_it_at_once_from_just_beyond_its_survey_s_bound() {
     let scenario = canyon(20, 2_000.0, 1);
     for moved in [9, 12, 13].map(|it| relays(&scenario)[it]) {

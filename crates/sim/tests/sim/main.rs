@@ -12,6 +12,7 @@ mod fleets;
 mod floors;
 mod gaps;
 mod healing;
+mod known_issues;
 mod learned;
 mod loads;
 mod log;

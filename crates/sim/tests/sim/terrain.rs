@@ -75,8 +75,9 @@ fn rovers_are_counted_with_stations_down_or_dying_and_frames_lost() {
 }
 
 /// Under the plain rule each relay in turn dies before `phase`. That must cost no rover that is served without it.
-fn callers_die_before(phase: PhaseKind) {
+fn callers_die_before(phase: PhaseKind, lacks_spare_caller: bool) {
     let mut scenario = canyon(40, 2_000.0, 1);
+    scenario.relays.lacks_spare_caller = lacks_spare_caller;
     scenario.relays.rule = Some(FenceRule::Plain);
     scenario.lay_fence().unwrap();
     for id in relays(&scenario) {
@@ -94,13 +95,19 @@ fn callers_die_before(phase: PhaseKind) {
 
 #[test]
 fn a_caller_that_dies_just_after_the_roll_call_shuts_no_cell() {
-    callers_die_before(PhaseKind::Verdicts);
+    callers_die_before(PhaseKind::Verdicts, true);
 }
 
 /// Its order cannot go to another, since only its acknowledgement may be lost, and both would then call as one.
 #[test]
 fn nor_does_one_that_dies_as_it_is_ordered() {
-    callers_die_before(PhaseKind::Orders);
+    callers_die_before(PhaseKind::Orders, false);
+}
+
+#[test]
+#[should_panic(expected = "has shut a cell")]
+fn known_issue_nor_does_one_with_no_spare() {
+    callers_die_before(PhaseKind::Orders, true);
 }
 
 #[test]
@@ -186,6 +193,24 @@ fn second_crossings_take_only_a_period_that_has_room_for_two_runs() {
         class.timetable().unwrap().load().crosses_twice
     });
     assert_eq!(crosses_twice, [false, false, true]);
+}
+
+#[test]
+#[should_panic(expected = "the flood has cost rovers")]
+fn known_issue_a_flood_in_the_gather_costs_no_rover_in_a_shorter_period() {
+    let mut scenario = canyon(600, 7_500.0, 1);
+    scenario.class.period_s = 7;
+    each_counts(99, &floods_on(scenario, PhaseKind::Gather));
+}
+
+#[test]
+#[should_panic(expected = "the flood has cost rovers")]
+fn known_issue_a_flood_costs_no_rover_where_powers_add() {
+    let mut scenario = canyon(450, 7_500.0, 1);
+    let ground = &mut scenario.impairments;
+    (ground.channel, ground.shadowing) = (quiet_mesh_scenario::Channel::Sinr, 0.42);
+    scenario.lay_fence().unwrap();
+    each_counts(99, &floods_on(scenario, PhaseKind::Silence));
 }
 
 fn floods_before(phase: PhaseKind) {
