@@ -30,4 +30,6 @@ Nor does a tally that has not moved show that nothing was sent, since a correcti
 
 **Test.** `test_a_queue_that_an_old_image_took_outlasts_a_restart`, which failed without the fix.
 
+**The first version counted a key twice,** in a season with three times the faults of gateways. No release had it. A backup had a key and not yet its request. A later state counted that, the backup came back, and the repeat got the clock's run of that day. `only_a_new_key_is_dated_by_the_clock` failed on that version.
+
 **Cost.** None.

@@ -75,7 +75,10 @@ impl Batch {
             None => {
                 request.arrive([since.unwrap_or(self.now), self.now], origin.waited_since, self.reading);
                 match since {
-                    None => keys.note(&request, request.earliest()),
+                    None => {
+request.date_by_clock(self.reading);
+keys.note(&request, request.earliest());
+}
                     Some(_) if keys.is_arriving(&request) => request.load(),
                     Some(_) => request.resume(),
                 }
@@ -96,6 +99,25 @@ mod tests {
 
     use super::*;
     use crate::store::Store;
+
+    #[test]
+    fn only_a_new_key_is_dated_by_the_clock() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Arc::new(Store::open(folder.path()).unwrap());
+        let requests = Requests::open(store.clone()).unwrap();
+        let keys = &mut Keys::load(&store, String::new(), Default::default()).unwrap();
+        // The first request is not saved, as in a backup from just before that.
+        let leaps = [9, 17].map(|next_run| {
+            let reading = serde_json::json!({"next_run": next_run, "at": "2027-01-01T00:00:00Z"});
+            let mut batch = Batch::new(Stamp::default(), serde_json::from_value(reading).ok());
+            let message = (Kind::Input, &br#"{"add": 5, "key": "a"}"#[..]);
+            batch
+                .add(message, Origin::default(), &requests, keys)
+                .unwrap();
+            serde_json::json!(batch.new[0])["leap"].as_u64()
+        });
+        assert_eq!(leaps, [Some(9), None]);
+    }
 
     #[test]
     fn a_key_opens_one_request_through_restarts_and_a_bad_message_none() {

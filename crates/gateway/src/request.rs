@@ -202,10 +202,14 @@ impl Request {
             **date = Receipt::unanswered(date.since().run);
         }
         self.date = self.is_correction().then(|| waited_since.unwrap_or(now));
-        let leap = reading.map(|it| it.next_run).filter(|&it| it > since.run);
-        self.leap = leap.filter(|_| self.amount() > 0);
         let reading = reading.filter(|_| self.kind == Kind::Order);
         self.taken = reading.map(|it| (Timestamp::now(), it));
+    }
+
+    /// Its key is new, so no gateway has sent it before this `reading`.
+    pub fn date_by_clock(&mut self, reading: Option<Reading>) {
+        let leap = reading.map(|it| it.next_run).filter(|_| self.amount() > 0);
+        self.leap = leap.filter(|&leap| self.since.is_some_and(|it| leap > it.run));
     }
 
     /// The earliest of its dates, which is what a gateway that knows only its key must go by.
