@@ -369,3 +369,19 @@ fn a_new_correction_at_an_old_image_is_dated_by_its_clock() {
         assert_eq!(fleet.play(1), sum - 2);
     }
 }
+
+#[test]
+fn an_input_that_was_only_entered_out_of_reach_covers_a_correction() {
+    let (mut fleet, mut correction) = (Fleet::new(), delivery(by(-30)));
+    fleet.cut_off(true);
+    fleet.add(50);
+    fleet.play(2);
+    fleet.new_season();
+    fleet.play(1);
+    assert_eq!(fleet.send(&mut correction), Err(Refusal::Busy));
+    fleet.cut_off(false);
+    fleet.play(2);
+    let kept = correction.resume_with().unwrap().to_string();
+    let mut resumed = Delivery::resume((&by(-30).key("k")).into(), kept.parse().unwrap());
+    assert_eq!((fleet.send(&mut resumed), fleet.play(1)), (Ok(()), 20));
+}

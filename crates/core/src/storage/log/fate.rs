@@ -84,7 +84,8 @@ impl Keeper {
         }
         // A date's season says nothing of its own input.
         if receipt.number.is_none() {
-            (receipt.clues.season, receipt.clues.covers) = Default::default();
+            let clues = &mut receipt.clues;
+            (clues.season, clues.covers, clues.last_row) = Default::default();
         }
         // A mark says that an input is held from its first run.
         if receipt.first_run != input.due {

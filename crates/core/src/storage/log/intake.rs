@@ -438,7 +438,7 @@ impl Keeper {
             None => input.date.is_none() || first_sent > Some(last.run) || input.has_seen(last),
         };
         let pending = log.pending(field);
-        let has_waited = |amount| given.is_none() && input.corrects(log.season, field, amount);
+        let has_waited = |amount| given.is_none() && input.corrects(log, field, amount);
         match input.change {
             _ if has_come(screened.shut_out_from) => Err(Refusal::ShutOut),
             _ if screened.is_field_unproven => Err(Refusal::UnprovenField),

@@ -35,6 +35,9 @@ const LEAPS: core::ops::Range<u64> = 4_500_000_000..BODY * SPAN;
 /// And below those, the seasons that stations were in.
 const DATED_IN: core::ops::Range<u64> = 4_400_000_000..LEAPS.start;
 
+/// And then the digests of rows.
+const ROWS: core::ops::Range<u64> = 4_300_000_000..DATED_IN.start;
+
 /// A receipt has at most twice so many marks of each kind, and so fits a request.
 const MARKS_KEPT: usize = 16;
 
@@ -89,6 +92,8 @@ pub(crate) struct Clues {
     pub season: Option<u64>,
     /// With that: each tally's place, and how much of it went on into that season, if any did.
     pub covers: Vec<(u64, u64)>,
+    /// A tally's second, greater cover holds only if the old season's last row has this digest.
+    pub last_row: Option<u64>,
     /// The season that its station was in, which the run does not show if that had missed an epoch.
     /// Dates and corrections have it.
     pub dated_in: Option<u32>,
@@ -286,7 +291,12 @@ impl Receipt {
         let leap = (self.clues.leap > 0).then_some((LEAPS.start + self.clues.leap, true));
         let dated_in = (self.clues.dated_in).map(|it| (DATED_IN.start + u64::from(it), true));
         let parts = values.chain(claims).map(numbered).chain(low).chain(leap);
-        parts.chain(dated_in).chain(self.marks.clone()).collect()
+        let last_row = self.clues.last_row.map(|it| (ROWS.start + it, true));
+        parts
+            .chain(dated_in)
+            .chain(last_row)
+            .chain(self.marks.clone())
+            .collect()
     }
 
     fn read_part(&mut self, part: &str) -> Option<()> {
@@ -299,6 +309,7 @@ impl Receipt {
                 (SEASON, season) => self.clues.season = Some(season),
                 (COVER, it) => self.clues.covers.push((it / MOST_COVER, it % MOST_COVER)),
                 (TAKER, term) => self.clues.taker = Some(term),
+                _ if ROWS.contains(&number) => self.clues.last_row = Some(number - ROWS.start),
                 _ if DATED_IN.contains(&number) => {
                     self.clues.dated_in = Some((number - DATED_IN.start) as u32)
                 }
@@ -329,6 +340,10 @@ pub(crate) fn digest_of_body(field: &str, change: Change) -> u64 {
         Change::Clear => (3, 0),
     };
     mix(hash_key(field), kind << u32::BITS | u64::from(value)) % SPAN
+}
+
+pub(crate) fn digest_of_row(run: Option<Run>) -> u64 {
+    crate::book::count(run) % (ROWS.end - ROWS.start)
 }
 
 pub(crate) fn digest_of_number(number: InputNumber) -> u64 {

@@ -5,10 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Stamp;
 use super::keeper::Keeper;
-use super::receipt::{MOST_COVER, digest_of_number};
+use super::receipt::{MOST_COVER, digest_of_number, digest_of_row};
 use super::records::{Given, hash_key};
+use super::{Log, Stamp};
 use crate::book::count;
 use crate::{FieldKind, Input, Receipt, Run};
 
@@ -35,9 +35,14 @@ impl Keeper {
         if self.log.season < self.fleet.season() {
             date.clues.season = Some(self.fleet.season().into());
             for (at, field) in self.log.fields.iter().enumerate() {
-                let cover = u64::from(self.sure_to_go_on(at)).min(MOST_COVER - 1);
-                if field.kind == FieldKind::Tally && cover > 0 {
-                    date.clues.covers.push((at as u64, cover));
+                let [sure, most] = [self.sure_to_go_on(at), self.log.pending(at)]
+                    .map(|it| (at as u64, u64::from(it).min(MOST_COVER - 1)));
+                let may_be_more = sure < most && self.standing.term().is_some();
+                if field.kind == FieldKind::Tally && may_be_more {
+                    date.clues.covers.extend([sure, most]);
+                    date.clues.last_row = Some(digest_of_row(self.log.row.run));
+                } else if field.kind == FieldKind::Tally && sure.1 > 0 {
+                    date.clues.covers.push(sure);
                 }
             }
         }
@@ -156,12 +161,21 @@ impl Input {
         receipts.filter_map(|it| it.clues.dated_in).min()
     }
 
-    /// Whether its date shows that it takes `amount` from inputs that `season` had in `field` by then.
-    pub(super) fn corrects(&self, season: u32, field: usize, amount: u32) -> bool {
-        let covers = |it: &(u64, u64)| it.0 == field as u64 && it.1 >= amount.into();
-        (self.date.as_ref()).is_some_and(|it| {
-            it.clues.season == Some(season.into()) && it.clues.covers.iter().any(covers)
-        })
+    /// Whether its date shows that it takes `amount` from inputs that the season of `log` had in `field` by then.
+    pub(super) fn corrects(&self, log: &Log, field: usize, amount: u32) -> bool {
+        let Some(clues) = self.date.as_ref().map(|it| &it.clues) else {
+            return false;
+        };
+        let last_row = (log.last_rows.iter().copied()).rfind(|&it| Some(it) < log.season_from);
+        let has_all_gone_on = clues.last_row == Some(digest_of_row(last_row))
+            && log.gaps.iter().all(|it| it.row.run <= last_row);
+        let covers = clues.covers.iter().filter(|it| it.0 == field as u64);
+        let cover = if has_all_gone_on {
+            covers.max()
+        } else {
+            covers.min()
+        };
+        clues.season == Some(log.season.into()) && cover.is_some_and(|it| it.1 >= amount.into())
     }
 
     /// Whether the station had that `reading` before it. A receipt says so best, since a process that resumed
