@@ -377,16 +377,30 @@ fn known_issue_the_small_side_of_a_broken_fence_waits_with_its_change_for_the_re
 }
 
 #[test]
+fn hardware_that_waits_for_a_cancelled_epoch_does_not_begin_that() {
+    cancel_a_spare_s_epoch(true);
+}
+
+#[test]
 #[should_panic(expected = "two epochs share the air")]
-fn known_issue_hardware_that_has_left_with_a_cancelled_epoch_does_not_begin_that() {
+fn known_issue_hardware_that_has_left_with_a_cancelled_epoch_and_is_off_does_not_begin_that() {
+    cancel_a_spare_s_epoch(false);
+}
+
+fn cancel_a_spare_s_epoch(is_on_in_time: bool) {
     let mut fleet = in_the_field();
     fleet.change(&format!("replace fleet {ROVERS}"));
     fleet.field_hardware(ROVERS, "fleet/epoch-1");
-    fleet.switch_on(ROVERS);
+    if is_on_in_time {
+        fleet.switch_on(ROVERS);
+    }
     let theft = fleet.change("stolen fleet 3");
     assert!(theft["crew"].to_string().contains("--catch-up"));
     fleet.play(2..=3);
     fleet.await_epoch(0, 2);
+    if !is_on_in_time {
+        fleet.start_station(ROVERS);
+    }
     assert!(
         fleet.status(ROVERS)["epoch"] == 2,
         "two epochs share the air"

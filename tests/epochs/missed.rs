@@ -261,3 +261,16 @@ fn a_shorter_period_that_begins_late_goes_on_from_the_time_that_the_fleet_has_re
         fleet.result(1, run)["count"] == ROVERS
     });
 }
+
+#[test]
+fn with_no_fence_an_epoch_that_spreads_late_costs_no_run() {
+    let fleet = Fleet::huddled();
+    fleet.run("steer air cut 0");
+    fleet.announce(5, "");
+    fleet.play(1..=5);
+    fleet.run("steer air heal");
+    fleet.play_until(6..12, |run| {
+        assert_eq!(fleet.result(1, run)["follows"], run - 1, "run {run}");
+        fleet.status(1)["last_commit"]["epoch"] == 1
+    });
+}

@@ -209,3 +209,17 @@ fn a_misled_rover_that_overhears_an_epoch_waits_for_its_ratchet() {
         fleet.result(0, run)["count"] == ROVERS
     });
 }
+
+/// A stopped station cannot tell itself from a stray, and keeps its keys where they are.
+#[test]
+#[should_panic(expected = "it stays out")]
+fn known_issue_a_stopped_rover_is_mended_by_an_epoch_from_before_its_clock_was() {
+    let mut fleet = Fleet::huddled();
+    fleet.announce(6, "");
+    fleet.leave_misled(0, |fleet| fleet.erase_on_the_wrong_clock_until(903));
+    fleet.run(CATCH_UP);
+    assert!(
+        crate::erasure::keys_of(&fleet, 3, 1).run() < 6,
+        "it stays out"
+    );
+}

@@ -545,6 +545,10 @@ impl Host for Air<'_> {
     }
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {
+        let is_early = self.reading.is_some_and(|it| it.0 < self.tuned.begins());
+        if is_early && self.tuned.fleet.timing().is_notice(slot) {
+            self.errands.overhear(frame);
+        }
         if self.shared.gate().clock.may_hear(slot) {
             self.hearing.hear();
             (self.understudy().into_iter()).for_each(|it| it.hear(slot, frame));

@@ -55,7 +55,9 @@ impl Disk {
             courier.pass_on(offer.fountain, offer.allowance.runs);
         }
         let installed = install_heard(&self.folder, bytes, clock, &self.catalog);
-        self.find_next_epoch(shared)?;
+        if !(installed.as_ref()).is_ok_and(|it| shared.lock().puts_off_late_epoch(it.first_run)) {
+            self.find_next_epoch(shared)?;
+        }
         match installed.map_err(|error| error.downcast::<ShutOut>()) {
             Ok(_) => Ok(()),
             Err(Ok(shut_out)) => {

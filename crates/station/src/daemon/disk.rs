@@ -79,6 +79,12 @@ impl Disk {
                         state.announcement_taken(error.map(|it| format!("{it:#}")))
                     });
                 }
+                Chore::FindLateEpoch => {
+                    if let Err(error) = self.find_next_epoch(shared) {
+                        log::warn!("cannot read the epoch that was heard: {error:#}");
+                    }
+                    shared.update(|state| state.settled_in());
+                }
                 Chore::GoBack(back) => {
                     let error = self.go_back(shared, back).err();
                     if let Some(error) = &error {

@@ -127,12 +127,14 @@ impl Gate {
         };
         let is_next = !Arc::ptr_eq(&draws.identity, &current);
         self.bad_fix = draws.fault_of(fix);
-        let plays =
-            draws.identity.card.roster.lost_cover().is_none() && run >= draws.identity.first_run();
+        // New hardware that waits for its first run may hear that its epoch is cancelled.
+        let is_early = run < draws.identity.first_run();
+        let plays = draws.identity.card.roster.lost_cover().is_none()
+            && (!is_early || layout.kind == PhaseKind::Notice);
         let is_shut_out = (self.shut_out_from)
             .filter(|&first| !is_next || first > draws.identity.first_run())
             .is_some_and(|first| run >= first);
-        plays.then(|| match is_shut_out {
+        plays.then(|| match is_shut_out || is_early {
             true => listening(&layout),
             false => carrier.or_else(|| draws.plan(run, block, fix)),
         })?
@@ -179,7 +181,7 @@ impl Gate {
     }
 }
 
-/// The plan of a station that is shut out. That epoch may have been taken back, and it must hear so.
+/// The plan of a station that is shut out, or early. That epoch may have been taken back, and it must hear so.
 fn listening(block: &Block) -> Option<Plan> {
     let words = block.slots.div_ceil(64) as usize;
     let has_news = !block.kind.opens_cells() && block.kind != PhaseKind::Silence;

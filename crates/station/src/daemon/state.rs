@@ -130,6 +130,8 @@ struct Chores {
     reloads: Vec<u64>,
     announcement: Option<Heard>,
     is_taking_announcement: bool,
+    /// An epoch has come late in this run, and the folder is read again at its deadline.
+    finds_epoch_after: Option<Run>,
     /// Whether the epoch has just begun, and the station has yet to see which others it holds.
     is_settling_in: bool,
     /// A reading that shows that the later ones were wrong.
@@ -148,6 +150,7 @@ pub(super) enum Chore {
     NoteLastRun(Run),
     Reload(u64),
     TakeAnnouncement(Heard),
+    FindLateEpoch,
     ChangeEpoch(Arc<Identity>),
     GoBack(StepBack),
 }
@@ -399,6 +402,25 @@ impl State {
         self.tell(Notice::Changed);
     }
 
+    /// Whether an epoch from `first_run` is to wait for the deadline. Gossip brings a late one to the
+    /// whole fleet in mid-run, and that run would abort everywhere.
+    pub(super) fn puts_off_late_epoch(&mut self, first_run: Run) -> bool {
+        let is_with_fleet = self.in_step && self.runs_lost == 0;
+        let run = self.node.status().time.and_then(Time::run);
+        let puts_off = is_with_fleet
+            && self.identity.fleet.fence().is_none()
+            && run > self.last_run
+            && run >= Some(first_run);
+        if puts_off {
+            self.chores.finds_epoch_after = run;
+        }
+        puts_off
+    }
+
+    fn is_late_epoch_due(&self) -> bool {
+        (self.chores.finds_epoch_after).is_some_and(|it| Some(it) <= self.last_run || !self.in_step)
+    }
+
     pub(super) fn settled_in(&mut self) {
         self.chores.is_settling_in = false;
     }
@@ -601,6 +623,7 @@ impl State {
     pub(super) fn is_changing_epoch(&self) -> bool {
         self.chores.is_taking_announcement
             || self.chores.is_settling_in
+            || self.is_late_epoch_due()
             || self.chores.back_to.is_some()
             || self.epoch_to_begin().is_some()
     }
@@ -611,6 +634,7 @@ impl State {
             || chores.last_run
             || !chores.reloads.is_empty()
             || chores.announcement.is_some()
+            || self.is_late_epoch_due()
             || chores.back_to.is_some()
             || self.epoch_to_begin().is_some()
     }
@@ -624,6 +648,9 @@ impl State {
             Some(Chore::Reload(ticket))
         } else if let Some(pieces) = self.chores.announcement.take() {
             Some(Chore::TakeAnnouncement(pieces))
+        } else if self.is_late_epoch_due() {
+            (self.chores.finds_epoch_after, self.chores.is_settling_in) = (None, true);
+            Some(Chore::FindLateEpoch)
         } else if let Some(back) = self.chores.back_to {
             Some(Chore::GoBack(back))
         } else {
