@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| The kept `scenario` was edited for a later season, and a theft sent its ground at once | `fleet` built on the copy that the manual has the operator edit | Each epoch keeps a second copy, `.as-made`. In an older folder, a scenario that is newer than the roster and disagrees with it is refused, and `--scenario` gives the true one |
+| The kept `scenario` was edited for a later season, and a theft sent its ground at once | `fleet` built on the copy that the manual has the operator edit | Each epoch keeps a second copy, `.as-made`. In an older folder, a scenario is refused if it is over a minute newer than the roster, or newer and at odds with it, and `--scenario` gives the true one |
 | A theft sent the ground of a draft that no station had | Only a draft's season was guarded | So is its ground. The ground is also told against the epoch that the station holds |
 | The advice beside a waiting epoch by hand brought its ground forward | It named no scenario, and rosters have no ground | It names the scenario with the rovers' ground, and `provision` lists a ground that it brings forward |
 | An epoch from the first scenario put surveyed relays back, and named none | The list of changes had no places | It names each relay whose place changes |
@@ -13,6 +13,6 @@
 
 `fleet move --built` also warned of every relay that its file left out. It now warns only of those that no survey has listed.
 
-**Tests.** `tests/epochs/unasked.rs`. Each fails without its fix. The soundings have only the finder's case, `resurveyed-relay-keeps-its-soundings`.
+**Tests.** `tests/epochs/unasked.rs`. Each fails on the program of 0.12.0. The soundings have only the finder's case, `resurveyed-relay-keeps-its-soundings`.
 
 **Cost.** A second scenario in each epoch's folder. A theft beside a draft of another ground is refused until that is erased.

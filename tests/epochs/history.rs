@@ -248,6 +248,7 @@ fn an_epoch_whose_files_are_overwritten_as_it_is_erased_is_remembered() {
     for taken_back in 1..=2 {
         fleet.make("wrong", "fleet", 50, "--over-the-air --retire 3");
         fleet.erase("wrong/scenario");
+        fleet.erase("wrong/.as-made");
         for file in fs::read_dir(fleet.dir().join("wrong")).unwrap() {
             fs::write(file.unwrap().path(), [0xA5; 4096]).unwrap();
         }

@@ -1,6 +1,7 @@
 //! A `fleet` command sends no change but the one that it was asked for.
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::json;
 
@@ -47,6 +48,22 @@ fn a_theft_takes_no_edit_of_the_kept_scenario() {
         fleet.ground_of(out.as_str().unwrap()),
         fleet.ground_of("fleet")
     );
+}
+
+#[test]
+fn nor_one_that_only_its_date_shows() {
+    let fleet = in_the_field();
+    fleet.erase("fleet/.as-made");
+    let date_ground = |later_s| {
+        let made = fleet.dir().join("fleet/roster.json").metadata().unwrap();
+        let edited = made.modified().unwrap() + Duration::from_secs(later_s);
+        let ground = fs::File::open(fleet.dir().join("fleet/scenario/ground.csv"));
+        ground.unwrap().set_modified(edited).unwrap();
+    };
+    date_ground(3600);
+    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "has been edited");
+    date_ground(1);
+    fleet.change("stolen fleet 3");
 }
 
 #[test]
