@@ -91,7 +91,7 @@ class Site(Base):
 
     def upgrade(self) -> None:
         f = self.fleet
-        f.stop(*list(f.procs))
+        f.stop(*[it for it in f.stations if it in f.procs])
         f.kill_channel()
         use_release(Path(os.environ["XDG_STATE_HOME"]).parent, None)
         f.up()
@@ -114,4 +114,4 @@ def case(play: Callable[[Site, bool], tuple[bool, str]], release: str | None = N
             show = ["git", "-C", str(Path(__file__).parents[3]), "archive", COMMITS[old], "python"]
             subprocess.run(["tar", "xC", home], input=subprocess.check_output(show), check=True)
             sys.path.insert(0, f"{home}/python")
-        upkeep.case(at_camp, rovers=6, generate=["--seed", 1])
+        upkeep.case(at_camp, rovers=6, generate=["--seed", 1], algorithms=["census", "orders"])
