@@ -12,6 +12,6 @@
 **The rest.** A listener now orders three callers, each to a place of its own in the law, and opens once two have acknowledged. The law holds for any of them alive, and no cover of the three is counted on.
 With 5% of the stations dying in mid-run, twelve runs count 100% of the rovers, where they counted 98.3%.
 
-**Cost.** 58 relays for 54 on 3.75 km, and a poll that is 9% longer. A standing fence keeps its two callers, since it has no covers to spare for a third, and a theft must not become a change of the fence. A stated `k` other than 2 has no spare either.
+**Cost.** 58 relays for 54 on 3.75 km, and a poll that is 9% longer. A standing fence keeps its two callers, since it has no covers to spare for a third, and a theft must not become a change of the fence. An independent test found that it then kept them for good, so `plan` now states `spare_caller` (`finds/crossing/plain-fleet-never-gets-the-planned-caller`). A stated `k` other than 2 has no spare either.
 
 **Tests.** `a_caller_that_dies_just_after_the_roll_call_shuts_no_cell`, `nor_does_one_that_dies_as_it_is_ordered`, and `rovers_are_counted_with_stations_down_or_dying_…` at 99%. The last two failed without the third caller.

@@ -21,7 +21,7 @@
 | A secret start | Not built. It does nothing against a battery that fails under the load of its covers |
 | k = 3 | Chosen. On seed 10400, 20 pairs bared a rover in 0.005% of runs, which allows 51.2% from 500 |
 
-A fleet in the field keeps its `k` until a scenario states another, since a theft must not become a change of the fence. `provision` needs `--unfenced` for a smaller one, [as for any fence that leaks](bug-fences-that-leak-were-provisioned.md), unless the fleet has it already. Release 0.12.0 only warned.
+A fleet in the field keeps its `k` until a scenario states another, since a theft must not become a change of the fence. `provision` needs `--unfenced` for a smaller one, [as for any fence that leaks](bug-fences-that-leak-were-provisioned.md), unless the fleet has it already. Release 0.12.0 only warned. At first a small `k` hid any other flaw, as an independent test found (`finds/crossing/small-k-lets-a-sparse-fence-pass`), so each is now judged alone.
 
 The new fences failed two tests that the old ones had passed by luck. On one, a single failure bared a post that hears 0.8 as far. On another, all who could call for a row's last listener stood to one side, where one rockfall took them. The placer now adds a guard in both cases.
 

@@ -83,3 +83,14 @@ fn a_period_that_is_too_short_to_hide_an_order_s_sender_is_named() {
     };
     assert!(is_named(10) && !is_named(600));
 }
+
+#[test]
+fn one_flaw_that_a_fleet_has_lets_no_other_in() {
+    let folder = &Scratch::planned("--fence new --k 2");
+    printed(folder, "provision planned --unfenced --out fleet");
+    folder.plan("planned --fence new --bears 0.05 --k 2 --out sparse");
+    folder.refuses(
+        "provision sparse --after fleet --first-run 20 --out next",
+        "bear few relays down",
+    );
+}

@@ -194,7 +194,7 @@ fn every_flaw_in_the_rule_the_contests_or_the_poll_is_caught() {
     ];
     // A spare caller makes up for some flaws.
     let fence = fenced(|it| {
-        (it.relays.rule, it.relays.lacks_spare_caller) = (Some(FenceRule::Plain), true)
+        (it.relays.rule, it.relays.spare_caller) = (Some(FenceRule::Plain), Some(false))
     });
     for (flaw, population, posts) in flaws {
         let played = play(

@@ -252,11 +252,12 @@ impl Provision {
             );
             eprintln!("warning: {UNFENCED}");
         }
-        if let Some(found) = (roster.fence.as_ref()).and_then(|it| scenario.flaw(&it.design)) {
+        for found in (roster.fence.iter()).flat_map(|it| scenario.flaws(&it.design)) {
             // A fleet that has the flaw already must still be able to shut out a thief.
             let is_old = last
-                .and_then(|it| flaw_of(it, scenario))
-                .is_some_and(|it| it.is_as_bad_as(found));
+                .iter()
+                .flat_map(|it| flaws_of(it, scenario))
+                .any(|it| it.is_as_bad_as(found));
             let path = self.scenario.display();
             let cure = (found.cure()).map_or(String::new(), |options| {
                 format!("To mend it: quiet-mesh plan {path}{options} --out FOLDER\n")
@@ -459,13 +460,13 @@ pub(super) fn keep(scenario: &Scenario, unsurveyed: &[StationId], new: &NewEpoch
     Ok(())
 }
 
-/// The flaw of an epoch's fence, on the ground as `scenario` has it.
-fn flaw_of(epoch: &OperatorFolder, scenario: &Scenario) -> Option<Flaw> {
+/// The flaws of an epoch's fence, on the ground as `scenario` has it.
+fn flaws_of(epoch: &OperatorFolder, scenario: &Scenario) -> Vec<Flaw> {
     let mut scenario = scenario.clone();
     if let Ok(kept) = Survey::to_plan(&kept::path(epoch), None) {
         scenario.relays.bears = kept.scenario.relays.bears;
     }
-    scenario.flaw(&epoch.roster.fence.as_ref()?.design)
+    (epoch.roster.fence.as_ref()).map_or_else(Vec::new, |it| scenario.flaws(&it.design))
 }
 
 fn is_fenced(roster: &Roster) -> bool {

@@ -207,6 +207,8 @@ impl Fencing {
         if scenario.has_fence() && scenario.design().muffle > 0 {
             // An epoch keeps the last one's `k` unless its scenario states one.
             scenario.relays.k = Some(scenario.design().k);
+        } else if scenario.has_fence() && scenario.design().callers > scenario.design().k {
+            scenario.relays.spare_caller = Some(true);
         }
         Ok(CrewWork::between(before, scenario))
     }

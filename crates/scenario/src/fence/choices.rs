@@ -53,7 +53,6 @@ pub struct RelaySettings {
     pub power_span_db: Option<f64>,
     /// Stands for the `fleet move` that has kept the old ground, so that only its repeat lets that go.
     pub unfinished_move: Option<u32>,
-    /// Whether its fleet's fence has the plain rule, and was laid for no more callers than `k`.
-    #[serde(skip)]
-    pub lacks_spare_caller: bool,
+    /// Whether the plain rule orders a third caller, where `k` is 2.
+    pub spare_caller: Option<bool>,
 }

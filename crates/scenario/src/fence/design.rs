@@ -48,7 +48,7 @@ impl Scenario {
             FenceRule::Plain => {
                 let plain = Design::reference(asked.k.unwrap_or(PLAIN_K));
                 // No other can take the place of one that dies as it is ordered, so one more is ordered.
-                let spare = u8::from(plain.k == PLAIN_K && !asked.lacks_spare_caller);
+                let spare = u8::from(plain.k == PLAIN_K && asked.spare_caller != Some(false));
                 Design {
                     callers: plain.callers + spare,
                     ..plain

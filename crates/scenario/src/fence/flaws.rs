@@ -43,14 +43,14 @@ pub enum Flaw {
 impl Flaw {
     /// Whether a fence that has this one gives nothing more away by having the `other`, on the same ground.
     pub fn is_as_bad_as(self, other: Flaw) -> bool {
-        let mildness = |flaw| match flaw {
-            Flaw::NoCovers { .. } => (0, 0.0),
-            Flaw::PlainRule => (1, 0.0),
-            Flaw::TooThin { deaf_db, .. } => (2, deaf_db),
-            Flaw::FewCovers { k } => (3, k.into()),
-            Flaw::Sparse => (4, 0.0),
-        };
-        mildness(self) <= mildness(other)
+        match (self, other) {
+            (Flaw::NoCovers { .. }, _) => true,
+            (_, Flaw::NoCovers { .. }) => false,
+            (Flaw::PlainRule, _) | (Flaw::Sparse, Flaw::Sparse) => true,
+            (Flaw::TooThin { deaf_db: own, .. }, Flaw::TooThin { deaf_db, .. }) => own <= deaf_db,
+            (Flaw::FewCovers { k: own }, Flaw::FewCovers { k }) => own <= k,
+            _ => false,
+        }
     }
 
     /// The options with which `plan` lays a fence that lacks it, if any do.
@@ -105,32 +105,38 @@ fn margin_db(shadowing: f64) -> f64 {
 }
 
 impl Scenario {
-    /// What keeps a fence of this design from hiding rovers on this ground.
-    pub fn flaw(&self, design: &Design) -> Option<Flaw> {
+    /// All that keeps a fence of this design from hiding rovers on this ground, the worst first.
+    pub fn flaws(&self, design: &Design) -> Vec<Flaw> {
         let (deaf_db, shown) = (design.deaf_db, self.sounded_shadowing());
         let [proven, shadowing] =
             [PROVEN * shown, shown].map(|it| it.max(self.impairments.shadowing));
         match design {
             Design {
                 powers_add: true, ..
-            } => Some(Flaw::NoCovers {
+            } => vec![Flaw::NoCovers {
                 grants: self.class.validate().is_ok()
                     && self
                         .class
                         .timetable()
                         .is_some_and(|it| !it.load().shares_parcels),
-            }),
-            Design { muffle: 0, .. } => Some(Flaw::PlainRule),
-            _ if deaf_db < margin_db(proven) => Some(Flaw::TooThin { deaf_db, shadowing }),
-            &Design { k, .. } if k < Design::default().k => Some(Flaw::FewCovers { k }),
-            _ => (self.relays.bears? < self.usual_bears()).then_some(Flaw::Sparse),
+            }],
+            Design { muffle: 0, .. } => vec![Flaw::PlainRule],
+            &Design { k, .. } => {
+                let is_sparse = self.relays.bears.is_some_and(|it| it < self.usual_bears());
+                let flaws = [
+                    (deaf_db < margin_db(proven)).then_some(Flaw::TooThin { deaf_db, shadowing }),
+                    (k < Design::default().k).then_some(Flaw::FewCovers { k }),
+                    is_sparse.then_some(Flaw::Sparse),
+                ];
+                flaws.into_iter().flatten().collect()
+            }
         }
     }
 
     /// Asks for the margin that its ground needs, if it has less. The settings keep that, since the
     /// soundings that showed it go with each relay that is moved.
     pub fn allow_for_ground(&mut self) {
-        if let Some(Flaw::TooThin { shadowing, .. }) = self.flaw(&self.wanted_design()) {
+        if let [Flaw::TooThin { shadowing, .. }, ..] = self.flaws(&self.wanted_design())[..] {
             self.relays.deaf_db = Some(margin_db(shadowing).min(MOST_DEAF_DB));
         }
     }
@@ -138,7 +144,9 @@ impl Scenario {
     /// Keeps the callers and the `k` of a fleet's `standing` fence unless it states another, so that a change of the
     /// roster is not one of the fence too.
     pub fn follow_design(&mut self, standing: &Design) {
-        self.relays.lacks_spare_caller = standing.muffle == 0 && standing.callers == 2;
+        if standing.muffle == 0 && standing.callers == 2 {
+            self.relays.spare_caller.get_or_insert(false);
+        }
         let is_muffled = self.relays.rule.unwrap_or_default() == FenceRule::Muffled;
         if is_muffled && standing.muffle > 0 && self.wanted_design().k != standing.k {
             self.relays.k.get_or_insert(standing.k);

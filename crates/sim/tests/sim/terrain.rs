@@ -77,7 +77,7 @@ fn rovers_are_counted_with_stations_down_or_dying_and_frames_lost() {
 /// Under the plain rule each relay in turn dies before `phase`. That must cost no rover that is served without it.
 fn callers_die_before(phase: PhaseKind, lacks_spare_caller: bool) {
     let mut scenario = canyon(40, 2_000.0, 1);
-    scenario.relays.lacks_spare_caller = lacks_spare_caller;
+    scenario.relays.spare_caller = Some(!lacks_spare_caller);
     scenario.relays.rule = Some(FenceRule::Plain);
     scenario.lay_fence().unwrap();
     for id in relays(&scenario) {
