@@ -28,7 +28,9 @@ A second independent test found three more faults. `down_from` is told after the
 
 **Not taken.** The station could look the time of the wait up in its runs' starting times. That rests on the wall clock, and goes with the store.
 
-**Cost.** One unsynced write of 70 bytes a run. With no such file the date is 0, so after the first season a correction needs a new key if it began to wait before the first start of this release, or before a reboot's first start with `--api` in memory. `down_from` stays for earlier clients.
+A wait that began with no file, as in an upgrade or after a reboot with `--api` in memory, was first dated 0. An independent test showed that this refused sound corrections. The file's second line now keeps what its maker's log had, and dates such a wait: `test_a_correction_that_waits_with_no_date_file_…`.
+
+**Cost.** One unsynced write of 100 bytes a run. `down_from` stays for earlier clients.
 
 **Left.** A process that gives up on a folder with no such file notes nothing, since it cannot name the fleet. Its repeat is a new correction.
 

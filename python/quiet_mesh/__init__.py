@@ -185,6 +185,8 @@ class Station(Sender):
             return None
         resend = status.get("resend") or {"unanswered": 0, "epoch": status["epoch"]}
         if _needs_date(body):
+            if call.waited_from == 0 and (first := last_seen(self.folder, line=1)):
+                call.waited_from = first.next_run
             with suppress(*_NOTE_ERRORS):
                 wait = Note(self.state, status["fleet"], status["station"], body["key"], "wait/")
                 call.waited_from = next(iter(wait.read()), call.waited_from)

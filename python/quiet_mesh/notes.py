@@ -96,9 +96,9 @@ class LastSeen(NamedTuple):
     next_run: int
 
 
-def last_seen(folder: str | os.PathLike[str]) -> LastSeen | None:
+def last_seen(folder: str | os.PathLike[str], line: int = 0) -> LastSeen | None:
     with suppress(OSError, ValueError):
-        fleet, station, run, checksum, *_ = Path(folder, "api.date").read_text().split()
+        fleet, station, run, checksum, *_ = Path(folder, "api.date").read_text().split()[4 * line :]
         if zlib.crc32(f"{fleet} {station} {run}".encode()) == int(checksum, 16):
             return LastSeen(fleet, int(station), int(run))
     return None

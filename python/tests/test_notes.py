@@ -288,3 +288,24 @@ def test_a_lost_input_is_resent_though_another_client_has_noted_it_at_an_old_ima
     until(lambda: camp.play() and add(first, "python"))
     until(lambda: camp.play() and add(Station(ROVER, 0), "new"))
     assert camp.play()["sum"] == 15
+
+
+def test_a_correction_that_waits_with_no_date_file_is_of_the_log_s_season(camp: Camp) -> None:
+    camp.play()
+    camp.run("provision mesh --after fleet --out next --first-run 3 --new-season")
+    for it in range(4):
+        camp.run(f"rekey fleet/station-{it} --from next/station-{it}")
+    camp.play(4)
+    camp.run(f"submit {ROVER} --add 100")
+    camp.kill("0")
+    Path(ROVER, "api.date").unlink()
+    with pytest.raises(TimeoutError):
+        (station := Station(ROVER, 0)).add(-3, key="python")
+    camp.start("submit", f"submit {ROVER} --add=-30 --key submit --timeout 150")
+    camp.logged("submit", "trying again")
+    camp.stations(0)
+    camp.play()
+    camp.report(camp.last_run)
+    with pytest.raises(TimeoutError):
+        station.add(-3, key="python")
+    assert (camp.processes["submit"].wait(150), camp.play()["sum"]) == (0, 67)

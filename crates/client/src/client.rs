@@ -146,7 +146,11 @@ impl Client {
     fn date_of_wait(&self, delivery: &Delivery, status: &Status) -> Option<Receipt> {
         let folder = self.notes.as_ref().filter(|_| delivery.needs_date())?;
         let noted = Note::of_wait(folder, &status.fleet, status.station, delivery.key()).read();
-        let runs = noted.into_iter().chain(delivery.waited_from);
+        let own = delivery.waited_from.map(|run| match run {
+            0 => LastSeen::first_beside(&self.socket).map_or(0, |it| it.next_run),
+            run => run,
+        });
+        let runs = noted.into_iter().chain(own);
         runs.map(Receipt::unanswered).next()
     }
 

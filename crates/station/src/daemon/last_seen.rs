@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use quiet_mesh_client::LastSeen;
+use quiet_mesh_client::{LastSeen, SOCKET};
 use rustix::fs::OFlags;
 
 use super::Shared;
@@ -40,6 +40,8 @@ fn write(folder: &Path, seen: &LastSeen, mode: u32) -> io::Result<()> {
         .mode(mode)
         .custom_flags((OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32)
         .open(folder.join(LastSeen::FILE))?;
-    file.write_all_at(seen.line().as_bytes(), 0)?;
+    let first = LastSeen::first_beside(&folder.join(SOCKET)).filter(|it| it.fleet == seen.fleet);
+    let text = seen.line() + &first.as_ref().unwrap_or(seen).line();
+    file.write_all_at(text.as_bytes(), 0)?;
     file.set_permissions(Permissions::from_mode(mode))
 }
