@@ -1,13 +1,11 @@
 //! A run's decision, and the form in which it is passed on.
 
-use alloc::string::ToString;
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::StationId;
-use crate::algorithms::RELAYS_DOWN;
 use crate::basics::IS_SMALL;
 use crate::basics::set::StationSet;
 use crate::fleet::lengths::room::MAX_RESULT_LEN;
@@ -28,34 +26,6 @@ impl Decision {
         let nested = serde_json::to_vec(&[[[self]]]).expect("plain data");
         serde_json::from_slice::<Value>(&nested).is_ok()
     }
-
-    /// The bytes to add to its packed form, so that its length shows no number's digits.
-    pub(crate) fn padding(&self) -> usize {
-        let len = serde_json::to_vec(&self.result).expect("plain data").len();
-        let widest = (len + missing_digits(&self.result)).next_multiple_of(PADDING_STEP);
-        // Postcard writes the length first, seven bits to a byte.
-        let packed = |len: usize| len + len.ilog2() as usize / 7;
-        packed(widest) - packed(len)
-    }
-}
-
-const PADDING_STEP: usize = 64;
-
-/// No sum of tallies has more.
-const MOST_DIGITS: usize = 14;
-
-/// By how much the numbers, booleans and nulls in `value` fall short of the longest.
-fn missing_digits(value: &Value) -> usize {
-    match value {
-        Value::Array(items) => items.iter().map(missing_digits).sum(),
-        Value::Object(items) => {
-            let secret = items.iter().filter(|it| it.0 != RELAYS_DOWN);
-            secret.map(|it| missing_digits(it.1)).sum()
-        }
-        Value::String(_) => 0,
-        _ if value.is_f64() => (2 * MOST_DIGITS).saturating_sub(value.to_string().len()),
-        _ => MOST_DIGITS.saturating_sub(value.to_string().len()),
-    }
 }
 
 /// A station holds every recent result in memory. A microcontroller leaves long ones to its neighbours.
@@ -69,7 +39,7 @@ pub(crate) struct PackedDecision {
 
 /// Ascending ids, in the shorter of two forms.
 #[derive(Clone, Serialize, Deserialize)]
-enum Ids {
+pub(super) enum Ids {
     /// From each to the next, which mostly takes one byte.
     Steps(Vec<StationId>),
     /// The bytes of a [`StationSet`].
@@ -77,7 +47,7 @@ enum Ids {
 }
 
 impl Ids {
-    fn of(ids: &[StationId]) -> Self {
+    pub fn of(ids: &[StationId]) -> Self {
         let words = ids.last().map_or(0, |&id| usize::from(id) / 64 + 1);
         if ids.len() <= 8 * words {
             let step = |last: &mut StationId, &id| Some(id - core::mem::replace(last, id));
@@ -87,6 +57,14 @@ impl Ids {
         ids.iter().for_each(|&id| set.insert(id));
         let word = |word| core::array::from_fn(|byte| set.byte(8 * word + byte));
         Ids::Bits((0..words).map(word).collect())
+    }
+
+    /// The decision that excludes them. None unless it is one for a roster of `stations`.
+    pub fn decision(self, result: Value, stations: usize) -> Option<Decision> {
+        let excluded = self.list();
+        let is_roster = excluded.is_sorted_by(|a, b| a < b)
+            && excluded.last().is_none_or(|&id| usize::from(id) < stations);
+        Some(Decision { excluded, result }).filter(|it| is_roster && it.is_storable())
     }
 
     fn list(self) -> Vec<StationId> {
@@ -119,11 +97,7 @@ impl PackedDecision {
 
     /// None unless this is a decision for a roster of `stations`.
     pub fn unpack(self, stations: usize) -> Option<Decision> {
-        let excluded = self.excluded.list();
-        let is_roster = excluded.is_sorted_by(|a, b| a < b)
-            && excluded.last().is_none_or(|&id| usize::from(id) < stations);
-        let result = serde_json::from_slice(&self.json).ok()?;
-        Some(Decision { excluded, result }).filter(|it| is_roster && it.is_storable())
+        (self.excluded).decision(serde_json::from_slice(&self.json).ok()?, stations)
     }
 }
 

@@ -4,6 +4,7 @@
 //! [entries](Entry) laid on the newest book that they name. A rover saves the motion before it votes,
 //! so a quorum holds whatever one rover commits.
 
+mod batch;
 mod bytes;
 pub(crate) mod claim;
 pub(crate) mod decision;
@@ -30,6 +31,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::batch::Batch;
 pub(crate) use self::desk::Desk;
 pub(crate) use self::entry::{Caveat, Entry};
 use self::handovers::Handover;

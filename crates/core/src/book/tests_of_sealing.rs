@@ -141,12 +141,12 @@ impl Table {
             let term = (self.fleet.algorithm()).memo("term", id, self.run, &decision.result);
             *rover = (Some(self.run), term);
         }
-        let result = self.veil.seal_decision(self.run, &decision).unwrap();
-        assert_eq!(
-            self.veil.open_decision(self.run, &result).as_ref(),
-            Some(&decision)
-        );
-        assert_eq!(self.veil.open_decision(self.run + 1, &result), None);
+        let mut batch = Batch::default();
+        batch.add(&self.fleet, self.run, &decision, 0);
+        let result = self.veil.seal_results(&batch);
+        let opened = self.veil.open_results(&result).unwrap();
+        let opened = Vec::from_iter(opened.decisions(&self.fleet));
+        assert_eq!(opened, [(self.run, decision.clone())]);
         self.desk.follow(Some(&bytes), true);
         self.seen
             .extend([state, result, self.veil.seal_book(&book)]);

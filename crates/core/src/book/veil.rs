@@ -6,17 +6,16 @@ use alloc::vec::Vec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::decision::PackedDecision;
 use super::entry::{Standing, bid_field, clear};
 use super::orders::{self, Dispatch};
 use super::rows::{Row, Rows, rovers};
 use super::sealed::{SealedEntry, SealedMotion, SealedState, mark_of, voters, words};
-use super::{Book, Bundle, Entry, Motion, count};
+use super::{Batch, Book, Bundle, Entry, Motion, count};
 use crate::algorithms::{Values, sealed_widths, term_field};
 use crate::crypto::rows::RowKey;
 use crate::fleet::lengths::sealed::{BUNDLE_STEP, RECEIPTS_STEP, STATE_HEAD_LEN};
 use crate::wire::bits::{BitReader, BitWriter};
-use crate::{Decision, FieldKind, Fleet, Keys, Run, StationId};
+use crate::{FieldKind, Fleet, Keys, Run, StationId};
 
 /// It is the same at every rover of an epoch.
 #[derive(Clone)]
@@ -35,7 +34,7 @@ pub(crate) struct Veil {
 enum Kind {
     State,
     Bundle,
-    Decision,
+    Results,
 }
 
 /// Follows the run in a sealed state, which makes each differ from the last.
@@ -188,17 +187,13 @@ impl Veil {
         Some((motion, standings))
     }
 
-    /// A result for rovers that missed it. None if it is too long to pass on.
-    pub fn seal_decision(&self, run: Run, decision: &Decision) -> Option<Vec<u8>> {
-        let packed = PackedDecision::of(decision)?;
-        Some(self.seal(Kind::Decision, &(run, packed), |len| {
-            len + decision.padding()
-        }))
+    /// Results for rovers that missed them.
+    pub fn seal_results(&self, batch: &Batch) -> Vec<u8> {
+        self.seal(Kind::Results, batch, |len| len)
     }
 
-    pub fn open_decision(&self, run: Run, bytes: &[u8]) -> Option<Decision> {
-        let (its_run, packed): (Run, PackedDecision) = self.open(Kind::Decision, bytes)?;
-        (packed.unpack(self.fleet.class().stations)).filter(|_| its_run == run)
+    pub fn open_results(&self, bytes: &[u8]) -> Option<Batch> {
+        self.open(Kind::Results, bytes)
     }
 
     fn seal_values(&self, tweak: Tweak, values: Values) -> Values {

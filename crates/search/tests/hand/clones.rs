@@ -447,3 +447,25 @@ fn a_fleet_that_has_aborted_for_a_year_sees_no_copy() {
     assert_eq!(turns.play(&[]), Some(13));
     assert!(!turns.has_reported(X));
 }
+
+#[test]
+fn a_copy_with_no_sound_disk_does_not_take_its_original_out_of_a_bare_quorum() {
+    let mut turns = Turns::from_ten();
+    (4..6).for_each(|place| turns.stop(place));
+    turns.stations[COPY].store = Default::default();
+    turns.restart(COPY);
+    assert_eq!(turns.play(&[]), Some(10));
+}
+
+#[test]
+fn two_live_copies_seldom_cost_their_id_a_run_and_each_learns_the_fate_of_its_inputs() {
+    let mut turns = Turns::from_ten();
+    turns.copy(X);
+    (0..4).for_each(|_| _ = turns.play(&[]));
+    let taken = [turns.add(X, 1), turns.add(COPY, 2)];
+    let excluded = (0..32).filter(|_| turns.play(&[]).is_none()).count();
+    assert!(excluded <= 2, "{excluded}");
+    for it in taken {
+        assert!(!matches!(turns.fate(it), Fate::Waiting { .. }), "{it:?}");
+    }
+}

@@ -377,7 +377,8 @@ fn results_of_any_length_are_learned_though_the_relays_restart_as_the_rover_retu
 fn missed_results_are_learned_through_an_epoch() {
     let mut sim = fleet_without_rover_0(12, bulk(0, 0), 40);
     begin_epoch(&mut sim, bulk(0, 0), 0);
-    assert!(runs_to_learn(&mut sim, 0..40) <= 16);
+    let runs = runs_to_learn(&mut sim, 0..40);
+    assert!(runs <= 4, "{runs}");
 }
 
 #[test]
@@ -488,4 +489,34 @@ fn an_epoch_s_first_run_carries_an_order_beside_the_book() {
 #[should_panic(expected = "an order is late")]
 fn known_issue_so_it_does_a_long_one_from_one_of_five_camps() {
     first_run_carries_orders(200, 7_500.0, 40);
+}
+
+#[test]
+fn scattered_results_are_learned_together_though_runs_between_them_aborted_everywhere() {
+    let mut sim = fleet_without_rover_0(1, bulk(0, 0), 0);
+    let alone = Vec::from_iter((0..12).map(|id| vec![id]));
+    let mut missed = Vec::new();
+    for _ in 0..8 {
+        sim.medium().set_cuts(&alone[..1]);
+        missed.push(sim.play_run(&mut NoDelivery));
+        for cuts in [&alone[..], &[]] {
+            sim.medium().set_cuts(cuts);
+            sim.play_run(&mut NoDelivery);
+        }
+    }
+    assert!(missed.iter().all(|&run| !has_learned(&sim, 0, run)));
+    sim.restart(0).unwrap();
+    (0..3).for_each(|_| _ = sim.play_run(&mut ()));
+    missed.retain(|&run| !has_learned(&sim, 0, run));
+    assert_eq!(missed, [0; 0]);
+}
+
+struct NoDelivery;
+
+impl Probe for NoDelivery {
+    fn plans(&mut self, block: Block<'_>) {
+        if block.layout.kind == PhaseKind::Delivery {
+            block.plans.iter_mut().for_each(|it| it.speak.clear());
+        }
+    }
 }

@@ -4,12 +4,13 @@
 //! repeat the asks to the fleet. In the next run each holder offers the oldest of them as one parcel. Relays keep none.
 
 use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
 use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::book::decision::PackedDecision;
-use crate::wire::bits::{BitReader, BitWriter, number_len};
+use crate::wire::bits::{BitReader, BitWriter, number_len, width_of};
 use crate::{KEPT_RUNS, LEARNABLE_RUNS, Numbering, Run, RunCount};
 
 /// An ask that so many runs leave unanswered gives way to any other, and is then made half as often.
@@ -24,6 +25,9 @@ const MOST_DOUBLINGS: u8 = 4;
 pub(super) struct Ask {
     age: u16,
     count: u8,
+    /// It is also for these, with a bit for each run from that first one back. Otherwise each run that has
+    /// aborted everywhere would hold up all before it.
+    earlier: u64,
 }
 
 #[derive(Clone, Default)]
@@ -43,6 +47,9 @@ pub(super) struct Archive {
 }
 
 impl Ask {
+    /// With the rest, they fill the eight bytes that any gather has for a row.
+    const EARLIER_BITS: u32 = 40;
+
     /// Only a skip makes an age this great. What it has beyond is a count of runs, for those who know of that.
     const FAR: Run = 1 << (u16::BITS - 1);
 
@@ -62,31 +69,61 @@ impl Ask {
         first..first + Run::from(self.count)
     }
 
-    /// It takes what an entry leaves of its frame, and waits if that is too little.
+    /// Those and the earlier ones, from the latest stretch back.
+    pub fn stretches(self, now: Run, numbering: &Numbering) -> Vec<Range<Run>> {
+        let mut stretches = Vec::from([self.runs(now, numbering)]);
+        let earlier = (0..Self::EARLIER_BITS).zip((0..stretches[0].start).rev());
+        for (_, run) in earlier.filter(|it| self.earlier >> it.0 & 1 == 1) {
+            match stretches.last_mut().filter(|it| it.start == run + 1) {
+                Some(it) => it.start = run,
+                None => stretches.push(run..run + 1),
+            }
+        }
+        stretches
+    }
+
+    /// It takes what an entry leaves of its frame, and waits if that is too little for its stretch.
     pub fn write(self, bits: &mut BitWriter) {
         let numbers = [(self.age.into(), u16::BITS), (self.count.into(), u8::BITS)];
         let len: u32 = numbers.iter().map(|it| number_len(it.0, it.1)).sum();
         if len as usize <= bits.room() {
             numbers.iter().for_each(|it| bits.put_number(it.0, it.1));
+            let width = Self::EARLIER_BITS.min(bits.room() as u32);
+            bits.put(self.earlier % (1 << width), width);
         }
     }
 
     pub fn read(bits: &mut BitReader) -> Option<Ask> {
         let age = bits.take_number(u16::BITS) as u16;
         let count = bits.take_number(u8::BITS) as u8;
-        (count > 0).then_some(Ask { age, count })
+        let earlier = bits.take(Self::EARLIER_BITS);
+        (count > 0).then_some(Ask {
+            age,
+            count,
+            earlier,
+        })
     }
 
-    /// The oldest is the greatest.
-    pub fn to_bytes(self) -> [u8; 3] {
+    /// Its stretch alone, for which an echo has room. The oldest is the greatest.
+    pub fn head(self) -> [u8; 3] {
         let [high, low] = self.age.to_be_bytes();
         [high, low, self.count]
     }
 
+    pub fn to_bytes(self) -> Vec<u8> {
+        let len = width_of(self.earlier).div_ceil(8) as usize;
+        [&self.head(), &self.earlier.to_le_bytes()[..len]].concat()
+    }
+
     pub fn from_bytes(bytes: &[u8]) -> Option<Ask> {
-        let [high, low, count] = bytes.try_into().ok()?;
+        let (&[high, low, count], rest) = bytes.split_first_chunk()?;
         let age = u16::from_be_bytes([high, low]);
-        Some(Ask { age, count })
+        let earlier = BitReader::new(rest).take(Self::EARLIER_BITS);
+        Some(Ask {
+            age,
+            count,
+            earlier,
+        })
     }
 }
 
@@ -144,7 +181,11 @@ impl Archive {
         // One that is too long for an ask may be of skipped numbers, as the results after them would show.
         let is_split = last - first >= u8::MAX.into() && self.epoch_from <= last;
         let first = first.max(if is_split { self.epoch_from } else { 0 });
+        let earlier = self
+            .sought
+            .range(first.saturating_sub(Ask::EARLIER_BITS.into())..first);
         let ask = Ask {
+            earlier: earlier.map(|it| 1 << (first - 1 - it.0)).sum(),
             age: Ask::age_of(first, self.now?, &self.numbering)?,
             count: (last + 1 - first).try_into().unwrap_or(u8::MAX),
         };
@@ -166,14 +207,16 @@ impl Archive {
         ends.nth(((now + now / count) % count) as usize)
     }
 
-    /// Notes that `runs` were asked for, and whether one of them `is_coming`.
-    pub fn note_asked(&mut self, runs: Range<Run>, is_coming: bool) {
-        for (_, in_vain) in self.sought.range_mut(runs) {
-            *in_vain = if is_coming {
-                0
-            } else {
-                in_vain.saturating_add(1)
-            };
+    /// Notes that these `stretches` were asked for, and whether one of their runs `is_coming`. That keeps
+    /// the first in demand, and with it the same ask.
+    pub fn note_asked(&mut self, stretches: &[Range<Run>], is_coming: bool) {
+        for runs in stretches
+            .iter()
+            .take(if is_coming { 1 } else { usize::MAX })
+        {
+            for (_, in_vain) in self.sought.range_mut(runs.clone()) {
+                *in_vain = in_vain.saturating_add(1) * u8::from(!is_coming);
+            }
         }
     }
 }

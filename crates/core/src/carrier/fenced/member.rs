@@ -9,10 +9,10 @@ use super::clerk::{key_of, rovers};
 use super::freight::{Freight, Kind, Label};
 use crate::algorithms::BID_BITS;
 use crate::book::decision::PackedDecision;
-use crate::book::{Book, Bundle, Entry, Veil, hash};
+use crate::book::{Batch, Book, Bundle, Entry, Veil, hash};
 use crate::cells::Timetable;
 use crate::wire::blob::OVERHEAD;
-use crate::{Decision, Fleet, Keys, Run, StationId};
+use crate::{Decision, Fleet, Keys, Run, StationId, TAG_LEN};
 
 /// The key of results has their ask's first run above so many bits, in which others with that run differ.
 const RESULTS_SHIFT: u32 = 24;
@@ -134,7 +134,7 @@ impl Member {
     /// The latest that the oldest ask is for, as many as a run delivers. One that is longer takes several.
     fn offer_results(&mut self, freight: &mut Freight) -> Option<()> {
         let (veil, haul) = (self.veil.as_ref()?, self.timetable.haul());
-        let (room, mut bytes) = (haul.outward * haul.piece_len - OVERHEAD, Vec::new());
+        let room = haul.outward * haul.piece_len - OVERHEAD - TAG_LEN - size_of::<u16>();
         let held = |runs: &Range<Run>| {
             let held = runs
                 .clone()
@@ -147,24 +147,19 @@ impl Member {
             .iter()
             .find(|it| held(it).next().is_some())?
             .start;
-        let sealed = self.asked.iter().flat_map(held).filter_map(|run| {
-            let decision = self
+        let mut batch = Batch::default();
+        for run in self.asked.iter().flat_map(held) {
+            let packed = self
                 .archive
-                .get(run)?
-                .clone()
-                .unpack(self.fleet.class().stations)?;
-            let sealed = (run, veil.seal_decision(run, &decision)?);
-            Some((run, postcard::to_allocvec(&sealed).expect("plain data")))
-        });
-        for (run, sealed) in sealed {
-            if self.answered.contains(&run) {
-                continue;
-            } else if !bytes.is_empty() && bytes.len() + sealed.len() > room {
-                break;
+                .get(run)
+                .filter(|_| !self.answered.contains(&run));
+            match packed.and_then(|it| it.clone().unpack(self.fleet.class().stations)) {
+                Some(it) if batch.add(&self.fleet, run, &it, room) => self.answered.push(run),
+                Some(_) => break,
+                None => {}
             }
-            bytes.extend(sealed);
-            self.answered.push(run);
         }
+        let bytes = veil.seal_results(&batch);
         let rest = (self.answered.len() as u64).min(0xF) << 20 | hash(&bytes) & 0xF_FFFF;
         freight.offer(results_from(first, rest), &bytes);
         Some(())
@@ -212,31 +207,32 @@ impl Member {
 
     /// Takes the results that have arrived, and the `asks` that the deputies have repeated.
     pub fn end_run(&mut self, freight: &Freight, asks: &[Ask]) -> Option<()> {
-        if let Some(ask) = self.archive.ask().filter(|it| asks.contains(it)) {
-            let (runs, coming) = (
-                ask.runs(self.run, &self.archive.numbering),
-                freight.first(Kind::Results),
-            );
+        let own = self.archive.ask().map(Ask::head);
+        let repeated = asks.iter().filter(|it| Some(it.head()) == own);
+        let repeated = repeated.map(|it| it.stretches(self.run, &self.archive.numbering));
+        if let Some(stretches) = repeated.min_by_key(|it| span(it)) {
+            let ((start, end), coming) = (span(&stretches), freight.first(Kind::Results));
             // It may have waited behind older ones.
-            if coming <= Some(results_from(runs.start, (1 << RESULTS_SHIFT) - 1).key) {
-                let is_coming = coming >= Some(results_from(runs.end - 1, 0).key);
-                self.archive.note_asked(runs, is_coming);
+            if coming <= Some(results_from(start, (1 << RESULTS_SHIFT) - 1).key) {
+                let is_coming = coming >= Some(results_from(end - 1, 0).key);
+                self.archive.note_asked(&stretches, is_coming);
             }
         }
         self.delivered = core::mem::take(&mut self.answered);
         (self.delivered).retain(|_| freight.has_delivered(Kind::Results));
-        self.asked = asks
+        let asks = asks
             .iter()
-            .map(|it| it.runs(self.run, &self.archive.numbering))
-            .collect();
-        self.asked.sort_by_key(|it| it.start);
-        for (_, bytes) in freight.whole(Kind::Results) {
-            let mut rest = &bytes[..];
-            while let Ok(((run, sealed), after)) = postcard::take_from_bytes(rest) {
-                rest = after;
-                if self.archive.seeks(run)
-                    && let Some(decision) = self.veil.as_ref()?.open_decision(run, sealed)
-                {
+            .map(|it| it.stretches(self.run, &self.archive.numbering));
+        let mut asks = Vec::from_iter(asks);
+        asks.sort_unstable_by_key(|it| (span(it), hash(it)));
+        self.asked = asks.concat();
+        let veil = self.veil.as_ref()?;
+        for batch in freight
+            .whole(Kind::Results)
+            .filter_map(|it| veil.open_results(&it.1))
+        {
+            for (run, decision) in batch.decisions(&self.fleet) {
+                if self.archive.seeks(run) {
                     self.archive.keep(run, PackedDecision::of(&decision));
                     self.delivered.push(run);
                     self.learned.push((run, decision));
@@ -245,6 +241,11 @@ impl Member {
         }
         Some(())
     }
+}
+
+/// The start and the end of an ask's [`stretches`](Ask::stretches).
+fn span(stretches: &[Range<Run>]) -> (Run, Run) {
+    (stretches[stretches.len() - 1].start, stretches[0].end)
 }
 
 /// The oldest ask goes first, so that no later one interrupts a long result.

@@ -334,7 +334,7 @@ impl Relay {
             }
             Stage::Echoes => {
                 let has_room = (self.timetable).has_room(self.block.nth, self.seating.given());
-                let oldest = self.entries.asks().map(Ask::to_bytes).max();
+                let oldest = self.entries.asks().map(Ask::head).max();
                 bits.put_bytes(&oldest.unwrap_or_default());
                 self.seating.write_echo(has_room, bits);
             }
