@@ -82,8 +82,19 @@ pub struct Status {
 pub struct NextRun {
     /// Its number.
     pub run: Run,
-    /// By [`Status::time`]. None on a virtual clock, and until the station has seen a run of its epoch.
+    /// By [`Status::time`]. None on a virtual clock, until the station has seen a run of its epoch, and
+    /// while it listens for a fleet that may have another timing.
     pub starts_at: Option<Timestamp>,
+    /// While it so listens, when the run starts by its own timing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected_at: Option<Timestamp>,
+}
+
+impl NextRun {
+    /// When the station itself will start it.
+    pub fn own_start(self) -> Option<Timestamp> {
+        self.starts_at.or(self.expected_at)
+    }
 }
 
 /// How the fence stands.

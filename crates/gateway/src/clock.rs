@@ -22,7 +22,7 @@ impl Reading {
         Some(Reading {
             next_run,
             at: Timestamp::now(),
-            starts_at: next.and_then(|it| it.starts_at),
+            starts_at: next.and_then(|it| it.own_start()),
         })
     }
 

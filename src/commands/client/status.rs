@@ -84,13 +84,8 @@ fn lines(
         ("clock", clock(status)),
     ];
     lines.extend(status.time.map(|time| ("time", format!("{time:.0}"))));
-    if let Some((
-        NextRun {
-            run,
-            starts_at: Some(start),
-        },
-        now,
-    )) = status.next_run.zip(status.time)
+    if let Some((next @ NextRun { run, .. }, now)) = status.next_run.zip(status.time)
+        && let Some(start) = next.own_start()
     {
         let left = start.duration_since(now).as_secs();
         lines.push((

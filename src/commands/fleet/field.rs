@@ -115,7 +115,10 @@ impl Change {
         // Only a commit shows that no erased epoch by hand bars the change. A virtual clock may be held.
         let mut rounds = via.erased_rounds(&outcome.given)?.into_iter();
         let round = rounds.rfind(|it| it.epoch < outcome.given.epoch);
-        let is_timed = via.status.next_run.is_some_and(|it| it.starts_at.is_some());
+        let is_timed = via
+            .status
+            .next_run
+            .is_some_and(|it| it.own_start().is_some());
         if target.wait || round.is_some() && is_timed {
             drop(turn);
             await_commit(via, round.as_ref(), || self.epochs_with(via, &outcome.made))?;

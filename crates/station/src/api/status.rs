@@ -95,7 +95,12 @@ fn next_run(state: &State, run: Run) -> NextRun {
         let periods = run.checked_sub(start.run)?.try_into().ok()?;
         start.at.checked_add(period.checked_mul(periods)?).ok()
     });
-    NextRun { run, starts_at }
+    // A computer that slept between runs would sleep through every notice of another timing.
+    NextRun {
+        run,
+        starts_at: starts_at.filter(|_| !state.searches()),
+        expected_at: starts_at.filter(|_| state.searches()),
+    }
 }
 
 pub(super) fn roster(folder: &Folder, identity: &Identity) -> Vec<RosterEntry> {

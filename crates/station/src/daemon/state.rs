@@ -294,7 +294,7 @@ impl State {
     }
 
     /// Whether to listen for another epoch's notice until the next run.
-    pub(super) fn searches(&self) -> bool {
+    pub fn searches(&self) -> bool {
         self.runs_lost % RUNS_BETWEEN_SEARCHES == 1
     }
 

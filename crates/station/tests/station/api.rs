@@ -258,6 +258,18 @@ fn a_shared_socket_lies_apart_from_the_keys_and_serves_one_station() {
 }
 
 #[test]
+fn a_rover_that_has_not_heard_its_fleet_is_told_to_stay_awake_while_it_searches() {
+    let mut site = Site::provision(&rovers(3));
+    site.start_air(Clock::Real);
+    site.start_stations([0]);
+    site.play_through(0);
+    site.client(0).wait_for_run(0, LONG).unwrap();
+    let next = site.status(0).next_run.unwrap();
+    assert_eq!(next.starts_at, None);
+    assert!(next.own_start().is_some());
+}
+
+#[test]
 fn the_status_tells_when_the_next_run_starts_even_after_a_restart() {
     let mut site = Site::provision(&rovers(3));
     site.start_air(Clock::Real);
