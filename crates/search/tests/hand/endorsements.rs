@@ -118,3 +118,18 @@ fn a_motion_of_a_wrong_clock_undoes_no_run_though_its_endorsers_were_killed() {
     }
     assert_eq!(sums_around(&setup, &mut stations, 1, 9), [50; 3]);
 }
+
+/// They cannot tell this from the play above, in which the fifth holds a motion.
+#[test]
+#[should_panic(expected = "they wait")]
+fn known_issue_a_quorum_that_was_killed_on_a_wrong_clock_goes_on_without_the_rest() {
+    let setup = clique(5);
+    let mut stations = Vec::from_iter((0..5).map(|id| start(&setup, id, 1, 10)));
+    assert_eq!(sum(&setup, &mut stations, 0), Some(50));
+    for station in &mut stations[..4] {
+        assert!(station.advance(at(9, 0)));
+        *station = restarted(&setup, station, 2);
+        assert!(go_back(&setup, station, 0));
+    }
+    assert_eq!(sum(&setup, &mut stations[..4], 1), Some(50), "they wait");
+}

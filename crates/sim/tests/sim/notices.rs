@@ -56,6 +56,13 @@ fn one_notice_carries_the_announcement_of_a_fleet_with_a_long_history() {
 }
 
 #[test]
+#[should_panic(expected = "stragglers are left")]
+fn known_issue_it_carries_one_of_32_kib_too() {
+    let behind = still_behind(&canyon(200, 7_500.0, 1), 32 << 10, 1);
+    assert!(behind.len() <= 2, "{} stragglers are left", behind.len());
+}
+
+#[test]
 fn a_guard_that_hears_no_listener_catches_up() {
     let scenario = floors(&[(0.0, 0.0), (8e3, 0.0)], "lr2021");
     assert_eq!(still_behind(&scenario, 1_500, 1), [0; 0]);

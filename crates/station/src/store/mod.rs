@@ -271,3 +271,37 @@ impl Store for DiskStore {
         Ok(learned.or(own))
     }
 }
+
+#[test]
+#[should_panic(expected = "a save would wait")]
+fn known_issue_a_rewrite_holds_up_no_save() {
+    struct Watched(FileVolume, Arc<OnceLock<std::sync::Weak<DiskStore>>>);
+
+    impl Volume for Watched {
+        fn open(&self) -> std::io::Result<Option<Arc<dyn Bytes>>> {
+            self.0.open()
+        }
+
+        fn draft(&self) -> std::io::Result<Arc<dyn Bytes>> {
+            if let Some(store) = self.1.get().and_then(|it| it.upgrade()) {
+                assert!(store.writer.try_lock().is_ok(), "a save would wait");
+            }
+            self.0.draft()
+        }
+
+        fn install(&self) -> std::io::Result<()> {
+            self.0.install()
+        }
+    }
+
+    let (dir, watched) = (tempfile::TempDir::new().unwrap(), Arc::new(OnceLock::new()));
+    let volume = Watched(FileVolume(dir.path().join("store")), watched.clone());
+    let store = Arc::new(DiskStore::open(volume, "fleet").unwrap());
+    for _ in 0..8 {
+        store
+            .save(&vec![(Record::Gauges, vec![0; 1 << 20])])
+            .unwrap();
+    }
+    watched.get_or_init(|| Arc::downgrade(&store));
+    store.tidy(true);
+}
