@@ -16,4 +16,4 @@ We did not let an owner vouch for its term with one bit. The book that a run bui
 
 **Cost.** It is a change of the frames, but no frame or run is longer. An entry that names no commit takes one bit more.
 
-**What is left.** After 130 runs with no commit, a power cut in the next, and 20 runs with no power, one run still counts nobody. By our count the two lags and the claim then take 65 of an entry's 64 open bits, so the claim loses its values. No input is lost.
+**A longer outage.** After 130 runs with no commit, a power cut in the next, and 20 runs with no power, one run still counted nobody. The two lags and the claim took 65 of an entry's 64 open bits. It [now has 80](owing-a-restarted-rover-its-run.md) where the period holds two runs. `nor_does_one_after_a_longer_outage_that_a_long_power_cut_follows` was an expected failure before.

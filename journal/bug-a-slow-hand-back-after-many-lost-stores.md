@@ -19,6 +19,6 @@ A rover that starts in the middle of the run that fails may have voted in it, an
 
 **Tests.** `a_fleet_that_has_lost_most_stores_goes_on_however_many_runs_then_fail`, `but_not_past_a_run_that_those_stores_may_have_held` and `a_camp_that_has_lost_most_stores_goes_on_though_the_relays_restart`.
 
-**With no fence too.** "No room" was a wrong guess. A rover that is behind always makes a claim, and the claim's basis is of no use, since its values cannot count. The basis has three counts of 6 bits, and one now carries the idle runs. So a fleet with no fence goes on after up to 63 failed runs, where one was too many. `ledger/timing.rs` has the tests.
+**With no fence too.** "No room" was a wrong guess. A rover that is behind always makes a claim, and the claim's basis is of no use, since its values cannot count. One of its counts of 6 bits carried the idle runs at first, so a fleet stopped after 64 failed runs. The 16 bits of an earlier start's salt now do, which is as many as on a fence, at no cost. The test's 64 and 300 runs were not played without that. `ledger/timing.rs` has the tests.
 
 **Why the rest stays.** Rovers that restart with no store in the middle of run R may have voted in it. The rover that is away may have been the only other voter, and have committed R. That history and the one in which R failed leave the same disks at all who are present. So it is an expected failure: `known_issue_so_do_rovers_that_restart_in_the_run_that_fails`.

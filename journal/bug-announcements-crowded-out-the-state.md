@@ -8,7 +8,7 @@
 
 **Cost.** Up to three turns of each cell's parcels while an announcement travels, and a few repeats.
 
-**Left.** A longer state still waits for the announcement, since it would otherwise delay a theft.
+**A longer state** waited for the announcement, since it would have delayed a theft. The parcels and the gather now have time for both, and the state goes first: `a_rover_that_has_missed_a_run_gets_a_long_state_beside_a_long_announcement`. In a fleet of a few large camps they likewise have time for a sender's orders ahead of the book, so a long order no longer misses an epoch's first run: `so_it_does_a_long_one_from_one_of_five_camps` was an expected failure. That costs such fleets about four turns of each cell. A fleet goes without if its period does not hold two runs, or if an invitation would last over 0.1 s longer, as on a slow radio: its fence was laid for how far a rover drives meanwhile.
 
 **Test.** `a_rover_that_has_missed_a_run_commits_the_next_though_an_announcement_fills_the_parcels`. With the announcement at only one rover it passed without the fix.
 

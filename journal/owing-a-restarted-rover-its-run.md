@@ -18,4 +18,8 @@ A share of its own for restarted rovers would be sharper. It was left out: a sho
 
 **What it costs.** A record that 0.7.0 made with many restarts now fails on progress. And a claim that counts writes the row before any client has heard of a recovery, so two logs that are lost in a row can leave `unknown` where 0.7.0 knew.
 
-**The third start** now has `known_issue_a_third_start_with_no_commit_between_is_a_member_at_once`. Any earlier start that heard no motion may have written the row, and only its salt tells it from a copy. So a claim needs 16 bits for each, and any fixed room only moves the limit. Salts that follow from one another would be the same in a copy.
+**The third start** cost a run. Any earlier start that heard no motion may have written the row, and only its salt tells it from a copy. So a claim needs 16 bits for each, and any fixed room only moves the limit. Salts that follow from one another would be the same in a copy.
+
+**The limit was moved.** A claim names three earlier starts, and on a fence as many as fit, which is mostly two. `a_third_or_fourth_start_with_no_commit_between_is_a_member_at_once` was an expected failure before, and `known_issue_a_fifth_start_is_too` is now.
+
+**Its cost.** A row of gossip has another column, which takes two bits of a frame while it is empty. On a fence each frame of the contests has two bytes more, where the period holds two runs.

@@ -9,6 +9,7 @@ use core::ops::Range;
 use crate::algorithms::{Values, places, rearranged};
 use crate::book::entry::bid_field;
 use crate::book::{Book, Bundle, Caveat, Entry, Motion, count};
+use crate::fleet::lengths::gossip::claimant_room;
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::follow::Sight;
 use crate::storage::log::keeper::{Keeper, Step};
@@ -283,7 +284,12 @@ impl Account {
             entry.values[field] = bundle.bid(fleet, run);
         }
         // On a fence, what is left out must not depend on the values, so the veil sees to it.
-        let has_values = fleet.fence().is_some() || entry.make_room_for_claim(fleet.fields(), run);
+        let has_values = fleet.fence().is_some()
+            || entry.make_room_for_claim(
+                fleet.fields(),
+                run,
+                claimant_room(fleet.timing().frame_len),
+            );
         Some((entry, bundle.filter(|_| has_values)))
     }
 

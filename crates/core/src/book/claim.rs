@@ -16,6 +16,9 @@ const OWNED_LATELY: Run = MOST_RUNS - 3;
 const OWNED_BOOK: Run = MOST_RUNS;
 const FLAG_BITS: u32 = 4;
 
+/// The width of the age of each earlier start that a claim can name.
+const AGE_BITS: [u32; 3] = [RUNS_BITS, 4, 4];
+
 /// Part of every entry from a start, or from a change of salt, until the rover has committed a run that grants it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Claim {
@@ -25,6 +28,8 @@ pub(crate) struct Claim {
     pub is_newcomer: bool,
     /// What its row is to [say](super::rows::Row::is_early), if it counts.
     pub is_early: bool,
+    /// It wants the row only if no copy has entered. It then has no basis, whose flag for an owner it takes.
+    pub gives_way: bool,
     /// None if the entry has no values.
     pub basis: Option<Basis>,
 }
@@ -40,14 +45,34 @@ pub(crate) struct Basis {
     pub owned: u8,
     /// For so many runs before this one, it has claims with this salt.
     pub claimed: u8,
-    pub earlier: Option<EarlierClaims>,
+    /// From the latest back, with none after a None.
+    pub earlier: [Option<EarlierClaims>; AGE_BITS.len()],
 }
 
-/// Those of another start since that commit. The last was `age` runs before this one, which is not 0.
+/// Those of another start since that commit. The last was `age` runs before this one, or before the last of
+/// the start that is named before it. That is not 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct EarlierClaims {
     pub salt: Salt,
     pub age: u8,
+}
+
+impl Basis {
+    /// Names as many of these starts as it can. Each is a salt and its last run, from the latest back.
+    pub fn name_earlier(&mut self, mut run: Run, starts: impl Iterator<Item = (Salt, Run)>) {
+        for ((named, bits), (salt, last)) in self.earlier.iter_mut().zip(AGE_BITS).zip(starts) {
+            // A greater age only names fewer rows.
+            let age = run.saturating_sub(last).max(1);
+            if age >> bits > 0 {
+                return;
+            }
+            run = run.saturating_sub(age);
+            *named = Some(EarlierClaims {
+                salt,
+                age: age as u8,
+            });
+        }
+    }
 }
 
 /// As many of `runs` as a claim can name.
@@ -97,8 +122,11 @@ impl Claim {
         };
         let (commits, written) = (count(committed), count(row.run));
         let is_owners = row.term <= commits;
-        let is_earlier =
-            |it: EarlierClaims| row.salt.is_of(it.salt) && written + Run::from(it.age) <= run + 1;
+        let mut age = 0;
+        let is_earlier = |it: EarlierClaims| {
+            age += Run::from(it.age);
+            row.salt.is_of(it.salt) && written + age <= run + 1
+        };
         let owned_until = match Run::from(basis.owned) {
             runs @ ..OWNED_LATELY => commits + runs,
             OWNED_BOOK => count(book),
@@ -107,36 +135,48 @@ impl Claim {
         written <= commits
             || is_owners && written <= owned_until
             || self.has_written(run, row)
-            || basis.earlier.is_some_and(is_earlier)
+            || basis.earlier.into_iter().flatten().any(is_earlier)
     }
 
-    /// The numbers after its salt, with their widths. They are mostly 0 or 1.
+    /// The numbers after its salt, with their widths. All but the salts are mostly 0 or 1.
     fn numbers(&self) -> impl Iterator<Item = (u64, u32)> + use<> {
         let has = [
             self.basis.is_some(),
             self.is_newcomer,
-            self.is_owner(),
+            self.basis.map_or(self.gives_way, |it| it.is_owner),
             self.is_early,
         ];
         let flags = (0..).zip(has).map(|(bit, it)| u64::from(it) << bit).sum();
         let runs = self.basis.into_iter().flat_map(|it| {
-            let age = it.earlier.map_or(0, |it| it.age);
-            [it.owned, it.claimed, age].map(|runs| (runs.into(), RUNS_BITS))
+            let count = it.earlier.iter().flatten().count();
+            let earlier = it.earlier.into_iter().zip(AGE_BITS).take(count + 1);
+            let earlier = earlier.flat_map(|(it, bits)| {
+                let salt = it.map(|it| (it.salt.into(), Salt::BITS));
+                [(it.map_or(0, |it| it.age.into()), bits)]
+                    .into_iter()
+                    .chain(salt)
+            });
+            let runs = [it.owned, it.claimed].map(|runs| (runs.into(), RUNS_BITS));
+            runs.into_iter().chain(earlier)
         });
         [(flags, FLAG_BITS)].into_iter().chain(runs)
     }
 
-    fn earlier_salt(&self) -> Option<Salt> {
-        Some(self.basis?.earlier?.salt)
+    /// Leaves out the earliest start that it names, if there is one.
+    pub fn drop_a_start(&mut self) -> bool {
+        let earlier = self.basis.iter_mut().flat_map(|it| &mut it.earlier);
+        earlier.rev().any(|it| it.take().is_some())
     }
 
     fn of_numbers(salt: Salt, mut take: impl FnMut(u32) -> u64) -> Self {
         let flags = take(FLAG_BITS);
         let basis = (flags & 1 != 0).then(|| {
-            let [owned, claimed, age] = [(); 3].map(|()| take(RUNS_BITS) as u8);
-            let earlier = (age > 0).then(|| EarlierClaims {
-                salt: take(Salt::BITS) as Salt,
-                age,
+            let [owned, claimed] = [(); 2].map(|()| take(RUNS_BITS) as u8);
+            let mut age = 1;
+            let earlier = AGE_BITS.map(|bits| {
+                age = (age > 0).then(|| take(bits))? as u8;
+                let salt = (age > 0).then(|| take(Salt::BITS))? as Salt;
+                Some(EarlierClaims { salt, age })
             });
             Basis {
                 is_owner: flags & 4 != 0,
@@ -149,6 +189,7 @@ impl Claim {
             salt,
             is_newcomer: flags & 2 != 0,
             is_early: flags & 8 != 0,
+            gives_way: flags & 5 == 4,
             basis,
         }
     }
@@ -158,14 +199,19 @@ impl Claim {
     }
 
     pub fn bits(&self) -> u32 {
-        let lens = self.numbers().map(|(it, bits)| number_len(it, bits));
-        lens.sum::<u32>() + Salt::BITS * (1 + u32::from(self.earlier_salt().is_some()))
+        let lens = self.numbers().map(|(it, width)| match width {
+            Salt::BITS => width,
+            _ => number_len(it, width),
+        });
+        Salt::BITS + lens.sum::<u32>()
     }
 
     pub fn write(&self, bits: &mut BitWriter<'_>) {
         bits.put(self.salt.into(), Salt::BITS);
-        (self.numbers()).for_each(|(it, width)| bits.put_number(it, width));
-        (self.earlier_salt()).inspect(|&it| bits.put(it.into(), Salt::BITS));
+        self.numbers().for_each(|(it, width)| match width {
+            Salt::BITS => bits.put(it, width),
+            _ => bits.put_number(it, width),
+        });
     }
 
     pub fn read(bits: &mut BitReader<'_>) -> Self {
@@ -176,20 +222,19 @@ impl Claim {
         })
     }
 
-    /// The claim at fixed widths, for a table of numbers. It is not 0.
-    pub fn to_word(self) -> u64 {
-        let start = (1 | u64::from(self.salt) << 1, 1 + Salt::BITS);
-        let add = |(word, at), (number, bits)| (word | number << at, at + bits);
-        let earlier = self.earlier_salt().map(|it| (it.into(), Salt::BITS));
-        self.numbers().chain(earlier).fold(start, add).0
+    /// The claim at fixed widths, for a table of numbers. It is not 0, and has under 96 bits.
+    pub fn to_word(self) -> u128 {
+        let start = (1 | u128::from(self.salt) << 1, 1 + Salt::BITS);
+        let add = |(word, at), (number, bits)| (word | u128::from(number) << at, at + bits);
+        self.numbers().fold(start, add).0
     }
 
-    pub fn from_word(word: u64) -> Option<Self> {
+    pub fn from_word(word: u128) -> Option<Self> {
         let mut rest = word >> (1 + Salt::BITS);
         let take = |bits: u32| {
             let number = rest & ((1 << bits) - 1);
             rest >>= bits;
-            number
+            number as u64
         };
         (word != 0).then(|| Claim::of_numbers((word >> 1) as Salt, take))
     }

@@ -1,6 +1,6 @@
 //! What a rover brings to a run.
 
-use super::claim::{Basis, Claim, named};
+use super::claim::{Basis, Claim, EarlierClaims};
 use super::{Edition, count};
 use crate::algorithms::{BID_FIELD, Values};
 use crate::fleet::lengths::room::{COMMIT_LAG_BITS, entry_room};
@@ -31,7 +31,6 @@ pub(crate) enum Caveat {
     Cramped,
 }
 
-/// Where two copies of a rover both enter, a carrier keeps the greater entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Entry {
     /// Set by a rover that has yet to own its row. With no basis, its values are 0.
@@ -45,6 +44,22 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    /// Where two copies of a rover both enter, a carrier keeps the entry for which this is greater: one that
+    /// counts toward a quorum, and then one that does not give way.
+    pub fn worth(&self) -> u8 {
+        match self.caveat {
+            Some(Caveat::Copied) => 0,
+            Some(Caveat::Behind(_)) => 1,
+            _ if self.claim.is_some_and(|it| it.gives_way) => 2,
+            _ => 3,
+        }
+    }
+
+    /// That of a sealed entry, in any run.
+    pub fn worth_of(row: &[u8]) -> Option<u8> {
+        Some(Entry::read(&[], Run::MAX, &mut BitReader::new(row))?.worth())
+    }
+
     /// How far the book is behind `run`, and the commit behind the book. Both are mostly 0.
     pub fn lags(&self, run: Run) -> [u32; 2] {
         let books = count(self.book.map(|it| it.run));
@@ -107,15 +122,15 @@ impl Entry {
     /// Says that the rover is [behind](Caveat::Behind), and has been idle for so many `runs`. In gossip only
     /// its claim has room for that, whose basis it has no other use for.
     pub fn tell_idle_runs(&mut self, fleet: &Fleet, runs: Run) {
-        let in_claim = fleet.fence().map_or(named(runs), |_| 0);
+        let runs = runs.try_into().unwrap_or(u16::MAX);
         if fleet.fence().is_some() {
-            self.caveat = Some(Caveat::Behind(runs.try_into().unwrap_or(u16::MAX)));
+            self.caveat = Some(Caveat::Behind(runs));
         }
         if let Some(claim) = &mut self.claim {
             // They cannot count, and wide ones would crowd the basis out.
-            self.values = Values::default();
-            claim.basis = (in_claim > 0).then(|| Basis {
-                owned: in_claim,
+            (self.values, claim.gives_way) = (Values::default(), false);
+            claim.basis = (fleet.fence().is_none() && runs > 0).then(|| Basis {
+                earlier: [Some(EarlierClaims { salt: runs, age: 1 }), None, None],
                 ..Basis::default()
             });
         }
@@ -123,9 +138,12 @@ impl Entry {
 
     /// What it has [told](Self::tell_idle_runs), if it is behind.
     pub fn idle_runs(&self) -> Option<u16> {
-        let in_claim = self.claim.and_then(|it| it.basis).map_or(0, |it| it.owned);
+        let in_claim = self
+            .claim
+            .and_then(|it| it.basis?.earlier[0])
+            .map_or(0, |it| it.salt);
         match self.caveat? {
-            Caveat::Behind(runs) => Some(runs.max(in_claim.into())),
+            Caveat::Behind(runs) => Some(runs.max(in_claim)),
             _ => None,
         }
     }
@@ -138,7 +156,7 @@ impl Entry {
     }
 
     pub fn write(&self, fields: &[Field], run: Run, bits: &mut BitWriter<'_>) {
-        let entry = self.fitted(fields, run);
+        let entry = self.fitted(fields, run, entry_room(fields));
         (entry.lag_numbers(run)).for_each(|(it, width)| bits.put_number(it.into(), width));
         bits.put(entry.claim.is_some().into(), 1);
         entry.claim.inspect(|it| it.write(bits));
@@ -160,36 +178,37 @@ impl Entry {
         Entry::of_lags(run, lags, claim, values).filter(|_| !bits.is_past_end())
     }
 
-    /// Leaves out what does not fit beside its claim: the memos, then an earlier start's claims, then
-    /// the values. Returns whether it is whole.
-    pub fn make_room_for_claim(&mut self, fields: &[Field], run: Run) -> bool {
-        let Some(mut claim) = self.claim else {
-            return true;
+    /// Leaves out what does not fit beside its claim, in a frame with this `room`: the memos, then earlier
+    /// starts, then the values. Returns whether it is whole.
+    pub fn make_room_for_claim(&mut self, fields: &[Field], run: Run, room: usize) -> bool {
+        let fits = |it: &Entry| {
+            let is_short = it.claim.and_then(|it| it.basis?.earlier[1]).is_none();
+            it.full_bits(fields, run) <= room.max(entry_room(fields) * usize::from(is_short))
         };
-        if claim.basis.is_some() && self.fits(fields, run) {
+        if self.claim.is_none_or(|it| it.basis.is_some() && fits(self)) {
             return true;
         }
         clear(&mut self.values, fields, FieldKind::Memo);
-        if !self.fits(fields, run) {
-            claim.basis.iter_mut().for_each(|it| it.earlier = None);
-            self.claim = Some(claim);
-        }
-        if claim.basis.is_none() || !self.fits(fields, run) {
-            claim.basis = None;
-            (self.claim, self.values) = (Some(claim), Values::default());
+        self.shorten_claim(fits);
+        if !has_values(self.claim) {
+            self.values = Values::default();
         }
         false
     }
 
-    /// Whether it can travel with its values.
-    fn fits(&self, fields: &[Field], run: Run) -> bool {
-        self.full_bits(fields, run) <= entry_room(fields)
+    /// Leaves out earlier starts, and then the whole basis, until it `fits`.
+    pub(super) fn shorten_claim(&mut self, fits: impl Fn(&Entry) -> bool) {
+        while !fits(self) {
+            if !self.claim.as_mut().is_some_and(Claim::drop_a_start) {
+                return self.claim.iter_mut().for_each(|it| it.basis = None);
+            }
+        }
     }
 
-    fn fitted(mut self, fields: &[Field], run: Run) -> Self {
-        self.shorten_lags(fields, run, entry_room(fields));
-        if !self.fits(fields, run) {
-            (self.caveat, self.committed) = (Some(Caveat::Cramped), None);
+    fn fitted(mut self, fields: &[Field], run: Run, room: usize) -> Self {
+        self.shorten_lags(fields, run, room);
+        if self.full_bits(fields, run) > room {
+            (self.caveat, self.committed) = (self.caveat.or(Some(Caveat::Cramped)), None);
             self.values = Values::default();
             self.claim = self.claim.map(|it| Claim {
                 salt: it.salt,

@@ -95,18 +95,18 @@ impl Standing {
 }
 
 impl SealedEntry {
-    /// Leaves out what has no room: an earlier start's claims, and then the values.
-    pub fn to_bytes(mut self, sealed: &Fleet, run: Run) -> Vec<u8> {
-        let is_long = |entry: &Entry| entry.full_bits(&[], run) > OPEN_BITS;
-        if is_long(&self.entry) {
-            let basis = self.entry.claim.iter_mut().flat_map(|it| &mut it.basis);
-            basis.for_each(|it| it.earlier = None);
-        }
-        if is_long(&self.entry) || matches!(self.entry.caveat, Some(Caveat::Behind(1..))) {
+    /// Leaves out what a row of the `fleet` has no room for: earlier starts, and then the values.
+    pub fn to_bytes(mut self, fleet: &Fleet, sealed: &Fleet, run: Run) -> Vec<u8> {
+        let least = fleet.class().sealed_lengths().longest_row;
+        let longest = fleet.timetable().map_or(least, |it| it.load().longest_row);
+        let room = OPEN_BITS + 8 * (longest - least);
+        self.entry
+            .shorten_claim(|it| it.full_bits(&[], run) <= room);
+        if matches!(self.entry.caveat, Some(Caveat::Behind(1..))) {
             (self.entry.claim.iter_mut()).for_each(|it| it.basis = None);
         }
-        self.entry.shorten_lags(&[], run, OPEN_BITS);
-        written(sealed.class().sealed_lengths().longest_row, |bits| {
+        self.entry.shorten_lags(&[], run, room);
+        written(longest, |bits| {
             self.entry.write(&[], run, bits);
             if has_values(self.entry.claim) {
                 let values = self.entry.values.into_iter().zip(sealed.fields());

@@ -3,6 +3,7 @@ use alloc::sync::Arc;
 use super::claim::{Basis, Claim, EarlierClaims};
 use super::*;
 use crate::algorithms::Values;
+use crate::fleet::lengths::gossip::claimant_room;
 use crate::fleet::lengths::room::entry_room;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::mix::mix;
@@ -61,6 +62,7 @@ fn entry(book: &Book, tally: u32, priority: u32) -> Entry {
 fn claim(salt: u64) -> Claim {
     Claim {
         is_early: false,
+        gives_way: false,
         salt: salt as u16,
         is_newcomer: false,
         basis: Some(Basis {
@@ -164,14 +166,16 @@ fn any_entry_reads_back_within_its_bound() {
             salt: number(21, 16) as u16,
             age: runs(20),
         });
+        let older = earlier.filter(|it| it.age < 16 && seed % 2 == 0);
         let basis = (seed % 3 > 0).then(|| Basis {
             is_owner: seed % 7 == 0,
             owned: runs(23),
             claimed: runs(24),
-            earlier,
+            earlier: [earlier, older, older.filter(|_| seed % 4 == 0)],
         });
         let claim = (seed % 5 < 2).then_some(Claim {
             is_early: seed % 11 == 0,
+            gives_way: seed % 6 == 0,
             salt: number(0, 16) as u16,
             is_newcomer: seed % 11 == 0,
             basis,
@@ -186,9 +190,9 @@ fn any_entry_reads_back_within_its_bound() {
             number(2, 8) * (seed % 2) as u32,
         ];
         let mut entry = Entry::of_lags(run, lags, claim, values).unwrap();
-        entry.make_room_for_claim(fields, run);
+        entry.make_room_for_claim(fields, run, entry_room(fields));
         // A first claim, or one after a single restart, always has room for its values.
-        let is_usual = lags == [0; 2] && basis.is_some_and(|it| it.earlier.is_none());
+        let is_usual = lags == [0; 2] && basis.is_some_and(|it| it.earlier[0].is_none());
         assert!(!is_usual || entry.values[..2] == values[..2]);
         let mut bytes = vec![0; entry_room(fields)];
         let bits = &mut BitWriter::new(&mut bytes);
@@ -199,7 +203,7 @@ fn any_entry_reads_back_within_its_bound() {
         // Only long lags cost an entry its values, and it then says so.
         let cramped = Entry {
             committed: None,
-            caveat: Some(Caveat::Cramped),
+            caveat: entry.caveat.or(Some(Caveat::Cramped)),
             values: Values::default(),
             ..entry
         };
@@ -314,4 +318,27 @@ fn an_entry_with_no_room_for_its_memo_is_no_member_and_counts_toward_the_quorum(
     entries[0].1 = Entry::read(fields, run, &mut BitReader::new(&bytes)).unwrap();
     let motion = Motion::draft(&fleet, run, papers(&base, &entries)).unwrap();
     assert_eq!(motion.settle(&fleet).1.unwrap().excluded[0], 0);
+}
+
+#[test]
+fn in_gossip_the_census_s_widest_entry_keeps_its_term_beside_the_longest_claim() {
+    let (fields, run) = (crate::Algorithm::fields(&crate::Census), 300_000_000);
+    let mut basis = Basis {
+        is_owner: true,
+        owned: 63,
+        claimed: 63,
+        ..Basis::default()
+    };
+    basis.name_earlier(run, [63, 78, 93].into_iter().map(|age| (1, run - age)));
+    let claim = Claim {
+        basis: Some(basis),
+        is_early: true,
+        ..Claim::default()
+    };
+    let mut values = Values::default();
+    values[..3].copy_from_slice(&[u32::MAX, 127, run as u32]);
+    let entry = Entry::of_lags(run, [100, 100], Some(claim), values).unwrap();
+    let least = crate::Timing::of(&crate::Class::new(2, 1, 1, 1)).frame_len;
+    let is_whole = |room| { entry }.make_room_for_claim(&fields, run, room);
+    assert!(is_whole(claimant_room(least)) && !is_whole(entry_room(&fields)));
 }

@@ -71,6 +71,7 @@ impl Table {
         }
         let claim = (run % 120 == 0 || committed != self.book.run()).then_some(Claim {
             is_early: false,
+            gives_way: false,
             salt: mix(run, id.into()) as u16,
             is_newcomer: false,
             basis: Some(Basis {
@@ -447,7 +448,7 @@ fn known_issue_a_row_that_a_relay_has_garbled_does_not_open() {
         let (row, _) = table.veil.seal_entry(id, 0, &table.entry(id).0, None);
         let mut read = sealed::SealedEntry::from_bytes(&fleet, 0, &row).unwrap();
         read.entry.values[0] ^= u32::from(alias);
-        read.to_bytes(&fleet, 0)
+        read.to_bytes(&fleet, &fleet, 0)
     });
     let bytes = (table.desk)
         .draft(0, &[(0, &a), (1, &b)], &[], &[], table.most)

@@ -83,7 +83,7 @@ impl Veil {
             entry: Entry { values, ..*entry },
             bid: bundle.as_ref().map_or(0, |it| it.0),
         };
-        let row = row.to_bytes(&self.sealed, run);
+        let row = row.to_bytes(&self.fleet, &self.sealed, run);
         let bundle = bundle.map(|(bid, bytes)| (bid, [&bytes[..], &mark_of(&row)].concat()));
         (row, bundle)
     }

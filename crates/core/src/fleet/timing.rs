@@ -7,11 +7,15 @@ use super::cells::{Load, Shape, Timetable};
 use super::lengths::gossip::{
     APERTURE_LAP_SLOTS, body_len, needed_laps, stage_percents, state_laps, with_orders,
 };
+use super::lengths::sealed::MORE_OPEN_LEN;
 use crate::{
     Block, Class, Phase, PhaseKind, Phases, RadioRate, Run, ScheduleKind, Slot, TAG_LEN, Time,
 };
 
 const BLOCK_LAPS: u64 = 8;
+
+/// A standing fence was laid for how far a rover drives on one invitation. This adds 20 cm.
+const MORE_INVITED_SECONDS: f64 = 0.1;
 
 /// The sizes and times of a run. They depend on the [`Class`] alone, so they hide nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,13 +71,32 @@ impl Class {
             load.motion_len -= self.sealed_lengths().salts;
             timetable = core::cmp::min_by_key(timetable, timetable_of(load), period_ns);
         }
-        // Second crossings must also leave the saves their time, and the period room for another epoch's run.
+        // Second crossings and more room must also leave the saves their time, and the period room for another epoch's run.
+        let lengthened = |short: Timetable, load| {
+            let fits = |long: &Timetable| {
+                let [short, long] = [&short, long].map(|it| Timing::with(self, Some(it)));
+                long.save_ns() == short.save_ns() && 2 * long.run_ns() <= short.period_ns
+            };
+            Timetable::new(fence.shape, load)
+                .filter(fits)
+                .unwrap_or(short)
+        };
+        load = Load {
+            crosses_twice,
+            ..timetable.load()
+        };
+        timetable = lengthened(timetable, load);
         load = timetable.load();
-        load.crosses_twice = crosses_twice;
-        let longer = timetable_of(load);
-        let [once, twice] = [&timetable, &longer].map(|it| Timing::with(self, Some(it)));
-        if twice.save_ns() == once.save_ns() && 2 * twice.run_ns() <= once.period_ns {
-            timetable = longer;
+        load.longest_row += MORE_OPEN_LEN;
+        timetable = lengthened(timetable, load);
+        load = Load {
+            is_roomy: true,
+            ..timetable.load()
+        };
+        let roomy = lengthened(timetable.clone(), load);
+        let [short, long] = [&timetable, &roomy].map(|it| Timing::with(self, Some(it)));
+        if long.invited_seconds() <= short.invited_seconds() + MORE_INVITED_SECONDS {
+            timetable = roomy;
         }
         // A longer notice must not change the period. It must also end by the deadline of a run with the
         // least one, where an earlier release may have put another epoch's air.

@@ -96,7 +96,7 @@ fn is_a_member_after(starts: usize) -> bool {
         fleet.restart(X);
         // Only the first is heard.
         fleet.cut_off(start > 0);
-        while fleet.0[WITNESS].node.status().entries < ROVERS.len() - start {
+        while fleet.0[WITNESS].node.status().entries < ROVERS.len() - start.min(1) {
             fleet.0.step(&mut ());
         }
         fleet.0.crash(X);
@@ -109,10 +109,14 @@ fn is_a_member_after(starts: usize) -> bool {
 }
 
 #[test]
+fn a_third_or_fourth_start_with_no_commit_between_is_a_member_at_once() {
+    assert!((1..=3).all(is_a_member_after));
+}
+
+#[test]
 #[should_panic(expected = "it sits the run out")]
-fn known_issue_a_third_start_with_no_commit_between_is_a_member_at_once() {
-    assert!(is_a_member_after(1));
-    assert!(is_a_member_after(2), "it sits the run out");
+fn known_issue_a_fifth_start_is_too() {
+    assert!(is_a_member_after(4), "it sits the run out");
 }
 
 /// Rover 5 goes away, and all the others but the witness lose their stores, between two runs or
@@ -142,7 +146,7 @@ fn after_lost_stores(
 
 #[test]
 fn rovers_with_no_fence_that_have_lost_most_stores_go_on_though_runs_then_fail() {
-    for failed in [0, 1, 2, 63] {
+    for failed in [0, 1, 2, 63, 64, 300] {
         assert!(
             goes_on_after_lost_stores(Fleet::new(), false, failed),
             "{failed}"

@@ -486,8 +486,7 @@ fn an_epoch_s_first_run_carries_an_order_beside_the_book() {
 }
 
 #[test]
-#[should_panic(expected = "an order is late")]
-fn known_issue_so_it_does_a_long_one_from_one_of_five_camps() {
+fn so_it_does_a_long_one_from_one_of_five_camps() {
     first_run_carries_orders(200, 7_500.0, 40);
 }
 
@@ -518,5 +517,52 @@ impl Probe for NoDelivery {
         if block.layout.kind == PhaseKind::Delivery {
             block.plans.iter_mut().for_each(|it| it.speak.clear());
         }
+    }
+}
+
+#[test]
+fn a_rover_that_has_missed_a_run_gets_a_long_state_beside_a_long_announcement() {
+    state_passes_an_announcement("reference");
+}
+
+#[test]
+#[should_panic(expected = "in camps of")]
+fn known_issue_on_a_slow_radio_it_does_too() {
+    state_passes_an_announcement("802.15.4");
+}
+
+fn state_passes_an_announcement(radio: &str) {
+    for (rovers, camp, state_len) in [(12, 12, 3_000), (12, 1, 3_000), (40, 1, 10_000)] {
+        let mut scenario = canyon(rovers, 1_000.0, camp);
+        set_radio(&mut scenario, radio);
+        let mut sim = fleet(&mut scenario, bulk(state_len, 0));
+        sim.crash(4);
+        sim.play_run(&mut ());
+        sim.restart(4).unwrap();
+        let announcement = crate::announcements::noise(2, 16_000);
+        (0..rovers as StationId).for_each(|id| sim[id].node.announce(&[(u64::MAX, &announcement)]));
+        assert_eq!(members(&mut sim, &[0, 4]), 2, "{rovers} in camps of {camp}");
+    }
+}
+
+/// As when most shards of the channel skip ahead to one that has played on alone.
+#[test]
+fn stations_that_stood_still_in_mid_run_are_members_of_their_first_whole_run() {
+    for phase in [
+        PhaseKind::Contest,
+        PhaseKind::Launch,
+        PhaseKind::Poll,
+        PhaseKind::Delivery,
+    ] {
+        let mut scenario = canyon(200, 3_000.0, 1);
+        let mut sim = fleet(&mut scenario, resolve(Catalog::default(), "census"));
+        let west = [Role::Rover, Role::Relay].map(|it| scenario.west_to_east(it));
+        let west = west.map(|it| it[..it.len() * 3 / 4].to_vec()).concat();
+        sim.play_run(&mut ());
+        play_until(&mut sim, phase);
+        west.iter().for_each(|&id| sim.pause(id));
+        (0..7).for_each(|_| _ = sim.play_run(&mut ()));
+        west.iter().for_each(|&id| sim.resume(id));
+        assert_eq!(members(&mut sim, &scenario.rovers()), 200, "{phase:?}");
     }
 }

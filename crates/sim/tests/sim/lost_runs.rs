@@ -157,8 +157,7 @@ fn a_run_that_is_saved_and_aborted_after_a_long_outage_costs_the_next_no_member(
 }
 
 #[test]
-#[should_panic(expected = "rovers sit out")]
-fn known_issue_nor_does_one_after_a_longer_outage_that_a_long_power_cut_follows() {
+fn nor_does_one_after_a_longer_outage_that_a_long_power_cut_follows() {
     all_are_counted_after(130, &[Some(20)]);
 }
 

@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use crate::cells::Timetable;
 use crate::cells::widths::{KEY, KIND};
+use crate::fleet::cells::{Haul, SHORT_STATE};
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::blob::{Blob, Share};
 use crate::wire::mix::mix;
@@ -22,9 +23,6 @@ const IDLE_RUNS: u8 = 4;
 
 /// One turn in so many may repeat a more urgent parcel, in case a frame of it was lost.
 const REPEATS: u64 = 4;
-
-/// The pieces of a short state, such as the receipts of a few orders.
-const SHORT_STATE: usize = 3;
 
 /// What a parcel holds. The greatest is the most urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -55,9 +53,7 @@ pub(super) enum Way {
 /// One station's parcels. They last from run to run.
 #[derive(Clone, Default)]
 pub(super) struct Freight {
-    piece_len: usize,
-    /// The pieces that a gather has time for.
-    room: usize,
+    haul: Haul,
     parcels: BTreeMap<Label, Parcel>,
 }
 
@@ -105,8 +101,7 @@ impl Kind {
 impl Freight {
     pub fn new(timetable: &Timetable) -> Freight {
         Freight {
-            piece_len: timetable.haul().piece_len,
-            room: timetable.haul().inward,
+            haul: timetable.haul(),
             parcels: BTreeMap::new(),
         }
     }
@@ -124,7 +119,7 @@ impl Freight {
 
     /// Sends `bytes` in this run. All who use one label must have the same.
     pub fn offer(&mut self, label: Label, bytes: &[u8]) {
-        if let Some(blob) = Blob::pack(&label, &bytes, self.piece_len) {
+        if let Some(blob) = Blob::pack(&label, &bytes, self.haul.piece_len) {
             let it = self.parcels.entry(label).or_default();
             (it.blob, it.idle_runs, it.is_own) = (blob, 0, true);
         }
@@ -205,12 +200,25 @@ impl Freight {
         draw: u64,
     ) -> Option<(Label, Share)> {
         let mut keen = Vec::from_iter(self.live(way).filter(|it| Some(it.0.kind) != left_out));
+        let has_book = self.first(Kind::Book).is_some();
         // An announcement that the fence has had is repeated for latecomers, by turns with results.
         keen.sort_by_key(|&(&label, it)| match it.is_known(&label) {
             true => Reverse(Kind::Results.label(u64::MAX * (mix(draw, 0) % 2))),
             // A rover that has missed a run commits only if the deputies have the state, and a short one costs the others little.
             false if label.kind == Kind::State && it.blob.pieces() <= SHORT_STATE => {
                 Reverse(Kind::Book.label(u64::MAX))
+            }
+            // A book has its state with it.
+            false if label.kind == Kind::State && self.haul.has_time_for_state && !has_book => {
+                Reverse(Kind::Announcement.label(u64::MAX))
+            }
+            false
+                if label.kind == Kind::Orders
+                    && self.haul.has_time_for_orders
+                    && has_book
+                    && it.is_own =>
+            {
+                Reverse(Kind::Book.label(u64::MAX - 1))
             }
             false => Reverse(label),
         });
@@ -257,7 +265,7 @@ impl Freight {
         let label = Kind::ALL
             .get(bits.take(KIND) as usize)?
             .label(bits.take(KEY));
-        let share = Share::read(bits, self.piece_len)?;
+        let share = Share::read(bits, self.haul.piece_len)?;
         let (it, bare) = (self.parcels.entry(label).or_default(), share.bare());
         let is_false = |it: &Blob| it.is_whole() && it.unpack::<Vec<u8>>(&label).is_none();
         if it.idle_runs > 0 && is_false(&it.blob) {
@@ -282,7 +290,8 @@ impl Freight {
         let first_late = parcels.enumerate().find(|(nth, (_, it))| {
             pieces += it.blob.pieces();
             // An announcement has two runs, and must not lose what the first has brought.
-            let is_late = kind != Kind::Announcement && pieces - it.blob.pieces() >= self.room;
+            let is_late =
+                kind != Kind::Announcement && pieces - it.blob.pieces() >= self.haul.inward;
             *nth == kind.most() || is_late
         });
         if let Some((_, (&late, _))) = first_late {

@@ -47,7 +47,8 @@ impl Gather {
         Gather {
             first_station,
             rovers,
-            ..Gather::of_votes(first_station + stations)
+            numbers: first_station + stations,
+            rows: HeldRows::new(first_station + stations, rovers),
         }
     }
 
@@ -56,7 +57,7 @@ impl Gather {
             rovers,
             first_station: rovers,
             numbers: rovers,
-            rows: HeldRows::new(rovers),
+            rows: HeldRows::new(rovers, 0),
         }
     }
 
@@ -216,7 +217,7 @@ impl Gather {
     /// Writes which rows it lacks.
     pub(super) fn write_lacked(&self, bits: &mut BitWriter) {
         let mut lacked = Gather {
-            rows: HeldRows::new(self.numbers),
+            rows: HeldRows::new(self.numbers, 0),
             ..*self
         };
         let numbers = (0..self.numbers).filter(|&it| self.rows.get(it).is_none());

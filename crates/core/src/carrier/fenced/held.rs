@@ -4,6 +4,8 @@ use alloc::collections::BinaryHeap;
 use alloc::vec::Vec;
 use core::ops::Range;
 
+use crate::book::Entry;
+
 /// The rows that share a bound.
 const GROUP: usize = 32;
 
@@ -14,6 +16,8 @@ pub(super) struct HeldRows {
     bytes: Vec<u8>,
     /// For each group, a `front` that none of its rows passes.
     bounds: Vec<i32>,
+    /// The numbers below this are of entries.
+    entries: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -31,11 +35,12 @@ pub(super) struct Held {
 }
 
 impl HeldRows {
-    pub fn new(numbers: usize) -> Self {
+    pub fn new(numbers: usize, entries: usize) -> Self {
         let (rows, bytes) = (vec![None; numbers], Vec::new());
         HeldRows {
             rows,
             bytes,
+            entries,
             bounds: vec![i32::MIN; numbers.div_ceil(GROUP)],
         }
     }
@@ -95,9 +100,10 @@ impl HeldRows {
         &self.bytes[row.start as usize..][..row.len.into()]
     }
 
-    /// Of two copies of one rover, every relay keeps the same one's row.
+    /// Of two copies of one rover, every relay keeps the same one's row. Of entries, that is the one of more worth.
     #[inline]
     pub fn take(&mut self, number: usize, bytes: &[u8], front: i32) -> &mut Held {
+        let worth = |row| Entry::worth_of(row).filter(|_| number < self.entries);
         let held = self.rows[number].get_or_insert(Held {
             start: 0,
             len: 0,
@@ -110,10 +116,27 @@ impl HeldRows {
         self.bounds[number / GROUP] = self.bounds[number / GROUP].max(held.front);
         // Rows are too short to pay for a call of `memcmp`.
         let own = &self.bytes[held.start as usize..][..held.len.into()];
-        if bytes.iter().gt(own) {
+        if bytes.iter().ne(own) && (own.is_empty() || (worth(bytes), bytes) > (worth(own), own)) {
             (held.start, held.len) = (self.bytes.len() as u32, bytes.len() as u8);
             self.bytes.extend(bytes);
         }
         held
+    }
+}
+
+#[test]
+fn a_copy_s_entry_never_displaces_one_that_counts_toward_a_quorum() {
+    use crate::book::Caveat;
+    let sound = Entry::of_lags(9, [0; 2], None, Default::default()).unwrap();
+    let [sound, copied] = [(sound, None), (sound, Some(Caveat::Copied))].map(|(sound, caveat)| {
+        let mut row = [0; 8];
+        Entry { caveat, ..sound }.write(&[], 9, &mut crate::wire::bits::BitWriter::new(&mut row));
+        row
+    });
+    assert!(copied > sound, "bytes alone would keep the copy's");
+    for order in [[sound, copied], [copied, sound]] {
+        let mut rows = HeldRows::new(1, 1);
+        order.iter().for_each(|it| _ = rows.take(0, it, 0));
+        assert_eq!(rows.bytes(rows.get(0).unwrap()), sound);
     }
 }

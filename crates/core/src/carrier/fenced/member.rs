@@ -123,12 +123,7 @@ impl Member {
     /// Whether it has a parcel that no other rover is known to have, and others can bring the book.
     pub fn may_leave_book(&self, freight: &Freight) -> bool {
         let has_news = freight.lacked().any(|it| it.kind == Kind::Announcement);
-        self.has_many_cells() && (self.bundle.is_some() || has_news)
-    }
-
-    /// Whether a few of any quorum's cells can be spared from bringing the book.
-    fn has_many_cells(&self) -> bool {
-        self.timetable.load().rovers >= 8 * self.timetable.seats()
+        self.timetable.has_many_cells() && (self.bundle.is_some() || has_news)
     }
 
     /// The latest that the oldest ask is for, as many as a run delivers. One that is longer takes several.
@@ -177,7 +172,7 @@ impl Member {
         let age = self.run.saturating_sub((label.key as u32).into());
         let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
         (match label.kind {
-            Kind::Book if self.has_many_cells() => 1 + u64::from(age == 0),
+            Kind::Book if self.timetable.has_many_cells() => 1 + u64::from(age == 0),
             // The newest book is the same from any rover, so one that also has an announcement brings it.
             Kind::Book if age == 0 && freight.lacked().any(|it| it.kind == Kind::Announcement) => {
                 graded(most)
@@ -202,7 +197,7 @@ impl Member {
     }
 
     pub fn needs_state_from_its_cells(&self) -> bool {
-        self.lacks_state && !self.has_many_cells()
+        self.lacks_state && !self.timetable.has_many_cells()
     }
 
     /// Takes the results that have arrived, and the `asks` that the deputies have repeated.

@@ -9,7 +9,7 @@ mod waves;
 pub use law::*;
 pub use layout::*;
 pub use timetable::*;
-pub(crate) use timetable::{ANNOUNCEMENT_LEN, POOLERS};
+pub(crate) use timetable::{ANNOUNCEMENT_LEN, Haul, POOLERS, SHORT_STATE};
 pub(crate) use waves::CYCLE;
 
 /// The passes of a roll call.

@@ -56,6 +56,9 @@ const SLOTS_A_TURN: usize = 32;
 /// An announcement of so many bytes goes from a relay to every station in one run, and from a rover in two.
 pub(crate) const ANNOUNCEMENT_LEN: usize = 1_500;
 
+/// The pieces of a short state, such as the receipts of a few orders.
+pub(crate) const SHORT_STATE: usize = 3;
+
 /// A cell has time for so many, even if the class has smaller crowds: a cell is no rover's range.
 const LEAST_CROWD: usize = 24;
 
@@ -173,6 +176,8 @@ pub struct Load {
     /// breaks the first play has a detour in the second. None can part a fence so short that no two of its
     /// stations share a slot of the muster.
     pub crosses_twice: bool,
+    /// Whether parcels that seldom meet have time side by side: a state and an announcement, or orders and the book.
+    pub is_roomy: bool,
     /// The radio.
     pub radio: RadioRate,
 }
@@ -194,6 +199,7 @@ impl Load {
             state_len: lengths.state,
             shares_parcels: shape.is_some_and(|it| it.callers == 1),
             crosses_twice: shape.is_some_and(|it| it.muster_slots < it.stations),
+            is_roomy: false,
             radio: class.radio,
         }
     }
@@ -217,6 +223,9 @@ pub(crate) struct Haul {
     /// The pieces that a gather and a delivery have time for.
     pub inward: usize,
     pub outward: usize,
+    /// Whether a long state has time beside an announcement, and a rover's own orders beside the book.
+    pub has_time_for_state: bool,
+    pub has_time_for_orders: bool,
     /// The frames that hold every rover's row.
     frames: usize,
     /// The slots of each block, and those of the gather in which rows go first.
@@ -460,6 +469,11 @@ impl Timetable {
         self.seats
     }
 
+    /// Whether a few of any quorum's cells can be spared from bringing the book.
+    pub(crate) fn has_many_cells(&self) -> bool {
+        self.load.rovers >= 8 * self.seats
+    }
+
     /// The contests of a run.
     pub fn contests(&self) -> usize {
         self.contests
@@ -625,16 +639,23 @@ impl Timetable {
         // A rover has two runs for an announcement. A large fleet has no air for one that a single cell hears.
         let announcing = (0.6 * outward as f64).max(share * turns(outward) / 2.0);
         let senders = if load.shares_parcels { self.seats } else { 1 };
-        let turns = (share * turns(book))
-            .max(turns(bundle + state))
+        let has_time_for_state = load.is_roomy && state > SHORT_STATE;
+        // A cell that has time for the longest motion has that already.
+        let has_time_for_orders = load.is_roomy && share < 1.0 && !self.has_many_cells();
+        let beside_state = usize::from(has_time_for_state);
+        let beside_book = bundle * usize::from(has_time_for_orders);
+        let turns = (share * turns(book) + 1.2 * beside_book as f64)
+            .max(turns(bundle + state) + announcing * beside_state as f64)
             .max(announcing)
             * senders as f64;
-        let of_one_cell =
-            (outward.div_ceil(2).max(bundle + state)).max((share * book as f64) as usize);
+        let of_one_cell = (bundle + state + outward.div_ceil(2) * beside_state)
+            .max(outward.div_ceil(2))
+            .max((share * book as f64) as usize + beside_book);
         let frames = self.frames_of_rows(len, load.usual_row, load.longest_row.max(8))?
             + shape.stations / len;
         // A book also takes the turns that the rows leave over.
-        let inward = (outward.max(2 * bundle + state)).max(book.saturating_sub(frames / 4));
+        let inward = (outward.max(2 * bundle + state + outward * beside_state))
+            .max(book.saturating_sub(frames / 4) + beside_book);
         // Each wave falls on another station, so a listener has few turns for what it alone holds.
         let handing_on =
             self.crossing(0) + shape.muster_slots.min(SLOTS_A_TURN) * (of_one_cell + 2);
@@ -642,6 +663,8 @@ impl Timetable {
             piece_len,
             inward,
             outward,
+            has_time_for_state,
+            has_time_for_orders,
             frames,
             parcels: self.poll_slots(turns),
             rows: self.inward(frames),

@@ -9,6 +9,9 @@ const MIN_BODY_LEN: usize = 66;
 /// id and an empty sample, and up to 5 for each of the 18 numbers, which state their widths.
 const LONE_ENTRY_OVERHEAD_BITS: usize = 134 + 5 * 18;
 
+/// The most that a claim gains in a frame, where its counts have fixed widths.
+const CLAIM_OVERHEAD_BITS: usize = 48;
+
 /// The bytes of a body that are no piece, in a frame of gossip that carries a blob.
 const PIECE_OVERHEAD: usize = 30;
 
@@ -43,6 +46,12 @@ pub(crate) fn body_len(class: &Class) -> usize {
     let widest_entry = (class.entry_bits + LONE_ENTRY_OVERHEAD_BITS).div_ceil(8);
     let least = widest_entry.max(MIN_BODY_LEN + class.stations / 300);
     best_body_len(class).min(most).max(least)
+}
+
+/// The bits of an entry that fit a frame with any claim. Unless the fields are many, that is far more than
+/// the class's `entry_bits`.
+pub(crate) fn claimant_room(frame_len: usize) -> usize {
+    8 * (frame_len - TAG_LEN) - LONE_ENTRY_OVERHEAD_BITS - CLAIM_OVERHEAD_BITS
 }
 
 /// Small frames make more laps of the same air time, which is what a deep mesh needs. So they are

@@ -7,6 +7,9 @@ use crate::{Class, MAX_FIELDS, TAG_LEN};
 /// The room in an entry for its lags and its claim, beside its values.
 pub(crate) const OPEN_BITS: usize = 64;
 
+/// The bytes that it gains where the period has time for them: for another start, or longer lags.
+pub(crate) const MORE_OPEN_LEN: usize = 2;
+
 /// The cipher of rows needs 20 bits.
 const LEAST_VALUES_LEN: usize = 3;
 

@@ -8,11 +8,14 @@ use core::hash::{Hash, Hasher};
 use super::follow::Sight;
 use super::{Log, Stamp, Stint, Writer};
 use crate::algorithms::{Values, shown};
-use crate::book::claim::{self, Basis, Claim, EarlierClaims, Salt, named, next_salt};
+use crate::book::claim::{self, Basis, Claim, Salt, named, next_salt};
 use crate::book::{Book, count};
 use crate::storage::store::Edit;
 use crate::wire::mix::mix;
 use crate::{Fleet, Outcome, Recovery, Run, StationId, StoreError, Time};
+
+/// A log that has had a gap within so many runs lets a copy keep the row. Each gap costs their id a run.
+const RUNS_BETWEEN_GAPS: Run = 16;
 
 /// The log, and how the process stands with its row. It changes only by a write.
 #[derive(Clone)]
@@ -201,36 +204,38 @@ impl Keeper {
             .iter()
             .rfind(|it| matches!(it.writer, Writer::Term(_)));
         let own = stints.iter().find(|it| it.writer == Writer::Claim(salt));
-        // There is room for one earlier start: the last that may have been counted, for all the book says.
+        // It names the earlier starts that may have been counted, for all the book says.
         // A log that has no commit to begin from names none, or it would match any claim with that salt.
         let row = book.row(self.id).name;
         let may_count = |it: &&Stint| Some(it.last) > book.run() || it.wrote(row);
-        let mut earlier = stints
+        let earlier = stints
             .iter()
+            .rev()
             .filter(may_count)
             .filter_map(|it| match it.writer {
-                Writer::Claim(other) if other != salt => Some((other, run - it.last)),
+                Writer::Claim(other) if other != salt => Some((other, it.last)),
                 _ => None,
             });
-        let earlier = (earlier.next_back())
-            .filter(|it| Run::from(named(it.1)) == it.1 && (committed.is_some() || self.log.is_new))
-            .map(|(salt, age)| EarlierClaims {
-                salt,
-                age: named(age),
-            });
-        let basis = Basis {
+        let mut basis = Basis {
             is_owner: term.is_some(),
             owned: owned.map_or(0, |it| {
                 claim::owned([commits, count(book.run())], it.last + 1, run)
             }),
             claimed: named(own.map_or(0, |it| run - it.first)),
-            earlier,
+            earlier: Default::default(),
         };
+        if committed.is_some() || self.log.is_new {
+            basis.name_earlier(run, earlier);
+        }
+        let last_gap = self.log.gaps.last().and_then(|it| it.row.run);
+        let gives_way =
+            !self.log.has(row) && last_gap.is_some_and(|it| run <= it + RUNS_BETWEEN_GAPS);
         Some(Claim {
             salt,
             is_newcomer: self.is_newcomer(),
+            gives_way,
             is_early: run < self.log.early_until,
-            basis: Some(basis).filter(|_| committed == self.log.followed),
+            basis: Some(basis).filter(|_| committed == self.log.followed && !gives_way),
         })
     }
 
@@ -324,7 +329,10 @@ impl Keeper {
     ) -> Result<(), StoreError> {
         let run = outcome.run;
         outcome.recovering = self.standing.term().is_none();
-        if outcome.clone_heard {
+        // A copy may have its salt, so it draws another. It first goes over a gap that it has been granted.
+        let has_met_copy = outcome.clone_heard;
+        let has_gap = sight.is_some_and(|it| self.is_granted(it) && !self.log.has_row(it));
+        if has_met_copy && !has_gap {
             self.claim_after(Some(run), false);
         }
         let Some(sight) = sight else {
@@ -388,7 +396,7 @@ impl Keeper {
         }
         self.log = log;
         // A term that begins with a gap has put no mark on a receipt yet.
-        if followed.dropped > 0 && followed.gap.is_none() {
+        if followed.dropped > 0 && followed.gap.is_none() || has_met_copy && has_gap {
             self.claim_after(Some(run), false);
         }
         // Only a claim can tell the row whether it is early.

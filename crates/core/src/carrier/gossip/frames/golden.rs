@@ -62,12 +62,13 @@ fn table(lag: u32) -> Table {
         let earlier = Some(EarlierClaims { salt, age: 2 }).filter(|_| id == 799);
         let basis = Some(Basis {
             owned: 1,
-            earlier,
+            earlier: [earlier; 3],
             ..Basis::default()
         })
         .filter(|_| id > 2);
         let claim = Claim {
             is_early: false,
+            gives_way: id == 2,
             salt,
             is_newcomer: id == 2,
             basis,

@@ -187,7 +187,8 @@ impl Round {
                     .is_none_or(|it| !it.absent.set.contains(id));
                 Some(entry).filter(|_| held.is_none() && belongs)
             }
-            None => Some(entry).filter(|&new| Some(new) > held),
+            None => Some(entry)
+                .filter(|&new| held.is_none_or(|it| (new.worth(), new) > (it.worth(), it))),
         };
         if held.is_some() {
             self.neighbours.dispute(id);

@@ -6,12 +6,12 @@ use crate::book::claim::Claim;
 use crate::{MAX_FIELDS, Run};
 
 /// The column of a [`Row`] in which the values begin.
-pub(crate) const FIRST_VALUE: usize = 4;
+pub(crate) const FIRST_VALUE: usize = 5;
 
 /// The most numbers in a [`Row`].
 pub(crate) const COLUMNS: usize = FIRST_VALUE + MAX_FIELDS;
 
-/// The entry's two lags, the two halves of its claim, and its values. The first four are mostly 0. The
+/// The entry's two lags, the three parts of its claim, and its values. The first five are mostly 0. The
 /// first is the *mark*, which all rows share after an abort.
 pub(crate) type Row = [u32; COLUMNS];
 
@@ -19,16 +19,18 @@ impl Entry {
     pub fn to_row(self, now: Run) -> Row {
         let ([book, commit], mut row) = (self.lags(now), Row::default());
         let claim = self.claim.map_or(0, Claim::to_word);
-        row[..FIRST_VALUE].copy_from_slice(&[book, commit, claim as u32, (claim >> 32) as u32]);
+        let [low, middle, high] = [0, 32, 64].map(|shift| (claim >> shift) as u32);
+        row[..FIRST_VALUE].copy_from_slice(&[book, commit, low, middle, high]);
         row[FIRST_VALUE..].copy_from_slice(&self.values);
         row
     }
 
     pub fn from_row(row: &[u32], now: Run) -> Option<Self> {
-        let (&[book, commit, low, high], row) = row.split_first_chunk()?;
+        let (&[book, commit, low, middle, high], row) = row.split_first_chunk()?;
         let mut values = Values::default();
         values[..row.len()].copy_from_slice(row);
-        let claim = Claim::from_word(u64::from(high) << 32 | u64::from(low));
+        let [low, middle, high] = [low, middle, high].map(u128::from);
+        let claim = Claim::from_word(high << 64 | middle << 32 | low);
         Entry::of_lags(now, [book, commit], claim, values)
     }
 }
