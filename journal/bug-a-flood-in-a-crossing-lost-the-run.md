@@ -26,3 +26,6 @@ A second watch alone had been tried before, and gave 94%, since the rows had no 
 
 **Cost.** 0.23 s of air for 800 rovers on 30 km. A rover that has the motion sleeps through all but 5 ms of it. Frames are of version 22.
 A fence whose stations all have their own slot of the muster is too short for a flood to part, and is unchanged. So is a class whose period has no room for two of the longer runs: another period would renumber its runs, and a new epoch needs air of its own.
+
+**What it broke.** Release 0.12.0 put a new epoch's run at the old one's deadline. An independent test, by a model, found that after the upgrade a relay on LoRa that had missed that epoch sent 3.5 s into the fleet's run (`finds/crossing/upgrade-lets-a-stray-overlap-the-fleet`).
+That could reach open cells, which is worse than a lost run. So a run now grows by no more than the silence with which the next begins, and slow radios cross once. To lift that, a class would need a mark that says which release placed its epochs.

@@ -72,10 +72,13 @@ impl Class {
             timetable = core::cmp::min_by_key(timetable, timetable_of(load), period_ns);
         }
         // Second crossings and more room must also leave the saves their time, and the period room for another epoch's run.
+        // An earlier release may have put that run at this one's deadline, so they get only its first silence.
+        let released = Timing::with(self, Some(&timetable));
+        let most_ns = (released.run_ns() + released.save_ns()).min(released.period_ns / 2);
         let lengthened = |short: Timetable, load| {
             let fits = |long: &Timetable| {
                 let [short, long] = [&short, long].map(|it| Timing::with(self, Some(it)));
-                long.save_ns() == short.save_ns() && 2 * long.run_ns() <= short.period_ns
+                long.save_ns() == short.save_ns() && long.run_ns() <= most_ns
             };
             Timetable::new(fence.shape, load)
                 .filter(fits)
