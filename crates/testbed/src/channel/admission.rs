@@ -70,7 +70,9 @@ pub(crate) fn check(
     if is_other {
         (seats[id].wish, seats[id].tries.last) = (Some((hello.fleet.clone(), now)), Some(now));
     }
-    let is_changing = is_other && may_wait && (seats[id].boot.is_some() || playing.expects_return);
+    // A stray asks again every second, and overhears nothing while it waits.
+    let has_just_left = seats[id].boot.is_some() && !seats[id].tries.was_refused(&hello.fleet);
+    let is_changing = is_other && may_wait && (has_just_left || playing.expects_return);
     if is_other && !outnumbers(&hello.fleet, playing, seats) {
         if is_changing {
             // Its epoch may skip run numbers, which takes the word of most stations.

@@ -33,11 +33,15 @@ pub(crate) struct Tries {
 
 impl Tries {
     pub fn note(&mut self, fleet: &PublicFleet, is_refused: bool, now: Instant) {
-        self.has_tried_all = self.refused.contains(fleet) || self.refused.len() == KEPT;
+        self.has_tried_all = self.was_refused(fleet) || self.refused.len() == KEPT;
         self.last = Some(now);
         if is_refused && !self.has_tried_all {
             self.refused.push(fleet.clone());
         }
+    }
+
+    pub fn was_refused(&self, fleet: &PublicFleet) -> bool {
+        self.refused.contains(fleet)
     }
 
     /// The channel has another fleet or time, or the seat is free, so any refusal may be out of date.
