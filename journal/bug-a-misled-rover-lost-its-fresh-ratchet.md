@@ -17,6 +17,7 @@
 **Cause.** A radio that is behind shows that one of two times is wrong, and not which. A rover that was misled to run 14 and is now right at run 0 has the same files and the same readings.
 
 **Fix.** That evidence is gone again. Only an epoch that was made after the keys were written brings them back. With an older one, a station whose clock is behind refuses, and names both ways on: mend the clock, or make another epoch. If its computer had dated the keys ahead, the refusal dates them to the present, so that the next epoch serves.
+A test then failed once under load. By reading, its rover was killed between the two copies of its keys, and its next start dated them anew. Such a write now keeps the date, and the test always tears a copy.
 We weighed marking keys that had leapt further than the computer's clock bore out. A computer with no clock of its own makes such a leap at every start.
 
 **Cost.** An epoch that was made before the clock was mended no longer serves, so the crew may need a second one.

@@ -7,6 +7,7 @@
 | The kept `scenario` was edited for a later season, and a theft sent its ground at once | `fleet` built on the copy that the manual has the operator edit | Each epoch keeps a second copy, `.as-made`. In an older folder, a scenario is refused if it is over a minute newer than the roster, or newer and at odds with it, and `--scenario` gives the true one |
 | A theft sent the ground of a draft that no station had | Only a draft's season was guarded | So is its ground. The ground is also told against the epoch that the station holds |
 | The advice beside a waiting epoch by hand brought its ground forward | It named no scenario, and rosters have no ground | It names the scenario with the rovers' ground, and `provision` lists a ground that it brings forward |
+| That advice then failed if the waiting epoch also added a row, as a test of the fix found | No row can be dropped | The theft writes a scenario with the old ground and every row |
 | An epoch from the first scenario put surveyed relays back, and named none | The list of changes had no places | It names each relay whose place changes |
 | After an upgrade, a theft on a slow radio was refused as a change of the fence | Each release works `travel_m` out anew | A fence that differs in nothing else keeps its own, if invitations last no longer |
 | A relay that was moved and surveyed again stayed down for good | It kept the soundings of its old place | `fleet move --built` forgets them, if the relay was surveyed before or is down. Otherwise the survey may only have found where it was sounded |

@@ -1,7 +1,9 @@
 //! Known issues of epochs and keys. Each fails at its last assertion, whose words it expects.
 
+use quiet_mesh_testing::wait_until;
 use serde_json::json;
 
+use crate::common::process::Process;
 use crate::erasure::keys_of;
 use crate::field::{VIA, in_the_field};
 use crate::fleet::{Fleet, ROVERS};
@@ -153,4 +155,17 @@ fn known_issue_a_theft_that_overtakes_a_move_of_many_relays_takes_three_runs() {
         fleet.change("stolen fleet 3")["first_run"] == 2,
         "the theft is slow"
     );
+}
+
+#[test]
+#[should_panic(expected = "it only warns")]
+fn known_issue_a_theft_after_an_erased_epoch_by_hand_waits_at_a_station_that_has_played_no_run() {
+    let mut fleet = Fleet::provision("one-speaker");
+    fleet.start("real");
+    fleet.make("hand", "fleet", 500, "");
+    fleet.erase("hand");
+    let mut theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
+    let waits = || fleet.dir.read("log").contains("Waiting for a run");
+    wait_until(|| waits() || theft.0.try_wait().unwrap().is_some_and(|it| it.success()));
+    assert!(waits(), "it only warns");
 }

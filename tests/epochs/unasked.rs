@@ -96,6 +96,22 @@ fn nor_does_its_advice_bring_a_ground_forward() {
 }
 
 #[test]
+fn that_advice_keeps_the_rows_that_the_waiting_epoch_adds() {
+    let fleet = on_apertures();
+    fleet.change_scenario(|it| {
+        it.stations.extend_from_within(..1);
+        it.class.stations += 1;
+    });
+    fleet.plan_elsewhere();
+    fleet.make("hand", "fleet", 500, "");
+    let scenario = "hand/scenario-on-old-ground";
+    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), scenario);
+    let after = "--after hand --out sooner --first-run 9 --retire 3";
+    fleet.run(&format!("provision {scenario} {after} {AIR}"));
+    assert_eq!(fleet.ground_of("sooner"), fleet.ground_of("fleet"));
+}
+
+#[test]
 fn an_epoch_from_a_stale_scenario_names_the_relays_that_it_puts_back() {
     let fleet = in_the_field();
     let relays = fleet.scenario().fence().unwrap().stations;

@@ -1,6 +1,7 @@
 //! A rover whose first reading of the clock has begun epochs that the fleet still waits for.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, SystemTime};
 
 use quiet_mesh_core::Time;
@@ -197,6 +198,10 @@ fn a_mended_rover_follows_an_epoch_that_starts_before_the_one_that_mended_it() {
 fn a_misled_rover_that_overhears_an_epoch_waits_for_its_ratchet() {
     let mut fleet = Fleet::huddled();
     fleet.leave_misled(0, |fleet| fleet.erase_on_the_wrong_clock_until(903));
+    // It was switched off between the two copies of its keys, so its next start writes them again.
+    let keys = fleet.dir().join("fleet/station-3/identity/epoch-0/keys");
+    let keys = fs::File::options().write(true).open(keys).unwrap();
+    keys.write_all_at(&[0; 64], 4096).unwrap();
     fleet.change_scenario(|it| it.class.period_s = 1200);
     fleet.announce(6, "");
     fleet.play(1..=7);

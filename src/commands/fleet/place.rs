@@ -1,6 +1,10 @@
 //! Where a change goes among the epochs that wait, and when it is refused there.
 
+use std::fs;
+use std::path::PathBuf;
+
 use anyhow::{Result, bail, ensure};
+use quiet_mesh_core::Role;
 use quiet_mesh_scenario::Survey;
 use quiet_mesh_station::{OperatorFolder, Roster};
 
@@ -95,16 +99,10 @@ impl Change {
             true => "",
             false => " --keep-season",
         };
-        // The rovers are still on the ground of the epoch before.
-        let source = if has_other_ground(last, latest)? {
-            last
-        } else {
-            latest
-        };
         ensure!(
             last.roster.has_operator_key_of(&latest.roster),
             "an epoch that goes by hand still waits, and the stations that have it take no earlier operator key. Once all have it, bring it forward without that station: `provision {} --after {} --over-the-air{keep} --retire`, with a --first-run of {}, and repeat this command, so that the theft is on record. If no station has it yet, erase its folder and repeat this command",
-            kept::path(source).display(),
+            scenario_to_advise(last, latest, via)?.display(),
             latest.path().display(),
             via.run_at(place.start_ns)
         );
@@ -176,6 +174,36 @@ impl Change {
         );
         Ok(())
     }
+}
+
+/// A scenario that can follow the `waiting` epoch while the rovers are still on the ground of the `last`.
+fn scenario_to_advise(
+    last: &OperatorFolder,
+    waiting: &OperatorFolder,
+    via: &Via,
+) -> Result<PathBuf> {
+    if !has_other_ground(last, waiting)? {
+        return Ok(kept::path(waiting));
+    }
+    let read = |it| Survey::of_fleet(&kept::path(it), via.catalog).map(|it| it.scenario);
+    let (mut scenario, later) = (read(last)?, read(waiting)?);
+    let rows = scenario.stations.len();
+    if later.stations.len() == rows && later.algorithms == scenario.algorithms {
+        return Ok(kept::path(last));
+    }
+    // No row or algorithm can be dropped. The added relays are for the other ground.
+    for mut row in later.stations.into_iter().skip(rows) {
+        if row.is_in_fence() {
+            (row.role, row.duty, row.colour) = (Role::Retired, None, None);
+        }
+        scenario.stations.push(row);
+    }
+    scenario.algorithms = later.algorithms;
+    scenario.fit_fence()?;
+    let out = waiting.path().join("scenario-on-old-ground");
+    drop(fs::remove_dir_all(&out));
+    scenario.save(&out)?;
+    Ok(out)
 }
 
 /// Whether two epochs serve different floors.

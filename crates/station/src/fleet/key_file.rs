@@ -3,7 +3,7 @@
 //! A power cut tears at most one copy. Unlike a rename, this leaves no old key in a freed block,
 //! and works on a full disk.
 
-use std::fs::OpenOptions;
+use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -35,6 +35,8 @@ pub(crate) struct KeyFile {
     spare: usize,
     /// The run that both copies are at. The file's time says when the station reached it.
     both_at: Option<Run>,
+    /// The run that the later one was at when the file was opened.
+    opened_at: Run,
 }
 
 impl KeyFile {
@@ -75,16 +77,24 @@ impl KeyFile {
             binding,
             spare,
             both_at: first.filter(|_| first == second),
+            opened_at: stored_run(&keys),
         };
         Ok((file, keys))
     }
 
     /// Puts `keys` in the place of the earlier ones.
     pub fn save(&mut self, keys: &Keys) -> io::Result<()> {
-        match self.both_at == Some(stored_run(keys)) {
-            true => Ok(()),
-            false => self.overwrite_with(keys),
+        if self.both_at == Some(stored_run(keys)) {
+            return Ok(());
         }
+        // To finish a write that a crash broke off reaches no new run, so the file keeps its time.
+        let reached =
+            (self.opened_at == stored_run(keys)).then(|| self.path.metadata()?.modified());
+        self.overwrite_with(keys)?;
+        if let Some(Ok(time)) = reached {
+            drop(File::open(&self.path).and_then(|it| it.set_modified(time)));
+        }
+        Ok(())
     }
 
     /// The same, though they are at the same run.
