@@ -1,0 +1,48 @@
+# The tests that changed in 0.13.0
+
+A second reader went through the existing tests, cases, judges and CI steps that changed from 89f8a97f to 0dfabcf9. The verdicts are model-labelled. They come from reading, and no test was run for them.
+
+## Weaker
+
+| Test | What it no longer asks | What would make it as strict |
+|---|---|---|
+| The season's `progress` | An epoch's first run, of a rover that any fault touched in each run that announced it. After such a fault of the fleet, nobody is owed that run. [Progress](../docs/promises.md#progress) has no such exception | Return `False` in place of the last two lines of `lacks_epoch`, and keep the miss as a known issue with a test |
+| The season's changes | A change that `fleet stolen` says it has dropped. The judge takes its word, so a needless drop passes | Note `cancelled` only if the command names the quorum as its cause |
+| `the_main_job_fits_its_air_time_…` | 1.05 s. The limit is 1.3 s, which is the recorded cost of crossing the fence twice | Also hold a period with one crossing to 1.05 s |
+| `every_flaw_in_the_rule_…` | That the audit catches each flaw on the default plain fence. It turns the spare caller off for all, though that makes up only for some | Use `plain()` but for those flaws |
+| `ailing_relays_keep_no_rover_out_for_long` | 99% of seed 5202596, as the known issue did through `passes`. `failures()` has no share of progress | Give that seed to `passes`, as a known issue if it falls short |
+| The live page | That a row turns from "no answer" to "count 8". Two clusters now show one each | Wake the paused cluster, and wait for "count 8" there |
+| `an_epoch_s_first_run_is_on_the_air_…` | That the radio is back in time on a running clock. It is stricter in asking that its one play is heard | Keep the old test beside it |
+| `guards_carry_the_network_past_…` | Anything of a fence for k = 1. The default fence's limit is tighter | Put that fence back, under 0.03 |
+| `clock-mended-after-the-epoch-strands-a-rover` | That its control comes back with one epoch. The case allowed a refusal already, but now the control may have one too | Raise the refusal if `control` |
+| `a_rover_comes_back_with_an_epoch_that_was_made_before_…` | That such an epoch serves. Its successor expects a refusal and a second epoch | Nothing. The old answer brought erased keys back, and [the cost is recorded](bug-a-misled-rover-lost-its-fresh-ratchet.md) |
+
+## Eased, with a cause
+
+| Test | Why the change holds |
+|---|---|
+| The season's `published` | It takes `learned` only after that station has lost a store, as `kept` allows. The learned result is still judged |
+| `check`, on an order to all | It asks for over half of the voters, as [orders](../docs/orders.md#sending) says. With an unchanged roster the rule is the same, and a new test has the lies |
+| The season's withdrawals and gateways | They share the clients' notes. A sender that shares none is a known issue, with a test |
+| The search's clients | They call `doubt_date` after `waiting`, as the daemon does. `Client::send` also does so between questions, which no daemon can, so the call belongs beside the question |
+| `each_radio_s_figures_…` | It compares with 20 runs, since `plan` now meters a season's run. It still allows 10% |
+| `an_export_marks_the_runs_…` | A cut makes the gap, and the assertions are the same. It no longer plays past 768 runs |
+| `catch-up-on-a-slow-clock-…` | A refusal passes only with the keys unchanged, and never in the control |
+| `a_correction_in_an_outage_…` | It went with the dating by the time of day. A test of the real gateway has the same boundary |
+
+`forgotten-handover-ends-unknown` is unchanged, but its control now fails too, so it no longer isolates its trigger.
+
+## As strict, or stricter
+
+- CI's seasons have gateways that lose their state, and no longer excuse a lost seat. `check` fails an emptied file of events.
+- The controls of the placer, of a frail fence and of quiet callers break less.
+- `callers_hide_rovers_…` has a post at every listener. Its control still places its posts by `Holes`.
+- The lockstep tests of slow algorithms ask that the parked rover invites.
+- The other known issues that became plain tests kept their assertions. The plain rule is held to 99%.
+- The golden frames, the pinned hash, the book's entries and the lists of files and topics follow changes of format.
+
+## The documents
+
+The promises have no new exception. Several are gone, and those that still happen are known issues.
+Elsewhere, a misled rover needs an epoch from after its clock was mended, and a gateway that starts without its broker holds its queue.
+The README has 1.1 s of air and up to 1.2 s on rivers, where [air time](../docs/air-time.md) has 1.29 s.
