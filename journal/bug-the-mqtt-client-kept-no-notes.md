@@ -18,4 +18,14 @@ The client sends nothing while `online` is false. Otherwise a call during a long
 
 **Tests.** `python/tests/test_mqtt_notes.py`. Those of a repeated key, reading and order, and of a correction that waited, fail with 0.12.0. The first version of this fix let a date of a later epoch hold up the whole queue, and failed for a user with no home folder. Each has a test that failed on it.
 
-**Cost.** One round trip and one or two syncs for each call. A program that shares its paho client no longer gets that station's `online` in `on_message`. If the notes cannot be written, every key is taken for a repeat, as by `Station`.
+An independent test of the clients' dates then found these. Each has a case in `finds/dates`, which now passes.
+
+| Fault | Mend |
+|---|---|
+| A resent reading lost to an older one of its run, and a stray rover's correction took from the next season at a spare | `keys/date` has the station's own date, with its readings and its season |
+| A short outage of the broker dated a correction by the client's last call | It also keeps the dates that it hears between calls |
+| A malformed call that was repeated never heard its refusal | An answer is matched without the date |
+| An input that was refused as `shut-out` ended `unknown` at the spare | That refusal frees the key |
+| An order that had arrived was called `withdrawn` from the notes | Only a gateway's last word is repeated so |
+
+**Cost.** A new process whose correction waits over 5 s for the broker is refused, if this machine has heard no date of that season. One round trip and one or two syncs for each call. A program that shares its paho client no longer gets that station's `online` in `on_message`. If the notes cannot be written, every key is taken for a repeat, as by `Station`.

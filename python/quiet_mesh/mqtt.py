@@ -15,6 +15,7 @@ import zlib
 from contextlib import suppress
 from queue import Empty, SimpleQueue
 from typing import Any, ClassVar
+from weakref import WeakKeyDictionary
 
 from paho.mqtt.client import Client, MQTTMessage
 
@@ -25,6 +26,7 @@ MAX_MESSAGE_BYTES = 8192
 RESEND_SECONDS = 5.0
 # How long it waits for a date where it has never heard one. A gateway before 0.13.0 gives none.
 DATE_SECONDS = 1.0
+_RESEND = ("unanswered", "epoch", "date")
 
 
 class Gateway(Sender):
@@ -36,6 +38,8 @@ class Gateway(Sender):
 
     # A broker client keeps one callback for each topic, so that one answers for every instance.
     _calls: ClassVar[set["_Call"]] = set()
+    # By topic, the last date that each broker client has heard, also between calls.
+    _dates: ClassVar[WeakKeyDictionary[Client, dict[str, Json]]] = WeakKeyDictionary()
 
     def __init__(
         self,
@@ -55,6 +59,9 @@ class Gateway(Sender):
         # Anyone may publish here, and an exception would end paho's thread.
         with suppress(ValueError, LookupError, TypeError):
             news = json.loads(message.payload)
+            if message.topic.endswith("/keys/date"):
+                seen = {"fleet": news["fleet"], "run": news["resend"]["unanswered"]}
+                self._dates.setdefault(self.broker, {})[message.topic] = seen
             for call in list(self._calls):
                 if call.to.broker is self.broker:
                     call.hear(message.topic.removeprefix(f"{call.to.topic}/"), news)
@@ -88,7 +95,10 @@ class _Call:
         # By fleet, what a repeat carries.
         self._first: dict[str, Json] = {}
         self._fleet = ""
+        # How many lines its key had with its own, if no earlier one stood.
+        self._lines: int | None = None
         self._began = time.monotonic()
+        self._last_seen = to._dates.get(to.broker, {}).get(f"{to.topic}/keys/date")
         # If it is a correction that could not be sent at once: no earlier run was the next then.
         self._waited_from: int | None = None
 
@@ -97,12 +107,13 @@ class _Call:
         if name == "online":
             self._news.put((name, news is not False))
         elif name == "keys/date":
-            resend = {it: news["resend"][it] for it in ("unanswered", "epoch", "date")}
+            resend = {it: news["resend"][it] for it in _RESEND}
             self._news.put((name, (str(news["fleet"]), resend)))
         elif name == "fate":
             # The answer to another request with this key says nothing of this one.
             # One that was too long for the broker has only the key.
             quoted = news["request"] or self.body | {"key": news["key"]}
+            quoted = {name: quoted[name] for name in quoted if name not in (*_RESEND, "given")}
             if (self.kind, self.body) == (news["kind"], dict.fromkeys(self.body) | quoted):
                 self._news.put((name, news))
 
@@ -138,6 +149,12 @@ class _Call:
             elif name == "fate":
                 if self.kind == "order":
                     self._note_order(news)
+                elif self._lines and (news.get("fate"), news.get("error")) == (
+                    "refused",
+                    "shut-out",
+                ):
+                    with suppress(*_NOTE_ERRORS):
+                        self._note(self._fleet).append(None, only_after=self._lines)
                 if news.get("final"):
                     if not self._fleet:
                         warnings.warn(
@@ -162,7 +179,8 @@ class _Call:
 
     def wait_from_last_seen(self) -> None:
         if not self._fleet:
-            self._wait_from(**[{"fleet": "", "run": 0}, *self._read("", "seen/")][-1])
+            noted = [{"fleet": "", "run": 0}, *self._read("", "seen/")][-1]
+            self._wait_from(**self._last_seen or noted)
 
     def _wait_from(self, fleet: str, run: int) -> None:
         """A correction that has to wait is of the season that was last seen."""
@@ -178,9 +196,9 @@ class _Call:
             name = f"{to.broker.host}:{to.broker.port}/{to.topic}"
         return Note(to.state, fleet, to.station, name or self.body["key"], kind)
 
-    def _read(self, fleet: str, kind: str = "", name: str = "") -> list[Any]:
+    def _read(self, fleet: str, kind: str = "") -> list[Any]:
         with suppress(*_NOTE_ERRORS):
-            return self._note(fleet, kind, name).read()
+            return self._note(fleet, kind).read()
         return []
 
     def _carried(self, resend: Json) -> Json:
@@ -198,7 +216,8 @@ class _Call:
         if self._waited_from is not None:
             resend = resend | {"date": str(self._waited_from)}
         try:
-            first = first_sending(self._note(fleet).append(resend))
+            first = first_sending(earlier := self._note(fleet).append(resend))
+            self._lines = None if first else len(earlier) + 1
         except _NOTE_ERRORS as error:
             warnings.warn(f"cannot note keys, so any may be a repeat: give a `state` ({error})")
             first = first_sending(self._read(fleet)) or {"unanswered": 0, "epoch": 0}
@@ -215,16 +234,16 @@ class _Call:
         if self._fleet and answer.get("fate") == "withdrawn":
             with suppress(*_NOTE_ERRORS):
                 self._note(self._fleet, "withdrawn/", str(answer.get("id"))).append(self._text())
+                self._note(self._fleet, "ended/").append(self._text())
 
     def _order_line(self) -> Json:
         lines = self._read(self._fleet, "order/")
         return next((it for it in lines if it["text"] == self._text()), {})
 
     def _withdrawal(self) -> Json | None:
-        if line := self._order_line():
-            texts = self._read(self._fleet, "withdrawn/", str(line["id"]))
-            if any(it is True or it == line["text"] for it in texts):
-                return {"id": line["id"], "given": line["given"], "fate": "withdrawn"}
+        """Only a gateway's last word counts, since an order can arrive after it is withdrawn."""
+        if (line := self._order_line()) and line["text"] in self._read(self._fleet, "ended/"):
+            return {"id": line["id"], "given": line["given"], "fate": "withdrawn"}
         return None
 
     def _text(self) -> int:

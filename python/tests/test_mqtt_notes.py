@@ -176,6 +176,19 @@ def test_with_no_notes_every_key_is_a_repeat(camp: Camp, crew: Subscriber, state
         assert last_word(camp, add) == "unknown"
 
 
+def test_a_repeat_hears_that_it_is_malformed(camp: Camp, crew: Subscriber) -> None:
+    for _ in range(2):
+        assert last_word(camp, lambda it: it.add(2**40, key="a")) == "bad-request"
+
+
+def test_a_reading_s_date_puts_it_after_one_of_the_same_run(camp: Camp, crew: Subscriber) -> None:
+    crew.send("input", '{"field": "priority", "set": 1, "key": "older"}')
+    crew.wait(FATE, fate="waiting")
+    resend = json.loads(crew.texts(f"{OWN}/keys/date")[-1])["resend"]
+    crew.send("input", json.dumps({"field": "priority", "set": 2, "key": "newer"} | resend))
+    assert last_word(camp, lambda it: it.set("priority", 2, key="newer")) == "counted"
+
+
 def test_any_sender_can_date_its_repeat(camp: Camp, crew: Subscriber) -> None:
     body, resend = {"add": 5, "key": "a"}, crew.wait(f"{OWN}/keys/date")["resend"]
     crew.send("input", json.dumps(body))

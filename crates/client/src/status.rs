@@ -110,6 +110,9 @@ pub struct FenceReport {
 /// A battery under this percentage needs a visit.
 pub const LOW_BATTERY: u8 = 20;
 
+/// Each level is due in one run of so many.
+const BATTERY_TURNS: Run = 8;
+
 /// The last word of one relay's battery.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Battery {
@@ -124,6 +127,12 @@ pub struct Battery {
 }
 
 impl Battery {
+    /// Whether `run` was a second or later turn of a level that was `told_in` a run. If that run heard of the station and
+    /// brought none, the station has no gauge any more.
+    pub fn was_due_again_in(told_in: Run, run: Run) -> bool {
+        run > told_in + BATTERY_TURNS && (run - told_in).is_multiple_of(BATTERY_TURNS)
+    }
+
     /// Whether it is under [`LOW_BATTERY`].
     pub fn is_low(&self) -> bool {
         self.percent < LOW_BATTERY

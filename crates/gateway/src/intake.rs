@@ -74,15 +74,16 @@ impl Batch {
             }
             None => {
                 request.arrive([since.unwrap_or(self.now), self.now], origin.waited_since, self.reading);
+                let earliest = request.earliest();
+                request.heed_sender();
                 match since {
                     None => {
 request.date_by_clock(self.reading);
-keys.note(&request, request.earliest());
+keys.note(&request, earliest);
 }
                     Some(_) if keys.is_arriving(&request) => request.load(),
                     Some(_) => request.resume(),
                 }
-                request.heed_sender();
                 keys.refusal(&request).inspect(|it| request.refuse_again(it));
                 self.places.insert(name, self.new.len());
                 self.new.push(request);

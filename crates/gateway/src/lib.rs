@@ -31,7 +31,7 @@ use std::{panic, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use quiet_mesh_client::{Client, StationId, Status, Timestamp};
-use quiet_mesh_core::{Role, Stamp};
+use quiet_mesh_core::{Receipt, Role, Stamp};
 use tokio::signal::unix::{SignalKind, signal};
 
 use clock::Reading;
@@ -59,6 +59,8 @@ struct Gateway {
     view: Mutex<View>,
     /// The station's epoch, and a run that cannot have started before it last answered.
     now: Mutex<Stamp>,
+    /// The last date that it gave, which also has its season and the readings that it had taken.
+    date: Mutex<Option<Receipt>>,
     /// The last of its clock.
     reading: Mutex<Option<Reading>>,
 }
@@ -104,12 +106,17 @@ impl Gateway {
         now.epoch = status.epoch;
         now.run = status.resend.as_ref().map_or(now.run, |it| it.unanswered);
         drop(now);
+        (status.resend.iter()).for_each(|it| self.date().clone_from(&it.date));
         Reading::of(&status).inspect(|&it| *self.reading() = Some(it));
         Ok(status)
     }
 
     fn now(&self) -> MutexGuard<'_, Stamp> {
         self.now.lock().expect("a panic ends the gateway")
+    }
+
+    fn date(&self) -> MutexGuard<'_, Option<Receipt>> {
+        self.date.lock().expect("a panic ends the gateway")
     }
 
     fn reading(&self) -> MutexGuard<'_, Option<Reading>> {
@@ -153,6 +160,7 @@ pub async fn run(options: Options) -> Result<()> {
         station: Client::new(&options.folder).with_notes(None),
         for_orders: Client::new(&options.folder),
         now: Mutex::default(),
+        date: Mutex::default(),
         reading: Mutex::default(),
         requests: Requests::open(store.clone())?,
         view: Mutex::new(View::load(&store)?),

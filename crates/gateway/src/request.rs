@@ -208,7 +208,9 @@ impl Request {
 
     /// Its key is new, so no gateway has sent it before this `reading`.
     pub fn date_by_clock(&mut self, reading: Option<Reading>) {
-        let leap = reading.map(|it| it.next_run).filter(|_| self.amount() > 0);
+        let leap = reading
+            .map(|it| it.next_run)
+            .filter(|_| self.amount() > 0 && self.delivery.is_none());
         self.leap = leap.filter(|&leap| self.since.is_some_and(|it| leap > it.run));
     }
 
@@ -227,10 +229,21 @@ impl Request {
     pub fn heed_sender(&mut self) {
         let First { since, date, given } = std::mem::take(&mut self.first);
         self.order.1 = given.or(self.order.1);
-        if since.is_some() || date.is_some() {
-            self.resume();
-            let first = sent(since.or(self.since).unwrap_or_default(), date.map(|it| *it));
-            (self.delivery().expect("it is an input")).may_have_been_sent(&first);
+        if let Some(submission) = self
+            .submission()
+            .filter(|_| since.is_some() || date.is_some())
+        {
+            // Of two dates in one run the first stays, and a station's says more than the gateway's.
+            let mut delivery = Delivery::new(Submission {
+                date: date.clone(),
+                ..submission.clone()
+            });
+            let own = self.since.unwrap_or_default();
+            for it in self.date.into_iter().chain([own]) {
+                delivery.may_have_been_sent(&sent(own, Some(Receipt::sent(it))));
+            }
+            delivery.may_have_been_sent(&sent(since.unwrap_or(own), date.map(|it| *it)));
+            self.delivery = Some(delivery);
         }
     }
 
@@ -290,11 +303,10 @@ impl Request {
 
     /// An earlier gateway took it, and may have sent it before or after any other.
     pub fn resume(&mut self) {
-        self.leap = None;
         let since = self.since.unwrap_or_default();
         match self.delivery() {
             Some(it) => it.may_have_been_sent(&sent(since, Some(Receipt::sent(since)))),
-            None => self.order.1 = Some(since.run),
+            None => self.order.1 = self.order.1.or(Some(since.run)),
         }
     }
 

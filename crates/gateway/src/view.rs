@@ -203,13 +203,26 @@ impl View {
         self.roster.get(usize::from(station))?.name.clone()
     }
 
-    /// A station that has restarted knows no level yet, so those that it told before stay.
+    /// A station that has restarted knows no level yet, so those that it told of relays stay. Only it
+    /// knows whether a rover is still parked.
     fn take_batteries(&mut self, fresh: Vec<Battery>) {
         let is_relay =
             |id| (self.roster.get(usize::from(id))).is_some_and(|it| it.role == Role::Relay);
-        let all = self.batteries.drain(..).chain(fresh);
-        let latest = BTreeMap::from_iter(all.map(|it| (it.station, it))).into_values();
-        self.batteries = latest.filter(|it| is_relay(it.station)).collect();
+        let has_no_gauge = |it: &Battery| {
+            self.fence.as_ref().is_some_and(|fence| {
+                Battery::was_due_again_in(it.run, fence.run)
+                    && fence
+                        .upkeep
+                        .down
+                        .iter()
+                        .all(|down| down.station != it.station)
+                    && !fence.upkeep.cut_off.contains(&it.station)
+            })
+        };
+        let kept =
+            (self.batteries.drain(..)).filter(|it| is_relay(it.station) && !has_no_gauge(it));
+        let latest = BTreeMap::from_iter(kept.chain(fresh).map(|it| (it.station, it)));
+        self.batteries = latest.into_values().collect();
         self.batteries.sort_by_key(|it| it.percent);
     }
 }

@@ -58,10 +58,14 @@ impl Session<'_> {
         if !self.probes.is_in_backlog() && self.gateway.now().run > 0 && self.heard != self.now() {
             self.note_heard()?;
         }
+        let now = self.now();
+        let mut told = self.gateway.date().clone().filter(|it| it.since() == now);
+        // A leap holds only if every sending carries it, and the first carries nothing.
+        told.iter_mut().for_each(Receipt::forget_leap);
         let date = Date {
             fleet: self.fleet_id.clone(),
             heard: self.heard.run,
-            resend: sent(self.now(), Some(Receipt::sent(self.now()))),
+            resend: sent(now, told.or(Some(Receipt::sent(now)))),
         };
         self.say(self.topic(TOPIC), json!(date))
     }

@@ -87,6 +87,14 @@ impl Session<'_> {
         if news.iter().filter(|it| keys.note_refusal(it)).count() > 0 {
             self.share(keys)?;
         }
+        // A reading that is sent after this answer must be dated after it.
+        if news
+            .iter()
+            .any(|it| it.reading().is_some() && !it.is_unsent())
+        {
+            self.gateway.ask_the_time()?;
+            self.publish_date()?;
+        }
         for request in news {
             self.answer(request.answer())?;
             over.extend(request.is_over.then_some(request.place));

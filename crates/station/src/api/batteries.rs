@@ -38,6 +38,11 @@ impl Batteries {
         if let Some(report) = state.node.status().last_run {
             let levels = report.batteries.into_iter();
             (self.heard).extend(levels.map(|(id, percent)| (id, (percent, report.run))));
+            if let Some(down) = report.relays_down {
+                self.heard.retain(|id, it| {
+                    !Battery::was_due_again_in(it.1, report.run) || down.contains(id)
+                });
+            }
         }
     }
 
