@@ -15,7 +15,8 @@ use crate::wire::mix::mix;
 use crate::{Fleet, Outcome, Recovery, Run, StationId, StoreError, Time};
 
 /// A log that has had a gap within so many runs lets a copy keep the row. Each gap costs their id a run.
-const RUNS_BETWEEN_GAPS: Run = 16;
+/// The second is for a log with an input that waits.
+const RUNS_BETWEEN_GAPS: [Run; 2] = [128, 16];
 
 /// The log, and how the process stands with its row. It changes only by a write.
 #[derive(Clone)]
@@ -227,9 +228,9 @@ impl Keeper {
         if committed.is_some() || self.log.is_new {
             basis.name_earlier(run, earlier);
         }
+        let runs = RUNS_BETWEEN_GAPS[usize::from(Some(self.log.last_due) > self.log.row.run)];
         let last_gap = self.log.gaps.last().and_then(|it| it.row.run);
-        let gives_way =
-            !self.log.has(row) && last_gap.is_some_and(|it| run <= it + RUNS_BETWEEN_GAPS);
+        let gives_way = !self.log.has(row) && last_gap.is_some_and(|it| run <= it + runs);
         Some(Claim {
             salt,
             is_newcomer: self.is_newcomer(),
