@@ -22,4 +22,6 @@ A share of its own for restarted rovers would be sharper. It was left out: a sho
 
 **The limit was moved.** A claim names three earlier starts, and on a fence as many as fit, which is mostly two. `a_third_or_fourth_start_with_no_commit_between_is_a_member_at_once` was an expected failure before, and `known_issue_a_fifth_start_is_too` is now.
 
+At first the writer of a sealed entry kept the old room, and dropped the values of any claim that used the new. The search showed it: 6 of 27 third starts on a fence were members, where 19 had been.
+
 **Its cost.** A row of gossip has another column, which takes two bits of a frame while it is empty. On a fence each frame of the contests has two bytes more, where the period holds two runs.

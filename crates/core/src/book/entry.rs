@@ -155,8 +155,13 @@ impl Entry {
         values
     }
 
+    #[cfg(test)]
     pub fn write(&self, fields: &[Field], run: Run, bits: &mut BitWriter<'_>) {
-        let entry = self.fitted(fields, run, entry_room(fields));
+        self.write_within(fields, run, entry_room(fields), bits);
+    }
+
+    pub fn write_within(&self, fields: &[Field], run: Run, room: usize, bits: &mut BitWriter<'_>) {
+        let entry = self.fitted(fields, run, room.max(entry_room(fields)));
         (entry.lag_numbers(run)).for_each(|(it, width)| bits.put_number(it.into(), width));
         bits.put(entry.claim.is_some().into(), 1);
         entry.claim.inspect(|it| it.write(bits));

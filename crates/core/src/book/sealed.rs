@@ -107,7 +107,7 @@ impl SealedEntry {
         }
         self.entry.shorten_lags(&[], run, room);
         written(longest, |bits| {
-            self.entry.write(&[], run, bits);
+            self.entry.write_within(&[], run, room, bits);
             if has_values(self.entry.claim) {
                 let values = self.entry.values.into_iter().zip(sealed.fields());
                 values.for_each(|(value, field)| bits.put(value.into(), field.bits));

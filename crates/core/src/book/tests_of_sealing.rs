@@ -473,3 +473,25 @@ fn known_issue_a_rover_whose_votes_count_unlike_any_other_s_has_an_alias() {
     };
     assert!((0..8).any(|key| alias(key) != 7), "it has no alias");
 }
+
+#[test]
+fn a_claim_of_two_earlier_starts_takes_the_longer_row_s_room() {
+    let mut basis = Basis::default();
+    basis.name_earlier(9, [(1, 8), (2, 7)].into_iter());
+    let claim = Claim {
+        basis: Some(basis),
+        ..Claim::default()
+    };
+    let entry = Entry::of_lags(9, [2, 0], Some(claim), Default::default()).unwrap();
+    for (room, is_whole) in [(64, false), (80, true)] {
+        let mut row = [0; 10];
+        entry.write_within(
+            &[],
+            9,
+            room,
+            &mut crate::wire::bits::BitWriter::new(&mut row),
+        );
+        let read = Entry::read(&[], 9, &mut crate::wire::bits::BitReader::new(&row));
+        assert_eq!(read == Some(entry), is_whole);
+    }
+}
