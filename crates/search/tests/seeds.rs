@@ -135,6 +135,16 @@ fn known_issue_a_guard_that_has_just_gone_deaf_costs_no_rover() {
 }
 
 #[test]
+#[should_panic(expected = "kept the others from progress")]
+fn known_issue_runs_commit_beside_three_ailing_relays() {
+    passes(
+        "--lasting --orders --runs 4 --cells",
+        7_001_480..7_001_481,
+        &[],
+    );
+}
+
+#[test]
 fn ailing_relays_keep_no_rover_out_for_long() {
     for (options, seed) in [
         // A listener is short of covers, and one guard is too deaf to hear it ask for a raise.
