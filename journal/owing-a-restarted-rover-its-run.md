@@ -24,4 +24,6 @@ A share of its own for restarted rovers would be sharper. It was left out: a sho
 
 At first the writer of a sealed entry kept the old room, and dropped the values of any claim that used the new. The search showed it: 6 of 27 third starts on a fence were members, where 19 had been.
 
+The search's storms still fall short: 39 of 43 such rovers are members with no fence, and 20 of those 27 on one. Whether all the rest had more starts than a claim names is not traced. So the search still prints that share apart, and passes.
+
 **Its cost.** A row of gossip has another column, which takes two bits of a frame while it is empty. On a fence each frame of the contests has two bytes more, where the period holds two runs.
