@@ -300,10 +300,13 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A broker had more ways to lose inputs in silence](bug-a-broker-s-other-losses-were-silent.md)
 - [A station that missed an epoch by hand being brought forward stayed out](bug-a-brought-forward-epoch-stranded-a-station.md)
 - [A fleet in one camp lost the run when two of its cells closed](bug-a-camp-lost-both-its-seats.md)
+- [A change did not tell of a quorum that was already lost](bug-a-change-did-not-tell-of-a-lost-quorum.md)
 - [A child kept a stopped station's lock](bug-a-child-kept-a-stopped-station-s-lock.md)
+- [With no fence, a resend unseated the coordinator](bug-a-claim-crowded-out-a-term.md)
 - [After a lost store, an input of a closed season was called counted by a run of the new one](bug-a-closed-seasons-input-named-a-new-run.md)
 - [A control of the fault tests chose the retired rover](bug-a-control-chose-the-retired-rover.md)
 - [A copy of a folder with no store counted toward a quorum beside its original](bug-a-copied-identity-was-not-noticed.md)
+- [A live copy took its original out of the quorum, or their id out of every other run](bug-a-copy-displaced-its-original.md)
 - [A copy of a rover overfilled the room for orders](bug-a-copy-overfilled-the-room-for-orders.md)
 - [A new folder displaced its copy's counted input, if it had once entered the same tally](bug-a-copy-passed-by-an-earlier-tally.md)
 - [A correction was acknowledged for a season that no further run would count](bug-a-correction-for-a-season-that-had-ended.md)
@@ -313,6 +316,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A key that a crash kept out of `taken-keys` counted twice once the store was lost](bug-a-crash-left-a-key-with-no-copy.md)
 - [Damage to the last commit undid it in silence](bug-a-damaged-last-commit.md)
 - [A caller that died after the roll call shut its neighbours' cells](bug-a-dead-caller-shut-its-cells.md)
+- [A deaf relay promised a raise that it never heard](bug-a-deaf-relay-promised-a-raise.md)
 - [With no fence, a deaf rover took most of its neighbours' frames, and runs aborted](bug-a-deaf-rover-took-its-neighbours-frames.md)
 - [A deaf sender blocked every order](bug-a-deaf-sender-blocked-every-order.md)
 - [A run that the disk aborted had no reason](bug-a-disks-abort-had-no-reason.md)
@@ -324,6 +328,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A fence was laid for an exact survey, and built with a rough one](bug-a-fence-was-laid-for-an-exact-survey.md)
 - [`provision` took a first run just before the book's numbers end](bug-a-first-run-near-the-last.md)
 - [A fleet command was no transaction](bug-a-fleet-command-was-no-transaction.md)
+- [A flood in the gather or the spread lost the run](bug-a-flood-in-a-crossing-lost-the-run.md)
 - [An epoch that was forced with `--catch-up` split the fleet](bug-a-forced-epoch-split-the-fleet.md)
 - [A rover that had been parked was still heard for 1,500 m](bug-a-freed-rover-kept-its-reach.md)
 - [A new season's correction was dated in the old one](bug-a-fresh-correction-was-backdated.md)
@@ -340,8 +345,10 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A key counted twice once its sender had forgotten it too](bug-a-key-outlived-its-sender.md)
 - [A killed rover forgot its endorsement](bug-a-killed-rover-forgot-its-endorsement.md)
 - [With no fence, a rover that missed a run never caught up a large state](bug-a-large-state-was-never-fetched.md)
+- [With no fence, an epoch that spread late cost a run](bug-a-late-epoch-cost-a-run.md)
 - [A relay's catching up showed whether the rovers were there](bug-a-late-relay-showed-that-rovers-were-away.md)
 - [A run that was learned over 64 runs later was never streamed, nor were its orders](bug-a-late-result-was-not-streamed.md)
+- [A fleet that was late for a shorter period told false aborts](bug-a-late-shorter-period-told-false-aborts.md)
 - [A rover that started in a new season refused its own correction](bug-a-late-starter-s-correction-was-refused.md)
 - [A station that held a later epoch could not join the one that the fleet was in](bug-a-later-epoch-barred-the-one-in-force.md)
 - [A later epoch by hand gave replaced hardware the keys](bug-a-later-epoch-let-replaced-hardware-in.md)
@@ -349,6 +356,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A link survey cut the relays off from rovers](bug-a-link-survey-cut-the-relays-off-from-rovers.md)
 - [A rover that was away for long did not learn what it had missed](bug-a-long-absence-lost-results.md)
 - [A disk that failed for over 256 runs turned a void correction into a counted one](bug-a-long-disk-failure-dropped-a-fate.md)
+- [A long full disk lost results](bug-a-long-full-disk-lost-results.md)
 - [After a long outage, a calm run counted nobody](bug-a-long-outage-emptied-a-run.md)
 - [A real clock with no folder stopped listening too soon, or listened to one shard's stations](bug-a-lost-clock-heard-the-wrong-stations.md)
 - [A lost clock took its own guess for the time](bug-a-lost-clock-saved-its-guess.md)
@@ -372,10 +380,12 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [One bad cell made a move drop every stated width](bug-a-move-dropped-stated-widths.md)
 - [Poor surveys passed, and a move forgot which relays had none](bug-a-move-forgot-its-unsurveyed-relays.md)
 - [A repeated move gave every relay a new place, or freed none](bug-a-move-uprooted-the-fence.md)
+- [Relays that had not moved said that they had](bug-a-moved-listener-spoiled-the-others-paths.md)
 - [A relay that had been moved was still counted on](bug-a-moved-relay-was-trusted.md)
 - [A new fence lost the places that it gave to retired ids](bug-a-new-fence-lost-its-retired-ids.md)
 - [A new rover with a birthmark passed for one without](bug-a-new-rover-with-a-birthmark-passed-for-one-without.md)
 - [A new season took the wrong amount off a tally, and hid it](bug-a-new-season-took-the-wrong-amount-off.md)
+- [A repeat at an old image left a lost input `unknown`](bug-a-note-at-an-old-image-left-an-input-unknown.md)
 - [A notice exhausted the firmware's heap](bug-a-notice-exhausted-the-firmware-s-heap.md)
 - [The number of an epoch that 0.1.3 had made was given again](bug-a-number-of-0.1.3-was-given-again.md)
 - [A link that worked one way swallowed a stretch's entries](bug-a-one-way-link-swallowed-entries.md)
@@ -398,6 +408,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A relay that lost power in mid-run bared the rovers near it](bug-a-relay-that-lost-power-bared-rovers.md)
 - [A folder that 0.4.0 had planned was refused for a stray end](bug-a-released-folder-was-refused.md)
 - [A request was judged before its key was looked up, or long before its run was chosen](bug-a-repeat-did-not-get-its-first-answer.md)
+- [On apertures, a repeated move dropped the rovers' ground](bug-a-repeated-move-dropped-the-rovers-ground.md)
 - [`submit` and `order` took the last of a repeated option, and dropped the rest](bug-a-repeated-option-dropped-an-input.md)
 - [`rekey` stopped a sound fleet with an epoch that could never commit](bug-a-replacement-that-could-not-commit.md)
 - [A run that was played twice showed where the rovers had been](bug-a-replayed-run-maps-the-rovers.md)
@@ -440,12 +451,15 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A run that a station was away for ran the algorithm under its lock](bug-a-skipped-run-called-the-algorithm.md)
 - [A rover that slept between runs forgot asks and alarms](bug-a-sleeper-forgot-asks-and-alarms.md)
 - [A rover that slept between runs never learned a result from before an abort](bug-a-sleeper-never-learned-past-an-abort.md)
+- [A sleeper's receipts filled the book](bug-a-sleeper-s-receipts-filled-the-book.md)
+- [A sleeper that had missed a change of timing was not told to stay awake](bug-a-sleeper-slept-through-its-search.md)
 - [A station that slept between runs never erased its keys again](bug-a-sleeping-station-kept-its-old-keys.md)
 - [A slow algorithm held up every client, and SIGTERM](bug-a-slow-algorithm-held-up-clients.md)
 - [A slow algorithm could silence an epoch's first run](bug-a-slow-algorithm-silenced-an-epoch-s-first-run.md)
 - [A slow disk made an outcome late](bug-a-slow-disk-makes-an-outcome-late.md)
 - [A fleet that has lost most stores stalls if its book takes over a run to hand back](bug-a-slow-hand-back-after-many-lost-stores.md)
 - [A client's read from a slow disk held up a vote](bug-a-slow-read-held-up-a-vote.md)
+- [New hardware began an epoch that was cancelled](bug-a-spare-began-a-cancelled-epoch.md)
 - [On apertures, a rover with a stale fix jams its neighbours](bug-a-stale-fix-jams-its-neighbours.md)
 - [A start did not sync a later epoch's identity, and missed an epoch that came while it started](bug-a-start-missed-its-own-folder.md)
 - [A station chose its next epoch by several rules, which disagreed](bug-a-station-chose-its-next-epoch-by-several-rules.md)
@@ -479,8 +493,11 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A test of epochs outran a station that the channel had refused](bug-a-test-outran-a-refused-station.md)
 - [A theft was refused beside a waiting epoch, lost it, or brought it forward](bug-a-theft-beside-a-waiting-epoch.md)
 - [A theft could be undone, or never take force](bug-a-theft-could-be-undone.md)
+- [A theft sent changes that nobody had asked for](bug-a-theft-sent-changes-that-nobody-asked-for.md)
 - [A third machine called an input counted that the first had taken out of reach](bug-a-third-machine-counted-a-shut-out-input.md)
 - [A torn header closed the flash store](bug-a-torn-header-closed-the-flash-store.md)
+- [A visitor never learned an old result](bug-a-visitor-never-learned-an-old-result.md)
+- [A wait for an input never ended at hardware that was shut out](bug-a-wait-for-an-input-outlasted-its-hardware.md)
 - [`order --wait` never ended at hardware that was shut out](bug-a-wait-for-an-order-outlived-its-sender.md)
 - [A guard with a poor antenna split a run between two motions](bug-a-weak-guard-split-the-motion.md)
 - [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
@@ -488,8 +505,10 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [With no fence, wide readings fitted no frame and every run aborted](bug-a-wide-entry-fitted-no-frame.md)
 - [A wider tenure filled the firmware's heap](bug-a-wider-tenure-filled-the-firmware-s-heap.md)
 - [The stand-in's `wipe` also took the log](bug-a-wipe-also-took-the-log.md)
+- [A withdrawal swallowed a later order with the same key](bug-a-withdrawal-swallowed-a-later-order.md)
 - [A withdrawn order came back](bug-a-withdrawn-order-came-back.md)
 - [One run on a wrong clock expired every order that had a last run](bug-a-wrong-clock-expired-orders.md)
+- [After a wrong clock, a rover asked for every result](bug-a-wrong-clock-made-a-rover-ask-for-all.md)
 - [Events and exports kept to a wrong clock that the station had taken back](bug-a-wrong-clock-outlived-its-going-back.md)
 - [A station could not return from two epochs, or from one whose new field had an input](bug-a-wrong-reading-began-two-epochs.md)
 - [One wrong reading of the clock still erased a few keys, or a whole epoch](bug-a-wrong-reading-ended-an-epoch.md)
@@ -515,6 +534,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An inbox told orders falsely](bug-an-inbox-told-orders-falsely.md)
 - [A store that two machines ran on counted its inputs twice](bug-an-inherited-store-counted-twice.md)
 - [An input that a restored store took could be dropped, and called counted](bug-an-input-after-a-restore-was-dropped.md)
+- [An input from before its season's first commit was `unknown` after a lost log](bug-an-input-before-a-season-s-first-commit-was-unknown.md)
 - [An input of 0.3.0 is `unknown` after a lost store](bug-an-input-of-0.3.0-is-unknown-after-a-lost-store.md)
 - [An input that returning hardware had kept under 0.6.0 was dropped at its next return, and called counted](bug-an-input-that-0.6.0-kept-was-dropped-unseen.md)
 - [An old disk was told by its totals](bug-an-old-disk-was-told-by-its-totals.md)
@@ -524,8 +544,10 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [After the relays lost power, an older book took the parcels from the newest](bug-an-older-book-took-the-parcels.md)
 - [`--key` with no value took the next option for the key](bug-an-option-was-taken-for-a-key.md)
 - [An order was told as `expired`, and then as `withdrawn`](bug-an-order-expired-and-was-then-withdrawn.md)
+- [An order that was lost in mid-run came after its countermand](bug-an-order-lost-in-mid-run-overtook-a-later-one.md)
 - [An order missed an epoch's first run](bug-an-order-missed-an-epoch-s-first-run.md)
 - [An order that was given on a stalled clock was backdated](bug-an-order-on-a-stalled-clock-was-backdated.md)
+- [An order through MQTT had no last word at hardware that was shut out](bug-an-order-through-mqtt-had-no-last-word.md)
 - [An order for a rover that came for one run at a time ended `expired`](bug-an-order-to-a-sleeper-was-never-confirmed.md)
 - [An order to a rover that only a taken-back epoch had crashed its sender in every run](bug-an-order-to-a-taken-back-rover.md)
 - [A rover that overflowed as it recovered stayed out for good](bug-an-overflow-could-not-be-corrected.md)
@@ -544,6 +566,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Old announcement keys stayed on the stack of a station that had started while shut out](bug-announcement-keys-stayed-on-the-stack.md)
 - [A rover that had missed a run aborted the next while an announcement travelled](bug-announcements-crowded-out-the-state.md)
 - [Orders that had arrived were called expired](bug-arrived-orders-were-called-expired.md)
+- [Batteries misled the crew](bug-batteries-misled-the-crew.md)
 - [A book of an epoch that had gone on by itself could stand for a later epoch's](bug-books-compared-by-run-alone.md)
 - [A fence that was built in pieces got no report](bug-broken-fence-no-report.md)
 - [`plan --built` gave no spares to a relay that the crew had added](bug-built-gave-no-spares.md)
@@ -554,6 +577,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`check` failed a sound record that spans an epoch with another length of run](bug-check-failed-a-new-length-of-run.md)
 - [`check` called sound results wrong after an epoch](bug-check-knew-one-roster.md)
 - [`check` passed an order that was called delivered to a rover that was down](bug-check-passed-a-delivery-to-a-dead-rover.md)
+- [`check` passed a record whose events were gone](bug-check-passed-an-emptied-record.md)
 - [`check` passed records with breaches](bug-check-passed-breaches.md)
 - [A motion that just fitted with no claim granted none, run after run](bug-claim-put-off-for-good.md)
 - [Clients took the store's descriptors, and the API's thread](bug-clients-starved-the-api-and-the-store.md)
@@ -562,6 +586,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [On `802.15.4`, one relay that was down left rovers with no cell](bug-coarse-steps-left-no-spare-guard.md)
 - [`submit` gave up at once on a station that was restarting](bug-commands-gave-up-at-once.md)
 - [Copies of a folder could give a run two results, or displace a counted tally unreported](bug-copies-of-a-folder.md)
+- [Corrections took from the next season when their rover had missed a commit or an epoch](bug-corrections-crossed-a-season-that-their-rover-missed.md)
 - [`counted` named a run of another log](bug-counted-named-another-log-s-run.md)
 - [`counted` was said with no proof](bug-counted-without-proof.md)
 - [Relays that were still in their crates stopped every run](bug-crated-relays-stopped-every-run.md)
@@ -605,6 +630,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`lost` licensed a second count](bug-lost-licensed-a-second-count.md)
 - [Relays that lost power showed rovers that had left the floor](bug-lost-power-added-up.md)
 - [`order --to '#5'` was refused as ambiguous when a rover was named "#5"](bug-marked-id-taken-for-a-name.md)
+- [On a fence, missed results were still unlearned after 20 calm runs](bug-missed-results-came-slowly.md)
 - [Missed results expired on their way to a rover](bug-missed-results-expired-on-their-way.md)
 - [A rover on a fence could fail to learn a result that it had missed](bug-missed-results-on-a-fence.md)
 - [The modem's driver took it on trust that the modem had the timing, and that its last reading was the time](bug-modem-line-taken-on-trust.md)
@@ -640,6 +666,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A long `floor` with a fifth of its frames lost aborted half of its runs](bug-phases-too-short-for-poor-links.md)
 - [`plan --algorithms` cut a name at its commas](bug-plan-cut-an-algorithm-at-its-commas.md)
 - [`plan` took minutes where powers add](bug-plan-took-minutes-where-powers-add.md)
+- [`plan` understated a rover's energy, and two duties](bug-plan-understated-energy-and-duty.md)
 - [Planning a folder again dropped its polygons and its span of power](bug-planning-again-forgets.md)
 - [Runs that the fleet had played were called skipped](bug-played-runs-were-called-skipped.md)
 - [Several polygons were read as one, and a walked outline as its landmarks](bug-polygons-run-together.md)
@@ -719,10 +746,12 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [On the real clock, `cluster` left out the stations whose outcomes came late](bug-the-launcher-left-out-late-outcomes.md)
 - [The live page ended by saying that the posts heard nothing](bug-the-live-page-ended-with-nothing-heard.md)
 - [The live page lost clicks, and painted live relays dead](bug-the-live-page-lost-clicks-and-misnamed-relays.md)
+- [The live page's test raced its faults](bug-the-live-page-s-test-raced-its-faults.md)
 - [The log of keys lost a key, kept the wrong taking of one, or kept a rover from starting](bug-the-log-of-keys-missed-some.md)
 - [The test of memory measured a smaller build than users get](bug-the-memory-test-measured-a-smaller-build.md)
 - [The model check took a settled book for a second motion](bug-the-model-took-a-settled-book-for-a-motion.md)
 - [The manual's table of modems was stale](bug-the-modem-table-was-stale.md)
+- [The MQTT client kept no notes](bug-the-mqtt-client-kept-no-notes.md)
 - [The order of a tap's rows named the mesh](bug-the-order-of-a-tap-s-rows.md)
 - [Hardware that was about to be replaced called its successor's input lost](bug-the-original-called-a-spare-s-input-lost.md)
 - [The ratchet outran the virtual clock after a shorter period](bug-the-ratchet-outran-the-virtual-clock.md)
@@ -733,6 +762,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The upgrade from 0.1.3 forgot `own-entry`, misdated rows and saw false clones](bug-the-upgrade-from-0.1.3-miscounted.md)
 - [The virtual clock gave refused stations only three seconds](bug-the-virtual-clock-gave-refused-stations-three-seconds.md)
 - [The virtual clock outran the stations that it had refused](bug-the-virtual-clock-outran-refused-stations.md)
+- [The stand-in gave an id's seat to the wrong hardware](bug-the-wrong-hardware-had-an-id-s-seat.md)
 - [`--timeout 2` took 30 s against a paused station](bug-timeout-not-kept.md)
 - [With a surveyed ground, the turns and the run's length followed the median rover](bug-turns-that-followed-the-median-rover.md)
 - [Two changes in a row lost a run](bug-two-changes-lost-a-run.md)
@@ -750,5 +780,5 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Votes fell due after the count had ended](bug-votes-fell-due-after-the-count.md)
 - [`next_run.starts_at` ignored the next epoch's timing](bug-wake-time-ignored-the-next-epoch.md)
 - [Going back undid a chosen list of things, and the rest kept the wrong time](bug-what-a-wrong-clock-left-behind.md)
-- [Provoking the process tests](provoking-the-process-tests.md)
 - [With no fence, a station that was cut off began a change alone](bug-with-no-fence-a-station-began-a-change-alone.md)
+- [Provoking the process tests](provoking-the-process-tests.md)

@@ -64,18 +64,12 @@ def hinders(record: Record, fault: Line, run: int) -> bool:
 
 
 def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
-    """One that was away as an epoch began, or in each run that announced it, catches up from the
-    notice of its next whole run."""
-
-    def has_had_no_run(since: float) -> bool:
-        runs = range(math.ceil(since), run)
-        return not any(is_whole(record, fault.get("machine"), it) for it in runs)
-
+    """One that was away as an epoch began catches up from the notice of its next whole run."""
     starts = (at for it in record.changes for at in (it["first_run"], it["began"]))
-    if any(fault["at"] < it <= fault["until"] for it in starts):
-        return has_had_no_run(fault["until"])
-    news = (it for it in record.changes if it["first_run"] == run and it["at"] <= run - 1)
-    return any(it["at"] < fault["until"] and has_had_no_run(it["at"]) for it in news)
+    if not any(fault["at"] < it <= fault["until"] for it in starts):
+        return False
+    later = range(math.ceil(fault["until"]), run)
+    return not any(is_whole(record, fault.get("machine"), it) for it in later)
 
 
 def has_joined(record: Record, machine: str, run: int) -> bool:
