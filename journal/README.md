@@ -284,6 +284,10 @@ These apply to a fleet with no fence.
 | [The eased tests, put back](the-eased-tests-put-back.md) | What each easing hid | Record |
 | [The hiding scores with four covers](the-hiding-scores-with-four-covers.md) | Each seed and figure | Record |
 | [Three suspected leaks, measured](three-suspected-leaks-measured.md) | Which of them is real | Record |
+| [Controls that break the least](controls-that-break-the-least.md) | How small a flaw each check catches | Record |
+| [Each file, saved in other ways](files-saved-in-other-ways.md) | What the commands made of them | Record |
+| [What the fixes of 0.12.0 cost](what-the-fixes-of-0.12.0-cost.md) | Against 0.10.0 | Record |
+| [The tests that changed in 0.13.0](tests-that-changed-in-0.13.0.md) | A second reader's verdicts | Record |
 | [Three gains of a thief that stay](what-a-thief-still-gets.md) | The cures that were weighed | Record |
 
 ## Bugs

@@ -31,7 +31,7 @@ On 0.10.0, seed 201 fails with a committed run undone and tallies lost, among ot
 | An order that is `unknown` after its sender lost a store, or refused once its addressee's retirement is in force | [Orders](../docs/orders.md) |
 | A command that is refused via a rover that has just had a fault or has no quorum, for lack of a quorum after other changes, or while an epoch waits. A theft never waits | [Changing a fleet](../docs/fleet.md#changing-a-fleet) |
 | A change that is late after a fault of its `--via`, or a cut of the fleet | The same, and the known issues of the small side and of a cut-off `--via` |
-| One run for a rover that was away as an epoch began or in each run that announced it, and one whole commit after a lost store, on new hardware or in a new season | [Progress](../docs/promises.md#progress) and [the notice](../docs/fleet.md#a-station-that-was-away) |
+| One run for a rover that was away as an epoch began, and one whole commit after a lost store, on new hardware or in a new season | [Progress](../docs/promises.md#progress) and [the notice](../docs/fleet.md#a-station-that-was-away) |
 | No progress in a run with the fleet cut, or two relays struck | The judge does not work out paths. `check` does |
 | A run that the broker has only as `learned`, if its rover has lost a store since it committed that | The gateway published what the rover then told |
 | An older retained result, if there are two gateways | They can mend that only afterwards |

@@ -6,8 +6,6 @@ A second reader went through the existing tests, cases, judges and CI steps that
 
 | Test | What it no longer asks | What would make it as strict |
 |---|---|---|
-| The season's `progress` | An epoch's first run, of a rover that any fault touched in each run that announced it. After such a fault of the fleet, nobody is owed that run. [Progress](../docs/promises.md#progress) has no such exception | Return `False` in place of the last two lines of `lacks_epoch`, and keep the miss as a known issue with a test |
-| The season's changes | A change that `fleet stolen` says it has dropped. The judge takes its word, so a needless drop passes | Note `cancelled` only if the command names the quorum as its cause |
 | `the_main_job_fits_its_air_time_…` | 1.05 s. The limit is 1.3 s, which is the recorded cost of crossing the fence twice | Also hold a period with one crossing to 1.05 s |
 | `every_flaw_in_the_rule_…` | That the audit catches each flaw on the default plain fence. It turns the spare caller off for all, though that makes up only for some | Use `plain()` but for those flaws |
 | `ailing_relays_keep_no_rover_out_for_long` | 99% of seed 5202596, as the known issue did through `passes`. `failures()` has no share of progress | Give that seed to `passes`, as a known issue if it falls short |
@@ -45,4 +43,3 @@ A second reader went through the existing tests, cases, judges and CI steps that
 
 The promises have no new exception. Several are gone, and those that still happen are known issues.
 Elsewhere, a misled rover needs an epoch from after its clock was mended, and a gateway that starts without its broker holds its queue.
-The README has 1.1 s of air and up to 1.2 s on rivers, where [air time](../docs/air-time.md) has 1.29 s.
