@@ -12,7 +12,6 @@ A second reader went through the existing tests, cases, judges and CI steps that
 | The live page | That a row turns from "no answer" to "count 8". Two clusters now show one each | Wake the paused cluster, and wait for "count 8" there |
 | `an_epoch_s_first_run_is_on_the_air_…` | That the radio is back in time on a running clock. It is stricter in asking that its one play is heard | Keep the old test beside it |
 | `guards_carry_the_network_past_…` | Anything of a fence for k = 1. The default fence's limit is tighter | Put that fence back, under 0.03 |
-| `clock-mended-after-the-epoch-strands-a-rover` | That its control comes back with one epoch. The case allowed a refusal already, but now the control may have one too | Raise the refusal if `control` |
 | `a_rover_comes_back_with_an_epoch_that_was_made_before_…` | That such an epoch serves. Its successor expects a refusal and a second epoch | Nothing. The old answer brought erased keys back, and [the cost is recorded](bug-a-misled-rover-lost-its-fresh-ratchet.md) |
 
 ## Eased, with a cause

@@ -20,7 +20,7 @@ def play(fleet: Fleet, control: bool) -> tuple[bool, str]:
     try:
         said = tool(*catch_up, epoch).strip()
     except SetupError as refusal:
-        if "make another epoch" not in str(refusal):
+        if control or "make another epoch" not in str(refusal):
             raise
         said = tool(*catch_up, announce(fleet, via, fleet.now()[0] + 4)).strip()
     seen = watch(fleet, via, 10)
