@@ -21,13 +21,10 @@ A second reader went through the existing tests, cases, judges and CI steps that
 | The season's `published` | It takes `learned` only after that station has lost a store, as `kept` allows. The learned result is still judged |
 | `check`, on an order to all | It asks for over half of the voters, as [orders](../docs/orders.md#sending) says. With an unchanged roster the rule is the same, and a new test has the lies |
 | The season's withdrawals and gateways | They share the clients' notes. A sender that shares none is a known issue, with a test |
-| The search's clients | They call `doubt_date` after `waiting`, as the daemon does. `Client::send` also does so between questions, which no daemon can, so the call belongs beside the question |
 | `each_radio_s_figures_…` | It compares with 20 runs, since `plan` now meters a season's run. It still allows 10% |
 | `an_export_marks_the_runs_…` | A cut makes the gap, and the assertions are the same. It no longer plays past 768 runs |
 | `catch-up-on-a-slow-clock-…` | A refusal passes only with the keys unchanged, and never in the control |
 | `a_correction_in_an_outage_…` | It went with the dating by the time of day. A test of the real gateway has the same boundary |
-
-`forgotten-handover-ends-unknown` is unchanged, but its control now fails too, so it no longer isolates its trigger.
 
 ## As strict, or stricter
 

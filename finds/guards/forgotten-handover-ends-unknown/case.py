@@ -1,6 +1,6 @@
 """`submit --wait` waits at hardware that is replaced, with four other rovers, and then comes back.
 
-CONTROL=1 replaces that rover alone.
+CONTROL=1 replaces only the four others.
 """
 
 import subprocess
@@ -22,10 +22,11 @@ def play(fleet: Fleet, control: bool) -> tuple[bool, str]:
     if not client.stdout or b"--receipt" not in client.stdout.readline():
         raise SetupError("the input was not acknowledged")
     fleet.stop(ROVER)
-    replace(fleet, ROVER)
-    for pair in [] if control else [(4, 5), (6, 7)]:
+    fleet.start(ROVER) if control else replace(fleet, ROVER)
+    for pair in [(4, 5), (6, 7)]:
         replace(fleet, *pair)
-    bring_back(fleet, ROVER, first)
+    if not control:
+        bring_back(fleet, ROVER, first)
     for _ in range(10):
         try:
             client.wait(1.5)

@@ -15,7 +15,7 @@ impl<D: Drive> World<D> {
         self.take_events();
         for (ticket, client) in (0..).zip(&mut self.clients) {
             if client.is_woken(&self.sim[client.offer.station]) {
-                client.track(&self.sim[client.offer.station], &mut self.witness);
+                client.track(&mut self.sim[client.offer.station], &mut self.witness);
             }
             let station = client.offer.station;
             client.send(ticket, &mut self.sim[station]);
@@ -30,7 +30,7 @@ impl<D: Drive> World<D> {
     /// key ask after any.
     pub(super) fn ask_fates(&mut self, again: bool) {
         for client in &mut self.clients {
-            let host = &self.sim[client.offer.station];
+            let host = &mut self.sim[client.offer.station];
             let is_open = matches!(client.fate, None | Some(Fate::Waiting { .. }));
             match client.delivery {
                 None if again || is_open => client.ask(host, &mut self.witness),
@@ -44,7 +44,7 @@ impl<D: Drive> World<D> {
     pub(super) fn wake_clients(&mut self, station: StationId) {
         for client in (self.clients.iter_mut()).filter(|it| it.offer.station == station) {
             if let Some((_, Manner::Waits)) = client.delivery {
-                client.track(&self.sim[station], &mut self.witness);
+                client.track(&mut self.sim[station], &mut self.witness);
             }
         }
     }

@@ -52,13 +52,6 @@ impl Client {
     }
 
     pub fn send(&mut self, ticket: u64, host: &mut Host<impl Store>) {
-        let waiting =
-            (self.delivery.as_ref()).filter(|it| matches!(it.0.fate(), Some(Fate::Waiting { .. })));
-        if let Some(receipt) = waiting.and_then(|it| it.0.receipt())
-            && host.running().is_some_and(|it| it.must_doubt_date(receipt))
-        {
-            host.call(|node, _| node.doubt_date(receipt));
-        }
         self.is_due &= (self.delivery.iter()).all(|it| it.0.receipt().is_none());
         if !self.is_due || self.sent_before.is_some() || host.running().is_none() {
             return;
@@ -182,7 +175,7 @@ impl Client {
     }
 
     /// Asks by receipt, and makes another offer if the input is lost.
-    pub fn track(&mut self, host: &Host<impl Store>, witness: &mut Witness) -> Option<()> {
+    pub fn track(&mut self, host: &mut Host<impl Store>, witness: &mut Witness) -> Option<()> {
         let (delivery, manner) = self.delivery.as_mut().filter(|it| !it.0.is_over())?;
         let (id, station, waits) = (self.offer.id, self.offer.station, *manner == Manner::Waits);
         self.is_due = true;
@@ -190,6 +183,9 @@ impl Client {
         let tracked = (inquiry.track(receipt, Some(delivery.key()), &host.store)).ok()?;
         witness.note(format_args!("station {station}, offer {id}: {tracked:?}"));
         let fate = tracked.fate.clone();
+        if matches!(fate, Fate::Waiting { .. }) && host.node.must_doubt_date(&tracked.receipt) {
+            host.call(|node, _| node.doubt_date(&tracked.receipt));
+        }
         delivery.tracked(tracked);
         self.is_cut_off = false;
         let is_of_this_season = self.first_run >= Some(witness.season_from);

@@ -146,3 +146,16 @@ fn more_orders_than_the_book_has_room_for_await_a_sleeper_together() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "it has arrived")]
+fn known_issue_an_order_that_its_addressee_only_learns_is_delivered() {
+    let mut sim = fleet(8, ALL);
+    play(&mut sim);
+    let run = send(&mut sim, Some(1));
+    stay_away(&mut sim, 1);
+    (0..3).for_each(|_| _ = play(&mut sim));
+    let learned = sim[7].node.learned(run, &sim[7].store).unwrap().unwrap();
+    assert_eq!(learned.result["orders"][0]["to"], 7);
+    assert_eq!(fate(&sim, 0, "a"), delivered(run, 0), "it has arrived");
+}
