@@ -20,7 +20,7 @@ STORE_LOSSES = ("wipe", "restore", *LOG_LOSSES)
 # Each input of a burst adds 1 to this tally.
 BURST_FIELD = "burst_tally"
 REMADE = re.compile(r"cancels epoch (\d+), so it is made again.*? as epoch-(\d+) from run (\d+)")
-DROPPED = re.compile(r"cancels epoch (\d+), and its changes are dropped.*? yet: [^.]*quorum")
+DROPPED = re.compile(r"cancels epoch (\d+), and its changes are dropped.*? may have the vote")
 
 
 @dataclass
