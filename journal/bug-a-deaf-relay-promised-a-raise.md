@@ -4,7 +4,7 @@
 
 **Cause.** The guard's answer stated the headroom of its cover. Its listener asked for the least raise that would do with that, the guard never heard it, and the cell came out too small. Every run repeated the mistake, so a deaf relay did more harm than a dead one.
 
-**Fix.** A relay that heard no verdict in its last run states no headroom. None of those 2,000 seeds then failed, on a build that crossed every fence twice. The finished code fails one, 7001480, which is not traced: no rover gets word from the root.
+**Fix.** A relay that heard no verdict in its last run states no headroom. None of those 2,000 seeds then failed, on a build that crossed every fence twice. A later build failed one, [for another cause](bug-a-mute-listener-jammed-the-root.md).
 
 **Test.** That seed, in `ailing_relays_keep_no_rover_out_for_long`. It fails without the fix.
 

@@ -6,12 +6,8 @@ A second reader went through the existing tests, cases, judges and CI steps that
 
 | Test | What it no longer asks | What would make it as strict |
 |---|---|---|
-| `the_main_job_fits_its_air_time_…` | 1.05 s. The limit is 1.3 s, which is the recorded cost of crossing the fence twice | Also hold a period with one crossing to 1.05 s |
-| `every_flaw_in_the_rule_…` | That the audit catches each flaw on the default plain fence. It turns the spare caller off for all, though that makes up only for some | Use `plain()` but for those flaws |
-| `ailing_relays_keep_no_rover_out_for_long` | 99% of seed 5202596, as the known issue did through `passes`. `failures()` has no share of progress | Give that seed to `passes`, as a known issue if it falls short |
 | The live page | That a row turns from "no answer" to "count 8". Two clusters now show one each | Wake the paused cluster, and wait for "count 8" there |
 | `an_epoch_s_first_run_is_on_the_air_…` | That the radio is back in time on a running clock. It is stricter in asking that its one play is heard | Keep the old test beside it |
-| `guards_carry_the_network_past_…` | Anything of a fence for k = 1. The default fence's limit is tighter | Put that fence back, under 0.03 |
 | `a_rover_comes_back_with_an_epoch_that_was_made_before_…` | That such an epoch serves. Its successor expects a refusal and a second epoch | Nothing. The old answer brought erased keys back, and [the cost is recorded](bug-a-misled-rover-lost-its-fresh-ratchet.md) |
 
 ## Eased, with a cause

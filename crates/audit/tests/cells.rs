@@ -192,13 +192,17 @@ fn every_flaw_in_the_rule_the_contests_or_the_poll_is_caught() {
         ("half-vote", Canyons, Holes),
         ("stale-relay failing=whole", Camps, Holes),
     ];
-    // A spare caller makes up for some flaws.
+    // A spare caller makes up for much of a missing roll call.
     let fence = fenced(|it| {
         (it.relays.rule, it.relays.spare_caller) = (Some(FenceRule::Plain), Some(false))
     });
     for (flaw, population, posts) in flaws {
         let played = play(
-            &fence,
+            &if flaw.starts_with("no-roll-call") {
+                fence.clone()
+            } else {
+                plain()
+            },
             (population, &[posts]),
             &format!("control={flaw}"),
             FEW,

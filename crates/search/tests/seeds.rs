@@ -135,8 +135,13 @@ fn known_issue_a_guard_that_has_just_gone_deaf_costs_no_rover() {
 }
 
 #[test]
-#[should_panic(expected = "kept the others from progress")]
-fn known_issue_runs_commit_beside_three_ailing_relays() {
+#[should_panic(expected = "fell short")]
+fn known_issue_a_guard_that_has_just_gone_deaf_costs_none_beside_four_ailing_relays() {
+    passes("--cells --lasting", 5_202_596..5_202_597, &[]);
+}
+
+#[test]
+fn runs_commit_beside_three_ailing_relays() {
     passes(
         "--lasting --orders --runs 4 --cells",
         7_001_480..7_001_481,

@@ -150,6 +150,15 @@ fn guards_carry_the_network_past_a_rockfall_or_a_flood() {
     let heedless = winding().lay(Design::default(), &aim).unwrap().fence;
     let floods = [&WINDING.fence, &heedless].map(|it| breaks(it, Disaster::Flood(1_500.0)));
     assert!(floods[0] < 0.005 && floods[1] > 0.01, "{floods:?}");
+    // With k = 1 none is added against deaf posts.
+    let thin = winding().lay(
+        Design {
+            k: 1,
+            ..Design::default()
+        },
+        &thinnest(),
+    );
+    assert!(breaks(&thin.unwrap().fence, Disaster::Flood(1_500.0)) < 0.03);
     assert!(breaks(&WINDING.fence, Disaster::Rockfall(1_000.0)) < 0.002);
 }
 

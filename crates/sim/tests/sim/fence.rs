@@ -68,6 +68,12 @@ pub fn relays(scenario: &Scenario) -> Vec<StationId> {
 #[test]
 fn the_main_job_fits_its_air_time_on_the_reference_radio_and_the_slow_radios() {
     let mut class = canyon(800, 30_000.0, 1).class;
+    // With one crossing, and no more room for claims.
+    let short = quiet_mesh_core::Class {
+        period_s: 5,
+        ..class.clone()
+    };
+    assert!(Timing::of(&short).air_seconds() <= 1.05);
     for (radio, air_s) in [
         ("reference", 1.3),
         ("802.15.4", 30.0),

@@ -144,9 +144,12 @@ impl Relay {
                     || heard.into_iter().map(steadiness).sum::<i32>() <= 0;
                 let further = self.hearsay.verdicts.iter().map(|it| (it.0, it.1));
                 let heard = self.answered.iter().map(|it| (*it.0, *it.1)).chain(further);
+                // One that nobody has understood takes no other's name, and would jam the root in every offer.
+                let is_mute = self.hearsay.hearers.len() == 1 && self.steadiness <= -2;
                 self.naming =
-                    Naming::of_root(&self.layout, self.station, self.sign, heard, is_weak)
-                        .filter(|_| !self.is_barred && !self.duty.roll_call().is_outnumbered());
+                    Naming::of_root(&self.layout, self.station, self.sign, heard, is_weak).filter(
+                        |_| !self.is_barred && !is_mute && !self.duty.roll_call().is_outnumbered(),
+                    );
                 if let Some(it) = &mut self.naming {
                     it.holdings = self.holdings;
                     if it.deputies.iter().any(|it| self.other_books.contains(it)) {
