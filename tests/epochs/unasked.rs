@@ -51,23 +51,18 @@ fn a_theft_takes_no_edit_of_the_kept_scenario() {
 }
 
 #[test]
-fn nor_one_that_only_its_date_shows() {
+fn a_later_date_alone_is_no_edit() {
     let fleet = in_the_field();
     fleet.erase("fleet/.as-made");
-    let date_ground = |later_s| {
-        let made = fleet.dir().join("fleet/roster.json").metadata().unwrap();
-        let edited = made.modified().unwrap() + Duration::from_secs(later_s);
-        let ground = fs::File::open(fleet.dir().join("fleet/scenario/ground.csv"));
-        ground.unwrap().set_modified(edited).unwrap();
-    };
-    date_ground(3600);
-    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "has been edited");
-    date_ground(1);
+    let made = fleet.dir().join("fleet/roster.json").metadata().unwrap();
+    let copied = made.modified().unwrap() + Duration::from_secs(3600);
+    let ground = fs::File::open(fleet.dir().join("fleet/scenario/ground.csv"));
+    ground.unwrap().set_modified(copied).unwrap();
     fleet.change("stolen fleet 3");
 }
 
 #[test]
-fn nor_the_ground_of_a_draft() {
+fn a_theft_takes_no_ground_of_a_draft() {
     let fleet = on_apertures();
     fleet.plan_elsewhere();
     fleet.make("draft", "fleet", 1, AIR);

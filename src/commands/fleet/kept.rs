@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::{Catalog, Site};
@@ -10,10 +9,6 @@ use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::OperatorFolder;
 
 use super::provision::site_of;
-
-/// A copy of a folder dates its files within this of each other. A later date shows an edit, even of
-/// what no roster has.
-const COPYING: Duration = Duration::from_secs(60);
 
 /// The scenario as the `epoch` was made from it, or else the operator's copy.
 pub(super) fn path(epoch: &OperatorFolder) -> PathBuf {
@@ -30,9 +25,8 @@ pub(super) fn unedited(
     let kept = path(epoch);
     let is_sound = || {
         kept.ends_with(OperatorFolder::AS_MADE)
-            || !is_newer_than(&kept, epoch, Duration::ZERO)
-            || !is_newer_than(&kept, epoch, COPYING)
-                && Survey::of_fleet(&kept, catalog).is_ok_and(|it| agrees(&it.scenario, epoch))
+            || !is_newer_than(&kept, epoch)
+            || Survey::of_fleet(&kept, catalog).is_ok_and(|it| agrees(&it.scenario, epoch))
     };
     if kept.exists() && is_sound() {
         return Ok(kept);
@@ -48,11 +42,10 @@ pub(super) fn unedited(
         .with_context(|| format!("{fault}: give that with --scenario, as it was then"))
 }
 
-fn is_newer_than(scenario: &Path, epoch: &OperatorFolder, slack: Duration) -> bool {
+fn is_newer_than(scenario: &Path, epoch: &OperatorFolder) -> bool {
     let written = |file: PathBuf| file.metadata().and_then(|it| it.modified()).ok();
     let mut files = fs::read_dir(scenario).into_iter().flatten().flatten();
-    let made = written(epoch.path().join("roster.json")).map(|it| it + slack);
-    files.any(|it| written(it.path()) > made)
+    files.any(|it| written(it.path()) > written(epoch.path().join("roster.json")))
 }
 
 /// It leaves out whatever an upgrade works out anew, which must not bar a theft.
