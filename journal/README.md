@@ -386,6 +386,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A repeated move gave every relay a new place, or freed none](bug-a-move-uprooted-the-fence.md)
 - [Relays that had not moved said that they had](bug-a-moved-listener-spoiled-the-others-paths.md)
 - [A relay that had been moved was still counted on](bug-a-moved-relay-was-trusted.md)
+- [A mute listener jammed the root](bug-a-mute-listener-jammed-the-root.md)
 - [A new fence lost the places that it gave to retired ids](bug-a-new-fence-lost-its-retired-ids.md)
 - [A new rover with a birthmark passed for one without](bug-a-new-rover-with-a-birthmark-passed-for-one-without.md)
 - [A new season took the wrong amount off a tally, and hid it](bug-a-new-season-took-the-wrong-amount-off.md)
