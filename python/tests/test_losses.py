@@ -77,7 +77,8 @@ def test_a_lost_correction_that_got_no_answer_says_when_it_was_first_sent(tmp_pa
                 raise Refused({"error": next(errors), "message": "no", "retry": len(sent) == 1})
             if target != "/v1/status":
                 return {"fate": "lost", "receipt": "3.10000000053y"}
-            return {"clock": {"run": 2}, "epoch": 0, "fleet": "", "station": 0, "recovering": True}
+            runs = {"clock": {"run": 2}, "next_run": {"run": 3}}
+            return {**runs, "epoch": 0, "fleet": "", "station": 0, "recovering": True}
 
     with pytest.raises(Refused):
         Scripted(tmp_path, state=tmp_path).add(-5, key="fix")
