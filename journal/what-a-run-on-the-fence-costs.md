@@ -147,3 +147,8 @@ The price is in the report: it has no pooled runs, and weaker placements score l
 500 runs had given 87% on other meshes. The report says so, and any of `--train`, `--test` and `--meshes` makes it play all.
 
 The example `laps`, which tuned gossip, was last in 60b693ac.
+
+## Other grounds
+
+Fifteen real rivers of 30 km, from the USGS's National Hydrography Dataset, were measured only with k = 2. They took 189 to 259 relays, where `generate canyon --winding --ground-seed 41` took 256.
+A basin or a wide floor takes `plan` two or three times a river's CPU, and 10,000 rovers three minutes.
