@@ -182,14 +182,8 @@ fn assert_radios_as_simulated(canyon: &str, radios: &[&str]) {
 fn each_radio_s_figures_are_those_of_a_fleet_on_that_radio() {
     // A rover listens for longer after a run with faults, so the first runs are no sample of a season.
     let season = "--stations 200 --winding --runs 20";
-    assert_radios_as_simulated(season, &["lr2021"]);
+    assert_radios_as_simulated(season, &["lr2021", "sx1262-sf5"]);
     assert_radios_as_simulated("--stations 40 --fence none --runs 1", &["lr2021"]);
-}
-
-#[test]
-#[should_panic(expected = "sx1262-sf5, listen_seconds")]
-fn known_issue_so_are_a_slow_radio_s() {
-    assert_radios_as_simulated("--stations 200 --winding --runs 20", &["sx1262-sf5"]);
 }
 
 #[test]

@@ -72,7 +72,7 @@ impl RunCost {
         let (class, fence) = (&scenario.class, scenario.fence());
         let (profile, timing) = (RadioProfile::of(class.radio), Timing::of(class));
         let mut duties = match metered {
-            Some(it) => it.on(&timing),
+            Some(it) => it.on(&timing, own),
             None => Duty::as_planned(&setup(scenario, asked.algorithm.clone(), asked.seed)?)
                 .context("a fence's duties must be metered")?,
         };

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use quiet_mesh_core::{Block, FULL_RANGE, PhaseKind, Plan, RadioUse, Timing, insecure_secret};
+use quiet_mesh_scenario::Scenario;
 use quiet_mesh_sim::Setup;
 use rayon::prelude::*;
 
@@ -49,26 +50,31 @@ impl Metered {
         Metered { timing, duties }
     }
 
-    /// The duties on another radio, on which each station uses the same share of each phase.
-    pub fn on(&self, other: &Timing) -> Vec<Duty> {
+    /// The duties of the metered `fleet` on another radio, on which each station uses the same share of each phase.
+    pub fn on(&self, other: &Timing, fleet: &Scenario) -> Vec<Duty> {
         let phases = [&self.timing, other].map(|it| Vec::from_iter(it.phases()));
-        let stretch = |kind| {
+        let stretch = |kind, blocks| {
             let [from_ns, to_ns] = phases.each_ref().map(|phases| {
                 let alike = phases.iter().filter(|it| it.kind == kind);
-                alike.map(|it| it.slots() * it.slot_ns).sum::<u64>() as f64
+                alike.take(blocks).map(|it| it.ns()).sum::<u64>() as f64
             });
             to_ns / from_ns
         };
         let slower = other.air_seconds() / self.timing.air_seconds();
         let mut duties = self.duties.clone();
-        for duty in &mut duties {
+        for (duty, station) in duties.iter_mut().zip(&fleet.stations) {
             duty.radio = RadioUse::default();
             for &(kind, used) in &duty.by_phase {
-                let by = stretch(kind);
+                let by = stretch(kind, usize::MAX);
+                // Only some radios have a second spread, and a rover that has the motion sleeps through it.
+                let listening = match kind {
+                    PhaseKind::Spread if station.is_free_rover() => stretch(kind, 1),
+                    _ => by,
+                };
                 duty.radio += RadioUse {
                     planned: used.planned.mul_f64(by),
                     transmit: used.transmit.mul_f64(by),
-                    listen: used.listen.mul_f64(by),
+                    listen: used.listen.mul_f64(listening),
                     full_power: used.full_power.mul_f64(by),
                 };
             }
