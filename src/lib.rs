@@ -28,6 +28,15 @@
 //! }
 //! ```
 
+/// Hides the standard macro in the whole crate. That panics if stderr is closed or on a full disk, which
+/// would stop a command halfway and change its exit code.
+macro_rules! eprintln {
+    ($($text:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($text)*);
+    }};
+}
+
 mod commands;
 mod help;
 mod logging;

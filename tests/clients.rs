@@ -35,6 +35,24 @@ fn stderr(output: &Output) -> &str {
 }
 
 #[test]
+fn a_full_stderr_changes_no_exit_code() {
+    let dir = &Scratch::new();
+    for (line, code) in [
+        ("generate basin --stations 20 --out mesh", 0),
+        ("provision mesh --out fleet --unfenced", 0),
+        (
+            "gateway fleet/station-0 --listen 127.0.0.1:0 --state mesh/stations.csv/state",
+            2,
+        ),
+        ("station mesh --channel air", 2),
+        ("status fleet/station-0", 2),
+    ] {
+        let output = shell(dir, &format!("{line} 2>/dev/full"));
+        assert_eq!(output.status.code(), Some(code), "{line}");
+    }
+}
+
+#[test]
 fn a_client_that_is_killed_or_cannot_print_has_its_input_counted_once() {
     let dir = &Scratch::new();
     let mut processes = start_fleet(dir);
