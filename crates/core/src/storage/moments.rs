@@ -7,6 +7,12 @@ use crate::{OrderId, Run};
 /// Marks the place of an order that was withdrawn. No true place is so high.
 const WITHDRAWN: u32 = 1 << 16;
 
+/// Tells two orders with one id apart. A withdrawal keeps it in the bits above [`WITHDRAWN`], which are
+/// all 0 if the order is not known.
+fn mark(digest: u64) -> u32 {
+    (1 + (digest % 0x7fff) as u32) * (WITHDRAWN << 1)
+}
+
 fn is_withdrawn(moment: Moment) -> bool {
     moment.place & WITHDRAWN != 0
 }
@@ -16,7 +22,7 @@ impl Lineage {
     /// resent one comes before any that was new to a log which `may_lack` earlier ones.
     pub(crate) fn moment(&self, id: OrderId, run: Run, is_resent: bool, may_lack: bool) -> Moment {
         let plain = |it: Moment| Moment {
-            place: it.place & !WITHDRAWN,
+            place: it.place % WITHDRAWN,
             ..it
         };
         let known = self.moments.iter().find(|it| it.0 == id && it.1.run <= run);
@@ -48,10 +54,20 @@ impl Lineage {
         }
     }
 
-    pub(crate) fn note_withdrawal(&mut self, id: OrderId, run: Run) {
+    pub(crate) fn note_withdrawal(&mut self, id: OrderId, run: Run, digest: Option<u64>) {
         let mut given = self.moment(id, run, false, false);
-        given.place |= WITHDRAWN;
+        given.place |= WITHDRAWN | digest.map(mark).or(self.mark_of(id)).unwrap_or(0);
         self.note_order(id, given);
+    }
+
+    /// Whether the order that was withdrawn under `id` is known to have had another `digest`.
+    pub(crate) fn withdrew_another(&self, id: OrderId, digest: Option<u64>) -> bool {
+        (self.mark_of(id).zip(digest)).is_some_and(|(kept, digest)| kept != mark(digest))
+    }
+
+    fn mark_of(&self, id: OrderId) -> Option<u32> {
+        let place = self.moments.iter().find(|it| it.0 == id)?.1.place;
+        Some(place - place % (WITHDRAWN << 1)).filter(|&it| it != 0)
     }
 
     pub(crate) fn was_withdrawn(&self, id: OrderId) -> bool {

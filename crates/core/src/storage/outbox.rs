@@ -148,7 +148,11 @@ impl Outbox {
             Some(first) if first.is_of(&letter) => return Ok(false),
             Some(_) => return Err(OrderRefusal::KeyReused),
             None if lineage.was_withdrawn(id) => {
-                self.remember(Summary::new(&letter, OrderFate::Withdrawn));
+                let summary = Summary::new(&letter, OrderFate::Withdrawn);
+                if lineage.withdrew_another(id, summary.digest()) {
+                    return Err(OrderRefusal::KeyReused);
+                }
+                self.remember(summary);
                 return Ok(true);
             }
             None if order
@@ -320,7 +324,8 @@ impl Outbox {
 
     /// Withdraws an order that is told as open, though the run under way may have ended it.
     pub fn withdraw(&mut self, id: OrderId, lineage: &mut Lineage) {
-        lineage.note_withdrawal(id, self.given(id).unwrap_or(0));
+        let digest = self.find(id).and_then(|it| it.digest());
+        lineage.note_withdrawal(id, self.given(id).unwrap_or(0), digest);
         self.end(OrderFate::Withdrawn, |it| it.letter.id == id);
         let ended = self.ended.iter_mut().map(|it| (it.id, &mut it.fate));
         let told = self.veil.1.iter_mut().map(|it| (it.0, &mut it.1));
@@ -338,7 +343,9 @@ impl Outbox {
             .iter()
             .filter(|it| it.fate == OrderFate::Withdrawn);
         if !withdrawn.clone().any(|it| lineage.was_withdrawn(it.id)) {
-            withdrawn.for_each(|it| lineage.note_withdrawal(it.id, it.span.map_or(0, |it| it.0)));
+            withdrawn.for_each(|it| {
+                lineage.note_withdrawal(it.id, it.span.map_or(0, |it| it.0), it.digest())
+            });
         }
     }
 
@@ -401,6 +408,11 @@ impl Summary {
             fate,
             span: Some((letter.given.run, letter.last_run)),
         }
+    }
+
+    /// Stands for all that [`Self::is_of`] compares, if that is known.
+    fn digest(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(self.content) ^ count(self.span?.1))
     }
 
     fn is_of(&self, letter: &Letter) -> bool {

@@ -238,22 +238,24 @@ fn known_issue_a_withdrawn_order_stays_so_after_a_lost_log() {
 }
 
 #[test]
-#[should_panic(expected = "it is called withdrawn")]
-fn known_issue_another_text_under_a_withdrawn_key_is_refused_after_a_lost_store() {
+fn another_text_under_a_withdrawn_key_is_refused_after_a_lost_store() {
     let mut fleet = Fleet::new();
     let id = fleet.order();
     fleet.0[X].call(|node, _| node.withdraw(id));
     fleet.wipe(Kept);
     fleet.play(2);
-    let _ = fleet.0.order(
+    let answer = fleet.0.order(
         X,
         Order {
             id,
             ..order("stay")
         },
     );
+    assert!(answer.is_err());
     let fate = fleet.0[X].node.order_fate(id);
     assert_ne!(fate, Some(OrderFate::Withdrawn), "it is called withdrawn");
+    fleet.0.order(X, Order { id, ..order("go") }).unwrap();
+    assert_eq!(fleet.0[X].node.order_fate(id), Some(OrderFate::Withdrawn));
 }
 
 /// Both fleets draw the same salt for X's restart.
