@@ -10,4 +10,4 @@
 
 **Tests.** `old_hardware_gets_its_seat_back_…` and `a_replacement_gets_the_seat_of_hardware_that_missed_the_news`. Both failed before the fix.
 
-**Cost.** The channel takes earlier stations as before. An earlier channel refuses this release's added, replaced or shut-out hardware, so it must be upgraded first. The spare of a cancelled epoch has the seat until it hears of the cancellation.
+**Cost.** The channel takes earlier stations as before. An earlier channel refuses this release's added, replaced or shut-out hardware, so it must be upgraded first. This fix also [gave the seat to the spare of a cancelled epoch](bug-an-erased-epoch-s-spare-took-the-seat.md).

@@ -301,3 +301,19 @@ fn old_hardware_gets_its_seat_back_from_a_replacement_that_is_early() {
         assert_eq!(field.outcome(0, run)["result"]["count"], ROVERS);
     }
 }
+
+#[test]
+fn the_spare_of_an_epoch_that_was_taken_back_gets_no_seat() {
+    let field = Field::start();
+    let line = "provision mesh --after fleet --over-the-air --first-run 6 --out";
+    printed(&field.dir, &format!("{line} swap --replace 3"));
+    std::fs::rename(field.dir.join("swap/station-3"), field.dir.join("spare")).unwrap();
+    std::fs::remove_dir_all(field.dir.join("swap")).unwrap();
+    printed(&field.dir, &format!("{line} back"));
+    printed(&field.dir, "rekey fleet/station-0 --from back");
+    (1..=7).for_each(|run| field.play_through(run));
+    let _spare = field.start_late("spare");
+    assert_eq!(field.ask("status spare".into())["radio"], "refused");
+    field.play_through(8);
+    assert_eq!(field.outcome(3, 8)["result"]["count"], ROVERS);
+}

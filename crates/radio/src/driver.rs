@@ -271,6 +271,10 @@ impl Session {
                     if replace(&mut self.is_shut_out, host.is_shut_out()) != self.is_shut_out {
                         wire::encode(&FromStation::ShutOut(self.is_shut_out), output);
                     }
+                    let epoch = host.hardware().epoch;
+                    if replace(&mut self.hello.hardware.epoch, epoch) != epoch {
+                        wire::encode(&FromStation::Epoch(epoch), output);
+                    }
                 }
                 _ if self.state != LinkState::Attached => {
                     return Err(broken(WireError::Invalid("a message before the time")));

@@ -169,6 +169,8 @@ pub enum FromStation<'a> {
     Retuning,
     /// Whether an epoch has shut this hardware out, so that its replacement may have the seat.
     ShutOut(bool),
+    /// The station has changed to this epoch, and has not had to attach again.
+    Epoch(u32),
 }
 
 /// The clock that all processes of one machine share.

@@ -16,13 +16,25 @@ pub struct Hardware {
     pub first_run: Run,
     /// And from this one on.
     pub shut_out_from: Option<Run>,
+    /// The epoch that it is in. It stays last, since release 0.13.0 leaves it out.
+    #[serde(deserialize_with = "or_zero")]
+    pub epoch: u32,
+}
+
+fn or_zero<'a, D: serde::Deserializer<'a>>(rest: D) -> Result<u32, D::Error> {
+    Ok(u32::deserialize(rest).unwrap_or(0))
 }
 
 impl Hardware {
-    /// The greatest has the id in `run`.
-    pub fn rank(&self, run: Run) -> impl Ord + use<> {
-        let runs = self.first_run..self.shut_out_from.unwrap_or(Run::MAX);
-        (runs.contains(&run), self.joined)
+    /// Whether it has a better claim to the id in `run` than the `other`. The later epoch decides, since
+    /// that may have taken a replacement back. Between copies of one folder it says nothing.
+    pub fn outranks(&self, other: &Self, run: Run) -> bool {
+        let rank = |it: &Self| {
+            let runs = it.first_run..it.shut_out_from.unwrap_or(Run::MAX);
+            let epoch = (self.joined != other.joined).then_some(it.epoch.max(it.joined));
+            (runs.contains(&run), epoch, it.joined)
+        };
+        rank(self) > rank(other)
     }
 }
 

@@ -445,6 +445,7 @@ impl Host for Air<'_> {
             joined: joined.copied().unwrap_or(0),
             first_run: joined.map_or(0, |_| own.first_run()),
             shut_out_from: gate.shut_out_from,
+            epoch: own.fleet.epoch(),
         }
     }
 

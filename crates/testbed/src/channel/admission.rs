@@ -120,7 +120,7 @@ pub(crate) fn check(
     let run = Calendar::of(&hello.fleet).last_deadline(time).next_run();
     match seat.boot {
         _ if is_other || seat.is_shut_out => Ok(Admission::Now),
-        _ if hello.hardware.rank(run) > seat.hardware.rank(run) => Ok(Admission::Now),
+        _ if hello.hardware.outranks(&seat.hardware, run) => Ok(Admission::Now),
         Some(boot) if boot == hello.boot => Ok(Admission::Now),
         Some(_) if seat.connection.is_some() => Err(format!(
             "station {id} is attached already. If that lasts for over 15 s, this is a clone: is its folder a copy?"

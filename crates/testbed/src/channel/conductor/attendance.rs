@@ -215,6 +215,7 @@ impl Conductor {
                 FromStation::AskTime => questions += 1,
                 FromStation::Built(at) => self.seats[id].built_at = Some(at),
                 FromStation::Retuning => self.seats[id].retuning = Some(self.seats.now),
+                FromStation::Epoch(epoch) => self.seats[id].hardware.epoch = epoch,
                 FromStation::ShutOut(is_shut_out) => {
                     self.seats[id].is_shut_out = is_shut_out;
                     self.seats[id].tries.reopen();
