@@ -79,13 +79,23 @@ impl Node {
         self.save_skips(skips);
     }
 
-    /// The numbers of a quicker calendar that went by while the fleet was still committing in this one.
+    /// The numbers of a quicker calendar that went by while the fleet was still in this one.
     fn left_out_by_lateness(&self, next: &Epoch) -> Option<Range<Run>> {
-        let (own, book) = (self.fleet.link(), self.account.book.heading()?);
+        let own = self.fleet.link();
         let last = self.now.max(self.saved_at())?.run()?;
         let numbers = last + 1..next.start.next_run(own.start.ns_of(last) + 1);
-        let was_late = book.epoch == own.number && own.start.ns_of(book.run) >= next.start.ns;
+        let was_late = own.start.ns_of(self.last_run_with_quorum()?) >= next.start.ns;
         (next.number > own.number && was_late && !numbers.is_empty()).then_some(numbers)
+    }
+
+    /// The last run that a quorum is known to have played in this epoch. A station that has just come back
+    /// has no book of it, and nor has any if that run aborted.
+    fn last_run_with_quorum(&self) -> Option<Run> {
+        let headings = [self.account.book.heading().copied(), self.last_commits[0]];
+        let own = (headings.into_iter().flatten()).filter(|it| it.epoch == self.fleet.epoch());
+        let heard = (self.carrier.as_ref().and_then(|it| it.last_report()))
+            .filter(|it| it.stall.is_none() || it.rovers_heard >= Some(it.rovers_needed));
+        own.map(|it| it.run).chain(heard.map(|it| it.run)).max()
     }
 
     /// Takes the word of a committed `run` that none lies between it and the one that it `follows`.
