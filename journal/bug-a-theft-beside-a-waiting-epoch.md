@@ -23,7 +23,7 @@ That refusal is left only where 0.11.0 or an earlier release made the erased epo
 ## The wait
 
 `fleet stolen --wait` returned once the theft had committed, though only the station of `--via` might have the season that it had made again. The developers found that by reading.
-It now also waits until that station has heard another to have the epoch, and fails after six runs. An epoch with a longer period has no mark for that, so a rover goes by its roll, and a relay cannot tell.
+It now also waits until that station has heard another to have the epoch, and fails after six runs. An epoch with a longer period [got its mark later](bug-a-theft-did-not-wait-at-some-stations.md).
 
 **Test.** `a_theft_waits_until_the_fleet_has_the_season_that_it_made_again`, which fails without the fix.
 

@@ -8,7 +8,7 @@ The stations' folders of an epoch by hand were taken away and installed, and the
 
 **Fix.** Each such folder names the operator's folder that it was made after, so `rekey` on that computer always notes the visit, and the theft is refused with the way on.
 A visit on another computer leaves no trace in the operator's folders or at that station. There the command hands the theft over and waits. It succeeds only once a run has committed with it, and otherwise fails and names the way on.
-It does not wait unasked at a station that cannot tell when its next run starts. That is so on the stand-in's virtual clock, which may be held, and at a station that has not yet played a run of its epoch.
+It does not wait unasked on the stand-in's virtual clock, which may be held.
 
 To refuse every theft after an erased epoch by hand was considered. Most of those are drafts, and the thief would stay in for them.
 

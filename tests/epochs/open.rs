@@ -1,9 +1,7 @@
 //! Known issues of epochs and keys. Each fails at its last assertion, whose words it expects.
 
-use quiet_mesh_testing::wait_until;
 use serde_json::json;
 
-use crate::common::process::Process;
 use crate::erasure::keys_of;
 use crate::field::{VIA, in_the_field};
 use crate::fleet::{Fleet, ROVERS};
@@ -19,25 +17,6 @@ fn known_issue_a_station_that_is_cut_off_with_a_longer_period_stays_with_its_fle
     fleet.play(1..=5);
     assert_eq!(fleet.status(1)["epoch"], 0);
     assert!(fleet.status(0)["epoch"] == 0, "it begins the epoch alone");
-}
-
-#[test]
-#[should_panic(expected = "the relay alone has it")]
-fn known_issue_a_theft_via_a_relay_waits_for_a_longer_period_that_it_made_again() {
-    let mut fleet = in_the_field();
-    fleet.change_scenario(|it| it.class.period_s = 1200);
-    fleet.make("slow", "fleet", 500, AIR);
-    fleet.give(0..fleet.stations.len(), "slow");
-    fleet.run("fleet stolen fleet 3 --via fleet/station-7");
-    fleet.stations.remove(&7);
-    fleet.give([0], "fleet/epoch-2");
-    fleet.play(2..=5);
-    let line = format!("fleet stolen fleet 3 --via fleet/station-{ROVERS} --wait");
-    assert!(fleet.run(&line).contains("in force"));
-    assert!(
-        fleet.status(0)["next_epoch"].is_object(),
-        "the relay alone has it"
-    );
 }
 
 #[test]
@@ -155,17 +134,4 @@ fn known_issue_a_theft_that_overtakes_a_move_of_many_relays_takes_three_runs() {
         fleet.change("stolen fleet 3")["first_run"] == 2,
         "the theft is slow"
     );
-}
-
-#[test]
-#[should_panic(expected = "it only warns")]
-fn known_issue_a_theft_after_an_erased_epoch_by_hand_waits_at_a_station_that_has_played_no_run() {
-    let mut fleet = Fleet::provision("one-speaker");
-    fleet.start("real");
-    fleet.make("hand", "fleet", 500, "");
-    fleet.erase("hand");
-    let mut theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
-    let waits = || fleet.dir.read("log").contains("Waiting for a run");
-    wait_until(|| waits() || theft.0.try_wait().unwrap().is_some_and(|it| it.success()));
-    assert!(waits(), "it only warns");
 }

@@ -82,7 +82,17 @@ fn a_repeated_theft_hands_over_the_season_that_it_made_again() {
 
 #[test]
 fn a_theft_waits_until_the_fleet_has_the_season_that_it_made_again() {
+    repeat_a_theft_beside_a_season(600, [0, 1]);
+}
+
+#[test]
+fn so_it_does_at_a_relay_for_a_longer_period() {
+    repeat_a_theft_beside_a_season(1200, [ROVERS, ROVERS + 2]);
+}
+
+fn repeat_a_theft_beside_a_season(period_s: u64, [cut_off, sound]: [usize; 2]) {
     let mut fleet = in_the_field();
+    fleet.change_scenario(|it| it.class.period_s = period_s);
     fleet.make("season", "fleet", 500, SEASON);
     fleet.give(0..fleet.stations.len(), "season");
     fleet.run("fleet stolen fleet 3 --via fleet/station-7");
@@ -103,8 +113,8 @@ fn a_theft_waits_until_the_fleet_has_the_season_that_it_made_again() {
             command.join().unwrap().status.success()
         })
     };
-    fleet.run("steer air cut 0");
-    assert!(!succeeds_via(0) && succeeds_via(1));
+    fleet.run(&format!("steer air cut {cut_off}"));
+    assert!(!succeeds_via(cut_off) && succeeds_via(sound));
     wait_until(|| fleet.status(2)["next_epoch"]["first_run"] == 500);
 }
 
@@ -142,4 +152,19 @@ fn a_move_that_is_killed_in_its_wait_keeps_the_old_ground_at_its_repeat() {
     fleet.play(0..=fleet.roster("fleet/epoch-1").first_run);
     fleet.await_epoch(0, 1);
     assert_eq!(fleet.change(line)["epoch"], 1);
+}
+
+#[test]
+fn a_waiting_spare_is_not_called_retired_after_the_theft_of_another_rover() {
+    let mut fleet = in_the_field();
+    fleet.announce(16, "--replace 4");
+    fleet.field_hardware(4, "next");
+    fleet.start_station(4);
+    fleet.play(2..=4);
+    fleet.change("stolen fleet 7");
+    let run = fleet.play_until(5..15, |_| fleet.alarms(4).contains("cannot join"));
+    let alarms = fleet.alarms(4);
+    assert!(alarms.contains("was to bring it in"), "{alarms}");
+    fleet.play(run + 1..=18);
+    assert_eq!(fleet.result(4, 18)["count"], ROVERS - 1);
 }

@@ -346,3 +346,15 @@ fn so_it_does_if_the_stations_folders_had_been_taken_away() {
         "Take it back by hand",
     );
 }
+
+#[test]
+fn a_theft_after_an_erased_epoch_by_hand_waits_at_a_station_that_has_played_no_run() {
+    let mut fleet = Fleet::provision("one-speaker");
+    fleet.start("real");
+    fleet.make("hand", "fleet", 500, "");
+    fleet.erase("hand");
+    let mut theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
+    let waits = || fleet.dir.read("log").contains("Waiting for a run");
+    wait_until(|| waits() || theft.0.try_wait().unwrap().is_some_and(|it| it.success()));
+    assert!(waits(), "it only warns");
+}

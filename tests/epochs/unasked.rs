@@ -51,6 +51,40 @@ fn a_theft_takes_no_edit_of_the_kept_scenario() {
 }
 
 #[test]
+fn nor_of_an_older_folder_s_radio_saves_or_fenced_ground() {
+    let fleet = in_the_field();
+    fleet.erase("fleet/.as-made");
+    fleet.erase("fleet/scenario");
+    let mut edited = fleet.scenario();
+    edited.class.save_ms = 900;
+    edited.class.radio.bits_per_s /= 2;
+    edited.save(fleet.dir().join("fleet/scenario")).unwrap();
+    let shorter = "line,x_m,y_m,width_m\n0,0,0,20\n0,300,0,20\n";
+    fleet.write("fleet/scenario/ground.csv", shorter);
+    fleet.change("stolen fleet 3");
+    let [was, is] = ["fleet", "fleet/epoch-1"].map(|it| fleet.roster(it));
+    assert_eq!(
+        (is.class.radio, is.class.save_ms),
+        (was.class.radio, was.class.save_ms)
+    );
+    assert!(is.fence == was.fence);
+}
+
+#[test]
+fn one_given_scenario_does_not_stand_for_a_waiting_epoch_of_another_ground() {
+    let fleet = on_apertures();
+    fleet.copy("mesh", "first");
+    fleet.plan_elsewhere();
+    fleet.announce(500, "");
+    for epoch in ["fleet", "next"] {
+        fleet.erase(&format!("{epoch}/.as-made"));
+        fleet.erase(&format!("{epoch}/scenario"));
+    }
+    let crew = fleet.change("stolen fleet 3 --scenario first")["crew"].to_string();
+    assert!(crew.contains("--scenario is another epoch's"), "{crew}");
+}
+
+#[test]
 fn a_later_date_alone_is_no_edit() {
     let fleet = in_the_field();
     fleet.erase("fleet/.as-made");

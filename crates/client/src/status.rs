@@ -46,6 +46,9 @@ pub struct Status {
     pub radio: RadioState,
     /// The radio's clock, if the station is in step with it. Without it, it takes no input.
     pub clock: Option<StationClock>,
+    /// Whether that is the stand-in's virtual clock, which keeps no pace.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub virtual_clock: bool,
     /// What an input that is first sent now must carry whenever it is sent again. None with no clock.
     #[serde(default)]
     pub resend: Option<Resend>,

@@ -115,11 +115,7 @@ impl Change {
         // Only a commit shows that no erased epoch by hand bars the change. A virtual clock may be held.
         let mut rounds = via.erased_rounds(&outcome.given)?.into_iter();
         let round = rounds.rfind(|it| it.epoch < outcome.given.epoch);
-        let is_timed = via
-            .status
-            .next_run
-            .is_some_and(|it| it.own_start().is_some());
-        if target.wait || round.is_some() && is_timed {
+        if target.wait || round.is_some() && !via.status.virtual_clock {
             drop(turn);
             await_commit(via, round.as_ref(), || self.epochs_with(via, &outcome.made))?;
         }
@@ -192,7 +188,9 @@ impl Change {
             // The theft is on record now, and that shuts the station out.
             let (mut again, was) = (self.edit(planned, via, true)?, planned.roster.epoch);
             again.changes.keep_relays_of = Some(new[0].roster.clone());
-            let start_ns = match via.trial(&again) {
+            let start_ns = match kept::check_stands_for(&again.scenario, planned, via.catalog)
+                .and_then(|()| via.trial(&again))
+            {
                 Err(error) if !error.is::<io::Error>() => {
                     steps.push(format!(
                         "This cancels epoch {was}, and its changes are dropped. Once the theft has committed, make them again with `provision --after {} --via`. They cannot follow it yet: {}",
@@ -235,6 +233,7 @@ impl Change {
         let folder = kept::unedited(last, self.target().scenario.as_deref(), catalog)?;
         let mut survey = Survey::of_fleet(&folder, catalog)?;
         survey.warnings.clear();
+        kept::undo_edits(&mut survey.scenario, &folder, last);
         if let Some(fence) = &last.roster.fence {
             survey.scenario.follow_design(&fence.design);
         }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::{Catalog, Site};
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::OperatorFolder;
@@ -40,6 +40,30 @@ pub(super) fn unedited(
     };
     (given.map(PathBuf::from))
         .with_context(|| format!("{fault}: give that with --scenario, as it was then"))
+}
+
+/// Takes from the roster the settings that it has too, if the `scenario` is `from` the operator's copy and
+/// may have been edited. To refuse a difference would bar a theft wherever an upgrade has made one.
+pub(super) fn undo_edits(scenario: &mut Scenario, from: &Path, epoch: &OperatorFolder) {
+    if from == epoch.path().join(OperatorFolder::SCENARIO) && is_newer_than(from, epoch) {
+        let (class, signed) = (&mut scenario.class, &epoch.roster.class);
+        (class.radio, class.save_ms) = (signed.radio, signed.save_ms);
+        (class.order_bytes, class.laps) = (signed.order_bytes, signed.laps);
+    }
+}
+
+/// Fails if the `scenario` was given for another epoch than this `waiting` one, whose changes it would undo.
+pub(super) fn check_stands_for(
+    scenario: &Scenario,
+    waiting: &OperatorFolder,
+    catalog: &Catalog,
+) -> Result<()> {
+    ensure!(
+        unedited(waiting, None, catalog).is_ok() || agrees(scenario, waiting),
+        "{} has no sound copy of its scenario, and --scenario is another epoch's",
+        waiting.path().display()
+    );
+    Ok(())
 }
 
 fn is_newer_than(scenario: &Path, epoch: &OperatorFolder) -> bool {

@@ -143,15 +143,7 @@ fn await_remade(via: &Via, epochs: &[Roster], from: Option<Run>) -> Result<()> {
     for remade in epochs.iter().filter(is_remade) {
         loop {
             let status = via.folder.client().status()?;
-            let next = (status.next_epoch).filter(|it| it.epoch == remade.epoch);
-            let mut others = (remade.ids())
-                .filter(|&id| id != status.station && remade.has_stayed_since(status.epoch, id));
-            // One with a longer period has no mark, but a rover knows who has confirmed it.
-            let is_alone = unspread_epochs(&via.folder, via.catalog)?.contains(&remade.epoch)
-                || remade.start().period_ns > via.seen.in_force().start().period_ns
-                    && (next.and_then(|it| it.lacking))
-                        .is_some_and(|it| others.all(|id| it.contains(&id)));
-            if !is_alone {
+            if !unspread_epochs(&via.folder, via.catalog)?.contains(&remade.epoch) {
                 break;
             }
             ensure!(

@@ -44,6 +44,7 @@ pub(super) fn of(state: &State) -> Status {
         resend: state.node.resend(),
         down_from: Some(state.node.down_from()),
         forgot_keys: state.node.has_forgotten_keys(),
+        virtual_clock: state.clock_waits,
         last_run: state.last_run,
         skipped: state.node.proven_numbering(),
         recovering: node.recovering,

@@ -228,6 +228,8 @@ fn follow(outlook: Outlook, next: Option<Draws>, state: &mut State, gate: &mut G
     if key_id(&next) != key_id(&gate.next) {
         gate.next = next;
     }
+    let is_unechoed = |it: &&Arc<Identity>| outlook.unechoed.contains(&it.serial());
+    state.unechoed = gate.later_epochs().filter(is_unechoed).cloned().collect();
     gate.shut_out_from = state.shut_out.as_ref().map(|it| it.first_run);
     state.pass_on_if_in_time();
 }
@@ -260,7 +262,7 @@ impl State {
     /// One of the epochs that only this station had, once it has heard that the fence has it.
     pub(super) fn newly_spread(&self) -> Option<&Arc<Identity>> {
         let courier = self.courier.as_ref()?;
-        (self.unspread.iter()).find(|it| courier.is_spread(it.serial()))
+        (self.unspread.iter().chain(&self.unechoed)).find(|it| courier.is_spread(it.serial()))
     }
 
     /// Why no run would count an input that the station took now.

@@ -43,6 +43,8 @@ pub(crate) struct State {
     pub next: Option<Arc<Identity>>,
     /// [`Outlook::unspread`](crate::fleet::Outlook::unspread).
     pub unspread: Vec<Arc<Identity>>,
+    /// [`Outlook::unechoed`](crate::fleet::Outlook::unechoed).
+    pub unechoed: Vec<Arc<Identity>>,
     pub(super) former: Option<Former>,
     pub shut_out: Option<ShutOut>,
     /// The runs in a row in which it has not heard most of its fleet.
@@ -185,6 +187,7 @@ impl State {
             identity,
             next: None,
             unspread: Vec::new(),
+            unechoed: Vec::new(),
             former,
             shut_out: None,
             runs_lost: 0,
@@ -499,6 +502,7 @@ impl State {
             offers: _,
             next: _,
             unspread: _,
+            unechoed: _,
             shut_out: _,
             // The radio's thread renews these.
             silence: _,

@@ -12,6 +12,9 @@ pub(super) const CAUGHT_UP: &str = "caught-up";
 /// Marks an epoch that the station was handed, until it has heard that another has it.
 pub(super) const UNSPREAD: &str = "unspread";
 
+/// The same for an epoch with a longer period, which the station begins in any case.
+pub(super) const UNECHOED: &str = "unechoed";
+
 impl Identity {
     /// The station's courier during this epoch. An identity of format 1 has none.
     pub fn open_courier(&self, salt: u64) -> Result<Option<Courier>> {
@@ -35,6 +38,11 @@ impl Identity {
     /// Whether the fleet may never get this epoch, which therefore cancels none yet.
     pub(super) fn is_unspread(&self) -> bool {
         self.path.join(UNSPREAD).exists() && !self.is_entered()
+    }
+
+    /// Whether the station may be the only one to have this epoch.
+    pub(super) fn may_be_held_alone(&self) -> bool {
+        self.is_unspread() || self.path.join(UNECHOED).exists()
     }
 
     /// Whether the air has carried this epoch to every station, or is doing so.

@@ -11,7 +11,7 @@ use quiet_mesh_core::chain::is_wanted;
 use quiet_mesh_core::{Catalog, Fleet, Outfit, StationId};
 use quiet_mesh_radio::PublicFleet;
 
-use super::courier::UNSPREAD;
+use super::courier::{UNECHOED, UNSPREAD};
 use super::identity::{BY_HAND, Card, ENTERED, KEYS, RECIPIENT};
 use super::key_file::overwrite;
 use super::unsaved::{self, Files};
@@ -112,7 +112,7 @@ pub fn epochs_held(folder: &Folder, catalog: &Catalog) -> Result<Vec<Roster>> {
 /// The numbers of those that the station was handed, and has not heard any other to have.
 pub fn unspread_epochs(folder: &Folder, catalog: &Catalog) -> Result<Vec<u32>> {
     let epochs = Epochs::lock(folder, catalog)?;
-    let unspread = epochs.waiting.iter().filter(|it| it.is_unspread());
+    let unspread = epochs.waiting.iter().filter(|it| it.may_be_held_alone());
     Ok(unspread.map(|it| it.fleet.epoch()).collect())
 }
 
@@ -362,7 +362,9 @@ fn cannot_write(folder: &Folder) -> String {
 /// Notes that the fleet has an `epoch` which the station was handed, and erases those that it cancels.
 pub(crate) fn note_spread(folder: &Folder, epoch: &Identity, catalog: &Catalog) -> Result<()> {
     let epochs = Epochs::lock(folder, catalog)?;
-    absent_is_fine(fs::remove_file(epoch.path.join(UNSPREAD)))?;
+    for mark in [UNSPREAD, UNECHOED] {
+        absent_is_fine(fs::remove_file(epoch.path.join(mark)))?;
+    }
     Ok(epochs.discard_if(|it| epoch.card.roster.cancels(it))?)
 }
 

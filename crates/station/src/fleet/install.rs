@@ -202,7 +202,7 @@ fn open_announcement(
         "this station cannot open it, so it was made from a copy of the operator's folders that lacks an epoch: {WITH_OLD_FOLDERS}"
     );
     let (mut keys, ground_secret) =
-        secrets.ok_or_else(|| shut_out(&roster, "it is retired or replaced".into()))?;
+        secrets.ok_or_else(|| shut_out(&roster, epochs.in_force.why_not_in(&roster)))?;
     let is_mended = erasing_stack(|| epochs.bring_up_to_date(&mut keys, &roster, recovery))?;
     let known = |it: &Identity| it.card.roster.terrain(it.site.as_ref());
     let terrain = epochs
@@ -323,6 +323,22 @@ impl Identity {
         later.has(id)
             && later.role(id) != Role::Retired
             && later.joined.get(&id) == own.joined.get(&id)
+    }
+
+    /// Why `later` has no keys for this hardware. One that has yet to join cannot tell a take-back from a
+    /// theft that makes its epoch again.
+    fn why_not_in(&self, later: &Roster) -> String {
+        let own = &self.card.roster;
+        let [joined, successor] = [own, later].map(|it| it.joined.get(&self.id()));
+        let is_retired = later.has(self.id()) && later.role(self.id()) == Role::Retired;
+        let is_overtaken = joined == Some(&own.epoch) && later.start().ns < own.start().ns;
+        match is_overtaken && successor < joined && !is_retired {
+            true => format!(
+                "that cancels epoch {}, which was to bring it in. It joins if that epoch is made again, as `fleet stolen` does, so leave it on",
+                own.epoch
+            ),
+            false => "it is retired or replaced".into(),
+        }
     }
 
     pub(super) fn check_is_for(&self, fleet_id: &str, id: StationId) -> Result<()> {

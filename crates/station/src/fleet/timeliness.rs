@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use quiet_mesh_core::{Catalog, Run};
 
 use super::ancestry::{Ancestry, of_another_chain};
-use super::courier::{CAUGHT_UP, UNSPREAD};
+use super::courier::{CAUGHT_UP, UNECHOED, UNSPREAD};
 use super::epochs::{Epochs, current};
 use super::install::install_marked;
 use super::{Installed, RadioClock, Recovery, Roster};
@@ -109,13 +109,13 @@ pub fn hand_announcement(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> Re
     let (own, announced) = (&in_force.card.roster, in_force.verify(bytes));
     // With no fence only a station that runs is asked to spread it, and under three rovers none may be left
     // to answer. A fleet that is late for a longer period waits for its run numbers.
-    let may_be_late = announced
-        .is_some_and(|it| it.roster(own).start().period_ns <= own.start().period_ns)
-        && (own.fence.is_some() || folder.is_in_use() && in_force.fleet.rovers() > 2);
+    let may_be_late =
+        announced.is_some_and(|it| it.roster(own).start().period_ns <= own.start().period_ns);
+    let is_answered = own.fence.is_some() || folder.is_in_use() && in_force.fleet.rovers() > 2;
     install_marked(
         folder,
         (bytes, Recovery::default()),
-        may_be_late.then_some(UNSPREAD),
+        is_answered.then_some(if may_be_late { UNSPREAD } else { UNECHOED }),
         catalog,
     )
 }

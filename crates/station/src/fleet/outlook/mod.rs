@@ -18,6 +18,8 @@ pub(crate) struct Outlook {
     pub waiting: Vec<Identity>,
     /// Those that it may be alone in having. It stays with its fleet, and offers them until that has them.
     pub unspread: Vec<Identity>,
+    /// Any of `waiting` that it may be alone in having.
+    pub unechoed: Vec<Serial>,
     /// The first that it will be silent in.
     pub shut_out: Option<ShutOut>,
     /// Those of its epochs, with keys or without, that no other is meant to cancel.
@@ -155,6 +157,9 @@ impl Outlook {
         Ok(Outlook {
             successor: waiting.first().and_then(whole),
             unspread,
+            unechoed: (waiting.iter().filter(|it| it.may_be_held_alone()))
+                .map(Identity::serial)
+                .collect(),
             shut_out: (waiting.first().and_then(|next| left_behind(running, next))).or(shut_out),
             waiting,
             serials,
