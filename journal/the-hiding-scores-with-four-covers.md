@@ -22,3 +22,35 @@ The default fence [now allows for three failures](bug-lost-power-added-up.md), a
 The rows `places` and `rough` are harder than they were: rovers stray, and relays lose power at the worst moment. `rough` now has the best posts on 6 km with shadowing of 0.3, where it had random ones on 30 km with 0.5.
 
 **Not played again,** for want of processor time: `plain`, `plain-places`, `plain-deaf`, `smooth`, `frames-holes`, `pooled`, `thief`, and the two rows of rovers alone.
+
+## Again on 0.13.0
+
+The frames have changed since, so every row was played once on `26de9002`, with `SEED=30100`. Nothing had been tuned to those seeds.
+
+| Row | Posts at random | The best placement | Runs that bare a rover, at most |
+|---|---|---|---|
+| `default`, `places`, `smooth`, `deaf-95` | 50.0 (50.0) | 50.0 (50.0) | None |
+| `power`, `rough`, `roughest` | | 50.0 (50.0) | None |
+| `strays` | | 50.0 (50.0) | 0.003% |
+| `thin-places` | | 53.8 (54.8) | 9.3% |
+| `deaf-80` | 50.0 (50.0) | 50.1 (50.2) | 0.4% |
+| `deaf-70` | 84.5 (90.8) | 100 | All |
+| `energy` | 50.0 (50.0) | 50.4 (50.7) | |
+| `capture` | 100 | | |
+| `plain` | 50.2 (50.7) | 52.7 (52.8) | None |
+| `plain-power` | | 50.3 (52.5) | 0.02% |
+| `plain-places` | 50.0 (56.0) | | 3.3% |
+| `plain-deaf` | | 100 | All |
+| `alone` | 100 | 100 | |
+| `alone-spread` | 87.9 (91.7) | | |
+| `frames`; `frames-holes` | | 50.0; 50.9 | |
+
+[The audit's page](../docs/audit.md#pooled-runs) has `pooled` and `thief`.
+
+Three rows moved far, so they were played with the old seed and others too. Two depend on the seed. Only the plain rule, which now has a spare caller, has changed: it bares one run of 20,000.
+
+| `SEED` | `deaf-70`, at random | `thin-places` | `plain-power` |
+|---|---|---|---|
+| 20100 | 51.1 (52.5) | 76.5 (97.5) | 50.6 (52.1), and no run bares a rover |
+| 40100 | 51.5 (80.6) | 70.9 (90.9) | 51.3 (51.5), likewise |
+| 50100 | Not finished | Not finished | 52.0 (52.2), likewise |
