@@ -8,6 +8,6 @@
 
 **Cost.** A stray sleeper whose clock is wrong at two wakes in a row erases keys that it still needs, as one that stays on does after two wrong runs. The firmware has that risk now too.
 
-**What is left.** The firmware keeps the proof in memory, so a board that restarts for every run, out of reach, still erases nothing.
+A board that restarts for every run [was mended later](bug-a-restarting-board-kept-its-keys.md).
 
 **Tests.** `a_rover_out_of_reach_that_sleeps_through_runs_keeps_no_key_from_before_its_last_sleep` in `tests/epochs/erasure.rs`, and `finds/depot/stray-firmware-keeps-its-keys`.

@@ -6,12 +6,23 @@ use alloc::vec::Vec;
 
 use quiet_mesh_core::chain::in_force;
 use quiet_mesh_core::{
-    Boot, Catalog, ClockProof, Courier, Fix, Fleet, Host, Node, Pieces, Plan, Planning, Run,
-    RunTimes, Slot, Store, SyncWords, Time, Timing, abridge, erasing_stack, first_write,
+    Boot, Catalog, ClockProof, ClockStep, Courier, Fix, Fleet, Host, Node, Pieces, Plan, Planning,
+    Run, RunTimes, Slot, Store, SyncWords, Time, Timing, abridge, erasing_stack, first_write,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::epochs::Identity;
+use crate::store::PROOF;
 use crate::{Error, FlashStore, Nor, Vault};
+
+/// A proof of the clock that is under way. A board that restarts for every run would never end one in memory.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct OpenProof {
+    epoch: u32,
+    last_read: Run,
+    step_run: Run,
+    earlier_steps: u64,
+}
 
 /// It writes to the flash only in a run's silences and between runs, since a write may halt the
 /// processor. Erase the stack after each deadline, and restart after a panic.
@@ -29,6 +40,7 @@ pub struct Rover<F: Nor> {
     proof: ClockProof,
     /// The run of the clock's last reading.
     last_read: Option<Run>,
+    saved_proof: Option<OpenProof>,
     catalog: Catalog,
     pub(crate) random: fn() -> u64,
 }
@@ -50,6 +62,7 @@ impl<F: Nor> Rover<F> {
         let mut rover = Rover {
             proof: ClockProof::new(keys.run(), None),
             last_read: None,
+            saved_proof: None,
             node: erasing_stack(|| {
                 Node::boot(fleet.clone(), identity.id, keys, boot, &store).map(Box::new)
             })?,
@@ -62,6 +75,7 @@ impl<F: Nor> Rover<F> {
             catalog,
             random,
         };
+        rover.resume_proof();
         rover.pass_on()?;
         Ok(rover)
     }
@@ -79,6 +93,32 @@ impl<F: Nor> Rover<F> {
         while let Some(write) = self.node.poll_write(&self.store) {
             self.node.written(self.store.put(&write).is_ok());
         }
+    }
+
+    /// A proof that cannot be read only begins anew.
+    fn resume_proof(&mut self) -> Option<()> {
+        self.saved_proof = postcard::from_bytes(&self.store.read(PROOF).ok()??).ok();
+        let saved = self.saved_proof.filter(|it| it.epoch == self.epoch())?;
+        self.last_read = Some(saved.last_read);
+        self.proof = ClockProof::new(self.proof.sure_run, self.last_read);
+        let (run, earlier) = (saved.step_run, saved.earlier_steps);
+        self.proof.resume(ClockStep { run, earlier });
+        Some(())
+    }
+
+    fn save_proof(&mut self) -> Result<(), Error> {
+        let open = (self.proof.unproven.zip(self.last_read)).map(|(step, last_read)| OpenProof {
+            epoch: self.epoch(),
+            last_read,
+            step_run: step.run,
+            earlier_steps: step.earlier,
+        });
+        if core::mem::replace(&mut self.saved_proof, open) != open {
+            let bytes = open.map_or(Ok(Vec::new()), |it| postcard::to_allocvec(&it))?;
+            // A full store must not stop the rover.
+            _ = self.store.commit([(PROOF, &bytes[..])].into());
+        }
+        Ok(())
     }
 
     /// Passes the next epoch's announcement on, which also tells the fleet that the rover has it.
@@ -109,7 +149,7 @@ impl<F: Nor> Rover<F> {
             self.identity.save_from(0, &mut self.vault, &self.store)?;
             self.pass_on()?;
         }
-        Ok(())
+        self.save_proof()
     }
 
     /// Goes on to the epoch in which the run that is open at `now` is played. Returns whether it has.

@@ -31,6 +31,9 @@ const KEPT: Key = (130, 0);
 /// The kind of the blocks of [`crate::forgotten`].
 pub(crate) const FORGOTTEN: u8 = 131;
 
+/// A proof of the clock that is under way.
+pub(crate) const PROOF: Key = (132, 0);
+
 /// The runs that have records, in ascending order. A wrong clock can make any number of aborts, so
 /// only a later result displaces a result.
 #[derive(Default, Serialize, Deserialize)]
