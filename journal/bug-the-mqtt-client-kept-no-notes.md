@@ -28,4 +28,4 @@ An independent test of the clients' dates then found these. Each has a case in `
 | An input that was refused as `shut-out` ended `unknown` at the spare | That refusal frees the key |
 | An order that had arrived was called `withdrawn` from the notes | Only a gateway's last word is repeated so |
 
-**Cost.** A new process whose correction waits over 5 s for the broker is refused, if this machine has heard no date of that season. One round trip and one or two syncs for each call. A program that shares its paho client no longer gets that station's `online` in `on_message`. If the notes cannot be written, every key is taken for a repeat, as by `Station`.
+**Cost.** A new process's correction [can be refused after a wait](bug-a-short-outage-refused-a-correction.md). One round trip and one or two syncs for each call. A program that shares its paho client no longer gets that station's `online` in `on_message`. If the notes cannot be written, every key is taken for a repeat, as by `Station`.

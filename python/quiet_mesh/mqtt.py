@@ -26,6 +26,8 @@ MAX_MESSAGE_BYTES = 8192
 RESEND_SECONDS = 5.0
 # How long it waits for a date where it has never heard one. A gateway before 0.13.0 gives none.
 DATE_SECONDS = 1.0
+# A correction that has waited for the broker gives the gateway so many attempts to come back too.
+GRACE_ATTEMPTS = 2
 _RESEND = ("unanswered", "epoch", "date")
 
 
@@ -97,10 +99,12 @@ class _Call:
         self._fleet = ""
         # How many lines its key had with its own, if no earlier one stood.
         self._lines: int | None = None
-        self._began = time.monotonic()
+        self._began = time.monotonic(), time.time()
         self._last_seen = to._dates.get(to.broker, {}).get(f"{to.topic}/keys/date")
         # If it is a correction that could not be sent at once: no earlier run was the next then.
         self._waited_from: int | None = None
+        # The attempts in which such a correction has found the broker, and no date.
+        self._blind_attempts = 0
 
     def hear(self, name: str, news: Any) -> None:
         """Runs on paho's thread."""
@@ -108,7 +112,8 @@ class _Call:
             self._news.put((name, news is not False))
         elif name == "keys/date":
             resend = {it: news["resend"][it] for it in _RESEND}
-            self._news.put((name, (str(news["fleet"]), resend)))
+            ages = {int(run): float(age) for run, age in news.get("ages", [])}
+            self._news.put((name, (str(news["fleet"]), resend, ages)))
         elif name == "fate":
             # The answer to another request with this key says nothing of this one.
             # One that was too long for the broker has only the key.
@@ -134,7 +139,7 @@ class _Call:
                 if is_due and not self._fleet and time.monotonic() > undated_at:
                     undated_at = math.inf
                     if not self._read("", "seen/"):
-                        self._publish({})
+                        self._publish_with_no_date()
                 continue
             if name == "online":
                 is_due |= news and not self.is_online
@@ -167,9 +172,23 @@ class _Call:
         self.to.broker.publish(f"{self.to.topic}/{self.kind}", _encode(self.body | first))
         self.is_sent = True
 
-    def _see(self, fleet: str, resend: Json) -> None:
-        if time.monotonic() > self._began + RESEND_SECONDS:
-            self.wait_from_last_seen()
+    def _publish_with_no_date(self) -> None:
+        if self.body.get("add", 0) < 0 and not self.is_sent and self._waited() > RESEND_SECONDS:
+            self._blind_attempts += 1
+        if not self._blind_attempts:
+            self._publish({})
+        elif self._blind_attempts > GRACE_ATTEMPTS:
+            # Any number of seasons may have begun while it waited.
+            self._publish({"date": "0"})
+
+    def _waited(self) -> float:
+        # The first clock stands still while the machine sleeps, and the second can be set back.
+        return max(time.monotonic() - self._began[0], time.time() - self._began[1])
+
+    def _see(self, fleet: str, resend: Json, ages: dict[int, float]) -> None:
+        if (waited := self._waited()) > RESEND_SECONDS:
+            runs = [run for run, age in ages.items() if age >= waited]
+            self.wait_from_last_seen({"fleet": fleet, "run": max(runs)} if runs else None)
         self._fleet, seen = fleet, {"fleet": fleet, "run": resend["unanswered"]}
         with suppress(*_NOTE_ERRORS):
             if self._read("", "seen/")[-1:] != [seen]:
@@ -177,10 +196,14 @@ class _Call:
         if not self.is_online:
             self._wait_from(**seen)
 
-    def wait_from_last_seen(self) -> None:
+    def wait_from_last_seen(self, proven: Json | None = None) -> None:
+        """The gateway may have `proven` that a later date had come before this call began."""
         if not self._fleet:
             noted = [{"fleet": "", "run": 0}, *self._read("", "seen/")][-1]
-            self._wait_from(**self._last_seen or noted)
+            seen = self._last_seen or noted
+            if proven and (proven["fleet"] != seen["fleet"] or proven["run"] > seen["run"]):
+                seen = proven
+            self._wait_from(**seen)
 
     def _wait_from(self, fleet: str, run: int) -> None:
         """A correction that has to wait is of the season that was last seen."""

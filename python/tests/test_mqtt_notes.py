@@ -2,13 +2,16 @@
 
 import json
 import shutil
+import signal
+import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from conftest import FATE, OWN, Camp, Subscriber, until
 from quiet_mesh import Json, Refused, Unconfirmed
-from quiet_mesh.mqtt import Gateway
+from quiet_mesh.mqtt import DATE_SECONDS, RESEND_SECONDS, Gateway
 
 Call = Callable[[Gateway], Json]
 
@@ -125,6 +128,51 @@ def test_a_correction_that_waited_stays_in_its_season(
     assert last_word(camp, lambda it: it.add(1, key="sample")) == "counted"
     assert last_word(camp, lambda it: it.add(-1, key="new")) == "counted"
     assert last_word(camp, lambda it: it.add(-36, key="fix")) == "superseded"
+
+
+@pytest.mark.parametrize("is_of_this_season", [True, False])
+def test_a_new_sender_s_wait_for_the_broker_is_dated(
+    camp: Camp, crew: Subscriber, is_of_this_season: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def begin_season() -> None:
+        camp.new_season(camp.last_run + 3)
+        camp.play(5)
+        camp.run("submit fleet/station-0 --add 100")
+        camp.play(2)
+
+    monkeypatch.setattr("quiet_mesh.mqtt.GRACE_ATTEMPTS", 99, raising=False)
+    if is_of_this_season:
+        begin_season()
+    crew.wait(f"{OWN}/runs/{camp.last_run}")
+    crew.send("input", '{"add": 1, "key": "sample"}')
+    crew.wait(FATE, fate="waiting")
+    camp.play()
+    line = camp.subscribe().client
+    line.disconnect()
+    line.loop_stop()
+    camp.kill("broker")
+    # Ages are rounded down, and do not count the time for which the broker retains them.
+    time.sleep(RESEND_SECONDS)
+    with ThreadPoolExecutor() as pool:
+        call = pool.submit(Gateway(line, station=0, timeout=150).add, -30, key="fix")
+        time.sleep(RESEND_SECONDS + 1)
+        if not is_of_this_season:
+            begin_season()
+        # The sender is back before the gateway.
+        camp.processes["gateway"].send_signal(signal.SIGSTOP)
+        camp.broker()
+        crew = camp.subscribe()
+        line.reconnect()
+        line.loop_start()
+        time.sleep(2 * DATE_SECONDS)
+        camp.processes["gateway"].send_signal(signal.SIGCONT)
+        crew.wait(FATE, key="fix")
+        until(lambda: camp.play() and call.done())
+    assert all("date" in it for it in crew.texts(f"{OWN}/input"))
+    if is_of_this_season:
+        assert call.result()["fate"] == "counted"
+    else:
+        assert isinstance(error := call.exception(), Refused) and error.error == "superseded"
 
 
 def test_a_call_while_the_gateway_is_off_is_no_sending(camp: Camp, crew: Subscriber) -> None:

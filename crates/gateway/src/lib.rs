@@ -26,12 +26,12 @@ mod web;
 mod wire;
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{panic, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use quiet_mesh_client::{Client, StationId, Status, Timestamp};
-use quiet_mesh_core::{Receipt, Role, Stamp};
+use quiet_mesh_core::{Receipt, Role, Run, Stamp};
 use tokio::signal::unix::{SignalKind, signal};
 
 use clock::Reading;
@@ -47,6 +47,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long the broker's messages may wait for the station to tell the time.
 const GLANCE: Duration = Duration::from_millis(200);
 
+/// A sender can date a wait of about so many runs.
+const PAST_RUNS: usize = 8;
+
 /// The setting that ties the store to one station of one fleet.
 const ROVER: &str = "rover";
 
@@ -61,6 +64,8 @@ struct Gateway {
     now: Mutex<Stamp>,
     /// The last date that it gave, which also has its season and the readings that it had taken.
     date: Mutex<Option<Receipt>>,
+    /// Since when each of the latest runs of `now` has been known. Oldest first.
+    past: Mutex<Vec<(Run, Instant)>>,
     /// The last of its clock.
     reading: Mutex<Option<Reading>>,
 }
@@ -105,6 +110,7 @@ impl Gateway {
         let mut now = self.now();
         now.epoch = status.epoch;
         now.run = status.resend.as_ref().map_or(now.run, |it| it.unanswered);
+        self.note_run(now.run);
         drop(now);
         (status.resend.iter()).for_each(|it| self.date().clone_from(&it.date));
         Reading::of(&status).inspect(|&it| *self.reading() = Some(it));
@@ -113,6 +119,21 @@ impl Gateway {
 
     fn now(&self) -> MutexGuard<'_, Stamp> {
         self.now.lock().expect("a panic ends the gateway")
+    }
+
+    fn note_run(&self, run: Run) {
+        let mut past = self.past();
+        past.retain(|it| it.0 <= run);
+        if past.last().is_none_or(|it| it.0 < run) {
+            past.push((run, Instant::now()));
+        }
+        if past.len() > PAST_RUNS {
+            past.remove(0);
+        }
+    }
+
+    fn past(&self) -> MutexGuard<'_, Vec<(Run, Instant)>> {
+        self.past.lock().expect("a panic ends the gateway")
     }
 
     fn date(&self) -> MutexGuard<'_, Option<Receipt>> {
@@ -161,6 +182,7 @@ pub async fn run(options: Options) -> Result<()> {
         for_orders: Client::new(&options.folder),
         now: Mutex::default(),
         date: Mutex::default(),
+        past: Mutex::default(),
         reading: Mutex::default(),
         requests: Requests::open(store.clone())?,
         view: Mutex::new(View::load(&store)?),

@@ -19,6 +19,10 @@ struct Date {
     heard: Run,
     /// What a message that is first sent now carries whenever it is sent again.
     resend: Resend,
+    /// The latest runs, each with the seconds for which no earlier one had been the next when this was
+    /// published. A sender that has waited for the broker dates its wait by that, with no shared clock.
+    #[serde(default)]
+    ages: Vec<(Run, u64)>,
 }
 
 impl Session<'_> {
@@ -62,7 +66,17 @@ impl Session<'_> {
         let mut told = self.gateway.date().clone().filter(|it| it.since() == now);
         // A leap holds only if every sending carries it, and the first carries nothing.
         told.iter_mut().for_each(Receipt::forget_leap);
+        // The ages alone are no reason to publish it again.
+        let past = self.gateway.past().clone();
+        if !past
+            .iter()
+            .map(|it| it.0)
+            .eq(self.ages.iter().map(|it| it.0))
+        {
+            self.ages = Vec::from_iter(past.iter().map(|it| (it.0, it.1.elapsed().as_secs())));
+        }
         let date = Date {
+            ages: self.ages.clone(),
             fleet: self.fleet_id.clone(),
             heard: self.heard.run,
             resend: sent(now, told.or(Some(Receipt::sent(now)))),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_client::{RunReport, Timestamp};
-use quiet_mesh_core::Stamp;
+use quiet_mesh_core::{Run, Stamp};
 use rumqttc::QoS;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -40,6 +40,8 @@ struct Session<'a> {
     is_first: bool,
     /// When the gateway last had all that the broker held for it, and the name of that in the store.
     heard: Stamp,
+    /// Those of the date that it last published.
+    ages: Vec<(Run, u64)>,
     heard_mark: String,
     /// The newest committed result that any gateway has published. This one's state may be a backup.
     published: Option<RunReport>,
@@ -104,6 +106,7 @@ pub(crate) fn serve(gateway: &Gateway, broker: &Broker) -> Result<()> {
     let (mut probes, link) = Probes::knock(broker, &probe_id, format!("{own}/probe"), resume)?;
     probes.was_subscribed = has_probed;
     let mut session = Session {
+        ages: Vec::new(),
         vigil: Vigil::load(&gateway.store, vigil_mark, link.has_session)?,
         gateway,
         probes,
