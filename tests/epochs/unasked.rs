@@ -85,6 +85,19 @@ fn one_given_scenario_does_not_stand_for_a_waiting_epoch_of_another_ground() {
 }
 
 #[test]
+fn a_theft_takes_no_retirement_that_is_drafted_in_an_older_folder() {
+    let fleet = in_the_field();
+    fleet.erase("fleet/.as-made");
+    fleet.erase("fleet/scenario");
+    let mut edited = fleet.scenario();
+    edited.stations[5].role = quiet_mesh_core::Role::Retired;
+    edited.save(fleet.dir().join("fleet/scenario")).unwrap();
+    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "has been edited");
+    let theft = fleet.change("stolen fleet 3 --scenario mesh");
+    assert_eq!(theft["changes"]["retired"], json!([3]));
+}
+
+#[test]
 fn a_later_date_alone_is_no_edit() {
     let fleet = in_the_field();
     fleet.erase("fleet/.as-made");

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{Catalog, Site};
+use quiet_mesh_core::{Catalog, Role, Site};
 use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::OperatorFolder;
 
@@ -78,6 +78,9 @@ fn agrees(scenario: &Scenario, epoch: &OperatorFolder) -> bool {
     let mut fixed = roster.fence.iter().flat_map(|it| &it.stations);
     let sites = site_of(scenario, None).and_then(|it| Ok([it, epoch.site()?]));
     scenario.stations.len() == roster.ids().len()
+        && roster.ids().all(|id| {
+            scenario.station(id).role != Role::Retired || roster.role(id) == Role::Retired
+        })
         && fixed.all(|it| scenario.station(it.id).place.distance(it.place()) < 1.0)
         && scenario.algorithms == roster.algorithms
         && scenario.class.period_s == roster.class.period_s
