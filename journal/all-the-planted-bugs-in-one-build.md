@@ -54,3 +54,6 @@ Seed 812 of `--machines` tells a waiting client `unknown`. That is the sign of n
 ## The whole script
 
 It passed on `bab9f19b`, controls included: 158 plays in 16 minutes on a busy machine. One control of the model check took 14 of those.
+
+On 0.13.0, 181 of 185 plays passed, every control among them. Three missed "a recovery that trusts its own log", since the scenario's `wipe` had come to spare the log. With `wipe-all` each finds it again.
+"A dropped key that is taken afresh" survives 1,000 seeds of `--machines`, so the script still fails.

@@ -27,3 +27,12 @@ At first the writer of a sealed entry kept the old room, and dropped the values 
 The search's storms still fall short: 39 of 43 such rovers are members with no fence, and 20 of those 27 on one. Whether all the rest had more starts than a claim names is not traced. So the search still prints that share apart, and passes.
 
 **Its cost.** A row of gossip has another column, which takes two bits of a frame while it is empty. On a fence each frame of the contests has two bytes more, where the period holds two runs.
+
+**The misses, by starts since the last commit.** These are the calm runs of the search's first 300 seeds, and of 200 with `--cells`.
+
+| Starts | 2 | 3 | 4 | 5 | More |
+|---|---|---|---|---|---|
+| No fence | 1 of 136 | 0 of 97 | 1 of 52 | 5 of 58 | 20 of 102 |
+| A fence | 1 of 74 | 10 of 84 | 8 of 80 | 5 of 47 | 20 of 144 |
+
+So with no fence nearly all lie beyond what a claim names. On a fence a third start fares no better than a sixth, and that is not traced.

@@ -35,3 +35,17 @@ A second reader went through the existing tests, cases, judges and CI steps that
 
 The promises have no new exception. Several are gone, and those that still happen are known issues.
 Elsewhere, a misled rover needs an epoch from after its clock was mended, and a gateway that starts without its broker holds its queue.
+
+## The last changes
+
+Another reader went through the tests and judges that changed from 648740bf to 32de32cb, but for the cases in `finds/`. These verdicts too are model-labelled, and come from reading.
+
+| Change | Verdict |
+|---|---|
+| `nor_one_that_only_its_date_shows` became `a_later_date_alone_is_no_edit` | Weaker. It expects the opposite, and the edit that now passes is a known issue |
+| `each_radio_s_figures_…` moved `sx1262-sf5` to an expected failure | Weaker, and since put back |
+| The season's `DROPPED` and `lacks_epoch` | Stricter |
+| The air time with one crossing, the fence for k = 1, and seed 5202596 | Put back as asked. That seed is expected to fail |
+| `every_flaw_in_the_rule_…` | Put back, but for the missing roll call |
+| The search's clients doubt a date as they ask | As strict. No rule changed |
+| A scripted station's status, and two known issues that became plain tests | As strict |
