@@ -397,6 +397,34 @@ fn a_delivered_order_to_all_reaches_a_rover_that_was_off_for_a_day() {
     assert_eq!(learned.unwrap().result["orders"][0]["from"], 5);
 }
 
+/// Rover 0 misses 40 runs, and is then in reach for one in three.
+fn visitor_learns_older_results(restarts: bool) {
+    let mut sim = fleet_without_rover_0(12, resolve(Catalog::default(), "census orders"), 0);
+    sim.play_run(&mut ());
+    for away in [40].into_iter().chain([2; 16]) {
+        sim.medium().set_cuts(&[vec![0]]);
+        (0..away).for_each(|_| _ = sim.play_run(&mut ()));
+        sim.medium().set_cuts(&[]);
+        if restarts {
+            sim.restart(0).unwrap();
+        }
+        sim.play_run(&mut ());
+    }
+    let lacks = |&it: &Run| decision(&sim, 0, it).is_none() && !has_learned(&sim, 0, it);
+    assert_eq!(Vec::from_iter((0..90).filter(lacks)), [0; 0], "it lacks");
+}
+
+#[test]
+fn a_rover_that_comes_for_single_runs_learns_older_results() {
+    visitor_learns_older_results(false);
+}
+
+#[test]
+#[should_panic(expected = "it lacks")]
+fn known_issue_so_does_one_that_restarts_for_each() {
+    visitor_learns_older_results(true);
+}
+
 #[test]
 fn a_long_absence_is_made_up_though_every_station_restarts_meanwhile() {
     let mut sim = fleet_without_rover_0(1, bulk(0, 0), 0);

@@ -44,6 +44,8 @@ pub(super) struct Archive {
     pub numbering: Numbering,
     /// The runs that it has begun, up to 255.
     runs: u8,
+    /// The run in which its ask last had a turn, and whether that was for a [backlog](Self::backlog).
+    last_turn: Option<(Run, bool)>,
 }
 
 impl Ask {
@@ -173,10 +175,12 @@ impl Archive {
     pub fn ask(&self) -> Option<Ask> {
         let level = |run| self.sought.get(&run).map(|it| it / PATIENCE);
         let least_asked = || (self.sought.keys().copied().rev()).min_by_key(|&it| level(it));
-        let last = self.end_in_turn().or_else(least_asked)?;
+        let last = (self.backlog().or_else(|| self.end_in_turn())).or_else(least_asked)?;
+        // The stretch that gave way to a backlog goes with the next, or each visit would leave one behind.
+        let joins = |run: Run| self.last_turn == Some((run, true)) && level(run - 1) == level(last);
         let first = (0..=last)
             .rev()
-            .take_while(|&it| level(it) == level(last))
+            .take_while(|&it| level(it) == level(last) || joins(it))
             .last()?;
         // One that is too long for an ask may be of skipped numbers, as the results after them would show.
         let is_split = last - first >= u8::MAX.into() && self.epoch_from <= last;
@@ -192,6 +196,15 @@ impl Archive {
         // A long result needs several runs in a row.
         let spell = self.now? / Run::from(PATIENCE);
         (spell.is_multiple_of(1 << level(last)?.min(MOST_DOUBLINGS))).then_some(ask)
+    }
+
+    /// The latest run that it still sought when it last went out of reach. A rover that comes for single
+    /// runs has a fresh stretch each time, so this goes first at every other return.
+    fn backlog(&self) -> Option<Run> {
+        let (left_at, was_backlog) = self.last_turn?;
+        (!was_backlog && left_at + 1 < self.now?).then_some(())?;
+        let mut older = self.sought.range(..left_at);
+        older.rfind(|it| *it.1 < PATIENCE).map(|it| *it.0)
     }
 
     /// A restart or a new epoch clears what it has asked for, and may come before its patience ends. So
@@ -210,6 +223,7 @@ impl Archive {
     /// Notes that these `stretches` were asked for, and whether one of their runs `is_coming`. That keeps
     /// the first in demand, and with it the same ask.
     pub fn note_asked(&mut self, stretches: &[Range<Run>], is_coming: bool) {
+        self.last_turn = self.now.map(|now| (now, self.backlog().is_some()));
         for runs in stretches
             .iter()
             .take(if is_coming { 1 } else { usize::MAX })
