@@ -289,6 +289,8 @@ These apply to a fleet with no fence.
 | [What the fixes of 0.12.0 cost](what-the-fixes-of-0.12.0-cost.md) | Against 0.10.0 | Record |
 | [The tests that changed in 0.13.0](tests-that-changed-in-0.13.0.md) | A second reader's verdicts | Record |
 | [Three gains of a thief that stay](what-a-thief-still-gets.md) | The cures that were weighed | Record |
+- [What the fixes since 0.10.0 cost](what-the-fixes-since-0.10.0-cost.md)
+- [Shortening the manual](shortening-the-manual.md)
 
 ## Bugs
 
@@ -338,6 +340,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A new season's correction was dated in the old one](bug-a-fresh-correction-was-backdated.md)
 - [A station with a full disk stayed behind in its epoch](bug-a-full-disk-missed-an-announced-epoch.md)
 - [A run that filled its period gave the entry half the time of any other save](bug-a-full-period-halved-the-entry-s-save.md)
+- [A full stderr made commands panic](bug-a-full-stderr-made-commands-panic.md)
 - [A FUSE overlay hid that it wrote to memory](bug-a-fuse-overlay-hid-its-memory.md)
 - [A gap that opened in a loop after the naming excluded every rover behind it](bug-a-gap-in-a-loop-after-the-naming.md)
 - [A gateway trusted its restored state](bug-a-gateway-trusted-its-restored-state.md)
@@ -350,6 +353,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A killed rover forgot its endorsement](bug-a-killed-rover-forgot-its-endorsement.md)
 - [With no fence, a rover that missed a run never caught up a large state](bug-a-large-state-was-never-fetched.md)
 - [With no fence, an epoch that spread late cost a run](bug-a-late-epoch-cost-a-run.md)
+- [The sender of a late, shorter period told false aborts](bug-a-late-epoch-s-sender-told-false-aborts.md)
 - [A relay's catching up showed whether the rovers were there](bug-a-late-relay-showed-that-rovers-were-away.md)
 - [A run that was learned over 64 runs later was never streamed, nor were its orders](bug-a-late-result-was-not-streamed.md)
 - [A fleet that was late for a shorter period told false aborts](bug-a-late-shorter-period-told-false-aborts.md)
@@ -403,6 +407,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [With spares, a poll has no fixed number of frames](bug-a-poll-has-no-fixed-number-of-frames.md)
 - [A survey passed with a fix of "45 m (95%)"](bug-a-poor-fix-with-a-confidence-passed.md)
 - [New hardware whose epoch was put off dropped the inputs on its sound disk](bug-a-postponed-replacement-dropped-its-inputs.md)
+- [A queued correction loses its cover](bug-a-queued-correction-lost-its-cover.md)
 - [A receipt outgrew a request](bug-a-receipt-outgrew-a-request.md)
 - [An order with no key was still offered if its station died just after refusing it](bug-a-refused-order-was-still-offered.md)
 - [A rover that the channel refused had no deadlines](bug-a-refused-rover-had-no-deadlines.md)
@@ -422,6 +427,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A resend has two dates, and three answers used the wrong one](bug-a-resend-had-two-dates.md)
 - [A restarted station read an old clock from its modem's line](bug-a-restart-read-an-old-clock-from-the-line.md)
 - [A rover that restarted late in a run said `too-few-rovers`, with a quorum heard](bug-a-restarted-voter-said-too-few-rovers.md)
+- [Firmware that restarted for every run, out of reach, erased no key](bug-a-restarting-board-kept-its-keys.md)
 - [A modem that kept restarting raised no alarm](bug-a-restarting-modem-raised-no-alarm.md)
 - [Putting back every store lost a retired rover's tally](bug-a-restore-lost-a-retired-rover-s-tally.md)
 - [A restore of the operator's folder was taken for a take-back](bug-a-restore-was-taken-for-a-take-back.md)
@@ -448,6 +454,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A second survey in the field forgot the errands of the first](bug-a-second-survey-forgot-its-errands.md)
 - [A second theft passed for a repeat](bug-a-second-theft-passed-for-a-repeat.md)
 - [An input was `unknown` if its store was lost after a return to another wrong time](bug-a-second-wrong-clock-left-a-fate-unknown.md)
+- [A short outage of the broker refused a new process's correction](bug-a-short-outage-refused-a-correction.md)
 - [A fence with a short period could no longer change its timing](bug-a-short-period-had-no-room-for-an-epoch.md)
 - [A rover that was to be shut out called sound announcements damaged](bug-a-shut-out-rover-called-announcements-damaged.md)
 - [A station that was shut out never heard that the epoch was taken back](bug-a-shut-out-station-never-heard-of-a-take-back.md)
@@ -498,12 +505,15 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A test of epochs outran a station that the channel had refused](bug-a-test-outran-a-refused-station.md)
 - [A theft was refused beside a waiting epoch, lost it, or brought it forward](bug-a-theft-beside-a-waiting-epoch.md)
 - [A theft could be undone, or never take force](bug-a-theft-could-be-undone.md)
+- [`fleet stolen` returned too soon at some stations](bug-a-theft-did-not-wait-at-some-stations.md)
 - [A theft sent changes that nobody had asked for](bug-a-theft-sent-changes-that-nobody-asked-for.md)
 - [A third machine called an input counted that the first had taken out of reach](bug-a-third-machine-counted-a-shut-out-input.md)
 - [A torn header closed the flash store](bug-a-torn-header-closed-the-flash-store.md)
 - [A visitor never learned an old result](bug-a-visitor-never-learned-an-old-result.md)
+- [A rover that came to a fence for single runs never learned older results](bug-a-visitor-never-learned-older-results.md)
 - [A wait for an input never ended at hardware that was shut out](bug-a-wait-for-an-input-outlasted-its-hardware.md)
 - [`order --wait` never ended at hardware that was shut out](bug-a-wait-for-an-order-outlived-its-sender.md)
+- [A waiting spare said that it was retired or replaced](bug-a-waiting-spare-was-called-retired.md)
 - [A guard with a poor antenna split a run between two motions](bug-a-weak-guard-split-the-motion.md)
 - [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
 - [An order that never arrived held up every other](bug-a-weak-sender-blocked-all-orders.md)
@@ -532,6 +542,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An epoch that was put off began all the same](bug-an-epoch-that-was-put-off-began.md)
 - [On a short period an epoch's first run had no plans, and aborted](bug-an-epochs-first-run-had-no-plans.md)
 - [An erased draft shaped later epochs](bug-an-erased-draft-shaped-later-epochs.md)
+- [The spare of an erased epoch took the true rover's seat](bug-an-erased-epoch-s-spare-took-the-seat.md)
 - [An erased round by hand barred a theft, and the command exited 0](bug-an-erased-round-by-hand-barred-a-theft-unseen.md)
 - [An export had aborted runs under skipped numbers](bug-an-export-had-aborts-under-skipped-numbers.md)
 - [An export took its names from a relay](bug-an-export-took-its-names-from-a-relay.md)
@@ -547,6 +558,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [An old result stayed retained](bug-an-old-result-stayed-retained.md)
 - [An old season's input was called counted in the new one](bug-an-old-season-s-input-was-named-in-the-new.md)
 - [After the relays lost power, an older book took the parcels from the newest](bug-an-older-book-took-the-parcels.md)
+- [A theft from an older folder sent an edit of its scenario](bug-an-older-folder-s-theft-sent-an-edit.md)
 - [`--key` with no value took the next option for the key](bug-an-option-was-taken-for-a-key.md)
 - [An order was told as `expired`, and then as `withdrawn`](bug-an-order-expired-and-was-then-withdrawn.md)
 - [An order that was lost in mid-run came after its countermand](bug-an-order-lost-in-mid-run-overtook-a-later-one.md)
@@ -670,6 +682,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [`--park 7` parked whichever of id 7 and the name 7 came first](bug-park-takes-wrong-rover.md)
 - [A long `floor` with a fifth of its frames lost aborted half of its runs](bug-phases-too-short-for-poor-links.md)
 - [`plan --algorithms` cut a name at its commas](bug-plan-cut-an-algorithm-at-its-commas.md)
+- [`plan` understated a rover's listening on a slow radio](bug-plan-halved-a-slow-radio-s-spread.md)
 - [`plan` took minutes where powers add](bug-plan-took-minutes-where-powers-add.md)
 - [`plan` understated a rover's energy, and two duties](bug-plan-understated-energy-and-duty.md)
 - [Planning a folder again dropped its polygons and its span of power](bug-planning-again-forgets.md)
@@ -742,6 +755,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [The firmware counted an expired key again](bug-the-firmware-counted-an-expired-key-again.md)
 - [The firmware denied a commit after a restart](bug-the-firmware-denied-a-commit.md)
 - [The firmware dropped lines in silence](bug-the-firmware-dropped-lines.md)
+- [The firmware ran out of heap at a new epoch](bug-the-firmware-ran-out-of-heap-at-a-new-epoch.md)
 - [The firmware stayed shut out after a take-back](bug-the-firmware-stayed-shut-out.md)
 - [The gateway believed the broker's acknowledgements](bug-the-gateway-believed-acknowledgements.md)
 - [The gateway's queue lost its order and its dates](bug-the-gateway-s-queue-lost-its-order.md)

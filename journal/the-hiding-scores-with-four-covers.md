@@ -53,4 +53,4 @@ Three rows moved far, so they were played with the old seed and others too. Two 
 |---|---|---|---|
 | 20100 | 51.1 (52.5) | 76.5 (97.5) | 50.6 (52.1), and no run bares a rover |
 | 40100 | 51.5 (80.6) | 70.9 (90.9) | 51.3 (51.5), likewise |
-| 50100 | Not finished | Not finished | 52.0 (52.2), likewise |
+| 50100 | 83.1 (83.3) | 92.5 (93.2) | 52.0 (52.2), likewise |
