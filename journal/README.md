@@ -791,6 +791,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [A rover that slept through two runs did not recover if it woke between runs](bug-two-run-sleep.md)
 - [Two stations shared a leaf](bug-two-stations-shared-a-leaf.md)
 - [A card that 0.3.0 tolerated missed its vote in 0.4.0](bug-two-syncs-halved-the-time-for-each.md)
+- [Two void corrections left the inputs between them `unknown`](bug-two-void-corrections-left-inputs-unknown.md)
 - [A rover that no run had counted dropped its inputs when its replacement was taken back](bug-uncounted-hardware-dropped-its-inputs.md)
 - [Radios of unlike power passed for rough ground](bug-unlike-powers-passed-for-rough-ground.md)
 - [While no run committed, each write grew, and results beyond 256 were never learned](bug-unproven-results-grew-every-write.md)

@@ -33,6 +33,27 @@ fn a_void_correction_is_not_called_counted_by_its_first_run() {
 }
 
 #[test]
+fn an_input_between_two_void_corrections_stays_counted_by_its_first_run() {
+    let (mut fleet, first) = Fleet::with_a_void_correction();
+    fleet.play(4);
+    let between = fleet.add(50);
+    assert_eq!(fleet.play(2), 50);
+    fleet.cut_off(true);
+    let second = fleet.offer(by(-30).key("second")).unwrap().receipt;
+    fleet.play(1);
+    fleet.new_season();
+    fleet.cut_off(false);
+    fleet.play(4);
+    for void in [first, second] {
+        assert!(fleet.is_lost(&void));
+        let fate = fleet.by_run(void.first_run, None);
+        assert!(!matches!(fate, Fate::Counted { .. }), "{fate:?}");
+    }
+    let fate = fleet.by_run(between.first_run, None);
+    assert!(matches!(fate, Fate::Counted { .. }), "{fate:?}");
+}
+
+#[test]
 fn an_input_that_the_operator_has_resent_is_not_called_lost() {
     let input = by(500).key("k");
     let (mut fleet, receipt, original) = Fleet::replaced_after(&input);

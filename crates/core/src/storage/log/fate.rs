@@ -149,7 +149,7 @@ impl Inquiry {
     ) -> Result<Fate, StoreError> {
         let (log, mut receipt) = (&self.keeper.log, Receipt::unanswered(first_run));
         let known = key.map_or(Ok(None), |key| log.find_key(key, store))?;
-        let is_whole = !self.is_in_gap(first_run) && !log.void_runs.contains(&first_run);
+        let is_whole = key.is_none() && !self.is_in_gap(first_run);
         match (known.map(|it| it.1), log.has_all(first_run, store)?) {
             (Some(it), _) if [it.told, it.due].contains(&first_run) => {
                 // Only a receipt can show that the key went to no other machine.
@@ -159,7 +159,9 @@ impl Inquiry {
             (Some(it), _) if it.state == State::Held && it.since.run <= first_run => {
                 self.of_held(self.due_of_twin(&it, first_run), store)
             }
-            (_, true) if key.is_none() && is_whole => self.of_held(first_run, store),
+            (_, true) if is_whole && !log.may_have_void(first_run, store)? => {
+                self.of_held(first_run, store)
+            }
             // A run does not say which machine took the input, or in which epoch.
             _ => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
         }

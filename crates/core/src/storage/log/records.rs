@@ -277,6 +277,25 @@ impl Log {
         Ok(session.sole_runs.contains(&first_run))
     }
 
+    /// Whether an input that was due in `run` may be void.
+    pub(crate) fn may_have_void(&self, run: Run, store: &dyn Store) -> Result<bool, StoreError> {
+        if !self.void_runs.contains(&run) {
+            return Ok(false);
+        }
+        // Inputs expire in order, so none of that run has while an earlier one is kept.
+        let mut may_have_expired = self.kept_from > 0;
+        for place in self.kept_from..self.len {
+            let Some(it) = self.get(place, store)? else {
+                return Ok(true);
+            };
+            if it.due == run && matches!(it.state, State::Dropped { is_void: true, .. }) {
+                return Ok(true);
+            }
+            may_have_expired &= it.due >= run;
+        }
+        Ok(may_have_expired)
+    }
+
     /// The place before which no input is pending.
     pub(crate) fn first_pending(&self, store: &dyn Store) -> Result<u64, StoreError> {
         for place in (self.kept_from..self.len).rev() {
