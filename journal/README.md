@@ -30,6 +30,15 @@ a commit in this repository.
 | Replaced | The design has left the product |
 | Record | The entry reports a measurement or a check, and decides little |
 
+## Since 0.14.0
+
+Older entries use older words, which the first of these lists.
+
+| Entry | Decides | State |
+|---|---|---|
+| [The field's words](the-field-s-words.md) | The core's metaphors give way to the field's words, and the fence has one folder | Stands |
+| [Tests that changed in 0.15.0](tests-that-changed-in-0.15.0.md) | Each test that was replaced or removed, and why | Record |
+
 ## The thin fence
 
 This is the fence since 0.9.0. Read its second reader first, then its callers and its carrier.
@@ -296,509 +305,509 @@ These apply to a fleet with no fence.
 
 These were found in 0.3.0 or later. Each entry says whether its bug is still open.
 
-- [A backup from a second recovery lost an input that it held, and called it counted](bug-a-backup-from-a-second-recovery-lost-its-input.md)
-- [A backup from a wrong clock counted an input twice](bug-a-backup-from-a-wrong-clock-counted-twice.md)
-- [A backup from 0.3.0 vouched for an input that it lacked](bug-a-backup-of-format-5-vouched-for-a-later-input.md)
-- [A backup repeated `lost` to a client that had resumed](bug-a-backup-repeated-lost.md)
-- [A bad antenna jammed its neighbours](bug-a-bad-antenna-jammed-its-neighbours.md)
-- [A disk that had failed was not tried again, so old keys stayed and a mended rover stayed out](bug-a-bad-disk-was-not-tried-again.md)
-- [A broker dropped inputs in silence](bug-a-broker-dropped-inputs-in-silence.md)
-- [A broker had more ways to lose inputs in silence](bug-a-broker-s-other-losses-were-silent.md)
-- [A station that missed an epoch by hand being brought forward stayed out](bug-a-brought-forward-epoch-stranded-a-station.md)
-- [A fleet in one camp lost the run when two of its cells closed](bug-a-camp-lost-both-its-seats.md)
-- [A change did not tell of a quorum that was already lost](bug-a-change-did-not-tell-of-a-lost-quorum.md)
-- [A child kept a stopped station's lock](bug-a-child-kept-a-stopped-station-s-lock.md)
-- [With no fence, a resend unseated the coordinator](bug-a-claim-crowded-out-a-term.md)
-- [After a lost store, an input of a closed season was called counted by a run of the new one](bug-a-closed-seasons-input-named-a-new-run.md)
-- [A control of the fault tests chose the retired rover](bug-a-control-chose-the-retired-rover.md)
-- [A copy of a folder with no store counted toward a quorum beside its original](bug-a-copied-identity-was-not-noticed.md)
-- [A live copy took its original out of the quorum, or their id out of every other run](bug-a-copy-displaced-its-original.md)
-- [A copy of a rover overfilled the room for orders](bug-a-copy-overfilled-the-room-for-orders.md)
-- [A new folder displaced its copy's counted input, if it had once entered the same tally](bug-a-copy-passed-by-an-earlier-tally.md)
-- [A correction was acknowledged for a season that no further run would count](bug-a-correction-for-a-season-that-had-ended.md)
-- [A correction that 0.3.0 had dropped was called `counted`](bug-a-correction-that-0.3.0-dropped.md)
-- [A correction waited for its station into a new season](bug-a-correction-waited-for-its-station-into-a-new-season.md)
-- [A correction that 0.3.0 counted can be `unknown`](bug-a-counted-correction-of-0.3.0-is-unknown.md)
-- [A key that a crash kept out of `taken-keys` counted twice once the store was lost](bug-a-crash-left-a-key-with-no-copy.md)
-- [Damage to the last commit undid it in silence](bug-a-damaged-last-commit.md)
-- [A caller that died after the roll call shut its neighbours' cells](bug-a-dead-caller-shut-its-cells.md)
-- [A deaf relay promised a raise that it never heard](bug-a-deaf-relay-promised-a-raise.md)
-- [With no fence, a deaf rover took most of its neighbours' frames, and runs aborted](bug-a-deaf-rover-took-its-neighbours-frames.md)
-- [A deaf sender blocked every order](bug-a-deaf-sender-blocked-every-order.md)
-- [A run that the disk aborted had no reason](bug-a-disks-abort-had-no-reason.md)
-- [No run crossed from one floor to another far away](bug-a-distant-floor-was-never-reached.md)
-- [A `rekey` by root that failed barred every later epoch](bug-a-failed-rekey-as-root-barred-epochs.md)
-- [One failed sync and a restart destroyed the store](bug-a-failed-sync-and-a-restart.md)
-- [An announcement from a far guard took a third run](bug-a-far-guard-wasted-a-turn.md)
-- [A fault at a block's first slot could strike a block early](bug-a-fault-struck-a-block-early.md)
-- [A fence was laid for an exact survey, and built with a rough one](bug-a-fence-was-laid-for-an-exact-survey.md)
-- [`provision` took a first run just before the book's numbers end](bug-a-first-run-near-the-last.md)
-- [A fleet command was no transaction](bug-a-fleet-command-was-no-transaction.md)
-- [A flood in the gather or the spread lost the run](bug-a-flood-in-a-crossing-lost-the-run.md)
-- [An epoch that was forced with `--catch-up` split the fleet](bug-a-forced-epoch-split-the-fleet.md)
-- [A rover that had been parked was still heard for 1,500 m](bug-a-freed-rover-kept-its-reach.md)
-- [A new season's correction was dated in the old one](bug-a-fresh-correction-was-backdated.md)
-- [A station with a full disk stayed behind in its epoch](bug-a-full-disk-missed-an-announced-epoch.md)
-- [A run that filled its period gave the entry half the time of any other save](bug-a-full-period-halved-the-entry-s-save.md)
-- [A full stderr made commands panic](bug-a-full-stderr-made-commands-panic.md)
-- [A FUSE overlay hid that it wrote to memory](bug-a-fuse-overlay-hid-its-memory.md)
-- [A gap that opened in a loop after the naming excluded every rover behind it](bug-a-gap-in-a-loop-after-the-naming.md)
-- [A gateway trusted its restored state](bug-a-gateway-trusted-its-restored-state.md)
-- [A ground's points followed the rovers, and an audit kept an assumption to itself](bug-a-ground-s-points-followed-the-rovers.md)
-- [After an upgrade, a fleet waited for ever for rovers that it had retired](bug-a-guessed-quorum-outlived-its-rovers.md)
-- [A heartbeat failed a test](bug-a-heartbeat-failed-a-test.md)
-- [`check` passed breaches, and failed a sound record](bug-a-judge-that-passed-breaches.md)
-- [A keep-out in feet was read as metres](bug-a-keep-out-in-feet-was-read-as-metres.md)
-- [A key counted twice once its sender had forgotten it too](bug-a-key-outlived-its-sender.md)
-- [A killed rover forgot its endorsement](bug-a-killed-rover-forgot-its-endorsement.md)
-- [With no fence, a rover that missed a run never caught up a large state](bug-a-large-state-was-never-fetched.md)
-- [With no fence, an epoch that spread late cost a run](bug-a-late-epoch-cost-a-run.md)
-- [The sender of a late, shorter period told false aborts](bug-a-late-epoch-s-sender-told-false-aborts.md)
-- [A relay's catching up showed whether the rovers were there](bug-a-late-relay-showed-that-rovers-were-away.md)
-- [A run that was learned over 64 runs later was never streamed, nor were its orders](bug-a-late-result-was-not-streamed.md)
-- [A fleet that was late for a shorter period told false aborts](bug-a-late-shorter-period-told-false-aborts.md)
-- [A rover that started in a new season refused its own correction](bug-a-late-starter-s-correction-was-refused.md)
-- [A station that held a later epoch could not join the one that the fleet was in](bug-a-later-epoch-barred-the-one-in-force.md)
-- [A later epoch by hand gave replaced hardware the keys](bug-a-later-epoch-let-replaced-hardware-in.md)
-- [A lost reading was refused as `superseded` by an earlier one](bug-a-later-reading-was-superseded.md)
-- [A link survey cut the relays off from rovers](bug-a-link-survey-cut-the-relays-off-from-rovers.md)
-- [A rover that was away for long did not learn what it had missed](bug-a-long-absence-lost-results.md)
-- [A disk that failed for over 256 runs turned a void correction into a counted one](bug-a-long-disk-failure-dropped-a-fate.md)
-- [A long full disk lost results](bug-a-long-full-disk-lost-results.md)
-- [After a long outage, a calm run counted nobody](bug-a-long-outage-emptied-a-run.md)
-- [A real clock with no folder stopped listening too soon, or listened to one shard's stations](bug-a-lost-clock-heard-the-wrong-stations.md)
-- [A lost clock took its own guess for the time](bug-a-lost-clock-saved-its-guess.md)
-- [A lost correction that came again before its input was refused for good](bug-a-lost-correction-came-before-its-input.md)
-- [A lost correction was refused for good if its rover had been off for a day](bug-a-lost-correction-waited-only-a-day.md)
-- [A station that had lost a file of its epoch took no new one](bug-a-lost-epoch-took-no-new-one.md)
-- [An input that a replacement had called lost came back, and counted twice](bug-a-lost-input-came-back-with-its-hardware.md)
-- [After a lost store, a known key was taken with another amount](bug-a-lost-key-took-another-amount.md)
-- [A lost `taken-keys` did not get back the keys of earlier stores](bug-a-lost-log-lost-earlier-stores-keys.md)
-- [With `taken-keys` lost too, inputs that were plainly lost were `unknown`](bug-a-lost-log-made-lost-inputs-unknown.md)
-- [A lost reading was sent again over a newer one](bug-a-lost-reading-overwrote-a-newer.md)
-- [A lost store took its keys and its inputs' fates with it](bug-a-lost-store-took-its-keys-and-fates.md)
-- [Posts heard that a fixed station had lost its store](bug-a-lost-store-was-heard.md)
-- [An input that was marked as unsent counted twice](bug-a-marked-input-counted-twice.md)
-- [The mend of a lost epoch took another station's folder, and outlasted a later epoch](bug-a-mend-takes-any-folder.md)
-- [`plan --built` sent a mended relay back to the wrong place](bug-a-mended-relay-was-sent-back.md)
-- [A million keys held up the start after a lost store for minutes](bug-a-million-keys-held-up-a-start.md)
-- [A misled rover was not given its fresh ratchet](bug-a-misled-rover-lost-its-fresh-ratchet.md)
-- [A rover that missed the motion that first counted it was excluded from the next run](bug-a-missed-first-motion-cost-a-run.md)
-- [The model check did not repeat, and a breach that it found did not replay](bug-a-model-check-that-did-not-repeat.md)
-- [One bad cell made a move drop every stated width](bug-a-move-dropped-stated-widths.md)
-- [Poor surveys passed, and a move forgot which relays had none](bug-a-move-forgot-its-unsurveyed-relays.md)
-- [A repeated move gave every relay a new place, or freed none](bug-a-move-uprooted-the-fence.md)
-- [Relays that had not moved said that they had](bug-a-moved-listener-spoiled-the-others-paths.md)
-- [A relay that had been moved was still counted on](bug-a-moved-relay-was-trusted.md)
-- [A mute listener jammed the root](bug-a-mute-listener-jammed-the-root.md)
-- [A new fence lost the places that it gave to retired ids](bug-a-new-fence-lost-its-retired-ids.md)
-- [A new rover with a birthmark passed for one without](bug-a-new-rover-with-a-birthmark-passed-for-one-without.md)
-- [A new season took the wrong amount off a tally, and hid it](bug-a-new-season-took-the-wrong-amount-off.md)
-- [A repeat at an old image left a lost input `unknown`](bug-a-note-at-an-old-image-left-an-input-unknown.md)
-- [A notice exhausted the firmware's heap](bug-a-notice-exhausted-the-firmware-s-heap.md)
-- [The number of an epoch that 0.1.3 had made was given again](bug-a-number-of-0.1.3-was-given-again.md)
-- [A link that worked one way swallowed a stretch's entries](bug-a-one-way-link-swallowed-entries.md)
-- [A page that went bad under a running station made redb panic, and nobody was told](bug-a-page-that-goes-bad-while-running.md)
-- [Posts heard where a parked rover had stood](bug-a-parked-rover-s-place-was-heard.md)
-- [The spares of a parked rover rested while its algorithm overran](bug-a-parked-rover-s-spares-rested.md)
-- [A key that no row could have was `unsettled`](bug-a-passed-over-key-was-unsettled.md)
-- [A relay that was paused showed that an epoch had begun](bug-a-paused-relay-showed-an-epoch.md)
-- [A root that was paused named every spare as down](bug-a-paused-root-named-every-spare.md)
-- [With spares, a poll has no fixed number of frames](bug-a-poll-has-no-fixed-number-of-frames.md)
-- [A survey passed with a fix of "45 m (95%)"](bug-a-poor-fix-with-a-confidence-passed.md)
-- [New hardware whose epoch was put off dropped the inputs on its sound disk](bug-a-postponed-replacement-dropped-its-inputs.md)
-- [A queued correction loses its cover](bug-a-queued-correction-lost-its-cover.md)
-- [A receipt outgrew a request](bug-a-receipt-outgrew-a-request.md)
-- [An order with no key was still offered if its station died just after refusing it](bug-a-refused-order-was-still-offered.md)
-- [A rover that the channel refused had no deadlines](bug-a-refused-rover-had-no-deadlines.md)
-- [A station that the channel refused held the whole cluster](bug-a-refused-station-held-the-cluster.md)
-- [A reinstated rover was shut out by the next announcement](bug-a-reinstated-rover-was-shut-out-again.md)
-- [A relay stopped sending entries that no nearer relay had got](bug-a-relay-gave-up-on-a-poor-link.md)
-- [A relay said that it had no record of a run](bug-a-relay-said-that-it-had-no-record.md)
-- [A relay that lost power in mid-run bared the rovers near it](bug-a-relay-that-lost-power-bared-rovers.md)
-- [A folder that 0.4.0 had planned was refused for a stray end](bug-a-released-folder-was-refused.md)
-- [A request was judged before its key was looked up, or long before its run was chosen](bug-a-repeat-did-not-get-its-first-answer.md)
-- [On apertures, a repeated move dropped the rovers' ground](bug-a-repeated-move-dropped-the-rovers-ground.md)
-- [`submit` and `order` took the last of a repeated option, and dropped the rest](bug-a-repeated-option-dropped-an-input.md)
-- [`rekey` stopped a sound fleet with an epoch that could never commit](bug-a-replacement-that-could-not-commit.md)
-- [A run that was played twice showed where the rovers had been](bug-a-replayed-run-maps-the-rovers.md)
-- [A request lost its date on the way](bug-a-request-lost-its-date.md)
-- [A resend across a season ended `unknown`](bug-a-resend-across-a-season-ended-unknown.md)
-- [A resend has two dates, and three answers used the wrong one](bug-a-resend-had-two-dates.md)
-- [A restarted station read an old clock from its modem's line](bug-a-restart-read-an-old-clock-from-the-line.md)
-- [A rover that restarted late in a run said `too-few-rovers`, with a quorum heard](bug-a-restarted-voter-said-too-few-rovers.md)
-- [Firmware that restarted for every run, out of reach, erased no key](bug-a-restarting-board-kept-its-keys.md)
-- [A modem that kept restarting raised no alarm](bug-a-restarting-modem-raised-no-alarm.md)
-- [Putting back every store lost a retired rover's tally](bug-a-restore-lost-a-retired-rover-s-tally.md)
-- [A restore of the operator's folder was taken for a take-back](bug-a-restore-was-taken-for-a-take-back.md)
-- [A restored gateway counted a correction that it had refused](bug-a-restored-gateway-undid-a-refusal.md)
-- [A restored store lost its keys](bug-a-restored-store-lost-its-keys.md)
-- [`submit --receipt` gave up on a lost input if the store had been lost twice](bug-a-resumed-input-was-dropped-after-two-lost-stores.md)
-- [A retired relay's soundings were refused](bug-a-retired-relay-s-soundings-were-refused.md)
-- [A retired rover's id came back as a relay, and lost its tally](bug-a-retired-rover-came-back-as-a-relay.md)
-- [A rover that returned to an earlier epoch dropped an input, or crashed](bug-a-return-dropped-an-input.md)
-- [A right clock was doubted after a pause, and a step of one run was followed](bug-a-right-clock-was-doubted-and-a-wrong-one-followed.md)
-- [On the real clock a rover erased its keys one run late](bug-a-rover-erased-its-keys-a-run-late.md)
-- [A rover that had missed an epoch said `pending` past the deadline](bug-a-rover-that-missed-an-epoch-stayed-pending.md)
-- [A rover that ran on as its own replacement called a counted input lost](bug-a-rover-that-was-its-own-replacement.md)
-- [A rover that lacked the book gave a false reason for an abort](bug-a-rover-with-no-book-gave-a-false-reason.md)
-- [A row forgot which start wrote it, and did not show a resend](bug-a-row-forgot-who-wrote-it.md)
-- [A row that was commented out was read as data](bug-a-row-that-was-commented-out-was-read.md)
-- [A run alone names no input, just after a restart](bug-a-run-alone-names-no-input.md)
-- [A run rested on five relays that were named at its start](bug-a-run-rested-on-its-committee.md)
-- [A run was lost if the roots of both its attempts died in it](bug-a-run-was-lost-with-both-its-roots.md)
-- [A season that 0.3.0 had begun was given again](bug-a-season-of-0.3.0-was-given-again.md)
-- [A rover that aborts a season's first run says that it heard no rovers](bug-a-season-s-first-run-hears-no-rovers.md)
-- [An input of a season that 0.3.0 closed was called `counted` by a run of the next](bug-a-season-that-0.3.0-closed.md)
-- [A second connection erased the gateway's session](bug-a-second-connection-erased-the-session.md)
-- [A second survey in the field forgot the errands of the first](bug-a-second-survey-forgot-its-errands.md)
-- [A second theft passed for a repeat](bug-a-second-theft-passed-for-a-repeat.md)
-- [An input was `unknown` if its store was lost after a return to another wrong time](bug-a-second-wrong-clock-left-a-fate-unknown.md)
-- [A short outage of the broker refused a new process's correction](bug-a-short-outage-refused-a-correction.md)
-- [A fence with a short period could no longer change its timing](bug-a-short-period-had-no-room-for-an-epoch.md)
-- [A rover that was to be shut out called sound announcements damaged](bug-a-shut-out-rover-called-announcements-damaged.md)
-- [A station that was shut out never heard that the epoch was taken back](bug-a-shut-out-station-never-heard-of-a-take-back.md)
-- [A station that planned no more runs kept its last schedule's key](bug-a-silent-station-kept-its-last-schedule.md)
-- [A skipped number made a sound station seem cut off](bug-a-skipped-number-made-a-station-seem-cut-off.md)
-- [A run that a station was away for ran the algorithm under its lock](bug-a-skipped-run-called-the-algorithm.md)
-- [A rover that slept between runs forgot asks and alarms](bug-a-sleeper-forgot-asks-and-alarms.md)
-- [A rover that slept between runs never learned a result from before an abort](bug-a-sleeper-never-learned-past-an-abort.md)
-- [A sleeper's receipts filled the book](bug-a-sleeper-s-receipts-filled-the-book.md)
-- [A sleeper that had missed a change of timing was not told to stay awake](bug-a-sleeper-slept-through-its-search.md)
-- [A station that slept between runs never erased its keys again](bug-a-sleeping-station-kept-its-old-keys.md)
-- [A slow algorithm held up every client, and SIGTERM](bug-a-slow-algorithm-held-up-clients.md)
-- [A slow algorithm could silence an epoch's first run](bug-a-slow-algorithm-silenced-an-epoch-s-first-run.md)
-- [A slow disk made an outcome late](bug-a-slow-disk-makes-an-outcome-late.md)
-- [A fleet that has lost most stores stalls if its book takes over a run to hand back](bug-a-slow-hand-back-after-many-lost-stores.md)
-- [A client's read from a slow disk held up a vote](bug-a-slow-read-held-up-a-vote.md)
-- [New hardware began an epoch that was cancelled](bug-a-spare-began-a-cancelled-epoch.md)
-- [On apertures, a rover with a stale fix jams its neighbours](bug-a-stale-fix-jams-its-neighbours.md)
-- [A start did not sync a later epoch's identity, and missed an epoch that came while it started](bug-a-start-missed-its-own-folder.md)
-- [A station chose its next epoch by several rules, which disagreed](bug-a-station-chose-its-next-epoch-by-several-rules.md)
-- [A station did not start on a read-only folder, and never made a removed socket again](bug-a-station-could-lose-its-socket.md)
-- [A station ended when the system had no thread to give](bug-a-station-ended-for-want-of-a-thread.md)
-- [A station that could not answer hid its saved results](bug-a-station-that-could-not-answer-hid-its-results.md)
-- [A station that was off for two epochs by hand never got on the air](bug-a-station-two-epochs-behind-never-attached.md)
-- [A step of the clock of under 150 s was believed](bug-a-step-of-under-150-s-was-believed.md)
-- [Rovers that were given an epoch while stopped counted toward no quorum](bug-a-stopped-rover-got-no-mark.md)
-- [On the virtual clock, a stopped station refused a true take-back](bug-a-stopped-station-refused-a-true-take-back.md)
-- [`rekey` took a stopped station's last run for the present](bug-a-stopped-station-took-a-past-run.md)
-- [A store in memory was acknowledged as saved](bug-a-store-in-memory-was-acknowledged.md)
-- [A store that was lost after its hardware came back left counted inputs `unknown`](bug-a-store-lost-after-the-return-forgets-fates.md)
-- [An input was `unknown` if its store was lost before a wrong clock was right again](bug-a-store-lost-on-a-wrong-clock.md)
-- [A power cut could put an older file back under the store's name](bug-a-store-s-name-that-was-not-synced.md)
-- [A rover that had missed an epoch opened that epoch's earlier runs](bug-a-stray-rover-opened-earlier-runs.md)
-- [A rover out of reach that slept through runs, or ran the firmware, never erased its keys](bug-a-stray-sleeper-kept-its-keys.md)
-- [An announcement that superseded another did not leave its rover](bug-a-superseding-announcement-stayed-at-its-rover.md)
-- [An epoch that superseded a waiting one shared the air with the epoch in force](bug-a-superseding-epoch-shared-air-with-the-one-in-force.md)
-- [A survey that left relays out passed for a whole one](bug-a-survey-that-left-relays-out.md)
-- [A survey was trusted though its file showed that it was poor](bug-a-survey-that-showed-its-own-error.md)
-- [A survey was rounded beyond its bound](bug-a-survey-was-rounded-beyond-its-bound.md)
-- [`plan --built` took a survey for exact](bug-a-survey-was-taken-for-exact.md)
-- [The take-back of a longer period could start inside the run before it](bug-a-take-back-cut-into-the-run-before.md)
-- [Taking an epoch back dropped the inputs to its fields, and the tallies of its rovers](bug-a-take-back-dropped-inputs.md)
-- [The take-back that `rekey` asked for was refused too](bug-a-take-back-followed-a-refused-epoch.md)
-- [Taking an epoch back forgot it, though stations could still begin it](bug-a-take-back-forgot-the-epoch.md)
-- [A take-back shared the air with the epoch in force](bug-a-take-back-shared-air-with-the-begun-epoch.md)
-- [A take-back with the same period can start inside the run before it](bug-a-take-back-with-the-same-period-cuts-in.md)
-- [A test of the real clock gave the machine 50 ms to play a run](bug-a-test-gave-the-machine-50-ms.md)
-- [A test of epochs outran a station that the channel had refused](bug-a-test-outran-a-refused-station.md)
-- [A theft was refused beside a waiting epoch, lost it, or brought it forward](bug-a-theft-beside-a-waiting-epoch.md)
-- [A theft could be undone, or never take force](bug-a-theft-could-be-undone.md)
-- [`fleet stolen` returned too soon at some stations](bug-a-theft-did-not-wait-at-some-stations.md)
-- [A theft sent changes that nobody had asked for](bug-a-theft-sent-changes-that-nobody-asked-for.md)
-- [A third machine called an input counted that the first had taken out of reach](bug-a-third-machine-counted-a-shut-out-input.md)
-- [A torn header closed the flash store](bug-a-torn-header-closed-the-flash-store.md)
-- [A visitor never learned an old result](bug-a-visitor-never-learned-an-old-result.md)
-- [A rover that came to a fence for single runs never learned older results](bug-a-visitor-never-learned-older-results.md)
-- [A wait for an input never ended at hardware that was shut out](bug-a-wait-for-an-input-outlasted-its-hardware.md)
-- [`order --wait` never ended at hardware that was shut out](bug-a-wait-for-an-order-outlived-its-sender.md)
-- [A waiting spare said that it was retired or replaced](bug-a-waiting-spare-was-called-retired.md)
-- [A guard with a poor antenna split a run between two motions](bug-a-weak-guard-split-the-motion.md)
-- [A relay with a poor antenna kept the entries beyond it from the root](bug-a-weak-relay-dammed-the-gather.md)
-- [An order that never arrived held up every other](bug-a-weak-sender-blocked-all-orders.md)
-- [With no fence, wide readings fitted no frame and every run aborted](bug-a-wide-entry-fitted-no-frame.md)
-- [A wider tenure filled the firmware's heap](bug-a-wider-tenure-filled-the-firmware-s-heap.md)
-- [The stand-in's `wipe` also took the log](bug-a-wipe-also-took-the-log.md)
-- [A withdrawal swallowed a later order with the same key](bug-a-withdrawal-swallowed-a-later-order.md)
-- [A withdrawn order came back](bug-a-withdrawn-order-came-back.md)
-- [One run on a wrong clock expired every order that had a last run](bug-a-wrong-clock-expired-orders.md)
-- [After a wrong clock, a rover asked for every result](bug-a-wrong-clock-made-a-rover-ask-for-all.md)
-- [Events and exports kept to a wrong clock that the station had taken back](bug-a-wrong-clock-outlived-its-going-back.md)
-- [A station could not return from two epochs, or from one whose new field had an input](bug-a-wrong-reading-began-two-epochs.md)
-- [One wrong reading of the clock still erased a few keys, or a whole epoch](bug-a-wrong-reading-ended-an-epoch.md)
-- [A wrong time erased the firmware's results](bug-a-wrong-time-erased-the-firmware-s-results.md)
-- [Alarms that the log never had](bug-alarms-that-the-log-never-had.md)
-- [After an upgrade from 0.1.3, `season_sum` had an input that no run had counted](bug-an-aborted-entry-counted-after-an-upgrade.md)
-- [The alarm about decoys outlived the epoch that cured it](bug-an-alarm-outlived-its-epoch.md)
-- [A run that the algorithm aborted had no reason in its report](bug-an-algorithms-abort-had-no-reason.md)
-- [An announcement that was given to a spare did not reach the fleet in time](bug-an-announcement-at-a-spare-was-late.md)
-- [The first run that `rekey` named was too early on a thinned fence](bug-an-announcement-came-too-late.md)
-- [`rekey` had a rover pass on an announcement, though it could reach no other station](bug-an-announcement-entered-at-a-stranded-rover.md)
-- [An announcement stayed at its rover while others were under way](bug-an-announcement-stayed-at-its-rover.md)
-- [The fence of an area followed the rovers](bug-an-area-s-fence-followed-the-rovers.md)
-- [The audit gave passes that it had not earned](bug-an-audit-that-passed-unearned.md)
-- [Posts could hear that an epoch had begun](bug-an-epoch-s-first-run-was-heard.md)
-- [An epoch that was put off began all the same](bug-an-epoch-that-was-put-off-began.md)
-- [On a short period an epoch's first run had no plans, and aborted](bug-an-epochs-first-run-had-no-plans.md)
-- [An erased draft shaped later epochs](bug-an-erased-draft-shaped-later-epochs.md)
-- [The spare of an erased epoch took the true rover's seat](bug-an-erased-epoch-s-spare-took-the-seat.md)
-- [An erased round by hand barred a theft, and the command exited 0](bug-an-erased-round-by-hand-barred-a-theft-unseen.md)
-- [An export had aborted runs under skipped numbers](bug-an-export-had-aborts-under-skipped-numbers.md)
-- [An export took its names from a relay](bug-an-export-took-its-names-from-a-relay.md)
-- [An image of a machine sent an order again that had been delivered](bug-an-image-sent-a-delivered-order-again.md)
-- [An inbox told orders falsely](bug-an-inbox-told-orders-falsely.md)
-- [A store that two machines ran on counted its inputs twice](bug-an-inherited-store-counted-twice.md)
-- [An input that a restored store took could be dropped, and called counted](bug-an-input-after-a-restore-was-dropped.md)
-- [An input from before its season's first commit was `unknown` after a lost log](bug-an-input-before-a-season-s-first-commit-was-unknown.md)
-- [An input of 0.3.0 is `unknown` after a lost store](bug-an-input-of-0.3.0-is-unknown-after-a-lost-store.md)
-- [An input that returning hardware had kept under 0.6.0 was dropped at its next return, and called counted](bug-an-input-that-0.6.0-kept-was-dropped-unseen.md)
-- [An old disk was told by its totals](bug-an-old-disk-was-told-by-its-totals.md)
-- [An old operator's folder began a second chain](bug-an-old-operator-folder-began-a-second-chain.md)
-- [An old result stayed retained](bug-an-old-result-stayed-retained.md)
-- [An old season's input was called counted in the new one](bug-an-old-season-s-input-was-named-in-the-new.md)
-- [After the relays lost power, an older book took the parcels from the newest](bug-an-older-book-took-the-parcels.md)
-- [A theft from an older folder sent an edit of its scenario](bug-an-older-folder-s-theft-sent-an-edit.md)
-- [`--key` with no value took the next option for the key](bug-an-option-was-taken-for-a-key.md)
-- [An order was told as `expired`, and then as `withdrawn`](bug-an-order-expired-and-was-then-withdrawn.md)
-- [An order that was lost in mid-run came after its countermand](bug-an-order-lost-in-mid-run-overtook-a-later-one.md)
-- [An order missed an epoch's first run](bug-an-order-missed-an-epoch-s-first-run.md)
-- [An order that was given on a stalled clock was backdated](bug-an-order-on-a-stalled-clock-was-backdated.md)
-- [An order through MQTT had no last word at hardware that was shut out](bug-an-order-through-mqtt-had-no-last-word.md)
-- [An order for a rover that came for one run at a time ended `expired`](bug-an-order-to-a-sleeper-was-never-confirmed.md)
-- [An order to a rover that only a taken-back epoch had crashed its sender in every run](bug-an-order-to-a-taken-back-rover.md)
-- [A rover that overflowed as it recovered stayed out for good](bug-an-overflow-could-not-be-corrected.md)
-- [A key counted twice if the own entry outlived `taken-keys`](bug-an-own-entry-with-no-log-hid-a-twin.md)
-- [A rover that had missed a season corrected the next one](bug-an-unaware-rover-corrected-the-next-season.md)
-- [Posts heard a slow algorithm in a parked rover's powers](bug-an-understudy-forgot-a-run-s-measurements.md)
-- [An unproven clock left inputs `unknown`, and a wrong one counted them twice](bug-an-unproven-clock-left-inputs-unknown.md)
-- [A recovery that no client saw made a waiting client's input `unknown`](bug-an-unseen-recovery-hid-a-fate.md)
-- [A queue that was never sent ended `unknown`](bug-an-unsent-queue-ended-unknown.md)
-- [After a lost store, an unanswered input that it never took was `unknown`](bug-an-untaken-input-was-unknown.md)
-- [An upgrade and a lost store turned a commit into an abort](bug-an-upgrade-and-a-lost-store-turned-a-commit-into-an-abort.md)
-- [An upgrade took relays over Europe's duty limit](bug-an-upgrade-crossed-a-duty-limit.md)
-- [An upgrade doubled an old fence's period](bug-an-upgrade-doubled-an-old-fence-s-period.md)
-- [A fenced station of 0.3.0 did not start if its run had outgrown its period](bug-an-upgraded-fence-did-not-start.md)
-- [An upgraded gateway dated its queue at run 0](bug-an-upgraded-gateway-dropped-its-queue.md)
-- [Old announcement keys stayed on the stack of a station that had started while shut out](bug-announcement-keys-stayed-on-the-stack.md)
-- [A rover that had missed a run aborted the next while an announcement travelled](bug-announcements-crowded-out-the-state.md)
-- [Orders that had arrived were called expired](bug-arrived-orders-were-called-expired.md)
-- [Batteries misled the crew](bug-batteries-misled-the-crew.md)
-- [A book of an epoch that had gone on by itself could stand for a later epoch's](bug-books-compared-by-run-alone.md)
-- [A fence that was built in pieces got no report](bug-broken-fence-no-report.md)
-- [`plan --built` gave no spares to a relay that the crew had added](bug-built-gave-no-spares.md)
-- [A camp with one cell, or whose listener died, lost members](bug-camps-that-run-out-of-contests.md)
-- [A change of epoch swapped nodes during a write, and lost what clients had been told](bug-change-of-epoch-swapped-nodes-during-a-write.md)
-- [The real clock lost its beat at every restart and every new period](bug-channel-lost-the-beat.md)
-- [The judges excused a third start, and had blind spots](bug-check-excused-a-third-start.md)
-- [`check` failed a sound record that spans an epoch with another length of run](bug-check-failed-a-new-length-of-run.md)
-- [`check` called sound results wrong after an epoch](bug-check-knew-one-roster.md)
-- [`check` passed an order that was called delivered to a rover that was down](bug-check-passed-a-delivery-to-a-dead-rover.md)
-- [`check` passed a record whose events were gone](bug-check-passed-an-emptied-record.md)
-- [`check` passed records with breaches](bug-check-passed-breaches.md)
-- [A motion that just fitted with no claim granted none, run after run](bug-claim-put-off-for-good.md)
-- [Clients took the store's descriptors, and the API's thread](bug-clients-starved-the-api-and-the-store.md)
-- [Clients that had hung up kept their places, and pushed live ones out](bug-clients-that-had-gone-kept-their-places.md)
-- [`cluster` hung on a stopped station, and Ctrl-C could leave out a run that had ended](bug-cluster-did-not-end-with-a-whole-record.md)
-- [On `802.15.4`, one relay that was down left rovers with no cell](bug-coarse-steps-left-no-spare-guard.md)
-- [`submit` gave up at once on a station that was restarting](bug-commands-gave-up-at-once.md)
-- [Copies of a folder could give a run two results, or displace a counted tally unreported](bug-copies-of-a-folder.md)
-- [Corrections took from the next season when their rover had missed a commit or an epoch](bug-corrections-crossed-a-season-that-their-rover-missed.md)
-- [`counted` named a run of another log](bug-counted-named-another-log-s-run.md)
-- [`counted` was said with no proof](bug-counted-without-proof.md)
-- [Relays that were still in their crates stopped every run](bug-crated-relays-stopped-every-run.md)
-- [Rovers that were still switched off kept an order to all from being delivered](bug-crated-rovers-kept-an-order-undelivered.md)
-- [An outline that crossed itself was turned inside out](bug-crossed-outlines.md)
-- [Decoys could not become relays](bug-decoys-could-not-become-relays.md)
-- [A coordinator that had been deposed got its seat back](bug-deposed-coordinator.md)
-- [`dropped --key` failed when it was repeated](bug-dropped-failed-when-repeated.md)
-- [Two copies of a new folder that entered equal values passed for one](bug-equal-copies-of-a-new-folder.md)
-- [Errors and logs quoted secrets](bug-errors-and-logs-quoted-secrets.md)
-- [Once its oldest keys had expired, a rover called a lost input `unknown`](bug-expired-keys-made-a-lost-input-unknown.md)
-- [An export had a row for every run before the fleet's first](bug-export-had-rows-before-the-first-run.md)
-- [A table left out what the station could not show yet, or could not vouch for](bug-export-hid-pending-and-stale.md)
-- [A shape in another frame, or with a stray point, was taken as it stood](bug-far-and-stray-shapes.md)
-- [After a lost store, one void correction made every earlier fate unknown](bug-fates-that-an-own-entry-could-not-tell.md)
-- [Feet, a cell split in every row, and a stray last point were read as they stood](bug-feet-and-split-cells.md)
-- [`provision` took fences that were known to leak](bug-fences-that-leak-were-provisioned.md)
-- [Runs with too few rovers said `fetching-book` for ever](bug-fetching-book-with-no-quorum.md)
-- [Sound degrees were refused, and three small things were dropped in silence](bug-files-saved-otherwise.md)
-- [A run that was followed could count though nobody ever told its result](bug-followed-run-never-learned.md)
-- [Going back after a wrong clock put inputs in the wrong run](bug-going-back-misplaced-inputs.md)
-- [gpsd's reports named the wrong second, or none](bug-gpsd-named-the-wrong-second-or-none.md)
-- [The error for a GPX file in an undeclared encoding named no cause](bug-gpx-error-named-no-cause.md)
-- [One relay that was down silenced rovers on the quorum's side](bug-guards-beyond-a-break-were-unknown.md)
-- [A fleet stopped for good at its 38th replacement](bug-handovers-filled-the-motion.md)
-- [Hardware that came back with no restart took a key that its replacement had counted](bug-hardware-that-never-stopped-took-an-unanswered-key.md)
-- [`inbox` listed an older order last, and an expired one as live](bug-inbox-order-and-age.md)
-- [Inputs that cancelled made an old image look sound, and one that had counted was called lost](bug-inputs-that-cancel-hid-an-old-image.md)
-- [The guards between two floors were always called down](bug-joining-guards-were-called-down.md)
-- [Keys could reach swap](bug-keys-could-reach-swap.md)
-- [Keys on exFAT were open to all](bug-keys-on-exfat-were-open.md)
-- [Any waypoint whose name began with "new" became a relay](bug-landmark-becomes-relay.md)
-- [Late readings made a right clock seem to leap](bug-late-readings-made-a-right-clock-leap.md)
-- [A station whose readings have all been late doubted the first timely one](bug-late-readings-since-the-start.md)
-- [Stations that came back late from an old epoch multiplied the real clock's run](bug-late-stations-multiplied-the-run.md)
-- [The live page and the run reports said what was false](bug-live-page-said-what-was-false.md)
-- [A rover that was long away never learned the oldest of many long results](bug-long-results-were-forgotten-first.md)
-- [Longer phases outran the deadline that 0.5.0 had noted](bug-longer-phases-outran-a-noted-deadline.md)
-- [Longer phases ran into the air of an epoch that 0.5.0 had placed](bug-longer-phases-overlapped-the-next-epoch.md)
-- [Rovers that had lost their stores counted toward a quorum, and so undid committed runs](bug-lost-disks-count-toward-a-quorum.md)
-- [`lost` licensed a second count](bug-lost-licensed-a-second-count.md)
-- [Relays that lost power showed rovers that had left the floor](bug-lost-power-added-up.md)
-- [`order --to '#5'` was refused as ambiguous when a rover was named "#5"](bug-marked-id-taken-for-a-name.md)
-- [On a fence, missed results were still unlearned after 20 calm runs](bug-missed-results-came-slowly.md)
-- [Missed results expired on their way to a rover](bug-missed-results-expired-on-their-way.md)
-- [A rover on a fence could fail to learn a result that it had missed](bug-missed-results-on-a-fence.md)
-- [The modem's driver took it on trust that the modem had the timing, and that its last reading was the time](bug-modem-line-taken-on-trust.md)
-- [Inputs ended `unknown` where the truth could be known](bug-needless-unknowns.md)
-- [New hardware said `waiting` of a lost input until a run after the first question](bug-new-hardware-says-waiting-once-more.md)
-- [New hardware spread an epoch that `rekey` had refused](bug-new-hardware-spread-a-refused-epoch.md)
-- [New hardware that took over a row said that its disk had been wiped](bug-new-hardware-was-called-wiped.md)
-- [The readers' new rules misread three kinds of file, and refused two that were sound](bug-new-rules-of-the-readers-overshot.md)
-- [News had no time to go round a gap in a fence that was still whole](bug-news-had-no-time-to-go-round-a-gap.md)
-- [`/v1/runs/next` blamed the clock for a full disk](bug-next-run-blamed-the-clock-for-the-disk.md)
-- [A rover could not catch up with the epoch in force once it held that epoch's take-back](bug-no-catching-up-with-a-taken-back-epoch.md)
-- [A run had no room for memos that every rover fills](bug-no-room-for-memos.md)
-- [Old parcels crowded the rows out of the gather](bug-old-parcels-crowded-out-the-rows.md)
-- [`result` said of an old census that it had no members, once rovers were retired](bug-old-result-judged-by-todays-roster.md)
-- [One correction blocked `dropped --resend`](bug-one-correction-blocked-dropped.md)
-- [Returning hardware called its replacement's input lost, if it had the same key for the same run](bug-one-key-for-one-run-on-two-machines.md)
-- [One relay that failed after the naming kept every entry beyond it from the root](bug-one-relay-dams-the-gather.md)
-- [The theft of one particular rover changed the length of a run](bug-one-rover-s-theft-was-heard.md)
-- [One wrong reading of the clock kept a station out for days, and a new epoch did not cure it](bug-one-wrong-reading-kept-a-station-out-for-days.md)
-- [An order's key was taken again with another last run, which was ignored](bug-order-key-took-another-last-run.md)
-- [An order that was sent again could pass for a new one](bug-order-sent-again-was-another.md)
-- [An order's status showed a commit before the deadline, and a withdrawn order opened again](bug-order-told-a-commit-early.md)
-- [A fleet with only `orders` was refused](bug-orders-alone-were-refused.md)
-- [Orders kept entries from the root, and a large state took hours to hand back](bug-orders-crowd-out-entries.md)
-- [Orders were not served longest waiting first, and those to a deaf rover blocked the rest](bug-orders-not-in-turn.md)
-- [`inbox` listed a rover's orders of one period in the wrong order](bug-orders-of-one-period-had-no-order.md)
-- [Orders waited for ever for their cell's parcels](bug-orders-waited-for-a-cells-parcels.md)
-- [Orders went in every other run while an announcement spread](bug-orders-waited-for-an-announcement.md)
-- [A motion put orders off although it had room for them](bug-orders-waited-while-a-motion-had-room.md)
-- [`own-entry` went backward, or lacked the entry that a run had counted](bug-own-entry-went-backward.md)
-- [Where powers add, posts heard who sent an order, and that a run was lost](bug-parcels-showed-orders-and-lost-runs.md)
-- [`--park 7` parked whichever of id 7 and the name 7 came first](bug-park-takes-wrong-rover.md)
-- [A long `floor` with a fifth of its frames lost aborted half of its runs](bug-phases-too-short-for-poor-links.md)
-- [`plan --algorithms` cut a name at its commas](bug-plan-cut-an-algorithm-at-its-commas.md)
-- [`plan` understated a rover's listening on a slow radio](bug-plan-halved-a-slow-radio-s-spread.md)
-- [`plan` took minutes where powers add](bug-plan-took-minutes-where-powers-add.md)
-- [`plan` understated a rover's energy, and two duties](bug-plan-understated-energy-and-duty.md)
-- [Planning a folder again dropped its polygons and its span of power](bug-planning-again-forgets.md)
-- [Runs that the fleet had played were called skipped](bug-played-runs-were-called-skipped.md)
-- [Several polygons were read as one, and a walked outline as its landmarks](bug-polygons-run-together.md)
-- [Posts heard an added rover retire](bug-posts-heard-an-added-rover-retire.md)
-- [Posts in hollows heard rovers, on ground that was known to be rough](bug-posts-in-hollows-heard-rovers.md)
-- [Private files followed the umask](bug-private-files-followed-the-umask.md)
-- [`check` held later epochs to what the first one's fence could serve](bug-progress-was-owed-by-the-first-epoch.md)
-- [`provision` made a fleet that could not be fielded, without a word](bug-provision-said-nothing-of-radio-or-survey.md)
-- [`provision` signed a statistic of `priority` that every station refused](bug-provision-signed-what-stations-refuse.md)
-- [`provision` was silent on a fence that would not serve or hide](bug-provision-was-silent-on-a-fence-that-fails.md)
-- [Some reference systems were converted to a place far away](bug-reference-systems.md)
-- [`rekey` judged a take-back by an epoch that had ended, and named that one](bug-rekey-judged-time-by-an-ended-epoch.md)
-- [`rekey` emptied `names.json`, or left it to root](bug-rekey-spoiled-the-names.md)
-- [`relays_down` left out a dead relay whose neighbours were cut off](bug-relays-down-misses-a-dead-relay.md)
-- [Replaced hardware got the folder of its id, once that was reinstated](bug-replaced-hardware-got-a-reinstated-folder.md)
-- [`rekey` gave replaced hardware the folder of its replacement](bug-replaced-hardware-got-the-new-keys.md)
-- [A rover that was out of reach took no input after 256 restarts](bug-restarts-out-of-reach-stopped-input.md)
-- [A restored majority had the channel play committed runs again, and a channel with no folder could stay behind for ever](bug-restored-majority-played-runs-again.md)
-- [A result nested 124 deep committed, and then no page of reports could be read](bug-result-too-deep-for-a-page.md)
-- [A resumed delivery took its own receipt for the station's word](bug-resumed-delivery-trusted-its-receipt.md)
-- [Retired relays kept the rovers off the channel](bug-retired-relays-held-the-channel.md)
-- [The rate of frames in a hole told how many rovers were retired](bug-retired-rovers-change-the-rate.md)
-- [Retired spares lengthen a run](bug-retired-spares-lengthen-a-run.md)
-- [Hardware that came back with no store called a counted input lost](bug-returning-hardware-called-a-counted-input-lost.md)
-- [Hardware that came back chose the wrong one of two readings](bug-returning-hardware-chose-the-wrong-reading.md)
-- [When a `--replace` was taken back, the earlier hardware dropped the inputs on its sound disk](bug-returning-hardware-dropped-its-inputs.md)
-- [Hardware that came back called the other's input counted in a run of the next season](bug-returning-hardware-named-a-run-of-the-next-season.md)
-- [Hardware that comes back revived an older reading](bug-returning-hardware-revives-an-older-reading.md)
-- [Hardware that came back voided corrections as if a season had closed](bug-returning-hardware-voided-corrections.md)
-- [Hardware that came back was taken for new, and put off inputs that were settled](bug-returning-hardware-was-taken-for-new.md)
-- [Hardware that came back judged a key by its own taking alone](bug-returning-hardware-went-by-its-own-taking-of-a-key.md)
-- [`plan --built` moved relays to their rounded degrees](bug-rounded-degrees-moved-a-relay.md)
-- [After the relays restarted, a camp handed back one old result a run](bug-rovers-handed-back-one-result-a-run.md)
-- [The rows did not add up to `season_sum`](bug-rows-did-not-add-up-to-the-season.md)
-- [The rows gave readings one too high](bug-rows-gave-readings-one-too-high.md)
-- [Run 4,294,967,295 committed with no members](bug-run-number-wraps-in-a-row.md)
-- [A cell's seats and its polls were counted apart, which showed a depot and lost votes](bug-seats-that-are-not-polled.md)
-- [Rovers on floor that was proved served were never counted](bug-served-floor-at-a-junction-was-dead.md)
-- [One message from a shard made the channel panic](bug-shard-message-killed-the-channel.md)
-- [With three shards and a partial cut, posts could record rovers without their covers](bug-shard-taped-rovers-without-covers.md)
-- [Shards waited for each other for good](bug-shards-waited-for-each-other.md)
-- [Shards with one rover each did not find a lost time](bug-shards-with-one-rover-each-stayed-lost.md)
-- [`fits_radio` was true for a radio that reaches half of the range](bug-short-radio-fits.md)
-- [Shredding the folder of one epoch wiped the history in every folder](bug-shredding-a-folder-wiped-the-history.md)
-- [Hardware that was shut out kept its replacement off the channel](bug-shut-out-hardware-kept-its-seat.md)
-- [`sites` outgrew the room for its state, in a fleet and in `check`](bug-sites-state-and-its-room.md)
-- [Skipped run numbers were counted as runs](bug-skipped-run-numbers-were-counted-as-runs.md)
-- [Sound outlines and grounds were refused, and one that was named by side was cut in two](bug-sound-outlines-were-refused.md)
-- [`plan` and `audit` refused sound requests, and passed an unsound one](bug-sound-plans-refused-and-unsound-ones-passed.md)
-- [Spares hid their relay on the map](bug-spares-hid-their-relay-on-the-map.md)
-- [Spares fell silent while an algorithm overran, which showed an input](bug-spares-showed-a-slow-algorithm.md)
-- [A survey's corrected metres were dropped for its stale degrees](bug-stale-degrees-win.md)
-- [States went back when every voter lost a committed run](bug-states-went-back-with-a-lost-run.md)
-- [Stations doubted a clock that had been moved up for a longer period](bug-stations-doubted-a-moved-up-clock.md)
-- [The status told of a commit before its deadline](bug-status-told-a-commit-early.md)
-- [Stores that were lost between two epochs stopped the fleet](bug-stores-lost-between-two-epochs-stopped-the-fleet.md)
-- [Stations that had missed an epoch never caught up](bug-stragglers-never-caught-up.md)
-- [`submit` could end with its input saved and no way to go on with it](bug-submit-could-not-be-followed.md)
-- [`submit --key` and the Rust client forgot their keys](bug-submit-forgot-its-keys.md)
-- [Taking back a change of the period made the fleet's time leap](bug-taking-back-a-period-made-time-leap.md)
-- [The audit counted on spares that could not be at work](bug-the-audit-counted-on-silent-spares.md)
-- [The audit's model counted spares as rovers](bug-the-audit-counted-spares-as-rovers.md)
-- [The audit passed two meshes that one run told apart](bug-the-audit-passed-a-blocked-relay-link.md)
-- [The audit passed turns that it had not played](bug-the-audit-passed-turns-that-it-had-not-played.md)
-- [The command that `search` gave to replay a seed played another history](bug-the-command-to-replay-lost-its-flags.md)
-- [On poor links the count brought barely a quorum to the centre](bug-the-count-dropped-votes-on-poor-links.md)
-- [The firmware could not start after many orders](bug-the-firmware-could-not-start-after-orders.md)
-- [The firmware counted an expired key again](bug-the-firmware-counted-an-expired-key-again.md)
-- [The firmware denied a commit after a restart](bug-the-firmware-denied-a-commit.md)
-- [The firmware dropped lines in silence](bug-the-firmware-dropped-lines.md)
-- [The firmware ran out of heap at a new epoch](bug-the-firmware-ran-out-of-heap-at-a-new-epoch.md)
-- [The firmware stayed shut out after a take-back](bug-the-firmware-stayed-shut-out.md)
-- [The gateway believed the broker's acknowledgements](bug-the-gateway-believed-acknowledgements.md)
-- [The gateway's queue lost its order and its dates](bug-the-gateway-s-queue-lost-its-order.md)
-- [The gateway's test messages harmed base camp](bug-the-gateway-s-tests-harmed-base-camp.md)
-- [The gateway's words misled](bug-the-gateway-s-words-misled.md)
-- [`check` took a relay that had lost its disk for a rover](bug-the-judge-took-a-wiped-relay-for-a-rover.md)
-- [On the real clock, `cluster` left out the stations whose outcomes came late](bug-the-launcher-left-out-late-outcomes.md)
-- [The live page ended by saying that the posts heard nothing](bug-the-live-page-ended-with-nothing-heard.md)
-- [The live page lost clicks, and painted live relays dead](bug-the-live-page-lost-clicks-and-misnamed-relays.md)
-- [The live page's test raced its faults](bug-the-live-page-s-test-raced-its-faults.md)
-- [The log of keys lost a key, kept the wrong taking of one, or kept a rover from starting](bug-the-log-of-keys-missed-some.md)
-- [The test of memory measured a smaller build than users get](bug-the-memory-test-measured-a-smaller-build.md)
-- [The model check took a settled book for a second motion](bug-the-model-took-a-settled-book-for-a-motion.md)
-- [The manual's table of modems was stale](bug-the-modem-table-was-stale.md)
-- [The MQTT client kept no notes](bug-the-mqtt-client-kept-no-notes.md)
-- [The order of a tap's rows named the mesh](bug-the-order-of-a-tap-s-rows.md)
-- [Hardware that was about to be replaced called its successor's input lost](bug-the-original-called-a-spare-s-input-lost.md)
-- [The ratchet outran the virtual clock after a shorter period](bug-the-ratchet-outran-the-virtual-clock.md)
-- [The real clock stayed late after its channel was dead, or lost its folder](bug-the-real-clock-stayed-late.md)
-- [The list of relays that are down could make a small fleet's motion too long](bug-the-relays-that-were-down-had-no-room.md)
-- [The log's second copy was taken on trust](bug-the-second-copy-was-taken-on-trust.md)
-- [The test of a station's memory failed by luck](bug-the-test-of-memory-failed-by-luck.md)
-- [The upgrade from 0.1.3 forgot `own-entry`, misdated rows and saw false clones](bug-the-upgrade-from-0.1.3-miscounted.md)
-- [The virtual clock gave refused stations only three seconds](bug-the-virtual-clock-gave-refused-stations-three-seconds.md)
-- [The virtual clock outran the stations that it had refused](bug-the-virtual-clock-outran-refused-stations.md)
-- [The stand-in gave an id's seat to the wrong hardware](bug-the-wrong-hardware-had-an-id-s-seat.md)
-- [`--timeout 2` took 30 s against a paused station](bug-timeout-not-kept.md)
-- [With a surveyed ground, the turns and the run's length followed the median rover](bug-turns-that-followed-the-median-rover.md)
-- [Two changes in a row lost a run](bug-two-changes-lost-a-run.md)
-- [Two copies of one rover change a post's rate](bug-two-copies-led-the-same-rounds.md)
-- [Two rovers that were parked together were taken for kilometres](bug-two-parked-rovers-were-refused.md)
-- [Two replacements with no run between them shared one kept row](bug-two-replacements-shared-one-kept-row.md)
-- [A rover that slept through two runs did not recover if it woke between runs](bug-two-run-sleep.md)
-- [Two stations shared a leaf](bug-two-stations-shared-a-leaf.md)
-- [A card that 0.3.0 tolerated missed its vote in 0.4.0](bug-two-syncs-halved-the-time-for-each.md)
-- [Two void corrections left the inputs between them `unknown`](bug-two-void-corrections-left-inputs-unknown.md)
-- [A rover that no run had counted dropped its inputs when its replacement was taken back](bug-uncounted-hardware-dropped-its-inputs.md)
-- [Radios of unlike power passed for rough ground](bug-unlike-powers-passed-for-rough-ground.md)
-- [While no run committed, each write grew, and results beyond 256 were never learned](bug-unproven-results-grew-every-write.md)
-- [After an upgrade a rover could save an abort over its own commit](bug-upgrade-turns-a-commit-into-an-abort.md)
-- [Valid GPX was refused, and half of a joined file dropped](bug-valid-gpx-refused.md)
-- [Votes fell due after the count had ended](bug-votes-fell-due-after-the-count.md)
-- [`next_run.starts_at` ignored the next epoch's timing](bug-wake-time-ignored-the-next-epoch.md)
-- [Going back undid a chosen list of things, and the rest kept the wrong time](bug-what-a-wrong-clock-left-behind.md)
-- [With no fence, a station that was cut off began a change alone](bug-with-no-fence-a-station-began-a-change-alone.md)
+- [A backup from a second recovery lost an input that it held, and called it counted](bugs/a-backup-from-a-second-recovery-lost-its-input.md)
+- [A backup from a wrong clock counted an input twice](bugs/a-backup-from-a-wrong-clock-counted-twice.md)
+- [A backup from 0.3.0 vouched for an input that it lacked](bugs/a-backup-of-format-5-vouched-for-a-later-input.md)
+- [A backup repeated `lost` to a client that had resumed](bugs/a-backup-repeated-lost.md)
+- [A bad antenna jammed its neighbours](bugs/a-bad-antenna-jammed-its-neighbours.md)
+- [A disk that had failed was not tried again, so old keys stayed and a mended rover stayed out](bugs/a-bad-disk-was-not-tried-again.md)
+- [A broker dropped inputs in silence](bugs/a-broker-dropped-inputs-in-silence.md)
+- [A broker had more ways to lose inputs in silence](bugs/a-broker-s-other-losses-were-silent.md)
+- [A station that missed an epoch by hand being brought forward stayed out](bugs/a-brought-forward-epoch-stranded-a-station.md)
+- [A fleet in one camp lost the run when two of its cells closed](bugs/a-camp-lost-both-its-seats.md)
+- [A change did not tell of a quorum that was already lost](bugs/a-change-did-not-tell-of-a-lost-quorum.md)
+- [A child kept a stopped station's lock](bugs/a-child-kept-a-stopped-station-s-lock.md)
+- [With no fence, a resend unseated the coordinator](bugs/a-claim-crowded-out-a-term.md)
+- [After a lost store, an input of a closed season was called counted by a run of the new one](bugs/a-closed-seasons-input-named-a-new-run.md)
+- [A control of the fault tests chose the retired rover](bugs/a-control-chose-the-retired-rover.md)
+- [A copy of a folder with no store counted toward a quorum beside its original](bugs/a-copied-identity-was-not-noticed.md)
+- [A live copy took its original out of the quorum, or their id out of every other run](bugs/a-copy-displaced-its-original.md)
+- [A copy of a rover overfilled the room for orders](bugs/a-copy-overfilled-the-room-for-orders.md)
+- [A new folder displaced its copy's counted input, if it had once entered the same tally](bugs/a-copy-passed-by-an-earlier-tally.md)
+- [A correction was acknowledged for a season that no further run would count](bugs/a-correction-for-a-season-that-had-ended.md)
+- [A correction that 0.3.0 had dropped was called `counted`](bugs/a-correction-that-0.3.0-dropped.md)
+- [A correction waited for its station into a new season](bugs/a-correction-waited-for-its-station-into-a-new-season.md)
+- [A correction that 0.3.0 counted can be `unknown`](bugs/a-counted-correction-of-0.3.0-is-unknown.md)
+- [A key that a crash kept out of `taken-keys` counted twice once the store was lost](bugs/a-crash-left-a-key-with-no-copy.md)
+- [Damage to the last commit undid it in silence](bugs/a-damaged-last-commit.md)
+- [A caller that died after the roll call shut its neighbours' cells](bugs/a-dead-caller-shut-its-cells.md)
+- [A deaf relay promised a raise that it never heard](bugs/a-deaf-relay-promised-a-raise.md)
+- [With no fence, a deaf rover took most of its neighbours' frames, and runs aborted](bugs/a-deaf-rover-took-its-neighbours-frames.md)
+- [A deaf sender blocked every order](bugs/a-deaf-sender-blocked-every-order.md)
+- [A run that the disk aborted had no reason](bugs/a-disks-abort-had-no-reason.md)
+- [No run crossed from one floor to another far away](bugs/a-distant-floor-was-never-reached.md)
+- [A `rekey` by root that failed barred every later epoch](bugs/a-failed-rekey-as-root-barred-epochs.md)
+- [One failed sync and a restart destroyed the store](bugs/a-failed-sync-and-a-restart.md)
+- [An announcement from a far guard took a third run](bugs/a-far-guard-wasted-a-turn.md)
+- [A fault at a block's first slot could strike a block early](bugs/a-fault-struck-a-block-early.md)
+- [A fence was laid for an exact survey, and built with a rough one](bugs/a-fence-was-laid-for-an-exact-survey.md)
+- [`provision` took a first run just before the book's numbers end](bugs/a-first-run-near-the-last.md)
+- [A fleet command was no transaction](bugs/a-fleet-command-was-no-transaction.md)
+- [A flood in the gather or the spread lost the run](bugs/a-flood-in-a-crossing-lost-the-run.md)
+- [An epoch that was forced with `--catch-up` split the fleet](bugs/a-forced-epoch-split-the-fleet.md)
+- [A rover that had been parked was still heard for 1,500 m](bugs/a-freed-rover-kept-its-reach.md)
+- [A new season's correction was dated in the old one](bugs/a-fresh-correction-was-backdated.md)
+- [A station with a full disk stayed behind in its epoch](bugs/a-full-disk-missed-an-announced-epoch.md)
+- [A run that filled its period gave the entry half the time of any other save](bugs/a-full-period-halved-the-entry-s-save.md)
+- [A full stderr made commands panic](bugs/a-full-stderr-made-commands-panic.md)
+- [A FUSE overlay hid that it wrote to memory](bugs/a-fuse-overlay-hid-its-memory.md)
+- [A gap that opened in a loop after the naming excluded every rover behind it](bugs/a-gap-in-a-loop-after-the-naming.md)
+- [A gateway trusted its restored state](bugs/a-gateway-trusted-its-restored-state.md)
+- [A ground's points followed the rovers, and an audit kept an assumption to itself](bugs/a-ground-s-points-followed-the-rovers.md)
+- [After an upgrade, a fleet waited for ever for rovers that it had retired](bugs/a-guessed-quorum-outlived-its-rovers.md)
+- [A heartbeat failed a test](bugs/a-heartbeat-failed-a-test.md)
+- [`check` passed breaches, and failed a sound record](bugs/a-judge-that-passed-breaches.md)
+- [A keep-out in feet was read as metres](bugs/a-keep-out-in-feet-was-read-as-metres.md)
+- [A key counted twice once its sender had forgotten it too](bugs/a-key-outlived-its-sender.md)
+- [A killed rover forgot its endorsement](bugs/a-killed-rover-forgot-its-endorsement.md)
+- [With no fence, a rover that missed a run never caught up a large state](bugs/a-large-state-was-never-fetched.md)
+- [With no fence, an epoch that spread late cost a run](bugs/a-late-epoch-cost-a-run.md)
+- [The sender of a late, shorter period told false aborts](bugs/a-late-epoch-s-sender-told-false-aborts.md)
+- [A relay's catching up showed whether the rovers were there](bugs/a-late-relay-showed-that-rovers-were-away.md)
+- [A run that was learned over 64 runs later was never streamed, nor were its orders](bugs/a-late-result-was-not-streamed.md)
+- [A fleet that was late for a shorter period told false aborts](bugs/a-late-shorter-period-told-false-aborts.md)
+- [A rover that started in a new season refused its own correction](bugs/a-late-starter-s-correction-was-refused.md)
+- [A station that held a later epoch could not join the one that the fleet was in](bugs/a-later-epoch-barred-the-one-in-force.md)
+- [A later epoch by hand gave replaced hardware the keys](bugs/a-later-epoch-let-replaced-hardware-in.md)
+- [A lost reading was refused as `superseded` by an earlier one](bugs/a-later-reading-was-superseded.md)
+- [A link survey cut the relays off from rovers](bugs/a-link-survey-cut-the-relays-off-from-rovers.md)
+- [A rover that was away for long did not learn what it had missed](bugs/a-long-absence-lost-results.md)
+- [A disk that failed for over 256 runs turned a void correction into a counted one](bugs/a-long-disk-failure-dropped-a-fate.md)
+- [A long full disk lost results](bugs/a-long-full-disk-lost-results.md)
+- [After a long outage, a calm run counted nobody](bugs/a-long-outage-emptied-a-run.md)
+- [A real clock with no folder stopped listening too soon, or listened to one shard's stations](bugs/a-lost-clock-heard-the-wrong-stations.md)
+- [A lost clock took its own guess for the time](bugs/a-lost-clock-saved-its-guess.md)
+- [A lost correction that came again before its input was refused for good](bugs/a-lost-correction-came-before-its-input.md)
+- [A lost correction was refused for good if its rover had been off for a day](bugs/a-lost-correction-waited-only-a-day.md)
+- [A station that had lost a file of its epoch took no new one](bugs/a-lost-epoch-took-no-new-one.md)
+- [An input that a replacement had called lost came back, and counted twice](bugs/a-lost-input-came-back-with-its-hardware.md)
+- [After a lost store, a known key was taken with another amount](bugs/a-lost-key-took-another-amount.md)
+- [A lost `taken-keys` did not get back the keys of earlier stores](bugs/a-lost-log-lost-earlier-stores-keys.md)
+- [With `taken-keys` lost too, inputs that were plainly lost were `unknown`](bugs/a-lost-log-made-lost-inputs-unknown.md)
+- [A lost reading was sent again over a newer one](bugs/a-lost-reading-overwrote-a-newer.md)
+- [A lost store took its keys and its inputs' fates with it](bugs/a-lost-store-took-its-keys-and-fates.md)
+- [Posts heard that a fixed station had lost its store](bugs/a-lost-store-was-heard.md)
+- [An input that was marked as unsent counted twice](bugs/a-marked-input-counted-twice.md)
+- [The mend of a lost epoch took another station's folder, and outlasted a later epoch](bugs/a-mend-takes-any-folder.md)
+- [`plan --built` sent a mended relay back to the wrong place](bugs/a-mended-relay-was-sent-back.md)
+- [A million keys held up the start after a lost store for minutes](bugs/a-million-keys-held-up-a-start.md)
+- [A misled rover was not given its fresh ratchet](bugs/a-misled-rover-lost-its-fresh-ratchet.md)
+- [A rover that missed the motion that first counted it was excluded from the next run](bugs/a-missed-first-motion-cost-a-run.md)
+- [The model check did not repeat, and a breach that it found did not replay](bugs/a-model-check-that-did-not-repeat.md)
+- [One bad cell made a move drop every stated width](bugs/a-move-dropped-stated-widths.md)
+- [Poor surveys passed, and a move forgot which relays had none](bugs/a-move-forgot-its-unsurveyed-relays.md)
+- [A repeated move gave every relay a new place, or freed none](bugs/a-move-uprooted-the-fence.md)
+- [Relays that had not moved said that they had](bugs/a-moved-listener-spoiled-the-others-paths.md)
+- [A relay that had been moved was still counted on](bugs/a-moved-relay-was-trusted.md)
+- [A mute listener jammed the root](bugs/a-mute-listener-jammed-the-root.md)
+- [A new fence lost the places that it gave to retired ids](bugs/a-new-fence-lost-its-retired-ids.md)
+- [A new rover with a birthmark passed for one without](bugs/a-new-rover-with-a-birthmark-passed-for-one-without.md)
+- [A new season took the wrong amount off a tally, and hid it](bugs/a-new-season-took-the-wrong-amount-off.md)
+- [A repeat at an old image left a lost input `unknown`](bugs/a-note-at-an-old-image-left-an-input-unknown.md)
+- [A notice exhausted the firmware's heap](bugs/a-notice-exhausted-the-firmware-s-heap.md)
+- [The number of an epoch that 0.1.3 had made was given again](bugs/a-number-of-0.1.3-was-given-again.md)
+- [A link that worked one way swallowed a stretch's entries](bugs/a-one-way-link-swallowed-entries.md)
+- [A page that went bad under a running station made redb panic, and nobody was told](bugs/a-page-that-goes-bad-while-running.md)
+- [Posts heard where a parked rover had stood](bugs/a-parked-rover-s-place-was-heard.md)
+- [The spares of a parked rover rested while its algorithm overran](bugs/a-parked-rover-s-spares-rested.md)
+- [A key that no row could have was `unsettled`](bugs/a-passed-over-key-was-unsettled.md)
+- [A relay that was paused showed that an epoch had begun](bugs/a-paused-relay-showed-an-epoch.md)
+- [A root that was paused named every spare as down](bugs/a-paused-root-named-every-spare.md)
+- [With spares, a poll has no fixed number of frames](bugs/a-poll-has-no-fixed-number-of-frames.md)
+- [A survey passed with a fix of "45 m (95%)"](bugs/a-poor-fix-with-a-confidence-passed.md)
+- [New hardware whose epoch was put off dropped the inputs on its sound disk](bugs/a-postponed-replacement-dropped-its-inputs.md)
+- [A queued correction loses its cover](bugs/a-queued-correction-lost-its-cover.md)
+- [A receipt outgrew a request](bugs/a-receipt-outgrew-a-request.md)
+- [An order with no key was still offered if its station died just after refusing it](bugs/a-refused-order-was-still-offered.md)
+- [A rover that the channel refused had no deadlines](bugs/a-refused-rover-had-no-deadlines.md)
+- [A station that the channel refused held the whole cluster](bugs/a-refused-station-held-the-cluster.md)
+- [A reinstated rover was shut out by the next announcement](bugs/a-reinstated-rover-was-shut-out-again.md)
+- [A relay stopped sending entries that no nearer relay had got](bugs/a-relay-gave-up-on-a-poor-link.md)
+- [A relay said that it had no record of a run](bugs/a-relay-said-that-it-had-no-record.md)
+- [A relay that lost power in mid-run bared the rovers near it](bugs/a-relay-that-lost-power-bared-rovers.md)
+- [A folder that 0.4.0 had planned was refused for a stray end](bugs/a-released-folder-was-refused.md)
+- [A request was judged before its key was looked up, or long before its run was chosen](bugs/a-repeat-did-not-get-its-first-answer.md)
+- [On apertures, a repeated move dropped the rovers' ground](bugs/a-repeated-move-dropped-the-rovers-ground.md)
+- [`submit` and `order` took the last of a repeated option, and dropped the rest](bugs/a-repeated-option-dropped-an-input.md)
+- [`rekey` stopped a sound fleet with an epoch that could never commit](bugs/a-replacement-that-could-not-commit.md)
+- [A run that was played twice showed where the rovers had been](bugs/a-replayed-run-maps-the-rovers.md)
+- [A request lost its date on the way](bugs/a-request-lost-its-date.md)
+- [A resend across a season ended `unknown`](bugs/a-resend-across-a-season-ended-unknown.md)
+- [A resend has two dates, and three answers used the wrong one](bugs/a-resend-had-two-dates.md)
+- [A restarted station read an old clock from its modem's line](bugs/a-restart-read-an-old-clock-from-the-line.md)
+- [A rover that restarted late in a run said `too-few-rovers`, with a quorum heard](bugs/a-restarted-voter-said-too-few-rovers.md)
+- [Firmware that restarted for every run, out of reach, erased no key](bugs/a-restarting-board-kept-its-keys.md)
+- [A modem that kept restarting raised no alarm](bugs/a-restarting-modem-raised-no-alarm.md)
+- [Putting back every store lost a retired rover's tally](bugs/a-restore-lost-a-retired-rover-s-tally.md)
+- [A restore of the operator's folder was taken for a take-back](bugs/a-restore-was-taken-for-a-take-back.md)
+- [A restored gateway counted a correction that it had refused](bugs/a-restored-gateway-undid-a-refusal.md)
+- [A restored store lost its keys](bugs/a-restored-store-lost-its-keys.md)
+- [`submit --receipt` gave up on a lost input if the store had been lost twice](bugs/a-resumed-input-was-dropped-after-two-lost-stores.md)
+- [A retired relay's soundings were refused](bugs/a-retired-relay-s-soundings-were-refused.md)
+- [A retired rover's id came back as a relay, and lost its tally](bugs/a-retired-rover-came-back-as-a-relay.md)
+- [A rover that returned to an earlier epoch dropped an input, or crashed](bugs/a-return-dropped-an-input.md)
+- [A right clock was doubted after a pause, and a step of one run was followed](bugs/a-right-clock-was-doubted-and-a-wrong-one-followed.md)
+- [On the real clock a rover erased its keys one run late](bugs/a-rover-erased-its-keys-a-run-late.md)
+- [A rover that had missed an epoch said `pending` past the deadline](bugs/a-rover-that-missed-an-epoch-stayed-pending.md)
+- [A rover that ran on as its own replacement called a counted input lost](bugs/a-rover-that-was-its-own-replacement.md)
+- [A rover that lacked the book gave a false reason for an abort](bugs/a-rover-with-no-book-gave-a-false-reason.md)
+- [A row forgot which start wrote it, and did not show a resend](bugs/a-row-forgot-who-wrote-it.md)
+- [A row that was commented out was read as data](bugs/a-row-that-was-commented-out-was-read.md)
+- [A run alone names no input, just after a restart](bugs/a-run-alone-names-no-input.md)
+- [A run rested on five relays that were named at its start](bugs/a-run-rested-on-its-committee.md)
+- [A run was lost if the roots of both its attempts died in it](bugs/a-run-was-lost-with-both-its-roots.md)
+- [A season that 0.3.0 had begun was given again](bugs/a-season-of-0.3.0-was-given-again.md)
+- [A rover that aborts a season's first run says that it heard no rovers](bugs/a-season-s-first-run-hears-no-rovers.md)
+- [An input of a season that 0.3.0 closed was called `counted` by a run of the next](bugs/a-season-that-0.3.0-closed.md)
+- [A second connection erased the gateway's session](bugs/a-second-connection-erased-the-session.md)
+- [A second survey in the field forgot the errands of the first](bugs/a-second-survey-forgot-its-errands.md)
+- [A second theft passed for a repeat](bugs/a-second-theft-passed-for-a-repeat.md)
+- [An input was `unknown` if its store was lost after a return to another wrong time](bugs/a-second-wrong-clock-left-a-fate-unknown.md)
+- [A short outage of the broker refused a new process's correction](bugs/a-short-outage-refused-a-correction.md)
+- [A fence with a short period could no longer change its timing](bugs/a-short-period-had-no-room-for-an-epoch.md)
+- [A rover that was to be shut out called sound announcements damaged](bugs/a-shut-out-rover-called-announcements-damaged.md)
+- [A station that was shut out never heard that the epoch was taken back](bugs/a-shut-out-station-never-heard-of-a-take-back.md)
+- [A station that planned no more runs kept its last schedule's key](bugs/a-silent-station-kept-its-last-schedule.md)
+- [A skipped number made a sound station seem cut off](bugs/a-skipped-number-made-a-station-seem-cut-off.md)
+- [A run that a station was away for ran the algorithm under its lock](bugs/a-skipped-run-called-the-algorithm.md)
+- [A rover that slept between runs forgot asks and alarms](bugs/a-sleeper-forgot-asks-and-alarms.md)
+- [A rover that slept between runs never learned a result from before an abort](bugs/a-sleeper-never-learned-past-an-abort.md)
+- [A sleeper's receipts filled the book](bugs/a-sleeper-s-receipts-filled-the-book.md)
+- [A sleeper that had missed a change of timing was not told to stay awake](bugs/a-sleeper-slept-through-its-search.md)
+- [A station that slept between runs never erased its keys again](bugs/a-sleeping-station-kept-its-old-keys.md)
+- [A slow algorithm held up every client, and SIGTERM](bugs/a-slow-algorithm-held-up-clients.md)
+- [A slow algorithm could silence an epoch's first run](bugs/a-slow-algorithm-silenced-an-epoch-s-first-run.md)
+- [A slow disk made an outcome late](bugs/a-slow-disk-makes-an-outcome-late.md)
+- [A fleet that has lost most stores stalls if its book takes over a run to hand back](bugs/a-slow-hand-back-after-many-lost-stores.md)
+- [A client's read from a slow disk held up a vote](bugs/a-slow-read-held-up-a-vote.md)
+- [New hardware began an epoch that was cancelled](bugs/a-spare-began-a-cancelled-epoch.md)
+- [On apertures, a rover with a stale fix jams its neighbours](bugs/a-stale-fix-jams-its-neighbours.md)
+- [A start did not sync a later epoch's identity, and missed an epoch that came while it started](bugs/a-start-missed-its-own-folder.md)
+- [A station chose its next epoch by several rules, which disagreed](bugs/a-station-chose-its-next-epoch-by-several-rules.md)
+- [A station did not start on a read-only folder, and never made a removed socket again](bugs/a-station-could-lose-its-socket.md)
+- [A station ended when the system had no thread to give](bugs/a-station-ended-for-want-of-a-thread.md)
+- [A station that could not answer hid its saved results](bugs/a-station-that-could-not-answer-hid-its-results.md)
+- [A station that was off for two epochs by hand never got on the air](bugs/a-station-two-epochs-behind-never-attached.md)
+- [A step of the clock of under 150 s was believed](bugs/a-step-of-under-150-s-was-believed.md)
+- [Rovers that were given an epoch while stopped counted toward no quorum](bugs/a-stopped-rover-got-no-mark.md)
+- [On the virtual clock, a stopped station refused a true take-back](bugs/a-stopped-station-refused-a-true-take-back.md)
+- [`rekey` took a stopped station's last run for the present](bugs/a-stopped-station-took-a-past-run.md)
+- [A store in memory was acknowledged as saved](bugs/a-store-in-memory-was-acknowledged.md)
+- [A store that was lost after its hardware came back left counted inputs `unknown`](bugs/a-store-lost-after-the-return-forgets-fates.md)
+- [An input was `unknown` if its store was lost before a wrong clock was right again](bugs/a-store-lost-on-a-wrong-clock.md)
+- [A power cut could put an older file back under the store's name](bugs/a-store-s-name-that-was-not-synced.md)
+- [A rover that had missed an epoch opened that epoch's earlier runs](bugs/a-stray-rover-opened-earlier-runs.md)
+- [A rover out of reach that slept through runs, or ran the firmware, never erased its keys](bugs/a-stray-sleeper-kept-its-keys.md)
+- [An announcement that superseded another did not leave its rover](bugs/a-superseding-announcement-stayed-at-its-rover.md)
+- [An epoch that superseded a waiting one shared the air with the epoch in force](bugs/a-superseding-epoch-shared-air-with-the-one-in-force.md)
+- [A survey that left relays out passed for a whole one](bugs/a-survey-that-left-relays-out.md)
+- [A survey was trusted though its file showed that it was poor](bugs/a-survey-that-showed-its-own-error.md)
+- [A survey was rounded beyond its bound](bugs/a-survey-was-rounded-beyond-its-bound.md)
+- [`plan --built` took a survey for exact](bugs/a-survey-was-taken-for-exact.md)
+- [The take-back of a longer period could start inside the run before it](bugs/a-take-back-cut-into-the-run-before.md)
+- [Taking an epoch back dropped the inputs to its fields, and the tallies of its rovers](bugs/a-take-back-dropped-inputs.md)
+- [The take-back that `rekey` asked for was refused too](bugs/a-take-back-followed-a-refused-epoch.md)
+- [Taking an epoch back forgot it, though stations could still begin it](bugs/a-take-back-forgot-the-epoch.md)
+- [A take-back shared the air with the epoch in force](bugs/a-take-back-shared-air-with-the-begun-epoch.md)
+- [A take-back with the same period can start inside the run before it](bugs/a-take-back-with-the-same-period-cuts-in.md)
+- [A test of the real clock gave the machine 50 ms to play a run](bugs/a-test-gave-the-machine-50-ms.md)
+- [A test of epochs outran a station that the channel had refused](bugs/a-test-outran-a-refused-station.md)
+- [A theft was refused beside a waiting epoch, lost it, or brought it forward](bugs/a-theft-beside-a-waiting-epoch.md)
+- [A theft could be undone, or never take force](bugs/a-theft-could-be-undone.md)
+- [`fleet stolen` returned too soon at some stations](bugs/a-theft-did-not-wait-at-some-stations.md)
+- [A theft sent changes that nobody had asked for](bugs/a-theft-sent-changes-that-nobody-asked-for.md)
+- [A third machine called an input counted that the first had taken out of reach](bugs/a-third-machine-counted-a-shut-out-input.md)
+- [A torn header closed the flash store](bugs/a-torn-header-closed-the-flash-store.md)
+- [A visitor never learned an old result](bugs/a-visitor-never-learned-an-old-result.md)
+- [A rover that came to a fence for single runs never learned older results](bugs/a-visitor-never-learned-older-results.md)
+- [A wait for an input never ended at hardware that was shut out](bugs/a-wait-for-an-input-outlasted-its-hardware.md)
+- [`order --wait` never ended at hardware that was shut out](bugs/a-wait-for-an-order-outlived-its-sender.md)
+- [A waiting spare said that it was retired or replaced](bugs/a-waiting-spare-was-called-retired.md)
+- [A guard with a poor antenna split a run between two motions](bugs/a-weak-guard-split-the-motion.md)
+- [A relay with a poor antenna kept the entries beyond it from the root](bugs/a-weak-relay-dammed-the-gather.md)
+- [An order that never arrived held up every other](bugs/a-weak-sender-blocked-all-orders.md)
+- [With no fence, wide readings fitted no frame and every run aborted](bugs/a-wide-entry-fitted-no-frame.md)
+- [A wider tenure filled the firmware's heap](bugs/a-wider-tenure-filled-the-firmware-s-heap.md)
+- [The stand-in's `wipe` also took the log](bugs/a-wipe-also-took-the-log.md)
+- [A withdrawal swallowed a later order with the same key](bugs/a-withdrawal-swallowed-a-later-order.md)
+- [A withdrawn order came back](bugs/a-withdrawn-order-came-back.md)
+- [One run on a wrong clock expired every order that had a last run](bugs/a-wrong-clock-expired-orders.md)
+- [After a wrong clock, a rover asked for every result](bugs/a-wrong-clock-made-a-rover-ask-for-all.md)
+- [Events and exports kept to a wrong clock that the station had taken back](bugs/a-wrong-clock-outlived-its-going-back.md)
+- [A station could not return from two epochs, or from one whose new field had an input](bugs/a-wrong-reading-began-two-epochs.md)
+- [One wrong reading of the clock still erased a few keys, or a whole epoch](bugs/a-wrong-reading-ended-an-epoch.md)
+- [A wrong time erased the firmware's results](bugs/a-wrong-time-erased-the-firmware-s-results.md)
+- [Alarms that the log never had](bugs/alarms-that-the-log-never-had.md)
+- [After an upgrade from 0.1.3, `season_sum` had an input that no run had counted](bugs/an-aborted-entry-counted-after-an-upgrade.md)
+- [The alarm about decoys outlived the epoch that cured it](bugs/an-alarm-outlived-its-epoch.md)
+- [A run that the algorithm aborted had no reason in its report](bugs/an-algorithms-abort-had-no-reason.md)
+- [An announcement that was given to a spare did not reach the fleet in time](bugs/an-announcement-at-a-spare-was-late.md)
+- [The first run that `rekey` named was too early on a thinned fence](bugs/an-announcement-came-too-late.md)
+- [`rekey` had a rover pass on an announcement, though it could reach no other station](bugs/an-announcement-entered-at-a-stranded-rover.md)
+- [An announcement stayed at its rover while others were under way](bugs/an-announcement-stayed-at-its-rover.md)
+- [The fence of an area followed the rovers](bugs/an-area-s-fence-followed-the-rovers.md)
+- [The audit gave passes that it had not earned](bugs/an-audit-that-passed-unearned.md)
+- [Posts could hear that an epoch had begun](bugs/an-epoch-s-first-run-was-heard.md)
+- [An epoch that was put off began all the same](bugs/an-epoch-that-was-put-off-began.md)
+- [On a short period an epoch's first run had no plans, and aborted](bugs/an-epochs-first-run-had-no-plans.md)
+- [An erased draft shaped later epochs](bugs/an-erased-draft-shaped-later-epochs.md)
+- [The spare of an erased epoch took the true rover's seat](bugs/an-erased-epoch-s-spare-took-the-seat.md)
+- [An erased round by hand barred a theft, and the command exited 0](bugs/an-erased-round-by-hand-barred-a-theft-unseen.md)
+- [An export had aborted runs under skipped numbers](bugs/an-export-had-aborts-under-skipped-numbers.md)
+- [An export took its names from a relay](bugs/an-export-took-its-names-from-a-relay.md)
+- [An image of a machine sent an order again that had been delivered](bugs/an-image-sent-a-delivered-order-again.md)
+- [An inbox told orders falsely](bugs/an-inbox-told-orders-falsely.md)
+- [A store that two machines ran on counted its inputs twice](bugs/an-inherited-store-counted-twice.md)
+- [An input that a restored store took could be dropped, and called counted](bugs/an-input-after-a-restore-was-dropped.md)
+- [An input from before its season's first commit was `unknown` after a lost log](bugs/an-input-before-a-season-s-first-commit-was-unknown.md)
+- [An input of 0.3.0 is `unknown` after a lost store](bugs/an-input-of-0.3.0-is-unknown-after-a-lost-store.md)
+- [An input that returning hardware had kept under 0.6.0 was dropped at its next return, and called counted](bugs/an-input-that-0.6.0-kept-was-dropped-unseen.md)
+- [An old disk was told by its totals](bugs/an-old-disk-was-told-by-its-totals.md)
+- [An old operator's folder began a second chain](bugs/an-old-operator-folder-began-a-second-chain.md)
+- [An old result stayed retained](bugs/an-old-result-stayed-retained.md)
+- [An old season's input was called counted in the new one](bugs/an-old-season-s-input-was-named-in-the-new.md)
+- [After the relays lost power, an older book took the parcels from the newest](bugs/an-older-book-took-the-parcels.md)
+- [A theft from an older folder sent an edit of its scenario](bugs/an-older-folder-s-theft-sent-an-edit.md)
+- [`--key` with no value took the next option for the key](bugs/an-option-was-taken-for-a-key.md)
+- [An order was told as `expired`, and then as `withdrawn`](bugs/an-order-expired-and-was-then-withdrawn.md)
+- [An order that was lost in mid-run came after its countermand](bugs/an-order-lost-in-mid-run-overtook-a-later-one.md)
+- [An order missed an epoch's first run](bugs/an-order-missed-an-epoch-s-first-run.md)
+- [An order that was given on a stalled clock was backdated](bugs/an-order-on-a-stalled-clock-was-backdated.md)
+- [An order through MQTT had no last word at hardware that was shut out](bugs/an-order-through-mqtt-had-no-last-word.md)
+- [An order for a rover that came for one run at a time ended `expired`](bugs/an-order-to-a-sleeper-was-never-confirmed.md)
+- [An order to a rover that only a taken-back epoch had crashed its sender in every run](bugs/an-order-to-a-taken-back-rover.md)
+- [A rover that overflowed as it recovered stayed out for good](bugs/an-overflow-could-not-be-corrected.md)
+- [A key counted twice if the own entry outlived `taken-keys`](bugs/an-own-entry-with-no-log-hid-a-twin.md)
+- [A rover that had missed a season corrected the next one](bugs/an-unaware-rover-corrected-the-next-season.md)
+- [Posts heard a slow algorithm in a parked rover's powers](bugs/an-understudy-forgot-a-run-s-measurements.md)
+- [An unproven clock left inputs `unknown`, and a wrong one counted them twice](bugs/an-unproven-clock-left-inputs-unknown.md)
+- [A recovery that no client saw made a waiting client's input `unknown`](bugs/an-unseen-recovery-hid-a-fate.md)
+- [A queue that was never sent ended `unknown`](bugs/an-unsent-queue-ended-unknown.md)
+- [After a lost store, an unanswered input that it never took was `unknown`](bugs/an-untaken-input-was-unknown.md)
+- [An upgrade and a lost store turned a commit into an abort](bugs/an-upgrade-and-a-lost-store-turned-a-commit-into-an-abort.md)
+- [An upgrade took relays over Europe's duty limit](bugs/an-upgrade-crossed-a-duty-limit.md)
+- [An upgrade doubled an old fence's period](bugs/an-upgrade-doubled-an-old-fence-s-period.md)
+- [A fenced station of 0.3.0 did not start if its run had outgrown its period](bugs/an-upgraded-fence-did-not-start.md)
+- [An upgraded gateway dated its queue at run 0](bugs/an-upgraded-gateway-dropped-its-queue.md)
+- [Old announcement keys stayed on the stack of a station that had started while shut out](bugs/announcement-keys-stayed-on-the-stack.md)
+- [A rover that had missed a run aborted the next while an announcement travelled](bugs/announcements-crowded-out-the-state.md)
+- [Orders that had arrived were called expired](bugs/arrived-orders-were-called-expired.md)
+- [Batteries misled the crew](bugs/batteries-misled-the-crew.md)
+- [A book of an epoch that had gone on by itself could stand for a later epoch's](bugs/books-compared-by-run-alone.md)
+- [A fence that was built in pieces got no report](bugs/broken-fence-no-report.md)
+- [`plan --built` gave no spares to a relay that the crew had added](bugs/built-gave-no-spares.md)
+- [A camp with one cell, or whose listener died, lost members](bugs/camps-that-run-out-of-contests.md)
+- [A change of epoch swapped nodes during a write, and lost what clients had been told](bugs/change-of-epoch-swapped-nodes-during-a-write.md)
+- [The real clock lost its beat at every restart and every new period](bugs/channel-lost-the-beat.md)
+- [The judges excused a third start, and had blind spots](bugs/check-excused-a-third-start.md)
+- [`check` failed a sound record that spans an epoch with another length of run](bugs/check-failed-a-new-length-of-run.md)
+- [`check` called sound results wrong after an epoch](bugs/check-knew-one-roster.md)
+- [`check` passed an order that was called delivered to a rover that was down](bugs/check-passed-a-delivery-to-a-dead-rover.md)
+- [`check` passed a record whose events were gone](bugs/check-passed-an-emptied-record.md)
+- [`check` passed records with breaches](bugs/check-passed-breaches.md)
+- [A motion that just fitted with no claim granted none, run after run](bugs/claim-put-off-for-good.md)
+- [Clients took the store's descriptors, and the API's thread](bugs/clients-starved-the-api-and-the-store.md)
+- [Clients that had hung up kept their places, and pushed live ones out](bugs/clients-that-had-gone-kept-their-places.md)
+- [`cluster` hung on a stopped station, and Ctrl-C could leave out a run that had ended](bugs/cluster-did-not-end-with-a-whole-record.md)
+- [On `802.15.4`, one relay that was down left rovers with no cell](bugs/coarse-steps-left-no-spare-guard.md)
+- [`submit` gave up at once on a station that was restarting](bugs/commands-gave-up-at-once.md)
+- [Copies of a folder could give a run two results, or displace a counted tally unreported](bugs/copies-of-a-folder.md)
+- [Corrections took from the next season when their rover had missed a commit or an epoch](bugs/corrections-crossed-a-season-that-their-rover-missed.md)
+- [`counted` named a run of another log](bugs/counted-named-another-log-s-run.md)
+- [`counted` was said with no proof](bugs/counted-without-proof.md)
+- [Relays that were still in their crates stopped every run](bugs/crated-relays-stopped-every-run.md)
+- [Rovers that were still switched off kept an order to all from being delivered](bugs/crated-rovers-kept-an-order-undelivered.md)
+- [An outline that crossed itself was turned inside out](bugs/crossed-outlines.md)
+- [Decoys could not become relays](bugs/decoys-could-not-become-relays.md)
+- [A coordinator that had been deposed got its seat back](bugs/deposed-coordinator.md)
+- [`dropped --key` failed when it was repeated](bugs/dropped-failed-when-repeated.md)
+- [Two copies of a new folder that entered equal values passed for one](bugs/equal-copies-of-a-new-folder.md)
+- [Errors and logs quoted secrets](bugs/errors-and-logs-quoted-secrets.md)
+- [Once its oldest keys had expired, a rover called a lost input `unknown`](bugs/expired-keys-made-a-lost-input-unknown.md)
+- [An export had a row for every run before the fleet's first](bugs/export-had-rows-before-the-first-run.md)
+- [A table left out what the station could not show yet, or could not vouch for](bugs/export-hid-pending-and-stale.md)
+- [A shape in another frame, or with a stray point, was taken as it stood](bugs/far-and-stray-shapes.md)
+- [After a lost store, one void correction made every earlier fate unknown](bugs/fates-that-an-own-entry-could-not-tell.md)
+- [Feet, a cell split in every row, and a stray last point were read as they stood](bugs/feet-and-split-cells.md)
+- [`provision` took fences that were known to leak](bugs/fences-that-leak-were-provisioned.md)
+- [Runs with too few rovers said `fetching-book` for ever](bugs/fetching-book-with-no-quorum.md)
+- [Sound degrees were refused, and three small things were dropped in silence](bugs/files-saved-otherwise.md)
+- [A run that was followed could count though nobody ever told its result](bugs/followed-run-never-learned.md)
+- [Going back after a wrong clock put inputs in the wrong run](bugs/going-back-misplaced-inputs.md)
+- [gpsd's reports named the wrong second, or none](bugs/gpsd-named-the-wrong-second-or-none.md)
+- [The error for a GPX file in an undeclared encoding named no cause](bugs/gpx-error-named-no-cause.md)
+- [One relay that was down silenced rovers on the quorum's side](bugs/guards-beyond-a-break-were-unknown.md)
+- [A fleet stopped for good at its 38th replacement](bugs/handovers-filled-the-motion.md)
+- [Hardware that came back with no restart took a key that its replacement had counted](bugs/hardware-that-never-stopped-took-an-unanswered-key.md)
+- [`inbox` listed an older order last, and an expired one as live](bugs/inbox-order-and-age.md)
+- [Inputs that cancelled made an old image look sound, and one that had counted was called lost](bugs/inputs-that-cancel-hid-an-old-image.md)
+- [The guards between two floors were always called down](bugs/joining-guards-were-called-down.md)
+- [Keys could reach swap](bugs/keys-could-reach-swap.md)
+- [Keys on exFAT were open to all](bugs/keys-on-exfat-were-open.md)
+- [Any waypoint whose name began with "new" became a relay](bugs/landmark-becomes-relay.md)
+- [Late readings made a right clock seem to leap](bugs/late-readings-made-a-right-clock-leap.md)
+- [A station whose readings have all been late doubted the first timely one](bugs/late-readings-since-the-start.md)
+- [Stations that came back late from an old epoch multiplied the real clock's run](bugs/late-stations-multiplied-the-run.md)
+- [The live page and the run reports said what was false](bugs/live-page-said-what-was-false.md)
+- [A rover that was long away never learned the oldest of many long results](bugs/long-results-were-forgotten-first.md)
+- [Longer phases outran the deadline that 0.5.0 had noted](bugs/longer-phases-outran-a-noted-deadline.md)
+- [Longer phases ran into the air of an epoch that 0.5.0 had placed](bugs/longer-phases-overlapped-the-next-epoch.md)
+- [Rovers that had lost their stores counted toward a quorum, and so undid committed runs](bugs/lost-disks-count-toward-a-quorum.md)
+- [`lost` licensed a second count](bugs/lost-licensed-a-second-count.md)
+- [Relays that lost power showed rovers that had left the floor](bugs/lost-power-added-up.md)
+- [`order --to '#5'` was refused as ambiguous when a rover was named "#5"](bugs/marked-id-taken-for-a-name.md)
+- [On a fence, missed results were still unlearned after 20 calm runs](bugs/missed-results-came-slowly.md)
+- [Missed results expired on their way to a rover](bugs/missed-results-expired-on-their-way.md)
+- [A rover on a fence could fail to learn a result that it had missed](bugs/missed-results-on-a-fence.md)
+- [The modem's driver took it on trust that the modem had the timing, and that its last reading was the time](bugs/modem-line-taken-on-trust.md)
+- [Inputs ended `unknown` where the truth could be known](bugs/needless-unknowns.md)
+- [New hardware said `waiting` of a lost input until a run after the first question](bugs/new-hardware-says-waiting-once-more.md)
+- [New hardware spread an epoch that `rekey` had refused](bugs/new-hardware-spread-a-refused-epoch.md)
+- [New hardware that took over a row said that its disk had been wiped](bugs/new-hardware-was-called-wiped.md)
+- [The readers' new rules misread three kinds of file, and refused two that were sound](bugs/new-rules-of-the-readers-overshot.md)
+- [News had no time to go round a gap in a fence that was still whole](bugs/news-had-no-time-to-go-round-a-gap.md)
+- [`/v1/runs/next` blamed the clock for a full disk](bugs/next-run-blamed-the-clock-for-the-disk.md)
+- [A rover could not catch up with the epoch in force once it held that epoch's take-back](bugs/no-catching-up-with-a-taken-back-epoch.md)
+- [A run had no room for memos that every rover fills](bugs/no-room-for-memos.md)
+- [Old parcels crowded the rows out of the gather](bugs/old-parcels-crowded-out-the-rows.md)
+- [`result` said of an old census that it had no members, once rovers were retired](bugs/old-result-judged-by-todays-roster.md)
+- [One correction blocked `dropped --resend`](bugs/one-correction-blocked-dropped.md)
+- [Returning hardware called its replacement's input lost, if it had the same key for the same run](bugs/one-key-for-one-run-on-two-machines.md)
+- [One relay that failed after the naming kept every entry beyond it from the root](bugs/one-relay-dams-the-gather.md)
+- [The theft of one particular rover changed the length of a run](bugs/one-rover-s-theft-was-heard.md)
+- [One wrong reading of the clock kept a station out for days, and a new epoch did not cure it](bugs/one-wrong-reading-kept-a-station-out-for-days.md)
+- [An order's key was taken again with another last run, which was ignored](bugs/order-key-took-another-last-run.md)
+- [An order that was sent again could pass for a new one](bugs/order-sent-again-was-another.md)
+- [An order's status showed a commit before the deadline, and a withdrawn order opened again](bugs/order-told-a-commit-early.md)
+- [A fleet with only `orders` was refused](bugs/orders-alone-were-refused.md)
+- [Orders kept entries from the root, and a large state took hours to hand back](bugs/orders-crowd-out-entries.md)
+- [Orders were not served longest waiting first, and those to a deaf rover blocked the rest](bugs/orders-not-in-turn.md)
+- [`inbox` listed a rover's orders of one period in the wrong order](bugs/orders-of-one-period-had-no-order.md)
+- [Orders waited for ever for their cell's parcels](bugs/orders-waited-for-a-cells-parcels.md)
+- [Orders went in every other run while an announcement spread](bugs/orders-waited-for-an-announcement.md)
+- [A motion put orders off although it had room for them](bugs/orders-waited-while-a-motion-had-room.md)
+- [`own-entry` went backward, or lacked the entry that a run had counted](bugs/own-entry-went-backward.md)
+- [Where powers add, posts heard who sent an order, and that a run was lost](bugs/parcels-showed-orders-and-lost-runs.md)
+- [`--park 7` parked whichever of id 7 and the name 7 came first](bugs/park-takes-wrong-rover.md)
+- [A long `floor` with a fifth of its frames lost aborted half of its runs](bugs/phases-too-short-for-poor-links.md)
+- [`plan --algorithms` cut a name at its commas](bugs/plan-cut-an-algorithm-at-its-commas.md)
+- [`plan` understated a rover's listening on a slow radio](bugs/plan-halved-a-slow-radio-s-spread.md)
+- [`plan` took minutes where powers add](bugs/plan-took-minutes-where-powers-add.md)
+- [`plan` understated a rover's energy, and two duties](bugs/plan-understated-energy-and-duty.md)
+- [Planning a folder again dropped its polygons and its span of power](bugs/planning-again-forgets.md)
+- [Runs that the fleet had played were called skipped](bugs/played-runs-were-called-skipped.md)
+- [Several polygons were read as one, and a walked outline as its landmarks](bugs/polygons-run-together.md)
+- [Posts heard an added rover retire](bugs/posts-heard-an-added-rover-retire.md)
+- [Posts in hollows heard rovers, on ground that was known to be rough](bugs/posts-in-hollows-heard-rovers.md)
+- [Private files followed the umask](bugs/private-files-followed-the-umask.md)
+- [`check` held later epochs to what the first one's fence could serve](bugs/progress-was-owed-by-the-first-epoch.md)
+- [`provision` made a fleet that could not be fielded, without a word](bugs/provision-said-nothing-of-radio-or-survey.md)
+- [`provision` signed a statistic of `priority` that every station refused](bugs/provision-signed-what-stations-refuse.md)
+- [`provision` was silent on a fence that would not serve or hide](bugs/provision-was-silent-on-a-fence-that-fails.md)
+- [Some reference systems were converted to a place far away](bugs/reference-systems.md)
+- [`rekey` judged a take-back by an epoch that had ended, and named that one](bugs/rekey-judged-time-by-an-ended-epoch.md)
+- [`rekey` emptied `names.json`, or left it to root](bugs/rekey-spoiled-the-names.md)
+- [`relays_down` left out a dead relay whose neighbours were cut off](bugs/relays-down-misses-a-dead-relay.md)
+- [Replaced hardware got the folder of its id, once that was reinstated](bugs/replaced-hardware-got-a-reinstated-folder.md)
+- [`rekey` gave replaced hardware the folder of its replacement](bugs/replaced-hardware-got-the-new-keys.md)
+- [A rover that was out of reach took no input after 256 restarts](bugs/restarts-out-of-reach-stopped-input.md)
+- [A restored majority had the channel play committed runs again, and a channel with no folder could stay behind for ever](bugs/restored-majority-played-runs-again.md)
+- [A result nested 124 deep committed, and then no page of reports could be read](bugs/result-too-deep-for-a-page.md)
+- [A resumed delivery took its own receipt for the station's word](bugs/resumed-delivery-trusted-its-receipt.md)
+- [Retired relays kept the rovers off the channel](bugs/retired-relays-held-the-channel.md)
+- [The rate of frames in a hole told how many rovers were retired](bugs/retired-rovers-change-the-rate.md)
+- [Retired spares lengthen a run](bugs/retired-spares-lengthen-a-run.md)
+- [Hardware that came back with no store called a counted input lost](bugs/returning-hardware-called-a-counted-input-lost.md)
+- [Hardware that came back chose the wrong one of two readings](bugs/returning-hardware-chose-the-wrong-reading.md)
+- [When a `--replace` was taken back, the earlier hardware dropped the inputs on its sound disk](bugs/returning-hardware-dropped-its-inputs.md)
+- [Hardware that came back called the other's input counted in a run of the next season](bugs/returning-hardware-named-a-run-of-the-next-season.md)
+- [Hardware that comes back revived an older reading](bugs/returning-hardware-revives-an-older-reading.md)
+- [Hardware that came back voided corrections as if a season had closed](bugs/returning-hardware-voided-corrections.md)
+- [Hardware that came back was taken for new, and put off inputs that were settled](bugs/returning-hardware-was-taken-for-new.md)
+- [Hardware that came back judged a key by its own taking alone](bugs/returning-hardware-went-by-its-own-taking-of-a-key.md)
+- [`plan --built` moved relays to their rounded degrees](bugs/rounded-degrees-moved-a-relay.md)
+- [After the relays restarted, a camp handed back one old result a run](bugs/rovers-handed-back-one-result-a-run.md)
+- [The rows did not add up to `season_sum`](bugs/rows-did-not-add-up-to-the-season.md)
+- [The rows gave readings one too high](bugs/rows-gave-readings-one-too-high.md)
+- [Run 4,294,967,295 committed with no members](bugs/run-number-wraps-in-a-row.md)
+- [A cell's seats and its polls were counted apart, which showed a depot and lost votes](bugs/seats-that-are-not-polled.md)
+- [Rovers on floor that was proved served were never counted](bugs/served-floor-at-a-junction-was-dead.md)
+- [One message from a shard made the channel panic](bugs/shard-message-killed-the-channel.md)
+- [With three shards and a partial cut, posts could record rovers without their covers](bugs/shard-taped-rovers-without-covers.md)
+- [Shards waited for each other for good](bugs/shards-waited-for-each-other.md)
+- [Shards with one rover each did not find a lost time](bugs/shards-with-one-rover-each-stayed-lost.md)
+- [`fits_radio` was true for a radio that reaches half of the range](bugs/short-radio-fits.md)
+- [Shredding the folder of one epoch wiped the history in every folder](bugs/shredding-a-folder-wiped-the-history.md)
+- [Hardware that was shut out kept its replacement off the channel](bugs/shut-out-hardware-kept-its-seat.md)
+- [`sites` outgrew the room for its state, in a fleet and in `check`](bugs/sites-state-and-its-room.md)
+- [Skipped run numbers were counted as runs](bugs/skipped-run-numbers-were-counted-as-runs.md)
+- [Sound outlines and grounds were refused, and one that was named by side was cut in two](bugs/sound-outlines-were-refused.md)
+- [`plan` and `audit` refused sound requests, and passed an unsound one](bugs/sound-plans-refused-and-unsound-ones-passed.md)
+- [Spares hid their relay on the map](bugs/spares-hid-their-relay-on-the-map.md)
+- [Spares fell silent while an algorithm overran, which showed an input](bugs/spares-showed-a-slow-algorithm.md)
+- [A survey's corrected metres were dropped for its stale degrees](bugs/stale-degrees-win.md)
+- [States went back when every voter lost a committed run](bugs/states-went-back-with-a-lost-run.md)
+- [Stations doubted a clock that had been moved up for a longer period](bugs/stations-doubted-a-moved-up-clock.md)
+- [The status told of a commit before its deadline](bugs/status-told-a-commit-early.md)
+- [Stores that were lost between two epochs stopped the fleet](bugs/stores-lost-between-two-epochs-stopped-the-fleet.md)
+- [Stations that had missed an epoch never caught up](bugs/stragglers-never-caught-up.md)
+- [`submit` could end with its input saved and no way to go on with it](bugs/submit-could-not-be-followed.md)
+- [`submit --key` and the Rust client forgot their keys](bugs/submit-forgot-its-keys.md)
+- [Taking back a change of the period made the fleet's time leap](bugs/taking-back-a-period-made-time-leap.md)
+- [The audit counted on spares that could not be at work](bugs/the-audit-counted-on-silent-spares.md)
+- [The audit's model counted spares as rovers](bugs/the-audit-counted-spares-as-rovers.md)
+- [The audit passed two meshes that one run told apart](bugs/the-audit-passed-a-blocked-relay-link.md)
+- [The audit passed turns that it had not played](bugs/the-audit-passed-turns-that-it-had-not-played.md)
+- [The command that `search` gave to replay a seed played another history](bugs/the-command-to-replay-lost-its-flags.md)
+- [On poor links the count brought barely a quorum to the centre](bugs/the-count-dropped-votes-on-poor-links.md)
+- [The firmware could not start after many orders](bugs/the-firmware-could-not-start-after-orders.md)
+- [The firmware counted an expired key again](bugs/the-firmware-counted-an-expired-key-again.md)
+- [The firmware denied a commit after a restart](bugs/the-firmware-denied-a-commit.md)
+- [The firmware dropped lines in silence](bugs/the-firmware-dropped-lines.md)
+- [The firmware ran out of heap at a new epoch](bugs/the-firmware-ran-out-of-heap-at-a-new-epoch.md)
+- [The firmware stayed shut out after a take-back](bugs/the-firmware-stayed-shut-out.md)
+- [The gateway believed the broker's acknowledgements](bugs/the-gateway-believed-acknowledgements.md)
+- [The gateway's queue lost its order and its dates](bugs/the-gateway-s-queue-lost-its-order.md)
+- [The gateway's test messages harmed base camp](bugs/the-gateway-s-tests-harmed-base-camp.md)
+- [The gateway's words misled](bugs/the-gateway-s-words-misled.md)
+- [`check` took a relay that had lost its disk for a rover](bugs/the-judge-took-a-wiped-relay-for-a-rover.md)
+- [On the real clock, `cluster` left out the stations whose outcomes came late](bugs/the-launcher-left-out-late-outcomes.md)
+- [The live page ended by saying that the posts heard nothing](bugs/the-live-page-ended-with-nothing-heard.md)
+- [The live page lost clicks, and painted live relays dead](bugs/the-live-page-lost-clicks-and-misnamed-relays.md)
+- [The live page's test raced its faults](bugs/the-live-page-s-test-raced-its-faults.md)
+- [The log of keys lost a key, kept the wrong taking of one, or kept a rover from starting](bugs/the-log-of-keys-missed-some.md)
+- [The test of memory measured a smaller build than users get](bugs/the-memory-test-measured-a-smaller-build.md)
+- [The model check took a settled book for a second motion](bugs/the-model-took-a-settled-book-for-a-motion.md)
+- [The manual's table of modems was stale](bugs/the-modem-table-was-stale.md)
+- [The MQTT client kept no notes](bugs/the-mqtt-client-kept-no-notes.md)
+- [The order of a tap's rows named the mesh](bugs/the-order-of-a-tap-s-rows.md)
+- [Hardware that was about to be replaced called its successor's input lost](bugs/the-original-called-a-spare-s-input-lost.md)
+- [The ratchet outran the virtual clock after a shorter period](bugs/the-ratchet-outran-the-virtual-clock.md)
+- [The real clock stayed late after its channel was dead, or lost its folder](bugs/the-real-clock-stayed-late.md)
+- [The list of relays that are down could make a small fleet's motion too long](bugs/the-relays-that-were-down-had-no-room.md)
+- [The log's second copy was taken on trust](bugs/the-second-copy-was-taken-on-trust.md)
+- [The test of a station's memory failed by luck](bugs/the-test-of-memory-failed-by-luck.md)
+- [The upgrade from 0.1.3 forgot `own-entry`, misdated rows and saw false clones](bugs/the-upgrade-from-0.1.3-miscounted.md)
+- [The virtual clock gave refused stations only three seconds](bugs/the-virtual-clock-gave-refused-stations-three-seconds.md)
+- [The virtual clock outran the stations that it had refused](bugs/the-virtual-clock-outran-refused-stations.md)
+- [The stand-in gave an id's seat to the wrong hardware](bugs/the-wrong-hardware-had-an-id-s-seat.md)
+- [`--timeout 2` took 30 s against a paused station](bugs/timeout-not-kept.md)
+- [With a surveyed ground, the turns and the run's length followed the median rover](bugs/turns-that-followed-the-median-rover.md)
+- [Two changes in a row lost a run](bugs/two-changes-lost-a-run.md)
+- [Two copies of one rover change a post's rate](bugs/two-copies-led-the-same-rounds.md)
+- [Two rovers that were parked together were taken for kilometres](bugs/two-parked-rovers-were-refused.md)
+- [Two replacements with no run between them shared one kept row](bugs/two-replacements-shared-one-kept-row.md)
+- [A rover that slept through two runs did not recover if it woke between runs](bugs/two-run-sleep.md)
+- [Two stations shared a leaf](bugs/two-stations-shared-a-leaf.md)
+- [A card that 0.3.0 tolerated missed its vote in 0.4.0](bugs/two-syncs-halved-the-time-for-each.md)
+- [Two void corrections left the inputs between them `unknown`](bugs/two-void-corrections-left-inputs-unknown.md)
+- [A rover that no run had counted dropped its inputs when its replacement was taken back](bugs/uncounted-hardware-dropped-its-inputs.md)
+- [Radios of unlike power passed for rough ground](bugs/unlike-powers-passed-for-rough-ground.md)
+- [While no run committed, each write grew, and results beyond 256 were never learned](bugs/unproven-results-grew-every-write.md)
+- [After an upgrade a rover could save an abort over its own commit](bugs/upgrade-turns-a-commit-into-an-abort.md)
+- [Valid GPX was refused, and half of a joined file dropped](bugs/valid-gpx-refused.md)
+- [Votes fell due after the count had ended](bugs/votes-fell-due-after-the-count.md)
+- [`next_run.starts_at` ignored the next epoch's timing](bugs/wake-time-ignored-the-next-epoch.md)
+- [Going back undid a chosen list of things, and the rest kept the wrong time](bugs/what-a-wrong-clock-left-behind.md)
+- [With no fence, a station that was cut off began a change alone](bugs/with-no-fence-a-station-began-a-change-alone.md)
 - [Provoking the process tests](provoking-the-process-tests.md)

@@ -1,6 +1,6 @@
 # A relay that is missing from one play passes for a leak
 
-On an overloaded machine, one play of the case `two-take-backs-share-the-air`, from [the take-backs](bug-a-take-back-forgot-the-epoch.md), told two crews apart in every run. Its taps were not kept, and six later plays were at chance. A model then looked for faults that could do that.
+On an overloaded machine, one play of the case `two-take-backs-share-the-air`, from [the take-backs](bugs/a-take-back-forgot-the-epoch.md), told two crews apart in every run. Its taps were not kept, and six later plays were at chance. A model then looked for faults that could do that.
 
 The case plays one crew and then the other, each on its own 80 processes, and compares each post's count of frames. It never asks whether the same relays were up in both. We played it on release 0.6.0, with 20 runs of each crew to name:
 

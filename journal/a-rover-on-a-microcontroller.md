@@ -80,7 +80,7 @@ What is left:
 `ekv` has transactions, which a `Store` needs, and `sequential-storage` has none. It erases at least a page for each: 19 a run in the play of 800.
 In 90 days with a full log the worst page had 4,468 erasures. The worst save had 40, or 3.4 s, which is why `save_ms` is 4,000.
 The processor halts meanwhile, so the firmware saves only in silences. Keys are in a ring of their own, since the store leaves old values behind.
-See also [the torn header](bug-a-torn-header-closed-the-flash-store.md).
+See also [the torn header](bugs/a-torn-header-closed-the-flash-store.md).
 
 ## Rovers alone
 

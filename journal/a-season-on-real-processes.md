@@ -12,7 +12,7 @@ In its first 170 or so seeds, of which about one in four failed:
 
 | Find | Case |
 |---|---|
-| [The rows gave readings one too high](bug-rows-gave-readings-one-too-high.md) | A test beside the fix |
+| [The rows gave readings one too high](bugs/rows-gave-readings-one-too-high.md) | A test beside the fix |
 | A second theft was refused while a season waited | `finds/season/second-theft-beside-a-season` |
 | A theft that was refused took force with the next epoch | `finds/season/refused-theft-takes-force` |
 | A rover that had missed a run was a member of the next, and could not commit it | `finds/season/returning-member-lacks-the-book` |
@@ -42,7 +42,7 @@ On 0.10.0, seed 201 fails with a committed run undone and tallies lost, among ot
 | Never together | Known issue |
 |---|---|
 | A client's lost notes, and a lost log or new hardware | A repeated key counts twice if its sender kept no date |
-| A broker that goes back to an old save, and a lost log or new hardware | A key that is repeated through a spare's gateway [with no date](bug-the-mqtt-client-kept-no-notes.md) counts twice. Seed 3 showed it before they were parted |
+| A broker that goes back to an old save, and a lost log or new hardware | A key that is repeated through a spare's gateway [with no date](bugs/the-mqtt-client-kept-no-notes.md) counts twice. Seed 3 showed it before they were parted |
 | Two lost logs with under two commits between | None: the promises allow one among so few rovers |
 | A lost log, and a change that this rover alone may hold | None: an image takes the announcement with it |
 | An image, and a move since it was made | None: its alarm asks for `rekey` |

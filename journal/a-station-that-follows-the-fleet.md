@@ -1,6 +1,6 @@
 # A station that follows the fleet into a superseded epoch
 
-An attempt at what [an earlier fix](bug-a-later-epoch-barred-the-one-in-force.md) left open: a station that holds a later epoch never joins the one before, even if the fleet has begun it. It lost, and is removed.
+An attempt at what [an earlier fix](bugs/a-later-epoch-barred-the-one-in-force.md) left open: a station that holds a later epoch never joins the one before, even if the fleet has begun it. It lost, and is removed.
 
 **The attempt,** in 21892d6. A station listened for every epoch that its latest may follow. It joined one that it heard after two whole runs without most of the fleet, if it had not played with them since that epoch's first run.
 If it had held that epoch and put it off, it also had to have lost the fleet in that very run. It never joined a new season, or an epoch that was taken back. That brought back a rover and a relay that had been off, and healed a round by hand that had reached half of the fleet.

@@ -84,7 +84,7 @@ It now fences both grounds first, with new relays, and frees the old ones when i
 | Fault | Why it stays |
 |---|---|
 | The small side of a broken fence begins a change by itself, and 1 to 3 runs abort once the break is mended | It would have to know that it is the small side. A count of rovers would let them change what a post hears, and a count of relays would block a theft while added relays are in their crates |
-| Hardware that has left with a cancelled epoch begins that. 22 such relays cost 3 runs | It [hears the notice](bug-a-spare-began-a-cancelled-epoch.md) only if it is on in time. `fleet` prints the step that mends it |
+| Hardware that has left with a cancelled epoch begins that. 22 such relays cost 3 runs | It [hears the notice](bugs/a-spare-began-a-cancelled-epoch.md) only if it is on in time. `fleet` prints the step that mends it |
 | A theft that overtakes a move of many standing relays must carry their old places, and can exceed 1,500 bytes | A station that misses the theft begins the move, and must be able to come back |
 | A fleet that is late for a longer period waits for its run numbers | Only the operator can renumber runs, and playing a number twice can give two results. Such an epoch is therefore never spread late |
 | A doubling that has got the vote cannot be taken back in one step | Four of eight are no quorum, and the other four may still be committing |

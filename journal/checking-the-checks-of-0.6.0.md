@@ -8,7 +8,7 @@ The program accepts every step of each. What stops each is a check of the case's
 
 | Case | Its set-up requires | Why that no longer holds | The suites' test |
 |---|---|---|---|
-| `away-during-take-back` | `status` says epoch 1 after epoch 1 was taken back and replaced | The replacement is epoch 2. [A number that was given twice](bug-a-take-back-forgot-the-epoch.md) was this case's own cause | `a_rover_that_was_away_leaves_an_epoch_that_was_taken_back_and_its_field` |
+| `away-during-take-back` | `status` says epoch 1 after epoch 1 was taken back and replaced | The replacement is epoch 2. [A number that was given twice](bugs/a-take-back-forgot-the-epoch.md) was this case's own cause | `a_rover_that_was_away_leaves_an_epoch_that_was_taken_back_and_its_field` |
 | `taken-back-field-bars-rover` | The same | The same fix. This case's own cause was the dropped field | The same, and `an_input_to_a_field_that_only_a_taken_back_epoch_had_is_kept` |
 | `new-season-does-nothing` | The fourth epoch that is made has number 3 | The same fix. This case's own cause was a season's number that was given twice | `a_new_season_begins_though_an_earlier_one_that_was_taken_back_did` |
 | `algorithm-abort-has-no-reason` | Six rovers that ask for sites from 20,001 on make `sites` fail | That failure was another bug, and the run now commits. The case's notes foresee this | `a_run_that_the_algorithm_aborts_says_so` |
@@ -39,7 +39,7 @@ We tried these on processes: of the released program, and for the dumps of a tes
 
 | Fix | What we tried | Result |
 |---|---|---|
-| 37a108a, a hidden twin | 12 histories of keyed inputs with kills, lost stores, backups and cuts, and one start that took 2.1 million keys | The 1,045 inputs each counted once. The long start showed [a bug](bug-expired-keys-made-a-lost-input-unknown.md) |
+| 37a108a, a hidden twin | 12 histories of keyed inputs with kills, lost stores, backups and cuts, and one start that took 2.1 million keys | The 1,045 inputs each counted once. The long start showed [a bug](bugs/expired-keys-made-a-lost-input-unknown.md) |
 | 294f201, a second wrong clock | 24 histories of two or three wrong clocks, with inputs and lost stores | Each input counted once |
 | 7166641, an announcement at a stranded station | A stranded rover in seven states, and five sound stations that lacked an epoch which nobody was given | It was refused at each of the first and at none of the second, and no fleet split |
 | bf410e7, shards with one rover each | Nine restored fleets whose shards had lost their folders, started in a random order | No run committed twice |

@@ -18,14 +18,14 @@ All 51 and the controls were played, with 2,000 seeds, in seven parts that `WORD
 | Spares that cover nothing | The comparison of taps |
 
 The search and the model check were not tried on the last ten. Of the older bugs, the search was slowest on a motion on an older book, which first showed at seed 427.
-A control failed, through [a bug of the judge](bug-the-judge-took-a-wiped-relay-for-a-rover.md). One bug was at first credited to a known issue's test, so those are now skipped, and an ordinary test finds it.
+A control failed, through [a bug of the judge](bugs/the-judge-took-a-wiped-relay-for-a-rover.md). One bug was at first credited to a known issue's test, so those are now skipped, and an ordinary test finds it.
 
 Nine more parts of the fixes in da77dbd, 31c7431, cd3e4c1, df61d21, 3f552e3 and ddbb36c were undone one at a time, and each one's test failed. That of fd9ba22 is planted for good.
 
 ## The search and the model check
 
 No seed had ever played spares, which every new fence has. With `--spares`, 2,600 seeds from 700,000 passed, 600 of them on later code.
-Of 8,000 seeds with `--own-entries` and no spares, most of them on later code, four failed. The three that we replayed fail on 0.5.0 too. In one, a lost input was `unknown`, which is [fixed](bug-an-unseen-recovery-hid-a-fate.md). Three gave a wrong sum. We read two of those, which had [one cause](bug-an-own-entry-with-no-log-hid-a-twin.md).
+Of 8,000 seeds with `--own-entries` and no spares, most of them on later code, four failed. The three that we replayed fail on 0.5.0 too. In one, a lost input was `unknown`, which is [fixed](bugs/an-unseen-recovery-hid-a-fate.md). Three gave a wrong sum. We read two of those, which had [one cause](bugs/an-own-entry-with-no-log-hid-a-twin.md).
 
 The model check now has relays that sleep through a gather, and the polls of a fence with spares. The new deep case has 872,619 states, and takes about 190 CPU seconds.
 The eight quick cases met the same counts of states in two plays. With these changes on top of 173e0b3, all 25 cases passed, with 18.1 million states.

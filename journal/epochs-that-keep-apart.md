@@ -32,7 +32,7 @@ still gossip. The rule for lone relays went, with the only path from the node to
 
 ## Two periods
 
-Two calendars' starts come to lie apart by every multiple of the periods' greatest common divisor. So both runs must fit in that, or [at least their air time](bug-a-short-period-had-no-room-for-an-epoch.md): 600 s
+Two calendars' starts come to lie apart by every multiple of the periods' greatest common divisor. So both runs must fit in that, or [at least their air time](bugs/a-short-period-had-no-room-for-an-epoch.md): 600 s
 and 300 s leave room, and 600 s and 7 s do not. `provision` refuses then, unless told `--share-air`. A test holds `Calendar::clear_of` to a
 search over all delays, on 300 random triples.
 

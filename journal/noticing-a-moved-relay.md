@@ -34,4 +34,4 @@ Our own trials had no drift. The audit's test of it found the last two.
 ## Limits
 
 A step is 1.8% of a path, or 14 m of a guard's. So half of the listeners miss a move of 15 m, and half of the guards one of 50 m. A guard that moves straight away from the floor changes all its paths alike, as drift does.
-Such a guard is at worst one of the k that may fail. A gauge has one probe a run, so it takes several runs to notice. A fix from the relay's own receiver is quicker, and [came later](bug-a-moved-relay-was-trusted.md).
+Such a guard is at worst one of the k that may fail. A gauge has one probe a run, so it takes several runs to notice. A fix from the relay's own receiver is quicker, and [came later](bugs/a-moved-relay-was-trusted.md).

@@ -6,8 +6,8 @@ The rules are in `crates/core/src/chain`, and `crates/search/tests/chain` checks
 ## The problem
 
 Up to 0.8.0, who votes was decided outside the consensus, by `provision`, which cannot know which epochs have begun. A later epoch also superseded an earlier one, so history was a tree, and each roster had to allow for every branch.
-So a `Roster` had 35 fields, and the operator swore to `--has-committed` and `--taken-back-has-begun`. Four stalls had no fix: [a doubling that is taken back](bug-a-replacement-that-could-not-commit.md),
-[a missed epoch and a slow round by hand](bug-a-later-epoch-barred-the-one-in-force.md), and [a number that is given again](bug-a-number-of-0.1.3-was-given-again.md).
+So a `Roster` had 35 fields, and the operator swore to `--has-committed` and `--taken-back-has-begun`. Four stalls had no fix: [a doubling that is taken back](bugs/a-replacement-that-could-not-commit.md),
+[a missed epoch and a slow round by hand](bugs/a-later-epoch-barred-the-one-in-force.md), and [a number that is given again](bugs/a-number-of-0.1.3-was-given-again.md).
 
 ## The rules
 
@@ -97,14 +97,14 @@ in which any rovers enter, endorse and save. A run counts as committed once a qu
 | The plan | The build | Why |
 |---|---|---|
 | The notice gets a window of its own, which every epoch keeps clear of | It stays in the run. Its nonce is constant, and a lost station keeps its receiver on between runs | A receiver needs no slot to take a frame. The window would have changed the timing, the radio's interface, pledges and the channel, and cost air. The cipher is GCM-SIV, and each frame has 56 random bits or more. A search costs one period of listening in six while a station is lost |
-| Nothing is withheld | `--catch-up` and new hardware still withhold | A notice moves one hop a run. A station that draws the fleet after it is safe, but cuts the fence for as long as the border creeps: [13 runs on 2 km](bug-a-forced-epoch-split-the-fleet.md) when that was last allowed. The model has no distances |
+| Nothing is withheld | `--catch-up` and new hardware still withhold | A notice moves one hop a run. A station that draws the fleet after it is safe, but cuts the fence for as long as the border creeps: [13 runs on 2 km](bugs/a-forced-epoch-split-the-fleet.md) when that was last allowed. The model has no distances |
 | The two oaths are accepted and ignored | They are hidden hints, which only relax rule 11 | Without `--via` the floor never rises. A script that retired a third of the fleet twice would be refused, and after a longer period every `--first-run` would be renumbered. `deep_a_false_word_of_the_operator_costs_no_result` checks that a false hint only stalls |
 | Any take-back of a doubling is refused | One that cancels the doubling is taken | A mistyped roster that was never handed out would otherwise need an era, since its folder is erased by then. The fleet stalls if a quorum misses the cancellation and the added rovers are switched on |
 | A serial is the number | It still has the time at which the epoch was made | That is what lets an epoch by hand displace higher ones that a stolen operator key has signed |
 | A stamp's hardware is the epoch that last let it in | It is the first, as before | The log was built and searched on that |
 | An epoch with no keys lies in `epoch-N` | Its announcement lies in `refused-SERIAL` | A folder with no keys means lost files |
 | Times are 64 bits | 128 | Run 2³¹ at 600 s is past 2⁶⁴ ns |
-| Rule 10 is read from the log | A record of its own, which rides with the writes of the entry and the outcome | The log has a run's number and not its time, so it [cannot tell an old calendar from a wrong clock](bug-a-killed-rover-forgot-its-endorsement.md) |
+| Rule 10 is read from the log | A record of its own, which rides with the writes of the entry and the outcome | The log has a run's number and not its time, so it [cannot tell an old calendar from a wrong clock](bugs/a-killed-rover-forgot-its-endorsement.md) |
 
 A stolen relay is replaced and not retired. Its place then stays in the fence, so the timing stays too.
 

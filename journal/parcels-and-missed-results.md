@@ -70,4 +70,4 @@ The model takes nodes with one hash for the same. It reported a wrong state, and
 - All askers share one parcel a run, so rovers with new stores, which each seek 32 results, can keep others waiting for as many runs.
 - The model of whole nodes does not find a motion that too few deputies have locked. A guard finds that planted bug, so it names only the guard. No test finds an author that is chosen without regard to what it heard, probably since the pool makes up for it, so that bug is no longer planted.
 - The first book has long salts. From camps packed at one end, 27 of its 31 pieces came in one run.
-- [The rule for rovers that are behind](bug-a-slow-hand-back-after-many-lost-stores.md) is unchanged.
+- [The rule for rovers that are behind](bugs/a-slow-hand-back-after-many-lost-stores.md) is unchanged.

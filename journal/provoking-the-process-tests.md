@@ -4,7 +4,7 @@
 
 | Provocation | Played | Failed |
 |---|---|---|
-| A preloaded library makes each radio's timers eight times as long, up to 3.5 s, as if runs were faster | Epochs, both seasons, changes, the stand-in, the channel and the stations, once each | None, with [the clock's new wait](bug-the-virtual-clock-gave-refused-stations-three-seconds.md) |
+| A preloaded library makes each radio's timers eight times as long, up to 3.5 s, as if runs were faster | Epochs, both seasons, changes, the stand-in, the channel and the stations, once each | None, with [the clock's new wait](bugs/the-virtual-clock-gave-refused-stations-three-seconds.md) |
 | Several copies at once on one core | The tests of a slow algorithm and a slow line eight times, and the channel's three times | `it_keeps_it_through_a_change_of_epoch_too`, twice |
 | Two cores | The modem, changes, the stand-in, stations, clients and the gateway, once each | The test of a station's memory, whose code had grown to its limit |
 | The stricter `check` | `.ci/steps/faults` five times, and the stand-in's tests six times | None |

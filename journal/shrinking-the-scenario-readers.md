@@ -33,7 +33,7 @@ is mostly judgement, such as whether a row is a total or a survey was rounded. E
 
 | Idea | Why not |
 |---|---|
-| Read GPX with the `gpx` crate | It [refused valid files and dropped half of one](bug-valid-gpx-refused.md) |
+| Read GPX with the `gpx` crate | It [refused valid files and dropped half of one](bugs/valid-gpx-refused.md) |
 | Deserialise rows with `serde` | Headings have ranked synonyms and units, and the decimal mark is a property of the whole table |
 | Drop the odds of the plain rule, the proposed ground or `--reliable-links` | Each serves an option that users have |
 | One layout of posts, with or without a ground | It would change the files that a seed gives |

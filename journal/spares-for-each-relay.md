@@ -1,6 +1,6 @@
 # Spares for each relay
 
-A rover speaks under the covers of the relays that answered the roll call, and among the calls of its listener. One that [loses power](bug-a-relay-that-lost-power-bared-rovers.md) afterwards
+A rover speaks under the covers of the relays that answered the roll call, and among the calls of its listener. One that [loses power](bugs/a-relay-that-lost-power-bared-rovers.md) afterwards
 shows the rover. The aim was at most 55% against 50 posts at the rival's best places, with 5% of all stations losing power in every run, at the worst moment.
 
 ## The budget
@@ -24,7 +24,7 @@ hold about one such failure for each post. So we wrote the rival above, which ne
 
 ## Why spares are not relays
 
-A listener salts its draws with its start, so that [a replayed run](bug-a-replayed-run-maps-the-rovers.md) shows nothing. A second speaker must share those draws, and a relay's plans are fixed
+A listener salts its draws with its start, so that [a replayed run](bugs/a-replayed-run-maps-the-rovers.md) shows nothing. A second speaker must share those draws, and a relay's plans are fixed
 2 s before it could hear the salt. With draws of their own, three speakers leave a slot free one time in eight at best, and a vote would need 35 slots.
 
 So a spare plans as a rover does, from the roll call. It needs no pledge, since its silence is one more failure of three. It needs no turns either, so the

@@ -43,7 +43,7 @@ The real clock was not played at this size.
 
 ## What they found
 
-- [Shards that waited for each other](bug-shards-waited-for-each-other.md), in a first play that we gave up.
+- [Shards that waited for each other](bugs/shards-waited-for-each-other.md), in a first play that we gave up.
 - **Stations starved their own shard.** After relays had restarted, the first contest took 6 s, and shards gave each other up as silent. That cost the 85. We suspected the tunnels, and then the host. With the channel's priority raised on four machines, it stalled for 4 to 6 s on exactly the other four, ready to run.
   Stations now run at the lowest priority, and the last play's logs have no such stall where we looked.
 - **A false alarm of our second judge,** 15 times: a rover that was counted straight after a wipe. In the five that we read, a rollback in the same run had given it a store again. The rule now allows for that.

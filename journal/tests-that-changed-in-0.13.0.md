@@ -8,7 +8,7 @@ A second reader went through the existing tests, cases, judges and CI steps that
 |---|---|---|
 | The live page | That a row turns from "no answer" to "count 8". Two clusters now show one each | Wake the paused cluster, and wait for "count 8" there |
 | `an_epoch_s_first_run_is_on_the_air_…` | That the radio is back in time on a running clock. It is stricter in asking that its one play is heard | Keep the old test beside it |
-| `a_rover_comes_back_with_an_epoch_that_was_made_before_…` | That such an epoch serves. Its successor expects a refusal and a second epoch | Nothing. The old answer brought erased keys back, and [the cost is recorded](bug-a-misled-rover-lost-its-fresh-ratchet.md) |
+| `a_rover_comes_back_with_an_epoch_that_was_made_before_…` | That such an epoch serves. Its successor expects a refusal and a second epoch | Nothing. The old answer brought erased keys back, and [the cost is recorded](bugs/a-misled-rover-lost-its-fresh-ratchet.md) |
 
 ## Eased, with a cause
 

@@ -9,15 +9,15 @@ b4529e5. It went by the diff, and then by each author's reasons. Unless a row sa
 |---|---|---|
 | `any_entry_reads_back_within_its_bound` | An entry with long lags could come back `Cramped` with any claim, commit or values, even if it had no memo | The whole entry is compared, and only one with a memo may be cramped |
 | The air time on `sx1262-sf5` | 120 s, where a run takes about 102 | 105 s |
-| `plant-bugs` | No bug named the fence's model check any more, so nothing showed that it can fail | [One does](bug-a-model-check-that-did-not-repeat.md#the-planted-bugs) |
+| `plant-bugs` | No bug named the fence's model check any more, so nothing showed that it can fail | [One does](bugs/a-model-check-that-did-not-repeat.md#the-planted-bugs) |
 
 ## Eased, as the cost of a fix
 
 | Test or judge | Change | Verdict |
 |---|---|---|
 | `the_main_job_fits_half_a_second_of_air…` | 0.5 and 15 s became 1.25 and 30 s | The old test was right, and the product is slower: [two attempts](two-attempts-and-an-endorsement.md) take 1.23 s, and 26 to 29 s. The new limits are as close as can be. Half a second is no longer met |
-| `a_run_takes_two_syncs` | 200 became 400 | Still exact. The saves are as many, and [each has two phases](bug-a-damaged-last-commit.md) |
-| Both judges, on progress | A quorum that needs rovers with lost disks is owed no run, unless all are there or one has the run before | The old rule demanded the commits that [undid a run](bug-lost-disks-count-toward-a-quorum.md). With no lost disk nothing changes, and a missing outcome is still a breach. They excuse a little more than the product needs: any rollback, noticed or not, and until a commit, where holding a motion is enough. A record showed neither. Since 0.5.0 it says which rollbacks cannot be noticed, and those excuse nothing |
+| `a_run_takes_two_syncs` | 200 became 400 | Still exact. The saves are as many, and [each has two phases](bugs/a-damaged-last-commit.md) |
+| Both judges, on progress | A quorum that needs rovers with lost disks is owed no run, unless all are there or one has the run before | The old rule demanded the commits that [undid a run](bugs/lost-disks-count-toward-a-quorum.md). With no lost disk nothing changes, and a missing outcome is still a breach. They excuse a little more than the product needs: any rollback, noticed or not, and until a commit, where holding a motion is enough. A record showed neither. Since 0.5.0 it says which rollbacks cannot be noticed, and those excuse nothing |
 | `a_relay_that_restarts_plays_no_more_of_its_run…` | Replaced by `a_listeners_draws_never_sound_twice` and the test of a planned roll call | A slot may now be played twice. What leaked was the draws, and those are tested on both clocks, with older disks too, and with a control |
 | `over_1000_runs_memory_stays_flat…` | The limits stand, but the dev build that it measures was made smaller: the station is optimised for size, and libraries lose their debug and overflow checks | A mild easing. The code had grown to the edge of 16 MiB. Growth over the runs is held as before, and users run the release build. But no test has the libraries' own checks now |
 
@@ -48,8 +48,8 @@ b4529e5. It went by the diff, and then by each author's reasons. Unless a row sa
 
 | Promise | Change | Verdict |
 |---|---|---|
-| A sound disk never says `lost` | But for a correction whose season closed before a run counted it | Weaker. The old answer was `counted`, and [ate the next season's inputs](bug-a-new-season-took-the-wrong-amount-off.md) |
+| A sound disk never says `lost` | But for a correction whose season closed before a run counted it | Weaker. The old answer was `counted`, and [ate the next season's inputs](bugs/a-new-season-took-the-wrong-amount-off.md) |
 | Progress | Lost disks count as above | Weaker, for the sake of promise 2 |
 | 5% of the disks may be lost between two commits | They are counted from the start of the first, and one voter must keep its disk and not be retired | Weaker for rollbacks that nobody can notice, where the old text was false. Stronger for wipes |
 | `unknown` | Also for an unanswered input whose key has expired | The old answer was a false `lost` |
-| The root may fail at any moment | A run is lost if the roots of both attempts die in it | Weaker, and [restored in 0.5.0](bug-a-run-was-lost-with-both-its-roots.md) |
+| The root may fail at any moment | A run is lost if the roots of both attempts die in it | Weaker, and [restored in 0.5.0](bugs/a-run-was-lost-with-both-its-roots.md) |

@@ -78,4 +78,4 @@ So on a busy machine a fault in a run's last tenth is not played as drawn, with 
 | The pinned frames, and the announcement's digest | Recorded again, each under a new version |
 | `.ci/steps/model-check`, `.ci/run` | The same cases, with fewer at once, and the demo alone |
 
-`entries_go_round_a_listener…` failed after the roll call changed. Its seed, losses and limit stayed as they were, and [the relay was mended](bug-a-weak-relay-dammed-the-gather.md).
+`entries_go_round_a_listener…` failed after the roll call changed. Its seed, losses and limit stayed as they were, and [the relay was mended](bugs/a-weak-relay-dammed-the-gather.md).

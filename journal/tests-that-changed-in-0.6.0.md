@@ -17,17 +17,17 @@ Each passed in its one play.
 
 `search --own-entries` used to keep a rover's own entry without its `taken-keys`, and now keeps both. That is the usual loss of a store, but the old case can happen too, and no seed plays it now. Two cases on stations do.
 
-We played `they_keep_them_when_own_entries_outlive_stores` the old way. Of its 100 seeds 7 failed, since a fate was `unknown`. With [the fix for a hidden twin](bug-an-own-entry-with-no-log-hid-a-twin.md) undone, all passed.
+We played `they_keep_them_when_own_entries_outlive_stores` the old way. Of its 100 seeds 7 failed, since a fate was `unknown`. With [the fix for a hidden twin](bugs/an-own-entry-with-no-log-hid-a-twin.md) undone, all passed.
 So the old test was not wrong. That fix gives up those answers to prevent a key that counts twice, which 3 seeds of 8,000 may have shown. The known issues have this `unknown`, and the promises' list does not allow it.
 
 ## Promises that say less
 
 | Change | Verdict |
 |---|---|
-| An input could count twice if two machines had had its store | For a while the promise excused this new bug, which came with [the fix for returning hardware](bug-returning-hardware-dropped-its-inputs.md). It had no test. In the simulator, a first start in mid-run gave a sum of 1,100 for 600, and one between runs gave 600. It is [fixed](bug-an-inherited-store-counted-twice.md), that test passes unchanged, and the excuse is gone |
+| An input could count twice if two machines had had its store | For a while the promise excused this new bug, which came with [the fix for returning hardware](bugs/returning-hardware-dropped-its-inputs.md). It had no test. In the simulator, a first start in mid-run gave a sum of 1,100 for 600, and one between runs gave 600. It is [fixed](bugs/an-inherited-store-counted-twice.md), that test passes unchanged, and the excuse is gone |
 | Replaced hardware that comes back late can call an input on a sound disk `unknown` | **Weaker.** Release 0.5.0 promised otherwise, and did not keep that. It is only fixed in part, and stays a known issue with its test |
 | Hardware that joined after the first epoch has a salt of 15 bits for 16 | Weaker, as the cost of the fix for an inherited store. Two such copies claim alike twice as often |
-| An input on an image from before its rover's first commit can be `unknown` | Weaker, as the cost of [birthmarks](bug-equal-copies-of-a-new-folder.md). The old answer could be a false `counted` |
+| An input on an image from before its rover's first commit can be `unknown` | Weaker, as the cost of [birthmarks](bugs/equal-copies-of-a-new-folder.md). The old answer could be a false `counted` |
 | A failed write or a long pause counts as one of the 64 starts | Weaker in words. It states a limit that 0.5.0 had too |
 | With no spares, a rover that loses power in mid-poll shows | A leak that 0.5.0 had too, and that promise 4 forbids. Only the threat model named it. It is now a known issue |
 | Copies of a new folder are not covered if they draw one birthmark | Stronger, since equal values used to be enough. The journal names two more cases with no birthmark, which the promise does not excuse |
@@ -36,12 +36,12 @@ So the old test was not wrong. That fix gives up those answers to prevent a key 
 
 | Test or judge | Change | Verdict |
 |---|---|---|
-| `the_main_job_fits…` | 1.5 s for 1.25 with no spares, and 1.95 s for 1.75 with them | The cost of [longer phases](bug-phases-too-short-for-poor-links.md). The slow radios keep their limits, and have two more rows |
+| `the_main_job_fits…` | 1.5 s for 1.25 with no spares, and 1.95 s for 1.75 with them | The cost of [longer phases](bugs/phases-too-short-for-poor-links.md). The slow radios keep their limits, and have two more rows |
 | `a_save_gets_the_time_of_two_syncs…` | It lost its row for a period of 15 s | That row held the motion's save to 5 s, by leaving the entry half of that. The three now share the time, and the known issue's test asks for 5 s |
 | `an_epoch_that_is_forced_on_one_relay…` | The epoch that must be refused begins a run sooner | `rekey` now takes the old case. A new test holds that to not splitting the fleet |
 | The known issue of an input to a new field, on a wrong clock | Its test now expects a refusal | The rover returns, at the cost of that refusal. Three older tests hide the earlier epoch to get such an input in, and assert what they did |
 | `check` and the player, after an `epoch` event | A new season excuses membership as a restart does, and leaves an uncounted correction in doubt. A new epoch is owed a run only with the old quorums | Records with no such event are judged as before. The manual has the rules for seasons and quorums, and such records used to fail though they were sound |
-| Random seasons' operator | If `rekey` says that a rover can reach no other, it tries the next, or waits a run | That refusal is [the fix](bug-an-announcement-entered-at-a-stranded-rover.md), and seed 7323 needs both changes. Any other refusal fails, and the limit of 80 runs is the same |
+| Random seasons' operator | If `rekey` says that a rover can reach no other, it tries the next, or waits a run | That refusal is [the fix](bugs/an-announcement-entered-at-a-stranded-rover.md), and seed 7323 needs both changes. Any other refusal fails, and the limit of 80 runs is the same |
 | `plan`'s trial runs | Their rovers have no birthmarks | They stand for mid-season. So `plan` does not play a fleet's first run, whose motion is longer |
 
 ## Eased a little, and left
@@ -68,7 +68,7 @@ So the old test was not wrong. That fix gives up those answers to prevent a key 
 | Thirty long results, an entry's save, and a replacement that cannot commit | Each is fixed in part, and has a narrower row and test |
 | A missed first motion, and floor that hears no turn | They had no test. The first has one now, and `plan` checks for the second |
 | Shards with one rover each, and a moved-up clock | Each is fixed, with a test |
-| An abort beside a killed channel, and stations that ended with status 0 | Closed with no fix, as [overload](an-abort-beside-a-killed-channel.md) and [a signal](bug-a-station-ended-for-want-of-a-thread.md). Neither first case could be examined |
+| An abort beside a killed channel, and stations that ended with status 0 | Closed with no fix, as [overload](an-abort-beside-a-killed-channel.md) and [a signal](bugs/a-station-ended-for-want-of-a-thread.md). Neither first case could be examined |
 
 Each `known_issue_` test has a row, and each row of the tables has a test or a case. The list at the end of that page has none.
 

@@ -16,7 +16,7 @@ It went by the diff, and then by each author's reasons. Unless a row says otherw
 | Test | Change | Verdict |
 |---|---|---|
 | `new_hardware_is_owed_runs_…` | It took the place of a known issue's test, which had up to eight plays, since the load does not always leave an input uncounted. It has one, and its twin with no load is gone | Weaker. A play takes 35 s on a busy machine, and `either_machine_calls_an_uncounted_input_lost_…` meets the case every time |
-| `it_stays_at_work_in_an_epoch_…`, which is new | It now allows a run that the channel skipped, on which it used to panic | This reader's own change. Its 29 runs had hidden [a leak in the first](bug-a-slow-algorithm-silenced-an-epoch-s-first-run.md), which is now a known issue with a test |
+| `it_stays_at_work_in_an_epoch_…`, which is new | It now allows a run that the channel skipped, on which it used to panic | This reader's own change. Its 29 runs had hidden [a leak in the first](bugs/a-slow-algorithm-silenced-an-epoch-s-first-run.md), which is now a known issue with a test |
 
 ## Replaced hardware now loses an input that 0.6.0 kept
 
@@ -30,7 +30,7 @@ Since df10eef, hardware that comes back after a run has counted its replacement 
 
 `the_replacement_calls_no_input_lost_that_can_still_come_back` now asks before the replacement is a member. `the_replacement_s_own_lost_input_…` is deleted with the flag that it tested.
 
-**[The proof](bug-new-hardware-says-waiting-once-more.md) holds.** If new hardware must say `lost` at the first question once it is a member, the earlier hardware cannot tell whether it has, and so must not count the input.
+**[The proof](bugs/new-hardware-says-waiting-once-more.md) holds.** If new hardware must say `lost` at the first question once it is a member, the earlier hardware cannot tell whether it has, and so must not count the input.
 Each changed case plays the replacement until it is a member. Each asks for an exact sum, and the cases that come back sooner still ask for the input to count.
 
 **It does not show that the old tests were wrong.** It shows that they and a prompt `lost` cannot both be had. Release 0.6.0 kept the input and was late with the answer, and this one chooses the other way.
@@ -42,16 +42,16 @@ So "no fix is possible" holds only while the prompt answer is promised. The two 
 |---|---|
 | The one allowed loss now covers a disk that is "replaced with its hardware", from the first run that counts the replacement | **Weaker,** as above. The loss is a known issue with a test |
 | An input can be `unknown` if an own entry may hold its key, once `taken-keys` is lost | Weaker in words. Release 0.6.0 said `unknown` there too, and in more cases |
-| A further million keys count as one of the 64 starts | Weaker, as the cost of [a fix](bug-expired-keys-made-a-lost-input-unknown.md) |
-| An input can be `unknown` if other hardware may have taken it | Weaker, as the cost of fixes for false fates, such as [a false `counted`](bug-a-third-machine-counted-a-shut-out-input.md). No older test changed |
+| A further million keys count as one of the 64 starts | Weaker, as the cost of [a fix](bugs/expired-keys-made-a-lost-input-unknown.md) |
+| An input can be `unknown` if other hardware may have taken it | Weaker, as the cost of fixes for false fates, such as [a false `counted`](bugs/a-third-machine-counted-a-shut-out-input.md). No older test changed |
 
-One fix brought a new breach of `reported`, which no promise excuses: [a spare's input can be called `lost` and then count](bug-a-postponed-replacement-dropped-its-inputs.md#what-is-left). It is a known issue with a test.
+One fix brought a new breach of `reported`, which no promise excuses: [a spare's input can be called `lost` and then count](bugs/a-postponed-replacement-dropped-its-inputs.md#what-is-left). It is a known issue with a test.
 
 ## Changed with the product
 
 | Test or judge | Change | Verdict |
 |---|---|---|
-| `a_fleet_with_decoys_is_silent_…` | It expects epoch 11 for epoch 1 | As strict. The number 1 was [the bug](bug-a-number-of-0.1.3-was-given-again.md), since such a folder may have had an epoch 1 |
+| `a_fleet_with_decoys_is_silent_…` | It expects epoch 11 for epoch 1 | As strict. The number 1 was [the bug](bugs/a-number-of-0.1.3-was-given-again.md), since such a folder may have had an epoch 1 |
 | `a_crew_is_asked_for_the_relays_that_make_…`, which is new | Its draw went from 3 to 50 | Stricter, since its author found that 3 passed without the fix. We saw 50 fail without it, but only just: 98.995% for 99% |
 | `the_fence_is_the_default_and_does_not_follow_…` | It compares two default plans, and makes the old comparison with `--survey-error 0` | Stricter |
 | Other tests that lay a fence by `plan`, and the fence that the audit lays | They get the closer rows of the new default | They assert the same, of a sturdier fence. Those that use `generate` keep the old rows |

@@ -128,7 +128,7 @@ The test of soundings fails without its file. The new case of a burst would give
 | gpsd | 3 of 3 |
 | Calm simulated runs of 8, 20 and 40 rovers that count every rover and relay, as many tests with random keys assume | 2,943 of 2,943 |
 
-**None of that was on an idle machine**, which is where [the last race](bug-the-virtual-clock-outran-refused-stations.md) showed.
+**None of that was on an idle machine**, which is where [the last race](bugs/the-virtual-clock-outran-refused-stations.md) showed.
 
 The model check and the audit's tests of cells have flat profiles, with no function over 8%, so they stay as they are. The longest part of CI was one cargo that played the test binaries in turn. Two now share them.
 

@@ -17,7 +17,7 @@ The checks of [0.2.0](checking-0.2.0-from-outside.md) and [0.3.0](checking-0.3.0
 | Test | Why |
 |---|---|
 | The law of contests, for every crowd of 10,000 | The old law had one closed form for a crowd. The new one is summed over the product's own draws, which takes 4 s at 800 and grows at least with the square. Seven sizes are tried at 10,000 |
-| Three runs' notice of an epoch on cells | The old test was wrong. For that fleet `rekey` says that the announcement needs six whole runs, and it [took four or five](../docs/fleet.md#how-long-it-takes) from a rover in trials. A station now keeps a later one to itself, since one that spread part of the way [split the fleet](bug-a-forced-epoch-split-the-fleet.md). The test gives exactly six |
+| Three runs' notice of an epoch on cells | The old test was wrong. For that fleet `rekey` says that the announcement needs six whole runs, and it [took four or five](../docs/fleet.md#how-long-it-takes) from a rover in trials. A station now keeps a later one to itself, since one that spread part of the way [split the fleet](bugs/a-forced-epoch-split-the-fleet.md). The test gives exactly six |
 
 ## What the judges still excuse
 

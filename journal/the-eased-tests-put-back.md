@@ -28,7 +28,7 @@ Each flood is played in a fleet's first run, with a tenth of the frames lost. We
 
 So the large loss is that of a first run alone. The small one lasts, and is at the far end from the centre, so the motion probably arrives there too late after its detour. Neither was fixed then.
 
-Since the fence is [crossed twice](bug-a-flood-in-a-crossing-lost-the-run.md), every rover commits on both floors, also with k = 2. One flood of ten on the straight floor still leaves out 7 members of 481. They stand within 80 m of each other on its shore, and are counted if no frame is lost.
+Since the fence is [crossed twice](bugs/a-flood-in-a-crossing-lost-the-run.md), every rover commits on both floors, also with k = 2. One flood of ten on the straight floor still leaves out 7 members of 481. They stand within 80 m of each other on its shore, and are counted if no frame is lost.
 A third round of raises might mend that, for 12 ms. It was not tried.
 
 ## The other shortfalls

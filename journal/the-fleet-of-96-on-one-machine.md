@@ -14,4 +14,4 @@ The driver now asks each relay in every run. The judge's rule on who is served i
 
 A play on the real clock was stopped, since the machine was far too busy to keep it. Four times in the second play a station ended with status 0 that the driver had not stopped. We did not find who had, and the driver started each again.
 
-With [closer rows](bug-coarse-steps-left-no-spare-guard.md), spares, and [orders beside announcements](bug-orders-waited-for-an-announcement.md), one later play with the same seed passed both judges: 2,555 of 2,555 commits, and 2,301 of 2,301 members.
+With [closer rows](bugs/coarse-steps-left-no-spare-guard.md), spares, and [orders beside announcements](bugs/orders-waited-for-an-announcement.md), one later play with the same seed passed both judges: 2,555 of 2,555 commits, and 2,301 of 2,301 members.

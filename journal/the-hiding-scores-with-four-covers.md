@@ -1,6 +1,6 @@
 # The hiding scores with four covers
 
-The default fence [now allows for three failures](bug-lost-power-added-up.md), and [follows its ground](bug-posts-in-hollows-heard-rovers.md). So `SEED=20100 benches/hiding` was played once on `1981a7ff`. Nothing had been tuned to those seeds.
+The default fence [now allows for three failures](bugs/lost-power-added-up.md), and [follows its ground](bugs/posts-in-hollows-heard-rovers.md). So `SEED=20100 benches/hiding` was played once on `1981a7ff`. Nothing had been tuned to those seeds.
 
 | Row | Pairs | Posts at random: median (worst) | The best placement | Runs that bare a rover, at most | [On 0.10.0](the-hiding-scores-of-0.10.0.md) |
 |---|---|---|---|---|---|

@@ -40,6 +40,6 @@ One refusal also stays. A lost input's resend is `superseded` once the id has ch
 
 ## The limits, read once more
 
-A later reading looked for a witness that each limit had overlooked, as the broker turned out to be [for a gateway's keys](bug-a-key-outlived-its-sender.md). That narrowed "a key alone", and nothing else. The two limits above are choices, and not impossible: `unknown` for both twins would end each, at the price of a promised answer in every ordinary fleet.
+A later reading looked for a witness that each limit had overlooked, as the broker turned out to be [for a gateway's keys](bugs/a-key-outlived-its-sender.md). That narrowed "a key alone", and nothing else. The two limits above are choices, and not impossible: `unknown` for both twins would end each, at the price of a promised answer in every ordinary fleet.
 
 `search --machines --stations 4 --runs 16` failed seed 812 of 1,000, as on 0.9.0: a waiting client was told `unknown`. It is a third pair. A backup had brought the input back and dropped it, had written the row, and was lost in that run. A log gives a dropped input no mark, since an operator may send it again in the same term, and the row would then have it. So `unknown` is true, but the promises' list lacked the case. A new claim at each such resend would keep a mark true. It was not built, since a claimant refuses corrections and readings, so the first resend would hold up the others. `limits.rs` plays both histories.

@@ -16,4 +16,4 @@ In the first case the entrants must be a quorum of every roster that was taken b
 For a roster that 0.3.0 forgot, the rule asks for enough rovers to meet every quorum of any roster that kept a quorum of the last one: 7 of 10, or 579 of 800.
 That does not cover a forgotten roster that added rovers. An epoch made `--without-old-quorum` and then taken back is not covered either, since it needs no old vote.
 
-If an erased epoch with many new rovers has in fact committed, its replacement cannot reach its quorum, and [`rekey` refuses it](bug-a-replacement-that-could-not-commit.md). `--without-old-quorum` is then the way on.
+If an erased epoch with many new rovers has in fact committed, its replacement cannot reach its quorum, and [`rekey` refuses it](bugs/a-replacement-that-could-not-commit.md). `--without-old-quorum` is then the way on.

@@ -16,6 +16,6 @@
 | `census-shown-as-empty` | It leaves rovers out of a run by restarting them, and they are now counted |
 | `stuck-after-start-on-full-disk` | It waits for the alarm of a full disk at a start, and a start no longer writes. It is right if it plays a run in place of that wait |
 | `built-resets-power-span` | With the LR2021's true lowest power, its antennas leave no span to state. `planning_a_folder_again_…` has lower ones |
-| `modem-latest-not-stale` | Its modem's clock leaps a whole run at once, which is [no longer believed](bug-a-step-of-under-150-s-was-believed.md). `result` then says that it cannot tell the latest run |
+| `modem-latest-not-stale` | Its modem's clock leaps a whole run at once, which is [no longer believed](bugs/a-step-of-under-150-s-was-believed.md). `result` then says that it cannot tell the latest run |
 
 **A wrong guess.** I played them beside other work, twelve at a time, and the machine ran out of process ids. Three stalls then looked like regressions.

@@ -1,6 +1,6 @@
 # Three suspected leaks, measured
 
-Earlier readers had left three suspicions. [One was real](bug-unlike-powers-passed-for-rough-ground.md): radios of unlike power made listeners overrate their covers. The other two showed nothing beyond luck.
+Earlier readers had left three suspicions. [One was real](bugs/unlike-powers-passed-for-rough-ground.md): radios of unlike power made listeners overrate their covers. The other two showed nothing beyond luck.
 
 ## A stolen relay on lossy links
 

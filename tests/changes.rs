@@ -269,7 +269,7 @@ fn relays_stand_where_a_move_puts_them_and_its_scenario_can_be_played() {
 }
 
 #[test]
-fn a_replacement_gets_the_seat_of_hardware_that_still_runs() {
+fn a_replacement_gets_the_endpoint_of_hardware_that_still_runs() {
     let field = Field::start();
     let (folder, first) = field.replace_rover_3();
     let _spare = field.start_late(&folder);
@@ -280,7 +280,7 @@ fn a_replacement_gets_the_seat_of_hardware_that_still_runs() {
 }
 
 #[test]
-fn a_replacement_gets_the_seat_of_hardware_that_missed_the_news() {
+fn a_replacement_gets_the_endpoint_of_hardware_that_missed_the_news() {
     let field = Field::start();
     printed(&field.dir, "steer air cut 3");
     let (folder, first) = field.replace_rover_3();
@@ -291,7 +291,7 @@ fn a_replacement_gets_the_seat_of_hardware_that_missed_the_news() {
 }
 
 #[test]
-fn old_hardware_gets_its_seat_back_from_a_replacement_that_is_early() {
+fn old_hardware_gets_its_endpoint_back_from_a_replacement_that_is_early() {
     let mut field = Field::start();
     let (folder, first) = field.replace_rover_3();
     drop(field.stations.remove(3));
@@ -303,7 +303,7 @@ fn old_hardware_gets_its_seat_back_from_a_replacement_that_is_early() {
 }
 
 #[test]
-fn the_spare_of_an_epoch_that_was_taken_back_gets_no_seat() {
+fn the_spare_of_an_epoch_that_was_taken_back_gets_no_endpoint() {
     let field = Field::start();
     let line = "provision mesh --after fleet --over-the-air --first-run 6 --out";
     printed(&field.dir, &format!("{line} swap --replace 3"));

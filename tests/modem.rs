@@ -501,7 +501,7 @@ fn a_relays_modem_has_all_its_covers_when_its_station_dies_and_the_next_start_ke
 }
 
 #[test]
-fn a_rover_that_missed_an_epoch_finds_the_notice_by_its_sync_word() {
+fn a_rover_that_missed_an_epoch_finds_the_beacon_by_its_sync_word() {
     let mut field = fenced_field();
     field.medium.set_cuts(&[vec![3]]);
     wait_until(|| field.census(3) == (7, vec![3]) && field.modems[3].search.is_some());

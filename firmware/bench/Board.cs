@@ -80,7 +80,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         readonly GPIOPort.NRF52840_GPIO gpio;
         readonly Timers.NRF52840_Timer timer;
         readonly Ppi ppi;
-        readonly Random dice = new Random(1);
+        readonly Random rng = new Random(1);
         readonly StringBuilder said = new StringBuilder();
         readonly int[] erasures = new int[Flash.Pages], writes = new int[Flash.Pages * Flash.PageLen / 4];
         uint mode;
@@ -124,7 +124,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         {
             if (isDead) return;
             if (mode != Writing || at % 4 != 0 || ++writes[at / 4] > 2) Say($"fault the flash takes no write at {at}");
-            if (--changesLeft == 0) word |= (uint)dice.NextInt64();
+            if (--changesLeft == 0) word |= (uint)rng.NextInt64();
             for (var nth = 0; nth < 4; nth++) flash.Bytes[at + nth] &= (byte)(word >> 8 * nth);
             Finish(changesLeft == 0, WordTime);
         }
@@ -134,7 +134,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
             if (isDead) return;
             if (mode != Erasing || at % Flash.PageLen != 0) Say($"fault the flash takes no erasure at {at}");
             var isTorn = --changesLeft == 0 | --erasuresLeft == 0;
-            for (var nth = 0; nth < Flash.PageLen; nth++) flash.Bytes[at + nth] |= (byte)(isTorn ? dice.Next() : 0xFF);
+            for (var nth = 0; nth < Flash.PageLen; nth++) flash.Bytes[at + nth] |= (byte)(isTorn ? rng.Next() : 0xFF);
             if (!isTorn) Array.Clear(writes, at / 4, Flash.PageLen / 4);
             erasures[at / Flash.PageLen]++;
             Finish(isTorn, ErasureTime);
@@ -151,7 +151,7 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         void Restart()
         {
             var junk = new byte[0x40000];
-            dice.NextBytes(junk);
+            rng.NextBytes(junk);
             machine.Reset();
             machine.SystemBus.WriteBytes(junk, 0x20000000);
             cpu.VectorTableOffset = 0;

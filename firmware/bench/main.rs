@@ -13,7 +13,7 @@ use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::cells::Act;
+use quiet_mesh_core::fence::access::Act;
 use quiet_mesh_core::{Catalog, Keys, Plan, Run, Slot, SyncWords, Time};
 use quiet_mesh_firmware::nrf52840::{OVERHEAD_US, PACKET_AFTER_US, PREFIX, US_A_BYTE};
 use quiet_mesh_firmware::{PAGE_LEN, PAGES, provision};
@@ -80,7 +80,7 @@ fn air(mut channel: Address, folder: &Folder, emulator: &mut Command) -> Result<
         fleet: fleet.clone(),
         run: 0,
         keys: outfit.keys,
-        notice: SyncWords::of_notice(&outfit.recipient.courier_key),
+        beacon: SyncWords::of_beacon(&outfit.recipient.courier_key),
         sent: BTreeMap::new(),
     };
     board.tell("wait 0");
@@ -109,7 +109,7 @@ struct Board {
     fleet: PublicFleet,
     run: Run,
     keys: Keys,
-    notice: u32,
+    beacon: u32,
     /// The packets of the block under way: frames, and None for covers.
     sent: BTreeMap<Slot, Option<Vec<u8>>>,
 }
@@ -122,7 +122,7 @@ impl Board {
 
     fn word(&mut self, slot: Slot) -> Option<u32> {
         (self.run < KEYED_RUNS && self.keys.advance_to(self.run))
-            .then(|| SyncWords::new(&self.keys, Some(self.notice)).frame(&self.fleet.timing, slot))
+            .then(|| SyncWords::new(&self.keys, Some(self.beacon)).frame(&self.fleet.timing, slot))
     }
 
     fn tell(&mut self, line: &str) {

@@ -50,7 +50,7 @@ pub struct Radio {
     packet: [u8; 256],
     /// Drawn ahead, since there is no time at a slot's edge.
     noise: [u8; 255],
-    dice: ChaCha8Rng,
+    rng: ChaCha8Rng,
 }
 
 static STATE: Mutex<RefCell<Option<Radio>>> = Mutex::new(RefCell::new(None));
@@ -86,9 +86,9 @@ pub fn start(seed: [u8; 32]) {
         listens_for: None,
         packet: [0; _],
         noise: [0; _],
-        dice: ChaCha8Rng::from_seed(seed),
+        rng: ChaCha8Rng::from_seed(seed),
     };
-    radio.dice.fill_bytes(&mut radio.noise);
+    radio.rng.fill_bytes(&mut radio.noise);
     free(|lock| STATE.borrow(lock).replace(Some(radio)));
 }
 
@@ -157,7 +157,7 @@ impl Radio {
         clock::set(clock::PACKET, edge + PACKET_AFTER_US);
         let due = TIMER0.events_compare(clock::PACKET);
         clock::connect(STARTER, due.as_ptr(), RADIO.tasks_start().as_ptr());
-        self.dice.fill_bytes(&mut self.noise[..len]);
+        self.rng.fill_bytes(&mut self.noise[..len]);
     }
 
     /// Keeps any frame that has arrived, with the time of its middle, and listens on.

@@ -3,8 +3,8 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::chain::{Epoch, is_wanted};
+use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
     Catalog, Charter, Enclosure, Fleet, Keys, Outfit, Recipient, Serial, StationId, Terrain,
     serial_of, unabridge,

@@ -29,13 +29,13 @@ struct OpenProof {
 pub struct Rover<F: Nor> {
     pub(crate) node: Box<Node>,
     pub(crate) store: FlashStore<F>,
-    /// Whether the fleet has gone on to an epoch whose keys it lacks. It then only listens for notices,
+    /// Whether the fleet has gone on to an epoch whose keys it lacks. It then only listens for beacons,
     /// since that epoch may be taken back.
     pub(crate) is_shut_out: bool,
     vault: Vault<F>,
     identity: Identity,
     fleet: Arc<Fleet>,
-    /// It only listens, for the notice of an epoch that was missed.
+    /// It only listens, for the beacon of an epoch that was missed.
     courier: Courier,
     proof: ClockProof,
     /// The run of the clock's last reading.
@@ -253,8 +253,8 @@ impl<F: Nor> Host for Rover<F> {
     }
 
     fn sync_words(&mut self, _: Run) -> Option<SyncWords> {
-        let notice = SyncWords::of_notice(&self.identity.held[0].recipient.courier_key);
-        Some(SyncWords::new(self.node.keys(), Some(notice)))
+        let beacon = SyncWords::of_beacon(&self.identity.held[0].recipient.courier_key);
+        Some(SyncWords::new(self.node.keys(), Some(beacon)))
     }
 
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {

@@ -12,15 +12,15 @@ type Image = RefCell<Vec<u8>>;
 #[derive(Clone, Copy)]
 struct Tearing<'a> {
     image: &'a Image,
-    dice: &'a RefCell<StdRng>,
+    rng: &'a RefCell<StdRng>,
     check: &'a dyn Fn(&Image),
 }
 
 impl Tearing<'_> {
     /// A bit for each that has not changed yet, early in the change or late.
     fn lagging(&self) -> u32 {
-        let dice = &mut *self.dice.borrow_mut();
-        (0..dice.random_range(0..5)).fold(!0, |bits, _| bits & dice.next_u32())
+        let rng = &mut *self.rng.borrow_mut();
+        (0..rng.random_range(0..5)).fold(!0, |bits, _| bits & rng.next_u32())
     }
 }
 
@@ -77,10 +77,13 @@ fn blank() -> (Image, RefCell<StdRng>) {
 
 /// The cuts after which the store lacks a save, holds part of one, or takes no other.
 fn bad_cuts(open: impl Fn(Tearing<'_>) -> Box<dyn Store + '_>) -> u32 {
-    let ((image, dice), saved, bad) = (&blank(), RefCell::new(0), RefCell::new(0));
+    let ((image, rng), saved, bad) = (&blank(), RefCell::new(0), RefCell::new(0));
     let write = |nth: u8| {
         let len = if nth == 5 { 5000 } else { 50 };
-        vec![(Record::Book, vec![nth; len]), (Record::Log, vec![nth; 30])]
+        vec![
+            (Record::Snapshot, vec![nth; len]),
+            (Record::Log, vec![nth; 30]),
+        ]
     };
     let holds = |store: &dyn Store, nth| {
         (write(nth).into_iter()).all(|(record, bytes)| store.get(record).ok() == Some(Some(bytes)))
@@ -94,7 +97,7 @@ fn bad_cuts(open: impl Fn(Tearing<'_>) -> Box<dyn Store + '_>) -> u32 {
     };
     let mut store = FlashStore::new(image, 0);
     store.format().and_then(|()| store.put(&write(0))).unwrap();
-    let mut store = open(Tearing { image, dice, check });
+    let mut store = open(Tearing { image, rng, check });
     for nth in 1..=16 {
         store.put(&write(nth)).unwrap();
         saved.replace(nth);
@@ -110,7 +113,7 @@ fn a_save_is_whole_or_absent() {
 
 #[test]
 fn the_vault_keeps_one_key_and_no_trace_of_another() {
-    let ((image, dice), saved) = (&blank(), RefCell::new(1));
+    let ((image, rng), saved) = (&blank(), RefCell::new(1));
     let check = &|image: &Image| {
         let (_, key) = Vault::open::<[u8; 8]>(image).unwrap();
         assert!([0, 1].contains(&(key[0] - *saved.borrow())));
@@ -118,7 +121,7 @@ fn the_vault_keeps_one_key_and_no_trace_of_another() {
         assert!(image.borrow().chunks(8).filter(is_key).eq([key]));
     };
     Vault::new(image).save(&[1u8; 8]).unwrap();
-    let (mut vault, _) = Vault::open::<[u8; 8]>(Tearing { image, dice, check }).unwrap();
+    let (mut vault, _) = Vault::open::<[u8; 8]>(Tearing { image, rng, check }).unwrap();
     for nth in 2..12 {
         vault.save(&[nth; 8]).unwrap();
         saved.replace(nth);
@@ -231,8 +234,8 @@ fn ninety_days_neither_fill_the_store_nor_wear_it_out() {
             (key(run - 400), 0),
         ]);
         save(&[]);
-        save(&[(Record::Book, 11_000)]);
-        save(&[(Record::Book, 11_000), (Record::Outcome(run), 500)]);
+        save(&[(Record::Snapshot, 11_000)]);
+        save(&[(Record::Snapshot, 11_000), (Record::Outcome(run), 500)]);
     }
     let held = (0..20_000).filter(|&it| store.get(Record::Outcome(it)).unwrap().is_some());
     assert_eq!(held.count(), 33);

@@ -51,7 +51,7 @@ fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away(
         let store = Folder::of(&fleet.dir().join("fleet"), id as u16).store();
         let store =
             DiskStore::open(FileVolume(store), &fleet.roster("fleet").fleet_id.unwrap()).unwrap();
-        for record in [Record::Book, Record::Input(0), Record::Outcome(0)] {
+        for record in [Record::Snapshot, Record::Input(0), Record::Outcome(0)] {
             assert_eq!(
                 store.get(record).unwrap().is_some(),
                 id < ROVERS,
@@ -96,7 +96,7 @@ fn an_announcement_enters_the_fence_in_two_runs_however_many_orders_wait() {
     wait_until(|| (ROVERS..fleet.stations.len()).any(has_it));
 }
 
-/// This radio's parcels hold little more than the longest orders.
+/// This radio's blobs hold little more than the longest orders.
 #[test]
 fn a_long_announcement_is_in_time_although_its_rover_has_long_orders_waiting() {
     let mut fleet = Fleet::empty();

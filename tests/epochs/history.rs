@@ -109,7 +109,7 @@ fn a_retired_id_keeps_its_role() {
 }
 
 #[test]
-fn a_first_run_that_the_book_could_not_count_far_from_is_refused() {
+fn a_first_run_that_the_snapshot_could_not_count_far_from_is_refused() {
     let fleet = Fleet::provision("one-speaker");
     fleet.refuses(&line("next", "fleet", 4_294_967_292, ""), "2147483648");
 }

@@ -44,17 +44,17 @@ fn a_retired_rover_s_tally_outlives_every_store() {
 }
 
 #[test]
-fn the_first_start_after_an_upgrade_puts_the_book_beside_the_identity() {
+fn the_first_start_after_an_upgrade_puts_the_snapshot_beside_the_identity() {
     let mut fleet = Fleet::unpacked("fenced-fleet-of-0.9.0");
     fleet.switch_on(0);
     fleet.stations.clear();
     let fleet_id = fleet.roster("fleet").fleet_id.unwrap();
     let file = |name| FileVolume(fleet.dir().join("fleet/station-0").join(name));
     let store = || DiskStore::open(file("state/store.redb"), &fleet_id).unwrap();
-    let book = store().get(Record::Book).unwrap().unwrap();
+    let snapshot = store().get(Record::Snapshot).unwrap().unwrap();
     fleet.erase("fleet/station-0/state");
     let recovered = store().with_log(file("identity/own-entry")).unwrap();
-    assert!(recovered.get(Record::Book).unwrap() == Some(book));
+    assert!(recovered.get(Record::Snapshot).unwrap() == Some(snapshot));
 }
 
 /// One rover is off, so the fleet cannot wait for all.

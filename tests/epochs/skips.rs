@@ -162,7 +162,7 @@ fn a_fleet_that_is_late_for_a_shorter_period_lists_the_numbers_that_it_leaves_ou
     }
     assert!(played[14] > 16, "none is left out: {played:?}");
     assert_eq!(fleet.status(1)["last_commit"]["epoch"], 1);
-    // Rover 0 was cut off, and has no book of the late runs.
+    // Rover 0 was cut off, and has no snapshot of the late runs.
     for id in [1, 0] {
         fleet.result(id, played[14]);
         let table = fleet.run(&format!("result fleet/station-{id} --all --csv"));

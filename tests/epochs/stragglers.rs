@@ -37,8 +37,8 @@ fn a_rover_catches_up_although_a_new_epoch_begins_with_every_run() {
 }
 
 #[test]
-fn a_rover_that_sleeps_between_runs_gathers_an_announcement_that_takes_several_notices() {
-    // A notice grows by no more than the time of a save.
+fn a_rover_that_sleeps_between_runs_gathers_an_announcement_that_takes_several_beacons() {
+    // A beacon grows by no more than the time of a save.
     let mut fleet = counted(|it| it.class.save_ms = 1);
     let first = fleet.stations.len();
     fleet.stations.remove(&7);
@@ -64,7 +64,7 @@ fn a_rover_that_sleeps_between_runs_gathers_an_announcement_that_takes_several_n
         fleet.result(0, run)["count"] == ROVERS
     };
     let back = (14..24).find(is_back).expect("it catches up");
-    assert!(back > 15, "one notice was enough");
+    assert!(back > 15, "one beacon was enough");
 }
 
 /// Has every write of these stations fail, or work again.

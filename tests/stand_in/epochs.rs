@@ -147,7 +147,7 @@ fn the_runs_go_on_when_a_rover_comes_back_that_missed_an_epoch_of_another_class(
     printed(&kept.bench, "fault out heal");
     kept.play_past(kept.played() + 3);
     let count = || json(&kept.bench, "result out/fleet/station-0")["result"]["count"].clone();
-    // The channel refuses it, but it overhears the notice.
+    // The channel refuses it, but it overhears the beacon.
     wait_until(|| count() == 8);
 }
 

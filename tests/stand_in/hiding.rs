@@ -1,7 +1,7 @@
 //! A fence sounds the same with its rovers as with none, slot by slot.
 
 use quiet_mesh_core::PhaseKind::{
-    Acknowledgements, Contest, Gather, Invitations, Muster, Poll, Verdicts,
+    Acknowledgements, Contest, Gather, Heartbeat, Invitations, Poll, Verdicts,
 };
 use quiet_mesh_core::{PhaseKind, Role, Run, StationId, Timing};
 use quiet_mesh_scenario::FaultKind::{Crash, Outage, Pause};
@@ -104,7 +104,7 @@ fn hides_a_depot(design: &str) -> [Vec<Recording>; 2] {
         fault(&scenario, 3, Verdicts, Pause, &[third]),
         fault(&scenario, 3, Acknowledgements, Crash, &[next]),
         fault(&scenario, 3, Invitations, Pause, &[root]),
-        fault(&scenario, 3, Muster, Crash, &most),
+        fault(&scenario, 3, Heartbeat, Crash, &most),
     ];
     let (committed, [with, without]) = compare(&scenario);
     assert_eq!(difference(&with, &without), None);

@@ -10,7 +10,7 @@ use crate::{Run, StationId, ToldStatus};
 
 const PRIORITY: &str = "priority";
 
-/// Whether a rover has the seat as a run begins.
+/// Whether a rover is the coordinator as a run begins.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Sits {
     No,
@@ -34,9 +34,9 @@ pub(crate) fn objection(
         return Some("has under half the highest priority".to_owned());
     }
     let rivals = || members().filter(|&s| s != elected);
-    let keeps_seat =
+    let keeps_incumbency =
         |&s: &_| 2 * priority(s).least >= highest_most && sits(facts, s, run) == Sits::Surely;
-    if let Some(sitting) = rivals().find(keeps_seat) {
+    if let Some(sitting) = rivals().find(keeps_incumbency) {
         return Some(format!("unseats station {sitting}, which is fit"));
     }
     let best = (priority(elected).most, Reverse(elected));

@@ -105,7 +105,7 @@ fn untruth(
     }
 }
 
-/// The book has room for only so many receipts. So a sender can miss one if it was away after a run that
+/// The snapshot has room for only so many receipts. So a sender can miss one if it was away after a run that
 /// carried orders, and came back too late to offer its own again.
 fn may_have_missed_receipts(
     facts: &Facts,

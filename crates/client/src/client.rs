@@ -369,7 +369,7 @@ impl Client {
         Ok(self.get_if_any("/v1/batteries")?.unwrap_or_default())
     }
 
-    /// Every rover's counted input. None unless the station committed the run that wrote its book.
+    /// Every rover's counted input. None unless the station committed the run that wrote its snapshot.
     pub fn rows(&self) -> Result<Option<Rows>, Error> {
         self.get_if_any("/v1/rows")
     }

@@ -74,7 +74,7 @@ pub struct Rows {
     pub rows: Vec<Row>,
 }
 
-/// One rover's part of the book.
+/// One rover's part of the snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
     /// The rover.

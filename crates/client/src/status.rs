@@ -30,7 +30,7 @@ pub struct Status {
     pub next_epoch: Option<NextEpoch>,
     /// The last run that it has seen commit since it started, and who had the vote in it.
     #[serde(default)]
-    pub last_commit: Option<quiet_mesh_core::chain::Heading>,
+    pub last_commit: Option<quiet_mesh_core::chain::Header>,
     /// The season, from 0.
     #[serde(default)]
     pub season: u32,

@@ -7,16 +7,16 @@ use core::hash::{Hash, Hasher};
 use core::ops::Range;
 
 use crate::algorithms::{Values, places, rearranged};
-use crate::book::entry::bid_field;
-use crate::book::{Book, Bundle, Caveat, Entry, Motion, count};
 use crate::fleet::lengths::gossip::claimant_room;
+use crate::snapshot::entry::bid_field;
+use crate::snapshot::{Bundle, Caveat, Entry, Proposal, Snapshot, count};
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::follow::Sight;
 use crate::storage::log::keeper::{Keeper, Step};
 use crate::storage::log::{Log, refuse};
 use crate::storage::outbox::Outbox;
 use crate::storage::saver::{After, Saved, Saver};
-use crate::storage::shelf::{self, Kept};
+use crate::storage::snapshot_record::{self, Kept};
 use crate::storage::store::{encode, load};
 use crate::wire::mix::mix;
 use crate::{
@@ -29,14 +29,14 @@ pub(crate) struct Account {
     id: StationId,
     pub saver: Saver,
     /// The newest that the rover holds.
-    pub book: Arc<Book>,
-    /// What its entries say of its store, until it holds a motion.
+    pub snapshot: Arc<Snapshot>,
+    /// What its entries say of its store, until it holds a proposal.
     caveat: Option<Caveat>,
     /// The runs that it has entered in a row, in one epoch, while it was behind.
     entered_behind: Range<Run>,
     /// See [`Node::vouch_for_changeover`](crate::Node::vouch_for_changeover).
     pub has_changed_in_time: bool,
-    /// Its folder's name, until it holds a motion there.
+    /// Its folder's name, until it holds a proposal there.
     new_home: Option<u64>,
     /// The run that was next as it started, if another log may have taken orders for that.
     lacks_orders_of: Option<Run>,
@@ -55,7 +55,7 @@ pub(crate) struct Account {
 
 /// A run that a quorum is known to have voted for.
 pub(crate) struct Decided<'a> {
-    pub motion: &'a Motion,
+    pub proposal: &'a Proposal,
     /// None if the algorithm failed.
     pub decision: Option<Decision>,
     /// What the rover is to enter in the memo fields after that decision.
@@ -64,7 +64,7 @@ pub(crate) struct Decided<'a> {
 
 impl Hash for Account {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.saver, &self.book, self.caveat).hash(state);
+        (&self.saver, &self.snapshot, self.caveat).hash(state);
         (&self.outbox, self.committed, self.memos).hash(state);
         (&self.saved_outbox, self.idle_run, &self.entered_behind).hash(state);
     }
@@ -81,13 +81,13 @@ impl Account {
     ) -> Result<Self, StoreError> {
         let (keeper, mut head, mut lineage) =
             Account::load_log(&fleet, id, (salt, has_run), store)?;
-        let is_shelved = store.get(Record::Book)?.is_some();
-        let is_saved = head.has_book || is_shelved && lineage.newest_book.is_some();
-        let book = shelf::load_book(&fleet, is_saved, store)?;
-        // The copy beside the identity may have missed a write, so its book does not prove the last vote.
-        head.has_book &= !keeper.was_put_back || head.committed >= lineage.newest_book;
-        let own_book = book.run().filter(|_| head.has_book);
-        let is_behind = has_run && !is_shelved || lineage.newest_book > own_book;
+        let is_shelved = store.get(Record::Snapshot)?.is_some();
+        let is_saved = head.has_snapshot || is_shelved && lineage.newest_snapshot.is_some();
+        let snapshot = snapshot_record::load_snapshot(&fleet, is_saved, store)?;
+        // The copy beside the identity may have missed a write, so its snapshot does not prove the last vote.
+        head.has_snapshot &= !keeper.was_put_back || head.committed >= lineage.newest_snapshot;
+        let own_snapshot = snapshot.run().filter(|_| head.has_snapshot);
+        let is_behind = has_run && !is_shelved || lineage.newest_snapshot > own_snapshot;
         // A later store has gone back to these times, and this one may have aborts from beyond them.
         let returns = Vec::from_iter(lineage.went_back.iter().copied().skip(head.version.returns));
         let taken_back = returns.iter().map(|&it| fleet.timing().first_open_run(it));
@@ -102,7 +102,7 @@ impl Account {
             has_changed_in_time: false,
             new_home: None,
             lacks_orders_of: None,
-            book: Arc::new(book),
+            snapshot: Arc::new(snapshot),
             saved_outbox: outbox.clone(),
             outbox,
             committed: head.committed,
@@ -187,7 +187,7 @@ impl Account {
         }
     }
 
-    /// Until it has held a motion, the rover counts toward a quorum only if every rover has entered.
+    /// Until it has held a proposal, the rover counts toward a quorum only if every rover has entered.
     pub fn leave_quorums(&mut self) {
         self.caveat = Some(Caveat::Copied);
     }
@@ -230,7 +230,7 @@ impl Account {
             ));
         }
         let fields = self.fleet.fields();
-        self.book = Arc::new(Book::clone(&self.book).adopted(fields, &next));
+        self.snapshot = Arc::new(Snapshot::clone(&self.snapshot).adopted(fields, &next));
         self.memos = rearranged(&self.memos, &places(fields, next.fields()));
         self.saver.step(Step::Adopt(next.clone(), salt));
         (self.fleet, self.entered_behind) = (next, 0..0);
@@ -259,9 +259,9 @@ impl Account {
         };
         let committed = self.saver.head.committed.filter(|_| self.caveat.is_none());
         let mut entry = Entry {
-            claim: keeper.claim(run, &self.book, committed),
+            claim: keeper.claim(run, &self.snapshot, committed),
             committed,
-            book: self.book.edition(fleet),
+            snapshot: self.snapshot.version(fleet),
             caveat: self.caveat,
             values: core::array::from_fn(|field| input[field] | self.memos[field]),
         };
@@ -274,7 +274,8 @@ impl Account {
                 (entry.caveat, *runs) = (Some(Caveat::Copied), 0..0);
             }
         }
-        let mut bundle = (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.book);
+        let mut bundle =
+            (self.saved_outbox).bundle(&self.outbox, fleet, self.id, run, &self.snapshot);
         let coin = mix(run, self.id.into()) & 1 == 1;
         // A rover that commits nothing may be heard, and not hear who asks for its bundle, or has carried it.
         let is_deaf = count(self.committed) < run;
@@ -283,7 +284,7 @@ impl Account {
         if let Some((field, bundle)) = bid_field(fleet).zip(bundle.as_ref()) {
             entry.values[field] = bundle.bid(fleet, run);
         }
-        // On a fence, what is left out must not depend on the values, so the veil sees to it.
+        // On a fence, what is left out must not depend on the values, so the row cipher sees to it.
         let has_values = fleet.fence().is_some()
             || entry.make_room_for_claim(
                 fleet.fields(),
@@ -293,21 +294,21 @@ impl Account {
         Some((entry, bundle.filter(|_| has_values)))
     }
 
-    /// Saves the run's motion. The vote follows the sync.
-    pub fn save_motion(&mut self, motion: &Motion) {
+    /// Saves the run's proposal. The vote follows the sync.
+    pub fn save_proposal(&mut self, proposal: &Proposal) {
         self.entered_behind = 0..0;
-        self.keep(Kept::Motion(motion.clone()));
-        self.saver.vote_after(motion.run());
+        self.keep(Kept::Proposal(proposal.clone()));
+        self.saver.vote_after(proposal.run());
     }
 
-    /// Takes the book that a run's motion leaves, whether or not the run is known to be decided.
+    /// Takes the snapshot that a run's proposal leaves, whether or not the run is known to be decided.
     /// A relay keeps no inputs on its disk.
-    pub fn take_book(&mut self, book: Arc<Book>) {
+    pub fn take_snapshot(&mut self, snapshot: Arc<Snapshot>) {
         if self.fleet.is_rover(self.id) {
-            self.keep(Kept::Book(Book::clone(&book)));
+            self.keep(Kept::Snapshot(Snapshot::clone(&snapshot)));
             self.saver.lineage.home = self.new_home.take().or(self.saver.lineage.home);
         }
-        (self.book, self.caveat) = (book, None);
+        (self.snapshot, self.caveat) = (snapshot, None);
     }
 
     /// Takes an order that no run before `first_run` can carry. That is None with no clock.
@@ -324,17 +325,17 @@ impl Account {
     }
 
     fn may_lack_orders(&self) -> bool {
-        let is_blank = self.saver.lineage.newest_book.is_none() && self.caveat.is_some();
+        let is_blank = self.saver.lineage.newest_snapshot.is_none() && self.caveat.is_some();
         is_blank || self.caveat == Some(Caveat::Copied)
     }
 
     /// How many runs are sure to have started, if the clock says `runs`. An owner has followed it with no
-    /// jump since a commit. Any other reading may be taken back, as far as the newest book or the
+    /// jump since a commit. Any other reading may be taken back, as far as the newest snapshot or the
     /// driver's proof.
     fn proven_runs(&self, runs: Run) -> Run {
         match self.is_recovering() {
             true => runs.min(count(
-                self.saver.lineage.newest_book.max(self.saver.sure_run),
+                self.saver.lineage.newest_snapshot.max(self.saver.sure_run),
             )),
             false => runs,
         }
@@ -356,18 +357,19 @@ impl Account {
         Some((saved, has_orders))
     }
 
-    /// Saves the outcome of `run`. Call [`take_book`](Self::take_book) first.
+    /// Saves the outcome of `run`. Call [`take_snapshot`](Self::take_snapshot) first.
     pub fn close(&mut self, run: Run, decided: Option<Decided>, heard_copy: bool) {
         let outbox = self.outbox.clone();
         self.saver.lineage.note_clock(run);
         self.end(run, decided, heard_copy);
         if let Some(last) = self.proven_runs(run + 1).checked_sub(1) {
             let in_doubt = self.in_touch.filter(|&it| Some(it) > self.committed);
-            let expects = |it: &_, run| self.book.expects_receipt(&self.fleet, self.id, it, run);
+            let expects =
+                |it: &_, run| self.snapshot.expects_receipt(&self.fleet, self.id, it, run);
             self.outbox.expire(last, self.committed, in_doubt, expects);
         }
         if self.outbox != outbox {
-            self.outbox.veil(run, &outbox);
+            self.outbox.row_cipher(run, &outbox);
             self.save_outbox();
         }
     }
@@ -391,9 +393,9 @@ impl Account {
     }
 
     fn keep(&mut self, kept: Kept) {
-        let newest = &mut self.saver.lineage.newest_book;
-        *newest = kept.book().run().max(*newest);
-        for record in shelf::records(&self.fleet, &kept) {
+        let newest = &mut self.saver.lineage.newest_snapshot;
+        *newest = kept.snapshot().run().max(*newest);
+        for record in snapshot_record::records(&self.fleet, &kept) {
             self.saver.save_record(record);
         }
     }
@@ -401,12 +403,12 @@ impl Account {
     /// Takes what a decided run says of this rover. The rows stand even if the algorithm fails, so a
     /// recovery still ends.
     fn commit(&mut self, decided: &Decided) -> Sight {
-        let (motion, row) = (decided.motion, self.book.row(self.id));
-        let run = motion.run();
-        self.outbox.settle(self.book.dispatches(self.id));
-        self.outbox.miss_receipts(&self.book, self.committed);
+        let (proposal, row) = (decided.proposal, self.snapshot.row(self.id));
+        let run = proposal.run();
+        self.outbox.settle(self.snapshot.dispatches(self.id));
+        self.outbox.miss_receipts(&self.snapshot, self.committed);
         self.committed = Some(run);
-        let is_idle = bid_field(&self.fleet).is_some() && motion.leaves_orders_room();
+        let is_idle = bid_field(&self.fleet).is_some() && proposal.leaves_orders_room();
         self.idle_run = (is_idle || row.name.run != Some(run)).then_some(run);
         if decided.decision.is_some() {
             self.memos = decided.memos;
@@ -414,10 +416,10 @@ impl Account {
         Sight {
             run,
             row,
-            claim: motion.claim(self.id),
-            season: self.book.season(),
-            season_from: self.book.season_from(),
-            handovers: self.book.handovers(self.id).collect(),
+            claim: proposal.claim(self.id),
+            season: self.snapshot.season(),
+            season_from: self.snapshot.season_from(),
+            handovers: self.snapshot.handovers(self.id).collect(),
         }
     }
 }

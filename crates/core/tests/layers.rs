@@ -1,10 +1,12 @@
-//! The core's parts import only from those below them, as `docs/architecture.md` says.
+//! The core's parts import only from those below them, as its README says.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-const FROM_THE_BOTTOM: &str = "basics wire algorithms chain fence fleet crypto schedule rekey book storage carrier account node";
+/// The folders of one layer are joined by `+`.
+const FROM_THE_BOTTOM: &str = "basics wire algorithms chain fence/geometry fleet+fence/timetable crypto \
+    schedule+fence/access rekey snapshot storage carrier fence/transport account node";
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
     (text.split(|it: char| !it.is_alphanumeric() && it != '_')).filter(|it| !it.is_empty())
@@ -21,24 +23,39 @@ fn code(path: &Path) -> String {
         .collect()
 }
 
-/// What each of `parts` imports from a later one, directly or through the crate's root.
-fn upward(parts: &[&str]) -> Vec<String> {
+/// The folder that a path such as `fence::access::Act` leads into.
+fn folder_of(path: &str) -> String {
+    let mut names = words(path);
+    match (names.next().unwrap(), names.next()) {
+        ("fence", Some(part @ ("access" | "timetable" | "transport"))) => format!("fence/{part}"),
+        ("fence", _) => "fence/geometry".to_owned(),
+        (first, _) => first.to_owned(),
+    }
+}
+
+/// What each of `layers` imports from a later one, directly or through the crate's root.
+fn upward(layers: &[&str]) -> Vec<String> {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let folders = (layers.iter().enumerate())
+        .flat_map(|(height, layer)| layer.split('+').map(move |folder| (folder, height)));
+    let mut heights = BTreeMap::from_iter(folders.clone());
     let root = code(&source.join("lib"));
-    let mut homes = BTreeMap::from_iter(parts.iter().map(|&part| (part, part)));
     for export in root.split("pub use ").skip(1) {
-        let (path, names) = export.rsplit_once("::").unwrap();
-        homes.extend(words(names).map(|name| (name, words(path).next().unwrap())));
+        let height = heights[folder_of(export).as_str()];
+        let names = words(export.rsplit_once("::").unwrap().1);
+        heights.extend(names.map(|name| (name, height)));
     }
     let mut found = Vec::new();
-    for (height, part) in parts.iter().enumerate() {
-        for path in code(&source.join(part)).split("crate::").skip(1) {
-            let list = path.strip_prefix('{').and_then(|it| it.split('}').next());
-            for name in words(list.or(words(path).next()).unwrap()) {
-                if !parts[..=height].contains(&homes[name]) {
-                    found.push(format!("{part} imports {name}"));
-                }
-            }
+    for (folder, height) in folders {
+        for path in code(&source.join(folder)).split("crate::").skip(1) {
+            let names = match path.strip_prefix('{') {
+                Some(list) => words(list.split('}').next().unwrap())
+                    .map(String::from)
+                    .collect(),
+                None => vec![folder_of(path)],
+            };
+            let later = names.iter().filter(|name| heights[name.as_str()] > height);
+            found.extend(later.map(|name| format!("{folder} imports {name}")));
         }
     }
     found
@@ -46,11 +63,11 @@ fn upward(parts: &[&str]) -> Vec<String> {
 
 #[test]
 fn imports_run_downward() {
-    let mut parts = Vec::from_iter(words(FROM_THE_BOTTOM));
-    assert_eq!(upward(&parts), [""; 0]);
-    parts.swap(0, 5);
+    let mut layers = Vec::from_iter(FROM_THE_BOTTOM.split_whitespace());
+    assert_eq!(upward(&layers), [""; 0]);
+    layers.swap(0, 5);
     assert!(
-        upward(&parts).contains(&"fleet imports Role".to_owned()),
+        upward(&layers).contains(&"fleet imports Role".to_owned()),
         "the control"
     );
 }

@@ -76,7 +76,7 @@ impl RunCost {
             None => Duty::as_planned(&setup(scenario, asked.algorithm.clone(), asked.seed)?)
                 .context("a fence's duties must be metered")?,
         };
-        // A slow radio's cells are smaller by a rover's travel, so fewer invite it. It seeks a seat in only some.
+        // A slow radio's cells are smaller by a rover's travel, so fewer invite it. It seeks a reservation in only some.
         let [from_m, to_m] = [own, scenario]
             .map(|it| it.design())
             .map(|it| it.range_m * it.hearing(0) - it.travel_m);

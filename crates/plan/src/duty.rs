@@ -66,7 +66,7 @@ impl Metered {
             duty.radio = RadioUse::default();
             for &(kind, used) in &duty.by_phase {
                 let by = stretch(kind, usize::MAX);
-                // Only some radios have a second spread, and a rover that has the motion sleeps through it.
+                // Only some radios have a second spread, and a rover that has the proposal sleeps through it.
                 let listening = match kind {
                     PhaseKind::Spread if station.is_free_rover() => stretch(kind, 1),
                     _ => by,

@@ -35,7 +35,7 @@ struct Session {
     hello: Hello,
     greeted_at: Instant,
     state: LinkState,
-    /// When to ask for a seat again, if it only overhears.
+    /// When to ask for an endpoint again, if it only overhears.
     astray_until: Option<Instant>,
     /// Frames that the radio is too slow to have passed on yet.
     heard: VecDeque<(Slot, Vec<u8>)>,
@@ -120,7 +120,7 @@ impl ChannelRadio {
                 self.session.hello.planning = host.planning();
                 self.session.hello.place = host.place();
                 self.session.hello.hardware = host.hardware();
-                // It has been silent, so whoever has had its seat since is no clone.
+                // It has been silent, so whoever has had its endpoint since is no clone.
                 self.session.hello.returning &= !take(&mut self.session.is_shut_out);
                 self.session.heard.clear();
                 self.session.greeted_at = Instant::now();
@@ -192,8 +192,8 @@ impl Radio for ChannelRadio {
     }
 
     fn ask_time(&mut self) -> bool {
-        let seated = (self.connection.as_mut()).filter(|_| self.session.astray_until.is_none());
-        let Some(connection) = seated else {
+        let attached = (self.connection.as_mut()).filter(|_| self.session.astray_until.is_none());
+        let Some(connection) = attached else {
             return false;
         };
         wire::encode(&FromStation::AskTime, &mut connection.output);

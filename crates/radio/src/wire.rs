@@ -138,7 +138,7 @@ pub enum ToStation<'a> {
     /// Asks for [`FromStation::Done`] from the radio alone, to see whether it still answers.
     Ping,
     /// A refusal, since the channel plays another epoch of the station's fleet. The station stays, to
-    /// overhear that epoch's notice as a radio that searches would, and is told when its runs start and end.
+    /// overhear that epoch's beacon as a radio that searches would, and is told when its runs start and end.
     Astray(&'a str),
     /// How many metres out the positions that follow may be. Until then they are exact. Only a
     /// station of the fence is told.
@@ -167,7 +167,7 @@ pub enum FromStation<'a> {
     Built(Duration),
     /// The last message of a station that is about to attach for another epoch.
     Retuning,
-    /// Whether an epoch has shut this hardware out, so that its replacement may have the seat.
+    /// Whether an epoch has shut this hardware out, so that its replacement may have the endpoint.
     ShutOut(bool),
     /// The station has changed to this epoch, and has not had to attach again.
     Epoch(u32),

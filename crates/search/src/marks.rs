@@ -12,12 +12,12 @@ use quiet_mesh_core::{
 use serde_json::Value;
 
 pub(crate) const MARKS: &str = "marks";
-const GAUGE: &str = "gauge";
+const LINK_ESTIMATE: &str = "gauge";
 
 /// The digits of a 32-bit tally.
 pub(crate) const MAX_MARKS: u32 = 20;
 
-/// Shows each member's marks and gauge.
+/// Shows each member's marks and link estimate.
 pub(crate) struct Marks;
 
 impl Algorithm for Marks {
@@ -28,7 +28,7 @@ impl Algorithm for Marks {
     fn fields(&self) -> Vec<Field> {
         vec![
             Field::new(MARKS, FieldKind::Tally, 32),
-            Field::new(GAUGE, FieldKind::Reading, 5),
+            Field::new(LINK_ESTIMATE, FieldKind::Reading, 5),
         ]
     }
 
@@ -45,7 +45,7 @@ pub enum MarkKind {
     Addition,
     /// Takes its digit away, which higher digits must cover.
     Correction,
-    /// Sets the gauge to its digit's place, from 1.
+    /// Sets the link estimate to its digit's place, from 1.
     Reading,
 }
 
@@ -83,7 +83,7 @@ impl Story {
         let input = match self.kind {
             MarkKind::Addition => Input::new(MARKS, Change::Add(amount)),
             MarkKind::Correction => Input::new(MARKS, Change::Subtract(amount)),
-            MarkKind::Reading => Input::new(GAUGE, Change::Set(self.digit + 1)),
+            MarkKind::Reading => Input::new(LINK_ESTIMATE, Change::Set(self.digit + 1)),
         };
         input.key(format!("mark {}", self.digit))
     }
@@ -104,7 +104,7 @@ struct Row {
     season: u32,
     /// How often each digit is in the tally.
     times: BTreeMap<u32, i64>,
-    gauge: Option<u32>,
+    link_estimate: Option<u32>,
 }
 
 /// Judges the marks of `station` by the `decisions` that were told. `seasons` has each one's first run.
@@ -164,12 +164,12 @@ impl MarkJudge<'_> {
             rest -= count * story.amount();
             times.extend((count > 0).then_some((story.digit, count)));
         }
-        let gauge = field(1).and_then(|it| (it as u32).checked_sub(1));
+        let link_estimate = field(1).and_then(|it| (it as u32).checked_sub(1));
         let season = self.season(run);
         (rest == 0).then_some(Row {
             season,
             times,
-            gauge,
+            link_estimate,
         })
     }
 
@@ -235,12 +235,17 @@ impl MarkJudge<'_> {
     }
 
     fn judge_reading(&self, story: &Story, rows: &BTreeMap<Run, Row>) -> Option<String> {
-        let (&first, _) = rows.iter().find(|it| it.1.gauge == Some(story.digit))?;
-        let mut shown = Vec::from_iter(rows.range(first..).map(|(&run, it)| (run, it.gauge)));
+        let (&first, _) = rows
+            .iter()
+            .find(|it| it.1.link_estimate == Some(story.digit))?;
+        let mut shown = Vec::from_iter(
+            rows.range(first..)
+                .map(|(&run, it)| (run, it.link_estimate)),
+        );
         shown.dedup_by_key(|it| it.1);
         let is_stale = |digit| (self.stories.iter()).any(|it| it.digit == digit && it.is_stale);
-        for &(run, gauge) in &shown[1..] {
-            match gauge {
+        for &(run, link_estimate) in &shown[1..] {
+            match link_estimate {
                 Some(digit) if is_stale(digit) && digit != story.digit => {}
                 Some(digit) if digit == story.digit => {
                     return Some(format!("counts twice in run {run}"));

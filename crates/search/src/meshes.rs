@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::chain::{Chain, Change, Holder};
+use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::fence::{Design, Fence, Index, Station};
 use quiet_mesh_core::{Algorithm, Census, Class, Fleet, Place, Role, ScheduleKind, StationId};
 use quiet_mesh_scenario::{Link, Measures, Mesh, generate};

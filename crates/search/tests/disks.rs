@@ -126,7 +126,7 @@ fn a_minoritys_uncounted_tally_does_not_displace_a_later_one() {
 }
 
 #[test]
-fn a_book_that_a_committed_run_has_passed_over_never_comes_back() {
+fn a_snapshot_that_a_committed_run_has_passed_over_never_comes_back() {
     from_ten(|world| {
         recover_without_a_minority(world);
         assert!(matches!(fate(world, SECOND_OFFER), Fate::Waiting { .. }));
@@ -136,7 +136,7 @@ fn a_book_that_a_committed_run_has_passed_over_never_comes_back() {
 }
 
 #[test]
-fn a_book_that_one_station_saved_and_none_committed_may_be_followed() {
+fn a_snapshot_that_one_station_saved_and_none_committed_may_be_followed() {
     from_ten(|world| {
         add(world, 5);
         let saved = let_only_y_hear(world, 0);
@@ -233,7 +233,7 @@ fn a_station_enters_nothing_until_its_recovery_is_on_the_disk() {
         add(world, 5);
         world.act_all([Rollback(X, 0), Start(X)]);
         let timing = world.sim().fleet().timing().clone();
-        world.play_to(timing.guard_slot);
+        world.play_to(timing.cutoff_slot);
         let two_runs = 2 * timing.blocks_per_run() as u32;
         world.act(Disk(X, Disk::new(two_runs, None)));
         world.play_run();

@@ -56,8 +56,8 @@ fn a_run_commits_whenever_its_root_dies() {
 }
 
 #[test]
-fn a_deputy_that_has_missed_the_entries_is_not_the_author() {
-    // On a shorter fence, every deputy hears each cell's entries from its listener.
+fn an_acceptor_that_has_missed_the_entries_is_not_the_proposer() {
+    // On a shorter fence, every acceptor hears each cell's entries from its listener.
     let mut world: World = World::new(&fenced(ROVERS.into(), 0, 4000.0, 1));
     assert!(world.play_calm_run());
     let timing = world.sim().fleet().timing().clone();
@@ -75,7 +75,7 @@ fn a_deputy_that_has_missed_the_entries_is_not_the_author() {
 }
 
 #[test]
-fn a_run_commits_whichever_relays_at_the_centre_have_lost_the_book() {
+fn a_run_commits_whichever_relays_at_the_centre_have_lost_the_snapshot() {
     let mut world = world(0, 1);
     let relays = world.relays().to_vec();
     for restarted in 1..1 << 7 {

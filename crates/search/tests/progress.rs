@@ -30,7 +30,7 @@ fn a_small_table_from_behind_a_cut_does_not_displace_the_rest() {
     let setup = clique(40);
     let timing = setup.fleet.timing().clone();
     let (rank, vote, block) = (timing.rank_slot, timing.vote_slot, timing.block_slots);
-    let late_slot = timing.deputy_slot + 3 * block;
+    let late_slot = timing.backup_slot + 3 * block;
     for healed_at in [rank, vote - block, vote, vote + block, late_slot] {
         let mut world: World = World::new(&setup);
         let status = |world: &World, id| world.sim().node(id).unwrap().status();

@@ -47,7 +47,7 @@ fn rovers_with_lost_stores_wait_for_one_that_holds_the_last_commit() {
 }
 
 #[test]
-fn a_rover_that_lacks_the_book_also_names_those_that_are_awaited() {
+fn a_rover_that_lacks_the_snapshot_also_names_those_that_are_awaited() {
     let mut world = after_a_bare_quorum();
     world.play_run();
     world.act_all([1, 2, 3, 4, 5, 6].map(Wipe));
@@ -74,7 +74,7 @@ fn one_sound_disk_is_enough_once_every_rover_is_heard() {
 }
 
 #[test]
-fn a_lost_store_counts_where_the_book_is_of_the_run_before() {
+fn a_lost_store_counts_where_the_snapshot_is_of_the_run_before() {
     let mut world = after_a_bare_quorum();
     world.act(Wipe(4));
     world.act_all([0, 1, 2, 3, 4].map(Start));

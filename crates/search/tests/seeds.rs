@@ -111,9 +111,9 @@ fn the_seeds_that_once_failed_pass() {
         ("--own-entries --orders --epochs", 7_000_539),
         // A store of the next season is put back beside a log of the last.
         (&format!("{MACHINES} --own-entries"), 7_001_317),
-        // Only the last deputy holds the newest book, and must propose in time.
+        // Only the last acceptor holds the newest snapshot, and must propose in time.
         ("--cells", 926),
-        // A rover is counted, misses that motion, and is then heard in runs that abort.
+        // A rover is counted, misses that proposal, and is then heard in runs that abort.
         ("", 910_462),
         // A new rover's store is put back before it has committed as a member.
         ("", 1292),

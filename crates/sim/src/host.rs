@@ -62,8 +62,8 @@ pub struct Host<S = MemoryStore> {
     pub store: S,
     /// Its saved keys, which outlive the store.
     pub keys: Keys,
-    /// So does a fixed station's [copy of its gauges](Node::recall_gauges).
-    pub gauges: Option<Vec<u8>>,
+    /// So does a fixed station's [copy of its link estimates](Node::recall_link_estimates).
+    pub link_estimates: Option<Vec<u8>>,
     /// How the store's writes go from now on.
     pub disk: Disk,
     /// What it has reported, until someone takes that.
@@ -107,7 +107,7 @@ impl<S: Store> Host<S> {
             id,
             store,
             keys,
-            gauges: None,
+            link_estimates: None,
             disk: Disk::default(),
             events: Vec::new(),
             writing: None,
@@ -130,7 +130,7 @@ impl<S: Store> Host<S> {
         self.crash();
         let (keys, boot) = (self.keys.clone(), Boot::Restart { salt });
         self.node = Node::boot(fleet.clone(), self.id, keys, boot, &self.store)?;
-        (self.gauges.iter()).for_each(|it| self.node.recall_gauges(it));
+        (self.link_estimates.iter()).for_each(|it| self.node.recall_link_estimates(it));
         (self.power, self.salt) = (Power::Up, salt);
         Ok(())
     }
@@ -157,8 +157,8 @@ impl<S: Store> Host<S> {
             if self.writing.is_none() {
                 self.writing = self.node.poll_write(&self.store).map(|write| (write, 0));
                 let mut records = self.writing.iter().flat_map(|it| &it.0);
-                if let Some((_, copy)) = records.find(|it| it.0 == Record::Gauges) {
-                    self.gauges = Some(copy.clone());
+                if let Some((_, copy)) = records.find(|it| it.0 == Record::LinkEstimates) {
+                    self.link_estimates = Some(copy.clone());
                 }
             }
             match self.writing {

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use quiet_mesh_core::cells::Act;
-use quiet_mesh_core::fence::Gauges;
+use quiet_mesh_core::fence::LinkEstimates;
+use quiet_mesh_core::fence::access::Act;
 use quiet_mesh_core::{Census, Input, PhaseKind, Plan, Record, Run, StationId};
 use quiet_mesh_scenario::generate;
 use quiet_mesh_sim::player::setup;
@@ -91,16 +91,22 @@ fn a_relay_that_dies_with_its_answer_still_covers_and_one_that_starts_too_late_d
     let fence = SETUP.fleet.fence().unwrap().fence();
     let answered = |index, slot: u32| {
         let open = fence.listeners((slot % u32::from(fence.colours())) as u8);
-        let cover = Gauges::new(fence, index).cover(&open, |_| 0).unwrap();
+        let cover = LinkEstimates::new(fence, index)
+            .cover(&open, |_| 0)
+            .unwrap();
         Plan::of_relay(&[Act::Noise(cover)], &SETUP.fleet).ranges[0]
     };
-    let [first, muster] =
-        [PhaseKind::RollCall, PhaseKind::Muster].map(|it| blocks_of(it).next().unwrap());
-    for promise in [first, muster]
+    let [first, heartbeat] =
+        [PhaseKind::RollCall, PhaseKind::Heartbeat].map(|it| blocks_of(it).next().unwrap());
+    for promise in [first, heartbeat]
         .into_iter()
         .chain(blocks_of(PhaseKind::Raises))
     {
-        let roll_call = if promise < muster { first } else { muster };
+        let roll_call = if promise < heartbeat {
+            first
+        } else {
+            heartbeat
+        };
         let open = (0, SETUP.fleet.timing().pledge(roll_call).start);
         let mut covers = 0;
         let dead = play_with(Sim::crash, promise + 1);
@@ -176,8 +182,8 @@ fn a_restarted_relay_goes_on_from_what_it_has_measured() {
     });
     assert!(wiped == steady);
     let damaged = answers(|sim, id| {
-        sim[id].store.0.insert(Record::Gauges, vec![1]);
-        sim[id].gauges = None;
+        sim[id].store.0.insert(Record::LinkEstimates, vec![1]);
+        sim[id].link_estimates = None;
         restart(sim, id);
     });
     assert!(damaged != steady && !damaged.speak.is_empty());

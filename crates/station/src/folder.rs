@@ -216,14 +216,17 @@ impl Folder {
         self.identity().join("own-entry")
     }
 
-    /// So does a fixed station's copy of its gauges.
-    pub(crate) fn gauges(&self) -> PathBuf {
+    /// So does a fixed station's copy of its link estimates.
+    pub(crate) fn link_estimates(&self) -> PathBuf {
         self.identity().join("gauges")
     }
 
     /// Writes that in place, which a full disk allows, and with no sync, for which an outcome would wait.
-    pub(crate) fn keep_gauges(&self, copy: &[u8]) -> io::Result<()> {
-        let file = open_private(&self.gauges(), File::options().write(true).create(true))?;
+    pub(crate) fn keep_link_estimates(&self, copy: &[u8]) -> io::Result<()> {
+        let file = open_private(
+            &self.link_estimates(),
+            File::options().write(true).create(true),
+        )?;
         file.write_all_at(copy, 0)?;
         file.set_len(copy.len() as u64)
     }

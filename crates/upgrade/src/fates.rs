@@ -39,7 +39,7 @@ pub(crate) struct Subject {
 pub(crate) struct Evidence<'a> {
     pub head: &'a Head,
     pub takings: &'a Takings,
-    /// The book's.
+    /// The snapshot's.
     season: Season,
     pub runs: BTreeMap<Run, Known>,
 }
@@ -255,7 +255,7 @@ impl<'a> Evidence<'a> {
             .filter_map(|(run, next)| self.season_start(run + 1, next).and(Some(run)))
     }
 
-    /// The last of the runs `first..=last` with which a season may have begun. The book knows the latest.
+    /// The last of the runs `first..=last` with which a season may have begun. The snapshot knows the latest.
     pub fn season_start(&self, first: Run, last: Run) -> Option<Run> {
         let latest = self.season.from.filter(|&it| it >= first)?;
         if latest <= last {
@@ -298,7 +298,7 @@ mod tests {
     use crate::keys::Keyed;
 
     /// The verdict on the last of a session's `inputs`, by outcomes of format 5. The rover was a member
-    /// of the runs with `true`, and committed or learned each. Its book is of `season`.
+    /// of the runs with `true`, and committed or learned each. Its snapshot is of `season`.
     fn verdict(season: (u32, Run), runs: &[(Run, bool, u8)], inputs: &[(Run, i64)]) -> Verdict {
         let mut records = Records::default();
         for &(run, is_member, kind) in runs {

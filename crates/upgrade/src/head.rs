@@ -13,7 +13,7 @@ pub(crate) struct Head {
     pub fields: Vec<Field>,
     pub ledger: Ledger,
     pub committed: Option<Run>,
-    pub has_book: bool,
+    pub has_snapshot: bool,
     /// The run after the last one that the rover ended as its row's owner, unless it cannot have entered that.
     pub open_run: Option<Run>,
     pub is_recovering: bool,
@@ -30,7 +30,7 @@ pub(crate) struct Lineage {
     pub saved_at: Option<Time>,
     pub writes: u64,
     pub went_back: Vec<Time>,
-    pub newest_book: Option<Run>,
+    pub newest_snapshot: Option<Run>,
     pub home: Option<u64>,
     /// The sessions on a wrong clock, each with the run by which its inputs became due.
     pulled_back: Vec<(u64, Run)>,
@@ -86,7 +86,7 @@ impl Lineage {
             saved_at: self.saved_at,
             writes: self.writes,
             went_back: self.went_back.clone(),
-            newest_book: self.newest_book,
+            newest_snapshot: self.newest_snapshot,
             home: self.home,
             sure_next_run: 0,
             wrong_from: None,
@@ -96,7 +96,7 @@ impl Lineage {
 }
 
 impl Head {
-    /// The rover's book is of `season`.
+    /// The rover's snapshot is of `season`.
     pub fn read(mut value: Value, season: Season) -> Result<Self> {
         let mut head = Head::default();
         let lineage = &mut head.lineage;
@@ -110,9 +110,9 @@ impl Head {
             head.ledger = Ledger::read(&mut value)?;
         }
         let owned_through: Option<Run>;
-        (head.committed, owned_through, head.has_book) = value.part()?;
+        (head.committed, owned_through, head.has_snapshot) = value.part()?;
         head.open_run = Some(owned_through.map_or(0, |run| run + 1));
-        (lineage.newest_book, lineage.writes) = value.since(6)?;
+        (lineage.newest_snapshot, lineage.writes) = value.since(6)?;
         head.is_recovering = value.since(6)?;
         if head.is_recovering {
             head.vouched = Some(Ledger::read(&mut value)?);
@@ -126,7 +126,7 @@ impl Head {
         Ok(head)
     }
 
-    /// Takes what the `file` of an own entry says, if that is later than the store. The store's book
+    /// Takes what the `file` of an own entry says, if that is later than the store. The store's snapshot
     /// is of `season`.
     pub fn catch_up(&mut self, file: &[u8], season: Season) -> Result<()> {
         // From format 6 on the record follows a zero and its length.
@@ -141,23 +141,23 @@ impl Head {
                 let _rows: u8 = value.part()?;
             }
             let row: Stamped = value.part()?;
-            self.lineage.newest_book = self.lineage.newest_book.max(row.run);
+            self.lineage.newest_snapshot = self.lineage.newest_snapshot.max(row.run);
             if !row.extends(&self.ledger.anchor) {
                 return Ok(());
             }
             self.open_run = None;
-            // The row names no season. If it is of a later one than the book's, the log tells so by its
+            // The row names no season. If it is of a later one than the snapshot's, the log tells so by its
             // run as it enters that.
             let number = season.number - u32::from(row.run < season.from);
             let mut ledger = Ledger::unnumbered(row, Vec::new(), Season { number, ..season });
-            // It is the row in a motion that the rover saved.
+            // It is the row in a proposal that the rover saved.
             ledger.counted = ledger.anchor.clone();
             (fields, ledger)
         } else {
             let (mut own, (station, fields)): (_, (StationId, _)) =
                 (Lineage::default(), value.part()?);
             (own.saved_at, own.writes, own.went_back) = value.part()?;
-            (own.newest_book, own.home) = value.part()?;
+            (own.newest_snapshot, own.home) = value.part()?;
             let (ledger, open_run) = (Ledger::read(&mut value)?, value.part::<Option<Run>>()?);
             own.pulled_back = value.since(7)?;
             own.read_rest(&mut value)?;
@@ -168,7 +168,7 @@ impl Head {
             if own.went_back.len() > self.lineage.went_back.len() {
                 self.ledger = Ledger::default();
             }
-            own.newest_book = own.newest_book.max(self.lineage.newest_book);
+            own.newest_snapshot = own.newest_snapshot.max(self.lineage.newest_snapshot);
             (self.lineage, self.open_run) = (own, open_run);
             (fields, ledger)
         };

@@ -13,7 +13,7 @@ use crate::fates::{Evidence, Subject, Verdict};
 use crate::keys::Keyed;
 use crate::ledger::{Ledger, Number};
 use crate::records::hash;
-use crate::shelf::encoded;
+use crate::snapshot_record::encoded;
 
 /// What any file says of an old session.
 #[derive(Default)]
@@ -257,10 +257,13 @@ impl Builder<'_> {
             _ => (input.due, false),
         };
         if verdict == Verdict::Unknown {
-            let horizon = self.log.horizon.unwrap_or_default();
-            self.log.horizon = Some(Stamp {
-                epoch: horizon.epoch.max(self.log.row.epoch).max(input.since.epoch),
-                run: horizon.run.max(input.due),
+            let watermark = self.log.watermark.unwrap_or_default();
+            self.log.watermark = Some(Stamp {
+                epoch: watermark
+                    .epoch
+                    .max(self.log.row.epoch)
+                    .max(input.since.epoch),
+                run: watermark.run.max(input.due),
             });
         }
         input.state = State::Dropped {

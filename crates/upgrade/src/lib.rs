@@ -19,7 +19,7 @@ mod outcome;
 mod period;
 mod records;
 mod roster;
-mod shelf;
+mod snapshot_record;
 
 use anyhow::{Result, ensure};
 use quiet_mesh_core::{Fleet, Record, StationId, StoreError, layout};
@@ -29,11 +29,11 @@ pub use database::is_older_store;
 use fates::Evidence;
 use head::Head;
 use keys::Takings;
-pub use records::BOOK;
+pub use records::SNAPSHOT;
 use records::{LEARNED, LEDGER, NOTES, OUTCOME, Records};
 pub use roster::{LostCover, convert_roster};
-pub use shelf::convert_book;
-use shelf::{Book, encoded};
+pub use snapshot_record::convert_snapshot;
+use snapshot_record::{Snapshot, encoded};
 
 /// The bytes of a station's files, as far as it has them.
 #[derive(Default)]
@@ -67,9 +67,9 @@ pub fn convert(
         );
     }
     archives::upgrade(&mut records)?;
-    let book = Book::read(&records)?;
-    let season = book.as_ref().map(|it| it.season).unwrap_or_default();
-    let mut write = shelf::convert(&records, book.as_ref(), fleet)?;
+    let snapshot = Snapshot::read(&records)?;
+    let season = snapshot.as_ref().map(|it| it.season).unwrap_or_default();
+    let mut write = snapshot_record::convert(&records, snapshot.as_ref(), fleet)?;
     let mut head = match records.get(LEDGER)? {
         Some(value) => Head::read(value, season)?,
         None => Head {
@@ -78,7 +78,8 @@ pub fn convert(
             ..Head::default()
         },
     };
-    head.lineage.newest_book = (head.lineage.newest_book).max(book.as_ref().and_then(|it| it.run));
+    head.lineage.newest_snapshot =
+        (head.lineage.newest_snapshot).max(snapshot.as_ref().and_then(|it| it.run));
     let mut stored = head.lineage.version();
     if let Some(file) = files.own_entry {
         // It was synced only about once a second, so a power cut may have torn it.
@@ -87,7 +88,7 @@ pub fn convert(
     let takings = Takings::read(&records, &files.taken_keys)?;
     if head.lineage.saved_at.is_some() || head.vouched.is_some() || !takings.keyed.is_empty() {
         let evidence = Evidence::read(&records, (&head, season), &takings)?;
-        let (mut log, ledger) = opening::log(&evidence, book.as_ref(), fleet);
+        let (mut log, ledger) = opening::log(&evidence, snapshot.as_ref(), fleet);
         write.extend(inputs::records(&evidence, &ledger, &mut log));
         let lineage = head.lineage.converted(head.station);
         // The core tells an old store by a version that is not its log's.
@@ -95,7 +96,7 @@ pub fn convert(
             stored.writes = stored.writes.wrapping_sub(1);
         }
         let store_head = layout::Head {
-            has_book: head.has_book,
+            has_snapshot: head.has_snapshot,
             committed: head.committed,
             version: stored,
         };

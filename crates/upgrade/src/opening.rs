@@ -6,15 +6,19 @@ use quiet_mesh_core::{FieldKind, Fleet, MAX_FIELDS, Run, Stamp};
 use crate::fates::Evidence;
 use crate::head::Head;
 use crate::ledger::{Ledger, Stamped};
-use crate::shelf::Book;
+use crate::snapshot_record::Snapshot;
 
 /// The log with no inputs yet, and the ledger that it stands for.
-pub(crate) fn log(evidence: &Evidence, book: Option<&Book>, fleet: &Fleet) -> (Log, Ledger) {
+pub(crate) fn log(
+    evidence: &Evidence,
+    snapshot: Option<&Snapshot>,
+    fleet: &Fleet,
+) -> (Log, Ledger) {
     let (head, ledger) = (evidence.head, latest_ledger(evidence.head));
     let values = |run| values(&ledger.totals_through(run, head.fields.len()));
     let (epoch, row) = (
-        book.map_or(fleet.epoch(), |it| it.epoch),
-        last_row(evidence, &ledger, book),
+        snapshot.map_or(fleet.epoch(), |it| it.epoch),
+        last_row(evidence, &ledger, snapshot),
     );
     let mut log = Log {
         fields: head.fields.clone(),
@@ -105,12 +109,13 @@ fn latest_ledger(head: &Head) -> Ledger {
 }
 
 /// The last entry of `ledger` that is known to have counted, with no tallies if their season is closed.
-fn last_row(evidence: &Evidence, ledger: &Ledger, book: Option<&Book>) -> Stamped {
+fn last_row(evidence: &Evidence, ledger: &Ledger, snapshot: Option<&Snapshot>) -> Stamped {
     let (head, fields) = (evidence.head, &evidence.head.fields);
-    let in_book = book.and_then(|book| {
-        let (row, _) = book.row(head.station)?;
+    let in_snapshot = snapshot.and_then(|snapshot| {
+        let (row, _) = snapshot.row(head.station)?;
         let value = |field| {
-            book.fields
+            snapshot
+                .fields
                 .iter()
                 .position(|it| it == field)
                 .map_or(0, |at| row.values[at])
@@ -135,7 +140,7 @@ fn last_row(evidence: &Evidence, ledger: &Ledger, book: Option<&Book>) -> Stampe
             && it.run <= ledger.anchor.run
             && it.term <= ledger.term()
     };
-    let rows = in_outcome.into_iter().chain(in_book).filter(is_own);
+    let rows = in_outcome.into_iter().chain(in_snapshot).filter(is_own);
     let mut row = rows
         .max_by_key(|it| it.run)
         .unwrap_or(ledger.counted.clone());
@@ -149,7 +154,7 @@ fn last_row(evidence: &Evidence, ledger: &Ledger, book: Option<&Book>) -> Stampe
     row
 }
 
-/// Has the horizon cover each input whose key may be gone, and notes each row that took a ledger's place.
+/// Has the watermark cover each input whose key may be gone, and notes each row that took a ledger's place.
 fn note_losses(evidence: &Evidence, epoch: u32, log: &mut Log) {
     let vouched = evidence.head.vouched.as_ref();
     let mut last =
@@ -190,7 +195,7 @@ fn note_losses(evidence: &Evidence, epoch: u32, log: &mut Log) {
             });
         }
     }
-    log.horizon = last.map(|run| Stamp { epoch, run });
+    log.watermark = last.map(|run| Stamp { epoch, run });
 }
 
 #[cfg(test)]

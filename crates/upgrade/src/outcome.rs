@@ -39,7 +39,7 @@ pub(crate) struct Recovery {
     /// The latest one on its disk.
     pub disk_through: Option<Run>,
     pub disk_was_old: bool,
-    /// If the book's row was the later: its term.
+    /// If the snapshot's row was the later: its term.
     pub unbroken_from: Option<Run>,
     pub may_be_a_copys: bool,
     /// The last run that counted other hardware.

@@ -114,12 +114,12 @@ fn released_run_ns(class: &Class) -> u64 {
     let blocks = (class.laps.unwrap_or(laps) * lap_slots)
         .div_ceil(block_slots)
         .max(8);
-    let (guard_slot, slot_ns) = (
+    let (cutoff_slot, slot_ns) = (
         (blocks - 1) * block_slots,
         class.radio.slot_ns(body_len as usize + 16),
     );
-    let saving_slots = 1_000_000_000_u64.div_ceil(slot_ns).min(guard_slot / 4);
-    (guard_slot + saving_slots.next_multiple_of(block_slots)) * slot_ns
+    let saving_slots = 1_000_000_000_u64.div_ceil(slot_ns).min(cutoff_slot / 4);
+    (cutoff_slot + saving_slots.next_multiple_of(block_slots)) * slot_ns
 }
 
 #[cfg(test)]

@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 pub(crate) type Key = (u8, u64);
 
 pub(crate) const LEDGER: Key = (0, 0);
-/// The key of the book in every release up to 0.8.0.
-pub const BOOK: Key = (1, 0);
+/// The key of the snapshot in every release up to 0.8.0.
+pub const SNAPSHOT: Key = (1, 0);
 pub(crate) const OUTCOME: u8 = 3;
 pub(crate) const LEARNED: u8 = 4;
 pub(crate) const INDEX: Key = (7, 0);

@@ -212,8 +212,10 @@ fn reason(abort: &AbortReport) -> String {
         Stall::TooFewDisks => {
             ": too many of the rovers that entered had lost their stores, or were copies"
         }
-        Stall::FetchingBook => ": the relays had restarted, and were fetching the book from rovers",
-        Stall::MotionTooLong => ": its rows and orders took more room than a run has",
+        Stall::FetchingSnapshot => {
+            ": the relays had restarted, and were fetching the snapshot from rovers"
+        }
+        Stall::ProposalTooLong => ": its rows and orders took more room than a run has",
         Stall::TooFewVotes => ": too few votes arrived",
         Stall::AlgorithmFailed => ": the algorithm failed on its inputs",
         Stall::NotSaved => {

@@ -25,7 +25,7 @@ const UNFENCED: &str = "this fleet has no fence. A post then hears nothing where
     range, so posts can tell which ground the rovers are on. Well-placed ones also find where the \
     mesh is dense or narrow, and which rovers are down, and what they learn adds up over runs.";
 
-/// The book counts runs in 32 bits. This leaves a fleet 68 years at one run a second.
+/// The snapshot counts runs in 32 bits. This leaves a fleet 68 years at one run a second.
 const LATEST_FIRST_RUN: Run = 1 << 31;
 
 #[derive(Debug, clap::Args)]

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use itertools::{Itertools, izip};
 use quiet_mesh_core::Place;
-use quiet_mesh_core::cells::Stage;
+use quiet_mesh_core::fence::timetable::Stage;
 use quiet_mesh_scenario::{Fault, FaultKind, Measures, Mesh};
 use rand::prelude::*;
 

@@ -19,7 +19,7 @@ pub(super) struct Planted {
     skippers: Vec<Skipper>,
     /// The order of the current lap's speakers, the next one last.
     turns: Vec<usize>,
-    /// The stations that held no decision just before the guard slot.
+    /// The stations that held no decision just before the cutoff slot.
     undecided: Vec<usize>,
     rng: SmallRng,
 }
@@ -63,7 +63,7 @@ impl Planted {
             Control::ShortCovers | Control::TooQuiet if block.layout.kind.opens_cells() => {
                 (plans.iter_mut().zip(block.in_fence)).for_each(|it| self.shorten(it.0, *it.1));
             }
-            Control::Quiet if first >= self.timing.guard_slot => {
+            Control::Quiet if first >= self.timing.cutoff_slot => {
                 (self.undecided.iter()).for_each(|&id| fall_silent(&mut plans[id]));
             }
             Control::Quiet => {

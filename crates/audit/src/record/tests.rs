@@ -107,7 +107,7 @@ struct InCells(usize, BTreeSet<Transmission>);
 impl Probe for InCells {
     fn plans(&mut self, block: Block<'_>) {
         let (kind, slots) = (block.layout.kind, block.layout.slots as usize);
-        let phase = usize::from(kind == quiet_mesh_core::cells::Stage::Poll);
+        let phase = usize::from(kind == quiet_mesh_core::fence::timetable::Stage::Poll);
         for (id, plan) in (0..).zip(&*block.plans).filter(|_| kind.opens_cells()) {
             for slot in (0..slots).filter(|&it| controls::transmits(plan, it as u32)) {
                 let range = plan.ranges.get(slot).copied().unwrap_or(FULL_RANGE);
@@ -137,9 +137,9 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
     let is_fixed = |it: &&Transmission| scenario.stations[usize::from(it.0)].is_in_fence();
     let fixed =
         |all: &BTreeSet<Transmission>| BTreeSet::from_iter(all.iter().filter(is_fixed).copied());
-    let guests = |all: &BTreeSet<Transmission>| {
-        let guests = all.iter().filter(|it| !is_fixed(it));
-        BTreeSet::from_iter(guests.map(|it| (it.0, it.2, it.3)))
+    let rover_schedulers = |all: &BTreeSet<Transmission>| {
+        let rover_schedulers = all.iter().filter(|it| !is_fixed(it));
+        BTreeSet::from_iter(rover_schedulers.map(|it| (it.0, it.2, it.3)))
     };
     let cases = [
         ["failing=whole", "down=10"],
@@ -154,7 +154,7 @@ fn cells_have_the_simulator_s_covers_and_calls_and_all_its_rovers() {
         let (simulated, model) = (simulated.1, modelled(&sound, run));
         let unlike = &fixed(&simulated) ^ &fixed(&model);
         assert_eq!(unlike, BTreeSet::new(), "{settings:?}");
-        let (real, most) = (guests(&simulated), guests(&model));
+        let (real, most) = (rover_schedulers(&simulated), rover_schedulers(&model));
         assert_eq!(&real - &most, BTreeSet::new(), "{settings:?}");
         let (real, most) = (real.len(), most.len());
         assert!(real > 200 && 4 * real > 3 * most, "{real} of {most}");
@@ -181,9 +181,11 @@ fn a_listener_that_is_moved_comes_to_keep_its_cell_shut_and_drift_shuts_few() {
         let subject = subject(scenario, settings, 1);
         let mut played = CellRun::new(&subject, &[], run);
         played.play(&subject.trial(run).mesh, &|_, _| true);
-        let guests = played.voices().filter(|it| played.is_rover(it));
+        let rover_schedulers = played.voices().filter(|it| played.is_rover(it));
         let stations = &subject.cells().layout.fence().stations;
-        BTreeSet::from_iter(guests.filter_map(|it| Some(stations[usize::from(it.cell?)].id)))
+        BTreeSet::from_iter(
+            rover_schedulers.filter_map(|it| Some(stations[usize::from(it.cell?)].id)),
+        )
     };
     let usual = open(&scenario, &[], 0);
     let shut = &usual - &open(&scenario, &["swing=1"], 72);

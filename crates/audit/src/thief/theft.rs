@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::cells::Stage;
-use quiet_mesh_core::fenced::{Overheard, Overhearing};
+use quiet_mesh_core::fence::timetable::Stage;
+use quiet_mesh_core::fence::transport::{Overheard, Overhearing};
 use quiet_mesh_core::{Catalog, Fleet, Input, Keys, Order, OrderId, Place, Run, Slot, StationId};
 use quiet_mesh_scenario::{Post, Scenario, generate};
 use quiet_mesh_sim::air::Reception;
@@ -49,7 +49,7 @@ struct Recording {
 
 /// All that some keys open of a recording.
 struct Loot {
-    motion: Overheard,
+    proposal: Overheard,
     bodies: Vec<u8>,
     /// By number: the length of the rover's entry, and when and where that and its vote were first heard.
     arrivals: Vec<[f32; 6]>,
@@ -89,7 +89,7 @@ impl Target {
     }
 
     /// The choices of each question in two thefts, with a relay's keys and with a rover's. There are none if
-    /// either run had no motion.
+    /// either run had no proposal.
     pub fn rob_twice(&self, seed: u64) -> Result<[[Vec<Choice>; QUESTIONS.len()]; 2]> {
         let rng = &mut StdRng::seed_from_u64(seed);
         let advancing = rng.random_range(0..2);
@@ -178,7 +178,7 @@ impl Target {
         if let Some(&first) = far.first() {
             far.retain(|&id| is_same_side(home, place(first), place(id)));
         }
-        let decision = rovers_loot.motion.decision.as_ref();
+        let decision = rovers_loot.proposal.decision.as_ref();
         let result = &decision.context("the census failed")?.result;
         let coordinator = result["coordinator"].as_u64().context("no coordinator")? as StationId;
         let other = rovers.iter().rfind(|&&it| it != coordinator);
@@ -239,7 +239,7 @@ impl Recording {
             own[5] = own[1] - alike[alike.len() / 2];
         }
         Some(Loot {
-            motion: ear.motion()?,
+            proposal: ear.proposal()?,
             bodies,
             arrivals,
         })
@@ -250,10 +250,10 @@ impl Theft {
     /// Those to the rover with this `number`.
     fn clues(&self, keys: usize, number: usize) -> Vec<f32> {
         let loot = &self.loot[keys];
-        let words = &loot.motion.values[number][..2];
+        let words = &loot.proposal.values[number][..2];
         let bits = |word: u32| (0..u32::BITS).map(move |bit| word >> bit & 1);
         // A result that opens names the coordinator.
-        let is_named = loot.motion.decision.is_some() && number == self.coordinator[0];
+        let is_named = loot.proposal.decision.is_some() && number == self.coordinator[0];
         let mut numbers = [&[number as u32, is_named.into()], words].concat();
         numbers.extend(words.iter().copied().flat_map(bits));
         let numbers = numbers.into_iter().map(|it| it as f32);
@@ -263,11 +263,11 @@ impl Theft {
 
 impl Loot {
     fn of_fleet(&self) -> Vec<f32> {
-        let (bytes, decision) = (&self.motion.bytes, self.motion.decision.as_ref());
+        let (bytes, decision) = (&self.proposal.bytes, self.proposal.decision.as_ref());
         let result = decision.map_or(String::new(), |it| it.result.to_string());
         let all = [&self.bodies, bytes, result.as_bytes()].concat();
         let found = |text: &str| all.windows(text.len()).any(|it| it == text.as_bytes());
-        let sum = self.motion.values.iter().map(|it| it[0] as f32).sum();
+        let sum = self.proposal.values.iter().map(|it| it[0] as f32).sum();
         let rows_len = self.arrivals.iter().map(|it| it[0]).sum();
         let zeros = bytes.iter().filter(|&&it| it == 0).count();
         let numbers = [sum, rows_len, bytes.len() as f32, zeros as f32];

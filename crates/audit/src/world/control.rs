@@ -30,7 +30,7 @@ pub(crate) enum Control {
     TooQuiet,
     /// Rovers share four numbers in the law of contests.
     FewLevels,
-    /// In the poll the listener calls in every other round, and throws no dice.
+    /// In the poll the listener calls in every other round, and draws nothing.
     FixedPoll,
     /// In the poll a rover sends its vote, and no noise.
     HalfVote,
@@ -44,7 +44,7 @@ pub(crate) enum Control {
     Late,
     /// The stations near the middle post turn 1% of their frames into covers.
     Bias,
-    /// A station that holds no decision at the guard slot goes silent.
+    /// A station that holds no decision at the cutoff slot goes silent.
     Quiet,
     /// A frame's first byte is the low byte of its sender's id.
     ClearByte,

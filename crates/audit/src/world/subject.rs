@@ -3,8 +3,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use quiet_mesh_core::cells::Layout;
 use quiet_mesh_core::fence::decibels;
+use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{ApertureTuning, Place, Run, ScheduleKind, Site};
 use quiet_mesh_scenario::geometry::shifted;
 use quiet_mesh_scenario::{Channel, Mesh, RadioPath, RadioProfile, Scenario};

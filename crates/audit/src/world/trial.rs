@@ -1,6 +1,6 @@
 //! What fails in a run: a share of all stations at random, and what the scenario scripts.
 
-use quiet_mesh_core::cells::Stage;
+use quiet_mesh_core::fence::timetable::Stage;
 use quiet_mesh_core::{Run, StationId};
 use quiet_mesh_scenario::FaultKind::{Crash, Cut, Outage, Pause};
 use quiet_mesh_scenario::{Fault, Mesh};

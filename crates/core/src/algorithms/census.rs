@@ -44,7 +44,7 @@ const TERM: usize = 2;
 pub struct Census;
 
 /// The census's state: the coordinator, and the first run that can have elected it.
-type Seat = Option<(StationId, Run)>;
+type Incumbency = Option<(StationId, Run)>;
 
 impl Algorithm for Census {
     fn name(&self) -> String {
@@ -78,16 +78,16 @@ impl Algorithm for Census {
 
     fn evaluate_in(&self, members: &[Member<'_>], context: &mut RunContext) -> Value {
         let state = context.states.entry(self.name()).or_default();
-        let seat: Seat = postcard::from_bytes(state).unwrap_or_default();
-        let seat = seat.filter(|&(id, since)| {
+        let incumbency: Incumbency = postcard::from_bytes(state).unwrap_or_default();
+        let incumbency = incumbency.filter(|&(id, since)| {
             let has_committed = |it: &Member<'_>| Run::from(it.input[TERM]) > since;
             fit(members).any(|it| it.station == id && has_committed(it))
         });
         let since = context.follows.map_or(0, |run| run + 1);
-        let seat: Seat = seat.or_else(|| Some((elect(members)?, since)));
-        *state = postcard::to_allocvec(&seat).expect("plain data");
+        let incumbency: Incumbency = incumbency.or_else(|| Some((elect(members)?, since)));
+        *state = postcard::to_allocvec(&incumbency).expect("plain data");
         let mut result = self.evaluate(members);
-        result["coordinator"] = seat.map(|it| it.0).into();
+        result["coordinator"] = incumbency.map(|it| it.0).into();
         result["season_sum"] = (sum(members) + context.absent_sum).into();
         result[FOLLOWS] = context.follows.into();
         result

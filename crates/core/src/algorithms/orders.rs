@@ -52,7 +52,7 @@ impl Algorithm for Orders {
         json!([])
     }
 
-    /// A motion holds no bid.
+    /// A proposal holds no bid.
     fn input_bits(&self) -> usize {
         0
     }

@@ -1,22 +1,17 @@
-//! How a run travels: over the [fence](fenced), or by [gossip] among rovers alone.
+//! How a run travels: over the [fence](crate::fence::transport), or by [gossip] among rovers alone.
 
-pub mod fenced;
-mod gossip;
+pub(crate) mod gossip;
 pub(crate) mod report;
 
-use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::Hasher;
 use core::ops::Range;
 
-use self::gossip::Gossiper;
-use crate::book::decision::PackedDecision;
-use crate::book::{Book, Bundle, Entry, Motion};
-use crate::fence::{Gauges, Index};
-use crate::{
-    Decision, Fleet, Keys, Numbering, Plan, Received, Role, Run, RunReport, Slot, StationId,
-};
+use crate::fence::{Index, LinkEstimates};
+use crate::snapshot::decision::PackedDecision;
+use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
+use crate::{Decision, Keys, Numbering, Plan, Received, Run, RunReport, Slot, StationId};
 
 /// How a run stands at one station.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,20 +22,20 @@ pub(crate) struct Progress {
     pub invited: bool,
 }
 
-/// Gathers a run's entries, makes one motion of them known, and counts its votes. It lasts from run
+/// Gathers a run's entries, makes one proposal of them known, and counts its votes. It lasts from run
 /// to run, and has no disk. Right answers rest on two duties: no two stations get different
-/// [motions](Self::motion) in a run, and a motion is [decided](Self::is_decided) only by a quorum of
+/// [proposals](Self::proposal) in a run, and a proposal is [decided](Self::is_decided) only by a quorum of
 /// [votes](Self::cast_vote).
 pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// Begins the run that `keys` are at. If it was `under_way_at_boot`, an earlier start may have
-    /// entered it, or helped to choose its motion.
+    /// entered it, or helped to choose its proposal.
     fn start_run(&mut self, keys: &Keys, under_way_at_boot: bool);
 
-    /// Ends the run, at its guard slot or later. Nothing is asked of it until the next begins.
+    /// Ends the run, at its cutoff slot or later. Nothing is asked of it until the next begins.
     fn end_run(&mut self);
 
-    /// Gives it the newest book that the station holds: at boot, and after each run with a motion.
-    fn hold_book(&mut self, book: Arc<Book>);
+    /// Gives it the newest snapshot that the station holds: at boot, and after each run with a proposal.
+    fn hold_snapshot(&mut self, snapshot: Arc<Snapshot>);
 
     /// Gives it the decision of a recent run, to pass on, or None if that is too long. It asks for those
     /// that it is not given.
@@ -68,7 +63,7 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// The decisions of earlier runs that have arrived since the last call.
     fn take_learned(&mut self) -> Vec<(Run, Decision)>;
 
-    /// A block begins at `slot`, before the guard slot.
+    /// A block begins at `slot`, before the cutoff slot.
     fn advance(&mut self, slot: Slot);
 
     /// Whether a rover has yet to enter, and still may.
@@ -76,22 +71,22 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
 
     fn enter(&mut self, entry: Entry, bundle: Option<Bundle>);
 
-    /// The run's one motion, once the station holds it. A rover then saves it.
-    fn motion(&self) -> Option<&Arc<Motion>>;
+    /// The run's one proposal, once the station holds it. A rover then saves it.
+    fn proposal(&self) -> Option<&Arc<Proposal>>;
 
-    /// Whether another station may hold a motion that rests on this rover's word.
+    /// Whether another station may hold a proposal that rests on this rover's word.
     fn may_have_endorsed(&self) -> bool {
         self.progress().voted
     }
 
-    /// The motion is on the rover's disk.
+    /// The proposal is on the rover's disk.
     fn cast_vote(&mut self);
 
-    /// Whether a quorum has voted for [`motion`](Self::motion).
+    /// Whether a quorum has voted for [`proposal`](Self::proposal).
     fn is_decided(&self) -> bool;
 
-    /// The heading of the run that has ended, if a blind relay saw that decided.
-    fn decided_heading(&self) -> Option<crate::chain::Heading> {
+    /// The header of the run that has ended, if a blind relay saw that decided.
+    fn decided_header(&self) -> Option<crate::chain::Header> {
         None
     }
 
@@ -120,18 +115,18 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// See [`Node::prepare`](crate::Node::prepare).
     fn prepare(&mut self) {}
 
-    /// See [`Node::seats`](crate::Node::seats).
-    fn seats(&self) -> Vec<(Index, u64, Option<usize>)> {
+    /// See [`Node::reservations`](crate::Node::reservations).
+    fn reservations(&self) -> Vec<(Index, u64, Option<usize>)> {
         Vec::new()
     }
 
     /// What a fixed station had measured by the end of the last run.
-    fn gauges(&self) -> Option<&Gauges> {
+    fn link_estimates(&self) -> Option<&LinkEstimates> {
         None
     }
 
     /// Gives a fixed station, before its first run, what it has measured earlier.
-    fn hold_gauges(&mut self, _gauges: Gauges) {}
+    fn hold_link_estimates(&mut self, _link_estimates: LinkEstimates) {}
 
     /// See [`Node::take_fix`](crate::Node::take_fix).
     fn take_fix(&mut self, _fix: crate::Place, _error_m: f64) {}
@@ -163,19 +158,8 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// How far the last run got.
     fn last_report(&self) -> Option<&RunReport>;
 
-    /// Hashes all that bears on entries, motions and votes, for a model checker.
+    /// Hashes all that bears on entries, proposals and votes, for a model checker.
     fn fingerprint(&self, state: &mut dyn Hasher);
 }
 
 dyn_clone::clone_trait_object!(Carrier);
-
-/// The carrier of station `id`. None for one that only sends filler.
-pub(crate) fn carrier_of(fleet: &Arc<Fleet>, id: StationId, salt: u64) -> Option<Box<dyn Carrier>> {
-    match (fleet.roles().get(usize::from(id))?, fleet.fence()) {
-        (Role::Rover, None) if !crate::basics::IS_SMALL => {
-            Some(Box::new(Gossiper::new(fleet.clone(), id)))
-        }
-        (_, Some(_)) => Some(Box::new(fenced::Fenced::new(fleet, id, salt)?)),
-        _ => None,
-    }
-}

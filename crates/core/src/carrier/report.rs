@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::book::WhyNot;
+use crate::snapshot::WhyNot;
 use crate::{Run, StationId};
 
 /// Why a run did not commit at a station.
@@ -13,22 +13,24 @@ use crate::{Run, StationId};
 pub enum Stall {
     /// It heard no relay.
     NoRollCall,
-    /// Neither a motion nor a report reached it.
+    /// Neither a proposal nor a report reached it.
     NoWordFromRoot,
     /// The root heard of too few rovers.
     TooFewRovers,
     /// Enough entered, but too many of them have lost their stores. One that was not heard may
     /// hold a run that they have forgotten.
     TooFewDisks,
-    /// The relays have lost the book, and rovers are handing it back.
-    FetchingBook,
-    /// The motion is longer than a run can carry.
-    MotionTooLong,
-    /// It had the motion, and did not hear that a quorum had voted.
+    /// The relays have lost the snapshot, and rovers are handing it back.
+    #[serde(rename = "fetching-book")]
+    FetchingSnapshot,
+    /// The proposal is longer than a run can carry.
+    #[serde(rename = "motion-too-long")]
+    ProposalTooLong,
+    /// It had the proposal, and did not hear that a quorum had voted.
     TooFewVotes,
     /// A quorum voted, but the algorithm gave no result. No carrier says this.
     AlgorithmFailed,
-    /// A quorum voted, but the station's disk had not saved the motion. No carrier says this either.
+    /// A quorum voted, but the station's disk had not saved the proposal. No carrier says this either.
     NotSaved,
 }
 
@@ -61,12 +63,12 @@ impl RunReport {
 
 impl WhyNot {
     /// The reason, and the rovers that are awaited.
-    pub(super) fn into_stall(self) -> (Stall, Vec<StationId>) {
+    pub(crate) fn into_stall(self) -> (Stall, Vec<StationId>) {
         match self {
             WhyNot::NoQuorum => (Stall::TooFewRovers, Vec::new()),
-            WhyNot::NeedsBook => (Stall::FetchingBook, Vec::new()),
+            WhyNot::NeedsSnapshot => (Stall::FetchingSnapshot, Vec::new()),
             WhyNot::Awaits(rovers) => (Stall::TooFewDisks, rovers),
-            WhyNot::TooLong => (Stall::MotionTooLong, Vec::new()),
+            WhyNot::TooLong => (Stall::ProposalTooLong, Vec::new()),
         }
     }
 }

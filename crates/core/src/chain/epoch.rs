@@ -13,13 +13,13 @@ pub struct Epoch {
     pub number: u32,
     /// When its runs are.
     pub start: Start,
-    /// The season. A book that is in a later one stays there.
+    /// The season. A snapshot that is in a later one stays there.
     pub season: u32,
     /// The oldest rovers that can still have the vote. They are the fleet's first, or have been seen to
     /// commit alone, or have been given the vote by the operator, which begins an era.
     pub floor: Electorate,
     /// By id. A relay and a retired id have none.
-    pub rovers: Vec<Option<Tenure>>,
+    pub rovers: Vec<Option<Membership>>,
 }
 
 /// The number and time of an epoch's first run. Times are the radio's, and a run has a whole period,
@@ -45,7 +45,7 @@ pub struct Electorate {
 
 /// The epochs in which one machine has been a rover. It may leave some out, and never has one too many.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Tenure {
+pub struct Membership {
     /// The first.
     pub since: u32,
     /// Those since in which it was shut out.
@@ -66,7 +66,7 @@ pub struct Gap {
 }
 
 // A microcontroller holds one for every station, and two while it changes epoch.
-const _: () = assert!(size_of::<Option<Tenure>>() <= 20);
+const _: () = assert!(size_of::<Option<Membership>>() <= 20);
 
 impl Gap {
     /// Whether the machine was never shut out.
@@ -125,7 +125,7 @@ impl Start {
     }
 }
 
-impl Tenure {
+impl Membership {
     fn includes(&self, epoch: u32) -> bool {
         self.since <= epoch && !self.gap.contains(epoch)
     }
@@ -134,8 +134,8 @@ impl Tenure {
 impl Epoch {
     /// An epoch from run 0 whose rovers have always had the vote.
     pub fn first(number: u32, roles: &[Role], period_ns: u64) -> Self {
-        let tenure = |&role: &Role| (role == Role::Rover).then(Tenure::default);
-        let rovers = Vec::from_iter(roles.iter().map(tenure));
+        let membership = |&role: &Role| (role == Role::Rover).then(Membership::default);
+        let rovers = Vec::from_iter(roles.iter().map(membership));
         Epoch {
             number,
             start: Start {
@@ -170,8 +170,8 @@ impl Epoch {
     /// By how many these distinct rovers of this epoch exceed a quorum of `voters`.
     pub fn margin(&self, voters: Electorate, ids: impl Iterator<Item = StationId>) -> isize {
         debug_assert!(voters.epoch <= self.number);
-        let tenures = ids.filter_map(|id| self.rovers.get(usize::from(id))?.as_ref());
-        let votes = tenures.filter(|it| it.includes(voters.epoch)).count();
+        let memberships = ids.filter_map(|id| self.rovers.get(usize::from(id))?.as_ref());
+        let votes = memberships.filter(|it| it.includes(voters.epoch)).count();
         votes as isize - voters.quorum as isize
     }
 }

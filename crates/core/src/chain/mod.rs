@@ -1,14 +1,14 @@
 //! The rules of one chain of epochs, in which nothing is taken back.
 //!
 //! Keys change by the clock, and the voters by consensus. An [`Epoch`] says who has keys from when. A
-//! book's [`Heading`] says whose quorum the next run needs. The operator adds to the [`Chain`].
+//! snapshot's [`Header`] says whose quorum the next run needs. The operator adds to the [`Chain`].
 //!
 //! `crates/search/tests/chain` checks these rules, and `journal/one-chain-of-epochs.md` gives the reasons.
 
 mod epoch;
-mod heading;
+mod header;
 mod operator;
 
-pub use epoch::{Electorate, Epoch, Gap, Start, Tenure, in_force, is_wanted, quorum_of};
-pub use heading::{Disk, Edition, Entrant, Heading, may_enter};
+pub use epoch::{Electorate, Epoch, Gap, Membership, Start, in_force, is_wanted, quorum_of};
+pub use header::{Disk, Entrant, Header, Version, may_enter};
 pub use operator::{Allowance, Chain, Change, Holder, TooFewLeft};

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use super::{Electorate, Epoch, Gap, Heading, Start, Tenure, in_force, is_wanted};
+use super::{Electorate, Epoch, Gap, Header, Membership, Start, in_force, is_wanted};
 use crate::Run;
 
 /// Every epoch that was ever made for a fleet, in the order of their numbers. Any may begin somewhere.
@@ -98,25 +98,25 @@ impl Chain {
         })
     }
 
-    /// The epoch that makes `change`. `committed` is any book that a station has committed. A later one
+    /// The epoch that makes `change`. `committed` is any snapshot that a station has committed. A later one
     /// only lets more be changed.
-    pub fn next(&self, change: &Change, committed: Option<&Heading>) -> Result<Epoch, TooFewLeft> {
+    pub fn next(&self, change: &Change, committed: Option<&Header>) -> Result<Epoch, TooFewLeft> {
         let (last, number) = (self.last(), self.last().number + 1);
         let seen = committed.map(|it| it.joining.unwrap_or(it.voters));
         let floor = (seen.filter(|it| it.epoch >= last.floor.epoch)).unwrap_or(last.floor);
-        let tenure = |(id, holder): (usize, &Option<Holder>)| match (*holder)? {
-            Holder::New => Some(Tenure {
+        let membership = |(id, holder): (usize, &Option<Holder>)| match (*holder)? {
+            Holder::New => Some(Membership {
                 since: number,
                 gap: Gap::default(),
             }),
-            Holder::AsIn(epoch) => self.tenure(id, epoch),
+            Holder::AsIn(epoch) => self.membership(id, epoch),
         };
         let mut next = Epoch {
             number,
             start: self.start(change, floor),
             season: change.season,
             floor,
-            rovers: change.rovers.iter().enumerate().map(tenure).collect(),
+            rovers: change.rovers.iter().enumerate().map(membership).collect(),
         };
         if change.is_new_era {
             next.floor = next.electorate();
@@ -152,7 +152,7 @@ impl Chain {
     }
 
     /// That in the next epoch of the machine which was rover `id` in `epoch`.
-    fn tenure(&self, id: usize, epoch: u32) -> Option<Tenure> {
+    fn membership(&self, id: usize, epoch: u32) -> Option<Membership> {
         let held = |it: &Epoch| it.rovers.get(id)?.clone();
         let since = held(self.0.iter().find(|it| it.number == epoch)?)?.since;
         let its_own = |it: &Epoch| Some((it.number, held(it).filter(|it| it.since == since)?.gap));
@@ -160,6 +160,6 @@ impl Chain {
         if last_in < self.last().number {
             gap = gap.and(last_in + 1, self.last().number + 1);
         }
-        Some(Tenure { since, gap })
+        Some(Membership { since, gap })
     }
 }

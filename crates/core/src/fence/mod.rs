@@ -1,25 +1,15 @@
-//! The fence: fixed stations that reach further than rovers, and the rule by which a listener
-//! invites rovers to speak.
+//! The fence: fixed stations that hide the rovers and carry each run. Each part builds on those before it.
 //!
-//! A [`Fence`] is public. In each block some listeners are open, and every other station covers.
-//! An open listener calls its roll, builds a [`Cell`] from the [`Answer`]s, and gets an [`Opening`].
-//!
-//! The invariant, on flat ground: with any `k` more stations gone, ground under no cover is reached
-//! by all of a cell's speakers or by none. Nothing here takes any input from a rover.
+//! | Part | Says |
+//! |---|---|
+//! | `geometry` | Where the stations stand, whom each reaches, and when a cell may open |
+//! | [`timetable`] | The blocks of a run, their lengths, and whose slots they are |
+//! | [`access`] | Who transmits in each slot, and how loudly |
+//! | [`transport`] | What the frames say: entries, the proposal and votes |
 
-mod cell;
-mod design;
-mod gauge;
-mod ladder;
-mod luck;
-mod moves;
-mod roll;
-mod stations;
-mod weak;
+pub mod access;
+mod geometry;
+pub mod timetable;
+pub mod transport;
 
-pub use cell::{Caller, Cell, Opening, RAISES_DB, Shut};
-pub use design::{Answer, Design, MAX_CALLERS};
-pub use gauge::{Gauges, MOST_CHANGE};
-pub use ladder::{Ladder, PATH_LOSS_EXPONENT, Step, decibels, range_ratio};
-pub use roll::{REMOTE, ROLL, SPARE_CALLERS};
-pub use stations::{Fence, FenceError, Index, Soundings, Station};
+pub use geometry::*;

@@ -6,8 +6,8 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::cells::Layout;
-use crate::chain::{Electorate, Epoch, Start, Tenure};
+use crate::chain::{Electorate, Epoch, Membership, Start};
+use crate::fence::timetable::Layout;
 use crate::{Algorithm, Class, Field, Fleet, FleetError, Role, Run, Timing};
 
 /// All that a station needs of one epoch's roster. The daemon's `Roster` explains the fields.
@@ -27,21 +27,22 @@ pub struct Charter {
     pub kept_fields: Vec<Field>,
     pub has_unknown_past: bool,
     /// Each with the number of ids in a row that have it.
-    pub stations: Vec<((Role, Tenure), usize)>,
+    pub stations: Vec<((Role, Membership), usize)>,
 }
 
 impl Charter {
-    /// The role and tenure of each id.
-    pub fn ids(&self) -> impl Iterator<Item = &(Role, Tenure)> {
+    /// The role and membership of each id.
+    pub fn ids(&self) -> impl Iterator<Item = &(Role, Membership)> {
         (self.stations.iter()).flat_map(|(it, count)| core::iter::repeat_n(it, *count))
     }
 
     /// All of it that bears on consensus.
     pub fn link(&self) -> Epoch {
         let period_ns = Timing::of(&self.class).period_ns;
-        let tenure = |(role, it): &(Role, Tenure)| (*role == Role::Rover).then(|| it.clone());
+        let membership =
+            |(role, it): &(Role, Membership)| (*role == Role::Rover).then(|| it.clone());
         let mut rovers = Vec::with_capacity(self.ids().count());
-        rovers.extend(self.ids().map(tenure));
+        rovers.extend(self.ids().map(membership));
         Epoch {
             number: self.epoch,
             start: Start::new(self.first_run, self.shift_ns - self.offset_ns, period_ns),

@@ -2,9 +2,9 @@ use core::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::cells::{Layout, Shape};
 use super::lengths::room::{TERM_BITS, entry_room};
 use crate::algorithms::sealed_widths;
+use crate::fence::timetable::{Layout, Shape};
 use crate::{Algorithm, Census, Role};
 
 /// Who transmits when.
@@ -125,7 +125,7 @@ pub struct Class {
     pub input_bits: usize,
     /// The room for orders in each run, whether or not there are any.
     pub order_bytes: usize,
-    /// The most bits of one entry, with what it says of the book.
+    /// The most bits of one entry, with what it says of the snapshot.
     #[serde(default)]
     pub entry_bits: usize,
     /// The room for the algorithms' state in each run.

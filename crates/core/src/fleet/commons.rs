@@ -6,15 +6,15 @@ use alloc::vec::Vec;
 use core::any::{Any, TypeId};
 
 use super::Fleet;
-use super::cells::Round;
 use crate::fence::Index;
+use crate::fence::timetable::Round;
 use crate::{Field, FieldKind, Slot};
 
 /// A value that several stations may hold.
 pub type Shared = Arc<dyn Any + Send + Sync>;
 
-/// Lets a driver that plays many stations read each motion once, hold its rows once, and throw each
-/// cell's dice once.
+/// Lets a driver that plays many stations read each proposal once, hold its rows once, and draw each
+/// cell's rounds once.
 pub trait Commons: Send + Sync {
     /// What `read` makes of `bytes`, now or in an earlier call with the same `kind` and bytes. `read`
     /// may call this in turn.
@@ -54,7 +54,7 @@ impl Fleet {
         Arc::new(fleet)
     }
 
-    /// The fleet as a relay's book has it. Its fields are the words of a sealed block, and it has no state.
+    /// The fleet as a relay's snapshot has it. Its fields are the words of a sealed block, and it has no state.
     pub(crate) fn sealed(&self) -> Arc<Fleet> {
         self.shared(&[], || {
             let bits = 8 * self.class.sealed_lengths().values as u32;

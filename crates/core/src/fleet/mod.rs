@@ -1,7 +1,6 @@
 //! What all stations of a fleet share, and the timing that follows from its class.
 
 pub(crate) mod calendar;
-pub(crate) mod cells;
 pub(crate) mod charter;
 pub(crate) mod class;
 pub(crate) mod commons;
@@ -19,10 +18,10 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use self::powers::Powers;
-use super::cells::{Layout, Timetable};
 use crate::algorithms::Needs;
 use crate::chain::{Epoch, quorum_of};
 use crate::fence::Index;
+use crate::fence::timetable::{Layout, Timetable};
 use crate::{
     Algorithm, Class, ClassError, Field, MAX_FIELDS, Role, ScheduleKind, StationId, Timing,
 };

@@ -37,12 +37,12 @@ impl Fleet {
 
     /// The epoch in which the hardware of rover `id` first joined.
     pub fn joined(&self, id: StationId) -> u32 {
-        let tenure = self
+        let membership = self
             .link
             .rovers
             .get(usize::from(id))
             .and_then(Option::as_ref);
-        tenure.map_or(0, |it| it.since)
+        membership.map_or(0, |it| it.since)
     }
 
     /// One of a store's `fields` whose inputs this fleet would lose, and must not.

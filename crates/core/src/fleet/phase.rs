@@ -7,8 +7,8 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub use super::cells::Stage as PhaseKind;
 use crate::Slot;
+pub use crate::fence::timetable::Stage as PhaseKind;
 
 /// A stretch of a run with one purpose and one size of frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ pub struct Block {
     pub frame_len: usize,
     /// One slot's length.
     pub slot_ns: u64,
-    /// The roll call or muster at which a fixed station [pledges](crate::Timing::pledge) this block.
+    /// The roll call or heartbeat at which a fixed station [pledges](crate::Timing::pledge) this block.
     /// Its radio plays it as pledged, whatever has become of the station since.
     pub pledged_at: Option<u64>,
 }
@@ -147,7 +147,7 @@ impl From<Phases> for Listed {
 }
 
 fn calls_roll(kind: PhaseKind) -> bool {
-    matches!(kind, PhaseKind::RollCall | PhaseKind::Muster)
+    matches!(kind, PhaseKind::RollCall | PhaseKind::Heartbeat)
 }
 
 /// Of the `blocks` of one roll call. A station promises its covers as it answers and raises them, a caller its calls as

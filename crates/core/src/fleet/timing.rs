@@ -3,11 +3,11 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::cells::{Load, Shape, Timetable};
 use super::lengths::gossip::{
     APERTURE_LAP_SLOTS, body_len, needed_laps, stage_percents, state_laps, with_orders,
 };
 use super::lengths::sealed::MORE_OPEN_LEN;
+use crate::fence::timetable::{Load, Shape, Timetable};
 use crate::{
     Block, Class, Phase, PhaseKind, Phases, RadioRate, Run, ScheduleKind, Slot, TAG_LEN, Time,
 };
@@ -35,11 +35,13 @@ pub struct Timing {
     /// Where it proposes its table, and the vote begins: the start of a block.
     pub vote_slot: Slot,
     /// Where its neighbours do so in its place: the start of a block.
-    pub deputy_slot: Slot,
+    #[serde(rename = "deputy_slot")]
+    pub backup_slot: Slot,
     /// The deadline: a whole number of blocks.
     pub slots_per_run: Slot,
     /// Where stations freeze and save what they hold: the start of a block.
-    pub guard_slot: Slot,
+    #[serde(rename = "guard_slot")]
+    pub cutoff_slot: Slot,
     /// One slot's length.
     pub slot_ns: u64,
     /// From one run's start to the next: as many of the class's periods as one run needs.
@@ -62,13 +64,13 @@ impl Class {
         let crosses_twice = core::mem::take(&mut load.crosses_twice);
         let mut timetable = timetable_of(load);
         let period_ns = |it: &Timetable| Timing::with(self, Some(it)).period_ns;
-        // Shared parcels must not change the period, and with it the numbers of a fleet's runs.
-        if core::mem::take(&mut load.shares_parcels) {
+        // Shared blobs must not change the period, and with it the numbers of a fleet's runs.
+        if core::mem::take(&mut load.shares_blobs) {
             timetable = core::cmp::min_by_key(timetable, timetable_of(load), period_ns);
         }
         // Nor must the room for salts. They then take the time that the spread has to spare.
         if period_ns(&timetable) > self.period_s * 1_000_000_000 {
-            load.motion_len -= self.sealed_lengths().salts;
+            load.proposal_len -= self.sealed_lengths().salts;
             timetable = core::cmp::min_by_key(timetable, timetable_of(load), period_ns);
         }
         // Second crossings and more room must also leave the saves their time, and the period room for another epoch's run.
@@ -101,22 +103,32 @@ impl Class {
         if long.invited_seconds() <= short.invited_seconds() + MORE_INVITED_SECONDS {
             timetable = roomy;
         }
-        // A longer notice must not change the period. It must also end by the deadline of a run with the
+        // A longer beacon must not change the period. It must also end by the deadline of a run with the
         // least one, where an earlier release may have put another epoch's air.
         let least = Timing::with(self, Some(&timetable));
-        timetable.lengthen_notice(least.save_ns().min(least.period_ns - least.run_ns()));
+        timetable.lengthen_beacon(least.save_ns().min(least.period_ns - least.run_ns()));
         Some(timetable)
     }
 
     /// [How long an invitation lasts](Timing::invited_seconds), for a fence's `travel_m`: as a new one is
-    /// laid, and as one was for a motion with no room for salts. Shared parcels do not count, since a
+    /// laid, and as one was for a proposal with no room for salts. Shared blobs do not count, since a
     /// cell that has them hides no rover, however far that drives.
     pub fn invited_seconds(&self) -> Option<[f64; 2]> {
         let (shape, mut load) = (self.fence?.shape, Load::of(self));
-        load.shares_parcels = false;
+        load.shares_blobs = false;
         Some([0, self.sealed_lengths().salts].map(|salts| {
-            let motion_len = load.motion_len - salts;
-            Timing::with(self, Some(&fitted(shape, Load { motion_len, ..load }))).invited_seconds()
+            let proposal_len = load.proposal_len - salts;
+            Timing::with(
+                self,
+                Some(&fitted(
+                    shape,
+                    Load {
+                        proposal_len,
+                        ..load
+                    },
+                )),
+            )
+            .invited_seconds()
         }))
     }
 }
@@ -134,11 +146,11 @@ fn fitted(shape: Shape, mut load: Load) -> Timetable {
 impl Timing {
     /// Whether `slot` carries the announcement of the epoch in force. With no fence, one slot in four of a
     /// run's last eighth does, by when most runs are decided.
-    pub fn is_notice(&self, slot: Slot) -> bool {
+    pub fn is_beacon(&self, slot: Slot) -> bool {
         match self.timetable {
             Some(_) => self
                 .block_at(slot)
-                .is_some_and(|it| it.kind == PhaseKind::Notice),
+                .is_some_and(|it| it.kind == PhaseKind::Beacon),
             None => slot >= self.slots_per_run / 8 * 7 && slot % 4 == 1,
         }
     }
@@ -202,9 +214,9 @@ impl Timing {
             entry_slot: 0,
             rank_slot: 0,
             vote_slot: 0,
-            deputy_slot: 0,
+            backup_slot: 0,
             slots_per_run,
-            guard_slot: slots_per_run - 1,
+            cutoff_slot: slots_per_run - 1,
             slot_ns: on_air().map(|it| it.slot_ns).fold(0, u64::max),
             period_ns: 0,
             turnaround_slots: class.radio.turnaround_slots,
@@ -234,8 +246,8 @@ impl Timing {
         let entry_slot = save.max(2 * block_slots);
         let at = |percent| entry_slot - 2 * block_slots + share(percent);
         let vote_slot = at(vote);
-        let guard_slot = at(end) + save - block_slots;
-        let slots_per_run = guard_slot + save;
+        let cutoff_slot = at(end) + save - block_slots;
+        let slots_per_run = cutoff_slot + save;
         Timing {
             stations: class.stations,
             frame_len,
@@ -243,9 +255,9 @@ impl Timing {
             block_slots,
             entry_slot,
             rank_slot: at(rank),
-            deputy_slot: vote_slot + share(5),
+            backup_slot: vote_slot + share(5),
             vote_slot,
-            guard_slot,
+            cutoff_slot,
             slots_per_run,
             slot_ns,
             period_ns: 0,
@@ -340,7 +352,7 @@ impl Timing {
     /// The first run whose outcome is not decided by `time`.
     pub(crate) fn first_open_run(&self, time: Time) -> Run {
         match time {
-            Time::At { run, slot } if slot < self.guard_slot => run,
+            Time::At { run, slot } if slot < self.cutoff_slot => run,
             _ => time.next_run(),
         }
     }
@@ -385,7 +397,7 @@ impl Timing {
 
     /// The time that a rover gets for a save.
     pub fn save_ns(&self) -> u64 {
-        self.ns_at(self.slots_per_run) - self.ns_at(self.guard_slot)
+        self.ns_at(self.slots_per_run) - self.ns_at(self.cutoff_slot)
     }
 
     /// The time from a run's first slot to its deadline.

@@ -3,13 +3,13 @@
 use alloc::vec::Vec;
 
 use super::Node;
-use crate::fence::{Gauges, Index};
+use crate::fence::{Index, LinkEstimates};
 use crate::fleet::hash;
 use crate::storage::store::encode;
 use crate::{Fleet, Place, Plan, Record, StationId, Store, Time};
 
-/// Gauges, and a hash of the fence and the place that they were measured for.
-pub type Measured = ([u8; 32], Gauges);
+/// Link estimates, and a hash of the fence and the place that they were measured for.
+pub type Measured = ([u8; 32], LinkEstimates);
 
 impl Node {
     /// On a fence, what the radio does in the block that the station has advanced to, or in one that a
@@ -44,10 +44,12 @@ impl Node {
         self.carrier.iter_mut().for_each(|it| it.prepare());
     }
 
-    /// A rover's seats in the run under way, for a checker: each listener, the salt of its start, and the
-    /// seat's number, or None for the cell's parcels.
-    pub fn seats(&self) -> Vec<(Index, u64, Option<usize>)> {
-        self.active().map(|it| it.seats()).unwrap_or_default()
+    /// A rover's reservations in the run under way, for a checker: each listener, the salt of its start, and the
+    /// reservation's number, or None for the cell's blobs.
+    pub fn reservations(&self) -> Vec<(Index, u64, Option<usize>)> {
+        self.active()
+            .map(|it| it.reservations())
+            .unwrap_or_default()
     }
 
     /// The end of any pledge that an earlier start of a fixed station may have given by `time`. Rovers
@@ -74,39 +76,39 @@ impl Node {
 
     /// What a fixed station had measured by the end of its last run. It saves that by itself.
     pub fn measured(&self) -> Option<Measured> {
-        let gauges = self.carrier.as_ref()?.gauges()?.clone();
-        Some((post(&self.fleet, self.id)?, gauges))
+        let link_estimates = self.carrier.as_ref()?.link_estimates()?.clone();
+        Some((post(&self.fleet, self.id)?, link_estimates))
     }
 
-    /// Takes those of an earlier start or an understudy, between runs, unless they are for another fence or place.
+    /// Takes those of an earlier start or a standby carrier, between runs, unless they are for another fence or place.
     pub fn take_measured(&mut self, measured: Option<Measured>) {
         let measured = measured.filter(|it| Some(it.0) == post(&self.fleet, self.id));
-        if let Some((carrier, (_, gauges))) = self.carrier.as_mut().zip(measured) {
-            carrier.hold_gauges(gauges);
+        if let Some((carrier, (_, link_estimates))) = self.carrier.as_mut().zip(measured) {
+            carrier.hold_link_estimates(link_estimates);
         }
     }
 
-    /// Takes a `copy` of [`Record::Gauges`] after a start, unless it is damaged or the store had later ones.
+    /// Takes a `copy` of [`Record::LinkEstimates`] after a start, unless it is damaged or the store had later ones.
     /// The driver keeps that apart from the store, since posts would hear the steps of power start again.
-    pub fn recall_gauges(&mut self, copy: &[u8]) {
+    pub fn recall_link_estimates(&mut self, copy: &[u8]) {
         let stored_at = self.measured().and_then(|it| it.1.stored_at);
-        if let Some(measured) = read_gauges(copy)
+        if let Some(measured) = read_link_estimates(copy)
             && stored_at < measured.1.stored_at
         {
             self.take_measured(Some(measured));
         }
     }
 
-    /// Gauges that cannot be read are measured again.
-    pub(super) fn load_gauges(&mut self, store: &dyn Store) {
-        let bytes = store.get(Record::Gauges).ok().flatten();
-        self.take_measured(bytes.and_then(|it| read_gauges(&it)));
+    /// Link estimates that cannot be read are measured again.
+    pub(super) fn load_link_estimates(&mut self, store: &dyn Store) {
+        let bytes = store.get(Record::LinkEstimates).ok().flatten();
+        self.take_measured(bytes.and_then(|it| read_link_estimates(&it)));
     }
 
-    pub(super) fn save_gauges(&mut self) {
+    pub(super) fn save_link_estimates(&mut self) {
         if let Some(measured) = self.measured() {
             self.account.saver.save_record(encode(
-                Record::Gauges,
+                Record::LinkEstimates,
                 &(&measured, self.now, measured.1.away_m, &measured.1.astray),
             ));
         }
@@ -114,8 +116,8 @@ impl Node {
 }
 
 /// Earlier releases saved no paths that are astray, and the earliest no time.
-fn read_gauges(bytes: &[u8]) -> Option<Measured> {
-    let record = Record::Gauges;
+fn read_link_estimates(bytes: &[u8]) -> Option<Measured> {
+    let record = Record::LinkEstimates;
     let dated = || (record.decode(bytes)).or_else(|_| record.decode(bytes).map(|it| (it, None)));
     let read =
         (record.decode(bytes)).or_else(|_| dated().map(|(it, time)| (it, time, None, Vec::new())));

@@ -60,7 +60,7 @@ impl Node {
 
     /// Whether a row may have a key that the log lacks, so that only a date tells a repeat from a new one.
     pub fn has_forgotten_keys(&self) -> bool {
-        self.account.saver.keeper.log.horizon.is_some()
+        self.account.saver.keeper.log.watermark.is_some()
     }
 
     /// No earlier run was the next since the station lost its clock, if it has, or else while it was down

@@ -5,10 +5,10 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use super::Node;
+use super::carriers::carrier_of;
 use crate::account::Account;
-use crate::book::decision::PackedDecision;
-use crate::carrier::carrier_of;
-use crate::chain::Heading;
+use crate::chain::Header;
+use crate::snapshot::decision::PackedDecision;
 use crate::{
     Decision, Fleet, KEPT_RUNS, Keys, LEARNABLE_RUNS, Run, RunCount, StationId, Store, StoreError,
     Time,
@@ -133,8 +133,8 @@ impl Node {
             held_off_until,
             account: _,
             playing: _,
-            motion_saved: _,
-            is_motion_early: _,
+            proposal_saved: _,
+            is_proposal_early: _,
             worked: _,
             unproven: _,
             endorsed: _,
@@ -157,16 +157,17 @@ impl Node {
         Ok(())
     }
 
-    /// The latest run whose motion the station has held, heard decided or may have endorsed. No clock can be behind that.
+    /// The latest run whose proposal the station has held, heard decided or may have endorsed. No clock can be behind that.
     pub fn heard_run(&self) -> Option<Run> {
-        // A relay can open no motion.
-        let has_heard = (self.active()).is_some_and(|it| it.motion().is_some() || it.is_decided());
+        // A relay can open no proposal.
+        let has_heard =
+            (self.active()).is_some_and(|it| it.proposal().is_some() || it.is_decided());
         let playing = self.playing.filter(|_| has_heard);
-        let newest_book = self.account.saver.lineage.newest_book;
+        let newest_snapshot = self.account.saver.lineage.newest_snapshot;
         self.account
-            .book
+            .snapshot
             .run()
-            .max(newest_book)
+            .max(newest_snapshot)
             .max(playing)
             .max(self.endorsed.last)
     }
@@ -184,14 +185,14 @@ impl Node {
         self.account.has_changed_in_time = true;
     }
 
-    /// The heading of the last motion that the station has seen decided since it started. Like an
+    /// The header of the last proposal that the station has seen decided since it started. Like an
     /// outcome, it shows only from its deadline on.
-    pub fn last_commit(&self) -> Option<Heading> {
+    pub fn last_commit(&self) -> Option<Header> {
         let is_under_way = |run| self.now.and_then(Time::run) == Some(run) && !self.is_over(run);
         (self.last_commits.into_iter().flatten()).find(|it| !is_under_way(it.run))
     }
 
-    /// Says that the clock is proven to have reached `run`, though the station may have held no motion
+    /// Says that the clock is proven to have reached `run`, though the station may have held no proposal
     /// of it. Orders and keys expire on no other reading that follows a start or a jump.
     pub fn prove_clock(&mut self, run: Run) {
         self.account.saver.sure_run = Some(run);
@@ -215,8 +216,8 @@ impl Node {
             fleet,
             now,
             account,
-            motion_saved,
-            is_motion_early,
+            proposal_saved,
+            is_proposal_early,
             worked,
             ended_before_boot,
             unpublished,
@@ -244,7 +245,7 @@ impl Node {
         let first = fleet.timing().first_open_run(time);
         unpublished.retain(|it| it.run < first);
         ended_before_boot.take_if(|&mut run| run >= first);
-        (*now, *motion_saved, *is_motion_early, *worked) = (None, None, false, None);
+        (*now, *proposal_saved, *is_proposal_early, *worked) = (None, None, false, None);
         Ok(())
     }
 
@@ -261,7 +262,7 @@ impl Node {
 
     pub(super) fn load_carrier(&mut self, mut recent: Recent) {
         if let Some(carrier) = &mut self.carrier {
-            carrier.hold_book(self.account.book.clone());
+            carrier.hold_snapshot(self.account.snapshot.clone());
             carrier.hold_numbering(&self.skips.sure);
             carrier.hold_asks(&self.asks);
             recent.first.inspect(|&it| carrier.seek_from(it));

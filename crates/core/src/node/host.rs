@@ -80,7 +80,7 @@ pub trait Host {
         false
     }
 
-    /// A stand-in has one seat for an id, and gives it by this.
+    /// A stand-in has one endpoint for an id, and gives it by this.
     fn hardware(&self) -> Hardware {
         Hardware::default()
     }

@@ -1,11 +1,12 @@
 pub(crate) mod air;
+mod carriers;
 mod clients;
 pub(crate) mod epochs;
 pub(crate) mod host;
 mod run;
 mod skips;
+pub(crate) mod standby_carrier;
 pub(crate) mod status;
-pub(crate) mod understudy;
 pub(crate) mod work;
 
 use alloc::boxed::Box;
@@ -15,12 +16,13 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 use core::ops::Range;
 
+use self::carriers::carrier_of;
 use self::status::{Event, NodeStatus};
 use self::work::Worked;
 use crate::account::Account;
 use crate::algorithms::shown;
-use crate::carrier::{Carrier, carrier_of};
-use crate::chain::Heading;
+use crate::carrier::Carrier;
+use crate::chain::Header;
 use crate::crypto::seal::fill;
 use crate::storage::endorsements::Endorsements;
 use crate::storage::log::keeper::Standing;
@@ -69,10 +71,10 @@ pub struct Node {
     playing: Option<Run>,
     /// When this start may go on the air, once it has read a clock.
     held_off_until: Option<Time>,
-    /// The last run whose motion has gone to the disk.
-    motion_saved: Option<Run>,
-    /// Whether that was at least the time of a save before the guard slot.
-    is_motion_early: bool,
+    /// The last run whose proposal has gone to the disk.
+    proposal_saved: Option<Run>,
+    /// Whether that was at least the time of a save before the cutoff slot.
+    is_proposal_early: bool,
     /// What the driver has worked out ahead of the close of that run.
     worked: Option<Worked>,
     unproven: Unproven,
@@ -80,8 +82,8 @@ pub struct Node {
     skips: skips::Skips,
     /// [`Record::Asks`].
     asks: Vec<Range<Run>>,
-    /// Those of the last two motions which the station has seen decided since it started, newest first.
-    last_commits: [Option<Heading>; 2],
+    /// Those of the last two proposals which the station has seen decided since it started, newest first.
+    last_commits: [Option<Header>; 2],
     /// The run of the last write before this start, if that had saved its outcome.
     ended_before_boot: Option<Run>,
     /// Whether an earlier start, whose store is lost, may have committed the run that is under way at this
@@ -100,11 +102,11 @@ impl Hash for Node {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (self.id, self.now, self.in_step, self.is_held_off()).hash(state);
         (&self.account, self.playing, &self.unpublished).hash(state);
-        (self.motion_saved == self.playing).hash(state);
+        (self.proposal_saved == self.playing).hash(state);
         (self.playing.is_some_and(|run| self.is_vote_overdue(run))).hash(state);
         self.may_have_lost_commit.hash(state);
         (self.ended_before_boot.filter(|_| self.now.is_none())).hash(state);
-        // Between runs only its carrier has a relay's book.
+        // Between runs only its carrier has a relay's snapshot.
         let matters = self.playing.is_some() || self.fleet.fence().is_some();
         if let Some(carrier) = self.carrier.as_ref().filter(|_| matters) {
             carrier.fingerprint(state);
@@ -134,8 +136,8 @@ impl Node {
             in_step: false,
             playing: None,
             held_off_until: None,
-            motion_saved: None,
-            is_motion_early: false,
+            proposal_saved: None,
+            is_proposal_early: false,
             worked: None,
             unproven: Unproven::load(store)?,
             endorsed: Endorsements::load(store)?,
@@ -155,13 +157,13 @@ impl Node {
         if let Some(run) = node.saved_at().and_then(Time::run).filter(is_kept) {
             node.ended_before_boot = store.get(Record::Outcome(run))?.map(|_| run);
         }
-        if let Some(motion) = Unproven::interrupted(&node.fleet, store)? {
-            node.hold_unproven(&motion, motion.settle(&node.fleet).1.as_ref());
+        if let Some(proposal) = Unproven::interrupted(&node.fleet, store)? {
+            node.hold_unproven(&proposal, proposal.settle(&node.fleet).1.as_ref());
         }
         let mut recent = node.recent();
         recent.read(store)?;
         node.load_carrier(recent);
-        node.load_gauges(store);
+        node.load_link_estimates(store);
         Ok(node)
     }
 
@@ -410,9 +412,9 @@ impl Node {
         }
     }
 
-    /// Names the motion that the station holds in the run under way, for a checker.
-    pub fn motion_digest(&self) -> Option<u64> {
-        Some(self.active()?.motion()?.digest(&self.fleet))
+    /// Names the proposal that the station holds in the run under way, for a checker.
+    pub fn proposal_digest(&self) -> Option<u64> {
+        Some(self.active()?.proposal()?.digest(&self.fleet))
     }
 
     /// The carrier, while it is in a run.
@@ -420,9 +422,9 @@ impl Node {
         self.carrier.as_deref().filter(|_| self.playing.is_some())
     }
 
-    /// Whether the motion of `run` is not saved, though by the guard slot it has had its time.
+    /// Whether the proposal of `run` is not saved, though by the cutoff slot it has had its time.
     fn is_vote_overdue(&self, run: Run) -> bool {
-        self.is_motion_early && self.account.saver.holds_up_vote(run)
+        self.is_proposal_early && self.account.saver.holds_up_vote(run)
     }
 
     fn publish(&mut self) {

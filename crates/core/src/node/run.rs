@@ -5,8 +5,8 @@ use alloc::sync::Arc;
 use super::{Event, Node, Worked};
 use crate::account::Decided;
 use crate::algorithms::FOLLOWS;
-use crate::book::Motion;
-use crate::book::decision::PackedDecision;
+use crate::snapshot::Proposal;
+use crate::snapshot::decision::PackedDecision;
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
 use crate::storage::store::encode;
 use crate::{Decision, Record, Run, Slot, Time};
@@ -15,12 +15,13 @@ impl Node {
     pub(super) fn start_run(&mut self, run: Run, slot: Slot, before: Option<Time>) {
         self.close();
         if let Some(before) = before.filter(|_| self.fleet.is_rover(self.id)) {
-            let missed = before.next_run()..run + Run::from(slot >= self.fleet.timing().guard_slot);
+            let missed =
+                before.next_run()..run + Run::from(slot >= self.fleet.timing().cutoff_slot);
             let recent = run.saturating_sub(MAX_UNSAVED_OUTCOMES as Run / 2);
             for run in missed.start.max(recent).max(self.fleet.link().start.run)..run {
                 self.account.skip(run);
             }
-            // One run is enough for a copy, or for the machine that this is a snapshot of, to be counted.
+            // One run is enough for a copy, or for the machine that this is an image of, to be counted.
             if !missed.is_empty() {
                 self.account.wake(Time::At { run, slot });
             }
@@ -33,19 +34,19 @@ impl Node {
             under_way_at_boot && slot > 0 && (is_blank || log.followed == Some(run));
         // The slot alone cannot tell, since an upgrade may change the length of a run.
         let may_have_outcome = self.ended_before_boot == Some(run)
-            || under_way_at_boot && slot >= self.fleet.timing().guard_slot;
+            || under_way_at_boot && slot >= self.fleet.timing().cutoff_slot;
         // An epoch's clock begins at the deadline of the number before its first run, which may be skipped.
         let plays = !may_have_outcome && run >= self.fleet.link().start.run;
         if let Some(carrier) = self.carrier.as_mut().filter(|_| plays) {
             carrier.start_run(&self.keys, under_way_at_boot);
             self.playing = Some(run);
             // This reading closes the run too, so no driver could rehearse it away from the node.
-            self.worked = (slot >= self.fleet.timing().guard_slot).then(Worked::default);
+            self.worked = (slot >= self.fleet.timing().cutoff_slot).then(Worked::default);
         }
     }
 
     pub(super) fn play(&mut self, slot: Slot) {
-        if slot >= self.fleet.timing().guard_slot {
+        if slot >= self.fleet.timing().cutoff_slot {
             self.close();
         } else if let Some((carrier, _)) = self.carrier.as_mut().zip(self.playing) {
             carrier.advance(slot);
@@ -53,7 +54,7 @@ impl Node {
         }
     }
 
-    /// Enters a rover, and saves the run's motion, as each falls due.
+    /// Enters a rover, and saves the run's proposal, as each falls due.
     pub(super) fn take_part(&mut self) {
         let playing = self.playing.filter(|_| self.fleet.is_rover(self.id));
         let Some((carrier, run)) = self.carrier.as_mut().zip(playing) else {
@@ -69,19 +70,23 @@ impl Node {
         {
             carrier.enter(entry, bundle);
         }
-        if let Some(motion) = carrier.motion().filter(|_| self.motion_saved != playing) {
+        if let Some(proposal) = carrier
+            .proposal()
+            .filter(|_| self.proposal_saved != playing)
+        {
             let timing = self.fleet.timing();
             let asked_ns = match self.now {
                 Some(Time::At { slot, .. }) => timing.ns_at(slot),
                 _ => 0,
             };
-            self.motion_saved = playing;
-            self.is_motion_early = asked_ns + timing.save_ns() <= timing.ns_at(timing.guard_slot);
-            self.account.save_motion(motion);
+            self.proposal_saved = playing;
+            self.is_proposal_early =
+                asked_ns + timing.save_ns() <= timing.ns_at(timing.cutoff_slot);
+            self.account.save_proposal(proposal);
         }
     }
 
-    /// Freezes the run, settles its motion, and saves a rover's outcome.
+    /// Freezes the run, settles its proposal, and saves a rover's outcome.
     pub(super) fn close(&mut self) {
         // A commit is told only once it is saved, and this disk would not save it by the deadline.
         let is_disk_late = self.playing.is_some_and(|run| self.is_vote_overdue(run));
@@ -89,15 +94,17 @@ impl Node {
         let Some((carrier, run)) = self.carrier.as_mut().zip(self.playing.take()) else {
             return;
         };
-        let (motion, is_decided) = (carrier.motion().cloned(), carrier.is_decided());
+        let (proposal, is_decided) = (carrier.proposal().cloned(), carrier.is_decided());
         let heard_copy = carrier.has_foreign_own_entry();
-        let endorsed = (motion.is_none() && carrier.may_have_endorsed()).then_some(run);
+        let endorsed = (proposal.is_none() && carrier.may_have_endorsed()).then_some(run);
         self.endorsed.close(endorsed, &mut self.account.saver);
         carrier.end_run();
         self.account.saver.recall(carrier.take_recalls());
-        let heading = motion.as_ref().and_then(|it| it.book.heading().copied());
-        if let Some(heading) = heading.filter(|_| is_decided).or(carrier.decided_heading()) {
-            self.last_commits = [Some(heading), self.last_commits[0]];
+        let header = proposal
+            .as_ref()
+            .and_then(|it| it.snapshot.header().copied());
+        if let Some(header) = header.filter(|_| is_decided).or(carrier.decided_header()) {
+            self.last_commits = [Some(header), self.last_commits[0]];
         }
         // They are answered in the next run, and the rover may be switched off until then.
         if carrier.asks() != self.asks {
@@ -105,34 +112,36 @@ impl Node {
             (self.account.saver).save_record(encode(Record::Asks, &self.asks));
         }
         let memos = settled.as_ref().map(|it| it.memos).unwrap_or_default();
-        let (book, decision) = settled.map(|it| (Arc::new(it.book), it.decision)).unzip();
+        let (snapshot, decision) = settled
+            .map(|it| (Arc::new(it.snapshot), it.decision))
+            .unzip();
         let decision = decision.flatten();
-        if let Some(book) = &book {
-            (self.endorsed).hold_motion(run, &self.fleet.link().start, &mut self.account.saver);
-            carrier.hold_book(book.clone());
-            self.account.take_book(book.clone());
+        if let Some(snapshot) = &snapshot {
+            (self.endorsed).hold_proposal(run, &self.fleet.link().start, &mut self.account.saver);
+            carrier.hold_snapshot(snapshot.clone());
+            self.account.take_snapshot(snapshot.clone());
         }
         let mut decided = None;
-        match motion.as_deref().filter(|_| is_decided) {
-            Some(motion) => {
+        match proposal.as_deref().filter(|_| is_decided) {
+            Some(proposal) => {
                 decision
                     .iter()
                     .for_each(|it| carrier.hold_decision(run, PackedDecision::of(it)));
-                self.prove(motion);
-                motion.follows().inspect(|&it| self.prove_skip(run, it));
+                self.prove(proposal);
+                proposal.follows().inspect(|&it| self.prove_skip(run, it));
                 if is_disk_late {
                     decision.into_iter().for_each(|it| self.learn(run, it));
                 } else {
                     decided = Some(Decided {
-                        motion,
+                        proposal,
                         decision,
                         memos,
                     });
                 }
             }
-            None => (motion.iter()).for_each(|it| self.hold_unproven(it, decision.as_ref())),
+            None => (proposal.iter()).for_each(|it| self.hold_unproven(it, decision.as_ref())),
         }
-        self.save_gauges();
+        self.save_link_estimates();
         if !self.fleet.is_rover(self.id) || self.may_have_lost_commit && decided.is_none() {
             return;
         }
@@ -152,13 +161,13 @@ impl Node {
             && (self.account.saver.unsaved()).any(|it| it.run == run && it.decision.is_none())
     }
 
-    pub(super) fn hold_unproven(&mut self, motion: &Motion, decision: Option<&Decision>) {
-        self.unproven.hold(&self.fleet, motion, decision);
+    pub(super) fn hold_unproven(&mut self, proposal: &Proposal, decision: Option<&Decision>) {
+        self.unproven.hold(&self.fleet, proposal, decision);
         self.save_unproven();
     }
 
-    /// Learns the results that a `decided` motion builds on, and passes them on.
-    fn prove(&mut self, decided: &Motion) {
+    /// Learns the results that a `decided` proposal builds on, and passes them on.
+    fn prove(&mut self, decided: &Proposal) {
         if self.unproven.is_empty() {
             return;
         }

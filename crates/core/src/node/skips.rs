@@ -66,10 +66,12 @@ impl Node {
             skips.unproven = Some(numbers);
         } else if next.number > own.number && !numbers.is_empty() {
             // The fleet was in this epoch, and another had either no number or no time to come between.
-            let book = self.account.book.heading();
-            let is_sure = book.filter(|it| it.epoch == own.number).is_some_and(|it| {
-                next.number == own.number + 1 || own.start.ns_of(it.run + 1) == next.start.ns
-            });
+            let snapshot = self.account.snapshot.header();
+            let is_sure = snapshot
+                .filter(|it| it.epoch == own.number)
+                .is_some_and(|it| {
+                    next.number == own.number + 1 || own.start.ns_of(it.run + 1) == next.start.ns
+                });
             // An epoch that comes late may find the fleet to have played on.
             if is_sure && self.has_kept_below(numbers.start) {
                 skips.sure.skip(numbers.clone());
@@ -89,10 +91,13 @@ impl Node {
     }
 
     /// The last run that a quorum is known to have played in this epoch. A station that has just come back
-    /// has no book of it, and nor has any if that run aborted.
+    /// has no snapshot of it, and nor has any if that run aborted.
     fn last_run_with_quorum(&self) -> Option<Run> {
-        let headings = [self.account.book.heading().copied(), self.last_commits[0]];
-        let own = (headings.into_iter().flatten()).filter(|it| it.epoch == self.fleet.epoch());
+        let headers = [
+            self.account.snapshot.header().copied(),
+            self.last_commits[0],
+        ];
+        let own = (headers.into_iter().flatten()).filter(|it| it.epoch == self.fleet.epoch());
         let heard = (self.carrier.as_ref().and_then(|it| it.last_report()))
             .filter(|it| it.stall.is_none() || it.rovers_heard >= Some(it.rovers_needed));
         own.map(|it| it.run).chain(heard.map(|it| it.run)).max()

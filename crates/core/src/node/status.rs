@@ -58,11 +58,11 @@ pub struct NodeStatus {
     pub invited: bool,
     /// The entries known in the run under way.
     pub entries: usize,
-    /// The votes known for that run's motion.
+    /// The votes known for that run's proposal.
     pub votes: usize,
     /// Whether the station has voted in it.
     pub voted: bool,
-    /// Whether it holds a motion that a quorum voted for. This is no outcome: only the deadline is.
+    /// Whether it holds a proposal that a quorum voted for. This is no outcome: only the deadline is.
     pub decided: bool,
     /// How far the last run got.
     pub last_run: Option<RunReport>,
@@ -71,7 +71,7 @@ pub struct NodeStatus {
 impl Node {
     /// Whether a fixed station's paths to the listeners show that it has left its surveyed place.
     pub fn has_moved(&self) -> bool {
-        (self.carrier.as_ref().and_then(|it| it.gauges())).is_some_and(|it| it.has_moved())
+        (self.carrier.as_ref().and_then(|it| it.link_estimates())).is_some_and(|it| it.has_moved())
     }
 
     /// The last run that the station knows a quorum to have decided.
@@ -79,19 +79,19 @@ impl Node {
         self.account.committed
     }
 
-    /// The run that began the season of the station's book, unless that is the first.
+    /// The run that began the season of the station's snapshot, unless that is the first.
     pub fn season_from(&self) -> Option<Run> {
-        self.account.book.season_from()
+        self.account.snapshot.season_from()
     }
 
-    /// Each rover's values by field, if `run` wrote the station's book. A row that was last
+    /// Each rover's values by field, if `run` wrote the station's snapshot. A row that was last
     /// written in an earlier season is left out, as it is of `season_sum`.
     pub fn rows_of(&self, run: Run) -> Option<Vec<(StationId, Vec<u32>)>> {
-        let (book, fields) = (&self.account.book, self.fleet.fields());
-        let rows = (book.ids().map(|id| (id, book.row(id))))
+        let (snapshot, fields) = (&self.account.snapshot, self.fleet.fields());
+        let rows = (snapshot.ids().map(|id| (id, snapshot.row(id))))
             .filter(|(id, row)| self.fleet.is_rover(*id) || row.name.run.is_some())
-            .filter(|(_, row)| row.name.run >= book.season_from())
+            .filter(|(_, row)| row.name.run >= snapshot.season_from())
             .map(|(id, row)| (id, shown(fields, row.values.iter().copied()).collect()));
-        (book.run() == Some(run)).then(|| rows.collect())
+        (snapshot.run() == Some(run)).then(|| rows.collect())
     }
 }

@@ -4,28 +4,28 @@ use alloc::sync::Arc;
 
 use super::Node;
 use crate::algorithms::{Values, contain};
-use crate::book::{Book, Motion};
+use crate::snapshot::{Proposal, Snapshot};
 use crate::{Decision, FieldKind, Fleet, Run, StationId, Time};
 
 /// The running of the algorithm for one run. A driver may [do](Self::run) it away from its node.
 pub struct Work {
     fleet: Arc<Fleet>,
     id: StationId,
-    motion: Option<Arc<Motion>>,
-    book: Arc<Book>,
+    proposal: Option<Arc<Proposal>>,
+    snapshot: Arc<Snapshot>,
 }
 
 /// What [`Work`] has found.
 #[derive(Clone, Default)]
 pub struct Worked {
-    motion: Option<Arc<Motion>>,
+    proposal: Option<Arc<Proposal>>,
     settled: Option<Settled>,
 }
 
-/// What a motion leaves.
+/// What a proposal leaves.
 #[derive(Clone)]
 pub(super) struct Settled {
-    pub book: Book,
+    pub snapshot: Snapshot,
     /// None if the algorithm failed.
     pub decision: Option<Decision>,
     pub memos: Values,
@@ -34,23 +34,23 @@ pub(super) struct Settled {
 impl Work {
     /// Runs the algorithm.
     pub fn run(self) -> Worked {
-        let settled = self.motion.as_ref().map(|motion| {
-            let (book, decision) = motion.settle(&self.fleet);
+        let settled = self.proposal.as_ref().map(|proposal| {
+            let (snapshot, decision) = proposal.settle(&self.fleet);
             let own = decision.as_ref().filter(|_| self.fleet.is_rover(self.id));
             let memos = own
-                .map(|it| self.memos(motion.run(), it))
+                .map(|it| self.memos(proposal.run(), it))
                 .unwrap_or_default();
             Settled {
-                book,
+                snapshot,
                 decision,
                 memos,
             }
         });
         if settled.is_none() && self.fleet.is_rover(self.id) {
-            self.book.rehearse(&self.fleet);
+            self.snapshot.rehearse(&self.fleet);
         }
-        let motion = self.motion;
-        Worked { motion, settled }
+        let proposal = self.proposal;
+        Worked { proposal, settled }
     }
 
     fn memos(&self, run: Run, decision: &Decision) -> Values {
@@ -69,7 +69,7 @@ impl Work {
 impl Node {
     /// What [`advance`](Self::advance) to `time` would have to work out.
     pub fn work_due(&self, time: Time) -> Option<Work> {
-        let (run, slot) = (self.playing?, self.fleet.timing().guard_slot);
+        let (run, slot) = (self.playing?, self.fleet.timing().cutoff_slot);
         (time >= Time::At { run, slot } && self.fleet.is_rover(self.id)).then(|| self.work())
     }
 
@@ -78,11 +78,12 @@ impl Node {
         self.worked = Some(worked);
     }
 
-    /// Settles the motion of the run under way, if there is one.
+    /// Settles the proposal of the run under way, if there is one.
     pub(super) fn settle(&mut self) -> Option<Settled> {
         let work = self.work();
-        let address = |motion: &Option<Arc<Motion>>| motion.as_ref().map(Arc::as_ptr);
-        let done = (self.worked.take()).filter(|it| address(&it.motion) == address(&work.motion));
+        let address = |proposal: &Option<Arc<Proposal>>| proposal.as_ref().map(Arc::as_ptr);
+        let done =
+            (self.worked.take()).filter(|it| address(&it.proposal) == address(&work.proposal));
         done.unwrap_or_else(|| work.run()).settled
     }
 
@@ -90,8 +91,8 @@ impl Node {
         Work {
             fleet: self.fleet.clone(),
             id: self.id,
-            motion: self.active().and_then(|it| it.motion().cloned()),
-            book: self.account.book.clone(),
+            proposal: self.active().and_then(|it| it.proposal().cloned()),
+            snapshot: self.account.snapshot.clone(),
         }
     }
 }

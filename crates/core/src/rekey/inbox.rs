@@ -47,7 +47,7 @@ impl Inbox {
         }
     }
 
-    /// Those that notices have brought.
+    /// Those that beacons have brought.
     pub fn noticed(&self) -> impl Iterator<Item = &Pieces> {
         let noticed = self.first_hand.iter().filter(|it| it.has_begun);
         noticed.map(|it| &it.pieces)

@@ -1,11 +1,11 @@
 //! Carries the announcement of an epoch through the mesh, inside frames that are sent anyway.
 //!
 //! Until the epoch begins, its announcement goes [abridged](abridge()) in the frames that a run can spare, under a key of
-//! that run, and so does the roll of the stations that have it. A fence's carrier takes it as a parcel
+//! that run, and so does the roll of the stations that have it. A fence's carrier takes it as a blob
 //! instead. From then on it goes in a few public slots, under a key that outlives epochs, for the
 //! stations that were away. A retired rover holds that key, so nothing that a station hears or decides
 //! bears on the frames that it seals. There is one exception: a fence that has the next epoch puts that
-//! in the last notice before it, or a station would catch up with each epoch only as it ends.
+//! in the last beacon before it, or a station would catch up with each epoch only as it ends.
 
 mod abridge;
 pub(crate) mod announcement;
@@ -29,7 +29,7 @@ use self::inbox::Inbox;
 use self::roll::Roll;
 use crate::crypto::keys::Key;
 use crate::crypto::seal::{Cipher, fill};
-use crate::fleet::cells::ANNOUNCEMENT_LEN;
+use crate::fence::timetable::ANNOUNCEMENT_LEN;
 use crate::wire::pieces::pieces_in;
 use crate::{Keys, PhaseKind, Run, Slot, StationId, TAG_LEN, Timing};
 
@@ -38,7 +38,7 @@ const ROLL_SHARE: u8 = 4;
 
 /// A station that has missed an epoch may not know the run or the slot. The cipher resists a repeated
 /// nonce: it shows only whether two frames are equal, and each has at least 56 random bits.
-const NOTICE_NONCE: u64 = 0;
+const BEACON_NONCE: u64 = 0;
 
 /// One station's part in carrying announcements. It sees only bytes: its driver checks them.
 pub struct Courier {
@@ -80,7 +80,7 @@ struct Next {
 struct Successor {
     whole: Fountain,
     first_run: Run,
-    /// Whether this run's notice carries it.
+    /// Whether this run's beacon carries it.
     is_due: bool,
 }
 
@@ -145,8 +145,8 @@ impl Courier {
         self.choose_turn();
     }
 
-    /// Also listens for notices under the `lasting_key` of an epoch by hand that waits.
-    pub fn await_notices(&mut self, lasting_key: Option<&[u8; 32]>) {
+    /// Also listens for beacons under the `lasting_key` of an epoch by hand that waits.
+    pub fn await_beacons(&mut self, lasting_key: Option<&[u8; 32]>) {
         self.awaited = lasting_key.map(|it| Box::new(Cipher::new(&Key(*it))));
     }
 
@@ -159,9 +159,9 @@ impl Courier {
         });
     }
 
-    /// Has the last notice before that epoch carry it, if the [root has it](crate::Node::root_holds). All
+    /// Has the last beacon before that epoch carry it, if the [root has it](crate::Node::root_holds). All
     /// relays then do. Any sooner, those that had it would show where it entered the fence.
-    pub fn choose_notice(&mut self, root_holds: impl FnOnce(Serial, &[u8]) -> bool) {
+    pub fn choose_beacon(&mut self, root_holds: impl FnOnce(Serial, &[u8]) -> bool) {
         if let Some(next) = &mut self.successor {
             let mut short = self.waiting.iter().map(|it| &it.fountain);
             next.is_due = self.run.is_some_and(|run| run + 1 == next.first_run)
@@ -170,12 +170,12 @@ impl Courier {
         }
     }
 
-    fn notice(&self) -> Option<&Fountain> {
+    fn beacon(&self) -> Option<&Fountain> {
         let next = self.successor.as_ref().filter(|it| it.is_due);
         next.map(|it| &it.whole).or(self.current.as_ref())
     }
 
-    /// The pieces that notices have brought so far, for [`Self::resume`]. It is empty if there are none.
+    /// The pieces that beacons have brought so far, for [`Self::resume`]. It is empty if there are none.
     pub fn gathered(&self) -> Vec<u8> {
         let packed = |it: &Pieces| postcard::to_allocvec(&(it.serial, it.len, it.to_payload()));
         let all = self.inbox.noticed().map(packed);
@@ -240,7 +240,7 @@ impl Courier {
 
     /// The announcement whose turn it is, for [`Node::announce`](crate::Node::announce). A short one that has not
     /// spread goes with it, in the time that it leaves.
-    pub fn parcels(&self) -> Vec<(Serial, &[u8])> {
+    pub fn blobs(&self) -> Vec<(Serial, &[u8])> {
         let turn = self.waiting.get(self.turn);
         let mut others = (self.waiting.iter().enumerate()).filter(|it| it.0 != self.turn);
         let next = (others.find_map(|(_, it)| (!it.is_spread).then_some(it)))
@@ -305,14 +305,14 @@ impl Courier {
             return false;
         };
         let has_news = !self.waiting.is_empty() || self.inbox.hearsay.is_some();
-        if !(lane == Lane::Public && self.notice().is_some() || has_news && is_spare()) {
+        if !(lane == Lane::Public && self.beacon().is_some() || has_news && is_spare()) {
             return false;
         }
         let position = [slot, self.id.into(), self.salt];
         fill(&keys.courier_draws_key(), position, frame);
-        let (body, &mut dice) = frame.split_last_chunk_mut::<TAG_LEN>().expect("a lane");
+        let (body, &mut random_stream) = frame.split_last_chunk_mut::<TAG_LEN>().expect("a lane");
         let (bytes, payload) = body.split_first_chunk_mut().expect("a lane");
-        let Some(header) = self.compose(lane, dice, payload) else {
+        let Some(header) = self.compose(lane, random_stream, payload) else {
             return false;
         };
         header.write(bytes);
@@ -321,15 +321,20 @@ impl Courier {
         true
     }
 
-    fn compose(&mut self, lane: Lane, dice: [u8; TAG_LEN], payload: &mut [u8]) -> Option<Header> {
-        let [for_run, for_hearsay, for_roll, high, low, ..] = dice;
+    fn compose(
+        &mut self,
+        lane: Lane,
+        random_stream: [u8; TAG_LEN],
+        payload: &mut [u8],
+    ) -> Option<Header> {
+        let [for_run, for_hearsay, for_roll, high, low, ..] = random_stream;
         let pieces = |fountain: &Fountain, payload: &mut [u8]| {
             fountain.write(payload);
             let (serial, content) = (fountain.serial, Content::Pieces { len: fountain.len });
             Some(Header { serial, content })
         };
         if lane == Lane::Public {
-            return pieces(self.notice()?, payload);
+            return pieces(self.beacon()?, payload);
         }
         let roll_around = match (self.waiting.get(self.turn), &mut self.inbox.hearsay) {
             // Half of the spare frames stay with the run, for a station that cannot say that it lags.
@@ -360,7 +365,7 @@ impl Courier {
         }
     }
 
-    /// Takes a frame that was received at any time. Returns whether it is the notice of an epoch that the
+    /// Takes a frame that was received at any time. Returns whether it is the beacon of an epoch that the
     /// station lacks. The lasting key must let a retired rover start nothing that spreads, so this makes
     /// no hearsay.
     pub fn overhear(&mut self, frame: &[u8]) -> bool {
@@ -370,12 +375,12 @@ impl Courier {
                 content: Content::Pieces { len },
             },
             payload,
-        )) = open(&self.lasting, NOTICE_NONCE, frame)
-            .or_else(|| open(self.awaited.as_ref()?, NOTICE_NONCE, frame))
+        )) = open(&self.lasting, BEACON_NONCE, frame)
+            .or_else(|| open(self.awaited.as_ref()?, BEACON_NONCE, frame))
         else {
             return false;
         };
-        // On a fence only relays send notices, so no rover bears on this. The pieces must be the operator's.
+        // On a fence only relays send beacons, so no rover bears on this. The pieces must be the operator's.
         let is_on_fence = self.timing.timetable.is_some();
         let is_passed_on =
             |it: &mut Fountain| is_on_fence && it.serial == serial && it.has(&payload);
@@ -423,7 +428,7 @@ impl Courier {
         let block = self.timing.block_at(slot)?;
         match block.kind {
             _ if frame.len() != block.frame_len || pieces_in(frame.len()) == 0 => None,
-            _ if self.timing.is_notice(slot) => Some(Lane::Public),
+            _ if self.timing.is_beacon(slot) => Some(Lane::Public),
             PhaseKind::Gossip => Some(Lane::Gossip),
             _ => None,
         }
@@ -432,7 +437,7 @@ impl Courier {
     /// The cipher of a lane, and the nonce of `slot`.
     fn cipher(&mut self, keys: &Keys, lane: Lane, slot: Slot) -> (&Cipher, u64) {
         if lane == Lane::Public {
-            return (&self.lasting, NOTICE_NONCE);
+            return (&self.lasting, BEACON_NONCE);
         }
         self.of_run.take_if(|it| it.0 != keys.run());
         let of_run = || (keys.run(), Cipher::new(&keys.courier_key()));

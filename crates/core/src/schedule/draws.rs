@@ -55,7 +55,7 @@ impl Draws {
     }
 
     /// Turns counters into their draws.
-    pub(super) fn resolve(&self, counters: &mut [Bits]) {
+    pub(crate) fn resolve(&self, counters: &mut [Bits]) {
         let (blocks, _) = InOutBuf::from(counters.as_flattened_mut()).into_chunks();
         self.0.encrypt_blocks_inout(blocks);
     }

@@ -5,7 +5,6 @@
 
 mod aloha;
 pub(crate) mod apertures;
-pub mod cells;
 mod coins;
 pub(crate) mod draws;
 #[cfg(test)]

@@ -2,9 +2,9 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::cells::Act;
 use crate::Fleet;
 use crate::fence::Step;
+use crate::fence::access::Act;
 
 /// What one radio does in each slot of one block. Slot `i` of the block is bit `i % 64` of word
 /// `i / 64`.

@@ -15,24 +15,24 @@ const MOST_CORRELATION: u32 = 8;
 pub struct SyncWords {
     /// It serves nothing else, so a modem may hold it.
     key: [u8; 32],
-    notice: Option<u32>,
+    beacon: Option<u32>,
     #[serde(skip)]
     sought: Option<u32>,
 }
 
 impl SyncWords {
-    /// Those of the run that `keys` are at, with the word [of the notice](Self::of_notice) if the fleet
+    /// Those of the run that `keys` are at, with the word [of the beacon](Self::of_beacon) if the fleet
     /// has one.
-    pub fn new(keys: &Keys, notice: Option<u32>) -> Self {
+    pub fn new(keys: &Keys, beacon: Option<u32>) -> Self {
         let key = keys.sync_key().0;
         SyncWords {
             key,
-            notice,
+            beacon,
             sought: None,
         }
     }
 
-    /// Has a search listen for any `other` notice than this epoch's.
+    /// Has a search listen for any `other` beacon than this epoch's.
     #[must_use]
     pub fn seeking(self, other: Option<u32>) -> Self {
         SyncWords {
@@ -41,22 +41,22 @@ impl SyncWords {
         }
     }
 
-    /// The notice has one word for as long as its [`Courier`](crate::Courier)'s key lasts, since a
+    /// The beacon has one word for as long as its [`Courier`](crate::Courier)'s key lasts, since a
     /// station that has missed an epoch knows neither the run's key nor the slot.
-    pub fn of_notice(lasting_key: &[u8; 32]) -> u32 {
+    pub fn of_beacon(lasting_key: &[u8; 32]) -> u32 {
         let key = crate::erasing_stack(|| blake3::derive_key("quiet-mesh sync word", lasting_key));
         draw(&key, 0)
     }
 
     /// The word to listen for between runs.
-    pub fn notice(&self) -> Option<u32> {
-        self.sought.or(self.notice)
+    pub fn beacon(&self) -> Option<u32> {
+        self.sought.or(self.beacon)
     }
 
     /// The word that starts each frame of `slot`, from bit 0, and that each receiver listens for.
     pub fn frame(&self, timing: &Timing, slot: Slot) -> u32 {
-        let notice = self.notice.filter(|_| timing.is_notice(slot));
-        notice.unwrap_or_else(|| draw(&self.key, slot))
+        let beacon = self.beacon.filter(|_| timing.is_beacon(slot));
+        beacon.unwrap_or_else(|| draw(&self.key, slot))
     }
 
     /// The word that starts each cover of a slot with this word for frames. No receiver confuses them.
@@ -92,23 +92,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn words_are_sound_and_fresh_and_only_the_notice_outlives_an_epoch() {
+    fn words_are_sound_and_fresh_and_only_the_beacon_outlives_an_epoch() {
         let timing = Timing::of(&crate::Class::new(30, 1, 2, 3));
-        let notice = SyncWords::of_notice(&[3; 32]);
+        let beacon = SyncWords::of_beacon(&[3; 32]);
         let correlation = |a: u32, b: u32, by: u32| {
             let signs = (by..32).map(|bit| 1 - 2 * ((a >> bit ^ b >> (bit - by)) & 1) as i32);
             signs.sum::<i32>().abs()
         };
-        let mut seen = BTreeSet::from([notice]);
+        let mut seen = BTreeSet::from([beacon]);
         for (secret, run) in [(1, 5), (1, 6), (2, 5)] {
             let mut keys = Keys::new(&[secret; 32], 0);
             assert!(keys.advance_to(run));
-            let words = SyncWords::new(&keys, Some(notice));
-            assert_eq!(words, SyncWords::new(&keys.of_relay(&[]), Some(notice)));
+            let words = SyncWords::new(&keys, Some(beacon));
+            assert_eq!(words, SyncWords::new(&keys.of_relay(&[]), Some(beacon)));
             for slot in (0..timing.slots_per_run).rev().take(800) {
                 let word = words.frame(&timing, slot);
-                assert_eq!(word == notice, timing.is_notice(slot));
-                assert!(word == notice || seen.insert(word));
+                assert_eq!(word == beacon, timing.is_beacon(slot));
+                assert!(word == beacon || seen.insert(word));
                 assert!((1..32).all(|by| correlation(word, word, by) <= 8));
                 for other in [SyncWords::cover(word), 0, 0x5555_5555] {
                     assert!(correlation(word, other, 0) <= 8);

@@ -1,7 +1,7 @@
-//! The runs whose motion a rover may have endorsed, though it never held one.
+//! The runs whose proposal a rover may have endorsed, though it never held one.
 //!
-//! Another rover may have saved such a motion. After an epoch with a longer period the run numbers may be
-//! lower, as they are after a wrong clock, and that motion would then outrank whatever they commit.
+//! Another rover may have saved such a proposal. After an epoch with a longer period the run numbers may be
+//! lower, as they are after a wrong clock, and that proposal would then outrank whatever they commit.
 
 use alloc::vec::Vec;
 
@@ -54,8 +54,8 @@ impl Endorsements {
         (self.interrupted.iter()).any(|it| is_ahead(it, run, calendar))
     }
 
-    /// Takes a motion of `run`, which shows that nobody holds one of a run that is ahead.
-    pub fn hold_motion(&mut self, run: Run, calendar: &Start, saver: &mut Saver) {
+    /// Takes a proposal of `run`, which shows that nobody holds one of a run that is ahead.
+    pub fn hold_proposal(&mut self, run: Run, calendar: &Start, saver: &mut Saver) {
         if self.has_any_ahead_of(run, calendar) {
             (self.interrupted).retain(|it| !is_ahead(it, run, calendar));
             saver.save_record(encode(Record::Endorsed, self));

@@ -5,8 +5,8 @@ use core::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
-use crate::book::count;
-use crate::book::orders::Moment;
+use crate::snapshot::count;
+use crate::snapshot::orders::Moment;
 use crate::storage::log::Log;
 use crate::{OrderId, Run, StationId, Time};
 
@@ -16,8 +16,8 @@ pub(crate) const MAX_WAITING: usize = 64;
 /// The value of [`Record::Head`](crate::Record).
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Head {
-    /// Whether the store has saved its book itself, and has not just taken it from beside the identity.
-    pub has_book: bool,
+    /// Whether the store has saved its snapshot itself, and has not just taken it from beside the identity.
+    pub has_snapshot: bool,
     /// The last run whose commit the store has.
     pub committed: Option<Run>,
     /// That of the log at the store's last write. With any other log, the store is old.
@@ -46,9 +46,9 @@ pub struct Lineage {
     pub writes: u64,
     /// Each time that the station has gone back to, after a wrong clock.
     pub went_back: Vec<Time>,
-    /// The run of the newest book that the station has saved.
-    pub newest_book: Option<Run>,
-    /// Names the folder in which the rover last held a motion.
+    /// The run of the newest snapshot that the station has saved.
+    pub newest_snapshot: Option<Run>,
+    /// Names the folder in which the rover last held a proposal.
     pub home: Option<u64>,
     /// No earlier run can be the next, as the keys at a start and the clock since then have shown.
     pub sure_next_run: Run,
@@ -63,7 +63,7 @@ pub struct Lineage {
 /// The rest bears on no entry, vote or result.
 impl Hash for Lineage {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.saved_at, &self.went_back, self.newest_book).hash(state);
+        (self.saved_at, &self.went_back, self.newest_snapshot).hash(state);
     }
 }
 
@@ -78,12 +78,13 @@ impl Lineage {
     }
 
     /// Whether a start takes the `own` copy of the log, from beside the identity, over the one that is
-    /// `stored`. It does if that has held a newer book, which no wrong clock can fake, or is no earlier.
-    /// A copy with no input and no book is the earliest.
+    /// `stored`. It does if that has held a newer snapshot, which no wrong clock can fake, or is no earlier.
+    /// A copy with no input and no snapshot is the earliest.
     pub fn prefers(own: &(Lineage, Log), stored: &(Lineage, Log)) -> bool {
-        let rank =
-            |(it, log): &(Lineage, Log)| (log.len > 0 || it.newest_book.is_some(), it.version());
-        own.0.newest_book > stored.0.newest_book || rank(own) >= rank(stored)
+        let rank = |(it, log): &(Lineage, Log)| {
+            (log.len > 0 || it.newest_snapshot.is_some(), it.version())
+        };
+        own.0.newest_snapshot > stored.0.newest_snapshot || rank(own) >= rank(stored)
     }
 
     /// Takes the run of the keys at a start, unless the last write was on a clock beyond them. New keys
@@ -117,6 +118,6 @@ impl Lineage {
 
     /// No earlier run can be the next.
     pub(crate) fn proven_next_run(&self) -> Run {
-        self.sure_next_run.max(count(self.newest_book))
+        self.sure_next_run.max(count(self.newest_snapshot))
     }
 }

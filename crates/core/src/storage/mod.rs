@@ -7,6 +7,6 @@ mod moments;
 pub(crate) mod outbox;
 pub(crate) mod outcome;
 pub(crate) mod saver;
-pub(crate) mod shelf;
+pub(crate) mod snapshot_record;
 pub(crate) mod store;
 pub(crate) mod unproven;

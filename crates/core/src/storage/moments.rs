@@ -1,6 +1,6 @@
 //! What the log remembers of the latest orders, so that it outlives the outbox.
 
-use crate::book::orders::Moment;
+use crate::snapshot::orders::Moment;
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::{OrderId, Run};
 

@@ -6,8 +6,8 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use crate::book::orders::{AWAITED_RUNS, Dispatch, FORGOTTEN, Letter};
-use crate::book::{Book, Bundle, count};
+use crate::snapshot::orders::{AWAITED_RUNS, Dispatch, FORGOTTEN, Letter};
+use crate::snapshot::{Bundle, Snapshot, count};
 use crate::storage::lineage::{Lineage, MAX_WAITING};
 use crate::storage::store::load;
 use crate::{Fleet, OrderId, Record, Run, StationId, Store, StoreError};
@@ -93,7 +93,7 @@ pub(crate) struct Outbox {
     open: VecDeque<Open>,
     ended: VecDeque<Summary>,
     /// The last run to change any fate, and those fates as they are told until its deadline.
-    veil: (Run, Vec<(OrderId, OrderFate)>),
+    row_cipher: (Run, Vec<(OrderId, OrderFate)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -187,7 +187,7 @@ impl Outbox {
 
     /// What a run has shown is told only once it `is_over`.
     pub fn fate(&self, id: OrderId, is_over: impl Fn(Run) -> bool) -> Option<OrderFate> {
-        let (run, told) = &self.veil;
+        let (run, told) = &self.row_cipher;
         let told = told.iter().find(|it| it.0 == id && !is_over(*run));
         told.map(|it| it.1).or_else(|| Some(self.find(id)?.fate))
     }
@@ -214,7 +214,7 @@ impl Outbox {
         Some(&self.open.iter().find(|it| it.letter.id == id)?.letter.text)
     }
 
-    /// What station `from` offers to `run`, given the newest `book` that it holds. It leaves out what
+    /// What station `from` offers to `run`, given the newest `snapshot` that it holds. It leaves out what
     /// has ended in the `latest` outbox, which the disk may not have yet.
     pub fn bundle(
         &self,
@@ -222,7 +222,7 @@ impl Outbox {
         fleet: &Fleet,
         from: StationId,
         run: Run,
-        book: &Book,
+        snapshot: &Snapshot,
     ) -> Option<Bundle> {
         let due = self.open.iter().filter(
             |Open {
@@ -233,10 +233,11 @@ impl Outbox {
                 *taken <= run
                     && !is_past(letter, run)
                     && latest.open.iter().any(|it| it.letter.id == letter.id)
-                    && !book.expects_receipt(fleet, from, letter, *carried)
+                    && !snapshot.expects_receipt(fleet, from, letter, *carried)
             },
         );
-        let waiting = due.filter_map(|it| Some((it.waits_since(fleet, run, book)?, &it.letter)));
+        let waiting =
+            due.filter_map(|it| Some((it.waits_since(fleet, run, snapshot)?, &it.letter)));
         // A bundle has one bid, so a repeat beside an order that waits would take more than spare room.
         let is_spare = waiting.clone().all(|it| it.0 > run);
         Bundle::fill(fleet, waiting.filter(|it| is_spare || it.0 <= run))
@@ -251,7 +252,7 @@ impl Outbox {
                 open.for_each(|open| open.carried = Some(dispatch.run));
                 continue;
             };
-            // The book may have kept one receipt for all that a run carried to one addressee.
+            // The snapshot may have kept one receipt for all that a run carried to one addressee.
             let run = dispatch.run;
             let went_along = |it: &Open| (it.carried, it.letter.to) == (Some(run), dispatch.to);
             let is_known = self.open.iter().any(|it| is_it(it) && went_along(it));
@@ -264,11 +265,11 @@ impl Outbox {
         }
     }
 
-    /// Gives up the orders that no run can carry any more, if the committed `book` may have forgotten their
+    /// Gives up the orders that no run can carry any more, if the committed `snapshot` may have forgotten their
     /// receipts since the sender's commit `before`.
-    pub fn miss_receipts(&mut self, book: &Book, before: Option<Run>) {
-        let forgotten = book.dispatches(FORGOTTEN).map(|it| it.run).next();
-        let next_run = count(book.run());
+    pub fn miss_receipts(&mut self, snapshot: &Snapshot, before: Option<Run>) {
+        let forgotten = snapshot.dispatches(FORGOTTEN).map(|it| it.run).next();
+        let next_run = count(snapshot.run());
         self.end(OrderFate::Unknown, |it| {
             is_past(&it.letter, next_run) && before.max(it.carried).max(Some(it.taken)) <= forgotten
         });
@@ -276,7 +277,7 @@ impl Outbox {
 
     /// Gives up the orders whose receipts `run` was the last to bring. One that was carried, or may have
     /// been by a run up to `in_doubt`, waits for such a run to be `committed` here, which shows its receipt.
-    /// It also waits while the book `expects` one.
+    /// It also waits while the snapshot `expects` one.
     pub fn expire(
         &mut self,
         run: Run,
@@ -295,7 +296,11 @@ impl Outbox {
     /// Has no order and no fate wait for a run after `next_run`. If this disk is old, a later one may
     /// have offered its orders from run `due` on.
     pub fn go_back(&mut self, next_run: Run, due: Run, lineage: &mut Lineage) {
-        let Outbox { open, ended, veil } = self;
+        let Outbox {
+            open,
+            ended,
+            row_cipher,
+        } = self;
         for Open { letter, taken, .. } in open {
             *taken = due.min(*taken);
             if letter.given.run > next_run {
@@ -306,20 +311,20 @@ impl Outbox {
         for (given, _) in ended.iter_mut().flat_map(|it| &mut it.span) {
             *given = next_run.min(*given);
         }
-        if veil.0 >= next_run {
-            veil.1.clear();
+        if row_cipher.0 >= next_run {
+            row_cipher.1.clear();
         }
     }
 
     /// Until `run` is over, has every fate told as it was `before` that run's outcome was known.
-    pub fn veil(&mut self, run: Run, before: &Outbox) {
+    pub fn row_cipher(&mut self, run: Run, before: &Outbox) {
         let open = before.open.iter().map(|it| (it.letter.id, it.fate()));
         let ended = before.ended.iter().map(|it| (it.id, it.fate));
-        let (last_run, last_told) = &before.veil;
+        let (last_run, last_told) = &before.row_cipher;
         let still_told = last_told.iter().copied().filter(|_| *last_run == run);
         let changed = (open.chain(ended))
             .filter(|&(id, fate)| self.find(id).is_none_or(|it| it.fate != fate));
-        self.veil = (run, still_told.chain(changed).collect());
+        self.row_cipher = (run, still_told.chain(changed).collect());
     }
 
     /// Withdraws an order that is told as open, though the run under way may have ended it.
@@ -328,7 +333,7 @@ impl Outbox {
         lineage.note_withdrawal(id, self.given(id).unwrap_or(0), digest);
         self.end(OrderFate::Withdrawn, |it| it.letter.id == id);
         let ended = self.ended.iter_mut().map(|it| (it.id, &mut it.fate));
-        let told = self.veil.1.iter_mut().map(|it| (it.0, &mut it.1));
+        let told = self.row_cipher.1.iter_mut().map(|it| (it.0, &mut it.1));
         for (_, fate) in ended.chain(told).filter(|it| it.0 == id) {
             if !matches!(fate, OrderFate::Delivered { .. }) {
                 *fate = OrderFate::Withdrawn;
@@ -381,13 +386,13 @@ impl Outbox {
 
 impl Open {
     /// The run from which it has waited, if it is offered to `run`.
-    fn waits_since(&self, fleet: &Fleet, run: Run, book: &Book) -> Option<Run> {
+    fn waits_since(&self, fleet: &Fleet, run: Run, snapshot: &Snapshot) -> Option<Run> {
         // An order that a run has carried waits anew, or one to a deaf rover would block the rest.
         let (Some(carried), Some(to)) = (self.carried, self.letter.to) else {
             return Some(self.carried.map_or(self.taken, |it| it + 1));
         };
-        let heard = book.last_heard(fleet, to)?;
-        if Some(heard) == book.run() {
+        let heard = snapshot.last_heard(fleet, to)?;
+        if Some(heard) == snapshot.run() {
             return Some(carried + 1);
         }
         // Its addressee may be back for just one run, or too late for the next. So it takes any spare room.

@@ -49,7 +49,7 @@ pub struct Recovery {
     pub restored_through: Option<Run>,
     /// Whether its store was lost or put back, or its log lacks its row and no handover says why.
     pub disk_was_old: bool,
-    /// Whether the book notes that other hardware has taken the row over from this log.
+    /// Whether the snapshot notes that other hardware has taken the row over from this log.
     #[serde(default, skip_serializing_if = "core::ops::Not::not")]
     pub was_replaced: bool,
     /// The station's input after recovery.

@@ -6,8 +6,8 @@ use core::hash::{Hash, Hasher};
 use core::mem::{replace, take};
 
 use crate::basics::IS_SMALL;
-use crate::book::count;
-use crate::book::decision::PackedDecision;
+use crate::snapshot::count;
+use crate::snapshot::decision::PackedDecision;
 use crate::storage::lineage::{Head, Lineage};
 use crate::storage::log::intake::Answers;
 use crate::storage::log::keeper::{Ended, Keeper, Step};
@@ -52,7 +52,7 @@ pub(crate) struct Cargo {
     is_due: bool,
     requests: Vec<(u64, Screened)>,
     steps: Vec<Step>,
-    /// The run whose vote waits for the book.
+    /// The run whose vote waits for the snapshot.
     pub vote: Option<Run>,
     /// The first run whose abort it erases.
     taken_back_from: Option<Run>,
@@ -135,7 +135,7 @@ impl Save {
                 after.keeper.take_step(step, &mut edit, &mut after.ended)?;
             }
             after.answers = (after.keeper).take_inputs(cargo.requests, self.runs, &mut edit)?;
-            after.head.has_book |= cargo.records.contains_key(&Record::Book);
+            after.head.has_snapshot |= cargo.records.contains_key(&Record::Snapshot);
             after.head.version = self.lineage.version();
             let outcomes = after.ended.outcomes.iter();
             let mut write =
@@ -360,7 +360,7 @@ impl Saver {
     }
 
     pub fn start(&mut self, now: Time) -> Option<Save> {
-        // A learned result rides with the run's next write, or the motion's would wait for it.
+        // A learned result rides with the run's next write, or the proposal's would wait for it.
         let is_due = if self.keeper.has_failed {
             self.retry
         } else {

@@ -23,25 +23,25 @@ const CHECKSUM_LEN: usize = 8;
 pub enum Record {
     /// What the store knows of itself.
     Head,
-    /// The newest book that the station holds.
-    Book,
+    /// The newest snapshot that the station holds.
+    Snapshot,
     /// How a run ended here.
     Outcome(Run),
     /// The decision of a run that this station did not commit, as a neighbour told it.
     Learned(Run),
     /// The orders that wait for a run.
     Outbox,
-    /// The runs that the book builds on, though they were not known to have committed.
+    /// The runs that the snapshot builds on, though they were not known to have committed.
     Adopted,
     /// The runs that the station saved and did not commit, since its last commit.
     Unproven,
     /// The result of one of those, by its place among them.
     Held(u64),
-    /// Where the book's rows have passed to other hardware.
+    /// Where the snapshot's rows have passed to other hardware.
     Handovers,
     /// What a fixed station has measured.
-    Gauges,
-    /// The runs in which the rover may have endorsed a motion that it never held.
+    LinkEstimates,
+    /// The runs in which the rover may have endorsed a proposal that it never held.
     Endorsed,
     /// The numbers that no run had.
     Skips,
@@ -62,8 +62,8 @@ impl Record {
     pub fn key(self) -> (u8, u64) {
         match self {
             Record::Head => (0, 0),
-            Record::Book => (26, 0),
-            Record::Gauges => (40, 0),
+            Record::Snapshot => (26, 0),
+            Record::LinkEstimates => (40, 0),
             Record::Skips => (41, 0),
             Record::Asks => (42, 0),
             Record::Outcome(run) => (3, run),
@@ -86,7 +86,17 @@ impl Record {
         use Record::*;
         let numbered = [Outcome, Learned, Held, Input, Session, Key].map(|kind| kind(key.1));
         let single = [
-            Head, Book, Gauges, Outbox, Adopted, Unproven, Handovers, Endorsed, Skips, Asks, Log,
+            Head,
+            Snapshot,
+            LinkEstimates,
+            Outbox,
+            Adopted,
+            Unproven,
+            Handovers,
+            Endorsed,
+            Skips,
+            Asks,
+            Log,
         ];
         (numbered.into_iter().chain(single)).find(|it| it.key() == key)
     }
@@ -97,10 +107,10 @@ impl Record {
         matches!(self, Record::Log | Record::Input(_) | Record::Session(_))
     }
 
-    /// Whether it is part of the book. A driver keeps that with the log's second copy, since nobody else
+    /// Whether it is part of the snapshot. A driver keeps that with the log's second copy, since nobody else
     /// could bring the row of a rover that is gone forward. A start takes it if it is the newer.
-    pub fn is_book(self) -> bool {
-        matches!(self, Record::Book | Record::Adopted | Record::Handovers)
+    pub fn is_snapshot(self) -> bool {
+        matches!(self, Record::Snapshot | Record::Adopted | Record::Handovers)
     }
 
     /// `value` as this record holds it: the format, the value and a checksum. Results are JSON values,

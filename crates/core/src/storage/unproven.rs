@@ -1,9 +1,9 @@
-//! The results of runs whose motion a station holds, and did not see decided.
+//! The results of runs whose proposal a station holds, and did not see decided.
 
 use alloc::vec::Vec;
 
-use crate::book::{Motion, Page};
-use crate::storage::shelf::{Kept, load_kept};
+use crate::snapshot::{Page, Proposal};
+use crate::storage::snapshot_record::{Kept, load_kept};
 use crate::storage::store::{encode, load, require};
 use crate::{Decision, Fleet, Record, Run, Store, StoreError, Write};
 
@@ -18,7 +18,7 @@ pub(crate) struct Unproven {
 #[derive(Clone)]
 struct Held {
     page: Page,
-    /// The latest of the others that it builds on. A book lists only so many runs, and these links
+    /// The latest of the others that it builds on. A snapshot lists only so many runs, and these links
     /// lead to the rest.
     rests_on: Option<Page>,
     /// Its decision as JSON. Empty if it has none, or the station has learned it.
@@ -45,14 +45,16 @@ impl Unproven {
         Ok(Unproven { held, saved })
     }
 
-    /// A motion that the station saved for its vote, if it stopped before that run's end. Only the
-    /// fleet of the motion's epoch can tell its result, and only with the runs that it adopted.
-    pub fn interrupted(fleet: &Fleet, store: &dyn Store) -> Result<Option<Motion>, StoreError> {
+    /// A proposal that the station saved for its vote, if it stopped before that run's end. Only the
+    /// fleet of the proposal's epoch can tell its result, and only with the runs that it adopted.
+    pub fn interrupted(fleet: &Fleet, store: &dyn Store) -> Result<Option<Proposal>, StoreError> {
         let kept = load_kept(store)?;
         Ok(match kept.zip(load(store, Record::Adopted)?) {
-            Some(((_, Kept::Motion(mut motion)), runs)) if motion.epoch() == fleet.epoch() => {
-                motion.book.adopted_runs = runs;
-                Some(motion)
+            Some(((_, Kept::Proposal(mut proposal)), runs))
+                if proposal.epoch() == fleet.epoch() =>
+            {
+                proposal.snapshot.adopted_runs = runs;
+                Some(proposal)
             }
             _ => None,
         })
@@ -76,8 +78,8 @@ impl Unproven {
         write
     }
 
-    pub fn hold(&mut self, fleet: &Fleet, motion: &Motion, decision: Option<&Decision>) {
-        let page = motion.page();
+    pub fn hold(&mut self, fleet: &Fleet, proposal: &Proposal, decision: Option<&Decision>) {
+        let page = proposal.page();
         if let Some(place) = self.held.iter().position(|it| it.page == page) {
             self.held.remove(place);
             self.saved = self.saved.min(place);
@@ -86,7 +88,7 @@ impl Unproven {
         let json = decision.map(|it| serde_json::to_vec(it).expect("plain data"));
         let held = Held {
             page,
-            rests_on: pages.rfind(|&it| motion.builds_on(fleet, it)),
+            rests_on: pages.rfind(|&it| proposal.builds_on(fleet, it)),
             json: json.unwrap_or_default(),
         };
         self.held.push(held);
@@ -97,8 +99,8 @@ impl Unproven {
         learned.for_each(|it| it.json = Vec::new());
     }
 
-    /// Takes those that a `decided` motion builds on. It has passed over the rest for good.
-    pub fn prove(&mut self, fleet: &Fleet, decided: &Motion) -> Vec<(Run, Decision)> {
+    /// Takes those that a `decided` proposal builds on. It has passed over the rest for good.
+    pub fn prove(&mut self, fleet: &Fleet, decided: &Proposal) -> Vec<(Run, Decision)> {
         let (mut proven, mut next) = (Vec::new(), None);
         for Held {
             page,

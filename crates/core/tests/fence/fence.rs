@@ -136,7 +136,7 @@ fn the_default_leaves_no_hole_and_a_cell_with_a_hole_needs_callers() {
 
 #[test]
 fn the_last_cell_of_a_row_with_no_guards_opens_by_raising_its_covers() {
-    let fence = super::duty::bare_row();
+    let fence = super::relay_scheduler::bare_row();
     let cell = fence.cell_on_flat_ground(0, &fence.listeners(0));
     assert_eq!(cell.open_at(0, 0), Err(Shut::Unclosed));
     let opening = cell.open(u32::MAX).unwrap();

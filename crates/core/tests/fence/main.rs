@@ -1,9 +1,9 @@
 //! The fence's rule.
 
-mod duty;
 mod fence;
-mod gauge;
 mod hiding;
+mod link_estimate;
+mod relay_scheduler;
 mod upkeep;
 
 use quiet_mesh_core::Place;

@@ -1,7 +1,7 @@
 //! What a crew is told of relays that are down.
 
 use quiet_mesh_core::StationId;
-use quiet_mesh_core::cells::Layout;
+use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::fence::{Design, Station};
 
 /// Its ids are its indices.

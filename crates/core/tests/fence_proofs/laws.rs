@@ -1,10 +1,11 @@
-//! Exact calculation on the laws of speaking. The product's functions are played with dice that take
+//! Exact calculation on the laws of speaking. The product's functions are played with random streams that take
 //! every outcome in turn, so nothing is sampled, and only the rounding of `f64` is left.
 
 use std::collections::BTreeMap;
 
 use quiet_mesh_core::Draws;
-use quiet_mesh_core::cells::{Dice, KeyedDice, Law, Round, Thrower, Voice};
+use quiet_mesh_core::fence::access::{KeyedStream, StreamOwner};
+use quiet_mesh_core::fence::timetable::{Law, RandomStream, Round, Voice};
 
 /// What rounding may add up to.
 const ROUNDING: f64 = 1e-11;
@@ -29,7 +30,7 @@ impl Path {
     }
 }
 
-impl Dice for Path {
+impl RandomStream for Path {
     fn below(&mut self, count: u32) -> u32 {
         if count == self.pinned {
             return 0;
@@ -81,7 +82,7 @@ fn outcomes<T>(pinned: u32, throw: impl Fn(&mut Path) -> T) -> Vec<(T, f64)> {
 
 /// A round is the first attempt that does not fail.
 fn rounds(law: &Law, pinned: u32) -> Vec<(Round, f64)> {
-    let attempts = outcomes(pinned, |dice| law.attempt(dice));
+    let attempts = outcomes(pinned, |random_stream| law.attempt(random_stream));
     let mut rounds = Vec::from_iter(attempts.into_iter().filter_map(|it| Some((it.0?, it.1))));
     let total: f64 = rounds.iter().map(|it| it.1).sum();
     rounds.iter_mut().for_each(|it| it.1 /= total);
@@ -91,7 +92,7 @@ fn rounds(law: &Law, pinned: u32) -> Vec<(Round, f64)> {
 /// The chances that a rover is silent, and that it sends a frame.
 fn voice(law: &Law, round: Round, number: u32) -> [f64; 2] {
     struct Coin(Option<f64>, bool);
-    impl Dice for Coin {
+    impl RandomStream for Coin {
         fn chance(&mut self, probability: f64) -> bool {
             assert!(self.0.replace(probability).is_none(), "one toss");
             self.1
@@ -180,7 +181,7 @@ fn a_slot_sounds_alike_from_an_empty_cell_to_a_depot_of_800() {
     }
 }
 
-/// They take turns from the run after one has heard the other seated.
+/// They take turns from the run after one has heard the other admitted.
 #[test]
 #[should_panic(expected = "copies show")]
 fn known_issue_two_copies_of_one_rover_that_have_not_met_leave_a_post_s_rate_alone() {
@@ -202,7 +203,7 @@ enum Flaw {
     FramesForNoise,
     NoNoise,
     CeilingFollowsCrowd,
-    SharedSeat,
+    SharedReservation,
     DrawsSoundTwice,
 }
 
@@ -230,15 +231,15 @@ fn sendings(case: Case, slot: usize, (turn, crowd): State) -> Sendings {
         }
         _ => Law::contest(ROVERS, 3, (slot + 1) as f64 / 4.0),
     };
-    let has_turn = |rover| rover == turn || case.flaw == Flaw::SharedSeat;
+    let has_turn = |rover| rover == turn || case.flaw == Flaw::SharedReservation;
     let speakers = Vec::from_iter(members(crowd).filter(|&it| !case.is_poll || has_turn(it)));
     let mut all = Sendings::new();
     for (round, chance) in rounds(&law, 0) {
         let callers = (0..3).map(|it| u8::from(round.calls(it)) << it).sum();
-        let sets = |dice: &mut Path| {
+        let sets = |random_stream: &mut Path| {
             speakers.iter().fold((0, 0), |(frames, noise), &rover| {
                 match (
-                    law.voice(round, rover * u32::from(!case.is_poll), dice),
+                    law.voice(round, rover * u32::from(!case.is_poll), random_stream),
                     case.flaw,
                 ) {
                     (Voice::Silent, _) | (Voice::Noise, Flaw::NoNoise) => (frames, noise),
@@ -277,11 +278,11 @@ impl Recorder {
                     let reaching = (frames & case.rovers).count_ones()
                         + (callers & case.callers[slot]).count_ones();
                     let is_heard = reaching == 1 && noise & case.rovers == 0;
-                    let is_seated = !case.is_poll && frames.count_ones() == 1 && callers == 0;
+                    let is_admitted = !case.is_poll && frames.count_ones() == 1 && callers == 0;
                     let turn = (turn + u32::from(case.is_poll && callers == 0)) % ROVERS;
                     let first = Some(sent).filter(|_| case.flaw == Flaw::DrawsSoundTwice);
                     for (left, share) in [
-                        (state.1 & !(frames * u32::from(is_seated)), 0.8),
+                        (state.1 & !(frames * u32::from(is_admitted)), 0.8),
                         (state.1, 0.2),
                     ] {
                         let first = first.map(|it| (it.0 & live, it.1 & live, it.2));
@@ -347,7 +348,7 @@ fn each_broken_rule_leaks() {
         (false, Flaw::NoNoise, [ALL; SLOTS]),
         (true, Flaw::NoNoise, [ALL; SLOTS]),
         (false, Flaw::CeilingFollowsCrowd, [ALL; SLOTS]),
-        (true, Flaw::SharedSeat, [ALL; SLOTS]),
+        (true, Flaw::SharedReservation, [ALL; SLOTS]),
         (false, Flaw::DrawsSoundTwice, [ALL, ALL, 0b1]),
     ];
     for (is_poll, flaw, callers) in controls {
@@ -363,16 +364,16 @@ fn each_broken_rule_leaks() {
     }
 }
 
-/// The calculation takes the dice for fair and independent. Luck moves these rates by 0.0008.
+/// The calculation takes the random stream for fair and independent. Luck moves these rates by 0.0008.
 #[test]
-fn keyed_dice_give_the_rate_that_was_calculated() {
+fn keyed_stream_give_the_rate_that_was_calculated() {
     const SLOTS: u64 = 200_000;
     let (law, draws) = (Law::contest(800, 3, 0.07), Draws::new(&[7; 32]));
     for crowd in [0, 1, 40] {
         let is_heard = |&slot: &u64| {
-            let round = law.round(&mut KeyedDice::new(&draws, slot, Thrower::Cell(0), 9));
-            let dice = |it| KeyedDice::new(&draws, slot, Thrower::Rover(it), 9);
-            let voices = (0..crowd).map(|it| law.voice(round, it.into(), &mut dice(it)));
+            let round = law.round(&mut KeyedStream::new(&draws, slot, StreamOwner::Cell(0), 9));
+            let random_stream = |it| KeyedStream::new(&draws, slot, StreamOwner::Rover(it), 9);
+            let voices = (0..crowd).map(|it| law.voice(round, it.into(), &mut random_stream(it)));
             let calls = (0..3).filter(|&it| round.calls(it)).map(|_| Voice::Frame);
             (voices.chain(calls).filter(|&it| it != Voice::Silent)).eq([Voice::Frame])
         };

@@ -1,9 +1,9 @@
-//! Every history of the deputies' lock, on small fleets. Any frame may be lost, so a station that
+//! Every history of the acceptors' lock, on small fleets. Any frame may be lost, so a station that
 //! dies or is cut off is one that is not heard again.
 
 use std::collections::{BTreeSet, HashSet};
 
-use quiet_mesh_core::fenced::{Lock, Offer};
+use quiet_mesh_core::fence::transport::{Lock, Offer};
 
 const ROVERS: usize = 3;
 const QUORUM: usize = 2;
@@ -15,7 +15,7 @@ enum Flaw {
     RoverTakesAnotherName,
     RestartedRoverEnters,
     /// The same as a copy that is taken for its original.
-    RestartedDeputyLocks,
+    RestartedAcceptorLocks,
     FramesOpenUnderAnyName,
     DraftsNeedNoQuorum,
 }
@@ -34,11 +34,11 @@ struct State {
     /// For each rover, a bit for each name that it has entered under, and whether it still may enter.
     entered: [u8; ROVERS],
     is_spent: [bool; ROVERS],
-    /// For each station: its name and its lock, and whether it can no longer become a deputy.
-    deputies: [Option<(u8, Lock)>; 5],
+    /// For each station: its name and its lock, and whether it can no longer become an acceptor.
+    acceptors: [Option<(u8, Lock)>; 5],
     is_barred: [bool; 5],
     restarts: u8,
-    /// A bit for each draft that some station has taken for the motion.
+    /// A bit for each draft that some station has taken for the proposal.
     chosen: u64,
 }
 
@@ -48,7 +48,7 @@ impl Model {
             let mut next = state.clone();
             change(&mut next);
             let chosen = next
-                .deputies
+                .acceptors
                 .iter()
                 .filter_map(|it| it.as_ref()?.1.chosen());
             next.chosen |= chosen.fold(0, |all, it| all | 1 << it);
@@ -70,13 +70,13 @@ impl Model {
             }
         }
         for station in 0..5 {
-            let Some((name, lock)) = state.deputies[station] else {
+            let Some((name, lock)) = state.acceptors[station] else {
                 for (name, list) in (0..).zip(self.lists).filter(|_| !state.is_barred[station]) {
                     let Some(place) = list.iter().position(|&it| it == station) else {
                         continue;
                     };
                     let mut lock = Lock::new(place, list.len());
-                    step(&|it| it.deputies[station] = Some((name, lock)));
+                    step(&|it| it.acceptors[station] = Some((name, lock)));
                     let entries = state
                         .entered
                         .iter()
@@ -90,25 +90,25 @@ impl Model {
                             merit: station as u16,
                             digest,
                         });
-                        step(&|it| it.deputies[station] = Some((name, lock)));
+                        step(&|it| it.acceptors[station] = Some((name, lock)));
                     }
                 }
                 continue;
             };
             if may_restart {
                 step(&|it| {
-                    (it.deputies[station], it.restarts) = (None, it.restarts + 1);
-                    it.is_barred[station] = flaw != Flaw::RestartedDeputyLocks;
+                    (it.acceptors[station], it.restarts) = (None, it.restarts + 1);
+                    it.is_barred[station] = flaw != Flaw::RestartedAcceptorLocks;
                 });
             }
             let mut change = |change: &dyn Fn(&mut Lock)| {
                 let mut lock = lock;
                 change(&mut lock);
-                step(&|it| it.deputies[station] = Some((name, lock)));
+                step(&|it| it.acceptors[station] = Some((name, lock)));
             };
             change(&Lock::lock);
             let opens = |it: &&(u8, Lock)| it.0 == name || flaw == Flaw::FramesOpenUnderAnyName;
-            for (_, other) in state.deputies.iter().flatten().filter(opens) {
+            for (_, other) in state.acceptors.iter().flatten().filter(opens) {
                 if let Some(offer) = other.best() {
                     change(&|it| it.offer(offer));
                 }
@@ -119,7 +119,7 @@ impl Model {
         }
     }
 
-    /// The states, and each set of motions that one run can have. It stops at a run with two.
+    /// The states, and each set of proposals that one run can have. It stops at a run with two.
     fn explore(&self) -> (usize, BTreeSet<u64>) {
         let (mut seen, mut chosen) = (HashSet::from([self.start.clone()]), BTreeSet::new());
         let mut left = vec![self.start.clone()];
@@ -148,7 +148,7 @@ fn two_lists(flaw: Flaw) -> Model {
 }
 
 /// Every rover has entered under one name.
-fn three_deputies(flaw: Flaw) -> Model {
+fn three_acceptors(flaw: Flaw) -> Model {
     let start = State {
         entered: [1; ROVERS],
         is_spent: [true; ROVERS],
@@ -169,7 +169,7 @@ fn split(lists: &'static [&'static [usize]]) -> Model {
         lists,
         drafters: &[0, 1],
         restarts: 1,
-        ..three_deputies(Flaw::None)
+        ..three_acceptors(Flaw::None)
     };
     for station in 0..2 {
         let mut lock = Lock::new(station, lists[0].len());
@@ -178,17 +178,17 @@ fn split(lists: &'static [&'static [usize]]) -> Model {
             digest: station as u64,
         });
         lock.lock();
-        model.start.deputies[station] = Some((0, lock));
+        model.start.acceptors[station] = Some((0, lock));
     }
     model
 }
 
 #[test]
-fn no_history_has_two_motions_and_every_draft_is_the_motion_of_some() {
+fn no_history_has_two_proposals_and_every_draft_is_the_proposal_of_some() {
     let [four, five] = [split(&[&[0, 1, 2, 3]]), split(&[&[0, 1, 2, 3, 4]])];
     for model in [
         two_lists(Flaw::None),
-        three_deputies(Flaw::None),
+        three_acceptors(Flaw::None),
         four,
         five,
     ] {
@@ -200,7 +200,7 @@ fn no_history_has_two_motions_and_every_draft_is_the_motion_of_some() {
 }
 
 #[test]
-fn each_broken_rule_gives_two_motions() {
+fn each_broken_rule_gives_two_proposals() {
     let controls = [
         two_lists(Flaw::RoverTakesAnotherName),
         two_lists(Flaw::RestartedRoverEnters),
@@ -210,7 +210,7 @@ fn each_broken_rule_gives_two_motions() {
             drafters: &[0, 1],
             ..two_lists(Flaw::FramesOpenUnderAnyName)
         },
-        three_deputies(Flaw::RestartedDeputyLocks),
+        three_acceptors(Flaw::RestartedAcceptorLocks),
     ];
     for model in controls {
         let (_, chosen) = model.explore();

@@ -1,4 +1,4 @@
-//! The fence's laws of speaking and its deputies' lock, on every case.
+//! The fence's laws of speaking and its acceptors' lock, on every case.
 
 mod laws;
 mod lock;

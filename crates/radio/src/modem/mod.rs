@@ -327,7 +327,7 @@ impl ModemRadio {
             self.timing_due = Instant::now();
         }
         let searches = slot == timing.slots_per_run && host.searches();
-        searches.then(|| host.sync_words(run)?.notice().map(ToModem::Search))?
+        searches.then(|| host.sync_words(run)?.beacon().map(ToModem::Search))?
     }
 
     fn go_down(&mut self, reason: String, host: &mut dyn Host) {

@@ -7,7 +7,7 @@ use quiet_mesh_core::fence::{Design, decibels};
 use crate::{Channel, FenceRule, Scenario};
 
 /// A post in a hollow is deafer to every cover. The margin for that is so many dB, which allow for relays
-/// that lose power, and so many deviations of the shadowing (`journal/bug-posts-in-hollows-heard-rovers.md`).
+/// that lose power, and so many deviations of the shadowing (`journal/bugs/posts-in-hollows-heard-rovers.md`).
 const HOLLOWS: (f64, f64) = (2.4, 2.6);
 
 /// Radios may be a dB off their stated power, so soundings that vary no more are those of flat ground.
@@ -22,7 +22,7 @@ const PROVEN: f64 = 0.85;
 /// Why posts can tell the meshes inside a fence apart.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Flaw {
-    /// If its period is too short to share the parcels, it `grants` them.
+    /// If its period is too short to share the blobs, it `grants` them.
     NoCovers {
         grants: bool,
     },
@@ -69,7 +69,7 @@ impl fmt::Display for Flaw {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match *self {
             Flaw::NoCovers { grants } => {
-                let more = " This period has no room for every rover to send parcels, so both also learn \
+                let more = " This period has no room for every rover to send blobs, so both also learn \
                     where an order is sent from, and that a run was lost. A longer `period_s` hides those.";
                 write!(f, "this fence has no covers. {}{}", Channel::SINR_EXPOSURE, if grants { more } else { "" })
             }
@@ -118,7 +118,7 @@ impl Scenario {
                     && self
                         .class
                         .timetable()
-                        .is_some_and(|it| !it.load().shares_parcels),
+                        .is_some_and(|it| !it.load().shares_blobs),
             }],
             Design { muffle: 0, .. } => vec![Flaw::PlainRule],
             &Design { k, .. } => {

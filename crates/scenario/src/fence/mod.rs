@@ -9,7 +9,7 @@ mod moving;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use quiet_mesh_core::cells::Layout;
+use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::fence::{self, Fence};
 use quiet_mesh_core::{Place, ROVER_SPEED_M_S, Run, ScheduleKind, StationId};
 use serde::Serialize;

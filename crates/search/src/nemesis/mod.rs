@@ -34,7 +34,7 @@ enum Kind {
     Blackout,
     /// Some of the relays nearest the centre are cut off, with all that lies on their side or alone.
     Schism,
-    /// Every relay loses power, and with it the book.
+    /// Every relay loses power, and with it the snapshot.
     Amnesia,
 }
 
@@ -232,7 +232,7 @@ impl<'a, D: Drive> Nemesis<'a, D> {
             timing.entry_slot + block,
             timing.vote_slot,
             timing.vote_slot + block,
-            timing.guard_slot,
+            timing.cutoff_slot,
             timing.slots_per_run,
         ];
         let on_edge = f64::from(u8::from(edges.contains(&slot))) / edges.len() as f64;

@@ -8,7 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::{LARGE_FLEET, Nemesis};
 use crate::{Action, Drive};
 
-/// The root, its deputies, and those that would follow them.
+/// The root, its acceptors, and those that would follow them.
 const CENTRE: usize = 7;
 
 impl<D: Drive> Nemesis<'_, D> {

@@ -1,4 +1,4 @@
-//! What no client can see: that a run has one motion, and is decided by a quorum's votes.
+//! What no client can see: that a run has one proposal, and is decided by a quorum's votes.
 
 use std::collections::BTreeSet;
 
@@ -11,8 +11,8 @@ use crate::Drive;
 #[derive(Default)]
 pub(super) struct Duties {
     run: Run,
-    motion: Option<u64>,
-    /// Those that have been seen with a motion, which a station never changes.
+    proposal: Option<u64>,
+    /// Those that have been seen with a proposal, which a station never changes.
     holders: BTreeSet<StationId>,
     voters: BTreeSet<StationId>,
 }
@@ -38,12 +38,12 @@ impl<D: Drive> World<D> {
             }
             duties.voters.extend(status.voted.then_some(id));
             decided_at = decided_at.or(status.decided.then_some(id));
-            if (slot == fleet.timing().guard_slot || !duties.holders.contains(&id))
-                && let Some(motion) = node.motion_digest()
+            if (slot == fleet.timing().cutoff_slot || !duties.holders.contains(&id))
+                && let Some(proposal) = node.proposal_digest()
             {
                 duties.holders.insert(id);
-                if *duties.motion.get_or_insert(motion) != motion {
-                    self.witness.flaw(id, "holds a second motion");
+                if *duties.proposal.get_or_insert(proposal) != proposal {
+                    self.witness.flaw(id, "holds a second proposal");
                 }
             }
         }

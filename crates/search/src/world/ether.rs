@@ -1,4 +1,4 @@
-//! Watches the air for a reused nonce, a repeated frame or a shared seat, and spoils frames on request.
+//! Watches the air for a reused nonce, a repeated frame or a shared reservation, and spoils frames on request.
 
 use std::collections::{HashMap, HashSet};
 
@@ -26,8 +26,8 @@ pub(super) struct Ether {
     last_spoken: Option<(Run, Slot)>,
     /// The first bytes of each frame. They repeat if a keystream does, and not by chance.
     openings: HashSet<[u8; 16]>,
-    /// Who has been given each seat: by run, listener, its salt, and number or None for the parcels.
-    seats: HashMap<(Run, Index, u64, Option<usize>), usize>,
+    /// Who has been given each reservation: by run, listener, its salt, and number or None for the blobs.
+    reservations: HashMap<(Run, Index, u64, Option<usize>), usize>,
     /// An earlier frame, to play again.
     recorded: Vec<u8>,
     pub frames: u64,
@@ -46,7 +46,7 @@ impl Ether {
             keys: HashMap::new(),
             last_spoken: None,
             openings: HashSet::new(),
-            seats: HashMap::new(),
+            reservations: HashMap::new(),
             recorded: Vec::new(),
             frames: 0,
             faults: Vec::new(),
@@ -69,13 +69,14 @@ impl Ether {
         self.faults.push(format!("{wrong} in run {run}"));
     }
 
-    /// Two rovers in one seat would show on the air.
-    fn check_seats(&mut self, block: &Block<'_>) {
+    /// Two rovers in one reservation would show on the air.
+    fn check_reservations(&mut self, block: &Block<'_>) {
         for (rover, node) in block.nodes.iter().enumerate() {
-            for (listener, salt, number) in node.map(|it| it.seats()).unwrap_or_default() {
+            for (listener, salt, number) in node.map(|it| it.reservations()).unwrap_or_default() {
                 let key @ (run, ..) = (block.run, listener, salt, number);
-                if *self.seats.entry(key).or_insert(rover) != rover {
-                    (self.faults).push(format!("station {rover} shares a seat in run {run}"));
+                if *self.reservations.entry(key).or_insert(rover) != rover {
+                    (self.faults)
+                        .push(format!("station {rover} shares a reservation in run {run}"));
                 }
             }
         }
@@ -107,7 +108,7 @@ impl Probe for Ether {
     fn plans(&mut self, block: Block<'_>) {
         self.check_runs(&block);
         self.check_nonces(&block);
-        self.check_seats(&block);
+        self.check_reservations(&block);
         for &station in &self.deaf {
             block.plans[usize::from(station)].listen.fill(0);
         }

@@ -1,12 +1,12 @@
 //! A fleet that follows the core's rules, and a judge's notes on it.
 //!
-//! A run is one step: some rovers enter, a quorum endorses the motion, and any rovers save it. It counts as
+//! A run is one step: some rovers enter, a quorum endorses the proposal, and any rovers save it. It counts as
 //! committed if a quorum has saved it, whether or not a rover learns that.
 
 use std::sync::Arc;
 
 use quiet_mesh_core::Run;
-use quiet_mesh_core::chain::{Disk, Entrant, Epoch, Heading, in_force, is_wanted, may_enter};
+use quiet_mesh_core::chain::{Disk, Entrant, Epoch, Header, in_force, is_wanted, may_enter};
 
 use crate::story::{Broken::*, Set, Story, members, set_of, subsets};
 
@@ -22,8 +22,8 @@ pub enum Breach {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Book {
-    pub heading: Heading,
+pub struct Snapshot {
+    pub header: Header,
     /// The judge's: whether it builds on every committed run of its era.
     is_sound: bool,
     is_committed: bool,
@@ -33,8 +33,8 @@ pub struct Book {
 pub struct Machine {
     /// The epochs in its folder, by their places in the story.
     pub held: Set,
-    pub book: Option<Book>,
-    pub backup: Option<Book>,
+    pub snapshot: Option<Snapshot>,
+    pub backup: Option<Snapshot>,
     pub disk: Disk,
     pub endorsed: Option<Run>,
     /// The same, whatever becomes of its store. It stands for the mark beside the identity.
@@ -43,9 +43,9 @@ pub struct Machine {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Motion {
+pub struct Proposal {
     pub epoch: usize,
-    pub heading: Heading,
+    pub header: Header,
     is_sound: bool,
     /// Whether it builds on a run that has not committed.
     pub follows: bool,
@@ -57,7 +57,7 @@ pub struct Fleet {
     pub epochs: Arc<Vec<Epoch>>,
     pub machines: Vec<Machine>,
     /// The last committed run of each era.
-    pub commits: [Option<Heading>; 3],
+    pub commits: [Option<Header>; 3],
     pub breach: Option<Breach>,
 }
 
@@ -66,7 +66,7 @@ impl Fleet {
         let crates = story.set(story.bounds.calm.unwrap_or(""));
         let machine = |it: usize| Machine {
             held: story.rosters[0] >> it & 1,
-            book: None,
+            snapshot: None,
             backup: None,
             disk: Disk::Sound,
             endorsed: None,
@@ -82,7 +82,7 @@ impl Fleet {
         }
     }
 
-    pub fn last_commit(&self) -> Option<&Heading> {
+    pub fn last_commit(&self) -> Option<&Header> {
         self.commits.iter().flatten().last()
     }
 
@@ -102,18 +102,18 @@ impl Fleet {
         self.judge(self.are_nonces_fresh(story), Breach::NonceUsedTwice);
     }
 
-    /// Whether each key's nonce, and so each draw, belongs to one moment. The notice's key outlives epochs.
+    /// Whether each key's nonce, and so each draw, belongs to one moment. The beacon's key outlives epochs.
     fn are_nonces_fresh(&self, story: &Story) -> bool {
         let mut uses = Vec::new();
         for (index, now) in (0..self.epochs.len()).flat_map(|it| (0..16).map(move |now| (it, now)))
         {
             if let Some(run) = self.run_at(index, now) {
-                let notice = if story.breaks(NoticeNonceIsTheRun) {
+                let beacon = if story.breaks(BeaconNonceIsTheRun) {
                     run
                 } else {
                     now as Run
                 };
-                uses.extend([(Some(index), run, now), (None, notice, now)]);
+                uses.extend([(Some(index), run, now), (None, beacon, now)]);
             }
         }
         uses.sort_unstable();
@@ -174,28 +174,28 @@ impl Fleet {
         }))
     }
 
-    /// The motions of these `entrants`. There are several only if two books have one name.
-    pub fn motions(
+    /// The proposals of these `entrants`. There are several only if two snapshots have one name.
+    pub fn proposals(
         &self,
         story: &Story,
         index: usize,
         entrants: Set,
         show_commits: bool,
-    ) -> Vec<Motion> {
+    ) -> Vec<Proposal> {
         let (mut epoch, era) = (&self.epochs[index], story.era(index));
-        let read = |mut book: Heading| {
+        let read = |mut snapshot: Header| {
             match story.bounds.broken {
-                Some(ErasAreEqual) => book.epoch = book.epoch.max(epoch.floor.epoch),
-                Some(AnyEpochsLastRunIsNewest) => book.epoch = epoch.number,
-                Some(SeasonsFall) => book.season = 0,
-                Some(SecondChangeAtOnce) if !show_commits => book.joining = None,
+                Some(ErasAreEqual) => snapshot.epoch = snapshot.epoch.max(epoch.floor.epoch),
+                Some(AnyEpochsLastRunIsNewest) => snapshot.epoch = epoch.number,
+                Some(SeasonsFall) => snapshot.season = 0,
+                Some(SecondChangeAtOnce) if !show_commits => snapshot.joining = None,
                 _ => {}
             }
-            book
+            snapshot
         };
         let entrant = |machine: usize| {
             let Machine {
-                book,
+                snapshot,
                 mut disk,
                 reached,
                 ..
@@ -208,8 +208,8 @@ impl Fleet {
             }
             Entrant {
                 id: story.id(machine),
-                book: book.map(|it| epoch.edition(&read(it.heading))),
-                has_committed: book.is_some_and(|it| {
+                snapshot: snapshot.map(|it| epoch.version(&read(it.header))),
+                has_committed: snapshot.is_some_and(|it| {
                     it.is_committed && show_commits || story.breaks(VotersMoveUnproven)
                 }),
                 disk: if story.breaks(BehindRoversCount) {
@@ -220,24 +220,24 @@ impl Fleet {
             }
         };
         let entries = Vec::from_iter(members(entrants).map(entrant));
-        let newest = entries.iter().map(|it| it.book).max().flatten();
+        let newest = entries.iter().map(|it| it.snapshot).max().flatten();
         let holders = members(entrants)
             .zip(&entries)
-            .filter(|it| it.1.book == newest);
+            .filter(|it| it.1.snapshot == newest);
         let mut bases = Vec::from_iter(
-            holders.map(|it| self.machines[it.0].book.map(|it| (read(it.heading), it))),
+            holders.map(|it| self.machines[it.0].snapshot.map(|it| (read(it.header), it))),
         );
         bases.dedup();
         let own_floor;
-        if story.breaks(NoBookMeansOwnVoters) && newest.is_none() {
+        if story.breaks(NoSnapshotMeansOwnVoters) && newest.is_none() {
             own_floor = Epoch {
                 floor: epoch.electorate(),
                 ..epoch.clone()
             };
             epoch = &own_floor;
         }
-        let motion = |base: Option<(Heading, Book)>| {
-            let mut heading = epoch.draft(
+        let proposal = |base: Option<(Header, Snapshot)>| {
+            let mut header = epoch.draft(
                 self.run_at(index, self.now)?,
                 base.as_ref().map(|it| &it.0),
                 &entries,
@@ -246,83 +246,90 @@ impl Fleet {
             let has_quorum = epoch.margin(own, story.ids(entrants)) >= 0;
             if story.breaks(VotersMoveAtOnce) || story.breaks(VotersMoveAtABareQuorum) && has_quorum
             {
-                heading.joining = heading.joining.or((heading.voters != own).then_some(own));
+                header.joining = header.joining.or((header.voters != own).then_some(own));
             }
-            let is_sound = |it: Book| it.is_sound && story.era(it.heading.epoch as usize) == era;
-            Some(Motion {
+            let is_sound = |it: Snapshot| it.is_sound && story.era(it.header.epoch as usize) == era;
+            Some(Proposal {
                 epoch: index,
-                heading,
+                header,
                 is_sound: self.commits[era].is_none() || base.is_some_and(|it| is_sound(it.1)),
                 follows: base.is_some_and(|it| !it.1.is_committed),
             })
         };
-        bases.into_iter().filter_map(motion).collect()
+        bases.into_iter().filter_map(proposal).collect()
     }
 
     /// Whether the promises' assumption holds, that a rover of `epoch` has the last committed run.
-    pub fn has_a_sound_book(&self, story: &Story, epoch: usize) -> bool {
-        let mut books = members(story.rosters[epoch]).filter_map(|it| self.machines[it].book);
+    pub fn has_a_sound_snapshot(&self, story: &Story, epoch: usize) -> bool {
+        let mut snapshots =
+            members(story.rosters[epoch]).filter_map(|it| self.machines[it].snapshot);
         let era = story.era(epoch);
         self.commits[era].is_none()
-            || books.any(|it| it.is_sound && story.era(it.heading.epoch as usize) == era)
+            || snapshots.any(|it| it.is_sound && story.era(it.header.epoch as usize) == era)
     }
 
-    pub fn is_quorum(&self, story: &Story, motion: &Motion, rovers: Set) -> bool {
-        let joining = motion
-            .heading
+    pub fn is_quorum(&self, story: &Story, proposal: &Proposal, rovers: Set) -> bool {
+        let joining = proposal
+            .header
             .joining
             .filter(|_| !story.breaks(NewVotersNeedNotVote));
-        Heading {
+        Header {
             joining,
-            ..motion.heading
+            ..proposal.header
         }
-        .is_quorum(&self.epochs[motion.epoch], story.ids(rovers))
+        .is_quorum(&self.epochs[proposal.epoch], story.ids(rovers))
     }
 
-    /// Whether two of the `motions` of one run could both be endorsed.
-    pub fn can_endorse_two(&self, story: &Story, motions: &[Motion], players: Set) -> bool {
-        let endorses = |rovers| motions.iter().any(|it| self.is_quorum(story, it, rovers));
+    /// Whether two of the `proposals` of one run could both be endorsed.
+    pub fn can_endorse_two(&self, story: &Story, proposals: &[Proposal], players: Set) -> bool {
+        let endorses = |rovers| proposals.iter().any(|it| self.is_quorum(story, it, rovers));
         subsets(players).any(|it| endorses(it) && endorses(players & !it))
     }
 
     /// Returns whether it commits.
-    pub fn play(&mut self, story: &Story, motion: &Motion, endorsers: Set, savers: Set) -> bool {
+    pub fn play(
+        &mut self,
+        story: &Story,
+        proposal: &Proposal,
+        endorsers: Set,
+        savers: Set,
+    ) -> bool {
         let (
-            Motion {
-                heading, is_sound, ..
+            Proposal {
+                header, is_sound, ..
             },
             era,
-        ) = (*motion, story.era(motion.epoch));
-        let is_committed = self.is_quorum(story, motion, savers);
+        ) = (*proposal, story.era(proposal.epoch));
+        let is_committed = self.is_quorum(story, proposal, savers);
         if is_committed {
-            let last = self.commits[era].replace(heading);
+            let last = self.commits[era].replace(header);
             self.judge(
-                last.is_none_or(|it| it.run != heading.run),
+                last.is_none_or(|it| it.run != header.run),
                 Breach::TwoResults,
             );
             self.judge(
-                is_sound && last.is_none_or(|it| it.run < heading.run),
+                is_sound && last.is_none_or(|it| it.run < header.run),
                 Breach::RunUndone,
             );
             self.judge(
-                last.is_none_or(|it| it.season <= heading.season),
+                last.is_none_or(|it| it.season <= header.season),
                 Breach::SeasonFell,
             );
-            let books =
-                (self.machines.iter_mut()).flat_map(|it| it.book.iter_mut().chain(&mut it.backup));
-            (books.filter(|it| story.era(it.heading.epoch as usize) == era))
+            let snapshots = (self.machines.iter_mut())
+                .flat_map(|it| it.snapshot.iter_mut().chain(&mut it.backup));
+            (snapshots.filter(|it| story.era(it.header.epoch as usize) == era))
                 .for_each(|it| it.is_sound = false);
         }
         for machine in members(endorsers | savers) {
-            self.machines[machine].endorsed = Some(heading.run);
+            self.machines[machine].endorsed = Some(header.run);
             let reached = &mut self.machines[machine].reached;
             *reached = (story.bounds.lost_stores > 0)
-                .then_some(heading.run)
+                .then_some(header.run)
                 .max(*reached);
         }
         for machine in members(savers) {
-            self.machines[machine].book = Some(Book {
-                heading,
+            self.machines[machine].snapshot = Some(Snapshot {
+                header,
                 is_sound,
                 is_committed,
             });
@@ -336,8 +343,8 @@ impl Fleet {
         let mut committers = 0;
         for epoch in 0..self.epochs.len() {
             let players = self.players(story, epoch);
-            if let Some(motion) = self.motions(story, epoch, players, true).first()
-                && self.play(story, motion, players, players)
+            if let Some(proposal) = self.proposals(story, epoch, players, true).first()
+                && self.play(story, proposal, players, players)
             {
                 committers = players;
             }
@@ -374,8 +381,8 @@ impl Fleet {
             .unwrap()
     }
 
-    /// Each station that is on hears the notice of every epoch that another plays.
-    pub fn hear_notices(&mut self, story: &Story) {
+    /// Each station that is on hears the beacon of every epoch that another plays.
+    pub fn hear_beacons(&mut self, story: &Story) {
         let on = set_of((0..self.machines.len()).filter(|&it| self.machines[it].is_on));
         let played = |it: usize| {
             self.in_force(story, it)
@@ -385,7 +392,7 @@ impl Fleet {
             for machine in members(on) {
                 let period = |it: usize| self.epochs[it].start.period_ns;
                 let is_in_step = self.in_force(story, machine).map(period) == Some(period(epoch));
-                if is_in_step || !story.breaks(NoticeKeepsTheEpochsCalendar) {
+                if is_in_step || !story.breaks(BeaconKeepsTheEpochsCalendar) {
                     self.give(story, machine, epoch);
                 }
             }
@@ -399,10 +406,10 @@ impl Fleet {
         self.machines.iter_mut().for_each(|it| it.is_on = true);
         self.give(story, members(story.rosters[last]).next().unwrap(), last);
         (0..32).any(|_| {
-            self.hear_notices(story);
+            self.hear_beacons(story);
             let committers = self.play_calmly(story);
             self.tick(story);
-            let has_vote = |it: &Heading| it.voters == self.epochs[last].electorate();
+            let has_vote = |it: &Header| it.voters == self.epochs[last].electorate();
             committers == story.rosters[last] && self.last_commit().is_some_and(has_vote)
         })
     }

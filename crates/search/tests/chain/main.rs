@@ -51,7 +51,7 @@ cases! {
     #[cfg(test)]
     many_are_added: ROUGH ["a", "abcd"] { ticks: 5 } [
         NoOldQuorum => TwoResults | RunUndone,
-        NoBookMeansOwnVoters => TwoResults | RunUndone,
+        NoSnapshotMeansOwnVoters => TwoResults | RunUndone,
         NewVotersNeedNotVote => TwoResults | RunUndone,
         VotersMoveUnproven => TwoResults | RunUndone
     ]
@@ -64,8 +64,8 @@ cases! {
     a_second_change_overtakes_the_first: ROUGH ["a", "abc", "abcde"] {}
     the_period_grows: ROUGH ["abcd", "abcd+"] { ticks: 5 } [
         EndorsementsAreForgotten => TwoResults | RunUndone,
-        NoticeKeepsTheEpochsCalendar => NoConvergence,
-        NoticeNonceIsTheRun => NonceUsedTwice
+        BeaconKeepsTheEpochsCalendar => NoConvergence,
+        BeaconNonceIsTheRun => NonceUsedTwice
     ]
     the_period_grows_and_stores_are_lost: ROUGH ["abcd", "abcd+"] { lost_stores: 2 } [
         BehindRoversCount => TwoResults | RunUndone,

@@ -1,7 +1,7 @@
 //! The operator makes the story's next epoch.
 
 use quiet_mesh_core::chain::{
-    Chain, Change, Electorate, Epoch, Heading, Holder, Start, Tenure, TooFewLeft,
+    Chain, Change, Electorate, Epoch, Header, Holder, Membership, Start, TooFewLeft,
 };
 use quiet_mesh_core::quorum_of;
 
@@ -11,8 +11,8 @@ const IDS: usize = 8;
 
 impl Story {
     pub fn first_epoch(&self) -> Epoch {
-        let tenure = |id| {
-            (self.ids(self.rosters[0]).any(|it| it == id)).then_some(Tenure {
+        let membership = |id| {
+            (self.ids(self.rosters[0]).any(|it| it == id)).then_some(Membership {
                 since: 0,
                 gap: Default::default(),
             })
@@ -27,7 +27,7 @@ impl Story {
             },
             season: 0,
             floor: Electorate { epoch: 0, quorum },
-            rovers: (0..IDS as u16).map(tenure).collect(),
+            rovers: (0..IDS as u16).map(membership).collect(),
         }
     }
 
@@ -40,7 +40,7 @@ impl Story {
         &self,
         made: &[Epoch],
         start_ns: i128,
-        committed: Option<&Heading>,
+        committed: Option<&Header>,
     ) -> Result<Epoch, TooFewLeft> {
         let index = made.len();
         let known = if self.breaks(NumberGivenTwice) {
@@ -81,12 +81,12 @@ impl Story {
         if is_released && !self.breaks(ReleasedEpochsNeedOwnQuorum) {
             epoch.floor.quorum = self.quorum_for_all_before(index);
         }
-        for tenure in epoch.rovers.iter_mut().flatten() {
+        for membership in epoch.rovers.iter_mut().flatten() {
             if self.breaks(NewHardwareHasOldVotes) {
-                tenure.since = 0;
+                membership.since = 0;
             }
             if is_released || self.breaks(ReturningHardwareHasAllVotes) {
-                tenure.gap = Default::default();
+                membership.gap = Default::default();
             }
         }
         Ok(epoch)

@@ -4,7 +4,7 @@ use quiet_mesh_core::Allowance;
 use quiet_mesh_core::chain::{Chain, Disk, in_force, is_wanted};
 use stateright::{Checker, HasDiscoveries, Model, Path, Property};
 
-use crate::fleet::{Breach, Fleet, Motion};
+use crate::fleet::{Breach, Fleet, Proposal};
 use crate::story::{Bounds, Broken::*, FAR, RUNS_TO_SPREAD, Set, Story, members, set_of, subsets};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,7 +26,7 @@ pub enum Move {
     },
     PutBackImage(usize),
     Play {
-        motion: Motion,
+        proposal: Proposal,
         endorsers: Set,
         savers: Set,
     },
@@ -128,24 +128,24 @@ impl Story {
 
     fn run_moves(&self, point: &Point, epoch: usize, moves: &mut Vec<Move>) {
         let (fleet, players) = (&point.fleet, point.fleet.players(self, epoch));
-        let has_lost_the_run = point.lost_stores > 0 && !fleet.has_a_sound_book(self, epoch);
+        let has_lost_the_run = point.lost_stores > 0 && !fleet.has_a_sound_snapshot(self, epoch);
         let entrants =
             subsets(players).filter(|&it| it != self.rosters[epoch] || !has_lost_the_run);
-        let motions = |it| [false, true].map(|shows| fleet.motions(self, epoch, it, shows));
-        let mut motions = Vec::from_iter(entrants.flat_map(motions).flatten());
-        motions.sort_unstable();
-        motions.dedup();
+        let proposals = |it| [false, true].map(|shows| fleet.proposals(self, epoch, it, shows));
+        let mut proposals = Vec::from_iter(entrants.flat_map(proposals).flatten());
+        proposals.sort_unstable();
+        proposals.dedup();
         moves.extend(
             fleet
-                .can_endorse_two(self, &motions, players)
+                .can_endorse_two(self, &proposals, players)
                 .then_some(Move::EndorseTwo),
         );
-        for motion in motions {
-            let do_endorsers_matter = motion.heading.run >= fleet.lowest_run_after(fleet.now + 1);
+        for proposal in proposals {
+            let do_endorsers_matter = proposal.header.run >= fleet.lowest_run_after(fleet.now + 1);
             let endorsers = subsets(players).filter(|&it| do_endorsers_matter || it == players);
-            for endorsers in endorsers.filter(|&it| fleet.is_quorum(self, &motion, it)) {
+            for endorsers in endorsers.filter(|&it| fleet.is_quorum(self, &proposal, it)) {
                 moves.extend(subsets(players).map(|savers| Move::Play {
-                    motion,
+                    proposal,
                     endorsers,
                     savers,
                 }));
@@ -178,7 +178,7 @@ impl Story {
             fleet.judge(*runs < 2 || is_shut_out, Breach::ThiefStillIn);
             *runs = 2.min(*runs + 1);
         }
-        fleet.hear_notices(self);
+        fleet.hear_beacons(self);
         let committers = fleet.play_calmly(self);
         let on = set_of((0..fleet.machines.len()).filter(|&it| fleet.machines[it].is_on));
         fleet.judge(committers & has_stayed == has_stayed, Breach::RunLost);
@@ -253,7 +253,10 @@ impl Model for Story {
             Move::Hear { machine, epoch } => fleet.give(self, machine, epoch),
             Move::SwitchOn(machine) => fleet.machines[machine].is_on = true,
             Move::BackUp => {
-                fleet.machines.iter_mut().for_each(|it| it.backup = it.book);
+                fleet
+                    .machines
+                    .iter_mut()
+                    .for_each(|it| it.backup = it.snapshot);
                 point.has_backup = true;
             }
             Move::LoseStore {
@@ -261,24 +264,24 @@ impl Model for Story {
                 has_backup,
             } => {
                 let it = &mut fleet.machines[machine];
-                (it.book, it.disk, it.endorsed) =
+                (it.snapshot, it.disk, it.endorsed) =
                     (it.backup.filter(|_| has_backup), Disk::Behind(0), None);
                 point.lost_stores += 1;
             }
             Move::PutBackImage(machine) => {
                 let first = self.rosters.iter().position(|it| it >> machine & 1 == 1)?;
                 let it = fleet.machines.get_mut(machine).filter(|it| it.held != 0)?;
-                (it.book, it.disk, it.endorsed, it.held) =
+                (it.snapshot, it.disk, it.endorsed, it.held) =
                     (it.backup, Disk::Sound, None, 1 << first);
                 point.images += 1;
             }
             Move::Play {
-                motion,
+                proposal,
                 endorsers,
                 savers,
             } => {
-                fleet.play(self, &motion, endorsers, savers);
-                point.played |= 1 << motion.epoch;
+                fleet.play(self, &proposal, endorsers, savers);
+                point.played |= 1 << proposal.epoch;
             }
             Move::EndorseTwo => fleet.judge(false, Breach::TwoResults),
             Move::Tick => {
@@ -288,7 +291,7 @@ impl Model for Story {
                 point.fleet.tick(self);
                 point.played = 0;
                 // A broken rule is to show its own breach, which this one could hide.
-                if let None | Some(AnyRosterMayFollow | NoticeKeepsTheEpochsCalendar) =
+                if let None | Some(AnyRosterMayFollow | BeaconKeepsTheEpochsCalendar) =
                     self.bounds.broken
                     && !self.bounds.epochs.iter().any(|it| it.contains('?'))
                 {

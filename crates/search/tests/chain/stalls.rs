@@ -37,12 +37,12 @@ impl Play {
         members(self.0.set(machines)).for_each(|it| self.1.machines[it].is_on = is_on);
     }
 
-    /// How many rovers commit in each of so many ticks. A notice is heard after the run.
+    /// How many rovers commit in each of so many ticks. A beacon is heard after the run.
     fn counts(&mut self, ticks: usize) -> Vec<u32> {
         let Play(story, fleet) = self;
         let count = |_| {
             let committers = fleet.play_calmly(story);
-            fleet.hear_notices(story);
+            fleet.hear_beacons(story);
             fleet.tick(story);
             assert_eq!(fleet.breach, None);
             committers.count_ones()
@@ -110,7 +110,7 @@ fn a_rover_that_is_mended_with_an_epoch_begins_it_with_the_rest() {
 }
 
 #[test]
-fn a_rover_that_has_missed_four_epochs_is_back_after_one_notice() {
+fn a_rover_that_has_missed_four_epochs_is_back_after_one_beacon() {
     let mut play = Play::new(&["abcde", "abcde+", "abcde*", "abcdef", "abcdef+"], None);
     play.switch("e", false);
     for (start, ticks) in [(0, 2), (2, 2), (4, 2), (6, 3)] {

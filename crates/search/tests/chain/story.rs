@@ -51,7 +51,7 @@ pub enum Broken {
     VotersMoveAtABareQuorum,
     NewHardwareHasOldVotes,
     ReturningHardwareHasAllVotes,
-    NoBookMeansOwnVoters,
+    NoSnapshotMeansOwnVoters,
     BehindRoversCount,
     AnyEpochsLastRunIsNewest,
     LateRoversVouch,
@@ -64,8 +64,8 @@ pub enum Broken {
     LaterEpochSupersedes,
     NoTurnsToSpread,
     TheftsAreLong,
-    NoticeKeepsTheEpochsCalendar,
-    NoticeNonceIsTheRun,
+    BeaconKeepsTheEpochsCalendar,
+    BeaconNonceIsTheRun,
     NumberGivenTwice,
 }
 

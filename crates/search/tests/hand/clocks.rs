@@ -85,14 +85,14 @@ fn a_saved_outcome_stands_though_an_upgrade_has_made_its_run_longer() {
     assert!(committed.as_ref().unwrap().decision.is_some());
     lengthen_the_run(&mut setup);
     let [old, new] = [old.timing(), setup.fleet.timing()];
-    assert!(old.slots_per_run < new.guard_slot);
+    assert!(old.slots_per_run < new.cutoff_slot);
     let told = |station: &Host| {
         let mut station = restarted(&setup, station, 2);
-        for slot in [old.slots_per_run, new.guard_slot, new.slots_per_run] {
+        for slot in [old.slots_per_run, new.cutoff_slot, new.slots_per_run] {
             assert!(station.advance(at(0, slot)));
         }
         let outcome = station.outcome(0).unwrap();
-        for slot in [0, new.guard_slot, new.slots_per_run] {
+        for slot in [0, new.cutoff_slot, new.slots_per_run] {
             assert!(station.advance(at(1, slot)));
         }
         assert!(station.outcome(1).unwrap().is_some());

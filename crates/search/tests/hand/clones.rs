@@ -113,7 +113,7 @@ fn a_new_folder_that_was_off_while_its_copy_ran_does_not_call_its_own_input_coun
 }
 
 #[test]
-fn a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally() {
+fn a_new_folder_that_restarts_before_its_first_snapshot_keeps_its_copys_tally() {
     for own_tally in [0, 7] {
         let turns = &mut Turns::new(ROVERS, 100).with_a_new_copy(own_tally);
         commit(turns, &[COPY], 1, &[100]);
@@ -129,7 +129,7 @@ fn a_new_folder_that_restarts_before_its_first_book_keeps_its_copys_tally() {
 }
 
 #[test]
-fn a_new_rover_that_was_counted_and_missed_the_motion_takes_itself_for_no_copy() {
+fn a_new_rover_that_was_counted_and_missed_the_proposal_takes_itself_for_no_copy() {
     for restarts in [false, true] {
         let turns = &mut Turns::new(ROVERS, 100);
         turns.fork();

@@ -1,4 +1,4 @@
-//! Rovers that are killed between their endorsement of a motion and holding it.
+//! Rovers that are killed between their endorsement of a proposal and holding it.
 
 use std::sync::Arc;
 
@@ -31,15 +31,15 @@ fn sum(setup: &Setup, stations: &mut [Host], run: Run) -> Option<u64> {
     Some(decision.result["season_sum"].as_u64().unwrap())
 }
 
-/// Five rovers commit run 0, and play `run` until one has saved its motion. That one comes last.
-fn killed_as_the_last_saves_a_motion_of(run: Run) -> (Setup, Vec<Host>) {
+/// Five rovers commit run 0, and play `run` until one has saved its proposal. That one comes last.
+fn killed_as_the_last_saves_a_proposal_of(run: Run) -> (Setup, Vec<Host>) {
     let setup = clique(5);
     let mut stations = Vec::from_iter((0..5).map(|id| start(&setup, id, 1, 10)));
     assert_eq!(sum(&setup, &mut stations, 0), Some(50));
-    let holder = (0..setup.fleet.timing().guard_slot).find_map(|slot| {
+    let holder = (0..setup.fleet.timing().cutoff_slot).find_map(|slot| {
         play_slot(&setup, &mut stations, run, slot);
         (stations.iter())
-            .position(|it| it.node.motion_digest().is_some())
+            .position(|it| it.node.proposal_digest().is_some())
             .map(|holder| (holder, slot))
     });
     let (holder, slot) = holder.unwrap();
@@ -51,11 +51,11 @@ fn killed_as_the_last_saves_a_motion_of(run: Run) -> (Setup, Vec<Host>) {
     (setup, stations)
 }
 
-/// The sums that are committed in the `next` run, which has a new input, and after that of the `saved` motion.
+/// The sums that are committed in the `next` run, which has a new input, and after that of the `saved` proposal.
 fn sums_around(setup: &Setup, stations: &mut [Host], next: Run, saved: Run) -> Vec<u64> {
     stations[0].submit(1, &Input::add(7).key("second"));
     let mut sums = Vec::from_iter(sum(setup, stations, next));
-    // Only the book can now have that input.
+    // Only the snapshot can now have that input.
     stations[0].store = MemoryStore::default();
     stations[0] = restarted(setup, &stations[0], 4);
     let deadline = at(saved, setup.fleet.timing().slots_per_run);
@@ -65,10 +65,10 @@ fn sums_around(setup: &Setup, stations: &mut [Host], next: Run, saved: Run) -> V
 }
 
 /// The sums that a new calendar commits, after a run of the old one in which all were killed as the first
-/// saved its motion. In the control, they have `forgotten` that run.
+/// saved its proposal. In the control, they have `forgotten` that run.
 fn sums_after_a_longer_period(forgotten: bool) -> Vec<u64> {
     // The fleet is late for a longer period, and reaches run 3 in the time of the new run 1.
-    let (mut setup, mut stations) = killed_as_the_last_saves_a_motion_of(3);
+    let (mut setup, mut stations) = killed_as_the_last_saves_a_proposal_of(3);
     let old = setup.fleet.clone();
     let (mut class, mut link) = (old.class().clone(), old.link().clone());
     class.period_s *= 2;
@@ -89,7 +89,7 @@ fn sums_after_a_longer_period(forgotten: bool) -> Vec<u64> {
 }
 
 #[test]
-fn a_motion_of_the_old_calendar_undoes_no_run_though_its_endorsers_were_killed() {
+fn a_proposal_of_the_old_calendar_undoes_no_run_though_its_endorsers_were_killed() {
     assert_eq!(sums_after_a_longer_period(true), [57, 50, 50, 50]);
     assert_eq!(sums_after_a_longer_period(false), [50; 3]);
 }
@@ -108,8 +108,8 @@ fn a_rover_that_was_killed_on_a_wrong_clock_is_back_in_the_next_run() {
 }
 
 #[test]
-fn a_motion_of_a_wrong_clock_undoes_no_run_though_its_endorsers_were_killed() {
-    let (setup, mut stations) = killed_as_the_last_saves_a_motion_of(9);
+fn a_proposal_of_a_wrong_clock_undoes_no_run_though_its_endorsers_were_killed() {
+    let (setup, mut stations) = killed_as_the_last_saves_a_proposal_of(9);
     for (place, station) in stations.iter_mut().enumerate() {
         *station = restarted(&setup, station, 2);
         assert_eq!(go_back(&setup, station, 0), place < 4);
@@ -119,7 +119,7 @@ fn a_motion_of_a_wrong_clock_undoes_no_run_though_its_endorsers_were_killed() {
     assert_eq!(sums_around(&setup, &mut stations, 1, 9), [50; 3]);
 }
 
-/// They cannot tell this from the play above, in which the fifth holds a motion.
+/// They cannot tell this from the play above, in which the fifth holds a proposal.
 #[test]
 #[should_panic(expected = "they wait")]
 fn known_issue_a_quorum_that_was_killed_on_a_wrong_clock_goes_on_without_the_rest() {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::iter::repeat;
 
-use quiet_mesh_core::fence::Gauges;
-use quiet_mesh_core::fenced::{Clerk, Gather, Relay, Rover, Text};
+use quiet_mesh_core::fence::LinkEstimates;
+use quiet_mesh_core::fence::transport::{Drafter, Gather, Relay, Rover, Text};
 use quiet_mesh_core::{Block, Draws, PhaseKind, Slot, StationId};
 use quiet_mesh_search::fenced;
 use quiet_mesh_sim::{Disk, Host, Setup, Sim, on_frames};
@@ -16,7 +16,7 @@ const ROVERS: StationId = 5;
 const ROOT: StationId = ROVERS;
 
 /// The frames that each station heard in a run, after their slots.
-type Tape = Vec<(StationId, Slot, Vec<u8>)>;
+type Recording = Vec<(StationId, Slot, Vec<u8>)>;
 
 fn setup() -> Setup {
     fenced(ROVERS.into(), 0, 400.0, 1)
@@ -29,21 +29,21 @@ fn blocks(setup: &Setup) -> impl Iterator<Item = Block> {
 }
 
 /// Plays those blocks, in which the frames of a speaker are lost where it `is_mute`.
-fn play(sim: &mut Sim, is_mute: impl Fn(StationId, PhaseKind) -> bool) -> Tape {
-    let mut tape = Tape::new();
+fn play(sim: &mut Sim, is_mute: impl Fn(StationId, PhaseKind) -> bool) -> Recording {
+    let mut recording = Recording::new();
     while let Some(block) = sim.fleet().timing().block_at(sim.next_block().1)
-        && block.first_slot < sim.fleet().timing().guard_slot
+        && block.first_slot < sim.fleet().timing().cutoff_slot
     {
         sim.step(&mut on_frames(|it, frame| {
             frame[0] ^= u8::from(is_mute(it.speaker, block.kind));
-            tape.extend(it.listeners.iter().map(|&id| (id, it.slot, frame.to_vec())));
+            recording.extend(it.listeners.iter().map(|&id| (id, it.slot, frame.to_vec())));
         }));
     }
-    tape
+    recording
 }
 
-fn frames(tape: &Tape, id: StationId, block: &Block) -> Vec<(Slot, Vec<u8>)> {
-    let own = tape
+fn frames(recording: &Recording, id: StationId, block: &Block) -> Vec<(Slot, Vec<u8>)> {
+    let own = recording
         .iter()
         .filter(|it| it.0 == id && (block.first_slot..block.end_slot()).contains(&it.1));
     own.map(|it| (it.1, it.2.clone())).collect()
@@ -54,21 +54,21 @@ fn replay(host: &mut Host, block: &Block, frames: &[(Slot, Vec<u8>)]) {
     frames.iter().for_each(|it| host.node.hear(it.0, &it.1));
 }
 
-/// The tapes of one run with two motions, and their digests. In the second, the last rover is not heard.
-fn two_motions(setup: &Setup) -> [(Tape, Option<u64>); 2] {
+/// The tapes of one run with two proposals, and their digests. In the second, the last rover is not heard.
+fn two_proposals(setup: &Setup) -> [(Recording, Option<u64>); 2] {
     let plays = [false, true].map(|is_short| {
         let mut sim = Sim::new(setup);
-        let tape = play(&mut sim, |id, _| is_short && id == ROVERS - 1);
-        (tape, sim[0].node.motion_digest())
+        let recording = play(&mut sim, |id, _| is_short && id == ROVERS - 1);
+        (recording, sim[0].node.proposal_digest())
     });
     assert!(plays[0].1.zip(plays[1].1).is_some_and(|(a, b)| a != b));
     plays
 }
 
 #[test]
-fn of_two_motions_in_any_order_a_station_keeps_the_first_that_is_whole_and_only_its_quorum() {
+fn of_two_proposals_in_any_order_a_station_keeps_the_first_that_is_whole_and_only_its_quorum() {
     let (setup, mut held) = (setup(), BTreeSet::new());
-    let (played, fresh) = (two_motions(&setup), Sim::new(&setup));
+    let (played, fresh) = (two_proposals(&setup), Sim::new(&setup));
     let last_relay = setup.fleet.class().stations as StationId - 1;
     for (id, seed) in repeat(0).zip(0..60).chain(repeat(last_relay).zip(0..4)) {
         let (mut host, rng) = (fresh[id].clone(), &mut SmallRng::seed_from_u64(seed));
@@ -85,41 +85,41 @@ fn of_two_motions_in_any_order_a_station_keeps_the_first_that_is_whole_and_only_
             }
             replay(&mut host, &block, &heard);
         }
-        // A relay cannot open a motion, so only the quorum that it takes shows which it holds.
-        let motion = if id == last_relay {
+        // A relay cannot open a proposal, so only the quorum that it takes shows which it holds.
+        let proposal = if id == last_relay {
             played[first].1
         } else {
-            host.node.motion_digest()
+            host.node.proposal_digest()
         };
         assert!(
-            is_mixed || motion == played[first].1,
-            "guard: a second motion"
+            is_mixed || proposal == played[first].1,
+            "guard: a second proposal"
         );
         let is_decided = host.node.status().decided;
         assert_eq!(
             is_decided,
-            motion == played[counted].1,
-            "guard: another motion's quorum"
+            proposal == played[counted].1,
+            "guard: another proposal's quorum"
         );
-        held.insert(motion);
+        held.insert(proposal);
     }
     assert_eq!(held, BTreeSet::from(played.map(|it| it.1)));
 }
 
 #[test]
-fn no_motion_is_sent_until_most_deputies_have_locked_it() {
+fn no_proposal_is_sent_until_most_acceptors_have_locked_it() {
     for are_locks_lost in [false, true] {
         let mut sim = Sim::new(&setup());
         play(&mut sim, |_, kind| {
             are_locks_lost && kind == PhaseKind::Locks
         });
-        let is_sent = (0..ROVERS).any(|id| sim[id].node.motion_digest().is_some());
+        let is_sent = (0..ROVERS).any(|id| sim[id].node.proposal_digest().is_some());
         assert_ne!(is_sent, are_locks_lost, "guard: too few locks");
     }
 }
 
 #[test]
-fn no_motion_is_decided_until_a_quorum_has_voted() {
+fn no_proposal_is_decided_until_a_quorum_has_voted() {
     let setup = setup();
     let quorum = setup.fleet.quorum() as StationId;
     for voters in [quorum - 1, quorum] {
@@ -137,7 +137,7 @@ fn no_motion_is_decided_until_a_quorum_has_voted() {
 #[test]
 fn a_station_that_started_during_a_run_neither_enters_nor_locks() {
     let setup = setup();
-    let (fresh, tape) = (Sim::new(&setup), play(&mut Sim::new(&setup), |_, _| false));
+    let (fresh, recording) = (Sim::new(&setup), play(&mut Sim::new(&setup), |_, _| false));
     let stations = setup.fleet.class().stations as StationId;
     for (ids, phase, harm) in [
         (0..ROVERS, PhaseKind::Contest, "a second entry"),
@@ -150,7 +150,7 @@ fn a_station_that_started_during_a_run_neither_enters_nor_locks() {
                     false => fresh[id].clone(),
                 };
                 blocks(&setup).any(|block| {
-                    replay(&mut host, &block, &frames(&tape, id, &block));
+                    replay(&mut host, &block, &frames(&recording, id, &block));
                     let plan = host.node.plan(block.index).unwrap_or_default();
                     block.kind == phase && !plan.speak.is_empty()
                 })
@@ -161,7 +161,7 @@ fn a_station_that_started_during_a_run_neither_enters_nor_locks() {
 }
 
 #[test]
-fn a_seat_is_no_vote() {
+fn a_reservation_is_no_vote() {
     for save in [true, false] {
         let (setup, mut sim) = (setup(), Sim::new(&setup()));
         let gather = blocks(&setup).find(|it| it.kind == PhaseKind::Gather);
@@ -170,7 +170,7 @@ fn a_seat_is_no_vote() {
             sim[id].disk = Disk::new(u32::MAX, None);
         }
         play(&mut sim, |_, _| false);
-        assert!((0..ROVERS).all(|id| sim[id].node.motion_digest().is_some()));
+        assert!((0..ROVERS).all(|id| sim[id].node.proposal_digest().is_some()));
         let is_decided = sim[ROOT].node.status().decided;
         assert_eq!(is_decided, save, "guard: a vote with nothing saved");
     }
@@ -193,7 +193,7 @@ fn a_relay_that_misses_the_roll_call_is_down_and_blames_no_other() {
     );
 }
 
-/// Each copy hears the other seated and is never heard itself, so it contends all it may.
+/// Each copy hears the other admitted and is never heard itself, so it contends all it may.
 #[test]
 fn two_copies_that_have_met_never_contend_together() {
     let (setup, mut contests) = (setup(), Vec::new());
@@ -203,7 +203,7 @@ fn two_copies_that_have_met_never_contend_together() {
         sim[0] = other;
         let mut speaks = BTreeSet::new();
         for run in 0..3 {
-            let tape = play(&mut sim, |_, _| false);
+            let recording = play(&mut sim, |_, _| false);
             sim.play_run(&mut ());
             for block in blocks(&setup) {
                 copy.advance(at(run, block.first_slot));
@@ -211,7 +211,7 @@ fn two_copies_that_have_met_never_contend_together() {
                 if run == 2 && block.kind == PhaseKind::Contest && !plan.speak.is_empty() {
                     speaks.insert(block.index);
                 }
-                (frames(&tape, 0, &block).iter()).for_each(|it| copy.node.hear(it.0, &it.1));
+                (frames(&recording, 0, &block).iter()).for_each(|it| copy.node.hear(it.0, &it.1));
             }
         }
         contests.push(speaks);
@@ -225,9 +225,9 @@ fn two_copies_that_have_met_never_contend_together() {
 
 struct Agreeable;
 
-impl Clerk for Agreeable {
+impl Drafter for Agreeable {
     fn draft(&self, _: &Gather) -> Text {
-        Text::Motion(vec![7; 300])
+        Text::Proposal(vec![7; 300])
     }
 
     fn is_quorum(&self, _: &[u8], _: &Gather) -> bool {
@@ -243,13 +243,13 @@ fn garbage_that_opens_never_stops_a_relay_or_a_rover() {
     let (draws, mut taken) = (Draws::new(&[0; 32]), BTreeSet::new());
     for seed in 0..60 {
         let (rng, index) = (&mut SmallRng::seed_from_u64(seed), seed as u16 % 11);
-        let gauges = Gauges::new(layout.fence(), index);
+        let link_estimates = LinkEstimates::new(layout.fence(), index);
         let mut relay = Relay::new(
             layout.clone(),
             timetable.clone(),
             (index, 0),
             0,
-            gauges,
+            link_estimates,
             false,
         );
         let mut rover = Rover::new(layout.clone(), timetable.clone(), (0, 0), false);
@@ -273,13 +273,13 @@ fn garbage_that_opens_never_stops_a_relay_or_a_rover() {
             }
         }
     }
-    let stages = [PhaseKind::Parcels, PhaseKind::Gather, PhaseKind::Spread];
+    let stages = [PhaseKind::Blobs, PhaseKind::Gather, PhaseKind::Spread];
     assert!(stages.iter().all(|it| taken.contains(it)), "{taken:?}");
 }
 
 #[test]
 fn drawing_ahead_changes_no_plan() {
-    use quiet_mesh_core::cells::{Act, Guest, Turns};
+    use quiet_mesh_core::fence::access::{Act, RoverScheduler, Turns};
     let (fleet, draws) = (setup().fleet, &Draws::new(&[0; 32]));
     let (timetable, colours) = (
         fleet.timetable().unwrap(),
@@ -293,16 +293,19 @@ fn drawing_ahead_changes_no_plan() {
     {
         let turns = match block.stage {
             PhaseKind::Contest => Turns::Contending,
-            _ => Turns::Seated { seat: 1, seats: 2 },
+            _ => Turns::Admitted {
+                reservation: 1,
+                reservations: 2,
+            },
         };
         // With the second, the listener has restarted since the draws.
         for salt in [1, 2] {
             let [plain, early] = [false, true].map(|draws_ahead| {
-                let mut guest = Guest::new(3, 9, colours);
-                guest.invite(block, 0, 0, 1);
-                draws_ahead.then(|| guest.draw_ahead(timetable, block, draws));
-                guest.invite(block, 0, 0, salt);
-                guest.plan(timetable, block, draws, |_, _| Some(turns))
+                let mut rover_scheduler = RoverScheduler::new(3, 9, colours);
+                rover_scheduler.invite(block, 0, 0, 1);
+                draws_ahead.then(|| rover_scheduler.draw_ahead(timetable, block, draws));
+                rover_scheduler.invite(block, 0, 0, salt);
+                rover_scheduler.plan(timetable, block, draws, |_, _| Some(turns))
             });
             assert_eq!(plain, early);
             frames += usize::from(plain.contains(&Act::Frame(())));

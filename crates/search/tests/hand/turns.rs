@@ -78,7 +78,7 @@ impl Turns {
         self
     }
 
-    /// Makes the copy the same process as X, as a snapshot of its machine is.
+    /// Makes the copy the same process as X, as an image of its machine is.
     pub fn fork(&mut self) {
         self.stations[COPY] = self.stations[X].clone();
         self.stopped.retain(|&it| it != COPY);

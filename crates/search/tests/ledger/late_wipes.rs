@@ -4,7 +4,7 @@ use super::*;
 
 impl Fleet {
     fn wipe_before_the_deadline(&mut self, own_entry: OwnEntry) {
-        let (run, slot) = (self.next_run(), self.0.fleet().timing().guard_slot);
+        let (run, slot) = (self.next_run(), self.0.fleet().timing().cutoff_slot);
         while self.0.time() <= (Time::At { run, slot }) {
             self.0.step(&mut ());
         }

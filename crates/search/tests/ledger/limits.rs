@@ -10,7 +10,7 @@ fn taken_before_a_first_commit(by_a_copy: bool) -> (Fate, u64) {
     copy.restart(X); // This gives it another salt.
     copy.restart(X);
     for it in [&mut fleet, &mut copy] {
-        it.0.play_to(it.0.fleet().timing().guard_slot, &mut ());
+        it.0.play_to(it.0.fleet().timing().cutoff_slot, &mut ());
     }
     let receipt: Receipt = if by_a_copy { &mut copy } else { &mut fleet }.add(500);
     fleet.play(2);

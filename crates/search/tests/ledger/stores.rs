@@ -101,7 +101,7 @@ fn a_restart_after_every_store_is_put_back_loses_no_tally() {
     let timing = fleet.0.fleet().timing().clone();
     fleet
         .0
-        .play_to(timing.guard_slot - timing.block_slots, &mut ());
+        .play_to(timing.cutoff_slot - timing.block_slots, &mut ());
     assert!(fleet.0[X].node.status().voted);
     fleet.restart(X);
     assert_eq!(fleet.play(4), 1100);

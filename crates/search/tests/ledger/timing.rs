@@ -65,7 +65,7 @@ fn ends_on_time(fleet: &mut Fleet, slot: Slot) -> bool {
 }
 
 #[test]
-fn a_rover_whose_motion_is_not_saved_in_time_aborts_at_the_deadline_and_learns_the_result() {
+fn a_rover_whose_proposal_is_not_saved_in_time_aborts_at_the_deadline_and_learns_the_result() {
     let mut fleet = Fleet::new();
     let sample = fleet.add(5);
     let slot = fleet.0.fleet().timing().block_slots;
@@ -84,7 +84,7 @@ fn known_issue_a_disk_that_stalls_after_the_vote_lets_the_run_end_at_its_deadlin
     let mut fleet = Fleet::new();
     let timing = fleet.0.fleet().timing().clone();
     assert!(
-        ends_on_time(&mut fleet, timing.guard_slot - timing.block_slots),
+        ends_on_time(&mut fleet, timing.cutoff_slot - timing.block_slots),
         "late"
     );
 }
@@ -171,7 +171,7 @@ fn but_not_past_a_run_that_only_the_absent_rover_holds() {
 }
 
 #[test]
-fn they_follow_that_run_if_its_book_lies_beside_a_log() {
+fn they_follow_that_run_if_its_snapshot_lies_beside_a_log() {
     for failed in [0, 1, 2] {
         let (fleet, run) = with_a_run_that_the_witness_missed();
         let decision = after_lost_stores(fleet, [Kept, Lost], false, failed);

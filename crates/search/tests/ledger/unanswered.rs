@@ -94,7 +94,7 @@ fn a_lost_correction_that_got_no_answer_stays_in_its_season() {
         fleet.wipe(Lost);
         fleet
             .0
-            .play_to(fleet.0.fleet().timing().guard_slot, &mut ());
+            .play_to(fleet.0.fleet().timing().cutoff_slot, &mut ());
         assert_eq!(fleet.offer(input(&delivery)), Err(Refusal::Busy));
         delivery.unsettled();
         fleet.add(50);

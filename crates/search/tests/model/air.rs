@@ -1,6 +1,6 @@
 //! One block on the fence, with no collisions: the adversary picks who hears.
 //!
-//! A rover speaks with or without a seat, so this allows all that a real fence does, and more.
+//! A rover speaks with or without a reservation, so this allows all that a real fence does, and more.
 
 use quiet_mesh_core::{Block, FULL_RANGE, Fleet, PhaseKind, Plan, StationId};
 use quiet_mesh_sim::Host;
@@ -57,13 +57,13 @@ impl Air {
     }
 }
 
-/// With no collisions one contest is enough, and the last echo, which gives the parcels too.
+/// With no collisions one contest is enough, and the last echo, which gives the blobs too.
 pub fn is_played(fleet: &Fleet, block: &Block) -> bool {
     let contests = fleet.timetable().map_or(0, |it| it.contests() as u64);
     match block.kind {
         PhaseKind::Contest => block.in_phase == 0,
         PhaseKind::Echoes => block.in_phase + 1 == contests,
-        PhaseKind::Reports | PhaseKind::Notice => false,
+        PhaseKind::Reports | PhaseKind::Beacon => false,
         _ => true,
     }
 }
@@ -75,7 +75,7 @@ fn turns(fleet: &Fleet, id: StationId, block: &Block, plan: &Plan) -> Vec<u32> {
         (PhaseKind::Contest | PhaseKind::Poll, None) => (0..colours).collect(),
         (kind, Some(_)) if kind.opens_cells() => Vec::new(),
         (PhaseKind::RollCall, _) => plan.speak.clone(),
-        (PhaseKind::Pool | PhaseKind::Launch | PhaseKind::Parcels, _) => plan.speak.clone(),
+        (PhaseKind::Pool | PhaseKind::Launch | PhaseKind::Blobs, _) => plan.speak.clone(),
         // Orders follow the rows.
         (PhaseKind::Gather, _) if fleet.class().order_bytes > 0 => plan.speak.clone(),
         // Two are enough for news and its answer, and the third has the next piece.

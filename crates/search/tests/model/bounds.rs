@@ -12,7 +12,7 @@ use crate::host::Hosts;
 
 pub const UNLIMITED: u8 = u8::MAX;
 
-/// The relays fare alike in so many parties, which take turns from the centre outward. So each has deputies.
+/// The relays fare alike in so many parties, which take turns from the centre outward. So each has acceptors.
 const PARTIES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -82,7 +82,7 @@ impl Bounds {
             }
             Talks::Fence { has_copy } => {
                 let (first, copy) = (self.rovers, Group::from(has_copy) << everyone.ilog2());
-                // All but the last are a quorum, so deputies that hear only those have another draft.
+                // All but the last are a quorum, so acceptors that hear only those have another draft.
                 let rovers = [0, 1 << X, last | 1 << X, last - 1, (1 << first) - 1];
                 let rovers = rovers.map(|it| copy | it);
                 let groups = self
@@ -257,7 +257,7 @@ impl Model for Search {
             )*}};
         }
         let reachable = |sight: &Sight| {
-            reachable!(sight, Commit Abort CommitBesideAbort TwoProposals
+            reachable!(sight, Commit Abort CommitBesideAbort TwoNominations
             RecoveryFromTheMesh InputLostWithADisk Delivery CommitOfANewRoster)
         };
         let promises = Property::always("promises 1 to 3", |_, it: &Point| {

@@ -118,7 +118,7 @@ impl State {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.slot >= self.known.fleet.timing().guard_slot
+        self.slot >= self.known.fleet.timing().cutoff_slot
     }
 
     pub fn is_stalled(&self, id: StationId) -> bool {
@@ -133,7 +133,7 @@ impl State {
         let backed = || self.hosts.iter().filter_map(|host| host.told.backs);
         match sight {
             Sight::RecoveryFromTheMesh => self.recovered_from_mesh,
-            Sight::TwoProposals => backed().min() != backed().max(),
+            Sight::TwoNominations => backed().min() != backed().max(),
             Sight::Delivery => self.host(X).told.delivered.is_some(),
             Sight::CommitOfANewRoster => {
                 self.host(X).fleet.epoch() > 0 && self.shows(Sight::Commit) && self.run > 1
@@ -202,7 +202,7 @@ impl State {
             }
             return;
         }
-        let phases = [timing.vote_slot, timing.guard_slot, timing.slots_per_run];
+        let phases = [timing.vote_slot, timing.cutoff_slot, timing.slots_per_run];
         self.slot = phases.into_iter().find(|&it| it > self.slot).unwrap_or(0);
         if self.slot == 0 {
             self.run += 1;
@@ -243,7 +243,7 @@ impl State {
                 .tell(id, host.told.outcome.as_ref(), host.kept_disk);
             host.saved.into_iter().for_each(|it| self.history.saved(it));
             host.told
-                .motion
+                .proposal
                 .into_iter()
                 .for_each(|it| self.history.held(it));
         }

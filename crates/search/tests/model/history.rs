@@ -20,7 +20,7 @@ pub enum Sight {
     Commit,
     Abort,
     CommitBesideAbort,
-    TwoProposals,
+    TwoNominations,
     RecoveryFromTheMesh,
     InputLostWithADisk,
     Delivery,
@@ -45,7 +45,7 @@ pub struct History {
     inputs: Vec<Input>,
     /// What each station told of the latest run.
     told: [Option<Answer>; 24],
-    /// The motion that any station has saved in that run.
+    /// The proposal that any station has saved in that run.
     saved: Option<u64>,
     /// The same for one that any station has held.
     held: Option<u64>,
@@ -84,15 +84,15 @@ impl History {
         (self.told, self.saved, self.held) = Default::default();
     }
 
-    pub fn saved(&mut self, motion: u64) {
-        if *self.saved.get_or_insert(motion) != motion {
-            self.breach("two motions were saved in one run");
+    pub fn saved(&mut self, proposal: u64) {
+        if *self.saved.get_or_insert(proposal) != proposal {
+            self.breach("two proposals were saved in one run");
         }
     }
 
-    pub fn held(&mut self, motion: u64) {
-        if *self.held.get_or_insert(motion) != motion {
-            self.breach("two motions were held in one run");
+    pub fn held(&mut self, proposal: u64) {
+        if *self.held.get_or_insert(proposal) != proposal {
+            self.breach("two proposals were held in one run");
         }
     }
 

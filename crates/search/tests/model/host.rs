@@ -34,7 +34,7 @@ pub struct Host {
     pub stalled: bool,
     /// Whether the store has every write of the latest run.
     pub kept_disk: bool,
-    /// A hash of the motion that it has sent to its disk in this run.
+    /// A hash of the proposal that it has sent to its disk in this run.
     pub saved: Option<u64>,
     pub told: Told,
     pub hash: u64,
@@ -47,10 +47,10 @@ pub struct Told {
     pub outcome: Option<Outcome>,
     /// What it would enter next, unless it is recovering.
     pub tally: Option<u64>,
-    /// The size of its table, once it has endorsed a motion.
+    /// The size of its table, once it has endorsed a proposal.
     pub backs: Option<usize>,
-    /// Names the motion that it holds.
-    pub motion: Option<u64>,
+    /// Names the proposal that it holds.
+    pub proposal: Option<u64>,
     /// The run in which it says that its order was delivered.
     pub delivered: Option<Run>,
 }
@@ -210,7 +210,7 @@ impl Hosts {
             outcome: host.station.outcome(host.run()).unwrap(),
             tally: (!status.recovering).then(|| status.input[0]),
             backs: status.voted.then_some(status.entries),
-            motion: node.motion_digest(),
+            proposal: node.proposal_digest(),
             delivered: match node.order_fate(OrderId::of_key(ORDER)) {
                 Some(OrderFate::Delivered { run, .. }) => Some(run),
                 _ => None,
@@ -245,7 +245,7 @@ impl Host {
         let (id, store) = (self.station.id, &self.station.store);
         let (keys, boot) = (self.station.keys.clone(), Boot::Restart { salt: 0 });
         let node = Node::boot(self.fleet.clone(), id, keys, boot, store).unwrap();
-        let records = [Record::Book, Record::Outcome(self.run())];
+        let records = [Record::Snapshot, Record::Outcome(self.run())];
         hash_of((node, records.map(|record| store.0.get(&record))))
     }
 
@@ -325,13 +325,13 @@ impl Host {
         while self.station.call(|_, _| ()).is_some()
             && let Some((write, waited)) = &mut self.station.writing
         {
-            // Any later book has been settled. It goes with an outcome, unless the rover gives none.
+            // Any later snapshot has been settled. It goes with an outcome, unless the rover gives none.
             let is_new = std::mem::replace(waited, 1) == 0;
-            let is_settled = self.station.node.motion_digest().is_none()
+            let is_settled = self.station.node.proposal_digest().is_none()
                 || write.iter().any(|it| matches!(it.0, Record::Outcome(_)));
             if is_new && !is_settled {
-                let motion = write.iter().find(|it| it.0 == Record::Book);
-                self.saved = motion.map(hash_of).or(self.saved);
+                let proposal = write.iter().find(|it| it.0 == Record::Snapshot);
+                self.saved = proposal.map(hash_of).or(self.saved);
             }
             if self.stalled {
                 break;

@@ -80,11 +80,11 @@ macro_rules! cases {
 cases! {
     #[cfg(test)]
     a_fence_with_one_cut: FENCE {}
-    deputies_that_sleep_through_a_gather: FENCE { talks: 0, lapses: 2, restarts: 1, sights: &[Commit, Abort] }
+    acceptors_that_sleep_through_a_gather: FENCE { talks: 0, lapses: 2, restarts: 1, sights: &[Commit, Abort] }
     three_rovers_in_every_order_of_messages: ONE_RUN { rovers: 3, frail: 0 }
     four_rovers_with_a_restart: ONE_RUN { air: Groups, frail: 1, talks: 2, restarts: 1 }
-    four_rovers_with_two_proposals: ONE_RUN {
-        air: Few, talks: 4, sights: &[Commit, Abort, TwoProposals]
+    four_rovers_with_two_nominations: ONE_RUN {
+        air: Few, talks: 4, sights: &[Commit, Abort, TwoNominations]
     }
     a_recovery_within_one_run: RECOVERY { runs: 1, sights: &[Commit, Abort, RecoveryFromTheMesh] }
     three_rovers_with_a_disk_put_back: RECOVERY { rovers: 3, adds: 0, sights: &[Commit, Abort] }
@@ -92,7 +92,7 @@ cases! {
 
 cases! {
     #[ignore = "run by .ci/steps/model-check"]
-    deep_fence_with_a_cut_a_restart_and_deputies_that_sleep: FENCE {
+    deep_fence_with_a_cut_a_restart_and_acceptors_that_sleep: FENCE {
         restarts: 1, lapses: 1, is_coarse: true
     }
     deep_fence_with_two_cuts_and_a_copy: FENCE {
@@ -114,8 +114,8 @@ cases! {
     deep_four_rovers_with_three_restarts: ONE_RUN { air: Few, talks: 3, restarts: 3 }
     deep_four_rovers_in_any_groups: ONE_RUN { air: Groups, talks: 5 }
     deep_five_rovers_in_any_groups: ONE_RUN { rovers: 5, air: Groups, talks: 4 }
-    deep_two_proposals_and_a_lost_disk_before_the_next_run: RECOVERY {
-        talks: 3, adds: 0, sights: &[Commit, CommitBesideAbort, TwoProposals]
+    deep_two_nominations_and_a_lost_disk_before_the_next_run: RECOVERY {
+        talks: 3, adds: 0, sights: &[Commit, CommitBesideAbort, TwoNominations]
     }
     deep_two_voters_that_restart_before_the_next_run: ONE_RUN {
         runs: 2, air: Few, frail: 3, talks: 2, restarts: 2

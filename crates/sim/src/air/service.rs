@@ -83,9 +83,9 @@ impl<'a> Service<'a> {
                         && self.path_m(it, id) <= design.range_m * design.hearing(open.raise)
                 }) && !relays.contains(&it)
             };
-            let guests = linked(id, &rovers).into_iter().filter(is_invited);
+            let rover_schedulers = linked(id, &rovers).into_iter().filter(is_invited);
             (served.entry(pieces.find(id)).or_default())
-                .extend(guests.chain(rovers.get(&id).copied()));
+                .extend(rover_schedulers.chain(rovers.get(&id).copied()));
         }
         let best = served.into_iter().max_by_key(|it| it.1.len());
         best.map_or_else(Piece::default, |(piece, rovers)| Piece {

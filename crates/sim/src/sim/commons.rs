@@ -1,12 +1,12 @@
-//! Every station of a run reads the same motion, whose rows would be most of the memory. Every station
+//! Every station of a run reads the same proposal, whose rows would be most of the memory. Every station
 //! of a cell draws the same rounds.
 
 use std::any::TypeId;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use quiet_mesh_core::cells::Round;
 use quiet_mesh_core::fence::Index;
+use quiet_mesh_core::fence::timetable::Round;
 use quiet_mesh_core::{Commons, Fleet, Shared, Slot};
 
 type Reading = (Vec<u8>, Arc<OnceLock<Shared>>);

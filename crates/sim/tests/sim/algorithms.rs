@@ -70,7 +70,7 @@ fn a_coordinator_that_was_deposed_while_it_was_away_has_no_claim() {
     assert_eq!(play(&mut sim)["coordinator"], 0);
     set(&mut sim, 5, "priority", 90);
     set(&mut sim, 7, "priority", 80);
-    abort_after_the_motion(&mut sim);
+    abort_after_the_proposal(&mut sim);
     assert_eq!(
         play(&mut sim)["coordinator"],
         0,
@@ -114,7 +114,11 @@ fn the_coordinator_has_the_highest_priority_and_stays_while_it_is_fit() {
         set(&mut sim, 4, "priority", 49);
         assert_eq!(coordinator(&mut sim), 9, "less than half is not");
         set(&mut sim, 4, "priority", 120);
-        assert_eq!(coordinator(&mut sim), 9, "a lost seat is not won back");
+        assert_eq!(
+            coordinator(&mut sim),
+            9,
+            "a lost incumbency is not won back"
+        );
 
         sim.pause(9);
         assert_eq!(coordinator(&mut sim), 4, "only a member is fit");

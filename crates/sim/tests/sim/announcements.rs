@@ -158,7 +158,7 @@ fn an_announcement_changes_no_relay_s_plan_and_dies_out_when_nobody_passes_it_on
 }
 
 #[test]
-fn a_rover_that_has_missed_a_run_commits_the_next_though_an_announcement_fills_the_parcels() {
+fn a_rover_that_has_missed_a_run_commits_the_next_though_an_announcement_fills_the_blobs() {
     let mut sim = crate::fenced_orders::start(&mut canyon(12, 1_000.0, 12));
     sim.crash(4);
     sim.order(0, order("a", Some(1), 20)).unwrap();
@@ -183,7 +183,7 @@ fn so_does_one_that_brings_an_announcement_itself() {
 }
 
 #[test]
-fn a_rover_with_no_book_leaves_its_cells_to_those_who_bring_one_after_a_power_cut() {
+fn a_rover_with_no_snapshot_leaves_its_cells_to_those_who_bring_one_after_a_power_cut() {
     for seed in 0..6 {
         let mut sim = crate::fenced_orders::start(&mut canyon(9, 200.0, seed));
         let all = 0..sim.fleet().class().stations as StationId;

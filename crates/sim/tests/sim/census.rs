@@ -148,7 +148,7 @@ fn the_timing_of_any_class_is_in_order() {
                 (class.laps, class.schedule) = (laps, schedule);
                 let timing = Timing::of(&class);
                 let (entry, vote) = (timing.entry_slot, timing.vote_slot);
-                let slots = [entry, vote, timing.guard_slot, timing.slots_per_run];
+                let slots = [entry, vote, timing.cutoff_slot, timing.slots_per_run];
                 assert!(slots.is_sorted_by(|a, b| a < b), "{timing:?}");
                 assert_eq!(slots.map(|slot| slot % timing.block_slots), [0; 4]);
                 assert!(timing.slots_per_run * timing.slot_ns <= timing.period_ns);
@@ -164,7 +164,7 @@ fn the_customers_class_fits_two_periods_on_one_speaker() {
 }
 
 #[test]
-fn a_rover_that_restarts_with_a_runs_motion_does_not_say_that_too_few_entered() {
+fn a_rover_that_restarts_with_a_runs_proposal_does_not_say_that_too_few_entered() {
     let mut sim = fleet(9, "census");
     play(&mut sim);
     play_until_decided(&mut sim);

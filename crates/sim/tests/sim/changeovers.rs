@@ -1,4 +1,4 @@
-//! An epoch's first run, in which relays lack the book and stations have forgotten what was delivered.
+//! An epoch's first run, in which relays lack the snapshot and stations have forgotten what was delivered.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use crate::announcements::{Plans, noise};
 use crate::fence::{canyon, decision, fleet, play_until, relays};
 use crate::fleets::{order, resolve, rovers};
 
-/// So many that a rover with a parcel of its own may leave the book to others.
+/// So many that a rover with a blob of its own may leave the snapshot to others.
 const ROVERS: StationId = 320;
 
 /// A fleet that has played a run, and has just changed over.
@@ -45,7 +45,7 @@ fn hand(sim: &mut Sim, holders: Range<StationId>, announcements: &[&[u8]]) {
 }
 
 #[test]
-fn the_book_is_handed_in_although_every_rover_holds_the_next_announcement() {
+fn the_snapshot_is_handed_in_although_every_rover_holds_the_next_announcement() {
     for (camp, len, have_relays) in [(1, 650, true), (1, 1_500, false), (20, 1_500, false)] {
         println!("{len} bytes, in camps of {camp}");
         let mut sim = in_a_new_epoch(camp, "census");
@@ -67,7 +67,7 @@ fn so_it_is_although_every_rover_has_an_order_or_one_in_each_camp() {
     }
 }
 
-/// With a change in every run, it is then a run early, and so in time for the notice.
+/// With a change in every run, it is then a run early, and so in time for the beacon.
 #[test]
 fn a_new_announcement_spreads_in_that_run_beside_the_one_that_all_hold() {
     for first in (0..ROVERS).step_by(80) {

@@ -128,7 +128,7 @@ fn a_camp_is_counted_although_any_listener_dies_with_its_entries() {
     let scenario = canyon(24, 1_000.0, 24);
     for id in inviting(&invitations(&scenario, &[]), scenario.stations[0].place) {
         let mut sim = fleet(&scenario);
-        play_until(&mut sim, PhaseKind::Parcels);
+        play_until(&mut sim, PhaseKind::Blobs);
         sim.crash(id);
         counted(&mut sim, &scenario.rovers());
     }

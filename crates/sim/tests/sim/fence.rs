@@ -116,7 +116,7 @@ fn a_fence_is_refused_on_a_radio_so_slow_that_an_invited_rover_could_leave_its_c
 fn the_room_for_salts_changes_no_period_and_a_fleet_commits_without_it() {
     let mut scenario = canyon(200, 4_000.0, 1);
     let class = &mut scenario.class;
-    let room = |class: &quiet_mesh_core::Class| class.timetable().unwrap().load().motion_len;
+    let room = |class: &quiet_mesh_core::Class| class.timetable().unwrap().load().proposal_len;
     let whole = room(class);
     class.period_s = 3;
     while Timing::of(class).period_ns == 3_000_000_000 {
@@ -191,13 +191,13 @@ fn a_rover_is_counted_although_its_listener_dies_after_the_echo() {
     let scenario = canyon(40, 2_000.0, 1);
     for rover in (0..40).step_by(5) {
         let mut sim = fleet(&scenario);
-        let seat = loop {
+        let reservation = loop {
             sim.step(&mut ());
-            if let Some(&(listener, ..)) = sim.node(rover).unwrap().seats().first() {
+            if let Some(&(listener, ..)) = sim.node(rover).unwrap().reservations().first() {
                 break listener;
             }
         };
-        sim.crash(scenario.fence().unwrap().stations[usize::from(seat)].id);
+        sim.crash(scenario.fence().unwrap().stations[usize::from(reservation)].id);
         counted(&mut sim, &scenario.rovers());
     }
 }
@@ -386,7 +386,7 @@ fn runs_to_recover(scenario: &Scenario, sites: StationId, wiped: StationId) -> R
 }
 
 #[test]
-fn a_motion_that_is_cut_for_length_puts_claims_off_and_loses_no_input() {
+fn a_proposal_that_is_cut_for_length_puts_claims_off_and_loses_no_input() {
     let scenario = canyon(200, 4_000.0, 1);
     assert_eq!(runs_to_recover(&scenario, 0, 7), 2);
     assert_eq!(runs_to_recover(&scenario, 150, 7), 2);

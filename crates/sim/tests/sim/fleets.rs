@@ -100,10 +100,10 @@ pub fn cut_off(sim: &mut Sim, stations: Range<StationId>) {
     sim.medium().set_cuts(&[stations.collect()]);
 }
 
-/// Plays the next run to just before its guard slot, by when a small fleet has decided.
+/// Plays the next run to just before its cutoff slot, by when a small fleet has decided.
 pub fn play_until_decided(sim: &mut Sim) {
     let timing = sim.fleet().timing().clone();
-    sim.play_to(timing.guard_slot - timing.block_slots, &mut ());
+    sim.play_to(timing.cutoff_slot - timing.block_slots, &mut ());
     let mut nodes = rovers(sim).filter_map(|id| sim.node(id));
     assert!(nodes.all(|node| node.status().decided));
 }
@@ -139,17 +139,20 @@ pub fn end_alone(sim: &mut Sim, survivor: StationId) -> Value {
     committed(sim, survivor, run).unwrap().result
 }
 
-/// Plays a run that `survivor` alone commits: the others lose power just before its guard slot.
+/// Plays a run that `survivor` alone commits: the others lose power just before its cutoff slot.
 pub fn commit_alone(sim: &mut Sim, survivor: StationId) -> Value {
     play_until_decided(sim);
     end_alone(sim, survivor)
 }
 
-/// Plays a run whose motion is saved, and which no rover commits, since all then lose touch.
-pub fn abort_after_the_motion(sim: &mut Sim) -> Run {
+/// Plays a run whose proposal is saved, and which no rover commits, since all then lose touch.
+pub fn abort_after_the_proposal(sim: &mut Sim) -> Run {
     sim.medium().set_cuts(&[]);
-    let has_motion = |sim: &Sim, id| sim.node(id).is_some_and(|it| it.motion_digest().is_some());
-    while !rovers(sim).any(|id| has_motion(sim, id)) {
+    let has_proposal = |sim: &Sim, id| {
+        sim.node(id)
+            .is_some_and(|it| it.proposal_digest().is_some())
+    };
+    while !rovers(sim).any(|id| has_proposal(sim, id)) {
         sim.step(&mut ());
     }
     let apart = Vec::from_iter(rovers(sim).map(|id| vec![id]));

@@ -66,9 +66,9 @@ fn entries_go_round_a_gap_in_a_side_canyon_of_a_ring() {
     counted_without(&scenario, &gap);
 }
 
-/// If the far side took the entries that it overhears, it would draft a motion of its own.
+/// If the far side took the entries that it overhears, it would draft a proposal of its own.
 #[test]
-fn a_break_that_is_heard_across_one_way_gives_one_motion() {
+fn a_break_that_is_heard_across_one_way_gives_one_proposal() {
     let west = (0..8).map(|it| (f64::from(100 + 100 * it), 0.0));
     let east = (0..4).map(|it| (f64::from(6_500 + 100 * it), 0.0));
     let rovers = Vec::from_iter(west.chain(east));
@@ -144,7 +144,7 @@ fn eight_runs_bring_every_battery_level_to_every_rover_with_a_quorum_or_without(
     let (mut sim, relays) = (fleet(&scenario), scenario.ids_of(Role::Relay));
     for (rovers, shift) in [(12, 0), (3, 4)] {
         (rovers..12).for_each(|id| sim.crash(id));
-        // The first relay has no gauge.
+        // The first relay has no link estimate.
         let mut levels = BTreeMap::new();
         for (nth, &id) in relays[1..].iter().enumerate() {
             let (percent, told) = [(0, 0), (4, 0), (5, 5), (99, 95), (100, 100)][(nth + shift) % 5];

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 const STATIONS: usize = 400;
 const CUT_OFF: usize = 80;
-/// The cut heals at each of so many moments, up to the deputies' turn.
+/// The cut heals at each of so many moments, up to the acceptors' turn.
 const STEPS: u64 = 23;
 
 /// The members of the run, if all that were never cut off commit it.
@@ -21,7 +21,7 @@ fn members_if_healed_at(step: u64) -> Option<usize> {
     let mut sim = Sim::new(&setup(&scenario, Arc::new(Census), step).unwrap());
     let timing = sim.fleet().timing().clone();
     sim.medium().set_cuts(&[end.to_vec()]);
-    for _ in 0..timing.deputy_slot * step / STEPS / timing.block_slots {
+    for _ in 0..timing.backup_slot * step / STEPS / timing.block_slots {
         sim.step(&mut ());
     }
     sim.medium().set_cuts(&[]);

@@ -218,13 +218,13 @@ struct WeakSender;
 
 impl Probe for WeakSender {
     fn plans(&mut self, block: Block<'_>) {
-        if block.layout.kind == PhaseKind::Parcels {
+        if block.layout.kind == PhaseKind::Blobs {
             block.plans[0].speak.clear();
         }
     }
 }
 
-/// In one camp, the weak sender has the parcels of every cell too.
+/// In one camp, the weak sender has the blobs of every cell too.
 #[test]
 fn an_order_that_never_arrives_holds_up_no_other_for_long() {
     for (camp, most_runs) in [(1, 1), (12, 10)] {
@@ -248,7 +248,7 @@ fn an_order_that_never_arrives_holds_up_no_other_for_long() {
 }
 
 #[test]
-fn the_newest_book_is_handed_back_first() {
+fn the_newest_snapshot_is_handed_back_first() {
     let mut scenario = canyon(12, 1_000.0, 12);
     let mut sim = fleet(&mut scenario, resolve(Catalog::default(), "census"));
     let rovers = scenario.rovers();
@@ -275,7 +275,7 @@ fn rovers_hand_results_back_to_relays_that_restarted_before_any_is_forgotten() {
     }
 }
 
-/// In one camp, the sender has the parcels of every cell.
+/// In one camp, the sender has the blobs of every cell.
 #[test]
 fn orders_in_every_run_leave_room_to_hand_results_back() {
     let mut scenario = canyon(12, 1_000.0, 12);
@@ -506,7 +506,7 @@ fn first_run_carries_orders(size: usize, length_m: f64, camp: usize) {
 }
 
 #[test]
-fn an_epoch_s_first_run_carries_an_order_beside_the_book() {
+fn an_epoch_s_first_run_carries_an_order_beside_the_snapshot() {
     first_run_carries_orders(6, 500.0, 6);
     first_run_carries_orders(12, 1_000.0, 1);
     first_run_carries_orders(40, 1_000.0, 40);

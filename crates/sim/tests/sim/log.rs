@@ -102,7 +102,7 @@ fn a_store_that_is_lost_beside_its_log_loses_no_input() {
 }
 
 #[test]
-fn a_resend_to_a_lost_log_is_taken_only_from_beyond_its_horizon() {
+fn a_resend_to_a_lost_log_is_taken_only_from_beyond_its_watermark() {
     let mut sim = fleet(8, "census");
     let resend = |key, run| Input {
         unanswered: Some(run),

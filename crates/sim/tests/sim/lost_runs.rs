@@ -173,13 +173,13 @@ fn all_are_counted_after(outage: u64, power_cuts: &[Option<u64>]) {
             (0..outage).for_each(|_| _ = sim.play_run(&mut ()));
             if dark_runs > Some(0) {
                 sim.medium().set_cuts(&[]);
-                while !(0..6).all(|id| sim[id].node.motion_digest().is_some()) {
+                while !(0..6).all(|id| sim[id].node.proposal_digest().is_some()) {
                     sim.step(&mut ());
                 }
                 // They save it as the next block begins.
                 sim.step(&mut ());
             } else {
-                fleets::abort_after_the_motion(&mut sim);
+                fleets::abort_after_the_proposal(&mut sim);
             }
             if let Some(runs) = dark_runs {
                 (0..6).for_each(|id| sim.crash(id));

@@ -2,7 +2,7 @@
 
 mod algorithms;
 mod announcements;
-mod book;
+mod beacons;
 mod census;
 mod changeovers;
 mod crowds;
@@ -18,7 +18,6 @@ mod loads;
 mod log;
 mod lost_runs;
 mod medium;
-mod notices;
 mod orders;
 mod receipts;
 mod repeats;
@@ -26,6 +25,7 @@ mod roots;
 mod rosters;
 mod season;
 mod sinr;
+mod snapshot;
 mod tap;
 mod terrain;
 mod theft;

@@ -201,7 +201,7 @@ fn an_order_that_waited_shows_its_age_unless_it_has_expired_or_was_withdrawn() {
 
 #[test]
 fn an_order_waits_out_a_cut_and_one_from_an_old_disk_is_never_carried_again() {
-    // After one run the book still holds the receipt.
+    // After one run the snapshot still holds the receipt.
     for (runs, told) in [(1, delivered(1, 0)), (2, Some(OrderFate::Unknown))] {
         let mut sim = fleet(24, ALL);
         sim.order(0, order("a", None, 10)).unwrap();
@@ -386,10 +386,10 @@ fn no_fate_changes_before_a_deadline_and_a_withdrawn_order_does_not_reopen() {
     sim.play_run(&mut ());
     sim.medium().set_cuts(&[]);
 
-    let guard_slot = sim.fleet().timing().guard_slot;
+    let cutoff_slot = sim.fleet().timing().cutoff_slot;
     let (carried, withdrawn) = (Some(OrderFate::Carried(0)), Some(OrderFate::Withdrawn));
     let fates = |sim: &Sim| keys.map(|key| fate(sim, 0, key));
-    sim.play_to(guard_slot, &mut ());
+    sim.play_to(cutoff_slot, &mut ());
     let guard = sim.time();
     sim[0].call(|node, _| _ = node.advance(guard));
     assert_eq!(fates(&sim), [carried, withdrawn, carried, carried]);
@@ -439,8 +439,8 @@ fn an_order_is_not_called_expired_while_its_withdrawal_waits_for_the_disk() {
         sim.order(0, expiring).unwrap();
         sim.crash(4);
         play(&mut sim);
-        let guard_slot = sim.fleet().timing().guard_slot;
-        sim.play_to(guard_slot, &mut ());
+        let cutoff_slot = sim.fleet().timing().cutoff_slot;
+        sim.play_to(cutoff_slot, &mut ());
         let guard = sim.time();
         sim[0].call(|node, _| _ = node.advance(guard));
         sim[0].disk = Disk::new(u32::MAX, None);

@@ -123,7 +123,7 @@ fn the_receipts_of_a_sender_that_sleeps_between_runs_crowd_out_no_other() {
 }
 
 #[test]
-fn more_orders_than_the_book_has_room_for_await_a_sleeper_together() {
+fn more_orders_than_the_snapshot_has_room_for_await_a_sleeper_together() {
     let mut sim = fleet(16, "census orders");
     for to in 12..16 {
         for nth in 0..20 {

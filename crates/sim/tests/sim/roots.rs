@@ -125,7 +125,7 @@ fn a_bad_antenna_at_the_centre_costs_no_member() {
 }
 
 #[test]
-fn the_book_comes_back_although_the_only_relay_that_has_it_is_deaf() {
+fn the_snapshot_comes_back_although_the_only_relay_that_has_it_is_deaf() {
     let scenario = canyon(12, 1_000.0, 1);
     for deaf in central(&scenario).into_iter().take(6) {
         let (mut sim, rovers) = (fleet(&scenario), scenario.rovers());
@@ -220,7 +220,7 @@ fn every_rover_in_a_hairpin_is_counted_whose_cell_has_its_covers() {
 
 /// The class has too little room for these tallies, as it may after many restarts.
 #[test]
-fn a_motion_that_is_longer_than_usual_survives_its_root() {
+fn a_proposal_that_is_longer_than_usual_survives_its_root() {
     let mut scenario = canyon(200, 3_000.0, 1);
     scenario.class.input_bits = 22;
     commits_whenever(&scenario, &central(&scenario)[..1]);
@@ -245,12 +245,12 @@ fn a_run_commits_although_any_two_relays_at_the_centre_die_in_the_gather() {
 
 /// The root's own cell has a quorum, so it could draft alone.
 #[test]
-fn deputies_that_sleep_through_the_gather_name_no_relay_that_is_up() {
+fn acceptors_that_sleep_through_the_gather_name_no_relay_that_is_up() {
     let scenario = canyon(8, 1_000.0, 8);
     let (mut sim, roots) = (fleet(&scenario), central(&scenario));
     let dead = *roots.last().unwrap();
     sim.crash(dead);
-    for first in [PhaseKind::Parcels, PhaseKind::Gather] {
+    for first in [PhaseKind::Blobs, PhaseKind::Gather] {
         for (blocks, sleepers) in [(1, 1), (2, 1), (3, 1), (1, 2), (1, 3), (1, 4)] {
             play_until(&mut sim, first);
             roots[..sleepers].iter().for_each(|&id| sim.pause(id));
@@ -280,11 +280,11 @@ fn nor_does_one_that_wakes_at_any_slot_of_the_gather() {
     let (mut sim, root) = (fleet(&scenario), central(&scenario)[0]);
     let timing = sim.fleet().timing().clone();
     let mut blocks = (0..timing.blocks_per_run()).map(|it| timing.block(it));
-    let parcels = blocks.find(|it| it.kind == PhaseKind::Parcels).unwrap();
+    let blobs = blocks.find(|it| it.kind == PhaseKind::Blobs).unwrap();
     let gather = blocks.next().unwrap();
     let wakings = gather.first_slot..gather.end_slot();
     for woken in wakings.filter(|it| it - gather.first_slot < 30 || it % 20 == 0) {
-        let run = sim.play_run(&mut Deafened(root, parcels.first_slot..woken));
+        let run = sim.play_run(&mut Deafened(root, blobs.first_slot..woken));
         let result = decision(&sim, 0, run).expect("it commits").result;
         assert_eq!(result["relays_down"], json!([]), "woken at {woken}");
         assert_eq!(result["count"], 8, "woken at {woken}");
@@ -301,7 +301,7 @@ impl Probe for Silenced {
     }
 }
 
-/// The author dies at any slot, also with its motion half sent.
+/// The proposer dies at any slot, also with its proposal half sent.
 #[test]
 fn a_run_commits_whenever_two_relays_at_the_centre_fall_silent() {
     let scenario = at_one_end(60);
@@ -341,7 +341,7 @@ fn a_relay_at_the_centre_that_loses_half_of_its_frames_splits_no_run() {
 
 /// The class has room for about half of these tallies.
 #[test]
-fn a_motion_well_over_its_room_crosses_a_thinned_fence() {
+fn a_proposal_well_over_its_room_crosses_a_thinned_fence() {
     let scenario = canyon(400, 7_500.0, 1);
     let down = Vec::from_iter(central(&scenario).into_iter().skip(6).step_by(7));
     let (mut sim, served) = (
@@ -349,7 +349,7 @@ fn a_motion_well_over_its_room_crosses_a_thinned_fence() {
         served_without(&scenario, &down).1,
     );
     down.iter().for_each(|&id| sim.crash(id));
-    // This rover can open the second motion only if that has the state.
+    // This rover can open the second proposal only if that has the state.
     sim.medium().set_cuts(&[vec![served[0]]]);
     sim.play_run(&mut ());
     sim.medium().set_cuts(&[]);

@@ -1,6 +1,6 @@
-//! The book across a change of roster, and a new season.
+//! The snapshot across a change of roster, and a new season.
 
-use quiet_mesh_core::chain::Tenure;
+use quiet_mesh_core::chain::Membership;
 use quiet_mesh_core::{Catalog, Fleet, MemoryStore, Role, Run, StationId};
 use quiet_mesh_sim::{Setup, Sim};
 use serde_json::{Value, json};
@@ -26,7 +26,7 @@ fn begin(sim: &mut Sim, is_new_era: bool, season: u32) {
         sim.fleet().link(),
         clique(sim.fleet().epoch() + 1, STATIONS).fleet,
     );
-    let new = Tenure {
+    let new = Membership {
         since: fleet.epoch(),
         gap: Default::default(),
     };
@@ -123,15 +123,15 @@ fn a_run_that_nobody_committed_is_learned_once_it_is_followed_whatever_comes_bet
         ("a restart", restart_all),
         ("a new season", |sim| begin(sim, false, 1)),
         ("more such runs", |sim| {
-            (0..3).for_each(|_| _ = abort_after_the_motion(sim))
+            (0..3).for_each(|_| _ = abort_after_the_proposal(sim))
         }),
         ("an epoch without the old quorum", |sim| begin(sim, true, 0)),
-        ("more of them than a book lists", |sim| {
-            (0..40).for_each(|_| _ = abort_after_the_motion(sim));
+        ("more of them than a snapshot lists", |sim| {
+            (0..40).for_each(|_| _ = abort_after_the_proposal(sim));
             restart_all(sim);
         }),
         ("one more, and a night", |sim| {
-            abort_after_the_motion(sim);
+            abort_after_the_proposal(sim);
             (0..40).for_each(|_| assert_eq!(try_without(sim, 0..10), None));
             restart_all(sim);
         }),
@@ -140,7 +140,7 @@ fn a_run_that_nobody_committed_is_learned_once_it_is_followed_whatever_comes_bet
         let mut sim = Sim::new(&clique(0, 20));
         play(&mut sim);
         add(&mut sim, 3, 7);
-        let run = abort_after_the_motion(&mut sim);
+        let run = abort_after_the_proposal(&mut sim);
         between(&mut sim);
         assert!(
             learned_by_any(&sim, run).is_empty(),
@@ -157,7 +157,7 @@ fn a_run_that_nobody_committed_is_learned_once_it_is_followed_whatever_comes_bet
 fn each_of_three_hundred_runs_that_nobody_committed_is_learned_once_they_are_followed() {
     let mut sim = Sim::new(&clique(0, 6));
     play(&mut sim);
-    let runs = Vec::from_iter((0..300).map(|_| abort_after_the_motion(&mut sim)));
+    let runs = Vec::from_iter((0..300).map(|_| abort_after_the_proposal(&mut sim)));
     play(&mut sim);
     assert!(
         runs.iter()
@@ -165,7 +165,7 @@ fn each_of_three_hundred_runs_that_nobody_committed_is_learned_once_they_are_fol
     );
 }
 
-/// Every rover saves a run's motion, and loses power before the deadline.
+/// Every rover saves a run's proposal, and loses power before the deadline.
 fn cut_short(sim: &mut Sim) -> Run {
     play_until_decided(sim);
     rovers(sim).for_each(|id| sim.crash(id));
@@ -190,7 +190,7 @@ fn a_rover_that_misses_the_first_commit_after_a_night_still_learns_what_that_fol
     assert_eq!(learned(&sim, 0, run).expect("it learns")["sum"], 7);
 }
 
-/// Two epochs each save a motion in run 1, and the later epoch goes on from the earlier one's.
+/// Two epochs each save a proposal in run 1, and the later epoch goes on from the earlier one's.
 #[test]
 fn a_run_of_another_epoch_with_the_same_number_is_not_taken_for_the_one_that_was_followed() {
     let history = |epoch, amount| {
@@ -232,7 +232,7 @@ fn a_run_that_was_passed_over_is_never_learned() {
     play(&mut sim);
     let stores = Vec::from_iter(rovers(&sim).map(|id| sim[id].store.clone()));
     play_until_decided(&mut sim);
-    // Rover 0 alone is left with the motion, as if the others had lost power before they saved it.
+    // Rover 0 alone is left with the proposal, as if the others had lost power before they saved it.
     rovers(&sim).for_each(|id| sim.crash(id));
     let run = sim.play_run(&mut ());
     (1..20).for_each(|id| sim[id].store = stores[usize::from(id)].clone());

@@ -102,7 +102,7 @@ fn no_run_waits_for_a_deaf_rover_that_alone_committed_the_last() {
 }
 
 #[test]
-fn no_run_waits_for_a_deaf_rover_that_alone_saved_the_newest_book() {
+fn no_run_waits_for_a_deaf_rover_that_alone_saved_the_newest_snapshot() {
     let mut sim = fleet(24, ALL);
     play(&mut sim);
     let older = Vec::from_iter(rovers(&sim).map(|id| sim[id].store.clone()));

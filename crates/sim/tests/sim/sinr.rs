@@ -40,7 +40,7 @@ fn a_fence_that_is_laid_for_it_counts_98_percent_and_the_usual_one_none() {
 fn posts_hear_where_rovers_are_but_no_input_coordinator_or_vote() {
     let scenario = planned();
     // The slots in which each post hears a frame in three runs, and the last one's result.
-    let play = |before: &dyn Fn(&mut Sim), loses_motion: bool| {
+    let play = |before: &dyn Fn(&mut Sim), loses_proposal: bool| {
         let (mut sim, mut mesh, mut tap) = (fleet(&scenario), scenario.mesh(), Vec::new());
         mesh.posts = mesh.stations[..120].to_vec();
         *sim.medium() = Medium::new(mesh, 0);
@@ -50,10 +50,10 @@ fn posts_hear_where_rovers_are_but_no_input_coordinator_or_vote() {
             sim.play_run(&mut on_frames(|it, frame| {
                 tap.extend(it.posts.iter().map(|&post| (run, it.slot, post)));
                 let is_spread = timing.block_at(it.slot).unwrap().kind == PhaseKind::Spread;
-                frame[0] ^= u8::from(loses_motion && is_spread && run == 1);
+                frame[0] ^= u8::from(loses_proposal && is_spread && run == 1);
             }));
         }
-        assert_eq!(decision(&sim, 0, 1).is_none(), loses_motion);
+        assert_eq!(decision(&sim, 0, 1).is_none(), loses_proposal);
         (tap, decision(&sim, 0, 2).map(|it| it.result))
     };
     let finds = |sim: &mut Sim| {
@@ -69,7 +69,7 @@ fn posts_hear_where_rovers_are_but_no_input_coordinator_or_vote() {
 }
 
 #[test]
-fn nor_who_sends_an_order_nor_that_rovers_hand_over_the_book() {
+fn nor_who_sends_an_order_nor_that_rovers_hand_over_the_snapshot() {
     let mut scenario = planned();
     let mut tap = |sender: Option<u16>, spoiled: Option<PhaseKind>, absent: Option<u16>| {
         let (mut sim, mut tap) = (crate::fenced_orders::start(&mut scenario), Vec::new());
@@ -104,7 +104,7 @@ fn nor_who_sends_an_order_nor_that_rovers_hand_over_the_book() {
 }
 
 #[test]
-fn shared_parcels_ask_no_more_of_a_fence_that_was_laid_before_them() {
+fn shared_blobs_ask_no_more_of_a_fence_that_was_laid_before_them() {
     let mut scenario = planned();
     scenario.class.radio = quiet_mesh_scenario::RadioProfile::named("802.15.4")
         .unwrap()

@@ -101,13 +101,13 @@ fn a_caller_that_dies_just_after_the_roll_call_shuts_no_cell() {
 /// Its order cannot go to another, since only its acknowledgement may be lost, and both would then call as one.
 #[test]
 fn nor_does_one_that_dies_as_it_is_ordered() {
-    callers_die_before(PhaseKind::Orders, false);
+    callers_die_before(PhaseKind::CallRequests, false);
 }
 
 #[test]
 #[should_panic(expected = "has shut a cell")]
 fn known_issue_nor_does_one_with_no_spare() {
-    callers_die_before(PhaseKind::Orders, true);
+    callers_die_before(PhaseKind::CallRequests, true);
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn a_fence_that_was_sounded_serves_rough_ground_from_its_first_run() {
     );
 }
 
-/// The motion of so many rovers needs a quarter of the slots at a flood's guard.
+/// The proposal of so many rovers needs a quarter of the slots at a flood's guard.
 #[test]
 fn a_flood_costs_no_rover_that_a_cell_still_serves() {
     floods_before(PhaseKind::Silence);

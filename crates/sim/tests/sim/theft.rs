@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use quiet_mesh_core::cells::Stage;
-use quiet_mesh_core::fenced::Overhearing;
+use quiet_mesh_core::fence::timetable::Stage;
+use quiet_mesh_core::fence::transport::Overhearing;
 use quiet_mesh_core::{Place, Slot};
 use quiet_mesh_scenario::{Post, Scenario};
 use quiet_mesh_sim::on_frames;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use quiet_mesh_core::{Role, Stall};
 use quiet_mesh_radio::LinkState;
 
-use crate::daemon::{Duty, Shared, State, hearing};
+use crate::daemon::{DiskTask, Shared, State, hearing};
 use crate::fleet::{BY_HAND, unsaved};
 
 /// Lost frames may shut a cell for fewer runs in a row.
@@ -20,7 +20,7 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
         state.radio_trouble.clone(),
         state.silence().map(|silence| silence.to_string()),
         state.doubts_fix.then(|| hearing::ALARM.to_owned()),
-        (condemned.as_deref().or(state.faults.of(Duty::Save)))
+        (condemned.as_deref().or(state.faults.of(DiskTask::Save)))
             .map(|error| format!("the station cannot save, so it takes no input: {error}")),
         slow_disk(&state),
         dropped_inputs(&state),
@@ -42,8 +42,8 @@ pub(super) fn of(shared: &Shared) -> Vec<String> {
              and the mesh"
                 .to_owned()
         }),
-        (state.faults.of(Duty::EraseKeys)).map(|it| format!("old keys could not be erased: {it}")),
-        (state.faults.of(Duty::BeginEpoch)).map(|it| format!("the next epoch cannot begin: {it}")),
+        (state.faults.of(DiskTask::EraseKeys)).map(|it| format!("old keys could not be erased: {it}")),
+        (state.faults.of(DiskTask::BeginEpoch)).map(|it| format!("the next epoch cannot begin: {it}")),
         shared.store.log_error().map(|error| {
             format!("identity/own-entry is not up to date, so do not put the store back: {error}")
         }),

@@ -97,7 +97,7 @@ impl Server {
         LocalSet::new().block_on(&self.runtime, async {
             tokio::select! {
                 biased;
-                () = handlers.follow_notices() => {}
+                () = handlers.follow_notifications() => {}
                 () = self.mend_sockets(&handlers) => {}
                 () = self.accept(&handlers, room) => {}
             }

@@ -96,7 +96,7 @@ fn next_run(state: &State, run: Run) -> NextRun {
         let periods = run.checked_sub(start.run)?.try_into().ok()?;
         start.at.checked_add(period.checked_mul(periods)?).ok()
     });
-    // A computer that slept between runs would sleep through every notice of another timing.
+    // A computer that slept between runs would sleep through every beacon of another timing.
     NextRun {
         run,
         starts_at: starts_at.filter(|_| !state.searches()),

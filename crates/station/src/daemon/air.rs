@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token};
 use quiet_mesh_core::{
-    Hardware, PhaseKind, Place, Plan, RUNS_OF_PROOF, Run, Slot, SyncWords, Time, Understudy,
+    Hardware, PhaseKind, Place, Plan, RUNS_OF_PROOF, Run, Slot, StandbyCarrier, SyncWords, Time,
     erase_stack,
 };
 use quiet_mesh_radio::{Driver, Fix, Host, LinkState, Planning, PublicFleet, Radio};
@@ -21,7 +21,7 @@ use super::hearing::Hearing;
 use super::shared::Question;
 use super::silence::Silence;
 use super::timekeeper::BadReading;
-use super::{Notice, Shared, State, random_salt};
+use super::{Notification, Shared, State, random_salt};
 use crate::fleet::Identity;
 
 const RADIO: Token = Token(1);
@@ -48,7 +48,7 @@ pub(super) struct Air<'a> {
     /// The epochs that were tried since that answer changed. Each was refused, or had not begun.
     tried: Vec<PublicFleet>,
     /// Whether it has been on the air since it was last turned away.
-    had_seat: bool,
+    had_endpoint: bool,
     /// Those that the radio has yet to answer.
     questions: Vec<Question>,
     /// What the status shows.
@@ -58,9 +58,9 @@ pub(super) struct Air<'a> {
     hearing: Hearing,
     fix_error_m: f64,
     /// The last that played a run in the node's place, with the salt of its epoch's draws.
-    understudy: Option<(Understudy, u64)>,
+    standby_carrier: Option<(StandbyCarrier, u64)>,
     /// That run, while it is on the air.
-    understudied: Option<Run>,
+    stood_in: Option<Run>,
 }
 
 impl<'a> Air<'a> {
@@ -74,15 +74,15 @@ impl<'a> Air<'a> {
             reading: None,
             answer: LinkState::Connecting,
             tried: Vec::new(),
-            had_seat: false,
+            had_endpoint: false,
             questions: Vec::new(),
             link: LinkState::Connecting,
             trouble: None,
             silence: shared.lock().silence,
             hearing: Hearing::default(),
             fix_error_m: USUAL_FIX_ERROR_M,
-            understudy: None,
-            understudied: None,
+            standby_carrier: None,
+            stood_in: None,
         }
     }
 
@@ -127,13 +127,13 @@ impl<'a> Air<'a> {
             }
             self.note_answer(radio.state());
             self.show_link(radio.state(), radio.trouble());
-            self.had_seat |= *radio.state() == LinkState::Attached;
+            self.had_endpoint |= *radio.state() == LinkState::Attached;
             let mut timeout = radio.timeout();
             if let (LinkState::Refused(_), Some(other)) = (radio.state(), self.other_epoch())
                 && !(self.reading.is_some() && self.has_tried_all())
             {
                 // Quicker stations may just have begun the next epoch, whose roll call will not wait.
-                let pause = RETUNE_PAUSE * u32::from(!take(&mut self.had_seat));
+                let pause = RETUNE_PAUSE * u32::from(!take(&mut self.had_endpoint));
                 let due = *retune_at.get_or_insert_with(|| Instant::now() + pause);
                 let Some(left) = due.checked_duration_since(Instant::now()) else {
                     return Ok(Some(other));
@@ -253,54 +253,56 @@ impl<'a> Air<'a> {
             let link = link.clone();
             self.errands.tell(|state| {
                 (state.link, state.radio_trouble) = (link, trouble);
-                state.tell(Notice::Changed);
+                state.tell(Notification::Changed);
             });
         }
     }
 
-    /// Has an understudy play the whole of any run for whose roll call the node is not ready. One that
+    /// Has a standby carrier play the whole of any run for whose roll call the node is not ready. One that
     /// had no reading `before` that may follow a start which has answered it.
     fn cast(&mut self, before: Option<Time>, now: Option<Time>, salt: u64) -> Option<()> {
         let fleet = self.shared.gate().identity().fleet.clone();
         let on_air = now.and_then(|now| match now {
-            Time::At { run, slot } if slot < fleet.timing().guard_slot => Some((run, slot)),
+            Time::At { run, slot } if slot < fleet.timing().cutoff_slot => Some((run, slot)),
             _ => None,
         });
-        self.understudy.take_if(|it| it.1 != salt);
+        self.standby_carrier.take_if(|it| it.1 != salt);
         if (self
-            .understudied
+            .stood_in
             .take_if(|run| Some(*run) != on_air.map(|it| it.0)))
         .is_some()
         {
-            self.understudy.iter_mut().for_each(|it| it.0.end_run());
-            let measured = self.understudy.as_ref().and_then(|it| it.0.measured());
+            self.standby_carrier
+                .iter_mut()
+                .for_each(|it| it.0.end_run());
+            let measured = self.standby_carrier.as_ref().and_then(|it| it.0.measured());
             (self.errands).tell(|state| state.node.take_measured(measured));
         }
         let (run, slot) = on_air?;
         if fleet.timing().block_at(slot)?.kind == PhaseKind::RollCall && before.is_some() {
             let is_ready = move |state: &mut State| (state.salt == salt).then_some(());
-            let last = self.understudy.take().map(|it| it.0);
+            let last = self.standby_carrier.take().map(|it| it.0);
             if self.errands.ask(is_ready).is_none() {
                 let new = || {
                     self.shared
                         .lock()
                         .node
-                        .understudy(fleet, random_salt().ok()?)
+                        .standby_carrier(fleet, random_salt().ok()?)
                 };
-                let mut understudy = last.or_else(new)?;
+                let mut standby_carrier = last.or_else(new)?;
                 let draws = &self.shared.gate().draws;
-                understudy
+                standby_carrier
                     .start_run((draws.salt == salt && draws.run() == run).then_some(&draws.keys)?);
-                (self.understudy, self.understudied) = (Some((understudy, salt)), Some(run));
+                (self.standby_carrier, self.stood_in) = (Some((standby_carrier, salt)), Some(run));
             }
         }
-        self.understudy()?.advance(slot);
+        self.standby_carrier()?.advance(slot);
         Some(())
     }
 
-    fn understudy(&mut self) -> Option<&mut Understudy> {
-        let (understudy, salt) = self.understudied.and(self.understudy.as_mut())?;
-        (*salt == self.shared.gate().draws.salt).then_some(understudy)
+    fn standby_carrier(&mut self) -> Option<&mut StandbyCarrier> {
+        let (standby_carrier, salt) = self.stood_in.and(self.standby_carrier.as_mut())?;
+        (*salt == self.shared.gate().draws.salt).then_some(standby_carrier)
     }
 
     /// On a fence, the plan that follows from what the station has heard of the run under way.
@@ -313,9 +315,9 @@ impl<'a> Air<'a> {
         }
         let fix = fix.filter(|_| timing.block(block).kind == PhaseKind::RollCall);
         let (place, error_m) = (self.shared.gate().draws.place(fix).ok(), self.fix_error_m);
-        if let Some(understudy) = self.understudy() {
-            place.inspect(|&it| understudy.take_fix(it, error_m));
-            return understudy.plan(block);
+        if let Some(standby_carrier) = self.standby_carrier() {
+            place.inspect(|&it| standby_carrier.take_fix(it, error_m));
+            return standby_carrier.plan(block);
         }
         self.errands.ask(move |state| {
             let state = Some(state).filter(|it| it.salt == salt)?;
@@ -334,7 +336,7 @@ impl<'a> Air<'a> {
         if replace(&mut self.silence, silence) != silence {
             self.errands.tell(move |state| {
                 state.silence = silence;
-                state.tell(Notice::Changed);
+                state.tell(Notification::Changed);
             });
         }
         if has_ended && !self.errands.clock_waits {
@@ -385,7 +387,7 @@ impl Host for Air<'_> {
             None => state.lose_time(),
         };
         let is_in_mid_run = matches!(reading, Time::At { run, slot }
-            if slot < self.tuned.fleet.timing().guard_slot
+            if slot < self.tuned.fleet.timing().cutoff_slot
                 && before.is_some_and(|it| it.0.run() == Some(run)));
         match now {
             Some(Ok(now)) if !is_in_mid_run => self.errands.tell_time(now.time, follow),
@@ -465,8 +467,8 @@ impl Host for Air<'_> {
     fn settle(&mut self) {
         // On a fence the wait for an algorithm must end well before the next run, whose roll call needs this thread.
         let timing = self.tuned.fleet.timing();
-        let rest =
-            (timing.timetable.as_ref()).map(|_| timing.period_ns - timing.ns_at(timing.guard_slot));
+        let rest = (timing.timetable.as_ref())
+            .map(|_| timing.period_ns - timing.ns_at(timing.cutoff_slot));
         // Between two epochs it needs all that time, to open the radio anew and give it plans.
         let run = self.reading.and_then(|it| it.0.run());
         let is_changing_over = |gate: &Gate| {
@@ -513,7 +515,7 @@ impl Host for Air<'_> {
             let doubts_fix = hears_little && self.tuned.site.is_some();
             self.errands.tell(move |state| {
                 if replace(&mut state.doubts_fix, doubts_fix) != doubts_fix {
-                    state.tell(Notice::Changed);
+                    state.tell(Notification::Changed);
                 }
             });
         }
@@ -527,11 +529,11 @@ impl Host for Air<'_> {
     fn frame(&mut self, slot: Slot) -> Option<Vec<u8>> {
         self.with_gate(|_, gate| gate.may_seal(slot).then_some(()))?;
         let len = self.tuned.fleet.timing().frame_len_at(slot);
-        let Some(understudy) = self.understudy() else {
+        let Some(standby_carrier) = self.standby_carrier() else {
             return self.errands.ask(move |state| state.frame(slot));
         };
         let mut frame = vec![0; len];
-        understudy.frame(slot, &mut frame);
+        standby_carrier.frame(slot, &mut frame);
         Some(frame)
     }
 
@@ -547,12 +549,12 @@ impl Host for Air<'_> {
 
     fn hear(&mut self, slot: Slot, frame: &[u8]) {
         let is_early = self.reading.is_some_and(|it| it.0 < self.tuned.begins());
-        if is_early && self.tuned.fleet.timing().is_notice(slot) {
+        if is_early && self.tuned.fleet.timing().is_beacon(slot) {
             self.errands.overhear(frame);
         }
         if self.shared.gate().clock.may_hear(slot) {
             self.hearing.hear();
-            (self.understudy().into_iter()).for_each(|it| it.hear(slot, frame));
+            (self.standby_carrier().into_iter()).for_each(|it| it.hear(slot, frame));
             self.errands.hear(slot, frame);
         }
     }

@@ -8,7 +8,7 @@ use quiet_mesh_core::{Recent, Run, Time, erase_stack, unabridge};
 
 use super::disk::{Disk, report};
 use super::draws::Draws;
-use super::faults::Duty;
+use super::faults::DiskTask;
 use super::former::StepBack;
 use super::gate::Gate;
 use super::{Shared, State, random_salt};
@@ -103,7 +103,7 @@ impl Disk {
         let next = (!outlook.waiting.is_empty()).then(|| open(outlook.waiting.remove(0)));
         let next = next.transpose()?;
         let coming = shared.update(|state| {
-            (state.courier.iter_mut()).for_each(|it| it.await_notices(awaited.as_ref()));
+            (state.courier.iter_mut()).for_each(|it| it.await_beacons(awaited.as_ref()));
             follow(outlook, next, state, &mut shared.gate());
             state.end_epoch_if_due();
             let next = state.next.clone().filter(|it| it.fleet.is_rover(it.id()))?;
@@ -138,7 +138,7 @@ impl Disk {
             anyhow::Ok(())
         })?;
         (self.key_file, self.keys) = (key_file, keys);
-        report(shared, Duty::EraseKeys, erased);
+        report(shared, DiskTask::EraseKeys, erased);
         let found = self.find_next_epoch(shared);
         shared.update(State::settled_in);
         shared.wake_air();

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use quiet_mesh_core::{Catalog, Keys, Run, erase_stack};
 
-use super::faults::Duty;
+use super::faults::DiskTask;
 use super::gathered::Gathered;
 use super::last_run::LastRun;
 use super::state::Chore;
-use super::{Notice, Shared};
+use super::{Notification, Shared};
 use crate::Folder;
 use crate::fleet::{Identity, KeyFile, epochs};
 
@@ -56,7 +56,7 @@ impl Disk {
                     }
                     erased = erased.and(self.erase_in_waiting(shared, &identity));
                     let saved = epochs::save_all(&self.folder);
-                    report(shared, Duty::EraseKeys, erased.and(saved));
+                    report(shared, DiskTask::EraseKeys, erased.and(saved));
                 }
                 // Without the note, a restarted station only waits for the clock.
                 Chore::NoteLastRun(run) => {
@@ -65,7 +65,7 @@ impl Disk {
                 }
                 Chore::Reload(ticket) => {
                     let found = self.find_next_epoch(shared).map_err(|it| format!("{it:#}"));
-                    shared.update(|state| state.tell(Notice::Reloaded(ticket, found)));
+                    shared.update(|state| state.tell(Notification::Reloaded(ticket, found)));
                 }
                 Chore::TakeAnnouncement((pieces, mut whole, spread)) => {
                     // Pieces that give nothing are no fault: others follow.
@@ -93,9 +93,11 @@ impl Disk {
                     shared.update(|state| state.step_back_taken(error.map(|_| back.time)));
                     shared.wake_air();
                 }
-                Chore::ChangeEpoch(next) => {
-                    report(shared, Duty::BeginEpoch, self.change_epoch(shared, next))
-                }
+                Chore::ChangeEpoch(next) => report(
+                    shared,
+                    DiskTask::BeginEpoch,
+                    self.change_epoch(shared, next),
+                ),
             }
             if handles_keys {
                 erase_stack();
@@ -134,7 +136,7 @@ impl Disk {
     }
 }
 
-pub(super) fn report(shared: &Shared, duty: Duty, done: Result<()>) {
+pub(super) fn report(shared: &Shared, disk_task: DiskTask, done: Result<()>) {
     let error = done.err().map(|error| format!("{error:#}"));
-    shared.update(|state| state.report(duty, error));
+    shared.update(|state| state.report(disk_task, error));
 }

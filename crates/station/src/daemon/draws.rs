@@ -12,7 +12,7 @@ pub(super) struct Draws {
     pub identity: Arc<Identity>,
     /// The node that goes with these draws has the same.
     pub salt: u64,
-    /// Moved forward with the clock. They seal nothing, but for a fixed station's understudy.
+    /// Moved forward with the clock. They seal nothing, but for a fixed station's standby carrier.
     pub keys: Keys,
     /// None on a fence, where plans follow from what is heard.
     planner: Option<Planner>,

@@ -111,7 +111,7 @@ impl<'a> Errands<'a> {
         let _ = self.queue.send(Box::new(errand));
     }
 
-    /// A notice is sent in every run, so a busy node may miss a frame of it.
+    /// A beacon is sent in every run, so a busy node may miss a frame of it.
     pub fn overhear(&mut self, frame: &[u8]) {
         if let Some(state) = self.node() {
             self.shared

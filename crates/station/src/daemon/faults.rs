@@ -7,7 +7,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// What the disk is asked to do.
 #[derive(Clone, Copy)]
-pub(crate) enum Duty {
+pub(crate) enum DiskTask {
     Save,
     EraseKeys,
     BeginEpoch,
@@ -20,9 +20,9 @@ pub(crate) struct Faults {
 }
 
 impl Faults {
-    /// Why the last try at `duty` failed.
-    pub fn of(&self, duty: Duty) -> Option<&str> {
-        self.errors[duty as usize].as_deref()
+    /// Why the last try at `disk_task` failed.
+    pub fn of(&self, disk_task: DiskTask) -> Option<&str> {
+        self.errors[disk_task as usize].as_deref()
     }
 
     pub fn any(&self) -> bool {
@@ -30,9 +30,9 @@ impl Faults {
     }
 
     /// Notes how a try has ended. Returns whether that is news.
-    pub(super) fn note(&mut self, duty: Duty, error: Option<String>) -> bool {
-        let is_news = self.of(duty) != error.as_deref();
-        self.errors[duty as usize] = error;
+    pub(super) fn note(&mut self, disk_task: DiskTask, error: Option<String>) -> bool {
+        let is_news = self.of(disk_task) != error.as_deref();
+        self.errors[disk_task as usize] = error;
         let next = self.retry_at.unwrap_or(Instant::now() + RETRY_PAUSE);
         self.retry_at = self.any().then_some(next);
         is_news

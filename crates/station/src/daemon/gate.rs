@@ -130,7 +130,7 @@ impl Gate {
         // New hardware that waits for its first run may hear that its epoch is cancelled.
         let is_early = run < draws.identity.first_run();
         let plays = draws.identity.card.roster.lost_cover().is_none()
-            && (!is_early || layout.kind == PhaseKind::Notice);
+            && (!is_early || layout.kind == PhaseKind::Beacon);
         let is_shut_out = (self.shut_out_from)
             .filter(|&first| !is_next || first > draws.identity.first_run())
             .is_some_and(|first| run >= first);
@@ -144,11 +144,11 @@ impl Gate {
         let has_begun = |next: &&Draws| run >= self.identity().run_at_start_of(&next.identity);
         let draws = self.next.as_ref().filter(has_begun).unwrap_or(&self.draws);
         let mut keys = draws.keys.without_seal();
-        // An epoch by hand that waits may have been brought forward, so every second search is for its notice.
+        // An epoch by hand that waits may have been brought forward, so every second search is for its beacon.
         let awaited = (self.later_epochs().last()).filter(|_| run / RUNS_BETWEEN_SEARCHES % 2 == 1);
         (keys.advance_to(run)).then(|| {
-            SyncWords::new(&keys, draws.identity.notice_word)
-                .seeking(awaited.and_then(|it| it.notice_word))
+            SyncWords::new(&keys, draws.identity.beacon_word)
+                .seeking(awaited.and_then(|it| it.beacon_word))
         })
     }
 

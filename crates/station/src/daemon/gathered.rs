@@ -6,7 +6,7 @@ use quiet_mesh_core::Courier;
 use super::Shared;
 use crate::folder::replace_file;
 
-/// A note of the pieces that notices have brought, so that a station which sleeps between runs need not
+/// A note of the pieces that beacons have brought, so that a station which sleeps between runs need not
 /// begin again. They are no secret, and one that is lost only costs time.
 pub(super) struct Gathered {
     path: PathBuf,

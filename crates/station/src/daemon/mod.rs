@@ -47,12 +47,12 @@ use air::Air;
 use disk::Disk;
 use draws::Draws;
 use errands::Errands;
-pub(crate) use faults::Duty;
+pub(crate) use faults::DiskTask;
 use former::Former;
 use gate::Gate;
 pub(crate) use last_run::LastRun;
 pub(crate) use shared::Shared;
-pub(crate) use state::{FenceNews, Notice, State};
+pub(crate) use state::{FenceNews, Notification, State};
 use timekeeper::RunStart;
 
 /// What one thread raises to wake another's event loop.
@@ -116,7 +116,7 @@ impl Daemon {
         let keys = node.keys().clone();
         let former = Former::of(epochs::former(folder, &identity, catalog));
         let mut state = State::new(node, salt, (identity.clone(), former), seen_through);
-        state.report(Duty::Save, save_error.map(|it| it.to_string()));
+        state.report(DiskTask::Save, save_error.map(|it| it.to_string()));
         state.has_lost_store = has_lost_store;
         if identity.was_held_in_time() {
             state.node.vouch_for_changeover();
@@ -299,6 +299,6 @@ fn boot_node(
     }
     let mut node = node.map_err(|error| folder.unusable_store(error))?;
     node.move_into(home);
-    node.recall_gauges(&fs::read(folder.gauges()).unwrap_or_default());
+    node.recall_link_estimates(&fs::read(folder.link_estimates()).unwrap_or_default());
     Ok((Arc::new(identity), node, file))
 }

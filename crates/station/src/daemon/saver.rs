@@ -67,9 +67,9 @@ pub(super) fn serve(folder: &Folder, shared: &Shared) {
             taken_back_from: prepared.taken_back_from(),
         };
         let mut records = prepared.write().into_iter().flatten();
-        if let Some((_, copy)) = records.find(|it| it.0 == Record::Gauges) {
+        if let Some((_, copy)) = records.find(|it| it.0 == Record::LinkEstimates) {
             // The store has them too.
-            drop(folder.keep_gauges(copy));
+            drop(folder.keep_link_estimates(copy));
         }
         let epoch = shared.lock().identity.path.clone();
         let unsaved = unsaved::save(&epoch).err();
@@ -90,7 +90,7 @@ pub(super) fn serve(folder: &Folder, shared: &Shared) {
             let salt = state.node.salt();
             state.node.saved(prepared, is_saved);
             if state.node.salt() != salt {
-                state.tell(super::Notice::Changed);
+                state.tell(super::Notification::Changed);
             }
             state.saved(error);
         });

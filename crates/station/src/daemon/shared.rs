@@ -10,7 +10,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::gate::Gate;
 use super::timekeeper::RunStart;
-use super::{Notice, State};
+use super::{Notification, State};
 use crate::DiskStore;
 
 /// What the threads have in common, and how each wakes the others.
@@ -111,9 +111,9 @@ impl Shared {
     }
 
     /// What the API's thread has not been told yet. `None` when the station stops.
-    pub async fn next_notices(&self) -> Option<VecDeque<Notice>> {
+    pub async fn next_notifications(&self) -> Option<VecDeque<Notification>> {
         self.api.notified().await;
-        (!self.is_stopping()).then(|| self.lock().take_notices())
+        (!self.is_stopping()).then(|| self.lock().take_notifications())
     }
 
     /// The state, once the disk has something to do. `None` when the station stops.

@@ -5,22 +5,22 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quiet_mesh_core::cells::Layout;
+use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
     ClockStep, Courier, Event, Keys, Node, PhaseKind, Pieces, Plan, Recent, Run, RunReport, Slot,
     StationId, StoreError, Time,
 };
 use quiet_mesh_radio::LinkState;
 
-use super::faults::{Duty, Faults};
+use super::faults::{DiskTask, Faults};
 use super::former::{Former, StepBack};
 use super::saves::{Save, Saves};
 use super::silence::Silence;
 use super::timekeeper::{Reading, RunStart};
 use crate::fleet::{Identity, Offer, ShutOut};
 
-/// The most notices that wait for a blocked API thread.
-const MAX_NOTICES: usize = 2048;
+/// The most notifications that wait for a blocked API thread.
+const MAX_NOTIFICATIONS: usize = 2048;
 
 /// A search keeps the receiver on for a whole period, and a rover may be out of reach for weeks.
 pub(super) const RUNS_BETWEEN_SEARCHES: u64 = 6;
@@ -76,7 +76,7 @@ pub(crate) struct State {
     pub faults: Faults,
     pub counts: Counts,
     chores: Chores,
-    notices: VecDeque<Notice>,
+    notifications: VecDeque<Notification>,
     has_news: bool,
 }
 
@@ -158,7 +158,7 @@ pub(super) enum Chore {
 }
 
 /// What the API's thread is told, for its clients or for the log.
-pub(crate) enum Notice {
+pub(crate) enum Notification {
     Event(Event),
     /// A deadline has passed.
     Deadline,
@@ -208,7 +208,7 @@ impl State {
             faults: Faults::default(),
             counts: Counts::default(),
             chores: Chores::default(),
-            notices: VecDeque::new(),
+            notifications: VecDeque::new(),
             has_news: false,
         };
         // A crash may have left an old copy of the keys, or an ended epoch.
@@ -267,8 +267,8 @@ impl State {
             let has_fleet = |it: RunReport| self.identity.has_most_of_the_fleet(&it);
             courier.release(|| self.node.status().last_run.is_some_and(has_fleet));
             courier.note_deliveries(|serial, bytes| self.node.was_delivered(serial, bytes));
-            self.node.announce(&courier.parcels());
-            courier.choose_notice(|serial, bytes| self.node.root_holds(serial, bytes));
+            self.node.announce(&courier.blobs());
+            courier.choose_beacon(|serial, bytes| self.node.root_holds(serial, bytes));
         }
         if let Time::At { slot, .. } = now {
             self.take_announcements(slot);
@@ -296,7 +296,7 @@ impl State {
         }
     }
 
-    /// Whether to listen for another epoch's notice until the next run.
+    /// Whether to listen for another epoch's beacon until the next run.
     pub fn searches(&self) -> bool {
         self.runs_lost % RUNS_BETWEEN_SEARCHES == 1
     }
@@ -340,7 +340,7 @@ impl State {
             _ => {}
         }
         if before != (self.is_uninvited, self.runs_shut) {
-            self.tell(Notice::Changed);
+            self.tell(Notification::Changed);
         }
         Some(plan)
     }
@@ -382,7 +382,7 @@ impl State {
             let report = self.node.status().last_run;
             let is_lost = !report.is_some_and(|it| self.identity.has_most_of_the_fleet(&it));
             self.runs_lost = (self.runs_lost + 1) * u64::from(is_lost);
-            self.tell(Notice::Deadline);
+            self.tell(Notification::Deadline);
         }
     }
 
@@ -392,7 +392,7 @@ impl State {
             .begun_epoch()
             .map(|next| self.identity.run_at_start_of(next).saturating_sub(1))
         else {
-            self.report(Duty::BeginEpoch, None);
+            self.report(DiskTask::BeginEpoch, None);
             return false;
         };
         self.node.end_epoch(self.identity.deadline(last));
@@ -402,7 +402,7 @@ impl State {
 
     pub(super) fn announcement_taken(&mut self, error: Option<String>) {
         (self.chores.is_taking_announcement, self.announcement_error) = (false, error);
-        self.tell(Notice::Changed);
+        self.tell(Notification::Changed);
     }
 
     /// Whether an epoch from `first_run` is to wait for the deadline. Gossip brings a late one to the
@@ -443,7 +443,7 @@ impl State {
         self.chores.is_settling_in = true;
         (self.is_uninvited, self.runs_shut) = (false, 0);
         self.lose_time();
-        self.tell(Notice::Changed);
+        self.tell(Notification::Changed);
         Ok(())
     }
 
@@ -520,7 +520,7 @@ impl State {
             has_lost_store: _,
             faults: _,
             counts: _,
-            notices: _,
+            notifications: _,
             has_news: _,
         } = self;
         if let Some(left) = former.take_if(|_| !Arc::ptr_eq(own_identity, &identity)) {
@@ -531,11 +531,11 @@ impl State {
         (chores.last_run, chores.keys, chores.keys_after) = (true, true, None);
         saves.go_back(time.next_run());
         (*own_identity, *own_salt) = (identity, salt);
-        self.tell(Notice::WentBack(time));
+        self.tell(Notification::WentBack(time));
         Ok(())
     }
 
-    /// Has the disk's thread look for a new epoch. A [`Notice::Reloaded`] with `ticket` follows.
+    /// Has the disk's thread look for a new epoch. A [`Notification::Reloaded`] with `ticket` follows.
     pub fn reload(&mut self, ticket: u64) {
         self.chores.reloads.push(ticket);
     }
@@ -549,12 +549,12 @@ impl State {
         }
         self.counts.writes += 1;
         self.counts.failed_writes += u64::from(error.is_some());
-        self.report(Duty::Save, error);
+        self.report(DiskTask::Save, error);
     }
 
-    pub(super) fn report(&mut self, duty: Duty, error: Option<String>) {
-        if self.faults.note(duty, error) {
-            self.tell(Notice::Changed);
+    pub(super) fn report(&mut self, disk_task: DiskTask, error: Option<String>) {
+        if self.faults.note(disk_task, error) {
+            self.tell(Notification::Changed);
         }
     }
 
@@ -562,37 +562,37 @@ impl State {
     pub(super) fn retry(&mut self) {
         if self.faults.take_retry() {
             self.node.retry();
-            self.chores.keys |= self.faults.of(Duty::EraseKeys).is_some();
+            self.chores.keys |= self.faults.of(DiskTask::EraseKeys).is_some();
             (self.chores.retries_save, self.chores.retries_epoch) = (true, true);
         }
     }
 
-    pub(super) fn tell(&mut self, notice: Notice) {
-        if self.notices.len() == MAX_NOTICES {
-            self.notices.pop_front();
+    pub(super) fn tell(&mut self, notification: Notification) {
+        if self.notifications.len() == MAX_NOTIFICATIONS {
+            self.notifications.pop_front();
         }
-        self.notices.push_back(notice);
+        self.notifications.push_back(notification);
         self.has_news = true;
     }
 
-    pub fn take_notices(&mut self) -> VecDeque<Notice> {
-        take(&mut self.notices)
+    pub fn take_notifications(&mut self) -> VecDeque<Notification> {
+        take(&mut self.notifications)
     }
 
-    /// Takes the node's write and events. Returns whether the API's thread has new notices.
+    /// Takes the node's write and events. Returns whether the API's thread has new notifications.
     pub(super) fn collect(&mut self) -> bool {
         let mut has_algorithm_failed = false;
         while let Some(event) = self.node.poll_event() {
             has_algorithm_failed |= matches!(event, Event::AlgorithmFailed(_));
             match event {
                 Event::KeysAdvanced => {}
-                event => self.tell(Notice::Event(event)),
+                event => self.tell(Notification::Event(event)),
             }
         }
         self.note_closed_run(has_algorithm_failed);
         if !self.saves.is_under_way() {
             let probes =
-                take(&mut self.chores.retries_save) && self.faults.of(Duty::Save).is_some();
+                take(&mut self.chores.retries_save) && self.faults.of(DiskTask::Save).is_some();
             let write = self.poll_save();
             self.saves.begin(write.or(probes.then_some(Save::Probe)));
         }
@@ -669,7 +669,7 @@ impl State {
     }
 
     fn epoch_to_begin(&self) -> Option<&Arc<Identity>> {
-        let may_try = self.faults.of(Duty::BeginEpoch).is_none() || self.chores.retries_epoch;
+        let may_try = self.faults.of(DiskTask::BeginEpoch).is_none() || self.chores.retries_epoch;
         self.begun_epoch().filter(|_| may_try)
     }
 }

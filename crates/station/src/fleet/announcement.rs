@@ -80,7 +80,7 @@ impl OperatorKey {
 
 impl Roster {
     pub(super) fn charter(&self) -> Charter {
-        let stations = Vec::from_iter(self.ids().map(|id| (self.role(id), self.tenure(id))));
+        let stations = Vec::from_iter(self.ids().map(|id| (self.role(id), self.membership(id))));
         let rows = stations.chunk_by(|a, b| a == b);
         Charter {
             epoch: self.epoch,
@@ -100,9 +100,9 @@ impl Roster {
     }
 
     fn of_charter(it: Charter) -> Roster {
-        let (roles, tenures): (Vec<_>, Vec<_>) = it.ids().cloned().unzip();
-        let joined = (0..).zip(tenures.iter().map(|it| it.since));
-        let gaps = (0..).zip(tenures.iter().map(|it| it.gap));
+        let (roles, memberships): (Vec<_>, Vec<_>) = it.ids().cloned().unzip();
+        let joined = (0..).zip(memberships.iter().map(|it| it.since));
+        let gaps = (0..).zip(memberships.iter().map(|it| it.gap));
         Roster {
             epoch: it.epoch,
             issued_ms: it.issued_ms,

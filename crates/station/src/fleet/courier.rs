@@ -30,7 +30,7 @@ impl Identity {
         Ok(courier)
     }
 
-    /// The key of its notices.
+    /// The key of its beacons.
     pub fn courier_key(&self) -> Result<Option<[u8; 32]>> {
         Ok(self.open_recipient()?.map(|it| it.courier_key))
     }

@@ -89,8 +89,8 @@ pub(crate) struct Identity {
     pub fleet: Arc<Fleet>,
     /// The ground of a fleet on apertures.
     pub site: Option<Site>,
-    /// The sync word of its notice.
-    pub notice_word: Option<u32>,
+    /// The sync word of its beacon.
+    pub beacon_word: Option<u32>,
     extras: Vec<&'static str>,
     binding: [u8; 32],
 }
@@ -133,7 +133,7 @@ impl Identity {
         let fleet = (card.roster.fleet_at(Some(card.station), catalog))
             .with_context(|| format!("this program cannot run the fleet of {}", path.display()))?;
         let mut identity = Identity {
-            notice_word: None,
+            beacon_word: None,
             path: path.into(),
             fleet,
             site: site.transpose().with_context(damaged(SITE))?,
@@ -141,8 +141,8 @@ impl Identity {
             card,
             binding,
         };
-        identity.notice_word = erasing_stack(|| {
-            anyhow::Ok((identity.open_recipient()?).map(|it| SyncWords::of_notice(&it.courier_key)))
+        identity.beacon_word = erasing_stack(|| {
+            anyhow::Ok((identity.open_recipient()?).map(|it| SyncWords::of_beacon(&it.courier_key)))
         })?;
         Ok(identity)
     }

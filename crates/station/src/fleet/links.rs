@@ -55,7 +55,7 @@ impl Roster {
         Ok(())
     }
 
-    /// Takes a floor, tenures and the number of a first run at `start_ns` from the chain.
+    /// Takes a floor, memberships and the number of a first run at `start_ns` from the chain.
     pub(super) fn take_link(
         &mut self,
         start_ns: i128,

@@ -3,9 +3,9 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::cells::Layout;
-use quiet_mesh_core::chain::{Electorate, Epoch, Gap, Start, Tenure};
+use quiet_mesh_core::chain::{Electorate, Epoch, Gap, Membership, Start};
 use quiet_mesh_core::fence::Fence;
+use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
     Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Readers, Role, Run, RunTimes,
     Serial, Site, StationId, Terrain, Timing, find_station, serial_of,
@@ -252,8 +252,8 @@ impl Roster {
         }
     }
 
-    pub(super) fn tenure(&self, id: StationId) -> Tenure {
-        Tenure {
+    pub(super) fn membership(&self, id: StationId) -> Membership {
+        Membership {
             since: self.joined.get(&id).copied().unwrap_or(0),
             gap: self.gaps.get(&id).copied().unwrap_or_default(),
         }

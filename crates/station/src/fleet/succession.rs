@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::chain::{Heading, TooFewLeft};
+use quiet_mesh_core::chain::{Header, TooFewLeft};
 use quiet_mesh_core::{
     Catalog, FenceShape, Field, FieldKind, Role, ScheduleKind, StationId, dropped_field,
 };
@@ -32,7 +32,7 @@ pub struct RosterChanges {
     /// Whether the fleet may change to a schedule that can hide it less well.
     pub change_schedule: bool,
     /// That of any run which a station of the fleet has committed. A later one lets more be changed.
-    pub committed: Option<Heading>,
+    pub committed: Option<Header>,
     /// An epoch that the fleet is said to have begun. If it has not, it may have to wait, but no result
     /// depends on that.
     pub reached: Option<u32>,
@@ -267,7 +267,7 @@ impl Roster {
             self.joined.extend(
                 changes
                     .kept_relay(last, id)
-                    .map(|it| (id, it.tenure(id).since)),
+                    .map(|it| (id, it.membership(id).since)),
             );
         }
         let (retired, earlier): (Vec<_>, Vec<_>) =
@@ -320,7 +320,7 @@ impl Roster {
         Ok(())
     }
 
-    /// A relay has no row in the book, so a rover's id would lose its tally as one.
+    /// A relay has no row in the snapshot, so a rover's id would lose its tally as one.
     fn check_role(&self, history: &History, last: &Roster, id: StationId) -> Result<()> {
         let (station, is) = (last.describe(id), self.role(id));
         match history.role_until(last, id) {

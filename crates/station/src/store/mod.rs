@@ -1,15 +1,15 @@
-//! The core's records on a disk: all of them in the store, and those of the log and the book once
+//! The core's records on a disk: all of them in the store, and those of the log and the snapshot once
 //! more beside the identity, where no backup of the store replaces them.
 //!
 //! A write is synced to the store, then to the log, and only then is it done. So a log that has a
 //! write which the store lacks shows that the store is old, lost, or damaged in its last write.
 
-mod door;
 mod fault;
 mod frame;
 mod notes;
-mod seat;
-mod tape;
+mod open;
+mod segment;
+mod store_file;
 mod volume;
 
 use std::borrow::Cow;
@@ -22,8 +22,8 @@ use quiet_mesh_core::{Record, Run, Store, StoreError, Write};
 pub(crate) use fault::Fault;
 use frame::{Frame, Key};
 pub(crate) use notes::{Notes, RunNote};
-use seat::Seat;
-use tape::{Draft, OWNER, Tape};
+use segment::{Draft, OWNER, Segment};
+use store_file::StoreFile;
 pub use volume::{Bytes, FileVolume, Volume};
 
 const NO_PANIC: &str = "no thread has panicked";
@@ -45,16 +45,16 @@ pub struct DiskStore {
 /// What the last write that was synced left.
 #[derive(Clone)]
 struct View {
-    store: Arc<Tape>,
+    store: Arc<Segment>,
     /// The log, until the store has taken it in the place of its own copy.
-    log: Option<Arc<Tape>>,
-    /// The same for a newer book that lay with the log.
-    book: Option<Arc<Tape>>,
+    log: Option<Arc<Segment>>,
+    /// The same for a newer snapshot that lay with the log.
+    snapshot: Option<Arc<Segment>>,
 }
 
 struct Writer {
-    store: Seat,
-    log: Option<Seat>,
+    store: StoreFile,
+    log: Option<StoreFile>,
     /// Files that the converter reads. They go once the log has all that they had.
     outdated: Vec<PathBuf>,
 }
@@ -62,36 +62,44 @@ struct Writer {
 /// Whether the file beside the identity has the records of this kind.
 fn is_logged(kind: u8) -> bool {
     let is_log = |record: Record| record.is_log() || matches!(record, Record::Key(_));
-    kind == OWNER.0 || is_book(kind) || Record::from_key((kind, 0)).is_some_and(is_log)
+    kind == OWNER.0 || is_snapshot(kind) || Record::from_key((kind, 0)).is_some_and(is_log)
 }
 
-fn is_book(kind: u8) -> bool {
-    Record::from_key((kind, 0)).is_some_and(Record::is_book)
+fn is_snapshot(kind: u8) -> bool {
+    Record::from_key((kind, 0)).is_some_and(Record::is_snapshot)
 }
 
-/// A book is saved twice a run, and most of a fenced fleet's rows are the empty ones of its relays.
+/// A snapshot is saved twice a run, and most of a fenced fleet's rows are the empty ones of its relays.
 fn packed(key: Key, value: &[u8]) -> Cow<'_, [u8]> {
-    match key == Record::Book.key() && !value.is_empty() {
+    match key == Record::Snapshot.key() && !value.is_empty() {
         true => lz4_flex::compress_prepend_size(value).into(),
         false => value.into(),
     }
 }
 
 impl View {
-    fn of(store: Arc<Tape>) -> Self {
-        let (log, book) = (None, None);
-        View { store, log, book }
+    fn of(store: Arc<Segment>) -> Self {
+        let (log, snapshot) = (None, None);
+        View {
+            store,
+            log,
+            snapshot,
+        }
     }
 
-    fn tape(&self, kind: u8) -> &Tape {
-        let taken = if is_book(kind) { &self.book } else { &self.log };
+    fn segment(&self, kind: u8) -> &Segment {
+        let taken = if is_snapshot(kind) {
+            &self.snapshot
+        } else {
+            &self.log
+        };
         (taken.as_ref().filter(|_| is_logged(kind))).unwrap_or(&self.store)
     }
 
     /// Copies the records of the `wanted` kinds.
     fn copy_to(&self, draft: &mut Draft, wanted: fn(u8) -> bool) -> Result<(), Fault> {
         for kind in (0..=u8::MAX).filter(|&it| wanted(it)) {
-            self.tape(kind)
+            self.segment(kind)
                 .walk((kind, 0)..=(kind, u64::MAX), |key, value| {
                     draft.push(key, value)?;
                     Ok(ControlFlow::<()>::Continue(()))
@@ -142,7 +150,7 @@ impl DiskStore {
             (self.rewrite(&mut writer)).unwrap_or_else(|fault| self.report(&fault));
         }
         // Nothing else reads the log until the store is lost.
-        let is_due = |log: &mut Seat| {
+        let is_due = |log: &mut StoreFile| {
             log.is_bloated(logged, times) || between_runs && log.is_found_damaged()
         };
         if writer.log.as_mut().is_some_and(is_due) {
@@ -150,7 +158,7 @@ impl DiskStore {
             let _ = self.rewrite_log(&mut writer);
         }
         let Writer { store, log, .. } = &mut *writer;
-        log.iter_mut().chain([store]).for_each(Seat::make_room);
+        log.iter_mut().chain([store]).for_each(StoreFile::make_room);
     }
 
     /// Takes no more writes, unless `fault` may pass.
@@ -180,9 +188,9 @@ impl DiskStore {
         writer.store.find()?;
         let fill = |draft: &mut Draft| self.view().copy_to(draft, |_| true);
         let check = |file: Arc<dyn Bytes>| {
-            let tape = Tape::read(file, |_| true)?;
-            let is_whole = tape.get(OWNER)?.is_some();
-            (is_whole.then_some(tape)).ok_or(Fault::Disk("the disk has garbled a write".into()))
+            let segment = Segment::read(file, |_| true)?;
+            let is_whole = segment.get(OWNER)?.is_some();
+            (is_whole.then_some(segment)).ok_or(Fault::Disk("the disk has garbled a write".into()))
         };
         let store = writer.store.rewrite(fill, check)?.into();
         *self.view.write().expect(NO_PANIC) = View::of(store);
@@ -224,7 +232,7 @@ impl DiskStore {
         mut visit: impl FnMut(u64, &[u8]) -> Option<T>,
     ) -> Result<Option<T>, Fault> {
         let keys = (kind, *indices.start())..=(kind, *indices.end());
-        let found = self.view().tape(kind).walk(keys, |key, value| {
+        let found = self.view().segment(kind).walk(keys, |key, value| {
             Ok(visit(key.1, value).map_or(ControlFlow::Continue(()), ControlFlow::Break))
         });
         found.inspect_err(|fault| self.report(fault))
@@ -248,7 +256,7 @@ impl Store for DiskStore {
     fn get(&self, record: Record) -> Result<Option<Vec<u8>>, StoreError> {
         let (kind, index) = record.key();
         let unpacked = |value: &[u8]| match record {
-            Record::Book => lz4_flex::decompress_size_prepended(value).ok(),
+            Record::Snapshot => lz4_flex::decompress_size_prepended(value).ok(),
             _ => Some(value.into()),
         };
         let value = self.find(kind, index..=index, |_, value| Some(unpacked(value)))?;
@@ -299,7 +307,7 @@ fn known_issue_a_rewrite_holds_up_no_save() {
     let store = Arc::new(DiskStore::open(volume, "fleet").unwrap());
     for _ in 0..8 {
         store
-            .save(&vec![(Record::Gauges, vec![0; 1 << 20])])
+            .save(&vec![(Record::LinkEstimates, vec![0; 1 << 20])])
             .unwrap();
     }
     watched.get_or_init(|| Arc::downgrade(&store));

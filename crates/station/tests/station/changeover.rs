@@ -130,7 +130,7 @@ fn a_full_disk_holds_up_neither_the_next_epoch_nor_the_erasure_of_keys() {
     site.add(0, 5, "a");
     announce(&mut site, 2);
     let timing = site.timing();
-    site.play_to(1, timing.guard_slot - timing.block_slots);
+    site.play_to(1, timing.cutoff_slot - timing.block_slots);
     faults.is_full.store(true, SeqCst);
     site.play_through(1);
     await_epoch(&mut site, 1);

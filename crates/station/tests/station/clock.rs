@@ -200,7 +200,7 @@ fn the_status_names_a_commit_only_from_its_deadline_on() {
     let mut site = Site::start(&rovers(3));
     let last_commit = |site: &Site| site.status(0).last_commit.map(|it| it.run);
     for run in 0..3 {
-        site.play_to(run, site.timing().guard_slot);
+        site.play_to(run, site.timing().cutoff_slot);
         assert_eq!(last_commit(&site), run.checked_sub(1));
         site.play_through(run);
         assert_eq!(last_commit(&site), Some(run));

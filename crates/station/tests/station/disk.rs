@@ -229,7 +229,7 @@ fn a_history_has_the_runs_whose_outcomes_wait_for_the_disk() {
     site.play_through(0);
     site.client(0).wait_for_run(0, LONG).unwrap();
     let timing = site.timing();
-    site.play_to(1, timing.guard_slot - timing.block_slots);
+    site.play_to(1, timing.cutoff_slot - timing.block_slots);
     faults.is_full.store(true, Ordering::SeqCst);
     site.play_through(2);
     wait_until(|| site.status(0).last_run == Some(2));

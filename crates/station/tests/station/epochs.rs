@@ -97,7 +97,7 @@ fn a_running_fleet_changes_its_keys_at_the_agreed_run() {
     }
     // Station 3 sleeps through the changeover, and station 4 is captured.
     site.stop(3);
-    site.play_to(1, site.timing().guard_slot);
+    site.play_to(1, site.timing().cutoff_slot);
     site.add(0, 100, "across");
     site.play_through(1);
     let captured = site.stations.remove(&4);
@@ -173,7 +173,7 @@ fn a_power_cut_at_any_step_of_a_changeover_costs_no_tally_and_leaves_no_old_key(
     fs::write(identity(&site, 0, "incoming/keys"), "torn").unwrap();
     install_in(&site, 0..5, &out);
     // The others go down before the deadline, and at each step of erasing the old epoch.
-    site.play_to(1, site.timing().guard_slot);
+    site.play_to(1, site.timing().cutoff_slot);
     (1..5).for_each(|id| site.stop(id));
     for id in 2..5 {
         let [from, to] = ["epoch-0", "outgoing"].map(|name| identity(&site, id, name));

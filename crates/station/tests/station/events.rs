@@ -91,7 +91,7 @@ fn a_stream_resumes_with_nothing_missed_or_repeated_and_tells_of_alarms() {
 fn a_run_that_is_learned_after_a_long_night_is_streamed_with_its_orders() {
     let mut site = Site::start(&with_orders(rovers(5)));
     site.order(0, "flood", None);
-    // Station 1 saves the motion of run 0 and misses its end. No run has a quorum for the next 70.
+    // Station 1 saves the proposal of run 0 and misses its end. No run has a quorum for the next 70.
     let mut slots = (0..).step_by(site.timing().block_slots as usize);
     let client = site.client(1);
     let has_written = |count| {

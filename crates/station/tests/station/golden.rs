@@ -37,7 +37,7 @@ fn the_own_entry_of_each_format_outlives_every_store() {
         let tally = match format {
             ..6 => 5,
             6..11 => 12,
-            // It has the book too, with station 1's row.
+            // It has the snapshot too, with station 1's row.
             _ => 32,
         };
         assert_eq!(site.census(1, 7), (4, tally), "format {format}");
@@ -73,7 +73,7 @@ fn run_a_folder(format: u8) {
     assert_eq!(site.census(0, 3), (4, 25));
     assert_eq!(site.fate(0, Some("a")), Fate::Counted { run: 0 });
 
-    // Its keys still open the fleet's frames, and its book gives station 1 its tally back.
+    // Its keys still open the fleet's frames, and its snapshot gives station 1 its tally back.
     site.start_air_after(3);
     site.await_time();
     site.start_stations(1..4);

@@ -168,17 +168,17 @@ fn no_late_frame_of_a_free_rover_is_heard() {
 #[test]
 fn a_relay_that_was_only_told_of_an_epoch_passes_it_on_once_it_has_heard_another_do_so() {
     let timing = Timing::of(&roster_of(&scenario()).unwrap().class);
-    let slot = (0..).find(|&it| timing.is_notice(it)).unwrap();
+    let slot = (0..).find(|&it| timing.is_beacon(it)).unwrap();
     let courier =
         |text: &[u8]| Courier::new(timing.clone(), 0, 0, &[1; 32], 7, Fountain::new(7, text));
-    let notice = |courier: &mut Courier| {
+    let beacon = |courier: &mut Courier| {
         let mut frame = vec![0; timing.frame_len_at(slot)];
         (courier.frame(&Keys::new(&[2; 32], 5), slot, || true, &mut frame)).then_some(frame)
     };
     let mut told = courier(b"signed");
     told.withhold();
     for (heard, passes_on) in [(b"forged", false), (b"signed", true)] {
-        told.overhear(&notice(&mut courier(heard)).unwrap());
-        assert_eq!(notice(&mut told).is_some(), passes_on);
+        told.overhear(&beacon(&mut courier(heard)).unwrap());
+        assert_eq!(beacon(&mut told).is_some(), passes_on);
     }
 }

@@ -17,8 +17,8 @@ fn an_outcome_shows_at_the_deadline_and_not_before() {
     assert_eq!(problem(site.client(0).latest_run()), "no-run-yet");
     let waiting = site.client(1).begin_run(0, LONG).unwrap();
 
-    // The outcome is on the disk from the guard slot on.
-    site.play_to(0, site.timing().guard_slot);
+    // The outcome is on the disk from the cutoff slot on.
+    site.play_to(0, site.timing().cutoff_slot);
     assert_eq!(site.add(1, 7, "late"), 1);
     assert_eq!(site.report(0, 0).status, RunStatus::Pending);
     assert_eq!(site.client(0).runs(0).unwrap(), []);
@@ -56,7 +56,7 @@ fn a_restart_keeps_outcomes_and_keys_even_with_no_clock() {
     assert_eq!((again.first_run, again.repeat), (0, true));
     assert_eq!(problem(site.offer(0, 6, Some("a"))), "key-reused");
 
-    // Station 1 has written nothing since the guard slot.
+    // Station 1 has written nothing since the cutoff slot.
     let last_run = site.file(1, "state/last-run");
     wait_until(|| std::fs::read(&last_run).unwrap().starts_with(&[1]));
     site.air = None;

@@ -5,9 +5,9 @@ use quiet_mesh_radio::PublicFleet;
 use quiet_mesh_radio::wire::{AHEAD_OF_CHANNEL, Hello, NUMBERED_AHEAD};
 
 use crate::channel::calendar::Calendar;
+use crate::channel::endpoints::{Endpoint, Endpoints};
 use crate::channel::folder::{MAX_RUN, is_playable};
 use crate::channel::pace::{BLOCK_LEAD, Pace};
-use crate::channel::seats::{Seat, Seats};
 
 /// How long a station that has just left the channel's fleet may wait for others to follow it.
 pub(crate) const CHANGEOVER: Duration = Duration::from_secs(2);
@@ -30,23 +30,23 @@ pub(crate) struct Playing<'a> {
     pub is_resuming: bool,
     /// Whether the stations that it served before a restart have yet to have time to come back.
     pub expects_return: bool,
-    /// Whether it has seated nobody, and has waited long enough for those that have not asked.
+    /// Whether it has attached nobody, and has waited long enough for those that have not asked.
     pub is_deserted: bool,
 }
 
-/// Says why this channel could never seat a station.
-pub(crate) fn check_fit(hello: &Hello, seats: &Seats) -> Result<(), String> {
+/// Says why this channel could never attach a station.
+pub(crate) fn check_fit(hello: &Hello, endpoints: &Endpoints) -> Result<(), String> {
     let (id, roster, stations) = (
         hello.station,
         hello.fleet.timing.stations,
-        usize::from(seats.roster()),
+        usize::from(endpoints.roster()),
     );
     if roster > stations || usize::from(id) >= roster {
         return Err(format!(
             "station {id} of a roster of {roster} does not fit the channel's mesh of {stations} stations"
         ));
     }
-    if seats.own.binary_search(&id).is_err() {
+    if endpoints.own.binary_search(&id).is_err() {
         return Err(format!(
             "station {id} belongs to another shard of this channel, or neither the scenario nor its folder has its place"
         ));
@@ -62,21 +62,23 @@ pub(crate) fn check_fit(hello: &Hello, seats: &Seats) -> Result<(), String> {
 pub(crate) fn check(
     hello: &Hello,
     playing: Playing,
-    seats: &mut Seats,
+    endpoints: &mut Endpoints,
     may_wait: bool,
 ) -> Result<Admission, String> {
     let (id, Playing { fleet, time, .. }) = (hello.station, playing);
-    let (now, is_other) = (seats.now, fleet != Some(&hello.fleet));
+    let (now, is_other) = (endpoints.now, fleet != Some(&hello.fleet));
     if is_other {
-        (seats[id].wish, seats[id].tries.last) = (Some((hello.fleet.clone(), now)), Some(now));
+        (endpoints[id].wish, endpoints[id].tries.last) =
+            (Some((hello.fleet.clone(), now)), Some(now));
     }
     // A stray asks again every second, and overhears nothing while it waits.
-    let has_just_left = seats[id].boot.is_some() && !seats[id].tries.was_refused(&hello.fleet);
+    let has_just_left =
+        endpoints[id].boot.is_some() && !endpoints[id].tries.was_refused(&hello.fleet);
     let is_changing = is_other && may_wait && (has_just_left || playing.expects_return);
-    if is_other && !outnumbers(&hello.fleet, playing, seats) {
+    if is_other && !outnumbers(&hello.fleet, playing, endpoints) {
         if is_changing {
             // Its epoch may skip run numbers, which takes the word of most stations.
-            seats[id].latest = Some(hello.latest);
+            endpoints[id].latest = Some(hello.latest);
             return Ok(Admission::Later);
         }
         // A station tries all its epochs again when these words change.
@@ -100,14 +102,14 @@ pub(crate) fn check(
              on this channel{runs}"
         ));
     }
-    seats[id].latest = Some(hello.latest);
-    seats[id].reckoning = reckoned_air(hello).map(|air| Pace::Going { air, seen: now });
+    endpoints[id].latest = Some(hello.latest);
+    endpoints[id].reckoning = reckoned_air(hello).map(|air| Pace::Going { air, seen: now });
     // A new epoch's longer runs give the same deadline a higher slot.
     let is_same_moment = (is_other || playing.is_resuming) && hello.latest.run() == time.run();
     if let Some(run) = hello.latest.run()
         && hello.latest > time
         && !is_same_moment
-        && known_to_most(seats, playing.is_deserted).run() < Some(run)
+        && known_to_most(endpoints, playing.is_deserted).run() < Some(run)
     {
         if is_changing {
             return Ok(Admission::Later);
@@ -116,17 +118,17 @@ pub(crate) fn check(
             "this station has seen run {run}, but {AHEAD_OF_CHANNEL}: it is silent until they get there"
         ));
     }
-    let seat = &seats[id];
+    let endpoint = &endpoints[id];
     let run = Calendar::of(&hello.fleet).last_deadline(time).next_run();
-    match seat.boot {
-        _ if is_other || seat.is_shut_out => Ok(Admission::Now),
-        _ if hello.hardware.outranks(&seat.hardware, run) => Ok(Admission::Now),
+    match endpoint.boot {
+        _ if is_other || endpoint.is_shut_out => Ok(Admission::Now),
+        _ if hello.hardware.outranks(&endpoint.hardware, run) => Ok(Admission::Now),
         Some(boot) if boot == hello.boot => Ok(Admission::Now),
-        Some(_) if seat.connection.is_some() => Err(format!(
+        Some(_) if endpoint.connection.is_some() => Err(format!(
             "station {id} is attached already. If that lasts for over 15 s, this is a clone: is its folder a copy?"
         )),
         // It would go on as if nothing had happened in its name meanwhile.
-        Some(_) if hello.returning && hello.hardware.joined == seat.hardware.joined => {
+        Some(_) if hello.returning && hello.hardware.joined == endpoint.hardware.joined => {
             Err(format!(
                 "a clone attached as station {id} while this process was away: stop one and restart the other"
             ))
@@ -149,13 +151,14 @@ fn reckoned_air(hello: &Hello) -> Option<Duration> {
 /// The latest time that over half of the roster has claimed to know. A channel skips no further on
 /// such claims, so a few stations with wrong clocks cannot drag the rest along. One that is deserted
 /// goes by those that have asked, if there are two.
-fn known_to_most(seats: &Seats, is_deserted: bool) -> Time {
-    let is_awaited = |seat: &Seat| !seat.is_retired && !is_deserted;
-    let counted = seats
+fn known_to_most(endpoints: &Endpoints, is_deserted: bool) -> Time {
+    let is_awaited = |endpoint: &Endpoint| !endpoint.is_retired && !is_deserted;
+    let counted = endpoints
         .iter()
-        .filter(|seat| seat.latest.is_some() || is_awaited(seat));
-    let mut claims = Vec::from_iter(counted.map(|seat| seat.latest));
-    if is_deserted && claims.len() == 1 && seats.iter().filter(|it| it.is_missing()).count() > 1 {
+        .filter(|endpoint| endpoint.latest.is_some() || is_awaited(endpoint));
+    let mut claims = Vec::from_iter(counted.map(|endpoint| endpoint.latest));
+    if is_deserted && claims.len() == 1 && endpoints.iter().filter(|it| it.is_missing()).count() > 1
+    {
         return Time::BeforeFirstRun;
     }
     let middle = (claims.len() - 1) / 2;
@@ -165,16 +168,16 @@ fn known_to_most(seats: &Seats, is_deserted: bool) -> Time {
 /// Whether more stations want `rival` than the fleet that is `playing`. So neither one stray station
 /// nor the retired rovers of an earlier epoch can keep a fleet off the channel. Rovers count first, if
 /// there are two, since an epoch can retire all of a fence but leaves a quorum of them.
-fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, seats: &'a Seats) -> bool {
-    let wants = |seat: &'a Seat| match &seat.wish {
-        _ if seat.is_manned() => playing.fleet,
-        Some((fleet, at)) if seat.tries.stand_by(*at) => Some(fleet),
+fn outnumbers<'a>(rival: &'a PublicFleet, playing: Playing<'a>, endpoints: &'a Endpoints) -> bool {
+    let wants = |endpoint: &'a Endpoint| match &endpoint.wish {
+        _ if endpoint.is_manned() => playing.fleet,
+        Some((fleet, at)) if endpoint.tries.stand_by(*at) => Some(fleet),
         _ => playing
             .fleet
-            .filter(|_| playing.expects_return && seat.is_missing()),
+            .filter(|_| playing.expects_return && endpoint.is_missing()),
     };
     let support = |fleet| {
-        let all = || (seats.iter()).filter(|it| wants(it).is_some_and(|it| Some(it) == fleet));
+        let all = || (endpoints.iter()).filter(|it| wants(it).is_some_and(|it| Some(it) == fleet));
         let rovers = all().filter(|it| it.is_rover).count();
         (Some(rovers).filter(|&it| it > 1), all().count())
     };

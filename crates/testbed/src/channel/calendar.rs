@@ -115,7 +115,7 @@ impl Calendar {
     /// The time that a run leaves stations to save their outcomes.
     pub fn save_time(&self) -> Duration {
         let timing = &self.0;
-        Duration::from_nanos(timing.ns_at(timing.slots_per_run) - timing.ns_at(timing.guard_slot))
+        Duration::from_nanos(timing.ns_at(timing.slots_per_run) - timing.ns_at(timing.cutoff_slot))
     }
 
     /// The air time at which `time` comes.

@@ -9,9 +9,9 @@ use rand::RngCore;
 
 use crate::channel::block::{Block, Shards};
 use crate::channel::calendar::{Calendar, Serial};
+use crate::channel::endpoints::{Endpoints, FrameRef, Owed, Presence};
 use crate::channel::pace::FRAME_LEAD;
 use crate::channel::peers::Message;
-use crate::channel::seats::{FrameRef, Owed, Presence, Seats};
 
 /// A station that only listens gets this many frames at a time, or up to three times as many, so
 /// that the fleet's batches fall at different times.
@@ -82,7 +82,7 @@ impl Flow {
     }
 
     /// Puts the block after the newest into play.
-    pub fn open(&mut self, serial: Serial, mut block: Block, seats: &mut Seats) {
+    pub fn open(&mut self, serial: Serial, mut block: Block, endpoints: &mut Endpoints) {
         if self.blocks.is_empty() {
             self.first = serial;
             self.cursors.fill(Cursor { serial, done: None });
@@ -90,10 +90,10 @@ impl Flow {
         self.counts.frames += block.spoken as u64;
         let (run, slot) = (block.run, block.layout.end_slot());
         self.opened_until = Time::At { run, slot };
-        block.unfinished = seats.ids().len();
+        block.unfinished = endpoints.ids().len();
         self.blocks.push_back(block);
-        self.woken.extend(seats.ids());
-        self.advance(seats);
+        self.woken.extend(endpoints.ids());
+        self.advance(endpoints);
     }
 
     /// Whether a station has no step left in any block in play.
@@ -205,9 +205,9 @@ impl Flow {
     }
 
     /// Sends filler for every frame that a station owes, now that it is not present.
-    pub fn cover_for(&mut self, id: StationId, seats: &mut Seats) {
-        for frame in seats[id].forget_frames() {
-            self.fill(frame, seats[id].presence);
+    pub fn cover_for(&mut self, id: StationId, endpoints: &mut Endpoints) {
+        for frame in endpoints[id].forget_frames() {
+            self.fill(frame, endpoints[id].presence);
         }
         self.woken.push_back(id);
     }
@@ -224,30 +224,30 @@ impl Flow {
     }
 
     /// Takes every station as far as it can go.
-    pub fn advance(&mut self, seats: &mut Seats) {
+    pub fn advance(&mut self, endpoints: &mut Endpoints) {
         while let Some(id) = self.woken.pop_front() {
-            self.advance_station(id, seats, false);
+            self.advance_station(id, endpoints, false);
         }
     }
 
     /// Takes every station to its last step. A frame that has not arrived is not heard.
-    pub fn hurry(&mut self, seats: &mut Seats, calendar: &Calendar) {
+    pub fn hurry(&mut self, endpoints: &mut Endpoints, calendar: &Calendar) {
         self.release(None, calendar);
-        self.advance(seats);
-        for id in seats.ids() {
-            self.advance_station(id, seats, true);
+        self.advance(endpoints);
+        for id in endpoints.ids() {
+            self.advance_station(id, endpoints, true);
         }
     }
 
-    fn advance_station(&mut self, id: StationId, seats: &mut Seats, hurry: bool) {
+    fn advance_station(&mut self, id: StationId, endpoints: &mut Endpoints, hurry: bool) {
         let Cursor {
             mut serial,
             mut done,
         } = self.cursors[usize::from(id)];
         while let Some(block) = self.blocks.get_mut((serial - self.first) as usize) {
-            let plays = seats[id].plays(serial);
+            let plays = endpoints[id].plays(serial);
             if plays && done.is_none() {
-                enter(id, block, seats);
+                enter(id, block, endpoints);
             }
             let taken = done.get_or_insert(0);
             let Some(step) = block.step(id, *taken) else {
@@ -264,18 +264,18 @@ impl Flow {
                 let frame = FrameRef { serial, delivery };
                 if delivery >= block.due {
                     break;
-                } else if plays && seats[id].presence == Presence::Present {
-                    seats.ask(id, &ToStation::AskFrame(slot), Owed::Frame(Some(frame)));
-                    seats.flush_soon(id);
+                } else if plays && endpoints[id].presence == Presence::Present {
+                    endpoints.ask(id, &ToStation::AskFrame(slot), Owed::Frame(Some(frame)));
+                    endpoints.flush_soon(id);
                 } else {
-                    self.fill(frame, seats[id].presence);
+                    self.fill(frame, endpoints[id].presence);
                 }
             } else if plays {
                 match block.heard(delivery) {
-                    Some(frame) => seats.send(id, &ToStation::Heard(slot, frame)),
+                    Some(frame) => endpoints.send(id, &ToStation::Heard(slot, frame)),
                     None if hurry => {}
                     None => {
-                        // Its seat has gone cold by each visit, so it gets its frames many at a time.
+                        // Its endpoint has gone cold by each visit, so it gets its frames many at a time.
                         let batch = HEARD_BATCH + usize::from(id) % (2 * HEARD_BATCH);
                         let steps = (*taken..*taken + batch).map_while(|it| block.step(id, it));
                         let heard = steps.take_while(|it| !it.speaks).map(|it| it.delivery);
@@ -305,15 +305,15 @@ fn awaiting(block: &Block, delivery: usize, awaited: &[u32]) -> impl Iterator<It
 }
 
 /// Tells a station that it has come to `block`.
-fn enter(id: StationId, block: &Block, seats: &mut Seats) {
-    seats.tell(id, block.start());
+fn enter(id: StationId, block: &Block, endpoints: &mut Endpoints) {
+    endpoints.tell(id, block.start());
     let (run, kind) = (block.run, block.layout.kind);
-    if seats[id].planning == Planning::Cued && kind.is_for_rovers() {
+    if endpoints[id].planning == Planning::Cued && kind.is_for_rovers() {
         let block = block.layout.index;
-        seats.send(id, &ToStation::Overhear { run, block });
+        endpoints.send(id, &ToStation::Overhear { run, block });
     }
     if kind == PhaseKind::Silence {
-        // It has keys, inputs or a motion to save, which must not wait for the frames that follow.
-        seats.flush_soon(id);
+        // It has keys, inputs or a proposal to save, which must not wait for the frames that follow.
+        endpoints.flush_soon(id);
     }
 }

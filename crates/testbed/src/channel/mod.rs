@@ -4,7 +4,7 @@
 //! rule, carries the frames that somebody hears, and writes the tap. It holds no key.
 //!
 //! The `conductor` moves the clock, the `flow` carries each block's frames in causal order, and
-//! the `seats` talk to the stations. The `server` owns the sockets. Over several machines a
+//! the `endpoints` talk to the stations. The `server` owns the sockets. Over several machines a
 //! channel is cut into shards, each of which serves one `territory` and talks to its `peers`.
 
 mod admission;
@@ -12,6 +12,7 @@ mod block;
 mod calendar;
 mod conductor;
 mod config;
+mod endpoints;
 mod flow;
 mod folder;
 mod pace;
@@ -20,7 +21,6 @@ mod process;
 mod recorder;
 mod refusals;
 mod resolver;
-mod seats;
 mod senders;
 mod server;
 mod steering;

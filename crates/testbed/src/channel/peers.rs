@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::channel::admission::is_sane;
 use crate::channel::block::Shards;
 use crate::channel::calendar::Calendar;
+use crate::channel::endpoints::Pledge;
 use crate::channel::folder::is_playable;
-use crate::channel::seats::Pledge;
 
 /// The most shards of one channel.
 pub const MAX_SHARDS: usize = 64;

@@ -12,7 +12,7 @@ pub(crate) const WISH_LASTS: Duration = Duration::from_secs(3);
 /// How many different refusals are remembered.
 const KEPT: usize = 100;
 
-/// A station that has no seat tries each of its epochs in turn, on timers of wall time. The virtual clock
+/// A station that has no endpoint tries each of its epochs in turn, on timers of wall time. The virtual clock
 /// would play any number of runs meanwhile, so it waits until the station has nothing new to try, or has gone.
 ///
 /// Before any one run, each station's tries are reopened only so many times. So the wait ends.
@@ -21,14 +21,14 @@ pub(crate) struct Tries {
     /// The fleets that it has been refused for, since the channel last changed.
     refused: Vec<PublicFleet>,
     pub has_tried_all: bool,
-    /// When it last asked in vain, unless it has had a seat or gone since.
+    /// When it last asked in vain, unless it has had an endpoint or gone since.
     pub last: Option<Instant>,
     /// The process that asked, if it runs on this machine.
     pub pid: Option<i32>,
     /// The time that it knew, while the clock has yet to get there.
     pub ahead: Option<Time>,
-    /// The run that was next when it last got a seat.
-    seated_before: Option<Run>,
+    /// The run that was next when it last got an endpoint.
+    attached_before: Option<Run>,
 }
 
 impl Tries {
@@ -44,7 +44,7 @@ impl Tries {
         self.refused.contains(fleet)
     }
 
-    /// The channel has another fleet or time, or the seat is free, so any refusal may be out of date.
+    /// The channel has another fleet or time, or the endpoint is free, so any refusal may be out of date.
     pub fn reopen(&mut self) {
         (self.refused, self.has_tried_all) = Default::default();
     }
@@ -55,10 +55,10 @@ impl Tries {
         }
     }
 
-    /// A station may be seated in one epoch only to learn that another has begun, again and again.
-    pub fn note_seat(&mut self, next_run: Run) {
+    /// A station may be attached in one epoch only to learn that another has begun, again and again.
+    pub fn note_endpoint(&mut self, next_run: Run) {
         self.last = None;
-        if self.seated_before.replace(next_run) != Some(next_run) {
+        if self.attached_before.replace(next_run) != Some(next_run) {
             self.reopen();
         }
     }

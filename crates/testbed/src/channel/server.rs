@@ -33,7 +33,7 @@ const HEARTBEAT: Duration = Duration::from_millis(25);
 /// How long a new connection may take to say which station it is.
 const HELLO_WITHIN: Duration = Duration::from_secs(30);
 
-/// A connection that has no seat yet.
+/// A connection that has no endpoint yet.
 struct Newcomer {
     connection: Connection,
     pid: Option<i32>,
@@ -121,7 +121,7 @@ impl Channel {
     /// How many stations it waits for.
     pub fn stations(&self) -> usize {
         self.conductor
-            .seats
+            .endpoints
             .iter()
             .filter(|it| it.is_missing())
             .count()
@@ -129,7 +129,7 @@ impl Channel {
 
     /// Plays the air until a controller says to stop.
     pub fn run(mut self) -> Result<()> {
-        let mut events = Events::with_capacity(self.conductor.seats.ids().len() + 1024);
+        let mut events = Events::with_capacity(self.conductor.endpoints.ids().len() + 1024);
         let mut sleep = Duration::ZERO;
         loop {
             if sleep.is_zero() && events.is_empty() {
@@ -140,7 +140,7 @@ impl Channel {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled?,
             }
-            self.conductor.seats.now = Instant::now();
+            self.conductor.endpoints.now = Instant::now();
             // Stations first: one that died before its successor or a controller spoke is gone.
             for event in events.iter().filter(|event| event.token() < LISTENERS) {
                 self.serve_station(event);
@@ -166,7 +166,7 @@ impl Channel {
             if self.serve_controllers()? {
                 return Ok(());
             }
-            if self.conductor.seats.has_flushes() || self.conductor.hold != hold {
+            if self.conductor.endpoints.has_flushes() || self.conductor.hold != hold {
                 sleep = Duration::ZERO;
             }
         }
@@ -216,7 +216,7 @@ impl Channel {
         due.into_iter().try_for_each(|token| self.greet(token))
     }
 
-    /// Seats or refuses a newcomer, once its first message is in.
+    /// Attaches or refuses a newcomer, once its first message is in.
     fn greet(&mut self, token: Token) -> Result<()> {
         let Some(mut newcomer) = self.newcomers.remove(&token) else {
             return Ok(());
@@ -304,9 +304,9 @@ impl Channel {
     fn serve_station(&mut self, event: &Event) {
         let id = event.token().0 as StationId;
         if event.is_writable() {
-            self.conductor.seats.flush_soon(id);
+            self.conductor.endpoints.flush_soon(id);
         }
-        while let Some(connection) = &mut self.conductor.seats[id].connection {
+        while let Some(connection) = &mut self.conductor.endpoints[id].connection {
             let Ok(received) = connection.receive() else {
                 return self.conductor.detach(id);
             };
@@ -320,7 +320,7 @@ impl Channel {
 
     fn flush_stations(&mut self) {
         self.conductor.peers.flush(self.poll.registry());
-        let outlets = self.conductor.seats.take_flushes(self.poll.registry());
+        let outlets = self.conductor.endpoints.take_flushes(self.poll.registry());
         self.senders.send(&outlets);
     }
 

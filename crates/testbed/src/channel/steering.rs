@@ -6,7 +6,7 @@ use quiet_mesh_radio::Connection;
 use quiet_mesh_radio::control::{ChannelStatus, MAX_REQUEST, Reply, Request};
 
 use crate::channel::conductor::Conductor;
-use crate::channel::seats::{Presence, Seat};
+use crate::channel::endpoints::{Endpoint, Presence};
 
 /// One connection to the control socket. Its requests are answered in order.
 pub(crate) struct Controller {
@@ -75,7 +75,7 @@ fn carry_out(
     conductor: &mut Conductor,
     tcp: SocketAddr,
 ) -> Option<Reply> {
-    if let Err(reason) = check(request, conductor.seats.roster()) {
+    if let Err(reason) = check(request, conductor.endpoints.roster()) {
         return Some(Reply::Error(reason));
     }
     let wait = |met: bool, timeout_ms: u64| match met {
@@ -93,8 +93,8 @@ fn carry_out(
             stations,
             timeout_ms,
         } => {
-            let mut seats = stations.iter().map(|&id| &conductor.seats[id]);
-            let met = seats.all(|seat| seat.is_manned() && seat.unconfirmed == 0);
+            let mut endpoints = stations.iter().map(|&id| &conductor.endpoints[id]);
+            let met = endpoints.all(|endpoint| endpoint.is_manned() && endpoint.unconfirmed == 0);
             return wait(met, *timeout_ms);
         }
         Request::HoldAt(time) => conductor.set_hold(Some(*time)),
@@ -139,9 +139,10 @@ fn check(request: &Request, roster: StationId) -> Result<(), String> {
 }
 
 fn status(conductor: &Conductor, tcp: SocketAddr) -> ChannelStatus {
-    let seats = &conductor.seats;
-    let those =
-        |test: fn(&Seat) -> bool| Vec::from_iter(seats.ids().filter(|&id| test(&seats[id])));
+    let endpoints = &conductor.endpoints;
+    let those = |test: fn(&Endpoint) -> bool| {
+        Vec::from_iter(endpoints.ids().filter(|&id| test(&endpoints[id])))
+    };
     let since_epoch = conductor.time_set.duration_since(SystemTime::UNIX_EPOCH);
     ChannelStatus {
         clock: conductor.clock,
@@ -151,9 +152,12 @@ fn status(conductor: &Conductor, tcp: SocketAddr) -> ChannelStatus {
         held: conductor.is_held(),
         timing: conductor.fleet.clone().map(|fleet| fleet.timing),
         tcp,
-        attached: those(|seat| seat.presence != Presence::Absent && !seat.is_astray()).len(),
-        absent: those(Seat::is_missing),
-        unresponsive: those(|seat| seat.presence != Presence::Absent && !seat.is_on_air()),
+        attached: those(|endpoint| endpoint.presence != Presence::Absent && !endpoint.is_astray())
+            .len(),
+        absent: those(Endpoint::is_missing),
+        unresponsive: those(|endpoint| {
+            endpoint.presence != Presence::Absent && !endpoint.is_on_air()
+        }),
         absent_shards: conductor.peers.absent().collect(),
         refusals: conductor.refusals.0.clone(),
         counts: conductor.flow.counts,

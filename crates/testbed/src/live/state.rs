@@ -186,7 +186,7 @@ impl Watcher {
             "progress": status.progress,
             "recovering": status.recovering,
             "has_voted": run.is_some() && *voted == run,
-            "has_closed": status.clock.is_some_and(|it| it.slot >= self.timing.guard_slot),
+            "has_closed": status.clock.is_some_and(|it| it.slot >= self.timing.cutoff_slot),
         })
     }
 

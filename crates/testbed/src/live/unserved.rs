@@ -1,6 +1,6 @@
 //! The floor on which no rover is invited, for want of relays.
 
-use quiet_mesh_core::cells::Layout;
+use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{Place, StationId, Upkeep};
 use quiet_mesh_scenario::Scenario;
 

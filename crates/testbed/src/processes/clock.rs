@@ -162,7 +162,8 @@ impl Processes<'_> {
         };
         let left = self.length(slot..self.timing.slots_per_run);
         let due = announced(status) + left;
-        let lead = WAITERS_LEAD.max(self.length(self.timing.guard_slot..self.timing.slots_per_run));
+        let lead =
+            WAITERS_LEAD.max(self.length(self.timing.cutoff_slot..self.timing.slots_per_run));
         if let Some(waiters) = &mut self.waiters {
             waiters.due = waiters.due.min(due);
         } else if !left.is_zero() && left <= lead {

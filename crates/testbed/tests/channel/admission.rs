@@ -91,7 +91,7 @@ fn clones_and_strangers_are_refused_and_listed() {
 }
 
 #[test]
-fn a_process_cannot_return_after_a_clone_had_its_seat() {
+fn a_process_cannot_return_after_a_clone_had_its_endpoint() {
     let config = config();
     let _channel = Running::start(&config);
     let socket = config.dir.join(Address::SOCKET);

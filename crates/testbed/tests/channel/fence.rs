@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use quiet_mesh_core::cells::Shape;
+use quiet_mesh_core::fence::timetable::Shape;
 use quiet_mesh_core::{Class, FenceShape, PhaseKind, RadioRate, ScheduleKind, Slot, Time, Timing};
 use quiet_mesh_radio::control::{Clock, LateFrames};
 use quiet_mesh_radio::{Planning, PublicFleet};
@@ -25,10 +25,10 @@ fn fleet_saving_in(save_ms: u64, radio: RadioRate) -> PublicFleet {
                 colours: 4,
                 callers: 3,
                 answer_slots: 10,
-                order_slots: 8,
+                call_slots: 8,
                 echo_slots: 3,
                 verdict_slots: 40,
-                muster_slots: 6,
+                heartbeat_slots: 6,
                 pace: 40,
                 crossing: 8,
             },
@@ -124,13 +124,13 @@ fn a_dead_relays_radio_plays_the_cells_as_last_pledged_and_nothing_else() {
     let pledging = (0..timing.blocks_per_run()).filter(|&it| !timing.pledge(it).is_empty());
     let mut pledges = BTreeSet::new();
     for dies in pledging.take(3).map(|it| timing.block(it).end_slot()) {
-        let (heard, pledged) = relay_is_away(dies, timing.guard_slot, &cells);
+        let (heard, pledged) = relay_is_away(dies, timing.cutoff_slot, &cells);
         assert!(heard.iter().all(|row| !row.frame.starts_with(MAGIC_HEX)));
         assert_eq!(Vec::from_iter(heard.iter().map(|row| row.slot)), pledged);
         assert!(pledged.len() > 10 && pledges.insert(pledged));
     }
     let rest = cells.end..timing.slots_per_run;
-    assert_eq!(relay_is_away(cells.start, timing.guard_slot, &rest).0, []);
+    assert_eq!(relay_is_away(cells.start, timing.cutoff_slot, &rest).0, []);
 
     assert_eq!(relay_is_away(roll_call.start, cells.start, &cells).0, []);
     let silence = rest

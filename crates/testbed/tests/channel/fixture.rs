@@ -24,7 +24,7 @@ pub fn toy_fleet() -> PublicFleet {
             frame_len: 24,
             block_slots: 128,
             slots_per_run: 40 * 128,
-            guard_slot: 39 * 128,
+            cutoff_slot: 39 * 128,
             slot_ns: 200_000,
             period_ns: 1_500_000_000,
             ..Timing::of(&Class::new(4, 2, 1, 3))

@@ -1,9 +1,9 @@
-//! Rewrites the records of formats 1 to 4, which kept an archive and no book, in format 5.
+//! Rewrites the records of formats 1 to 4, which kept an archive and no snapshot, in format 5.
 //!
 //! Postcard writes a struct as the tuple of its fields, so the tuples here are format 5's records.
 
-mod book;
 mod old;
+mod snapshot;
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::Run;

@@ -2,9 +2,10 @@
 
 use std::cell::{Cell, OnceCell};
 
-use quiet_mesh_core::cells::{Act, Block, CellDraws, Law, Round};
-use quiet_mesh_core::fence::{Gauges, Index, Step};
-use quiet_mesh_core::fenced::{Clerk, Gather, Relay, Text};
+use quiet_mesh_core::fence::access::{Act, CellDraws};
+use quiet_mesh_core::fence::timetable::{Block, Law, Round};
+use quiet_mesh_core::fence::transport::{Drafter, Gather, Relay, Text};
+use quiet_mesh_core::fence::{Index, LinkEstimates, Step};
 use quiet_mesh_core::{Draws, Run, Slot};
 use rand::prelude::*;
 
@@ -47,10 +48,10 @@ impl CellDraws for Rounds {
     }
 }
 
-/// No block is played in which a motion is drafted or decided.
-struct NoClerk;
+/// No block is played in which a proposal is drafted or decided.
+struct NoDrafter;
 
-impl Clerk for NoClerk {
+impl Drafter for NoDrafter {
     fn draft(&self, _: &Gather) -> Text {
         Text::Report(Vec::new())
     }
@@ -69,17 +70,17 @@ impl<'a> Fixed<'a> {
         played: impl IntoIterator<Item = Index>,
         rng: &mut SmallRng,
     ) -> Self {
-        let mut relays = vec![None; outset.gauges.len()];
+        let mut relays = vec![None; outset.link_estimates.len()];
         for index in played {
             relays[usize::from(index)].get_or_insert_with(|| {
                 let (layout, timetable) = (cells.layout.clone(), cells.timetable.clone());
-                let gauges = outset.gauges[usize::from(index)].clone();
+                let link_estimates = outset.link_estimates[usize::from(index)].clone();
                 Box::new(Relay::new(
                     layout,
                     timetable,
                     (index, 0),
                     run,
-                    gauges,
+                    link_estimates,
                     false,
                 ))
             });
@@ -97,7 +98,7 @@ impl<'a> Fixed<'a> {
     }
 
     pub fn begin(&mut self, block: &Block) {
-        (self.relays.iter_mut().flatten()).for_each(|it| it.begin(block, &NoClerk));
+        (self.relays.iter_mut().flatten()).for_each(|it| it.begin(block, &NoDrafter));
     }
 
     /// For the block that has begun. It is empty for a station that is not played.
@@ -142,8 +143,13 @@ impl<'a> Fixed<'a> {
     }
 
     /// What they have measured.
-    pub fn gauges(&self) -> Vec<Gauges> {
-        Vec::from_iter(self.relays.iter().flatten().map(|it| it.gauges().clone()))
+    pub fn link_estimates(&self) -> Vec<LinkEstimates> {
+        Vec::from_iter(
+            self.relays
+                .iter()
+                .flatten()
+                .map(|it| it.link_estimates().clone()),
+        )
     }
 
     fn relay(&mut self, station: Index) -> &mut Relay {

@@ -40,7 +40,7 @@ impl Lives {
             for (phase, start) in cells.roll_calls.iter().map(|it| it.first_slot).enumerate() {
                 for &id in &fault.stations {
                     let (is_fixed, id) = (cells.index(id).is_some(), usize::from(id));
-                    // A rover that has restarted has lost its seat.
+                    // A rover that has restarted has lost its reservation.
                     if until > start || !is_fixed {
                         let end = if from <= start { 0 } else { from };
                         running[phase][id] = running[phase][id].min(end);

@@ -1,14 +1,14 @@
 //! What goes on the air in a fence's cells, without the rest of the protocol.
 //!
-//! Fixed stations are the core's own [`Relay`](quiet_mesh_core::fenced::Relay), from the roll call to
-//! the last call, and rovers its [`Guest`](quiet_mesh_core::cells::Guest). Posts are given only the
+//! Fixed stations are the core's own [`Relay`](quiet_mesh_core::fence::transport::Relay), from the roll call to
+//! the last call, and rovers its [`RoverScheduler`](quiet_mesh_core::fence::access::RoverScheduler). Posts are given only the
 //! slots in which rovers may transmit, since no rover can change what they hear in any other.
 
 mod fixed;
-mod guests;
 mod lives;
 mod outset;
 mod probes;
+mod rover_schedulers;
 mod run;
 mod season;
 
@@ -16,8 +16,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use quiet_mesh_core::cells::{Block, Layout, Stage, Timetable};
 use quiet_mesh_core::fence::Index;
+use quiet_mesh_core::fence::timetable::{Block, Layout, Stage, Timetable};
 use quiet_mesh_core::{Slot, StationId, Timing};
 use quiet_mesh_scenario::Scenario;
 
@@ -28,7 +28,7 @@ pub(crate) use run::{CellRun, Voice};
 pub(super) use season::Season;
 
 /// A set of one colour's slots. The first part is the start of the contests, when most rovers
-/// contend, and the others are the rest of them, the parcels and the poll.
+/// contend, and the others are the rest of them, the blobs and the poll.
 pub(crate) type Beats = Vec<Slots>;
 
 /// The public side of a run on cells.
@@ -42,7 +42,7 @@ pub(crate) struct Cells {
     calls_for: Vec<Vec<Option<Index>>>,
     /// By index, the stations that answer a listener.
     rolls: Vec<Vec<Index>>,
-    /// The roll call and the muster. Each begins a **phase**, until whose end its promises hold.
+    /// The roll call and the heartbeat. Each begins a **phase**, until whose end its promises hold.
     roll_calls: Vec<Block>,
     openings: Vec<Opening>,
     /// The length of any [`Beats`].

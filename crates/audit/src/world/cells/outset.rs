@@ -1,12 +1,12 @@
 use quiet_mesh_core::FULL_RANGE;
-use quiet_mesh_core::fence::{Gauges, Index, Step};
+use quiet_mesh_core::fence::{Index, LinkEstimates, Step};
 use quiet_mesh_scenario::RadioPath;
 
 use super::Cells;
 
 /// The fence as one run begins. All is by index.
 pub(super) struct Outset {
-    pub gauges: Vec<Gauges>,
+    pub link_estimates: Vec<LinkEstimates>,
     /// The paths to the fixed stations that hear each at full power.
     pub paths: Vec<Vec<RadioPath>>,
     /// How far each step truly goes, in the units of [`RadioPath::needs`].
@@ -18,7 +18,7 @@ pub(super) struct Outset {
 impl Outset {
     pub fn new(
         cells: &Cells,
-        gauges: Vec<Gauges>,
+        link_estimates: Vec<LinkEstimates>,
         all_paths: &[Vec<RadioPath>],
         gains: impl Iterator<Item = f64>,
     ) -> Self {
@@ -30,10 +30,14 @@ impl Outset {
             Vec::from_iter((0..=ladder.top().0).map(range))
         };
         let ranges = Vec::from_iter(gains.map(steps));
-        let covers = gauges.iter().zip(&ranges).map(|(gauges, ranges)| {
-            let steps = (0..cells.colours()).map(|it| gauges.cover(layout.open(it), |_| 0));
-            Vec::from_iter(steps.map(|it| it.map_or(0, |it| ranges[usize::from(it.0)])))
-        });
+        let covers = link_estimates
+            .iter()
+            .zip(&ranges)
+            .map(|(link_estimates, ranges)| {
+                let steps =
+                    (0..cells.colours()).map(|it| link_estimates.cover(layout.open(it), |_| 0));
+                Vec::from_iter(steps.map(|it| it.map_or(0, |it| ranges[usize::from(it.0)])))
+            });
         let paths = layout.fence().stations.iter().map(|it| {
             let paths = all_paths[usize::from(it.id)].iter().copied();
             Vec::from_iter(paths.filter(|it| cells.index(it.station).is_some()))
@@ -41,7 +45,7 @@ impl Outset {
         Outset {
             paths: paths.collect(),
             covers: covers.collect(),
-            gauges,
+            link_estimates,
             ranges,
         }
     }

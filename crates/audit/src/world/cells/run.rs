@@ -4,15 +4,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use quiet_mesh_core::cells::{Act, Block, CellDraws, Stage};
+use quiet_mesh_core::fence::access::{Act, CellDraws};
+use quiet_mesh_core::fence::timetable::{Block, Stage};
 use quiet_mesh_core::fence::{Index, RAISES_DB, Step, range_ratio};
 use quiet_mesh_core::{FULL_RANGE, Run, Slot, StationId};
 use quiet_mesh_scenario::{Fault, Mesh, RadioPath};
 use rand::prelude::*;
 
 use super::fixed::Fixed;
-use super::guests::Crowd;
 use super::outset::Outset;
+use super::rover_schedulers::Crowd;
 use super::{Beats, Cells, Lives, Opening};
 use crate::features::Failure;
 use crate::world::{Control, Subject};
@@ -200,8 +201,8 @@ impl<'a> CellRun<'a> {
                 Stage::RollCall
                 | Stage::Verdicts
                 | Stage::Raises
-                | Stage::Muster
-                | Stage::Orders
+                | Stage::Heartbeat
+                | Stage::CallRequests
                 | Stage::Acknowledgements => {
                     fixed.begin(block);
                     fixed.confer(block, lives, phase, rng);

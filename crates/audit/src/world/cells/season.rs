@@ -4,8 +4,8 @@ use std::f64::consts::TAU;
 use std::sync::Arc;
 
 use quiet_mesh_core::Run;
-use quiet_mesh_core::cells::Stage;
-use quiet_mesh_core::fence::{Gauges, Index, range_ratio};
+use quiet_mesh_core::fence::timetable::Stage;
+use quiet_mesh_core::fence::{Index, LinkEstimates, range_ratio};
 use quiet_mesh_scenario::Scenario;
 use rand::prelude::*;
 
@@ -17,7 +17,7 @@ use crate::world::script::fence_script;
 
 /// The runs in which powers swing up and down once.
 const DAY: Run = 144;
-/// The runs after the laying, or a move, in which gauges are taken to change.
+/// The runs after the laying, or a move, in which link estimates are taken to change.
 const SETTLING: Run = 48;
 
 /// The fence as each run begins. After the last, the first comes again.
@@ -35,8 +35,8 @@ impl Season {
         let length = (if swing_db > 0.0 { DAY } else { 1 }).next_multiple_of(scripted);
         let rng = &mut draws("season", &[scenario.ground_seed]);
         let hours = Vec::from_iter(fence.stations.iter().map(|_| rng.random::<f64>()));
-        let laid = (0..fence.stations.len()).map(|it| Gauges::new(fence, it as Index));
-        let (mut gauges, mut outsets) = (Vec::from_iter(laid), Vec::<Arc<Outset>>::new());
+        let laid = (0..fence.stations.len()).map(|it| LinkEstimates::new(fence, it as Index));
+        let (mut link_estimates, mut outsets) = (Vec::from_iter(laid), Vec::<Arc<Outset>>::new());
         let lives = Lives::of(cells, &[]);
         for run in 0..length {
             let mut changes = moves.iter().flat_map(|it| [0, it.run]);
@@ -49,14 +49,20 @@ impl Season {
             let wave = |hour: f64, run: Run| (TAU * (hour + run as f64 / DAY as f64)).sin();
             let gain = |&hour: &f64| range_ratio(swing_db * (wave(hour, run) - wave(hour, 0)));
             let mesh = scenario.mesh_at(run % scripted);
-            for (index, it) in (0..).zip(&mut gauges) {
+            for (index, it) in (0..).zip(&mut link_estimates) {
                 let error_m = mesh.impairments.position_error_m;
                 it.take_fix((fence, index), mesh.fix(cells.id(index), run), error_m);
             }
             let paths = mesh.paths();
-            let outset = Outset::new(cells, gauges.clone(), &paths, hours.iter().map(gain));
+            let outset = Outset::new(
+                cells,
+                link_estimates.clone(),
+                &paths,
+                hours.iter().map(gain),
+            );
             if is_changing {
-                let mut fixed = Fixed::new(cells, &outset, run, 0..gauges.len() as Index, rng);
+                let mut fixed =
+                    Fixed::new(cells, &outset, run, 0..link_estimates.len() as Index, rng);
                 let blocks = cells.timetable.blocks().iter();
                 for block in
                     blocks.filter(|it| [Stage::RollCall, Stage::Verdicts].contains(&it.stage))
@@ -71,7 +77,7 @@ impl Season {
                         .find(|it| it.stage == Stage::Raises)
                         .expect("a stage of every run"),
                 );
-                gauges = fixed.gauges();
+                link_estimates = fixed.link_estimates();
             }
             outsets.push(outset.into());
         }

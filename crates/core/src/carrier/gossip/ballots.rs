@@ -2,14 +2,14 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 
 use crate::basics::set::StationSet;
-use crate::carrier::gossip::frames::{Name, Proposal, Rank, Stage};
+use crate::carrier::gossip::frames::{Name, Nomination, Rank, Stage};
 use crate::carrier::gossip::spreading::Spreading;
 use crate::{Fleet, Slot};
 
-/// The most motions whose votes a station follows. Only one can win, and it soon leads.
+/// The most proposals whose votes a station follows. Only one can win, and it soon leads.
 const MAX_BALLOTS: usize = 4;
 
-/// The votes known for one motion.
+/// The votes known for one proposal.
 #[derive(Clone, Debug)]
 pub(crate) struct Ballot {
     pub name: Name,
@@ -54,7 +54,7 @@ impl Ballot {
 pub(crate) struct Ballots {
     stations: usize,
     rovers: usize,
-    /// No fewer votes move a ballot on, as far as the station's book shows.
+    /// No fewer votes move a ballot on, as far as the station's snapshot shows.
     pub quorum: usize,
     /// The leader comes first.
     ballots: Vec<Ballot>,
@@ -70,12 +70,12 @@ impl Ballots {
         }
     }
 
-    /// The motion that has come furthest.
+    /// The proposal that has come furthest.
     pub fn leader(&self) -> Option<&Ballot> {
         self.ballots.first()
     }
 
-    /// The proposal to vote for: one that no other can beat any more, or else one of the `best` rank.
+    /// The nomination to vote for: one that no other can beat any more, or else one of the `best` rank.
     pub fn followed(&self, best: Option<Rank>) -> Option<&Ballot> {
         self.ballots
             .iter()
@@ -93,18 +93,21 @@ impl Ballots {
         }
     }
 
-    /// Takes a proposal, and lets `change` add what is known of its voters or of what it lacks.
+    /// Takes a nomination, and lets `change` add what is known of its voters or of what it lacks.
     pub fn update(
         &mut self,
-        proposal: Proposal,
+        nomination: Nomination,
         slot: Slot,
         change: impl FnOnce(&mut Ballot),
         is_quorum: impl Fn(&StationSet) -> bool,
     ) {
-        let known = self.ballots.iter().position(|it| it.name == proposal.name);
+        let known = self
+            .ballots
+            .iter()
+            .position(|it| it.name == nomination.name);
         let index = known.unwrap_or_else(|| {
             self.ballots.push(Ballot {
-                name: proposal.name,
+                name: nomination.name,
                 stage: Stage::Proposed,
                 voters: Spreading::new(self.stations),
                 votes: 0,
@@ -117,13 +120,13 @@ impl Ballots {
             self.ballots.len() - 1
         });
         let ballot = &mut self.ballots[index];
-        ballot.rank = ballot.rank.max(proposal.rank);
-        if proposal.stage > ballot.stage {
-            ballot.move_on(proposal.stage, slot);
+        ballot.rank = ballot.rank.max(nomination.rank);
+        if nomination.stage > ballot.stage {
+            ballot.move_on(nomination.stage, slot);
         }
         change(ballot);
         let votes = ballot.voters.set.len();
-        ballot.support = ballot.support.max(proposal.support).max(votes);
+        ballot.support = ballot.support.max(nomination.support).max(votes);
         if ballot.stage != Stage::Decided && ballot.votes != votes {
             (ballot.votes, ballot.changed_at) = (votes, slot);
         }
@@ -142,7 +145,7 @@ impl Ballots {
 impl core::hash::Hash for Ballots {
     fn hash<H: core::hash::Hasher>(&self, state: &mut H) {
         for ballot in &self.ballots {
-            // Nothing turns on who backed a decided motion, or on an endorsed one's support and rank.
+            // Nothing turns on who backed a decided proposal, or on an endorsed one's support and rank.
             let voters = (ballot.stage != Stage::Decided).then_some(&ballot.voters.set);
             let support =
                 (ballot.stage == Stage::Proposed).then_some((ballot.support, ballot.rank));

@@ -14,7 +14,7 @@ pub(crate) struct Election {
     earliness: u64,
     /// The best rank known.
     best: Option<Rank>,
-    /// When this station proposes, unless it has followed a proposal by then.
+    /// When this station proposes, unless it has followed a nomination by then.
     turn: Option<Slot>,
 }
 
@@ -31,12 +31,13 @@ impl Election {
         self.earliness += timing.rank_slot.saturating_sub(slot);
     }
 
-    /// Enters this station's own rank, at the rank slot. One that `lacks_book` gives way to those
+    /// Enters this station's own rank, at the rank slot. One that `lacks_snapshot` gives way to those
     /// that have it.
-    pub fn stand(&mut self, fleet: &Fleet, lacks_book: bool) {
+    pub fn stand(&mut self, fleet: &Fleet, lacks_snapshot: bool) {
         let timing = fleet.timing();
-        let most =
-            u128::from(timing.rank_slot) * fleet.rovers() as u128 * (1 + u128::from(lacks_book));
+        let most = u128::from(timing.rank_slot)
+            * fleet.rovers() as u128
+            * (1 + u128::from(lacks_snapshot));
         let rank = u128::from(self.earliness) * u128::from(MAX_RANK) / most;
         let rank = Some(rank.min(MAX_RANK.into()) as Rank);
         if rank > self.best {
@@ -44,12 +45,12 @@ impl Election {
         }
     }
 
-    /// A better rank makes this station a deputy. The proposal should take as long to arrive as the
-    /// rank did, so it waits twice that, and the deputies nearest the winner go first.
+    /// A better rank makes this station a backup. The nomination should take as long to arrive as the
+    /// rank did, so it waits twice that, and the backups nearest the winner go first.
     pub fn hear(&mut self, timing: &Timing, rank: Option<Rank>, slot: Slot) {
         if rank > self.best {
             let delay = slot.saturating_sub(timing.rank_slot);
-            (self.best, self.turn) = (rank, Some(timing.deputy_slot + 2 * delay));
+            (self.best, self.turn) = (rank, Some(timing.backup_slot + 2 * delay));
         }
     }
 

@@ -1,4 +1,4 @@
-//! The carrier of a fleet with no fence: gather by gossip, endorse one motion, and vote for it.
+//! The carrier of a fleet with no fence: gather by gossip, endorse one proposal, and vote for it.
 
 mod ballots;
 mod catch_up;
@@ -15,17 +15,17 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
 use self::round::Round;
-use crate::book::decision::PackedDecision;
-use crate::book::{Book, Bundle, Entry, Motion, WhyNot};
 use crate::carrier::gossip::catch_up::{CatchUp, Topic};
 use crate::carrier::{Carrier, Progress};
+use crate::snapshot::decision::PackedDecision;
+use crate::snapshot::{Bundle, Entry, Proposal, Snapshot, WhyNot};
 use crate::{Decision, Fleet, Keys, Received, Run, RunReport, Slot, Stall, StationId};
 
 #[derive(Clone)]
-pub(super) struct Gossiper {
+pub(crate) struct Gossiper {
     fleet: Arc<Fleet>,
     id: StationId,
-    book: Arc<Book>,
+    snapshot: Arc<Snapshot>,
     catch_up: CatchUp,
     round: Option<Round>,
     last_report: Option<RunReport>,
@@ -34,7 +34,7 @@ pub(super) struct Gossiper {
 impl Gossiper {
     pub fn new(fleet: Arc<Fleet>, id: StationId) -> Self {
         Gossiper {
-            book: Arc::default(),
+            snapshot: Arc::default(),
             catch_up: CatchUp::new(&fleet),
             round: None,
             last_report: None,
@@ -52,13 +52,13 @@ impl Carrier for Gossiper {
 
     fn end_run(&mut self) {
         self.last_report = self.round.take().map(|round| {
-            let why_not = round.why_not(&self.book).map(WhyNot::into_stall);
+            let why_not = round.why_not(&self.snapshot).map(WhyNot::into_stall);
             let (stall, awaited) = why_not.unwrap_or((Stall::TooFewVotes, Vec::new()));
             RunReport {
                 run: round.run,
                 stall: (!round.is_decided()).then_some(stall),
                 rovers_heard: Some(round.progress().entries),
-                rovers_needed: round.rovers_needed(&self.book),
+                rovers_needed: round.rovers_needed(&self.snapshot),
                 relays_down: None,
                 awaited,
                 batteries: Vec::new(),
@@ -70,8 +70,8 @@ impl Carrier for Gossiper {
         self.last_report.as_ref()
     }
 
-    fn hold_book(&mut self, book: Arc<Book>) {
-        self.book = book;
+    fn hold_snapshot(&mut self, snapshot: Arc<Snapshot>) {
+        self.snapshot = snapshot;
     }
 
     fn hold_decision(&mut self, run: Run, decision: Option<PackedDecision>) {
@@ -96,7 +96,7 @@ impl Carrier for Gossiper {
 
     fn advance(&mut self, slot: Slot) {
         if let Some(round) = &mut self.round {
-            round.advance(slot, &self.book, &mut self.catch_up);
+            round.advance(slot, &self.snapshot, &mut self.catch_up);
         }
     }
 
@@ -113,8 +113,8 @@ impl Carrier for Gossiper {
         }
     }
 
-    fn motion(&self) -> Option<&Arc<Motion>> {
-        self.round.as_ref()?.motion()
+    fn proposal(&self) -> Option<&Arc<Proposal>> {
+        self.round.as_ref()?.proposal()
     }
 
     fn cast_vote(&mut self) {

@@ -37,7 +37,7 @@ const APERTURE_HOP_SLOTS: Slot = 132;
 const APERTURE_CUT_SLOTS: Slot = 2_560;
 
 /// On apertures, the shortest run. A link that few apertures serve is as slow in a fleet of any
-/// size, and the entries, the proposal, the votes and the decision must each cross it.
+/// size, and the entries, the nomination, the votes and the decision must each cross it.
 const APERTURE_LEAST_LAPS: u64 = 768;
 
 /// As near to the best length as the radio can send. Under the least, the class is not valid.
@@ -126,8 +126,8 @@ pub(crate) fn with_orders(class: &Class, laps: u64) -> u64 {
     laps * percent / 100 + laps_through_the_cut(class, class.order_bytes)
 }
 
-/// A rover that has missed a run fetches the state with the motion, and may be beyond the narrowest
-/// place. It can start only once the motion is proposed.
+/// A rover that has missed a run fetches the state with the proposal, and may be beyond the narrowest
+/// place. It can start only once the proposal is proposed.
 pub(crate) fn state_laps(class: &Class) -> u64 {
     laps_through_the_cut(class, class.state_bytes)
 }

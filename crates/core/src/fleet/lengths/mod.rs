@@ -1,4 +1,4 @@
-//! How long each part of a run is. The book and the carriers fit what they send into these lengths.
+//! How long each part of a run is. The snapshot and the carriers fit what they send into these lengths.
 
 pub(crate) mod gossip;
 pub(crate) mod room;

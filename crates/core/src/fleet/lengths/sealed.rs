@@ -13,13 +13,13 @@ pub(crate) const MORE_OPEN_LEN: usize = 2;
 /// The cipher of rows needs 20 bits.
 const LEAST_VALUES_LEN: usize = 3;
 
-/// What a motion needs for each row's runs and its share of claims, if rovers often restart.
+/// What a proposal needs for each row's runs and its share of claims, if rovers often restart.
 const OPEN_ROW_BITS: usize = 12;
 
-/// What a motion needs for its head and its columns' codes.
+/// What a proposal needs for its head and its columns' codes.
 const HEAD_LEN: usize = 96;
 
-/// The room in a state for its run, the census's seat and the lengths of the others.
+/// The room in a state for its run, the census's incumbency and the lengths of the others.
 pub(crate) const STATE_HEAD_LEN: usize = 32;
 
 /// Receipts and bundles are padded to multiples of these.
@@ -29,10 +29,10 @@ pub(crate) const BUNDLE_STEP: usize = 32;
 /// The most that a bundle gains as it is sealed: a run, a sender, padding, a tag and a length.
 const BUNDLE_SEAL_LEN: usize = 10 + BUNDLE_STEP + TAG_LEN;
 
-/// Handovers may lengthen a motion by its room divided by this, which the spread has time for.
+/// Handovers may lengthen a proposal by its room divided by this, which the spread has time for.
 const HANDOVERS_SHARE: usize = 8;
 
-/// The room for 10 to 20 handovers. A small fleet's launch and parcels have that to spare.
+/// The room for 10 to 20 handovers. A small fleet's launch and blobs have that to spare.
 const LEAST_HANDOVERS_LEN: usize = 160;
 
 /// In bytes.
@@ -48,10 +48,10 @@ pub(crate) struct SealedLengths {
     pub bundle: usize,
     /// A state and a run's bundles.
     pub enclosures: usize,
-    pub motion: usize,
+    pub proposal: usize,
     /// The part of that which is for the rows' salts.
     pub salts: usize,
-    /// What the book's handovers may add to a motion.
+    /// What the snapshot's handovers may add to a proposal.
     pub handovers: usize,
 }
 
@@ -65,7 +65,7 @@ impl Class {
         let enclosures = state + bundles(MAX_SENDERS);
         let bits = self.rovers() * (8 * values + OPEN_ROW_BITS) + self.stations - self.rovers();
         let salts = self.rovers() * size_of::<Salt>();
-        let motion = HEAD_LEN + bits.div_ceil(8) + salts + enclosures;
+        let proposal = HEAD_LEN + bits.div_ceil(8) + salts + enclosures;
         SealedLengths {
             values,
             usual_row: values + 2,
@@ -73,9 +73,9 @@ impl Class {
             state,
             bundle: bundles(1),
             enclosures,
-            motion,
+            proposal,
             salts,
-            handovers: (motion / HANDOVERS_SHARE).max(LEAST_HANDOVERS_LEN),
+            handovers: (proposal / HANDOVERS_SHARE).max(LEAST_HANDOVERS_LEN),
         }
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Stamp;
 use super::records::{Key, Logged, State};
-use crate::book::rows::Name;
+use crate::snapshot::rows::Name;
 use crate::{Change, Input, Inquiry, Receipt, Run, Screened, Store, StoreError};
 
 /// An acknowledged input that the station will never enter. It stays listed until it is
@@ -72,12 +72,12 @@ impl Inquiry {
                     }
                     // Its log keeps it, unless a row has been written since.
                     let own = &logs[0].0.keeper.log;
-                    is_sure &= own.is_within_horizon(input.since)
+                    is_sure &= own.is_within_watermark(input.since)
                         || own.member.is_some_and(|it| it.covers(input.since));
                 }
                 Some(input) if !input.is_dropped() => return Ok(Some(true)),
                 Some(_) => {}
-                None => is_sure &= !log.is_within_horizon(since) || log.has_lost_no_key(),
+                None => is_sure &= !log.is_within_watermark(since) || log.has_lost_no_key(),
             }
         }
         Ok(is_sure.then_some(false))

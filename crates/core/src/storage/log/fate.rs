@@ -365,10 +365,10 @@ impl Inquiry {
     fn is_in_no_row(&self, receipt: &Receipt) -> bool {
         let (log, since) = (&self.keeper.log, self.since_of(receipt));
         let last_gap = log.gaps.last().map(|it| it.row);
-        let at_horizon = last_gap.filter(|it| it.run == log.horizon.map(|it| it.run));
+        let at_watermark = last_gap.filter(|it| it.run == log.watermark.map(|it| it.run));
         let is_named = receipt.number.is_some() || receipt.key.is_some();
-        is_named && !log.is_within_horizon(since)
-            || at_horizon.is_some_and(|it| receipt.is_not_in(it))
+        is_named && !log.is_within_watermark(since)
+            || at_watermark.is_some_and(|it| receipt.is_not_in(it))
     }
 
     fn is_recovering(&self) -> bool {

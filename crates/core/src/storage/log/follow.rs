@@ -6,11 +6,11 @@ use core::ops::Range;
 use super::records::{Given, Key, Logged, State};
 use super::{Gap, Log, Stamp};
 use crate::algorithms::Values;
-use crate::book::claim::Salt;
-use crate::book::count;
-use crate::book::entry::clear;
-use crate::book::handovers::Handover;
-use crate::book::rows::Row;
+use crate::snapshot::claim::Salt;
+use crate::snapshot::count;
+use crate::snapshot::entry::clear;
+use crate::snapshot::handovers::Handover;
+use crate::snapshot::rows::Row;
 use crate::storage::store::Edit;
 use crate::{Change, Field, FieldKind, MAX_FIELDS, Record, Run, StoreError};
 
@@ -66,9 +66,9 @@ impl Sight {
 }
 
 impl Log {
-    /// Whether its gaps alone have raised the horizon.
+    /// Whether its gaps alone have raised the watermark.
     pub(super) fn has_lost_no_key(&self) -> bool {
-        let by_gaps = self.gaps.last().and_then(|it| it.row.run) == self.horizon.map(|it| it.run);
+        let by_gaps = self.gaps.last().and_then(|it| it.row.run) == self.watermark.map(|it| it.run);
         by_gaps && self.kept_from == 0 && self.gaps.len() < MOST_GAPS
     }
 
@@ -135,7 +135,7 @@ impl Log {
         keep_last(&mut self.handovers, MOST_GAPS);
         keep_last(&mut self.gaps, MOST_GAPS);
         keep_last(&mut self.last_rows, 16 * MOST_GAPS);
-        // No later book builds on an entry that this one has passed over.
+        // No later snapshot builds on an entry that this one has passed over.
         self.stints.retain(|it| it.last > sight.run);
         self.entered.take_if(|run| *run <= sight.run);
         self.followed = Some(sight.run);
@@ -189,7 +189,7 @@ impl Log {
             is_handover: left.is_some(),
         };
         let stamp = Stamp::of(row).expect("every log has the unwritten row");
-        self.raise_horizon(stamp);
+        self.raise_watermark(stamp);
         if sight.row.is_early {
             self.early_until = Run::MAX;
         }
@@ -214,7 +214,7 @@ impl Log {
             input.change.kind() == FieldKind::Reading && input.given.number != Some(input.number);
         if Some(input.due) <= gap.after || self.was_owners(gap, (place, input)) {
             Verdict::Counted
-        } else if self.is_within_horizon(input.since) {
+        } else if self.is_within_watermark(input.since) {
             Verdict::Dropped { is_void: false }
         } else if is_resent_reading && Some(input.given.run) <= gap.row.run {
             Verdict::Dropped { is_void: true }

@@ -9,7 +9,7 @@ use super::keeper::Keeper;
 use super::receipt::digest_of_number;
 use super::records::{Given, KEYS_KEPT, Key, Logged, MOST_INPUTS, Session, State};
 use super::{Log, Stamp};
-use crate::book::count;
+use crate::snapshot::count;
 use crate::storage::store::Edit;
 use crate::{
     Ack, Change, Field, FieldKind, Input, InputNumber, Receipt, Record, Refusal, Run, StoreError,
@@ -130,7 +130,7 @@ impl Keeper {
     ) -> Option<Result<Ack, Refusal>> {
         let change = input.resolve(&self.log.fields).map(|it| it.1);
         let is_replaced = Some(known.told.min(known.due)) <= input.replaces;
-        // If the loss is dated, the horizon tells whether a row may have any sending.
+        // If the loss is dated, the watermark tells whether a row may have any sending.
         let follows_loss = is_replaced || input.replaces.and(input.unanswered).is_some();
         // A client that began after this one was taken may have sent its own elsewhere until now.
         let later = input.unanswered.filter(|&it| it > known.due);
@@ -146,7 +146,7 @@ impl Keeper {
             State::Held if is_replaced && Some(known.due) > self.log.row.run => Err(Refusal::Busy),
             State::Held | State::Counted { .. } => Ok(Ack::new(self.receipt(known, receipt), true)),
             State::Dropped { is_void, .. } if is_void || follows_loss => return None,
-            State::Dropped { .. } if !self.log.is_within_horizon(known.first_sent()) => {
+            State::Dropped { .. } if !self.log.is_within_watermark(known.first_sent()) => {
                 return None;
             }
             State::Dropped { .. } => Err(Refusal::Unsettled),
@@ -269,7 +269,7 @@ impl Keeper {
             earliest: Some(earliest).filter(|&it| it < since.unwrap_or(now).run),
         };
         let is_in_doubt = |lost| match since {
-            Some(since) => self.log.is_within_horizon(since),
+            Some(since) => self.log.is_within_watermark(since),
             None => screened.dropped.is_none() && self.has_changed_hands(lost, dropped),
         };
         // Its client was told that it is lost, and now nobody can tell. Someone has to see to that.
@@ -382,7 +382,7 @@ impl Keeper {
     ) -> Result<(), Refusal> {
         let last_epoch = input.resumed().and_then(|it| it.epoch).max(input.epoch);
         let is_past = sure_since.run < now.run || since.epoch < now.epoch && self.is_newcomer();
-        if self.log.is_within_horizon(since) || last_epoch > Some(now.epoch) {
+        if self.log.is_within_watermark(since) || last_epoch > Some(now.epoch) {
             Err(Refusal::Unsettled)
         } else if is_past && self.standing.term().is_none() {
             // Only a receipt with a number can gather marks meanwhile.
@@ -529,7 +529,7 @@ mod tests {
             offer(&mut keeper, "first", 1);
             (keeper.log.row.run, keeper.log.len, keeper.log.keys) = (Some(1), KEYS_KEPT, KEYS_KEPT);
             offer(&mut keeper, "later", 901);
-            keeper.log.is_within_horizon(Stamp { epoch: 0, run: 1 })
+            keeper.log.is_within_watermark(Stamp { epoch: 0, run: 1 })
         });
         assert_eq!(is_refused, [false, true]);
     }

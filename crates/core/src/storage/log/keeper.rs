@@ -8,8 +8,8 @@ use core::hash::{Hash, Hasher};
 use super::follow::Sight;
 use super::{Log, Stamp, Stint, Writer};
 use crate::algorithms::{Values, shown};
-use crate::book::claim::{self, Basis, Claim, Salt, named, next_salt};
-use crate::book::{Book, count};
+use crate::snapshot::claim::{self, Basis, Claim, Salt, named, next_salt};
+use crate::snapshot::{Snapshot, count};
 use crate::storage::store::Edit;
 use crate::wire::mix::mix;
 use crate::{Fleet, Outcome, Recovery, Run, StationId, StoreError, Time};
@@ -195,8 +195,8 @@ impl Keeper {
         is_logged.then_some(self.log.entry)
     }
 
-    /// Its claim in `run`, for an entry that names `book` and the run that it has `committed`.
-    pub fn claim(&self, run: Run, book: &Book, committed: Option<Run>) -> Option<Claim> {
+    /// Its claim in `run`, for an entry that names `snapshot` and the run that it has `committed`.
+    pub fn claim(&self, run: Run, snapshot: &Snapshot, committed: Option<Run>) -> Option<Claim> {
         let Standing::Claimant { salt, term, .. } = self.standing else {
             return None;
         };
@@ -205,10 +205,10 @@ impl Keeper {
             .iter()
             .rfind(|it| matches!(it.writer, Writer::Term(_)));
         let own = stints.iter().find(|it| it.writer == Writer::Claim(salt));
-        // It names the earlier starts that may have been counted, for all the book says.
+        // It names the earlier starts that may have been counted, for all the snapshot says.
         // A log that has no commit to begin from names none, or it would match any claim with that salt.
-        let row = book.row(self.id).name;
-        let may_count = |it: &&Stint| Some(it.last) > book.run() || it.wrote(row);
+        let row = snapshot.row(self.id).name;
+        let may_count = |it: &&Stint| Some(it.last) > snapshot.run() || it.wrote(row);
         let earlier = stints
             .iter()
             .rev()
@@ -220,7 +220,7 @@ impl Keeper {
         let mut basis = Basis {
             is_owner: term.is_some(),
             owned: owned.map_or(0, |it| {
-                claim::owned([commits, count(book.run())], it.last + 1, run)
+                claim::owned([commits, count(snapshot.run())], it.last + 1, run)
             }),
             claimed: named(own.map_or(0, |it| run - it.first)),
             earlier: Default::default(),

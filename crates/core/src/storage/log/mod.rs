@@ -6,7 +6,7 @@
 //!
 //! 1. The entry of a run is the row's values, with the held inputs that are due after the row's run
 //!    and by that one. Those are *pending*. Every other held input is counted.
-//! 2. An input that the row has and the log lacks was first sent within the horizon. So the log takes
+//! 2. An input that the row has and the log lacks was first sent within the watermark. So the log takes
 //!    no unknown key from within it, and keeps no pending input from within it.
 //! 3. A start that drops an input never writes the row again under a term or a salt that held it, and one
 //!    that takes a resend never under a salt that lacked it. So a receipt's mark stays true.
@@ -30,10 +30,10 @@ use serde::{Deserialize, Serialize};
 
 use self::records::{Given, Session};
 use crate::algorithms::{Values, by_field, places, rearranged};
-use crate::book::claim::Salt;
-use crate::book::entry::clear;
-use crate::book::handovers::Handover;
-use crate::book::rows::Name;
+use crate::snapshot::claim::Salt;
+use crate::snapshot::entry::clear;
+use crate::snapshot::handovers::Handover;
+use crate::snapshot::rows::Name;
 use crate::{Field, FieldKind, Fleet, MAX_FIELDS, Run, StoreError, dropped_field};
 
 /// When something happened at a station. Hardware that waits to join is in a later epoch than the
@@ -127,12 +127,12 @@ pub struct Log {
     /// The latest session.
     pub session: Session,
     /// Covers each input that a row may have, and whose key the log may lack.
-    pub horizon: Option<Stamp>,
+    pub watermark: Option<Stamp>,
     /// The last row that it wrote.
     pub member: Option<Stamp>,
     /// The latest rows that it found and had not written, oldest first.
     pub gaps: Vec<Gap>,
-    /// What the books have noted of its row, as far as it has followed that.
+    /// What the snapshots have noted of its row, as far as it has followed that.
     pub handovers: Vec<Handover>,
     /// The row's run at each new season, and on each side of each gap. They name the runs that counted
     /// an input where no outcome does.
@@ -213,8 +213,8 @@ impl Log {
         row.run <= self.row.run || self.stints.iter().any(|it| it.wrote(row))
     }
 
-    pub(crate) fn is_within_horizon(&self, since: Stamp) -> bool {
-        self.horizon.is_some_and(|it| it.covers(since))
+    pub(crate) fn is_within_watermark(&self, since: Stamp) -> bool {
+        self.watermark.is_some_and(|it| it.covers(since))
     }
 
     /// Whether no row can have an input before run `leap`, to which an unproven clock has dated it, unless
@@ -223,8 +223,8 @@ impl Log {
         self.early_until < leap || self.early_until < Run::MAX && self.kept_from == 0
     }
 
-    pub(crate) fn raise_horizon(&mut self, to: Stamp) {
-        self.horizon = Some(self.horizon.map_or(to, |it| it.join(to)));
+    pub(crate) fn raise_watermark(&mut self, to: Stamp) {
+        self.watermark = Some(self.watermark.map_or(to, |it| it.join(to)));
     }
 
     /// Sets a total, for an input that is `due` no earlier than any other.

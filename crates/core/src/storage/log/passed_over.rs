@@ -49,9 +49,9 @@ pub fn list_passed_over(taken: &dyn Store, other: &dyn Store) -> Result<Write, S
 }
 
 impl Lineage {
-    /// Whether a start takes the book from beside this `own` copy of the log too.
-    pub fn has_newer_book(own: &(Lineage, Log), stored: Option<&(Lineage, Log)>) -> bool {
-        own.0.newest_book > stored.and_then(|it| it.0.newest_book)
+    /// Whether a start takes the snapshot from beside this `own` copy of the log too.
+    pub fn has_newer_snapshot(own: &(Lineage, Log), stored: Option<&(Lineage, Log)>) -> bool {
+        own.0.newest_snapshot > stored.and_then(|it| it.0.newest_snapshot)
     }
 }
 
@@ -110,11 +110,11 @@ impl Log {
 }
 
 impl MemoryStore {
-    /// The copy of its log and its book that a station keeps beside its identity.
+    /// The copy of its log and its snapshot that a station keeps beside its identity.
     pub fn log(&self) -> MemoryStore {
         let mut copy = self.clone();
         copy.0
-            .retain(|&record, _| is_of_log(record) || record.is_book());
+            .retain(|&record, _| is_of_log(record) || record.is_snapshot());
         copy
     }
 
@@ -123,9 +123,9 @@ impl MemoryStore {
     pub fn take_log(&mut self, other: &MemoryStore) {
         let head = |it: &MemoryStore| load(it, Record::Log).ok().flatten();
         let mut passed_over = other.log();
-        let book = Vec::from_iter(passed_over.0.extract_if(.., |it, _| it.is_book()));
-        if head(other).is_some_and(|own| Lineage::has_newer_book(&own, head(self).as_ref())) {
-            self.0.extend(book);
+        let snapshot = Vec::from_iter(passed_over.0.extract_if(.., |it, _| it.is_snapshot()));
+        if head(other).is_some_and(|own| Lineage::has_newer_snapshot(&own, head(self).as_ref())) {
+            self.0.extend(snapshot);
         }
         if head(other).is_some_and(|own| head(self).is_none_or(|it| Lineage::prefers(&own, &it))) {
             let taken = core::mem::replace(&mut passed_over, self.log());

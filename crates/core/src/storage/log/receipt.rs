@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::keeper::Standing;
 use super::records::hash_key;
-use crate::book::claim::{Salt, next_salt};
-use crate::book::rows::{Name, RowSalt};
+use crate::snapshot::claim::{Salt, next_salt};
+use crate::snapshot::rows::{Name, RowSalt};
 use crate::wire::mix::mix;
 use crate::{Change, MAX_FIELDS, Run, Stamp};
 
@@ -343,7 +343,7 @@ pub(crate) fn digest_of_body(field: &str, change: Change) -> u64 {
 }
 
 pub(crate) fn digest_of_row(run: Option<Run>) -> u64 {
-    crate::book::count(run) % (ROWS.end - ROWS.start)
+    crate::snapshot::count(run) % (ROWS.end - ROWS.start)
 }
 
 pub(crate) fn digest_of_number(number: InputNumber) -> u64 {

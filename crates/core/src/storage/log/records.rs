@@ -343,7 +343,7 @@ impl Log {
         most: u64,
         edit: &mut Edit,
     ) -> Result<(), StoreError> {
-        // Only what a saved horizon covers is erased, since this write may land and be told as failed.
+        // Only what a saved watermark covers is erased, since this write may land and be told as failed.
         for place in self.erased_to..self.kept_from {
             if let Some(logged) = self.get(place, edit)?.filter(|it| !it.is_dropped()) {
                 edit.erase(Record::Input(place));
@@ -372,7 +372,7 @@ impl Log {
                     break;
                 } else if !logged.is_dropped() {
                     let (epoch, run) = (logged.since.epoch, logged.due);
-                    self.raise_horizon(Stamp { epoch, run });
+                    self.raise_watermark(Stamp { epoch, run });
                 }
                 self.keys -= 1;
             }
@@ -456,7 +456,7 @@ mod tests {
                     .is_some()
             };
             let is_refused = |place| {
-                saved.is_within_horizon(Stamp {
+                saved.is_within_watermark(Stamp {
                     epoch: 0,
                     run: place / per_run,
                 })

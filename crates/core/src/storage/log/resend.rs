@@ -9,7 +9,7 @@ use super::keeper::Keeper;
 use super::receipt::{MOST_COVER, digest_of_number, digest_of_row};
 use super::records::{Given, hash_key};
 use super::{Log, Stamp};
-use crate::book::count;
+use crate::snapshot::count;
 use crate::{FieldKind, Input, Receipt, Run};
 
 /// Fields to add to an input whenever it is sent again.

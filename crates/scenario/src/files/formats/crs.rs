@@ -10,7 +10,7 @@ use crate::files::text::{Source, feet, quote};
 const DATUM_SIGNS: [&str; 5] = ["+datum=", "+towgs84=", "=GRS80", "=WGS84", "=@null"];
 
 /// The codes whose definitions put a place elsewhere than PROJ does, for want of their unit, their
-/// axes or the right shift. journal/bug-reference-systems.md says how they were found.
+/// axes or the right shift. journal/bugs/reference-systems.md says how they were found.
 const MISDEFINED: &[u16] = &[
     2006, 2061, 2065, 2082, 2155, 2194, 2736, 2737, 2984, 3303, 3844, 3910, 3973, 3974, 3975, 4055,
     4127, 4161, 4240, 4297, 4309, 4606, 4645, 4688, 4805, 4807, 4810, 4811, 4816, 4819, 5513, 6200,

@@ -13,7 +13,7 @@ use crate::daemon::State;
 /// How long a radio may take to tell the time, before its clock is taken to stand.
 const RADIO_PATIENCE: Duration = Duration::from_secs(10);
 
-/// No notice tells that the node has taken a reading.
+/// No notification tells that the node has taken a reading.
 const READING_PAUSE: Duration = Duration::from_millis(2);
 
 impl Handlers {

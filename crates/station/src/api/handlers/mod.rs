@@ -28,7 +28,7 @@ use super::room::Room;
 use super::turns::Turns;
 use super::{OPENAPI, alarms, metrics, status};
 use crate::Folder;
-use crate::daemon::{Duty, Notice, Shared};
+use crate::daemon::{DiskTask, Notification, Shared};
 use crate::store::Fault;
 
 /// The longest silence in a stream.
@@ -220,7 +220,7 @@ impl Handlers {
 
     fn disk_trouble(&self) -> String {
         let state = self.shared.lock();
-        match state.faults.of(Duty::Save) {
+        match state.faults.of(DiskTask::Save) {
             Some(error) => format!("the disk is failing ({error})"),
             None if !state.in_step => "the station has no time lock yet".to_owned(),
             None => "the disk is slow".to_owned(),
@@ -235,13 +235,13 @@ impl Handlers {
     }
 
     /// Passes what the other threads report to the clients and the log, until the station stops.
-    pub async fn follow_notices(&self) {
+    pub async fn follow_notifications(&self) {
         self.batteries.borrow_mut().measure(self.folder.path());
         self.publish();
-        while let Some(notices) = self.shared.next_notices().await {
+        while let Some(notifications) = self.shared.next_notifications().await {
             let mut has_changed = false;
-            for notice in notices {
-                has_changed |= self.take_notice(notice);
+            for notification in notifications {
+                has_changed |= self.take_notification(notification);
             }
             if has_changed {
                 self.publish();
@@ -250,38 +250,38 @@ impl Handlers {
     }
 
     /// Returns whether the status may have changed.
-    fn take_notice(&self, notice: Notice) -> bool {
-        if let Notice::Event(event) = &notice {
+    fn take_notification(&self, notification: Notification) -> bool {
+        if let Notification::Event(event) = &notification {
             self.journal.borrow_mut().count(event);
             Journal::log_event(event);
         }
-        match notice {
-            Notice::Event(Event::Answer { ticket, answer }) => {
+        match notification {
+            Notification::Event(Event::Answer { ticket, answer }) => {
                 let issued = |ack: &Ack| Some(ack.receipt.to_string());
                 let answer =
                     answer.map(|ack| Response::json(&ack).with_header(FATE_KEY, issued(&ack)));
                 self.reply(ticket, answer.map_err(|it| self.refused(it)));
                 self.journal.borrow().dropped() != self.shared.lock().node.status().dropped
             }
-            Notice::Event(Event::DroppedSettled(ticket)) => {
+            Notification::Event(Event::DroppedSettled(ticket)) => {
                 self.reply(ticket, Ok(Response::json(&self.status())));
                 true
             }
-            Notice::Reloaded(ticket, found) => {
+            Notification::Reloaded(ticket, found) => {
                 let answer = found.map(|()| Response::json(&self.status()));
                 let refuse = |reason| Cause::BadEpoch.because(reason);
                 self.reply(ticket, answer.map_err(refuse));
                 true
             }
-            Notice::WentBack(time) => {
+            Notification::WentBack(time) => {
                 self.journal.borrow_mut().go_back(time);
                 true
             }
-            Notice::Deadline => {
+            Notification::Deadline => {
                 self.batteries.borrow_mut().measure(self.folder.path());
                 true
             }
-            Notice::Event(_) | Notice::Changed => true,
+            Notification::Event(_) | Notification::Changed => true,
         }
     }
 

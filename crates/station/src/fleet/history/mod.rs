@@ -300,7 +300,7 @@ impl History {
     /// The ids whose hardware in `last` is stolen.
     pub fn stolen_from(&self, last: &Roster) -> BTreeSet<StationId> {
         let noted = self.notes.iter().filter_map(|it| match *it {
-            Note::Stolen { id, before } if last.has(id) && last.tenure(id).since < before => {
+            Note::Stolen { id, before } if last.has(id) && last.membership(id).since < before => {
                 Some(id)
             }
             _ => None,
@@ -318,7 +318,7 @@ impl History {
                 .filter(is_by_old_command)
                 .flat_map(|Record { roster, .. }| {
                     last.ids().filter(|&id| match last.role(id) {
-                        Role::Relay => roster.tenure(id).since == roster.epoch,
+                        Role::Relay => roster.membership(id).since == roster.epoch,
                         _ => roster.role(id) == Role::Retired,
                     })
                 });

@@ -12,10 +12,10 @@ use quiet_mesh_radio::wire::Hello;
 use super::{Awaited, Conductor};
 use crate::channel::admission::is_sane;
 use crate::channel::calendar::Calendar;
+use crate::channel::endpoints::Endpoint;
 use crate::channel::folder::{FLEET, PLACES, is_playable};
 use crate::channel::pace::{Pace, STALL};
 use crate::channel::peers::Beat;
-use crate::channel::seats::Seat;
 
 /// The most runs that are skipped on the word of one computer's clock.
 const BELIEVED_STEP: Run = 1000;
@@ -33,26 +33,26 @@ impl Conductor {
         self.take_in(saved.as_ref().map_or(0, |it| it.timing.stations), &[], 0);
         if let Some(fleet) = saved.filter(|it| self.can_play(it)) {
             self.adopt(fleet)?;
-            self.restarted = Some(self.seats.now);
+            self.restarted = Some(self.endpoints.now);
         }
         Ok(())
     }
 
     fn can_play(&self, fleet: &PublicFleet) -> bool {
-        is_sane(&fleet.timing) && fleet.timing.stations <= usize::from(self.seats.roster())
+        is_sane(&fleet.timing) && fleet.timing.stations <= usize::from(self.endpoints.roster())
     }
 
     /// Starts to play `fleet`, in place of any other.
     pub(super) fn adopt(&mut self, fleet: PublicFleet) -> Result<()> {
         // Runs that it skipped by a calendar which is now over, and told to nobody, may be yet to come.
         let is_free = self.running_air().is_some() && self.hold.is_none();
-        let is_untold = is_free && self.restarted.is_some() && !self.has_seated_any();
-        for id in self.seats.ids() {
-            if self.seats[id].is_on_air() {
-                self.seats[id].retuning = Some(self.seats.now);
+        let is_untold = is_free && self.restarted.is_some() && !self.has_attached_any();
+        for id in self.endpoints.ids() {
+            if self.endpoints[id].is_on_air() {
+                self.endpoints[id].retuning = Some(self.endpoints.now);
             }
             self.detach(id);
-            self.seats[id].boot = None;
+            self.endpoints[id].boot = None;
         }
         self.finish_blocks()?;
         let (calendar, saved) = (Calendar::of(&fleet), self.resolver.stage().folder.fleet());
@@ -94,11 +94,11 @@ impl Conductor {
         self.adopted.push((run, fleet.clone()));
         if self.adopted.iter().filter(|it| it.1 == fleet).count() > 2 {
             // The parts of a split fleet take the channel from each other, so its roster never fills.
-            (self.mustering, self.contested, _) = (false, Some(run), self.adopted.pop());
+            (self.heartbeat, self.contested, _) = (false, Some(run), self.adopted.pop());
         } else if air.is_none() {
-            self.mustering |= previous.is_some() || self.hold.is_none();
+            self.heartbeat |= previous.is_some() || self.hold.is_none();
         } else if previous.is_none() {
-            self.mustering = false;
+            self.heartbeat = false;
             self.keep_deadline_back(&calendar);
         }
         self.skip_what_is_past(&calendar)
@@ -167,8 +167,8 @@ impl Conductor {
 
     /// What each station reckons the air time to be, while the clock is lost.
     fn reckonings(&self) -> impl Iterator<Item = Duration> {
-        let seats = self.seats.iter().take_while(|_| self.guess.is_some());
-        seats.filter_map(|seat| seat.reckoning?.unbroken_at(self.seats.now))
+        let endpoints = self.endpoints.iter().take_while(|_| self.guess.is_some());
+        endpoints.filter_map(|endpoint| endpoint.reckoning?.unbroken_at(self.endpoints.now))
     }
 
     /// The same in short, for the other shards.
@@ -195,26 +195,29 @@ impl Conductor {
         let played_from = self.guess.and_then(|it| it.played_from);
         let has_played = played_from.is_some() && hello.began.map(|it| it.0) >= played_from;
         let slack = Duration::from_nanos(calendar.0.period_ns / 2);
-        let (now, most) = (self.seats.now, self.running_air().map(|air| air + slack));
-        let reckoning = &mut self.seats[hello.station].reckoning;
+        let (now, most) = (
+            self.endpoints.now,
+            self.running_air().map(|air| air + slack),
+        );
+        let reckoning = &mut self.endpoints[hello.station].reckoning;
         reckoning.take_if(|it| has_played && it.unbroken_at(now) < most);
     }
 
     /// How many of this shard's rovers are on the air.
     pub(super) fn rovers_on_air(&self) -> usize {
-        let rovers = self.seats.iter().filter(|it| it.is_rover);
+        let rovers = self.endpoints.iter().filter(|it| it.is_rover);
         rovers.filter(|it| it.is_manned()).count()
     }
 
     /// Whether over half of the rovers are on the air, here or at another shard.
     pub(super) fn has_most_rovers(&self) -> bool {
         let elsewhere: usize = self.kin().map(|it| usize::from(it.rovers_on_air)).sum();
-        2 * (self.rovers_on_air() + elsewhere) > self.seats.rovers()
+        2 * (self.rovers_on_air() + elsewhere) > self.endpoints.rovers()
     }
 
     /// Whether a new station has come lately, so that more stations and shards may.
     fn is_filling(&self) -> bool {
-        self.seats.now - self.last_newcomer < self.patience
+        self.endpoints.now - self.last_newcomer < self.patience
     }
 
     /// Whether a shard may yet answer, which might know the time.
@@ -225,9 +228,10 @@ impl Conductor {
 
     /// How many stations may yet ask to attach.
     pub(super) fn awaited_stations(&self) -> usize {
-        let is_awaited =
-            |seat: &&Seat| self.is_filling() && seat.latest.is_none() && !seat.is_retired;
-        self.seats.iter().filter(is_awaited).count()
+        let is_awaited = |endpoint: &&Endpoint| {
+            self.is_filling() && endpoint.latest.is_none() && !endpoint.is_retired
+        };
+        self.endpoints.iter().filter(is_awaited).count()
     }
 
     /// Moves a real clock that is lost on to what over half of the stations reckon. It takes two, so
@@ -245,7 +249,7 @@ impl Conductor {
         let air = reached_by_most(airs).flatten();
         if air > self.running_air() {
             self.set_pace(air);
-            self.mustering = false;
+            self.heartbeat = false;
             self.skip_what_is_past(calendar)?;
         }
         Ok(())
@@ -276,7 +280,7 @@ impl Conductor {
 
     /// Moves the real clock on to the latest of the shards that serve the same fleet.
     pub(super) fn follow_peers_clock(&mut self, calendar: &Calendar) -> Result<()> {
-        let (now, is_anyone_absent) = (self.seats.now, self.peers.absent().next().is_some());
+        let (now, is_anyone_absent) = (self.endpoints.now, self.peers.absent().next().is_some());
         self.listens_until
             .take_if(|until| now >= *until || !is_anyone_absent);
         let own = self.running_air();
@@ -302,7 +306,7 @@ impl Conductor {
             .is_none()
             .then(|| calendar.air_time(calendar.last_deadline(self.time)));
         self.set_pace(over.max(Some(air)));
-        self.mustering = false;
+        self.heartbeat = false;
         match own.is_none_or(|own| air > own + STALL) {
             true => self.skip_what_is_past(calendar),
             false => Ok(()),
@@ -311,7 +315,7 @@ impl Conductor {
 
     /// Brings air time up to date. A lone channel's stands still over a stall, but a shard's cannot.
     pub(super) fn keep_pace(&mut self) -> Result<()> {
-        let (now, is_shard) = (self.seats.now, self.peers.all.len() > 1);
+        let (now, is_shard) = (self.endpoints.now, self.peers.all.len() > 1);
         let unbroken = self.running_air().and(self.pace.unbroken_at(now));
         let has_stalled = self.pace.catch_up(now);
         self.flow.counts.clock_slips += u64::from(has_stalled);
@@ -330,7 +334,7 @@ impl Conductor {
         let absence = self.absence.clone();
         if seen.next_run() >= absence.start && absence.end - absence.start <= COUNTED_OUT {
             for run in seen.next_run()..absence.end {
-                self.seats
+                self.endpoints
                     .tell(id, calendar.deadline(Time::At { run, slot: 0 }));
             }
         }
@@ -380,7 +384,7 @@ impl Conductor {
     }
 
     pub(super) fn set_pace(&mut self, air: Option<Duration>) {
-        let seen = self.seats.now;
+        let seen = self.endpoints.now;
         self.pace = air.map_or(Pace::Standing(None), |air| Pace::Going { air, seen });
         self.is_starting = false;
     }
@@ -389,9 +393,9 @@ impl Conductor {
         self.set_time(time)?;
         (self.horizon, self.awaited) = (0, Awaited::default());
         self.silent_until = Duration::ZERO;
-        for id in self.seats.ids() {
-            self.seats[id].pledge.clear();
-            self.seats[id].tries.reopen();
+        for id in self.endpoints.ids() {
+            self.endpoints[id].pledge.clear();
+            self.endpoints[id].tries.reopen();
             self.ask_again(id);
         }
         Ok(())

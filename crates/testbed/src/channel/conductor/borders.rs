@@ -19,9 +19,9 @@ use super::clock::begins;
 use super::patience::grace;
 use crate::channel::block::Shards;
 use crate::channel::calendar::{Calendar, Serial};
+use crate::channel::endpoints::Pledge;
 use crate::channel::peers::{Beat, Message, Offer, Peer};
 use crate::channel::resolver::{Part, Resolved};
-use crate::channel::seats::Pledge;
 
 /// The real clock goes on without a shard that is held. One that is this far behind will skip.
 const MAX_OFFERS: usize = 1024;
@@ -89,7 +89,7 @@ impl Conductor {
                 each(set).for_each(|it| offers[it].plans.push((id, plan.clone())));
                 reaches[usize::from(id)] = set;
             }
-            let pledge = &self.seats[id].pledge;
+            let pledge = &self.endpoints[id].pledge;
             let ranges = pledge
                 .values()
                 .filter(|_| pledges)
@@ -103,7 +103,7 @@ impl Conductor {
         }
         self.offered = Some(Offered {
             serial,
-            since: self.seats.now,
+            since: self.endpoints.now,
             parts,
             reaches,
             offers,
@@ -173,7 +173,7 @@ impl Conductor {
         // A real clock that is only now starting waits, so that all start together.
         let is_given_up = self.clock == Clock::Real
             && !self.is_starting
-            && (self.seats.now - since > grace(calendar) || self.is_time_to_save(calendar));
+            && (self.endpoints.now - since > grace(calendar) || self.is_time_to_save(calendar));
         if is_any_due && !is_given_up {
             return Ok(false);
         }
@@ -259,7 +259,7 @@ impl Conductor {
         block.is_recorded = !lacks_covers;
         self.flow.counts.radios.rovers += radios.rovers;
         self.flow.counts.radios.relays += radios.relays;
-        self.flow.open(serial, block, &mut self.seats);
+        self.flow.open(serial, block, &mut self.endpoints);
         for (time, speaker, frame) in take(&mut self.early_frames) {
             self.import(time, speaker, frame);
         }
@@ -270,15 +270,15 @@ impl Conductor {
     /// Tells the other shards that this one is alive, and gives up on those that do not.
     pub(super) fn keep_in_touch(&mut self) {
         let air = self.running_air();
-        // Only a clock that is lost asks, and the count takes a look at every seat.
+        // Only a clock that is lost asks, and the count takes a look at every endpoint.
         let rovers_on_air = self.guess.map_or(0, |_| self.rovers_on_air() as u16);
         let awaits_stations = self.guess.is_some() && self.awaited_stations() > 0;
         let reckoned = self.reckoned();
-        self.peers.beat(self.seats.now, || Beat {
+        self.peers.beat(self.endpoints.now, || Beat {
             fleet: self.fleet.clone().expect("a fleet plays"),
             time: self.time,
             air,
-            is_manned: self.seats.iter().any(|seat| seat.is_manned()),
+            is_manned: self.endpoints.iter().any(|endpoint| endpoint.is_manned()),
             is_lost: self.guess.is_some(),
             rovers_on_air,
             reckoned,
@@ -298,7 +298,7 @@ impl Conductor {
             Clock::Virtual => self.patience,
             Clock::Real => REAL_PATIENCE,
         };
-        while let Some(shard) = self.peers.silent(self.seats.now - limit) {
+        while let Some(shard) = self.peers.silent(self.endpoints.now - limit) {
             self.lose_peer(shard, &format!("it has been silent for {limit:?}"));
         }
     }

@@ -8,9 +8,9 @@ use quiet_mesh_radio::control::Clock;
 
 use super::{Conductor, Phase};
 use crate::channel::calendar::Calendar;
+use crate::channel::endpoints::Endpoint;
 use crate::channel::folder::Guess;
 use crate::channel::pace::{BLOCK_LEAD, PLAN_LEAD, Pace};
-use crate::channel::seats::Seat;
 
 /// How many blocks the virtual clock has in play at once.
 const WINDOW: usize = 4;
@@ -22,7 +22,7 @@ impl Conductor {
     /// Sets where the clock is to stand. A controller's word also ends the wait for the roster.
     pub fn set_hold(&mut self, hold: Option<Time>) {
         self.guess.take_if(|_| hold.is_some());
-        (self.mustering, self.put_off) = (false, self.put_off.filter(|_| !self.is_held()));
+        (self.heartbeat, self.put_off) = (false, self.put_off.filter(|_| !self.is_held()));
         self.hold = hold;
     }
 
@@ -55,8 +55,8 @@ impl Conductor {
         // As in the simulator, a run's first plans are asked for once the run has started.
         let starts_run = self.clock == Clock::Virtual && self.is_at_run_start();
         let barrier = idle || standing || starts_run;
-        // Stations save their outcomes at the guard slot, so it is as urgent as the deadline.
-        let saves = matches!(self.time, Time::At { slot, .. } if slot == calendar.0.guard_slot);
+        // Stations save their outcomes at the cutoff slot, so it is as urgent as the deadline.
+        let saves = matches!(self.time, Time::At { slot, .. } if slot == calendar.0.cutoff_slot);
         let is_urgent = self.clock == Clock::Real && (saves || idle);
         let phase = self.phase;
         match phase {
@@ -79,9 +79,10 @@ impl Conductor {
                 self.announce();
             }
             Phase::Announced if standing || self.clock == Clock::Virtual => {
-                let is_unconfirmed = |seat: &Seat| seat.is_on_air() && seat.unconfirmed > 0;
+                let is_unconfirmed =
+                    |endpoint: &Endpoint| endpoint.is_on_air() && endpoint.unconfirmed > 0;
                 if !self.flow.is_empty()
-                    || self.seats.iter().any(is_unconfirmed)
+                    || self.endpoints.iter().any(is_unconfirmed)
                     || self.awaits_returns(false)
                 {
                     self.stand(calendar, standing)?;
@@ -113,9 +114,9 @@ impl Conductor {
     }
 
     /// Whether the real clock can wait no longer to have stations save their outcomes. On a fence the
-    /// last frames are the decision and the notice, so air that is behind may take half of that time.
+    /// last frames are the decision and the beacon, so air that is behind may take half of that time.
     pub(super) fn is_time_to_save(&self, calendar: &Calendar) -> bool {
-        let (run, slot) = (self.time.run().unwrap_or(0), calendar.0.guard_slot);
+        let (run, slot) = (self.time.run().unwrap_or(0), calendar.0.cutoff_slot);
         let spare = calendar.save_time() / 2 * u32::from(calendar.0.timetable.is_some());
         (self.pace).has_come(calendar.air_time(Time::At { run, slot }) + spare)
     }
@@ -127,37 +128,39 @@ impl Conductor {
     /// With no controller, the clock starts when the roster is full or has stopped filling, and a
     /// virtual clock does not race on through an empty mesh.
     fn waits_for_stations(&mut self) -> bool {
-        if self.mustering {
-            let lacks_any = self.seats.iter().any(Seat::is_missing);
-            let is_filling = self.seats.now - self.last_newcomer < self.patience
-                || !self.has_seated_any() && !self.peers.are_manned();
-            self.mustering = is_filling && (lacks_any || self.peers.absent().next().is_some());
+        if self.heartbeat {
+            let lacks_any = self.endpoints.iter().any(Endpoint::is_missing);
+            let is_filling = self.endpoints.now - self.last_newcomer < self.patience
+                || !self.has_attached_any() && !self.peers.are_manned();
+            self.heartbeat = is_filling && (lacks_any || self.peers.absent().next().is_some());
         }
-        self.mustering
+        self.heartbeat
             || self.clock == Clock::Virtual
                 && self.hold.is_none()
                 && !self.is_manned()
                 && !self.peers.are_manned()
     }
 
-    /// Whether the virtual clock waits for a station that is between two requests for a seat. One with
+    /// Whether the virtual clock waits for a station that is between two requests for an endpoint. One with
     /// something new to try gets as long as it takes. The rest share one patience, since they may go round for ever.
     fn awaits_returns(&mut self, refused_too: bool) -> bool {
         if self.clock == Clock::Real {
             return false;
         }
-        let has_news = |seat: &Seat| match seat.retuning {
-            Some(_) => !seat.tries.has_tried_all,
+        let has_news = |endpoint: &Endpoint| match endpoint.retuning {
+            Some(_) => !endpoint.tries.has_tried_all,
             None => {
-                refused_too && (seat.is_missing() || seat.is_shut_out) && seat.tries.are_awaited()
+                refused_too
+                    && (endpoint.is_missing() || endpoint.is_shut_out)
+                    && endpoint.tries.are_awaited()
             }
         };
-        if self.contested != Some(self.time.next_run()) && self.seats.iter().any(has_news) {
+        if self.contested != Some(self.time.next_run()) && self.endpoints.iter().any(has_news) {
             self.put_off = None;
             return true;
         }
-        let now = self.seats.now;
-        self.seats.iter().any(|it| it.retuning.is_some())
+        let now = self.endpoints.now;
+        self.endpoints.iter().any(|it| it.retuning.is_some())
             && now - *self.put_off.get_or_insert(now) < self.patience
     }
 
@@ -187,7 +190,7 @@ impl Conductor {
             (Clock::Virtual, _) => true,
             (Clock::Real, Pace::Going { .. }) => self.pace.has_come(begins(calendar, start)),
             (Clock::Real, Pace::Standing(free)) => {
-                let (seen, air) = (self.seats.now, calendar.air_time(start));
+                let (seen, air) = (self.endpoints.now, calendar.air_time(start));
                 let free = free.unwrap_or(seen);
                 let ready = self.has_all_plans(calendar) || seen - free >= PLAN_LEAD;
                 self.is_starting = ready;
@@ -215,7 +218,7 @@ impl Conductor {
         )?;
         (self.time, self.phase) = (time, Phase::Reached);
         if !is_in_run {
-            (self.seats.ids()).for_each(|id| self.seats[id].tries.note_time(time));
+            (self.endpoints.ids()).for_each(|id| self.endpoints[id].tries.note_time(time));
         }
         self.time_set = SystemTime::now();
         Ok(())
@@ -223,9 +226,9 @@ impl Conductor {
 
     fn announce(&mut self) {
         (self.phase, self.time_set) = (Phase::Announced, SystemTime::now());
-        for id in self.seats.ids() {
-            if self.seats[id].is_on_air() {
-                self.seats.announce(id, self.time);
+        for id in self.endpoints.ids() {
+            if self.endpoints[id].is_on_air() {
+                self.endpoints.announce(id, self.time);
             }
         }
     }
@@ -256,7 +259,7 @@ impl Conductor {
 /// The air time at which the real clock gives a reading. Those at which stations save are not early.
 pub(super) fn begins(calendar: &Calendar, time: Time) -> Duration {
     let is_early = matches!(time, Time::At { slot, .. }
-        if (1..calendar.0.guard_slot).contains(&slot)
+        if (1..calendar.0.cutoff_slot).contains(&slot)
             && calendar.0.block_at(slot).is_some_and(|it| it.kind != PhaseKind::Silence));
     (calendar.air_time(time)).saturating_sub(BLOCK_LEAD * u32::from(is_early))
 }

@@ -24,13 +24,13 @@ use quiet_mesh_sim::air::Medium;
 
 use crate::channel::Config;
 use crate::channel::calendar::{Calendar, Serial};
+use crate::channel::endpoints::{Endpoint, Endpoints};
 use crate::channel::flow::Flow;
 use crate::channel::folder::{Folder, Guess, PLACES};
 use crate::channel::pace::Pace;
 use crate::channel::peers::Peers;
 use crate::channel::recorder::Recorder;
 use crate::channel::refusals::Refusals;
-use crate::channel::seats::{Seat, Seats};
 use crate::channel::territory::Territory;
 use bearings::PEERS_ANSWER;
 use borders::{Offered, Pledges};
@@ -55,7 +55,7 @@ pub(crate) struct Conductor {
     pub time: Time,
     pub time_set: SystemTime,
     pub hold: Option<Time>,
-    pub seats: Seats,
+    pub endpoints: Endpoints,
     pub flow: Flow,
     pub resolver: Resolver,
     pub recorder: Recorder,
@@ -78,7 +78,7 @@ pub(crate) struct Conductor {
     moved: BTreeMap<StationId, Place>,
     /// The ranges of rovers that epochs have parked or freed.
     refitted: BTreeMap<StationId, f64>,
-    /// The seats that may be astray.
+    /// The endpoints that may be astray.
     strays: BTreeSet<StationId>,
     offered: Option<Offered>,
     pledges: Pledges,
@@ -92,7 +92,7 @@ pub(crate) struct Conductor {
     phase: Phase,
     pace: Pace,
     /// Until the clock first moves, it waits for the roster to fill.
-    mustering: bool,
+    heartbeat: bool,
     /// When it took up the fleet of its folder, if it plays that still.
     restarted: Option<Instant>,
     /// The folder's mark when it started, or the later time that stations have shown it.
@@ -104,7 +104,7 @@ pub(crate) struct Conductor {
     moved_up: Duration,
     /// Until then, it waits for the other shards to tell it the time.
     listens_until: Option<Instant>,
-    /// The air time before which no station is seated.
+    /// The air time before which no station is attached.
     silent_until: Duration,
     /// The whole runs that went by when the real clock last leapt.
     absence: Range<Run>,
@@ -142,7 +142,7 @@ impl Conductor {
             time,
             time_set: SystemTime::now(),
             hold: config.hold.then_some(Time::BeforeFirstRun),
-            seats: Seats::new(&territory, config),
+            endpoints: Endpoints::new(&territory, config),
             flow: Flow::new(stations),
             resolver: Resolver::new(stage, waker),
             recorder,
@@ -167,7 +167,7 @@ impl Conductor {
             loss_key: config.loss_key,
             phase: Phase::Reached,
             pace: Pace::Standing(None),
-            mustering: true,
+            heartbeat: true,
             restarted: None,
             known_time: time,
             guess: (config.clock == Clock::Real && !config.hold).then(Guess::default),
@@ -192,7 +192,7 @@ impl Conductor {
     pub fn step(&mut self) -> Result<Duration> {
         // By the time of the last poll, since a later answer has not been read.
         (self.calendar()).inspect(|it| self.drop_late_frames(it));
-        self.seats.now = Instant::now();
+        self.endpoints.now = Instant::now();
         self.keep_pace()?;
         self.follow_peers_fleet()?;
         let Some(calendar) = self.calendar() else {
@@ -214,7 +214,8 @@ impl Conductor {
         self.export();
         self.log_lateness();
         Ok(
-            match moved || self.flow.is_empty() && had_blocks || !self.seats.speakers.is_empty() {
+            match moved || self.flow.is_empty() && had_blocks || !self.endpoints.speakers.is_empty()
+            {
                 true => Duration::ZERO,
                 false => self.time_to_next_event(&calendar, next_frame),
             },
@@ -233,7 +234,7 @@ impl Conductor {
     /// Moves frames and records the finished blocks. Returns the air time when more will move.
     fn carry_frames(&mut self, calendar: &Calendar) -> Result<Option<Duration>> {
         let next_frame = self.flow.release(self.pace.air(), calendar);
-        self.flow.advance(&mut self.seats);
+        self.flow.advance(&mut self.endpoints);
         while let Some(block) = self.flow.pop_finished() {
             self.recorder.record(&block, &calendar.0)?;
             self.resolver.discard(block);
@@ -247,8 +248,8 @@ impl Conductor {
             self.resolve_block(&calendar);
             self.open_block(true)?;
             self.hurry(&calendar);
-            for id in self.seats.ids() {
-                self.flow.cover_for(id, &mut self.seats);
+            for id in self.endpoints.ids() {
+                self.flow.cover_for(id, &mut self.endpoints);
             }
             self.carry_frames(&calendar)?;
         }
@@ -258,7 +259,7 @@ impl Conductor {
     /// Has nobody wait for a frame any longer.
     fn hurry(&mut self, calendar: &Calendar) {
         self.flow.give_up_on(|id| !self.territory.has(id));
-        self.flow.hurry(&mut self.seats, calendar);
+        self.flow.hurry(&mut self.endpoints, calendar);
     }
 
     pub fn move_station(&mut self, id: StationId, place: Place) {
@@ -273,7 +274,7 @@ impl Conductor {
     }
 
     fn is_manned(&self) -> bool {
-        self.seats.iter().any(Seat::is_manned)
+        self.endpoints.iter().any(Endpoint::is_manned)
     }
 
     /// The next block to be played.

@@ -69,7 +69,7 @@ impl Conductor {
 
     /// Only once, so that a controller can put the relay elsewhere.
     fn follow_move(&mut self, id: StationId, place: Place) {
-        let is_sound = id < self.seats.roster() && (place.x_m + place.y_m).is_finite();
+        let is_sound = id < self.endpoints.roster() && (place.x_m + place.y_m).is_finite();
         if is_sound && self.moved.insert(id, place) != Some(place) {
             self.move_station(id, place);
             self.peers.last_beat = None;
@@ -81,7 +81,7 @@ impl Conductor {
         let (mesh, territory) = (&mut self.mesh, &mut self.territory);
         let mut has_changed = (mesh.stations.len() + 1..=MAX_STATIONS).contains(&roster);
         if has_changed {
-            self.seats.grow(roster);
+            self.endpoints.grow(roster);
             territory.of_station.resize(roster, territory.own);
             let apart = |it| Place {
                 x_m: NOWHERE.x_m + 1e6 * it as f64,
@@ -91,13 +91,13 @@ impl Conductor {
         }
         for &(id, spot) in newcomers {
             let index = usize::from(id);
-            if id >= self.seats.roster() || !self.seats[id].is_retired || !spot.is_sound() {
+            if id >= self.endpoints.roster() || !self.endpoints[id].is_retired || !spot.is_sound() {
                 continue;
             }
             mesh.ranges_m.resize(mesh.stations.len(), mesh.range_m);
             (mesh.stations[index], mesh.ranges_m[index]) = (spot.place, spot.range_m);
             let heard = |a| mesh.paths_within(a, mesh.full_range_m(a.into()));
-            let ends = (0..self.seats.roster()).take_while(|_| mesh.links.is_some());
+            let ends = (0..self.endpoints.roster()).take_while(|_| mesh.links.is_some());
             let paths = ends.flat_map(|a| heard(a).into_iter().map(move |it| (a, it.station)));
             let link = |(a, b)| Link {
                 a,
@@ -108,16 +108,16 @@ impl Conductor {
             let links = Vec::from_iter(paths.filter(|it| it.0 == id || it.1 == id).map(link));
             mesh.links.iter_mut().for_each(|it| it.extend(&links));
             if index >= territory.in_scenario && shard == territory.own {
-                let mut own = [&self.seats.own[..], &[id]].concat();
+                let mut own = [&self.endpoints.own[..], &[id]].concat();
                 own.sort_unstable();
-                self.seats.own = own.into();
+                self.endpoints.own = own.into();
                 self.flow.add(id);
             }
             if index >= territory.in_scenario {
                 territory.of_station[index] = shard;
             }
             (self.newcomers).extend((shard == territory.own).then_some((id, spot)));
-            (self.seats[id].is_retired, has_changed) = (false, true);
+            (self.endpoints[id].is_retired, has_changed) = (false, true);
         }
         if has_changed {
             self.lay_the_air_anew();

@@ -11,9 +11,9 @@ use quiet_mesh_radio::wire::{PackedPlan, ToStation, WireError};
 
 use super::{Conductor, Phase};
 use crate::channel::calendar::{Calendar, Serial};
+use crate::channel::endpoints::{Endpoint, Owed, Presence};
 use crate::channel::pace::PLAN_LEAD;
 use crate::channel::resolver::Part;
-use crate::channel::seats::{Owed, Presence, Seat};
 
 /// How many blocks ahead the virtual clock asks for plans, so that most of the questions can ride
 /// along with one for a frame.
@@ -80,28 +80,28 @@ impl Conductor {
 
     fn ask_everyone(&mut self, calendar: &Calendar) {
         let needs = self.needs(calendar);
-        for id in self.seats.ids() {
+        for id in self.endpoints.ids() {
             self.ask_station(id, &needs, calendar);
         }
     }
 
     fn ask_station(&mut self, id: StationId, needs: &Needs, calendar: &Calendar) {
-        let seat = &self.seats[id];
-        let (first, planning) = (seat.unasked.max(needs.serial), seat.planning);
-        if !seat.is_manned() {
+        let endpoint = &self.endpoints[id];
+        let (first, planning) = (endpoint.unasked.max(needs.serial), endpoint.planning);
+        if !endpoint.is_manned() {
             return;
         }
         if planning == Planning::Ahead {
             self.ask_ahead(id, first, calendar);
         } else if first == needs.serial
             && self.awaited.is_cued
-            && needs.lacks(seat)
+            && needs.lacks(endpoint)
             && self.flow.is_through(id)
         {
-            self.seats.tell(id, self.time);
+            self.endpoints.tell(id, self.time);
             (needs.of(planning)).for_each(|serial| self.ask_plan(id, serial, calendar));
-            self.seats[id].unasked = first + 1;
-            self.seats.flush_soon(id);
+            self.endpoints[id].unasked = first + 1;
+            self.endpoints.flush_soon(id);
         }
     }
 
@@ -117,9 +117,9 @@ impl Conductor {
             end = end.min(calendar.serial(calendar.deadline(self.time)));
         }
         (first..end).for_each(|serial| self.ask_plan(id, serial, calendar));
-        self.seats[id].unasked = end;
+        self.endpoints[id].unasked = end;
         if self.awaited.is_chased || self.clock == Clock::Real {
-            self.seats.flush_soon(id);
+            self.endpoints.flush_soon(id);
         }
     }
 
@@ -127,11 +127,11 @@ impl Conductor {
         let (run, block) = calendar.locate(serial);
         let error_m = self.mesh.impairments.position_error_m;
         if block.kind == PhaseKind::RollCall && error_m > 0.0 {
-            self.seats.send(id, &ToStation::FixError(error_m));
+            self.endpoints.send(id, &ToStation::FixError(error_m));
         }
         let (block, place) = (block.index, self.mesh.fix(id, run));
         let question = ToStation::AskPlan { run, block, place };
-        self.seats.ask(id, &question, Owed::Plan(Some(serial)));
+        self.endpoints.ask(id, &question, Owed::Plan(Some(serial)));
     }
 
     /// Keeps a station's plan for a block, unless it has come too late.
@@ -143,22 +143,24 @@ impl Conductor {
         calendar: &Calendar,
     ) -> Result<(), WireError> {
         (plan.iter()).try_for_each(|it| it.check(calendar.locate(serial).1.slots))?;
-        let (needs, seat) = (self.needs(calendar), &mut self.seats[id]);
-        let wanted = match seat.planning {
-            Planning::Ahead => Some(needs.serial + seat.plans.len() as u64),
-            planning => needs.of(planning).nth(seat.plans.len()),
+        let (needs, endpoint) = (self.needs(calendar), &mut self.endpoints[id]);
+        let wanted = match endpoint.planning {
+            Planning::Ahead => Some(needs.serial + endpoint.plans.len() as u64),
+            planning => needs.of(planning).nth(endpoint.plans.len()),
         };
-        seat.plans.extend((wanted == Some(serial)).then_some(plan));
+        endpoint
+            .plans
+            .extend((wanted == Some(serial)).then_some(plan));
         Ok(())
     }
 
     /// Drops a station's coming plans and asks for them anew.
     pub(super) fn ask_again(&mut self, id: StationId) {
-        self.seats[id].forget_plans();
+        self.endpoints[id].forget_plans();
         self.awaited.checked = self.awaited.checked.min(id);
         if let Some(calendar) = self.calendar() {
             self.ask_station(id, &self.needs(&calendar), &calendar);
-            self.seats.flush_soon(id);
+            self.endpoints.flush_soon(id);
         }
     }
 
@@ -166,19 +168,20 @@ impl Conductor {
     /// for those that could not be asked for sooner, and not for a station that is late.
     pub(super) fn has_all_plans(&mut self, calendar: &Calendar) -> bool {
         let (needs, is_running) = (self.needs(calendar), self.pace.air().is_some());
-        let holds_up = |seat: &Seat| {
-            let is_prompt = seat.planning != Planning::Ahead && seat.presence == Presence::Present;
-            needs.lacks(seat) && (is_prompt || !is_running)
+        let holds_up = |endpoint: &Endpoint| {
+            let is_prompt =
+                endpoint.planning != Planning::Ahead && endpoint.presence == Presence::Present;
+            needs.lacks(endpoint) && (is_prompt || !is_running)
         };
         if !replace(&mut self.awaited.is_chased, true) {
-            for id in self.seats.ids() {
-                if self.seats[id].planning == Planning::Ahead && holds_up(&self.seats[id]) {
-                    self.seats.flush_soon(id);
+            for id in self.endpoints.ids() {
+                if self.endpoints[id].planning == Planning::Ahead && holds_up(&self.endpoints[id]) {
+                    self.endpoints.flush_soon(id);
                 }
             }
         }
-        let stations = self.seats.roster();
-        while self.awaited.checked < stations && !holds_up(&self.seats[self.awaited.checked]) {
+        let stations = self.endpoints.roster();
+        while self.awaited.checked < stations && !holds_up(&self.endpoints[self.awaited.checked]) {
             self.awaited.checked += 1;
         }
         self.awaited.checked == stations
@@ -197,14 +200,14 @@ impl Conductor {
     pub(super) fn play_block(&mut self, calendar: &Calendar) {
         let needs = self.needs(calendar);
         let (serial, layout) = (needs.serial, needs.block);
-        let has_notice =
-            || (layout.first_slot..layout.end_slot()).any(|it| calendar.0.is_notice(it));
-        let mut parts = vec![Part::Off; self.seats.roster().into()];
-        for id in self.seats.ids() {
+        let has_beacon =
+            || (layout.first_slot..layout.end_slot()).any(|it| calendar.0.is_beacon(it));
+        let mut parts = vec![Part::Off; self.endpoints.roster().into()];
+        for id in self.endpoints.ids() {
             let packed = self.take_plan(id, &needs);
-            let (seat, counts) = (&mut self.seats[id], &mut self.flow.counts);
-            let is_cued = seat.planning == Planning::Cued;
-            let is_relay = seat.planning == Planning::Pledged;
+            let (endpoint, counts) = (&mut self.endpoints[id], &mut self.flow.counts);
+            let is_cued = endpoint.planning == Planning::Cued;
+            let is_relay = endpoint.planning == Planning::Pledged;
             parts[usize::from(id)] = match packed {
                 Some(Some(packed)) => {
                     counts.planned_slots += layout.slots;
@@ -213,8 +216,12 @@ impl Conductor {
                         false => Part::Rover(packed),
                     }
                 }
-                None if seat.is_astray() && seat.is_on_air() && has_notice() => Part::Overhears,
-                None if !seat.is_manned() || needs.of(seat.planning).next().is_some() => Part::Off,
+                None if endpoint.is_astray() && endpoint.is_on_air() && has_beacon() => {
+                    Part::Overhears
+                }
+                None if !endpoint.is_manned() || needs.of(endpoint.planning).next().is_some() => {
+                    Part::Off
+                }
                 None if is_cued && layout.kind.is_for_rovers() => Part::Overhears,
                 _ => {
                     *counts.radios.of(is_relay) += RadioUse::of(&Plan::default(), &layout);
@@ -228,27 +235,27 @@ impl Conductor {
 
     /// The station's answer for the next block, if its radio has one.
     fn take_plan(&mut self, id: StationId, needs: &Needs) -> Option<Option<PackedPlan>> {
-        let seat = &self.seats[id];
-        let (is_cued, is_missed) = (seat.planning != Planning::Ahead, needs.lacks(seat));
-        let had_time = (seat.joined).is_some_and(|(at, _)| self.seats.now - at > PLAN_LEAD);
+        let endpoint = &self.endpoints[id];
+        let (is_cued, is_missed) = (endpoint.planning != Planning::Ahead, needs.lacks(endpoint));
+        let had_time = (endpoint.joined).is_some_and(|(at, _)| self.endpoints.now - at > PLAN_LEAD);
         if is_missed && had_time && !is_cued {
             self.withdraw(id, Presence::Away);
         }
         if self.clock == Clock::Real && !is_cued {
             // Its time should not wait for its next frame, which may be many blocks off.
-            self.seats.flush_soon(id);
+            self.endpoints.flush_soon(id);
         }
-        let seat = &mut self.seats[id];
-        let is_missed = is_missed && is_cued || seat.presence == Presence::Away;
+        let endpoint = &mut self.endpoints[id];
+        let is_missed = is_missed && is_cued || endpoint.presence == Presence::Away;
         self.flow.counts.missed_plans += u64::from(is_missed);
-        match seat.planning {
+        match endpoint.planning {
             Planning::Pledged if needs.block.pledged_at.is_some() => {
-                seat.pledge.remove(&needs.serial).map(Some)
+                endpoint.pledge.remove(&needs.serial).map(Some)
             }
-            Planning::Pledged if !needs.pledge.is_empty() && !seat.plans.is_empty() => {
-                Some(seat.take_pledge(needs.pledge.clone()))
+            Planning::Pledged if !needs.pledge.is_empty() && !endpoint.plans.is_empty() => {
+                Some(endpoint.take_pledge(needs.pledge.clone()))
             }
-            _ => seat.plans.pop_front(),
+            _ => endpoint.plans.pop_front(),
         }
     }
 }
@@ -273,7 +280,11 @@ impl Needs {
         once(self.serial).chain(self.pledge.clone()).take(count)
     }
 
-    fn lacks(&self, seat: &Seat) -> bool {
-        seat.is_manned() && self.of(seat.planning).nth(seat.plans.len()).is_some()
+    fn lacks(&self, endpoint: &Endpoint) -> bool {
+        endpoint.is_manned()
+            && self
+                .of(endpoint.planning)
+                .nth(endpoint.plans.len())
+                .is_some()
     }
 }

@@ -12,7 +12,7 @@ use quiet_mesh_radio::wire::{self, WireError};
 
 use super::Conductor;
 use crate::channel::calendar::Calendar;
-use crate::channel::seats::{FrameRef, Owed, Presence};
+use crate::channel::endpoints::{FrameRef, Owed, Presence};
 
 /// A process that sleeps cannot be woken and answer much sooner.
 const LEAST_TURNAROUND: Duration = Duration::from_micros(500);
@@ -30,20 +30,20 @@ impl Conductor {
 
     /// Sends filler for the frames whose time is up.
     pub(super) fn drop_late_frames(&mut self, calendar: &Calendar) {
-        let mut speakers = take(&mut self.seats.speakers);
+        let mut speakers = take(&mut self.endpoints.speakers);
         speakers.retain(|&id| {
-            for place in 0..self.seats[id].owed.len() {
-                if let (Owed::Frame(Some(frame)), Some(asked)) = self.seats[id].owed[place] {
-                    if !self.is_late(frame, Some(asked), self.seats.now, calendar) {
+            for place in 0..self.endpoints[id].owed.len() {
+                if let (Owed::Frame(Some(frame)), Some(asked)) = self.endpoints[id].owed[place] {
+                    if !self.is_late(frame, Some(asked), self.endpoints.now, calendar) {
                         return true;
                     }
-                    self.seats[id].owed[place].0 = Owed::Frame(None);
+                    self.endpoints[id].owed[place].0 = Owed::Frame(None);
                     self.flow.fill(frame, Presence::Late);
                 }
             }
             false
         });
-        self.seats.speakers = speakers;
+        self.endpoints.speakers = speakers;
     }
 
     /// Takes the answer to a station's oldest question, which was for `frame`.
@@ -57,11 +57,12 @@ impl Conductor {
         if bytes.is_some_and(|it| it.len() != self.flow.locate(frame).1.frame_len) {
             return Err(WireError::Invalid("a frame of the wrong length"));
         }
-        let (seat, is_strict) = (&self.seats[id], self.seats[id].is_strict);
+        let (endpoint, is_strict) = (&self.endpoints[id], self.endpoints[id].is_strict);
         // The channel may have been too busy to read it.
         let ago = |at| Instant::now().checked_sub(wire::uptime().checked_sub(at)?);
-        let built = (seat.pid.and(seat.built_at).and_then(ago)).unwrap_or(self.seats.now);
-        if is_strict && self.is_late(frame, seat.owes_since(), built, calendar) {
+        let built =
+            (endpoint.pid.and(endpoint.built_at).and_then(ago)).unwrap_or(self.endpoints.now);
+        if is_strict && self.is_late(frame, endpoint.owes_since(), built, calendar) {
             self.flow.fill(frame, Presence::Late);
             return Ok(());
         }
@@ -92,8 +93,9 @@ impl Conductor {
 
     /// How long before `now` its slot began, if the real clock runs.
     fn lag(&self, frame: FrameRef, now: Instant, calendar: &Calendar) -> Duration {
-        let air = self.pace.air_at(self.seats.now).unwrap_or_default();
-        (air + (now - self.seats.now))
-            .saturating_sub(calendar.air_time(self.flow.locate(frame).0) + (self.seats.now - now))
+        let air = self.pace.air_at(self.endpoints.now).unwrap_or_default();
+        (air + (now - self.endpoints.now)).saturating_sub(
+            calendar.air_time(self.flow.locate(frame).0) + (self.endpoints.now - now),
+        )
     }
 }

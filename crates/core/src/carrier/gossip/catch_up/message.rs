@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use crate::KEPT_RUNS;
-use crate::book::Digest;
+use crate::snapshot::Digest;
 use crate::wire::bits::{BitReader, BitWriter, width_of};
 use crate::wire::blob::{MAX_PIECES, Share};
 use crate::{MAX_STATIONS, Run, StationId};
@@ -21,8 +21,8 @@ pub(super) const ASKED_RUNS: u32 = u32::BITS - AGE_BITS;
 pub(crate) enum Topic {
     /// What an earlier run decided.
     Decision(Run),
-    /// What a motion has beyond its table, under a few bits of the table's digest.
-    Motion(u16),
+    /// What a proposal has beyond its table, under a few bits of the table's digest.
+    Proposal(u16),
     /// The orders that one station has put into the run under way.
     Orders(StationId),
 }
@@ -46,14 +46,14 @@ pub(crate) struct Message {
 }
 
 impl Topic {
-    pub fn motion(table: Digest) -> Self {
-        Topic::Motion((table % (1 << TAG_BITS)) as u16)
+    pub fn proposal(table: Digest) -> Self {
+        Topic::Proposal((table % (1 << TAG_BITS)) as u16)
     }
 
     fn write(self, bits: &mut BitWriter<'_>, now: Run) {
         let (kind, value, width) = match self {
             Topic::Decision(run) => (0, now - 1 - run, AGE_BITS),
-            Topic::Motion(tag) => (1, tag.into(), TAG_BITS),
+            Topic::Proposal(tag) => (1, tag.into(), TAG_BITS),
             Topic::Orders(sender) => (2, sender.into(), TAG_BITS),
         };
         bits.put(kind | value << KIND_BITS, KIND_BITS + width);
@@ -64,7 +64,7 @@ impl Topic {
             0 => now
                 .checked_sub(1 + bits.take(AGE_BITS))
                 .map(Topic::Decision),
-            1 => Some(Topic::Motion(bits.take(TAG_BITS) as u16)),
+            1 => Some(Topic::Proposal(bits.take(TAG_BITS) as u16)),
             2 => Some(Topic::Orders(bits.take(TAG_BITS) as StationId)),
             _ => None,
         }
@@ -152,7 +152,7 @@ mod tests {
                 Ask::Decisions(700, 0x20_1234),
                 Topic::Decision(8),
             ),
-            ("motion", Ask::Nothing, Topic::Motion(0x1234)),
+            ("motion", Ask::Nothing, Topic::Proposal(0x1234)),
             (
                 "orders",
                 Ask::Rest(Topic::Orders(77), 0x123),

@@ -14,10 +14,10 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::message::Topic;
 use self::message::{ASKED_RUNS, Ask, Message};
-use crate::book::decision::PackedDecision;
 use crate::carrier::gossip::frames::CallSign;
 use crate::carrier::gossip::urgency::Urgency;
 use crate::fleet::lengths::gossip::piece_len;
+use crate::snapshot::decision::PackedDecision;
 use crate::storage::saver::MAX_UNSAVED_OUTCOMES;
 use crate::wire::bits::BitReader;
 use crate::wire::blob::{Blob, GENERATION, Share};

@@ -218,7 +218,7 @@ impl<'a> FrameReader<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::carrier::gossip::frames::{Name, PARTS, Proposal, Stage};
+    use crate::carrier::gossip::frames::{Name, Nomination, PARTS, Stage};
     use crate::{Class, MAX_STATIONS, TAG_LEN, Timing};
 
     /// What one frame of `body_len` bytes tells of `set`, if it starts with part `first`.
@@ -268,7 +268,7 @@ mod tests {
                 StationSet::new(stations).complement(),
             );
             let mut writer = FrameWriter::new(&mut body, layout, CallSign(7));
-            writer.header(Header::Votes(Proposal::new(
+            writer.header(Header::Votes(Nomination::new(
                 Name {
                     digest: 0,
                     table: (stations, 0),

@@ -1,24 +1,24 @@
 //! The bytes of every kind of frame.
 
 use super::{
-    CallSign, FrameReader, FrameWriter, Header, Layout, Name, Parities, Progress, Proposal, Report,
-    RowCode, Sample, Stage, choose_widths, hint,
+    CallSign, FrameReader, FrameWriter, Header, Layout, Name, Nomination, Parities, Progress,
+    Report, RowCode, Sample, Stage, choose_widths, hint,
 };
 use crate::algorithms::Values;
 use crate::basics::set::StationSet;
-use crate::book::Entry;
-use crate::book::claim::{Basis, Claim, EarlierClaims};
 use crate::carrier::gossip::table::Table;
 use crate::crypto::golden::pin;
 use crate::crypto::keys::Key;
 use crate::crypto::seal::Cipher;
+use crate::snapshot::Entry;
+use crate::snapshot::claim::{Basis, Claim, EarlierClaims};
 use crate::{Algorithm, Census, Run, StationId};
 
 const STATIONS: StationId = 800;
 const RUN: Run = 70;
 
 /// No two neighbouring fields are alike, so that a swap shows.
-const PROPOSAL: Proposal = Proposal {
+const NOMINATION: Nomination = Nomination {
     name: Name {
         digest: 0x0123_4567_89AB_CDEF,
         table: (771, 0x65_4321),
@@ -53,7 +53,7 @@ fn set_of(ids: impl IntoIterator<Item = StationId>) -> StationSet {
     set
 }
 
-/// Members whose books lag by `lag`, and then one entry of each other kind.
+/// Members whose snapshots lag by `lag`, and then one entry of each other kind.
 fn table(lag: u32) -> Table {
     let members = (0..STATIONS).step_by(7);
     let members = members.map(|id| (id, [lag, u32::from(id % 23), 0]));
@@ -148,13 +148,13 @@ fn votes_and_absent_stations() {
         writer.excerpt(&many, [few.clone()].into_iter());
         writer.set(&many, parts);
     };
-    pin_frame("votes", Header::Votes(PROPOSAL), write, |reader| {
+    pin_frame("votes", Header::Votes(NOMINATION), write, |reader| {
         assert_eq!(reader.set(), few);
         assert_eq!(reader.set(), set_of(many.iter().filter(in_parts)));
     });
-    let decided = Header::Absent(Proposal {
+    let decided = Header::Absent(Nomination {
         held: false,
-        ..Proposal::new(PROPOSAL.name, Stage::Decided)
+        ..Nomination::new(NOMINATION.name, Stage::Decided)
     });
     let write = |writer: &mut FrameWriter<'_>| writer.set(&few, parts);
     pin_frame("absent", decided, write, |it| assert_eq!(it.set(), few));
@@ -162,7 +162,7 @@ fn votes_and_absent_stations() {
 
 #[test]
 fn the_header_of_a_frame_that_is_lent() {
-    let decided = Progress::Decided(PROPOSAL.name);
+    let decided = Progress::Decided(NOMINATION.name);
     let undecided = Progress::Undecided(report(&table(0), Some(0x1_2345)));
     for (name, progress) in [("lent-decided", decided), ("lent-undecided", undecided)] {
         pin_frame(name, Header::CatchUp(progress), |_| {}, |_| {});

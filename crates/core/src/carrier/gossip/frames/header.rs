@@ -1,6 +1,6 @@
 //! The start of every frame: its kind, its sender, and how the sender stands in the run.
 
-use crate::book::Digest;
+use crate::snapshot::Digest;
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::mix::mix;
 use crate::{Run, Slot, StationId};
@@ -39,15 +39,15 @@ pub(crate) fn hint(digest: Digest) -> u32 {
 /// How the sender's table stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Report {
-    /// Whether this is the table of the motion that the sender follows.
+    /// Whether this is the table of the proposal that the sender follows.
     pub settled: bool,
     pub len: usize,
     pub hint: u32,
-    /// The best rank that the sender knows, until it follows a proposal.
+    /// The best rank that the sender knows, until it follows a nomination.
     pub best: Option<Rank>,
 }
 
-/// A proposed motion.
+/// A proposed proposal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Name {
     pub digest: Digest,
@@ -55,18 +55,18 @@ pub(crate) struct Name {
     pub table: (usize, u32),
 }
 
-/// How far a motion has come. A quorum of backers moves it on.
+/// How far a proposal has come. A quorum of backers moves it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Stage {
     /// Its backers endorse no other in this run.
     Proposed,
-    /// It is the run's one motion. Its backers have saved it.
+    /// It is the run's one proposal. Its backers have saved it.
     Endorsed,
     Decided,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Proposal {
+pub(crate) struct Nomination {
     pub name: Name,
     pub stage: Stage,
     /// The most backers that anyone is known to have counted. It steers, and decides nothing.
@@ -81,7 +81,7 @@ pub(crate) struct Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Progress {
     Undecided(Report),
-    /// It holds the decided motion.
+    /// It holds the decided proposal.
     Decided(Name),
 }
 
@@ -89,10 +89,10 @@ pub(crate) enum Progress {
 pub(crate) enum Header {
     /// A list of entries and a sample follow.
     Entries(Report),
-    /// Two sets follow: some of the latest stations to back the motion at its stage, and then all.
-    Votes(Proposal),
+    /// Two sets follow: some of the latest stations to back the proposal at its stage, and then all.
+    Votes(Nomination),
     /// A set follows: the stations that have no entry in the table.
-    Absent(Proposal),
+    Absent(Nomination),
     /// A message of [`crate::carrier::gossip::catch_up`] follows.
     CatchUp(Progress),
 }
@@ -109,7 +109,9 @@ impl Header {
         bits.put(sender.0.into(), SIGN_BITS);
         match self {
             Header::Entries(report) => report.write(bits, id_bits),
-            Header::Votes(proposal) | Header::Absent(proposal) => proposal.write(bits, id_bits),
+            Header::Votes(nomination) | Header::Absent(nomination) => {
+                nomination.write(bits, id_bits)
+            }
             Header::CatchUp(Progress::Undecided(report)) => {
                 bits.put(0, 1);
                 report.write(bits, id_bits);
@@ -126,8 +128,8 @@ impl Header {
         let sender = CallSign(bits.take(SIGN_BITS) as u32);
         let header = match kind {
             0 => Header::Entries(Report::read(bits, id_bits)),
-            1 => Header::Votes(Proposal::read(bits, id_bits)),
-            2 => Header::Absent(Proposal::read(bits, id_bits)),
+            1 => Header::Votes(Nomination::read(bits, id_bits)),
+            2 => Header::Absent(Nomination::read(bits, id_bits)),
             _ => Header::CatchUp(match bits.take_flag() {
                 false => Progress::Undecided(Report::read(bits, id_bits)),
                 true => Progress::Decided(Name::read(bits, id_bits)),
@@ -173,10 +175,10 @@ impl Name {
     }
 }
 
-impl Proposal {
-    /// A motion that the sender holds, with nothing said of its backers or its rank.
+impl Nomination {
+    /// A proposal that the sender holds, with nothing said of its backers or its rank.
     pub fn new(name: Name, stage: Stage) -> Self {
-        Proposal {
+        Nomination {
             name,
             stage,
             support: 0,
@@ -185,7 +187,7 @@ impl Proposal {
         }
     }
 
-    /// Only a motion that may have rivals needs its support and its rank.
+    /// Only a proposal that may have rivals needs its support and its rank.
     fn write(self, bits: &mut BitWriter<'_>, id_bits: u32) {
         self.name.write(bits, id_bits);
         bits.put_unary(self.stage as u64);
@@ -200,12 +202,12 @@ impl Proposal {
         let name = Name::read(bits, id_bits);
         let stages = [Stage::Proposed, Stage::Endorsed, Stage::Decided];
         let stage = stages.get(bits.take_unary() as usize).unwrap_or(&stages[0]);
-        let mut proposal = Proposal::new(name, *stage);
-        proposal.held = bits.take_flag();
-        if proposal.stage == Stage::Proposed {
-            proposal.support = bits.take(id_bits) as usize;
-            proposal.rank = bits.take(RANK_BITS) as Rank;
+        let mut nomination = Nomination::new(name, *stage);
+        nomination.held = bits.take_flag();
+        if nomination.stage == Stage::Proposed {
+            nomination.support = bits.take(id_bits) as usize;
+            nomination.rank = bits.take(RANK_BITS) as Rank;
         }
-        proposal
+        nomination
     }
 }

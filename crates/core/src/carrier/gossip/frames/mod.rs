@@ -12,7 +12,7 @@ mod widths;
 
 pub(super) use self::frame::{FrameReader, FrameWriter};
 pub(super) use self::header::{
-    CallSign, Header, MAX_RANK, Name, Progress, Proposal, Rank, Report, Stage, hint,
+    CallSign, Header, MAX_RANK, Name, Nomination, Progress, Rank, Report, Stage, hint,
 };
 pub(super) use self::layout::{Layout, PARITY_COUNT_BITS, PARTS, Parts};
 pub(super) use self::parity::{CHECK_BITS, MAX_PARITIES, Parities};

@@ -9,8 +9,8 @@ use alloc::vec::Vec;
 use super::Widths;
 use crate::StationId;
 use crate::basics::set::StationSet;
-use crate::book::Digest;
 use crate::carrier::gossip::table::{Table, row::COLUMNS, row::Row};
+use crate::snapshot::Digest;
 use crate::wire::echelon::Equation;
 use crate::wire::mix::mix;
 

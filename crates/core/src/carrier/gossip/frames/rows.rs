@@ -174,7 +174,7 @@ mod tests {
 
     const RUN: Run = 1 << 30;
 
-    /// Twenty members, whose books lag by `lag` of a random number.
+    /// Twenty members, whose snapshots lag by `lag` of a random number.
     fn table_of(seed: u64, lag: impl Fn(u64) -> Run) -> Table {
         let member = |id: u16| {
             let draw = mix(seed, id.into());

@@ -1,28 +1,28 @@
-//! How a station comes by a motion: it drafts one from its table, or fetches what it lacks for that.
+//! How a station comes by a proposal: it drafts one from its table, or fetches what it lacks for that.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use super::Round;
 use crate::StationId;
-use crate::book::entry::bid_field;
-use crate::book::{Book, Bundle, Digest, Entry, Motion, Papers, WhyNot};
 use crate::carrier::gossip::catch_up::{CatchUp, Topic};
 use crate::carrier::gossip::table::row::FIRST_VALUE;
+use crate::snapshot::entry::bid_field;
+use crate::snapshot::{Bundle, Digest, Entry, Papers, Proposal, Snapshot, WhyNot};
 
-/// A motion that this station holds.
+/// A proposal that this station holds.
 #[derive(Clone)]
 pub(super) struct Draft {
-    pub motion: Arc<Motion>,
+    pub proposal: Arc<Proposal>,
     pub digest: Digest,
 }
 
-/// All that a draft depends on: the table, the motion wanted, and the blobs that have arrived.
+/// All that a draft depends on: the table, the proposal wanted, and the blobs that have arrived.
 pub(super) type Occasion = (Digest, Option<Digest>, bool, usize);
 
 impl Round {
-    /// Drafts, offers and asks for the motion of the table, once that seems final.
-    pub(super) fn follow(&mut self, book: &Book, catch_up: &mut CatchUp) {
+    /// Drafts, offers and asks for the proposal of the table, once that seems final.
+    pub(super) fn follow(&mut self, snapshot: &Snapshot, catch_up: &mut CatchUp) {
         let (table, wanted) = (self.table.digest(), self.target().map(|it| it.digest));
         let before = self.occasion.map(|occasion| occasion.0);
         // Most tables are complete long before the vote, and leave the frames idle until then.
@@ -35,11 +35,11 @@ impl Round {
             return;
         }
         if let Some(before) = before.filter(|&before| before != table) {
-            catch_up.discard(Topic::motion(before));
+            catch_up.discard(Topic::proposal(before));
             self.draft = None;
         }
         let (senders, bundles) = self.bundles(catch_up);
-        let topic = Topic::motion(table);
+        let topic = Topic::proposal(table);
         if (self
             .draft
             .take_if(|it| wanted.is_some_and(|wanted| wanted != it.digest)))
@@ -49,7 +49,7 @@ impl Round {
         }
         if seems_final && self.draft.is_none() {
             let entries = Vec::from_iter(self.table.entries());
-            let is_whole = bundles.len() == senders.len() && !self.lacks_book(book);
+            let is_whole = bundles.len() == senders.len() && !self.lacks_snapshot(snapshot);
             // The proposer may have lacked any of the bundles.
             let choices = (0..1 << bundles.len()).rev().map(|choice: usize| {
                 let chosen = (0..)
@@ -58,7 +58,7 @@ impl Round {
                 Vec::from_iter(chosen.map(|(_, bundle)| bundle.clone()))
             });
             let own = choices.take_while(|_| is_whole || wanted.is_some());
-            let own = own.filter_map(|bundles| self.drafted(book, &entries, &bundles));
+            let own = own.filter_map(|bundles| self.drafted(snapshot, &entries, &bundles));
             let mut drafts = own.chain(self.fetched(&entries, catch_up));
             match drafts.find(|it| wanted.is_none_or(|wanted| wanted == it.digest)) {
                 Some(draft) => self.offer(draft, &entries, catch_up),
@@ -66,40 +66,41 @@ impl Round {
                 None => {}
             }
         }
-        // Before a proposal, a bundle that is still on its way is no reason to ask for more.
+        // Before a nomination, a bundle that is still on its way is no reason to ask for more.
         let is_lacking = seems_final && self.draft.is_none();
-        let lacking = (is_lacking && (wanted.is_some() || self.lacks_book(book))).then_some(topic);
+        let lacking =
+            (is_lacking && (wanted.is_some() || self.lacks_snapshot(snapshot))).then_some(topic);
         catch_up.need(senders.into_iter().map(Topic::Orders).chain(lacking));
     }
 
-    /// Drafts the best motion that it can, unless it holds one. That leaves out the orders that have
-    /// not arrived, and the entries whose book has not: no run waits for one station.
-    pub(super) fn draft_now(&mut self, book: &Book, catch_up: &mut CatchUp) {
+    /// Drafts the best proposal that it can, unless it holds one. That leaves out the orders that have
+    /// not arrived, and the entries whose snapshot has not: no run waits for one station.
+    pub(super) fn draft_now(&mut self, snapshot: &Snapshot, catch_up: &mut CatchUp) {
         if self.draft.is_none() {
             let entries = Vec::from_iter(self.table.entries());
-            if let Some(draft) = self.drafted(book, &entries, &self.bundles(catch_up).1) {
+            if let Some(draft) = self.drafted(snapshot, &entries, &self.bundles(catch_up).1) {
                 self.offer(draft, &entries, catch_up);
             }
         }
     }
 
-    /// Whether an entry names a newer book than this station's.
-    pub(super) fn lacks_book(&self, book: &Book) -> bool {
-        let edition = book.edition(&self.fleet);
-        self.table.entries().any(|(_, it)| it.book > edition)
+    /// Whether an entry names a newer snapshot than this station's.
+    pub(super) fn lacks_snapshot(&self, snapshot: &Snapshot) -> bool {
+        let version = snapshot.version(&self.fleet);
+        self.table.entries().any(|(_, it)| it.snapshot > version)
     }
 
-    /// Why the table makes no motion on `book`, unless the station has one or only lacks a book.
-    pub fn why_not(&self, book: &Book) -> Option<WhyNot> {
+    /// Why the table makes no proposal on `snapshot`, unless the station has one or only lacks a snapshot.
+    pub fn why_not(&self, snapshot: &Snapshot) -> Option<WhyNot> {
         let entries = Vec::from_iter(self.table.entries());
-        let why_not = book.admit(&self.fleet, self.run, &entries).err();
-        // After a restart, the book may be this run's motion.
-        let has_motion = self.draft.is_some() || book.run() == Some(self.run);
-        why_not.filter(|it| !has_motion && *it != WhyNot::NeedsBook)
+        let why_not = snapshot.admit(&self.fleet, self.run, &entries).err();
+        // After a restart, the snapshot may be this run's proposal.
+        let has_proposal = self.draft.is_some() || snapshot.run() == Some(self.run);
+        why_not.filter(|it| !has_proposal && *it != WhyNot::NeedsSnapshot)
     }
 
-    pub fn rovers_needed(&self, book: &Book) -> usize {
-        book.rovers_needed(&self.fleet, &Vec::from_iter(self.table.entries()))
+    pub fn rovers_needed(&self, snapshot: &Snapshot) -> usize {
+        snapshot.rovers_needed(&self.fleet, &Vec::from_iter(self.table.entries()))
     }
 
     /// The senders whose bundles the table wants, and those that have arrived.
@@ -124,7 +125,7 @@ impl Round {
 
     fn drafted(
         &self,
-        base: &Book,
+        base: &Snapshot,
         entries: &[(StationId, Entry)],
         bundles: &[(StationId, Bundle)],
     ) -> Option<Draft> {
@@ -134,28 +135,30 @@ impl Round {
             bundles,
             relays_down: &[],
         };
-        let motion = Motion::draft(&self.fleet, self.run, papers);
-        motion.ok().map(|motion| self.named(motion))
+        let proposal = Proposal::draft(&self.fleet, self.run, papers);
+        proposal.ok().map(|proposal| self.named(proposal))
     }
 
     fn fetched(&self, entries: &[(StationId, Entry)], catch_up: &CatchUp) -> Option<Draft> {
-        let (table, bytes): (Digest, Vec<u8>) = catch_up.get(Topic::motion(self.table.digest()))?;
-        let rest = Motion::from_bytes(&self.fleet, &bytes).filter(|_| table == self.table.digest());
+        let (table, bytes): (Digest, Vec<u8>) =
+            catch_up.get(Topic::proposal(self.table.digest()))?;
+        let rest =
+            Proposal::from_bytes(&self.fleet, &bytes).filter(|_| table == self.table.digest());
         rest.map(|rest| self.named(rest.xor(&self.fleet, entries)))
     }
 
-    fn named(&self, motion: Motion) -> Draft {
+    fn named(&self, proposal: Proposal) -> Draft {
         Draft {
-            digest: motion.digest(&self.fleet),
-            motion: Arc::new(motion),
+            digest: proposal.digest(&self.fleet),
+            proposal: Arc::new(proposal),
         }
     }
 
     /// Holds `draft`, and offers what it has beyond the table.
     fn offer(&mut self, draft: Draft, entries: &[(StationId, Entry)], catch_up: &mut CatchUp) {
-        let rest = Motion::clone(&draft.motion).xor(&self.fleet, entries);
+        let rest = Proposal::clone(&draft.proposal).xor(&self.fleet, entries);
         let table = self.table.digest();
-        catch_up.hold(Topic::motion(table), &(table, rest.to_bytes(&self.fleet)));
+        catch_up.hold(Topic::proposal(table), &(table, rest.to_bytes(&self.fleet)));
         self.draft = Some(draft);
     }
 }

@@ -1,10 +1,12 @@
 use super::Round;
 use crate::basics::set::StationSet;
-use crate::book::Entry;
 use crate::carrier::gossip::ballots::Ballot;
 use crate::carrier::gossip::catch_up::CatchUp;
-use crate::carrier::gossip::frames::{FrameReader, Header, Name, Progress, Proposal, Stage, hint};
+use crate::carrier::gossip::frames::{
+    FrameReader, Header, Name, Nomination, Progress, Stage, hint,
+};
 use crate::carrier::gossip::table::row::Row;
+use crate::snapshot::Entry;
 use crate::{Received, Slot, StationId};
 
 /// Once a station and all that it hears have decided, it opens one frame in this many. That is
@@ -31,7 +33,9 @@ impl Round {
 
     pub fn hear(&mut self, slot: Slot, frame: &dyn Received, catch_up: &mut CatchUp) {
         let timing = self.fleet.timing();
-        if !self.opens(slot) || frame.bytes().len() != timing.frame_len || slot >= timing.guard_slot
+        if !self.opens(slot)
+            || frame.bytes().len() != timing.frame_len
+            || slot >= timing.cutoff_slot
         {
             return;
         }
@@ -76,23 +80,23 @@ impl Round {
                 self.neighbours
                     .note_table(neighbour, (report.len, report.hint), &self.table);
             }
-            Header::Votes(proposal) => {
-                self.weigh(proposal, slot, |ballot| {
-                    if let Some(backers) = ballot.backers(proposal.stage) {
+            Header::Votes(nomination) => {
+                self.weigh(nomination, slot, |ballot| {
+                    if let Some(backers) = ballot.backers(nomination.stage) {
                         *backers |= &reader.set();
                         *backers |= &reader.set();
                     }
                 });
-                self.note_proposal(neighbour, proposal);
+                self.note_nomination(neighbour, nomination);
             }
-            Header::Absent(proposal) => {
-                let is_news = !self.has_table_of(proposal.name);
-                self.weigh(proposal, slot, |ballot| {
+            Header::Absent(nomination) => {
+                let is_news = !self.has_table_of(nomination.name);
+                self.weigh(nomination, slot, |ballot| {
                     if is_news {
                         ballot.note_absent(&reader.set(), slot);
                     }
                 });
-                self.note_proposal(neighbour, proposal);
+                self.note_nomination(neighbour, nomination);
             }
             Header::CatchUp(progress) => {
                 let table = match progress {
@@ -101,7 +105,7 @@ impl Round {
                         (report.len, report.hint)
                     }
                     Progress::Decided(name) => {
-                        self.tally(Proposal::new(name, Stage::Decided), slot, |_| {});
+                        self.tally(Nomination::new(name, Stage::Decided), slot, |_| {});
                         name.table
                     }
                 };
@@ -111,17 +115,17 @@ impl Round {
         }
     }
 
-    /// Takes a proposal, and lets `change` add what is known of its voters or of what it lacks.
-    fn weigh(&mut self, proposal: Proposal, slot: Slot, change: impl FnOnce(&mut Ballot)) {
+    /// Takes a nomination, and lets `change` add what is known of its voters or of what it lacks.
+    fn weigh(&mut self, nomination: Nomination, slot: Slot, change: impl FnOnce(&mut Ballot)) {
         self.election
-            .hear(self.fleet.timing(), Some(proposal.rank), slot);
-        self.tally(proposal, slot, change);
+            .hear(self.fleet.timing(), Some(nomination.rank), slot);
+        self.tally(nomination, slot, change);
     }
 
-    fn note_proposal(&mut self, neighbour: usize, proposal: Proposal) {
-        if proposal.held {
+    fn note_nomination(&mut self, neighbour: usize, nomination: Nomination) {
+        if nomination.held {
             self.neighbours
-                .note_table(neighbour, proposal.name.table, &self.table);
+                .note_table(neighbour, nomination.name.table, &self.table);
         }
         if !self.is_settled() {
             let ballot = self.target().and_then(|target| self.ballots.get(target));

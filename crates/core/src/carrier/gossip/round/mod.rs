@@ -1,4 +1,4 @@
-//! One station's part in one run: gather the entries, endorse a motion, and vote for the one that a
+//! One station's part in one run: gather the entries, endorse a proposal, and vote for the one that a
 //! quorum has endorsed.
 
 mod draft;
@@ -9,14 +9,14 @@ use alloc::sync::Arc;
 use core::hash::{Hash, Hasher};
 
 use self::draft::{Draft, Occasion};
-use crate::book::{Book, Entry, Motion};
 use crate::carrier::Progress;
 use crate::carrier::gossip::ballots::{Ballot, Ballots};
 use crate::carrier::gossip::catch_up::CatchUp;
 use crate::carrier::gossip::election::Election;
-use crate::carrier::gossip::frames::{Layout, Name, Proposal, Stage, hint};
+use crate::carrier::gossip::frames::{Layout, Name, Nomination, Stage, hint};
 use crate::carrier::gossip::neighbours::Neighbours;
 use crate::carrier::gossip::table::Table;
+use crate::snapshot::{Entry, Proposal, Snapshot};
 use crate::{Fleet, Keys, Run, Seal, Slot, StationId};
 
 #[derive(Clone)]
@@ -34,10 +34,10 @@ pub(crate) struct Round {
     /// Whether the run was under way at boot, so that an earlier start may have entered or endorsed.
     is_barred: bool,
     entered: Option<Entry>,
-    /// A motion of the table as it was at the start of the block.
+    /// A proposal of the table as it was at the start of the block.
     draft: Option<Draft>,
     occasion: Option<Occasion>,
-    /// A station endorses one motion in a run.
+    /// A station endorses one proposal in a run.
     endorsed: Option<Name>,
     /// Whether an entry under this station's id has come from someone else.
     foreign_own_entry: bool,
@@ -55,7 +55,7 @@ impl Hash for Round {
         (self.table.digest(), self.target(), &self.ballots, draft).hash(state);
         (self.is_barred, self.endorsed).hash(state);
         (self.entered, self.foreign_own_entry).hash(state);
-        // The election bears on nothing once the station has a motion to keep to.
+        // The election bears on nothing once the station has a proposal to keep to.
         let is_chosen = (self.ballots.leader()).is_some_and(|it| it.stage >= Stage::Endorsed);
         if self.endorsed.is_none() && !is_chosen {
             let is_my_turn = self.election.is_my_turn(self.slot.unwrap_or(0));
@@ -96,8 +96,8 @@ impl Round {
         })
     }
 
-    /// The motion that a quorum has endorsed, if the station holds it.
-    pub fn motion(&self) -> Option<&Arc<Motion>> {
+    /// The proposal that a quorum has endorsed, if the station holds it.
+    pub fn proposal(&self) -> Option<&Arc<Proposal>> {
         self.held_at(Stage::Endorsed)
     }
 
@@ -118,27 +118,28 @@ impl Round {
         }
     }
 
-    pub fn advance(&mut self, slot: Slot, book: &Book, catch_up: &mut CatchUp) {
+    pub fn advance(&mut self, slot: Slot, snapshot: &Snapshot, catch_up: &mut CatchUp) {
         let timing = self.fleet.timing().clone();
         let before = self.slot.replace(slot);
         self.ballots.start_block();
         if before < Some(timing.rank_slot) && slot >= timing.rank_slot {
-            self.election.stand(&self.fleet, self.lacks_book(book));
+            self.election
+                .stand(&self.fleet, self.lacks_snapshot(snapshot));
         }
         let expected = before.map_or(0, |before| before + timing.block_slots);
         (self.election).note_pause(slot.saturating_sub(expected.max(timing.rank_slot)));
-        self.ballots.quorum = book.least_quorum(&self.fleet);
-        self.follow(book, catch_up);
+        self.ballots.quorum = snapshot.least_quorum(&self.fleet);
+        self.follow(snapshot, catch_up);
         // A smaller table is from the small side of a cut, whose votes may be needed when it heals.
         if self.election.is_my_turn(slot)
             && self.target().is_none()
             && self.table.len() >= self.ballots.quorum
         {
-            self.draft_now(book, catch_up);
+            self.draft_now(snapshot, catch_up);
             if let Some(name) = self.own_name() {
                 let rank = self.election.best().unwrap_or(0);
-                let proposal = Proposal::new(name, Stage::Proposed);
-                self.tally(Proposal { rank, ..proposal }, slot, |_| {});
+                let nomination = Nomination::new(name, Stage::Proposed);
+                self.tally(Nomination { rank, ..nomination }, slot, |_| {});
             }
         }
         if !self.is_barred && self.endorsed.is_none() && self.own_name() == self.target() {
@@ -158,19 +159,19 @@ impl Round {
         self.put(self.id, entry, now);
     }
 
-    /// Votes for the endorsed motion, now that it is on the disk.
+    /// Votes for the endorsed proposal, now that it is on the disk.
     pub fn cast_vote(&mut self) {
-        if self.motion().is_some() {
+        if self.proposal().is_some() {
             self.back(Stage::Endorsed);
         }
     }
 
-    /// Adds this station to the backers of its motion, at `stage`.
+    /// Adds this station to the backers of its proposal, at `stage`.
     fn back(&mut self, stage: Stage) {
         let (id, slot) = (self.id, self.slot.unwrap_or(0));
         if let Some(name) = self.own_name() {
-            let proposal = Proposal::new(name, stage);
-            self.tally(proposal, slot, |ballot| {
+            let nomination = Nomination::new(name, stage);
+            self.tally(nomination, slot, |ballot| {
                 if let Some(backers) = ballot.backers(stage) {
                     backers.insert(id);
                 }
@@ -178,20 +179,21 @@ impl Round {
         }
     }
 
-    /// Only a holder of a motion knows whose votes it needs.
-    fn tally(&mut self, proposal: Proposal, slot: Slot, change: impl FnOnce(&mut Ballot)) {
+    /// Only a holder of a proposal knows whose votes it needs.
+    fn tally(&mut self, nomination: Nomination, slot: Slot, change: impl FnOnce(&mut Ballot)) {
         let own = self.draft.as_ref();
-        let own = own.filter(|draft| draft.digest == proposal.name.digest);
-        let is_quorum = |voters: &_| own.is_some_and(|it| it.motion.is_quorum(&self.fleet, voters));
-        self.ballots.update(proposal, slot, change, is_quorum);
+        let own = own.filter(|draft| draft.digest == nomination.name.digest);
+        let is_quorum =
+            |voters: &_| own.is_some_and(|it| it.proposal.is_quorum(&self.fleet, voters));
+        self.ballots.update(nomination, slot, change, is_quorum);
     }
 
-    fn held_at(&self, stage: Stage) -> Option<&Arc<Motion>> {
+    fn held_at(&self, stage: Stage) -> Option<&Arc<Proposal>> {
         let (leader, draft) = (self.ballots.leader()?, self.draft.as_ref()?);
-        (leader.stage >= stage && Some(leader.name) == self.own_name()).then_some(&draft.motion)
+        (leader.stage >= stage && Some(leader.name) == self.own_name()).then_some(&draft.proposal)
     }
 
-    /// The motion that this station wants to hold, once there is one.
+    /// The proposal that this station wants to hold, once there is one.
     fn target(&self) -> Option<Name> {
         let chosen = (self.ballots.leader()).filter(|it| it.stage >= Stage::Endorsed);
         let name = |ballot: &Ballot| ballot.name;
@@ -199,7 +201,7 @@ impl Round {
             .or_else(|| self.ballots.followed(self.election.best()).map(name))
     }
 
-    /// The name of the motion that it holds, unless the table has changed since.
+    /// The name of the proposal that it holds, unless the table has changed since.
     fn own_name(&self) -> Option<Name> {
         let is_current = self.occasion?.0 == self.table.digest();
         Some(Name {

@@ -4,7 +4,7 @@ use super::Round;
 use crate::carrier::gossip::ballots::Ballot;
 use crate::carrier::gossip::catch_up::CatchUp;
 use crate::carrier::gossip::frames::{
-    CallSign, FrameWriter, Header, Progress, Proposal, Report, Stage, hint,
+    CallSign, FrameWriter, Header, Nomination, Progress, Report, Stage, hint,
 };
 use crate::carrier::gossip::urgency::{Urgency, choose};
 use crate::wire::mix::mix;
@@ -17,7 +17,7 @@ const VOTE_NEWS_LAPS: Slot = 6;
 #[derive(Clone, Copy)]
 enum Subject<'a> {
     Blobs,
-    /// What a motion's table lacks, and how far the motion has come.
+    /// What a proposal's table lacks, and how far the proposal has come.
     Absent(&'a Ballot),
     Entries,
     /// Entries that nobody is known to lack, for a station that hears this one but is not heard.
@@ -44,7 +44,7 @@ impl Round {
                 catch_up.message(slot, draws).write(&mut writer.bits);
             }
             Some(Subject::Absent(ballot)) => {
-                writer.header(Header::Absent(self.proposal(ballot)));
+                writer.header(Header::Absent(self.nomination(ballot)));
                 let order = || ballot.absent.parts_by_news(&self.layout, seed);
                 match self.has_table_of(ballot.name) {
                     true => writer.set(&self.table.absent(), order),
@@ -60,7 +60,7 @@ impl Round {
                 self.neighbours.air(&mut writer, &self.table, seed);
             }
             Some(Subject::Votes(ballot)) => {
-                writer.header(Header::Votes(self.proposal(ballot)));
+                writer.header(Header::Votes(self.nomination(ballot)));
                 // In a crowd, a neighbour hears this station too seldom to keep up by its latest.
                 let latest = ballot.voters.latest();
                 let latest = latest.take_while(|_| !self.neighbours.is_crowded());
@@ -80,7 +80,7 @@ impl Round {
         subjects.all(|it| it.0 == Urgency::Idle)
     }
 
-    /// What the run gives the station to say. A rover that has endorsed another motion than the
+    /// What the run gives the station to say. A rover that has endorsed another proposal than the
     /// leader speaks for that one if it `is_loyal`.
     fn subjects(&self, slot: Slot, is_loyal: bool) -> [Option<(Urgency, Subject<'_>)>; 3] {
         let timing = self.fleet.timing();
@@ -132,8 +132,8 @@ impl Round {
         }
     }
 
-    fn proposal(&self, ballot: &Ballot) -> Proposal {
-        Proposal {
+    fn nomination(&self, ballot: &Ballot) -> Nomination {
+        Nomination {
             name: ballot.name,
             stage: ballot.stage,
             support: ballot.support,

@@ -3,9 +3,9 @@ pub(crate) mod row;
 use alloc::vec::Vec;
 
 use crate::basics::set::StationSet;
-use crate::book::{Digest, Entry};
 use crate::carrier::gossip::table::row::{FIRST_VALUE, Row};
 use crate::crypto::keys::Key;
+use crate::snapshot::{Digest, Entry};
 use crate::wire::bits::width_of;
 use crate::{Fleet, Run, StationId};
 
@@ -161,7 +161,7 @@ impl Table {
 
 #[cfg(test)]
 impl Table {
-    /// A census's table of `stations`. Each of the `members` has its book's lag, a tally and a priority.
+    /// A census's table of `stations`. Each of the `members` has its snapshot's lag, a tally and a priority.
     pub fn of_census(
         stations: StationId,
         run: Run,

@@ -1,8 +1,8 @@
 //! An entry as numbers, which is how tables and frames hold it.
 
 use crate::algorithms::Values;
-use crate::book::Entry;
-use crate::book::claim::Claim;
+use crate::snapshot::Entry;
+use crate::snapshot::claim::Claim;
 use crate::{MAX_FIELDS, Run};
 
 /// The column of a [`Row`] in which the values begin.
@@ -17,20 +17,20 @@ pub(crate) type Row = [u32; COLUMNS];
 
 impl Entry {
     pub fn to_row(self, now: Run) -> Row {
-        let ([book, commit], mut row) = (self.lags(now), Row::default());
+        let ([snapshot, commit], mut row) = (self.lags(now), Row::default());
         let claim = self.claim.map_or(0, Claim::to_word);
         let [low, middle, high] = [0, 32, 64].map(|shift| (claim >> shift) as u32);
-        row[..FIRST_VALUE].copy_from_slice(&[book, commit, low, middle, high]);
+        row[..FIRST_VALUE].copy_from_slice(&[snapshot, commit, low, middle, high]);
         row[FIRST_VALUE..].copy_from_slice(&self.values);
         row
     }
 
     pub fn from_row(row: &[u32], now: Run) -> Option<Self> {
-        let (&[book, commit, low, middle, high], row) = row.split_first_chunk()?;
+        let (&[snapshot, commit, low, middle, high], row) = row.split_first_chunk()?;
         let mut values = Values::default();
         values[..row.len()].copy_from_slice(row);
         let [low, middle, high] = [low, middle, high].map(u128::from);
         let claim = Claim::from_word(high << 64 | middle << 32 | low);
-        Entry::of_lags(now, [book, commit], claim, values)
+        Entry::of_lags(now, [snapshot, commit], claim, values)
     }
 }

@@ -1,0 +1,224 @@
+//! How news passes a stretch of listeners that are down, as after a flood.
+//!
+//! Often one guard alone reaches both shores, and it needs a quarter of all slots. So the stations round
+//! the gap leave the waves, and each works out the same new turns for all of them, from the same list
+//! of who is down. That list comes from fixed stations alone.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use crate::fence::Index;
+use crate::fence::timetable::CYCLE;
+use crate::fence::timetable::Layout;
+
+/// In rovers' ranges. Listeners that are down so near each other are one gap.
+const ADJOINING: f64 = 1.3;
+
+/// In reaches. The waves step over a narrower gap.
+const NARROWEST: f64 = 0.5;
+
+/// In reaches. A row of listeners so near a gap carries the waves past it.
+const FLANK: f64 = 1.0;
+
+/// In reaches. Stations so near a gap take part in its detour.
+const SHORE: f64 = 1.6;
+
+/// In reaches: from a speaker of the detour to another in its slot, and to one of the waves. Nearer ones
+/// would often do outward, but the same turns played backward must carry rows inward.
+const APART: [f64; 2] = [1.5, 1.4];
+
+/// The turns of `station` in a cycle, if it is near a gap.
+pub(super) fn detour(
+    layout: &Layout,
+    station: Index,
+    root: Option<Index>,
+    down: &[Index],
+) -> Option<u64> {
+    let shore_m = SHORE * layout.fence().design.reach_m;
+    let gap = widest_gap(layout, station, down, shore_m)?;
+    let is_up = |it: &Index| !down.contains(it);
+    let is_ashore = |&it: &Index| gap.iter().any(|&at| layout.apart_m(it, at) < shore_m);
+    let stations = 0..layout.shape().stations as Index;
+    let mut all = Vec::from_iter(stations.filter(is_up).filter(is_ashore));
+    all.sort_by_key(|&it| layout.rank(it));
+    let (own, ashore) = (all.iter().position(|&it| it == station)?, all.len());
+
+    // Their neighbours keep to the waves. Not all know which of those are down, so none counts as down.
+    let mut numbers = BTreeMap::from_iter(all.iter().copied().zip(0..));
+    for nth in 0..ashore {
+        for &other in layout.links(all[nth]).iter().filter(|it| !is_ashore(it)) {
+            numbers.entry(other).or_insert_with(|| {
+                all.push(other);
+                all.len() - 1
+            });
+        }
+    }
+    let links = |&it: &Index| {
+        let others = layout.links(it).iter();
+        Vec::from_iter(others.filter_map(|it| numbers.get(it).copied()))
+    };
+    let links = Vec::from_iter(all.iter().map(links));
+    let root = root.filter(|it| all.contains(it));
+    let is_source = |it: Index| match root {
+        Some(root) => it == root || !is_ashore(&it) && layout.links(root).contains(&it),
+        None => layout.rank(it) <= layout.rank(all[0]),
+    };
+    let node = |(&it, links)| Node {
+        links,
+        station: it,
+        turns: layout.turns(it),
+        is_listener: layout.colour(it).is_some(),
+        pieces: u32::MAX * u32::from(is_source(it)),
+    };
+    let mut nodes = Vec::from_iter(all.iter().zip(links).map(node));
+    for cycle in 0..2 {
+        flow(layout, &mut nodes, ashore, cycle > 0);
+    }
+    (0..ashore).for_each(|it| adopt(layout, &mut nodes, it));
+    Some(nodes[own].turns)
+}
+
+/// A listener hands its rows to those within half a reach. If none of them has turns, it takes the
+/// four that disturb least.
+fn adopt(layout: &Layout, nodes: &mut [Node], nth: usize) {
+    let (fence, station) = (layout.fence(), nodes[nth].station);
+    let path_m = |it: &Node| fence.path_m(it.station, station);
+    let takes_rows =
+        |it: &Node| it.turns.count_ones() > 3 && path_m(it) < 0.45 * fence.design.reach_m;
+    if nodes[nth].is_listener && !nodes.iter().any(takes_rows) {
+        let mut slots = Vec::from_iter(0..CYCLE);
+        slots.sort_by_cached_key(|slot| {
+            let speakers = nodes.iter().filter(|it| it.turns >> slot & 1 == 1);
+            speakers.map(|it| -path_m(it) as i64).max()
+        });
+        nodes[nth].turns |= slots[..4].iter().map(|it| 1 << it).sum::<u64>();
+    }
+}
+
+struct Node {
+    station: Index,
+    links: Vec<usize>,
+    turns: u64,
+    is_listener: bool,
+    /// How much it holds of an endless message from the centre.
+    pieces: u32,
+}
+
+/// Plays one cycle, and chooses the turns of the first `free` nodes so that the oldest piece moves first.
+/// Once `is_settled`, a guard that passed nothing on is no longer waited for.
+fn flow(layout: &Layout, nodes: &mut [Node], free: usize, is_settled: bool) {
+    let matters =
+        |(nth, it): (usize, &Node)| it.is_listener || nth < free && (!is_settled || it.turns != 0);
+    let matters = Vec::from_iter(nodes.iter().enumerate().map(matters));
+    nodes[..free].iter_mut().for_each(|it| it.turns = 0);
+    for bit in (0..CYCLE).map(|slot| 1 << slot) {
+        let mut speakers =
+            Vec::from_iter((free..nodes.len()).filter(|&it| nodes[it].turns & bit != 0));
+        // For each that is reached, whether it gains a piece.
+        let mut gains = vec![None; nodes.len()];
+        let mut keen = Vec::from_iter(0..free);
+        loop {
+            for speaker in speakers.drain(..) {
+                let least_m = APART[usize::from(speaker >= free)] * layout.fence().design.reach_m;
+                keen.retain(|&it| {
+                    layout.apart_m(nodes[it].station, nodes[speaker].station) >= least_m
+                });
+                for &it in nodes[speaker].links.iter().chain([&speaker]) {
+                    gains[it] =
+                        Some(gains[it].is_none() && nodes[speaker].pieces > nodes[it].pieces);
+                }
+            }
+            let worth = |speaker: usize| -> i128 {
+                let change = |&it: &usize| {
+                    let is_behind = nodes[speaker].pieces > nodes[it].pieces;
+                    let change = gains[it].map_or(is_behind.into(), |it| -i128::from(it));
+                    (change * i128::from(matters[it]))
+                        << (2 * 56_u32.saturating_sub(nodes[it].pieces))
+                };
+                (nodes[speaker].links.iter().chain([&speaker]))
+                    .map(change)
+                    .sum()
+            };
+            let Some((1.., best)) = keen.iter().map(|&it| (worth(it), it)).max() else {
+                break;
+            };
+            nodes[best].turns |= bit;
+            speakers.push(best);
+        }
+        for (node, gain) in nodes.iter_mut().zip(gains) {
+            node.pieces += u32::from(gain == Some(true));
+        }
+    }
+}
+
+/// Of the gaps that are within `near_m` of `station`.
+fn widest_gap(layout: &Layout, station: Index, down: &[Index], near_m: f64) -> Option<Vec<Index>> {
+    let design = layout.fence().design;
+    let mut left = Vec::from_iter(
+        down.iter()
+            .copied()
+            .filter(|&it| layout.colour(it).is_some()),
+    );
+    let (mut widest, mut widest_m) = (None, NARROWEST * design.reach_m);
+    while let Some(gap) = take_row(layout, &mut left) {
+        let from = |&at: &Index| gap.iter().map(move |&it| layout.apart_m(it, at));
+        let across_m = gap.iter().flat_map(from).fold(0.0, f64::max);
+        let is_near = gap.iter().any(|&it| layout.apart_m(it, station) < near_m);
+        if across_m > widest_m && is_near && !is_flanked(layout, &gap, across_m, down) {
+            (widest, widest_m) = (Some(gap), across_m);
+        }
+    }
+    widest
+}
+
+/// Whether one unbroken row of listeners passes all of a `gap`, as a floor does the relays of one beside it
+/// that are still in their crates. The waves go along that row, and a detour would only break them.
+fn is_flanked(layout: &Layout, gap: &[Index], across_m: f64, down: &[Index]) -> bool {
+    let design = layout.fence().design;
+    // A shore is further than that from the gap's other end.
+    let near_m = across_m.min(FLANK * design.reach_m);
+    let is_near = |it: Index, at: Index| layout.apart_m(it, at) < near_m;
+    let listeners = (0..layout.shape().colours).flat_map(|it| layout.open(it));
+    let up = listeners.copied().filter(|it| !down.contains(it));
+    let mut left = Vec::from_iter(up.filter(|&it| gap.iter().any(|&at| is_near(it, at))));
+    let rows = Vec::from_iter(core::iter::from_fn(|| take_row(layout, &mut left)));
+    let adjoins = |it, at| layout.apart_m(it, at) < ADJOINING * design.range_m;
+    let is_shore = |row: &&Vec<Index>| gap.iter().any(|&at| row.iter().any(|&it| adjoins(it, at)));
+    // On a bend one shore of a flood may curl round it, and still not lead to the other.
+    let has_two_shores = rows.iter().filter(is_shore).count() > 1;
+    let mut flanks = rows.iter().filter(|row| !(has_two_shores && is_shore(row)));
+    flanks.any(|row| gap.iter().all(|&at| row.iter().any(|&it| is_near(it, at))))
+}
+
+/// Takes one of the listeners that are `left`, and all that adjoin it.
+fn take_row(layout: &Layout, left: &mut Vec<Index>) -> Option<Vec<Index>> {
+    let (mut row, mut nth) = (vec![left.pop()?], 0);
+    let adjoining_m = ADJOINING * layout.fence().design.range_m;
+    while let Some(&at) = row.get(nth) {
+        row.extend(left.extract_if(.., |it| layout.apart_m(*it, at) < adjoining_m));
+        nth += 1;
+    }
+    Some(row)
+}
+
+#[test]
+fn a_shore_that_curls_round_a_gap_flanks_it_only_if_there_is_no_other() {
+    use crate::fence::{Design, Fence, Station};
+
+    let gap = (1..8).map(|it| (150 * it, 0));
+    let bend = (0..5).map(|it| (0, 150 * it));
+    let places = gap.chain(bend).chain((1..5).map(|it| (150 * it, 600)));
+    for other_shore in [None, Some((1_200, 0))] {
+        let station = |(id, (x, y)): (u16, (i32, i32))| {
+            let (x_m, y_m) = (x.into(), y.into());
+            Station::new(id, crate::Place { x_m, y_m }, Some(id as u8))
+        };
+        let stations = (0..).zip(places.clone().chain(other_shore)).map(station);
+        let layout = Layout::new(Fence::new(Design::default(), stations.collect()), 1);
+        let gap = Vec::from_iter(0..7);
+        assert_eq!(
+            is_flanked(&layout, &gap, 900.0, &gap),
+            other_shore.is_none()
+        );
+    }
+}

@@ -1,0 +1,352 @@
+//! One station's part in a roll call: what it promises, what it is promised, and what it measures.
+//!
+//! Each station sends each listener that has it on its roll an answer, a louder one, and a
+//! probe. The listeners' **verdicts** then say what they heard. That moves the link estimates for the next
+//! run, and tells everyone near who is down.
+
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::fence::timetable::Layout;
+use crate::fence::timetable::PASSES;
+use crate::fence::timetable::widths::{CHANGE, HEADROOM, STEP};
+use crate::fence::{Answer, Index, LinkEstimates, MOST_CHANGE, Step};
+use crate::wire::bits::{BitReader, BitWriter};
+
+/// The passes of a roll call, in their order.
+const ANSWER: usize = 0;
+const LOUDER: usize = 1;
+const PROBE: usize = 2;
+
+/// So many verdicts must miss a station before others are told. One may only have lost its answers.
+const SURELY_DOWN: u8 = 2;
+
+/// In reaches. Of a listener so near, a station hears the verdict or a neighbour's word.
+const EARSHOT: f64 = 0.8;
+
+/// Fewer that fall silent in mid-run leave no gap, and have more likely lost a frame.
+const FEWEST_FLOODED: usize = 4;
+
+/// The most headroom that a reply can state. It stands for enough, since a raise is promised anew.
+const AMPLE: u8 = (1 << HEADROOM) - 1;
+
+/// One roll call at one station.
+#[derive(Clone)]
+pub struct RollCall {
+    layout: Arc<Layout>,
+    station: Index,
+    /// Each frame that it sends, by slot.
+    sends: BTreeMap<usize, Sending>,
+    /// The station and the pass that it waits for in each slot, if it is a listener.
+    awaits: BTreeMap<usize, (Index, usize)>,
+    /// A bit for each pass in which a station was heard.
+    heard: BTreeMap<Index, u8>,
+    replies: BTreeMap<Index, Reply>,
+    /// The verdicts that have a station down, or 0 if any has it up.
+    absences: BTreeMap<Index, u8>,
+    verdicts: usize,
+    /// The listeners whose verdicts have this one up, and how many of them find their paths as stated.
+    hearers: Vec<Index>,
+    as_stated: usize,
+    /// Whether it does so itself.
+    pub(crate) is_as_stated: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Sending {
+    listener: Index,
+    pass: usize,
+    reply: Reply,
+}
+
+/// What a frame of the roll call says.
+#[derive(Clone, Copy)]
+pub struct Reply {
+    /// Its own step.
+    pub sent_at: Step,
+    /// A station that has moved, or has no cover, promises nothing.
+    pub cover: Option<Step>,
+    /// The steps by which it would raise that.
+    pub headroom: u8,
+    /// It heard no verdict in its last run, so it may hear no order.
+    pub is_deaf: bool,
+    /// The steps by which its path to this listener has grown beyond its others.
+    pub change: Option<i16>,
+    /// It is not where it was surveyed.
+    pub has_moved: bool,
+}
+
+impl Reply {
+    pub(crate) fn write(&self, bits: &mut BitWriter) {
+        bits.put(self.sent_at.0.into(), STEP);
+        bits.put(self.cover.map_or(0, |it| u64::from(it.0) + 1), STEP + 1);
+        bits.put(self.headroom.min(AMPLE).into(), HEADROOM);
+        bits.put(
+            self.change.map_or(0, |it| it + MOST_CHANGE + 1) as u64,
+            CHANGE,
+        );
+        bits.put(self.is_deaf.into(), 1);
+        bits.put(self.has_moved.into(), 1);
+    }
+
+    pub(crate) fn read(bits: &mut BitReader) -> Reply {
+        Reply {
+            sent_at: Step(bits.take(STEP) as u8),
+            cover: bits.take(STEP + 1).checked_sub(1).map(|it| Step(it as u8)),
+            headroom: match bits.take(HEADROOM) as u8 {
+                AMPLE => u8::MAX,
+                steps => steps,
+            },
+            change: (bits.take(CHANGE).checked_sub(1)).map(|it| it as i16 - MOST_CHANGE),
+            is_deaf: bits.take_flag(),
+            has_moved: bits.take_flag(),
+        }
+    }
+}
+
+impl RollCall {
+    /// Before the roll call, and for a station that has missed it.
+    pub(super) fn missed(layout: Arc<Layout>, station: Index) -> RollCall {
+        RollCall {
+            layout,
+            station,
+            sends: BTreeMap::new(),
+            awaits: BTreeMap::new(),
+            heard: BTreeMap::new(),
+            replies: BTreeMap::new(),
+            absences: BTreeMap::new(),
+            verdicts: 0,
+            hearers: Vec::new(),
+            as_stated: 0,
+            is_as_stated: false,
+        }
+    }
+
+    pub(super) fn new(
+        layout: Arc<Layout>,
+        station: Index,
+        link_estimates: &LinkEstimates,
+    ) -> RollCall {
+        let mut it = RollCall::missed(layout.clone(), station);
+        let offset =
+            |pass: usize, slot: u16| pass * layout.shape().answer_slots + usize::from(slot);
+        let changes = link_estimates.to_tell((layout.fence(), station));
+        it.is_as_stated = link_estimates.is_as_stated((layout.fence(), station));
+        let design = layout.fence().design;
+        let full_power = design.powers_add.then(|| design.ladder().top());
+        for (listener, slot) in layout.answers(station) {
+            let open = layout.open(layout.colour(listener).expect("a listener"));
+            let answers = link_estimates.answers(listener, open);
+            let louder = answers.map(|[_, it]| it.sent_at);
+            let steps = [
+                link_estimates.answer_step(listener),
+                louder,
+                link_estimates.probe(listener),
+            ];
+            // With no cover there is nothing to measure, and the roll call only shows who is up.
+            let steps = steps.map(|it| full_power.or(it));
+            for (pass, sent_at) in (0..).zip(steps).filter_map(|it| Some((it.0, it.1?))) {
+                let reply = Reply {
+                    sent_at,
+                    cover: answers.map(|[it, _]| it.cover),
+                    // One that is deaf would hear no raise, so its listener must not count on any.
+                    headroom: answers.map_or(0, |[it, _]| it.headroom)
+                        * u8::from(!link_estimates.is_deaf),
+                    is_deaf: link_estimates.is_deaf,
+                    change: changes.iter().find(|it| it.0 == listener).map(|it| it.1),
+                    has_moved: link_estimates.has_moved(),
+                };
+                it.sends.insert(
+                    offset(pass, slot),
+                    Sending {
+                        listener,
+                        pass,
+                        reply,
+                    },
+                );
+            }
+        }
+        for &(other, slot) in layout.roll(station) {
+            it.awaits
+                .extend((0..PASSES).map(|pass| (offset(pass, slot), (other, pass))));
+        }
+        it
+    }
+
+    /// Its frame in this slot.
+    pub fn sending(&self, offset: usize) -> Option<Reply> {
+        self.sends.get(&offset).map(|it| it.reply)
+    }
+
+    pub(super) fn awaits(&self, offset: usize) -> bool {
+        self.awaits.contains_key(&offset)
+    }
+
+    /// Returns whether the frame was for this listener. One that is overheard promises nothing here.
+    pub fn hear(&mut self, offset: usize, from: Index, reply: Reply) -> bool {
+        let Some(&(_, pass)) = self.awaits.get(&offset).filter(|it| it.0 == from) else {
+            return false;
+        };
+        *self.heard.entry(from).or_default() |= 1 << pass;
+        if pass != PROBE {
+            self.replies.entry(from).or_insert(reply);
+        }
+        true
+    }
+
+    pub(super) fn answer_of(&self, station: Index) -> Option<Answer> {
+        let Reply {
+            sent_at,
+            cover,
+            headroom,
+            ..
+        } = *self.replies.get(&station)?;
+        cover.map(|cover| Answer {
+            sent_at,
+            cover,
+            headroom,
+        })
+    }
+
+    pub(super) fn is_deaf(&self, station: Index) -> bool {
+        self.replies.get(&station).is_some_and(|it| it.is_deaf)
+    }
+
+    /// Notes what it has learned of itself, once the verdicts are over.
+    pub fn conclude(&self, link_estimates: &mut LinkEstimates) {
+        link_estimates.is_deaf = self.absences.is_empty();
+        let told = (self.replies.iter()).filter_map(|it| Some((*it.0, it.1.change?)));
+        // A few paths that happen to agree do not clear it.
+        let has_most = 2 * self.hearers.len() > self.layout.answers(self.station).count();
+        if has_most || !link_estimates.has_moved() {
+            let own = (self.layout.fence(), self.station);
+            let is_known = 2 * self.as_stated > self.hearers.len();
+            link_estimates.judge(own, &self.hearers, is_known, &Vec::from_iter(told));
+        }
+    }
+
+    /// For each station of its roll, a bit for each pass that it heard. None if it heard nobody, since
+    /// it is then more likely deaf than alone.
+    pub fn verdict(&self) -> Option<Vec<u8>> {
+        let roll = self.layout.roll(self.station).iter();
+        let heard = roll.map(|it| self.heard.get(&it.0).copied().unwrap_or(0));
+        (!self.heard.is_empty()).then(|| heard.collect())
+    }
+
+    /// Takes the verdict of `listener`.
+    pub fn hear_verdict(
+        &mut self,
+        listener: Index,
+        is_as_stated: bool,
+        mut heard: impl FnMut() -> u8,
+        link_estimates: &mut LinkEstimates,
+    ) {
+        self.absences.insert(listener, 0);
+        self.verdicts += 1;
+        for &(station, _) in self.layout.roll(listener) {
+            let heard = heard();
+            match self.absences.get_mut(&station) {
+                _ if heard != 0 => _ = self.absences.insert(station, 0),
+                _ if !self.layout.links(listener).contains(&station) => {}
+                Some(0) => {}
+                Some(absences) => *absences = SURELY_DOWN,
+                None => _ = self.absences.insert(station, 1),
+            }
+            if station == self.station && heard != 0 {
+                self.hearers.push(listener);
+                self.as_stated += usize::from(is_as_stated);
+            }
+            let own = self.sends.values().take_while(|_| station == self.station);
+            let mut own = Vec::from_iter(own.filter(|it| it.listener == listener));
+            // A missed answer moves the step by which the louder one is judged.
+            own.sort_by_key(|it| (it.pass != LOUDER, it.pass != ANSWER));
+            for it in own {
+                link_estimates.learn(listener, it.reply.sent_at, heard >> it.pass & 1 == 1);
+            }
+        }
+    }
+
+    /// The middle of a flood is on no roll that is called. So a station that has heard most of the verdicts
+    /// takes the listeners of which it has had no word to be down.
+    pub(super) fn miss_the_silent(&mut self) {
+        let (layout, own) = (&self.layout, self.station);
+        let listeners = (layout.links(own).iter()).filter(|&&it| layout.colour(it).is_some());
+        let (up, mut silent): (Vec<Index>, _) =
+            listeners.partition(|it| self.absences.get(it) == Some(&0));
+        silent.retain(|&it| self.is_in_earshot(it));
+        if 3 * self.verdicts > 2 * up.len() {
+            (self.absences).extend(silent.into_iter().map(|it| (it, SURELY_DOWN)));
+        }
+    }
+
+    /// Takes those to be down that were up, and have not been `heard_of` in the watch, unless it has itself
+    /// `heard` too few to judge.
+    pub fn miss_the_flooded(&mut self, heard_of: &[Index], heard: usize) {
+        let is_listener = |it: &Index| self.layout.colour(*it).is_some();
+        let listeners = self
+            .layout
+            .links(self.station)
+            .iter()
+            .copied()
+            .filter(is_listener);
+        let were_up = listeners.filter(|it| self.absences.get(it) == Some(&0));
+        let (up, mut silent): (Vec<Index>, _) = were_up.partition(|it| heard_of.contains(it));
+        silent.retain(|&it| self.is_in_earshot(it));
+        if silent.len().min(heard) >= FEWEST_FLOODED && 3 * heard > 2 * up.len() {
+            (self.absences).extend(silent.into_iter().map(|it| (it, SURELY_DOWN)));
+        }
+    }
+
+    fn is_in_earshot(&self, other: Index) -> bool {
+        let fence = self.layout.fence();
+        fence.path_m(other, self.station) < EARSHOT * fence.design.reach_m
+    }
+
+    /// The stations that it knows to be down, nearest first.
+    pub fn down(&self) -> Vec<Index> {
+        let mut down = Vec::from_iter(
+            self.absences
+                .iter()
+                .filter(|it| *it.1 >= SURELY_DOWN)
+                .map(|it| *it.0),
+        );
+        down.sort_by_key(|&it| self.layout.apart_m(it, self.station) as u64);
+        down
+    }
+
+    /// Takes another station's word that `station` is down. It prevails, so that all come to agree.
+    pub fn hear_down(&mut self, station: Index) {
+        if usize::from(station) < self.layout.shape().stations {
+            self.absences.insert(station, SURELY_DOWN);
+        }
+    }
+
+    /// Whether nearly all that it has word of seem down. They are then more likely on newer keys, and
+    /// it would jam them if it took their turns or named acceptors.
+    pub fn is_outnumbered(&self) -> bool {
+        let up = self.absences.values().filter(|&&it| it == 0).count();
+        4 * up < self.absences.len()
+    }
+
+    /// Its turns in the waves, with those that it takes over.
+    pub(super) fn turns(&self) -> u64 {
+        let own = self.layout.turns(self.station);
+        (self.bequeathers()).fold(own, |turns, it| turns | self.layout.turns(it))
+    }
+
+    /// Those that are down, and that no station which is up stands in for better than this one.
+    fn bequeathers(&self) -> impl Iterator<Item = Index> {
+        let others = |is_up| {
+            (self.absences.iter())
+                .filter(move |it| (*it.1 == 0) == is_up)
+                .map(|it| *it.0)
+        };
+        others(false).filter(move |&down| {
+            let claim = |it| (self.layout.unlikeness_m(down, it) as u64, it);
+            let is_near =
+                self.layout.apart_m(down, self.station) < self.layout.fence().design.reach_m;
+            is_near && others(true).all(|it| claim(it) >= claim(self.station))
+        })
+    }
+}

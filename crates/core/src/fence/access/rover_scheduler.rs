@@ -1,0 +1,179 @@
+//! A rover's plan in the cells that have invited it. It needs the time, and no fix.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+
+use super::{Act, CellDraws, KeyedStream, StreamOwner};
+use crate::Slot;
+use crate::fence::Index;
+use crate::fence::timetable::{Block, Round, Stage, Timetable, Voice};
+
+/// An invitation or an echo lets a rover speak for so many contests. A design's
+/// `travel_m` is how far a rover may move in them.
+const INVITED_CONTESTS: usize = 2;
+
+/// How often a reservation answers one poll, if that has the time.
+const LAPS: usize = 3;
+
+/// When a rover takes part in one cell's block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turns {
+    /// In every round of a contest, under its number on the roster.
+    Contending,
+    /// In the turns of one of so many reservations. No other rover may have it.
+    Admitted {
+        /// Its own.
+        reservation: usize,
+        /// All that the listener has given.
+        reservations: usize,
+    },
+    /// In every turn. No other rover may have been granted them.
+    Granted,
+    /// In one turn of each round of the cell's reservations, for as long as the block lasts.
+    Shared {
+        /// Its own.
+        reservation: usize,
+    },
+}
+
+#[derive(Clone, Copy)]
+struct Invitation {
+    listener: Index,
+    salt: u64,
+    /// The last block in which the listener was heard.
+    heard: Block,
+}
+
+/// The invitations that one start of a rover has heard in one run.
+#[derive(Clone)]
+pub struct RoverScheduler {
+    number: u16,
+    salt: u64,
+    colours: usize,
+    /// By colour, so the rover never follows two laws in one slot.
+    invitations: BTreeMap<usize, Invitation>,
+    ahead: Vec<(Lot, Vec<Choice>)>,
+}
+
+/// All that a rover's choices follow from: the block's index, the listener, its salt, and the rover's number.
+type Lot = (usize, Index, u64, u16);
+
+/// Whether a round is the rovers', and what this one sends if it takes part.
+type Choice = (bool, Voice);
+
+impl RoverScheduler {
+    /// For the rover with this `number` in the contests, on a fence of so many `colours`.
+    pub fn new(number: u16, salt: u64, colours: usize) -> RoverScheduler {
+        RoverScheduler {
+            number,
+            salt,
+            colours,
+            invitations: BTreeMap::new(),
+            ahead: Vec::new(),
+        }
+    }
+
+    /// Takes an invitation or an echo from the start of `listener` that has this `salt`.
+    pub fn invite(&mut self, block: &Block, colour: usize, listener: Index, salt: u64) {
+        let heard = *block;
+        (self.invitations).insert(
+            colour,
+            Invitation {
+                listener,
+                salt,
+                heard,
+            },
+        );
+    }
+
+    /// The listener whose cell it is in at this `offset` of a contest or a poll.
+    pub fn listener_at(&self, offset: usize) -> Option<Index> {
+        Some(self.invitations.get(&(offset % self.colours))?.listener)
+    }
+
+    /// What the rover does in each slot of a contest or a poll. It is asked for its `turns` in the cell
+    /// of each listener and salt, and may leave any out: a law holds for every crowd.
+    pub fn plan(
+        &self,
+        timetable: &Timetable,
+        block: &Block,
+        draws: &dyn CellDraws,
+        turns: impl Fn(Index, u64) -> Option<Turns>,
+    ) -> Vec<Act<()>> {
+        let mut plan = vec![Act::Sleep; block.slots];
+        for (&colour, it) in &self.invitations {
+            let next = it.heard.nth + 1;
+            let first = if it.heard.stage == Stage::Echoes {
+                next
+            } else {
+                0
+            };
+            let is_fresh =
+                it.heard.roll_call == block.roll_call && block.nth < first + INVITED_CONTESTS;
+            let Some(turns) = turns(it.listener, it.salt).filter(|_| is_fresh) else {
+                continue;
+            };
+            let lot = self.lot(block, it, turns == Turns::Contending);
+            let ahead = self
+                .ahead
+                .iter()
+                .find(|it| it.0 == lot)
+                .map(|it| it.1.clone());
+            let choices = ahead.or_else(|| self.choices(timetable, block, draws, colour, lot));
+            let (offsets, mut turn) = ((colour..).step_by(self.colours), 0);
+            for (offset, (is_of_rovers, voice)) in offsets.zip(choices.unwrap_or_default()) {
+                let takes_part = match turns {
+                    Turns::Admitted {
+                        reservation,
+                        reservations,
+                    } => turn < LAPS * reservations && turn % reservations == reservation,
+                    Turns::Shared { reservation } => turn % timetable.reservations() == reservation,
+                    _ => true,
+                };
+                plan[offset] = match voice {
+                    Voice::Frame if takes_part => Act::Frame(()),
+                    Voice::Noise if takes_part => Act::Noise(()),
+                    _ => Act::Sleep,
+                };
+                turn += usize::from(is_of_rovers);
+            }
+        }
+        plan
+    }
+
+    /// Makes the draws of a later `block` now, which changes no plan. They take a microcontroller far
+    /// longer than the turnaround after an echo.
+    pub fn draw_ahead(&mut self, timetable: &Timetable, block: &Block, draws: &dyn CellDraws) {
+        let ahead = self.invitations.iter().filter_map(|(&colour, it)| {
+            let lot = self.lot(block, it, block.stage == Stage::Contest);
+            Some((lot, self.choices(timetable, block, draws, colour, lot)?))
+        });
+        self.ahead = ahead.collect();
+    }
+
+    fn lot(&self, block: &Block, to: &Invitation, contends: bool) -> Lot {
+        let number = if contends { self.number } else { 0 };
+        (block.index, to.listener, to.salt, number)
+    }
+
+    /// None without the cell's key.
+    fn choices(
+        &self,
+        timetable: &Timetable,
+        block: &Block,
+        draws: &dyn CellDraws,
+        colour: usize,
+        (_, listener, salt, number): Lot,
+    ) -> Option<Vec<Choice>> {
+        let (law, keyed) = (timetable.law(block), draws.of(listener)?);
+        let choice = |offset| {
+            let slot = block.first_slot + offset as Slot;
+            let round = draws.round(&law, slot, listener, salt)?;
+            let own =
+                &mut KeyedStream::new(keyed, slot, StreamOwner::Rover(self.number), self.salt);
+            let is_of_rovers = matches!(round, Round::Rovers { .. });
+            Some((is_of_rovers, law.voice(round, number.into(), own)))
+        };
+        ((colour..block.slots).step_by(self.colours).map(choice)).collect()
+    }
+}

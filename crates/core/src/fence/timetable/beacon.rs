@@ -1,0 +1,57 @@
+//! The size of the beacon.
+//!
+//! Each epoch makes the pieces of the last one useless, and one may begin with every run. So a station
+//! that was away must get a whole announcement from one run's beacon.
+
+use super::{Load, Shape};
+use crate::TAG_LEN;
+use crate::wire::pieces::announced_in;
+
+/// The body of a frame in the least beacon, in which only listeners speak.
+const LEAST_LEN: usize = 112;
+
+/// A longer body is too much to lose at once.
+const MOST_LEN: usize = 1_024;
+
+/// The most bytes of an announcement: of every one, for a rover that has been replaced, and for a relay
+/// that has also moved.
+const OWN_BYTES: usize = 700;
+const BYTES_A_ROVER: usize = 32;
+const BYTES_A_RELAY: usize = 80;
+
+/// That of 800 rovers, of which 100 are shut out. The middle of a fence hears twice as much.
+const MOST_BYTES: usize = 8_192;
+
+/// A station at the end of a fence hears one slot in so many.
+const SLOTS_A_FRAME: usize = 3;
+
+/// The slots of a beacon, and the bytes of a frame before its tag.
+pub(super) type Size = (usize, usize);
+
+/// What every run has time for.
+pub(super) fn least(shape: Shape, load: Load) -> Size {
+    let len = LEAST_LEN.min(load.radio.max_frame_len - TAG_LEN);
+    (shape.verdict_slots, len)
+}
+
+/// Whole rounds of all fixed stations, that carry the fullest announcement or else all that `spare_ns` allow.
+pub(super) fn fullest(shape: Shape, load: Load, spare_ns: u64) -> Size {
+    let (radio, least) = (load.radio, least(shape, load));
+    let ns = |(slots, len): Size| {
+        (slots as u64 + radio.turnaround_slots - 1) * radio.slot_ns(len + TAG_LEN)
+    };
+    let bytes = OWN_BYTES + BYTES_A_ROVER * load.rovers + BYTES_A_RELAY * shape.stations;
+    let wanted = SLOTS_A_FRAME * bytes.min(MOST_BYTES);
+    let lacked = |(slots, len): Size| wanted.saturating_sub(slots * announced_in(len + TAG_LEN));
+    let with_len = |len: usize| {
+        let a_round = shape.heartbeat_slots * announced_in(len + TAG_LEN);
+        let sizes =
+            (1..=wanted.div_ceil(a_round.max(1))).map(|it| (it * shape.heartbeat_slots, len));
+        sizes
+            .take_while(|&it| ns(it) <= ns(least) + spare_ns)
+            .last()
+    };
+    let lens = (0..=MOST_LEN.min(radio.max_frame_len - TAG_LEN)).step_by(TAG_LEN);
+    let sizes = (lens.filter(|len| announced_in(len + TAG_LEN) > 0)).filter_map(with_len);
+    (sizes.chain([least]).min_by_key(|&it| (lacked(it), ns(it)))).expect("the least is one")
+}

@@ -1,0 +1,236 @@
+//! The decisions that a rover keeps for those who missed them, and those that it has missed.
+//!
+//! A rover asks with its entry. Listeners echo that to its neighbours, who answer at once, and the acceptors
+//! repeat the asks to the fleet. In the next run each holder offers the oldest of them as one blob. Relays keep none.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::snapshot::decision::PackedDecision;
+use crate::wire::bits::{BitReader, BitWriter, number_len, width_of};
+use crate::{KEPT_RUNS, LEARNABLE_RUNS, Numbering, Run, RunCount};
+
+/// An ask that so many runs leave unanswered gives way to any other, and is then made half as often.
+/// Mostly its runs have aborted everywhere.
+const PATIENCE: u8 = 4;
+
+/// But it is made at least once in 2 to this power of runs.
+const MOST_DOUBLINGS: u8 = 4;
+
+/// So many runs in a row, of which the first has a number that is `age` below that of the one under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Ask {
+    age: u16,
+    count: u8,
+    /// It is also for these, with a bit for each run from that first one back. Otherwise each run that has
+    /// aborted everywhere would hold up all before it.
+    earlier: u64,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Archive {
+    /// None is one that the rover has, but that is too long to pass on.
+    decisions: BTreeMap<Run, Option<PackedDecision>>,
+    /// Each with the runs in which it was asked for in vain.
+    sought: BTreeMap<Run, u8>,
+    /// The first of which its store has a record.
+    pub first_run: Option<Run>,
+    /// The first of the epoch.
+    pub epoch_from: Run,
+    now: Option<Run>,
+    pub numbering: Numbering,
+    /// The runs that it has begun, up to 255.
+    runs: u8,
+    /// The run in which its ask last had a turn, and whether that was for a [backlog](Self::backlog).
+    last_turn: Option<(Run, bool)>,
+}
+
+impl Ask {
+    /// With the rest, they fill the eight bytes that any gather has for a row.
+    const EARLIER_BITS: u32 = 40;
+
+    /// Only a skip makes an age this great. What it has beyond is a count of runs, for those who know of that.
+    const FAR: Run = 1 << (u16::BITS - 1);
+
+    fn age_of(first: Run, now: Run, numbering: &Numbering) -> Option<u16> {
+        let age = match now - first {
+            near @ ..Self::FAR => near,
+            _ => Self::FAR + numbering.count(first..now).0,
+        };
+        age.try_into().ok()
+    }
+
+    pub fn runs(self, now: Run, numbering: &Numbering) -> Range<Run> {
+        let first = match Run::from(self.age).checked_sub(Self::FAR) {
+            Some(count) => numbering.back(now, RunCount(count)),
+            None => now.saturating_sub(self.age.into()),
+        };
+        first..first + Run::from(self.count)
+    }
+
+    /// Those and the earlier ones, from the latest stretch back.
+    pub fn stretches(self, now: Run, numbering: &Numbering) -> Vec<Range<Run>> {
+        let mut stretches = Vec::from([self.runs(now, numbering)]);
+        let earlier = (0..Self::EARLIER_BITS).zip((0..stretches[0].start).rev());
+        for (_, run) in earlier.filter(|it| self.earlier >> it.0 & 1 == 1) {
+            match stretches.last_mut().filter(|it| it.start == run + 1) {
+                Some(it) => it.start = run,
+                None => stretches.push(run..run + 1),
+            }
+        }
+        stretches
+    }
+
+    /// It takes what an entry leaves of its frame, and waits if that is too little for its stretch.
+    pub fn write(self, bits: &mut BitWriter) {
+        let numbers = [(self.age.into(), u16::BITS), (self.count.into(), u8::BITS)];
+        let len: u32 = numbers.iter().map(|it| number_len(it.0, it.1)).sum();
+        if len as usize <= bits.room() {
+            numbers.iter().for_each(|it| bits.put_number(it.0, it.1));
+            let width = Self::EARLIER_BITS.min(bits.room() as u32);
+            bits.put(self.earlier % (1 << width), width);
+        }
+    }
+
+    pub fn read(bits: &mut BitReader) -> Option<Ask> {
+        let age = bits.take_number(u16::BITS) as u16;
+        let count = bits.take_number(u8::BITS) as u8;
+        let earlier = bits.take(Self::EARLIER_BITS);
+        (count > 0).then_some(Ask {
+            age,
+            count,
+            earlier,
+        })
+    }
+
+    /// Its stretch alone, for which an echo has room. The oldest is the greatest.
+    pub fn head(self) -> [u8; 3] {
+        let [high, low] = self.age.to_be_bytes();
+        [high, low, self.count]
+    }
+
+    pub fn to_bytes(self) -> Vec<u8> {
+        let len = width_of(self.earlier).div_ceil(8) as usize;
+        [&self.head(), &self.earlier.to_le_bytes()[..len]].concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Ask> {
+        let (&[high, low, count], rest) = bytes.split_first_chunk()?;
+        let age = u16::from_be_bytes([high, low]);
+        let earlier = BitReader::new(rest).take(Self::EARLIER_BITS);
+        Some(Ask {
+            age,
+            count,
+            earlier,
+        })
+    }
+}
+
+impl Archive {
+    pub fn start_run(&mut self, now: Run) {
+        self.runs = self.runs.saturating_add(1);
+        self.seek(now);
+        while self.decisions.range(..now).count() > KEPT_RUNS as usize {
+            self.decisions.pop_first();
+        }
+    }
+
+    /// A skip that is proven late brings earlier runs back within reach.
+    pub fn hold_numbering(&mut self, numbering: &Numbering) {
+        self.numbering = numbering.clone();
+        self.sought.retain(|&run, _| !numbering.skips(run));
+        self.now.take().inspect(|&now| self.seek(now));
+    }
+
+    /// A new or wiped rover seeks only those that it is owed at its start, and any later.
+    fn seek(&mut self, now: Run) {
+        let [owed, oldest] =
+            [LEARNABLE_RUNS, KEPT_RUNS].map(|it| self.numbering.back(now, RunCount(it)));
+        let given = self.first_run.map_or(owed, |it| it.min(owed));
+        let first = self.now.replace(now).unwrap_or(given).max(oldest);
+        for run in self.numbering.runs(first..now) {
+            (self.sought).extend((!self.decisions.contains_key(&run)).then_some((run, 0)));
+        }
+        self.sought = self.sought.split_off(&oldest);
+    }
+
+    pub fn get(&self, run: Run) -> Option<&PackedDecision> {
+        self.decisions.get(&run)?.as_ref()
+    }
+
+    pub fn seeks(&self, run: Run) -> bool {
+        self.sought.contains_key(&run)
+    }
+
+    /// A decision that is too long to pass on is None.
+    pub fn keep(&mut self, run: Run, decision: Option<PackedDecision>) {
+        self.sought.remove(&run);
+        self.decisions.insert(run, decision);
+    }
+
+    /// The latest stretch of the runs that it has asked for least.
+    pub fn ask(&self) -> Option<Ask> {
+        let level = |run| self.sought.get(&run).map(|it| it / PATIENCE);
+        let least_asked = || (self.sought.keys().copied().rev()).min_by_key(|&it| level(it));
+        let last = (self.backlog().or_else(|| self.end_in_turn())).or_else(least_asked)?;
+        // The stretch that gave way to a backlog goes with the next, or each visit would leave one behind.
+        let joins = |run: Run| self.last_turn == Some((run, true)) && level(run - 1) == level(last);
+        let first = (0..=last)
+            .rev()
+            .take_while(|&it| level(it) == level(last) || joins(it))
+            .last()?;
+        // One that is too long for an ask may be of skipped numbers, as the results after them would show.
+        let is_split = last - first >= u8::MAX.into() && self.epoch_from <= last;
+        let first = first.max(if is_split { self.epoch_from } else { 0 });
+        let earlier = self
+            .sought
+            .range(first.saturating_sub(Ask::EARLIER_BITS.into())..first);
+        let ask = Ask {
+            earlier: earlier.map(|it| 1 << (first - 1 - it.0)).sum(),
+            age: Ask::age_of(first, self.now?, &self.numbering)?,
+            count: (last + 1 - first).try_into().unwrap_or(u8::MAX),
+        };
+        // A long result needs several runs in a row.
+        let spell = self.now? / Run::from(PATIENCE);
+        (spell.is_multiple_of(1 << level(last)?.min(MOST_DOUBLINGS))).then_some(ask)
+    }
+
+    /// The latest run that it still sought when it last went out of reach. A rover that comes for single
+    /// runs has a fresh stretch each time, so this goes first at every other return.
+    fn backlog(&self) -> Option<Run> {
+        let (left_at, was_backlog) = self.last_turn?;
+        (!was_backlog && left_at + 1 < self.now?).then_some(())?;
+        let mut older = self.sought.range(..left_at);
+        older.rfind(|it| *it.1 < PATIENCE).map(|it| *it.0)
+    }
+
+    /// A restart or a new epoch clears what it has asked for, and may come before its patience ends. So
+    /// until then its stretches take turns by the run's number, unless the latest is fresh.
+    fn end_in_turn(&self) -> Option<Run> {
+        let (now, latest) = (self.now?, *self.sought.last_key_value()?.0);
+        (self.runs <= PATIENCE && latest + Run::from(PATIENCE) < now).then_some(())?;
+        let may_split = self.sought.len() > u8::MAX.into();
+        let is_end = |it: &Run| !self.seeks(it + 1) || may_split && it + 1 == self.epoch_from;
+        let mut ends = self.sought.keys().copied().filter(is_end);
+        let count = ends.clone().count() as Run;
+        // The order shifts with each round, so that no regular sleep misses one stretch for good.
+        ends.nth(((now + now / count) % count) as usize)
+    }
+
+    /// Notes that these `stretches` were asked for, and whether one of their runs `is_coming`. That keeps
+    /// the first in demand, and with it the same ask.
+    pub fn note_asked(&mut self, stretches: &[Range<Run>], is_coming: bool) {
+        self.last_turn = self.now.map(|now| (now, self.backlog().is_some()));
+        for runs in stretches
+            .iter()
+            .take(if is_coming { 1 } else { usize::MAX })
+        {
+            for (_, in_vain) in self.sought.range_mut(runs.clone()) {
+                *in_vain = in_vain.saturating_add(1) * u8::from(!is_coming);
+            }
+        }
+    }
+}

@@ -1,0 +1,334 @@
+//! All that is too long for an entry, as it travels in random sums of its pieces.
+//!
+//! A station keeps each blob's sums, and which of them have been sent past it. A turn goes to a sum
+//! that has not, so a hundred cells that bring one snapshot cost the fence one snapshot.
+
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::cmp::Reverse;
+use core::hash::{Hash, Hasher};
+
+use serde::Serialize;
+
+use crate::fence::timetable::Timetable;
+use crate::fence::timetable::widths::{KEY, KIND};
+use crate::fence::timetable::{Budget, SHORT_STATE};
+use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::blob::{Blob, Share};
+use crate::wire::mix::mix;
+
+/// A blob is kept for so many runs after it was last heard. It is sent on only in a run in which it is
+/// heard or offered, so it dies out with its last offer.
+const IDLE_RUNS: u8 = 4;
+
+/// One turn in so many may repeat a more urgent blob, in case a frame of it was lost.
+const REPEATS: u64 = 4;
+
+/// What a blob holds. The greatest is the most urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub(super) enum Kind {
+    Results,
+    Orders,
+    State,
+    Announcement,
+    Snapshot,
+}
+
+/// Names a blob. Of one kind, the greatest key goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub(super) struct Label {
+    pub kind: Kind,
+    pub key: u64,
+}
+
+/// Where a frame takes a sum.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Way {
+    /// To the stations in range, as every frame does.
+    Around,
+    Inward,
+    Outward,
+}
+
+/// One station's blobs. They last from run to run.
+#[derive(Clone, Default)]
+pub(super) struct BlobBuffer {
+    budget: Budget,
+    blobs: BTreeMap<Label, PendingBlob>,
+}
+
+#[derive(Clone, Default)]
+struct PendingBlob {
+    blob: Blob,
+    /// By [`Way`]. Each is part of `blob`, without the bytes.
+    sent: [Blob; 3],
+    idle_runs: u8,
+    is_own: bool,
+    was_own: bool,
+    /// Whether a delivery has had it from a relay that held it whole: in this run, and before.
+    delivered: [bool; 2],
+}
+
+impl Kind {
+    const ALL: [Kind; 5] = [
+        Kind::Results,
+        Kind::Orders,
+        Kind::State,
+        Kind::Announcement,
+        Kind::Snapshot,
+    ];
+
+    /// Whether it is for every station. The others are for the acceptors.
+    fn is_delivered(self) -> bool {
+        matches!(self, Kind::Results | Kind::Announcement)
+    }
+
+    /// The most that a station keeps, besides its own. Holders of results mostly offer the same ones.
+    fn most(self) -> usize {
+        match self {
+            Kind::Results => 1,
+            Kind::Announcement => 8,
+            _ => 4,
+        }
+    }
+
+    pub fn label(self, key: u64) -> Label {
+        let key = key % (1 << KEY);
+        Label { kind: self, key }
+    }
+}
+
+impl BlobBuffer {
+    pub fn new(timetable: &Timetable) -> BlobBuffer {
+        BlobBuffer {
+            budget: timetable.budget(),
+            blobs: BTreeMap::new(),
+        }
+    }
+
+    /// Its own blobs are sent only if they are offered again.
+    pub fn start_run(&mut self) {
+        self.blobs.retain(|label, it| {
+            it.idle_runs += 1;
+            it.was_own = core::mem::take(&mut it.is_own);
+            it.delivered = [false, it.delivered.contains(&true)];
+            (it.sent.iter_mut().filter(|it| it.is_whole())).for_each(|it| *it = Blob::default());
+            label.kind != Kind::Orders && it.idle_runs <= IDLE_RUNS
+        });
+    }
+
+    /// Sends `bytes` in this run. All who use one label must have the same.
+    pub fn offer(&mut self, label: Label, bytes: &[u8]) {
+        if let Some(blob) = Blob::pack(&label, &bytes, self.budget.piece_len) {
+            let it = self.blobs.entry(label).or_default();
+            (it.blob, it.idle_runs, it.is_own) = (blob, 0, true);
+        }
+    }
+
+    /// Those of its own that the fence may lack.
+    pub fn lacked(&self) -> impl Iterator<Item = Label> {
+        let own = self.blobs.iter().filter(|it| it.1.is_own);
+        own.filter(|(label, it)| !it.is_known(label))
+            .map(|it| *it.0)
+    }
+
+    /// Whether it offered this blob in the last run too.
+    pub fn has_waited(&self, label: Label) -> bool {
+        self.blobs.get(&label).is_some_and(|it| it.was_own)
+    }
+
+    /// The key and the bytes of each whole blob of a `kind`, from the greatest.
+    pub fn whole(&self, kind: Kind) -> impl Iterator<Item = (u64, Vec<u8>)> {
+        let blobs = self.live(Way::Around).filter(move |it| it.0.kind == kind);
+        (blobs.rev()).filter_map(|(label, it)| Some((label.key, it.blob.unpack(label)?)))
+    }
+
+    /// Whether a relay has delivered the whole of its own blob of this `kind` in this run.
+    pub fn has_delivered(&self, kind: Kind) -> bool {
+        (self.blobs.iter()).any(|(label, it)| label.kind == kind && it.is_own && it.delivered[0])
+    }
+
+    /// Whether another relay has ever delivered the whole of this blob.
+    pub fn was_delivered(&self, label: Label) -> bool {
+        (self.blobs.get(&label)).is_some_and(|it| it.delivered.contains(&true))
+    }
+
+    /// Notes that the fence has had this blob, though it has heard no delivery since its start.
+    pub fn note_delivered(&mut self, label: Label) {
+        (self.blobs.entry(label)).and_modify(|it| it.delivered[1] = true);
+    }
+
+    /// The greatest key of a `kind` of which it has any part.
+    pub fn first(&self, kind: Kind) -> Option<u64> {
+        Some(self.live(Way::Around).rfind(|it| it.0.kind == kind)?.0.key)
+    }
+
+    /// Whether it has anything for every station.
+    pub fn has_deliveries(&self) -> bool {
+        self.live(Way::Outward).next().is_some()
+    }
+
+    /// Whether it has a sum that has not been sent that `way`.
+    pub fn has_news(&self, way: Way) -> bool {
+        self.live(way).any(|(label, it)| it.has_news(label, way))
+    }
+
+    /// Whether it has a sum of this `kind` that has not been sent at all.
+    pub fn has_unsent(&self, kind: Kind) -> bool {
+        (self.live(Way::Around))
+            .any(|(label, it)| label.kind == kind && it.has_news(label, Way::Around))
+    }
+
+    fn live(&self, way: Way) -> impl DoubleEndedIterator<Item = (&Label, &PendingBlob)> {
+        self.blobs.iter().filter(move |(label, it)| {
+            it.idle_runs == 0
+                && it.blob.rank() > 0
+                && (way != Way::Outward || label.kind.is_delivered())
+        })
+    }
+
+    /// What the next frame that goes that `way` carries.
+    pub fn due(&self, way: Way, draw: u64) -> Option<(Label, Share)> {
+        self.due_without(None, way, draw)
+    }
+
+    /// The same if any kind is `left_out`.
+    pub fn due_without(
+        &self,
+        left_out: Option<Kind>,
+        way: Way,
+        draw: u64,
+    ) -> Option<(Label, Share)> {
+        let mut keen = Vec::from_iter(self.live(way).filter(|it| Some(it.0.kind) != left_out));
+        let has_snapshot = self.first(Kind::Snapshot).is_some();
+        // An announcement that the fence has had is repeated for latecomers, by turns with results.
+        keen.sort_by_key(|&(&label, it)| match it.is_known(&label) {
+            true => Reverse(Kind::Results.label(u64::MAX * (mix(draw, 0) % 2))),
+            // A rover that has missed a run commits only if the acceptors have the state, and a short one costs the others little.
+            false if label.kind == Kind::State && it.blob.pieces() <= SHORT_STATE => {
+                Reverse(Kind::Snapshot.label(u64::MAX))
+            }
+            // A snapshot has its state with it.
+            false
+                if label.kind == Kind::State && self.budget.has_time_for_state && !has_snapshot =>
+            {
+                Reverse(Kind::Announcement.label(u64::MAX))
+            }
+            false
+                if label.kind == Kind::Orders
+                    && self.budget.has_time_for_orders
+                    && has_snapshot
+                    && it.is_own =>
+            {
+                Reverse(Kind::Snapshot.label(u64::MAX - 1))
+            }
+            false => Reverse(label),
+        });
+        let among = match keen.iter().position(|(label, it)| it.has_news(label, way)) {
+            Some(first) if mix(draw, 1).is_multiple_of(REPEATS) => &keen[..=first],
+            Some(first) => &keen[first..=first],
+            None => &keen[..],
+        };
+        let pieces = among.iter().map(|it| it.1.blob.rank() as u64).sum();
+        let mut each = (among.iter()).flat_map(|it| core::iter::repeat_n(it, it.1.blob.rank()));
+        let (label, it) = each.nth(mix(draw, 2).checked_rem(pieces)? as usize)?;
+        // What nobody has heard is news every way, and a far guard has no turn to waste.
+        let way = if it.has_news(label, Way::Around) {
+            Way::Around
+        } else {
+            way
+        };
+        Some((**label, it.blob.share_beyond(&it.sent[way as usize], draw)?))
+    }
+
+    /// Notes that this station, or one further that `way`, has sent a sum.
+    pub fn note_sent(&mut self, way: Way, (label, share): &(Label, Share)) {
+        if let Some(it) = self.blobs.get_mut(label)
+            && it.blob.pieces() == share.count
+        {
+            it.sent[Way::Around as usize].add(share.bare());
+            it.sent[way as usize].add(share.bare());
+        }
+    }
+
+    pub fn write((label, share): &(Label, Share), bits: &mut BitWriter) {
+        bits.put(label.kind as u64, KIND);
+        bits.put(label.key, KEY);
+        share.write(bits);
+    }
+
+    /// Takes a sum. One from a relay has been `sent` some way past this station.
+    pub fn read(
+        &mut self,
+        sent: Option<Way>,
+        is_delivery: bool,
+        bits: &mut BitReader,
+    ) -> Option<()> {
+        let label = Kind::ALL
+            .get(bits.take(KIND) as usize)?
+            .label(bits.take(KEY));
+        let share = Share::read(bits, self.budget.piece_len)?;
+        let (it, bare) = (self.blobs.entry(label).or_default(), share.bare());
+        let is_false = |it: &Blob| it.is_whole() && it.unpack::<Vec<u8>>(&label).is_none();
+        if it.idle_runs > 0 && is_false(&it.blob) {
+            *it = PendingBlob::default();
+        }
+        let is_new = core::mem::take(&mut it.idle_runs) > 0 || it.blob.rank() == 0;
+        it.delivered[0] |= is_delivery && share.is_whole;
+        if !it.blob.is_whole() {
+            it.blob.add(share);
+        }
+        if is_new {
+            self.make_room(label.kind);
+        }
+        sent.inspect(|&way| self.note_sent(way, &(label, bare)));
+        Some(())
+    }
+
+    /// Drops the blobs of a `kind` that those before them leave no time for.
+    fn make_room(&mut self, kind: Kind) {
+        let mut pieces = 0;
+        let blobs = self.live(Way::Around).rev().filter(|it| it.0.kind == kind);
+        let first_late = blobs.enumerate().find(|(nth, (_, it))| {
+            pieces += it.blob.pieces();
+            // An announcement has two runs, and must not lose what the first has brought.
+            let is_late =
+                kind != Kind::Announcement && pieces - it.blob.pieces() >= self.budget.inward;
+            *nth == kind.most() || is_late
+        });
+        if let Some((_, (&late, _))) = first_late {
+            (self.blobs).retain(|label, it| {
+                it.is_own || it.idle_runs > 0 || label.kind != kind || *label > late
+            });
+        }
+    }
+}
+
+impl PendingBlob {
+    fn is_known(&self, label: &Label) -> bool {
+        label.kind == Kind::Announcement && self.delivered[1]
+    }
+
+    fn has_news(&self, label: &Label, way: Way) -> bool {
+        self.blob.rank() > self.sent[way as usize].rank()
+            && (way == Way::Outward || !self.is_known(label))
+    }
+}
+
+/// What has arrived of each blob that a proposal may need. In two histories one label has other bytes.
+impl Hash for BlobBuffer {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let blobs = self
+            .live(Way::Around)
+            .filter(|it| !it.0.kind.is_delivered());
+        for (label, it) in blobs {
+            match it.blob.unpack::<Vec<u8>>(label) {
+                Some(bytes) => (label, bytes).hash(state),
+                None => {
+                    let rows = (0..it.blob.pieces()).filter_map(|row| it.blob.row(row));
+                    rows.for_each(|row| (label, row.combination.bytes).hash(state));
+                }
+            }
+        }
+    }
+}

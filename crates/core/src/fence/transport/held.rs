@@ -1,0 +1,142 @@
+//! The rows of one gather at one relay. It hears each a few dozen times, so they lie side by side.
+
+use alloc::collections::BinaryHeap;
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use crate::snapshot::Entry;
+
+/// The rows that share a bound.
+const GROUP: usize = 32;
+
+#[derive(Clone)]
+pub(super) struct HeldRows {
+    /// By number.
+    rows: Vec<Option<Held>>,
+    bytes: Vec<u8>,
+    /// For each group, a `front` that none of its rows passes.
+    bounds: Vec<i32>,
+    /// The numbers below this are of entries.
+    entries: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Held {
+    start: u32,
+    pub len: u8,
+    /// Whether it is from the relay's own cell.
+    pub is_own: bool,
+    /// Whether its station has said that it holds the root's announcement.
+    pub is_holder: bool,
+    /// The least distance from which it has been sent, less a little for each time that this relay has.
+    pub front: i32,
+    /// The greatest distance from which it has been heard.
+    pub rear: i32,
+}
+
+impl HeldRows {
+    pub fn new(numbers: usize, entries: usize) -> Self {
+        let (rows, bytes) = (vec![None; numbers], Vec::new());
+        HeldRows {
+            rows,
+            bytes,
+            entries,
+            bounds: vec![i32::MIN; numbers.div_ceil(GROUP)],
+        }
+    }
+
+    pub fn get(&self, number: usize) -> Option<&Held> {
+        self.rows.get(number)?.as_ref()
+    }
+
+    pub fn get_mut(&mut self, number: usize) -> Option<&mut Held> {
+        *self.bounds.get_mut(number / GROUP)? = i32::MAX;
+        self.rows.get_mut(number)?.as_mut()
+    }
+
+    pub fn range(&self, numbers: Range<usize>) -> impl Iterator<Item = (usize, &Held)> {
+        let rows = numbers.clone().zip(&self.rows[numbers]);
+        rows.filter_map(|(number, it)| Some((number, it.as_ref()?)))
+    }
+
+    /// The rows with a front `beyond` that which are `wanted`, from the greatest down and then by number. A
+    /// frame takes few, so a group is looked into only when its bound comes up.
+    pub fn farthest_first(
+        &self,
+        beyond: i32,
+        wanted: impl Fn(usize, &Held) -> bool,
+    ) -> impl Iterator<Item = (usize, &Held)> {
+        let key = |front: i32, number: usize, is_row: bool| {
+            i64::from(front) << 32 | i64::from(!((number as u32) << 1 | u32::from(is_row)))
+        };
+        let groups = self.bounds.iter().enumerate().filter(|it| *it.1 > beyond);
+        let mut heap = BinaryHeap::from_iter(groups.map(|it| key(*it.1, it.0 * GROUP, false)));
+        core::iter::from_fn(move || {
+            loop {
+                let next = !heap.pop()? as u32 as usize;
+                let number = next >> 1;
+                if next & 1 == 1 {
+                    return Some((number, self.get(number)?));
+                }
+                let rows = self.range(number..self.rows.len().min(number + GROUP));
+                heap.extend(
+                    rows.filter(|it| it.1.front > beyond && wanted(it.0, it.1))
+                        .map(|it| key(it.1.front, it.0, true)),
+                );
+            }
+        })
+    }
+
+    /// Makes the bounds exact again.
+    pub fn tighten(&mut self) {
+        let groups = self.bounds.iter_mut().zip(self.rows.chunks(GROUP));
+        for (bound, rows) in groups.filter(|it| *it.0 > i32::MIN) {
+            *bound =
+                (rows.iter().map(|it| it.map_or(i32::MIN, |it| it.front))).fold(i32::MIN, i32::max);
+        }
+    }
+
+    pub fn bytes(&self, row: &Held) -> &[u8] {
+        &self.bytes[row.start as usize..][..row.len.into()]
+    }
+
+    /// Of two copies of one rover, every relay keeps the same one's row. Of entries, that is the one of more worth.
+    #[inline]
+    pub fn take(&mut self, number: usize, bytes: &[u8], front: i32) -> &mut Held {
+        let worth = |row| Entry::worth_of(row).filter(|_| number < self.entries);
+        let held = self.rows[number].get_or_insert(Held {
+            start: 0,
+            len: 0,
+            is_own: false,
+            is_holder: false,
+            front,
+            rear: front,
+        });
+        (held.front, held.rear) = (held.front.min(front), held.rear.max(front));
+        self.bounds[number / GROUP] = self.bounds[number / GROUP].max(held.front);
+        // Rows are too short to pay for a call of `memcmp`.
+        let own = &self.bytes[held.start as usize..][..held.len.into()];
+        if bytes.iter().ne(own) && (own.is_empty() || (worth(bytes), bytes) > (worth(own), own)) {
+            (held.start, held.len) = (self.bytes.len() as u32, bytes.len() as u8);
+            self.bytes.extend(bytes);
+        }
+        held
+    }
+}
+
+#[test]
+fn a_copy_s_entry_never_displaces_one_that_counts_toward_a_quorum() {
+    use crate::snapshot::Caveat;
+    let sound = Entry::of_lags(9, [0; 2], None, Default::default()).unwrap();
+    let [sound, copied] = [(sound, None), (sound, Some(Caveat::Copied))].map(|(sound, caveat)| {
+        let mut row = [0; 8];
+        Entry { caveat, ..sound }.write(&[], 9, &mut crate::wire::bits::BitWriter::new(&mut row));
+        row
+    });
+    assert!(copied > sound, "bytes alone would keep the copy's");
+    for order in [[sound, copied], [copied, sound]] {
+        let mut rows = HeldRows::new(1, 1);
+        order.iter().for_each(|it| _ = rows.take(0, it, 0));
+        assert_eq!(rows.bytes(rows.get(0).unwrap()), sound);
+    }
+}

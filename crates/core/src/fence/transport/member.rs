@@ -1,0 +1,260 @@
+//! A rover's part from run to run, whether it is parked or not: what it hands to the fence, and takes.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::ops::Range;
+
+use super::archive::{Archive, Ask};
+use super::blob_buffer::{BlobBuffer, Kind, Label};
+use super::relay_state::{key_of, rovers};
+use crate::algorithms::BID_BITS;
+use crate::fence::timetable::Timetable;
+use crate::snapshot::decision::PackedDecision;
+use crate::snapshot::{Batch, Bundle, Entry, RowCipher, Snapshot, hash};
+use crate::wire::blob::OVERHEAD;
+use crate::{Decision, Fleet, Keys, Run, StationId, TAG_LEN};
+
+/// The key of results has their ask's first run above so many bits, in which others with that run differ.
+const RESULTS_SHIFT: u32 = 24;
+
+/// The grades of urgency that tell newer snapshots from older.
+const SNAPSHOT_GRADES: u64 = 3;
+
+#[derive(Clone)]
+pub(super) struct Member {
+    fleet: Arc<Fleet>,
+    timetable: Arc<Timetable>,
+    id: StationId,
+    /// From its first run on.
+    pub row_cipher: Option<RowCipher>,
+    pub number: u16,
+    pub snapshot: Arc<Snapshot>,
+    pub archive: Archive,
+    pub learned: Vec<(Run, Decision)>,
+    run: Run,
+    /// Its entry in that run, and its orders after their bid.
+    pub row: Option<Vec<u8>>,
+    bundle: Option<(u32, Vec<u8>)>,
+    /// Whether the acceptors have a newer snapshot. It then needs another rover to hand in that one's state.
+    lacks_state: bool,
+    /// The decisions that others have asked for, and those that it offers in this run.
+    pub asked: Vec<Range<Run>>,
+    answered: Vec<Run>,
+    /// Those that were delivered after the asks were made.
+    delivered: Vec<Run>,
+}
+
+impl Member {
+    pub fn new(fleet: &Arc<Fleet>, id: StationId) -> Option<Member> {
+        Some(Member {
+            timetable: fleet.timetable().filter(|_| fleet.is_rover(id))?.clone(),
+            fleet: fleet.clone(),
+            id,
+            row_cipher: None,
+            number: 0,
+            snapshot: Arc::new(Snapshot::new(fleet)),
+            archive: Archive::default(),
+            learned: Vec::new(),
+            run: 0,
+            row: None,
+            bundle: None,
+            lacks_state: false,
+            asked: Vec::new(),
+            delivered: Vec::new(),
+            answered: Vec::new(),
+        })
+    }
+
+    pub fn start_run(&mut self, keys: &Keys) -> Option<()> {
+        if self.row_cipher.is_none() {
+            let alias = self
+                .row_cipher
+                .insert(RowCipher::new(&self.fleet, keys)?)
+                .alias(self.id);
+            self.number = rovers(&self.fleet).position(|it| it == alias)? as u16;
+        }
+        (self.run, self.row, self.bundle) = (keys.run(), None, None);
+        self.archive.epoch_from = self.fleet.link().start.run;
+        self.archive.start_run(self.run);
+        Some(())
+    }
+
+    pub fn hold_snapshot(&mut self, snapshot: Arc<Snapshot>) {
+        if snapshot.version(&self.fleet) >= self.snapshot.version(&self.fleet) {
+            self.snapshot = snapshot;
+        }
+    }
+
+    pub fn enter(&mut self, entry: &Entry, bundle: Option<&Bundle>) {
+        if let Some(row_cipher) = &self.row_cipher {
+            let (row, bundle) = row_cipher.seal_entry(self.id, self.run, entry, bundle);
+            (self.row, self.bundle) = (Some(row), bundle);
+        }
+    }
+
+    /// Offers the run's blobs to acceptors that hold the snapshot with this key.
+    pub fn offer(&mut self, fence_snapshot: u64, blob_buffer: &mut BlobBuffer) -> Option<()> {
+        let (row_cipher, key) = (
+            self.row_cipher.as_ref()?,
+            key_of(self.snapshot.version(&self.fleet)),
+        );
+        // A parked rover has no cell whose turns the snapshot could need.
+        let is_left_to_others =
+            self.fleet.index_of(self.id).is_some() && self.may_leave_snapshot(blob_buffer);
+        if key > fence_snapshot && !is_left_to_others {
+            blob_buffer.offer(
+                Kind::Snapshot.label(key),
+                &row_cipher.seal_snapshot(&self.snapshot),
+            );
+        }
+        self.lacks_state = key < fence_snapshot;
+        if key >= fence_snapshot.max(1) {
+            blob_buffer.offer(
+                Kind::State.label(key),
+                &row_cipher.seal_state(&self.snapshot),
+            );
+        }
+        if let Some((bid, bytes)) = &self.bundle {
+            let key = u64::from(*bid) << StationId::BITS | u64::from(row_cipher.alias(self.id));
+            blob_buffer.offer(Kind::Orders.label(key), bytes);
+        }
+        self.offer_results(blob_buffer)
+    }
+
+    /// Answers a neighbour in the run of its `ask`, unless others have waited since the last.
+    pub fn answer(&mut self, ask: Ask, blob_buffer: &mut BlobBuffer) {
+        if self.answered.is_empty() {
+            self.asked = Vec::from([ask.runs(self.run, &self.archive.numbering)]);
+            self.offer_results(blob_buffer);
+        }
+    }
+
+    /// Whether it has a blob that no other rover is known to have, and others can bring the snapshot.
+    pub fn may_leave_snapshot(&self, blob_buffer: &BlobBuffer) -> bool {
+        let has_news = blob_buffer.lacked().any(|it| it.kind == Kind::Announcement);
+        self.timetable.has_many_cells() && (self.bundle.is_some() || has_news)
+    }
+
+    /// The latest that the oldest ask is for, as many as a run delivers. One that is longer takes several.
+    fn offer_results(&mut self, blob_buffer: &mut BlobBuffer) -> Option<()> {
+        let (row_cipher, budget) = (self.row_cipher.as_ref()?, self.timetable.budget());
+        let room = budget.outward * budget.piece_len - OVERHEAD - TAG_LEN - size_of::<u16>();
+        let held = |runs: &Range<Run>| {
+            let held = runs
+                .clone()
+                .rev()
+                .filter(|&it| self.archive.get(it).is_some());
+            held.filter(|it| !self.delivered.contains(it))
+        };
+        let first = self
+            .asked
+            .iter()
+            .find(|it| held(it).next().is_some())?
+            .start;
+        let mut batch = Batch::default();
+        for run in self.asked.iter().flat_map(held) {
+            let packed = self
+                .archive
+                .get(run)
+                .filter(|_| !self.answered.contains(&run));
+            match packed.and_then(|it| it.clone().unpack(self.fleet.class().stations)) {
+                Some(it) if batch.add(&self.fleet, run, &it, room) => self.answered.push(run),
+                Some(_) => break,
+                None => {}
+            }
+        }
+        let bytes = row_cipher.seal_results(&batch);
+        let rest = (self.answered.len() as u64).min(0xF) << 20 | hash(&bytes) & 0xF_FFFF;
+        blob_buffer.offer(results_from(first, rest), &bytes);
+        Some(())
+    }
+
+    /// How much it wants its cell's blobs, if its most urgent has this `label`.
+    pub fn urgency(&self, label: Label, blob_buffer: &BlobBuffer) -> u8 {
+        // One that has lost its snapshot must not win a cell from any that brings one.
+        let has_waited = blob_buffer.has_waited(label) && self.snapshot.run().is_some();
+        let load = self.timetable.load();
+        // Of the rovers that would bring a snapshot or an announcement, one with orders brings those too.
+        let order_bits = u32::from(load.bundle_len > 0);
+        let most = (1 << (load.entry_head()[1] - order_bits)) - 1;
+        let graded = |grade: u64| grade << order_bits | u64::from(self.bundle.is_some());
+        let age = self.run.saturating_sub((label.key as u32).into());
+        let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
+        (match label.kind {
+            Kind::Snapshot if self.timetable.has_many_cells() => 1 + u64::from(age == 0),
+            // The newest snapshot is the same from any rover, so one that also has an announcement brings it.
+            Kind::Snapshot
+                if age == 0 && blob_buffer.lacked().any(|it| it.kind == Kind::Announcement) =>
+            {
+                graded(most)
+            }
+            Kind::Snapshot => graded(most - 1 - age.min(SNAPSHOT_GRADES - 1)),
+            Kind::Announcement => graded(most - SNAPSHOT_GRADES - u64::from(!has_waited)),
+            _ if self.leaves_blobs_for_state(label.kind, wait) => 0,
+            Kind::Orders => (3 + wait).min(graded(most - SNAPSHOT_GRADES - 2)),
+            // Nearly all who have anything else have the state too.
+            Kind::Results => 2,
+            Kind::State => 1,
+        }) as u8
+    }
+
+    /// Its own cell may be the only one that can bring the state that it lacks, and so let it commit. But
+    /// orders that a run with its entry has passed over go first, or they might `wait` for ever.
+    fn leaves_blobs_for_state(&self, kind: Kind, wait: u64) -> bool {
+        let last_counted = self.snapshot.row(self.id).name.run;
+        let is_overdue =
+            kind == Kind::Orders && last_counted.is_some_and(|it| it + wait > self.run);
+        self.needs_state_from_its_cells() && !is_overdue
+    }
+
+    pub fn needs_state_from_its_cells(&self) -> bool {
+        self.lacks_state && !self.timetable.has_many_cells()
+    }
+
+    /// Takes the results that have arrived, and the `asks` that the acceptors have repeated.
+    pub fn end_run(&mut self, blob_buffer: &BlobBuffer, asks: &[Ask]) -> Option<()> {
+        let own = self.archive.ask().map(Ask::head);
+        let repeated = asks.iter().filter(|it| Some(it.head()) == own);
+        let repeated = repeated.map(|it| it.stretches(self.run, &self.archive.numbering));
+        if let Some(stretches) = repeated.min_by_key(|it| span(it)) {
+            let ((start, end), coming) = (span(&stretches), blob_buffer.first(Kind::Results));
+            // It may have waited behind older ones.
+            if coming <= Some(results_from(start, (1 << RESULTS_SHIFT) - 1).key) {
+                let is_coming = coming >= Some(results_from(end - 1, 0).key);
+                self.archive.note_asked(&stretches, is_coming);
+            }
+        }
+        self.delivered = core::mem::take(&mut self.answered);
+        (self.delivered).retain(|_| blob_buffer.has_delivered(Kind::Results));
+        let asks = asks
+            .iter()
+            .map(|it| it.stretches(self.run, &self.archive.numbering));
+        let mut asks = Vec::from_iter(asks);
+        asks.sort_unstable_by_key(|it| (span(it), hash(it)));
+        self.asked = asks.concat();
+        let row_cipher = self.row_cipher.as_ref()?;
+        for batch in blob_buffer
+            .whole(Kind::Results)
+            .filter_map(|it| row_cipher.open_results(&it.1))
+        {
+            for (run, decision) in batch.decisions(&self.fleet) {
+                if self.archive.seeks(run) {
+                    self.archive.keep(run, PackedDecision::of(&decision));
+                    self.delivered.push(run);
+                    self.learned.push((run, decision));
+                }
+            }
+        }
+        Some(())
+    }
+}
+
+/// The start and the end of an ask's [`stretches`](Ask::stretches).
+fn span(stretches: &[Range<Run>]) -> (Run, Run) {
+    (stretches[stretches.len() - 1].start, stretches[0].end)
+}
+
+/// The oldest ask goes first, so that no later one interrupts a long result.
+fn results_from(first: Run, rest: u64) -> Label {
+    Kind::Results.label(!first << RESULTS_SHIFT | rest)
+}

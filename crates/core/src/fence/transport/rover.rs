@@ -1,0 +1,400 @@
+//! One run at one rover.
+
+use alloc::collections::BTreeMap;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+
+use super::archive::Ask;
+use super::blob_buffer::{BlobBuffer, Kind, Label, Way};
+use super::naming::Holdings;
+use super::reservation_table::Echo;
+use super::spread::Spread;
+use super::{Name, Sign, Text};
+use crate::fence::Index;
+use crate::fence::access::{Act, CellDraws, RoverScheduler, Turns};
+use crate::fence::timetable::widths::{DISTANCE, WORD};
+use crate::fence::timetable::{Block, Layout, Stage, Timetable};
+use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::blob::Share;
+
+/// A listener is taken to be dead once two of its echoes in a row are missing. One alone might be lost.
+const MISSED_ECHOES: usize = 2;
+
+/// A rover with no fix, no map and one power.
+#[derive(Clone)]
+pub struct Rover {
+    layout: Arc<Layout>,
+    timetable: Arc<Timetable>,
+    sign: Sign,
+    /// An earlier start may have entered this run under another name.
+    is_barred: bool,
+    block: Block,
+    rover_scheduler: RoverScheduler,
+    entry: Option<Vec<u8>>,
+    /// What it says with its entry: how much it wants the blobs, and which results it lacks.
+    pub(super) urgency: u8,
+    /// Whether it can commit only if another rover in its cells hands in the state.
+    pub(super) needs_state: bool,
+    pub(super) ask: Option<Ask>,
+    /// The oldest ask that its listeners have echoed.
+    pub(super) asked: [u8; 3],
+    /// The tag of its announcement, and whether the fence lacks that.
+    pub(super) announcement: u16,
+    pub(super) is_pressed: bool,
+    /// Whether other cells may bring the snapshot, while its own carries its announcement or its orders.
+    pub(super) may_leave_snapshot: bool,
+    pub(super) blob_buffer: BlobBuffer,
+    pub(super) awaits_delivery: bool,
+    /// What it sends in each of its turns of the blobs.
+    blobs: BTreeMap<usize, (Label, Share)>,
+    /// The best of the run's first invitations. It cannot change once the rover may have spoken.
+    name: Option<Name>,
+    cells: BTreeMap<Index, Cell>,
+    /// Another start under its number: one that an earlier run has admitted near it, and one that this has.
+    pub(super) known_clone: Option<Sign>,
+    heard_clone: Option<Sign>,
+    spread: Spread,
+    has_voted: bool,
+    is_decided: bool,
+}
+
+/// One start of a listener that invited the rover to enter.
+#[derive(Clone, Copy)]
+struct Cell {
+    salt: u64,
+    name: Name,
+    holdings: Holdings,
+    has_room: bool,
+    granted: Option<usize>,
+    is_contested: bool,
+    /// The rover's reservation, and which echo it last heard.
+    reservation: Option<usize>,
+    echoed: usize,
+    /// The reservations that its poll goes round.
+    reservations: usize,
+}
+
+impl Rover {
+    /// Begins a run, for the start of the rover with this `number` that has this `salt`.
+    pub fn new(
+        layout: Arc<Layout>,
+        timetable: Arc<Timetable>,
+        (number, salt): (u16, u64),
+        under_way_at_boot: bool,
+    ) -> Rover {
+        Rover {
+            sign: Sign::new(number, timetable.load().rovers, salt),
+            is_barred: under_way_at_boot,
+            block: timetable.blocks()[0],
+            rover_scheduler: RoverScheduler::new(number, salt, layout.shape().colours),
+            entry: None,
+            urgency: 0,
+            needs_state: false,
+            announcement: 0,
+            is_pressed: false,
+            may_leave_snapshot: false,
+            ask: None,
+            asked: [0; 3],
+            awaits_delivery: true,
+            blob_buffer: BlobBuffer::new(&timetable),
+            blobs: BTreeMap::new(),
+            name: None,
+            cells: BTreeMap::new(),
+            known_clone: None,
+            heard_clone: None,
+            spread: Spread::default(),
+            has_voted: false,
+            is_decided: false,
+            layout,
+            timetable,
+        }
+    }
+
+    /// A rover that was paused may skip any blocks, but goes back to none.
+    pub fn begin(&mut self, block: &Block) {
+        if block.index > self.block.index {
+            self.block = *block;
+        }
+    }
+
+    /// Gives it its entry, once that is saved.
+    pub fn enter(&mut self, row: Vec<u8>) {
+        assert!(row.len() <= self.timetable.load().longest_row);
+        if !self.is_barred {
+            self.entry.get_or_insert(row);
+        }
+    }
+
+    /// The proposal is on its disk.
+    pub fn cast_vote(&mut self) {
+        self.has_voted = self.spread.proposal().is_some();
+    }
+
+    /// What the radio does in each slot of the block.
+    pub fn plan(&self, draws: &dyn CellDraws) -> Vec<Act<()>> {
+        let block = &self.block;
+        let listens = match block.stage {
+            stage if stage.opens_cells() => {
+                return (self.rover_scheduler).plan(&self.timetable, block, draws, |it, salt| {
+                    self.turns(it, salt)
+                });
+            }
+            Stage::Invitations | Stage::Echoes => true,
+            Stage::Spread => self.spread.proposal().is_none(),
+            Stage::Decision => self.spread.proposal().is_some(),
+            Stage::Delivery => self.awaits_delivery,
+            // No invitation opens for a rover that has missed an epoch.
+            Stage::Beacon => self.cells.is_empty(),
+            _ => false,
+        };
+        debug_assert!(!listens || block.stage.is_for_rovers());
+        vec![if listens { Act::Listen } else { Act::Sleep }; block.slots]
+    }
+
+    /// In a block of open cells, makes the draws of the next.
+    pub(super) fn draw_ahead(&mut self, draws: &dyn CellDraws) {
+        let mut later = self.timetable.blocks()[self.block.index + 1..].iter();
+        if self.block.stage.opens_cells()
+            && let Some(next) = later.find(|it| it.stage.opens_cells())
+        {
+            self.rover_scheduler
+                .draw_ahead(&self.timetable, next, draws);
+        }
+    }
+
+    /// A listener may fail before it passes an entry on, so a rover contends while it hears none of its own.
+    fn turns(&self, listener: Index, salt: u64) -> Option<Turns> {
+        let cell = self.cells.get(&listener).filter(|it| it.salt == salt)?;
+        if self.block.stage == Stage::Poll {
+            let (reservation, reservations) = (cell.reservation?, cell.reservations);
+            // With no vote it sends filler, or a post that hears it would know of an abort.
+            return Some(Turns::Admitted {
+                reservation,
+                reservations,
+            });
+        }
+        let shares_blobs = self.timetable.load().shares_blobs;
+        if self.block.stage == Stage::Blobs {
+            return match shares_blobs {
+                true => Some(Turns::Shared {
+                    reservation: cell.reservation?,
+                }),
+                false => (cell.granted? == cell.reservation?).then_some(Turns::Granted),
+            };
+        }
+        let is_kept =
+            |it: &Cell| it.reservation.is_some() && it.echoed + MISSED_ECHOES >= self.block.nth;
+        // A second reservation saves its vote if the first listener fails, and doubles its blobs.
+        let seeks_another =
+            (cell.has_room || self.is_pressed && !shares_blobs) && cell.reservation.is_none();
+        let contends = self.entry.is_some() && (seeks_another || !self.cells.values().any(is_kept));
+        // Two copies would lead the same rounds, which a post on bare ground can tell. So they take turns.
+        let has_turn = (self.known_clone)
+            .is_none_or(|it| (it < self.sign) == self.block.nth.is_multiple_of(2));
+        (contends && has_turn && Some(cell.name) == self.name).then_some(Turns::Contending)
+    }
+
+    /// Those that have invited it.
+    pub(super) fn listeners(&self) -> impl Iterator<Item = Index> {
+        self.cells.keys().copied()
+    }
+
+    /// What the block's frames are sealed for. With none, it opens nothing.
+    pub fn binding(&self) -> Option<u64> {
+        match self.block.stage {
+            Stage::Contest | Stage::Echoes | Stage::Blobs => Some(self.name?.0),
+            Stage::Spread if self.spread.proposal().is_some() => None,
+            Stage::Decision if self.is_decided => None,
+            Stage::Poll | Stage::Decision => self.spread.digest(),
+            _ => Some(0),
+        }
+    }
+
+    /// The listener that its frame at `offset` is for.
+    pub(super) fn listener_at(&self, offset: usize) -> Option<Index> {
+        self.rover_scheduler.listener_at(offset)
+    }
+
+    /// Each reservation that it holds, after its listener and that one's salt. None stands for that listener's blobs.
+    pub(super) fn reservations(&self) -> impl Iterator<Item = (Index, u64, Option<usize>)> {
+        self.cells.iter().flat_map(|(&listener, it)| {
+            let reservation = it
+                .reservation
+                .filter(|&it| it < self.timetable.reservations());
+            let blobs = reservation
+                .filter(|_| reservation == it.granted)
+                .map(|_| (listener, it.salt, None));
+            reservation
+                .map(|_| (listener, it.salt, reservation))
+                .into_iter()
+                .chain(blobs)
+        })
+    }
+
+    /// The snapshot that every acceptor holds, and the root's announcement.
+    pub(super) fn acceptors_holdings(&self) -> Option<Holdings> {
+        let cell = self.cells.values().find(|it| Some(it.name) == self.name)?;
+        Some(cell.holdings)
+    }
+
+    /// Whether the root has its announcement.
+    pub(super) fn root_has_announcement(&self) -> bool {
+        let own = self.announcement;
+        (self.acceptors_holdings()).is_some_and(|it| own != 0 && it.announcement == own)
+    }
+
+    /// Chooses what to send at `offset` in the blobs. It hears nothing between its turns.
+    pub(super) fn wrap_blob(&mut self, offset: usize, draw: u64) {
+        let left_out = self.leaves_snapshot(offset, draw).then_some(Kind::Snapshot);
+        if let Some(blob) = self.blob_buffer.due_without(left_out, Way::Around, draw) {
+            self.blob_buffer.note_sent(Way::Around, &blob);
+            self.blobs.insert(offset, blob);
+        }
+    }
+
+    /// No run commits without the snapshot, so not every cell may leave it to the others. Where two reservations
+    /// have the same errand, most cells may have one. Orders also spare half of the turns that they leave over.
+    fn leaves_snapshot(&self, offset: usize, draw: u64) -> bool {
+        let cell = self.listener_at(offset).and_then(|it| self.cells.get(&it));
+        let is_busy = self.is_pressed || self.blob_buffer.has_unsent(Kind::Orders);
+        self.may_leave_snapshot
+            && cell.is_none_or(|it| !it.is_contested)
+            && (is_busy || draw.is_multiple_of(2))
+    }
+
+    /// One that needs the state leaves every second cell to others, and all if its announcement is no news.
+    fn urgency_at(&self, listener: Index) -> u8 {
+        let is_spare = self.cells.range(..listener).count() % 2 == 1;
+        let leaves = self.needs_state && self.is_pressed;
+        self.urgency * u8::from(!(leaves && (is_spare || self.root_has_announcement())))
+    }
+
+    /// Writes what it says at `offset` in the block, or returns None for filler.
+    pub fn frame(&self, offset: usize, body: &mut [u8]) -> Option<()> {
+        let bits = &mut BitWriter::new(body);
+        self.sign.write(bits);
+        match self.block.stage {
+            Stage::Contest => {
+                let (entry, [len, urgency, flag]) =
+                    (self.entry.as_ref()?, self.timetable.load().entry_head());
+                bits.put(entry.len() as u64, len);
+                bits.put(self.urgency_at(self.listener_at(offset)?).into(), urgency);
+                let asked = self
+                    .cells
+                    .get(&self.listener_at(offset)?)?
+                    .holdings
+                    .announcement;
+                bits.put((asked != 0 && asked == self.announcement).into(), flag);
+                entry.iter().for_each(|&it| bits.put(it.into(), 8));
+                self.ask.iter().for_each(|it| it.write(bits));
+            }
+            Stage::Blobs => BlobBuffer::write(self.blobs.get(&offset)?, bits),
+            Stage::Poll if self.has_voted => {}
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Takes a frame that has opened at `offset` in the block.
+    pub fn hear(&mut self, offset: usize, body: &[u8]) -> Option<()> {
+        let (bits, block) = (&mut BitReader::new(body), self.block);
+        let (sign, stations) = (Sign::read(bits), self.layout.shape().stations);
+        let from = sign.number(stations)?;
+        match block.stage {
+            Stage::Invitations => {
+                let (salt, word) = (bits.take(WORD), bits.take(WORD));
+                self.rover_scheduler
+                    .invite(&block, self.layout.colour(from)?, from, salt);
+                if block.nth == 0 {
+                    let (name, reservation, echoed, reservations) = (Name(word), None, 0, 0);
+                    self.cells.insert(
+                        from,
+                        Cell {
+                            salt,
+                            name,
+                            holdings: Holdings::read(bits),
+                            has_room: false,
+                            granted: None,
+                            is_contested: false,
+                            reservation,
+                            echoed,
+                            reservations,
+                        },
+                    );
+                    self.name = Some(self.name.map_or(name, |it| it.min(name)));
+                } else {
+                    self.cells
+                        .get_mut(&from)
+                        .filter(|it| it.salt == salt)?
+                        .reservations = word as usize;
+                }
+            }
+            Stage::Echoes => {
+                let cell = self.cells.get_mut(&from);
+                let cell = cell.filter(|it| Sign::new(from, stations, it.salt) == sign)?;
+                self.rover_scheduler
+                    .invite(&block, self.layout.colour(from)?, from, cell.salt);
+                self.asked = self
+                    .asked
+                    .max(*bits.take_bytes(self.asked.len())?.first_chunk()?);
+                let echo = Echo::read(self.timetable.reservations(), bits);
+                (cell.echoed, cell.has_room) = (block.nth, echo.has_room);
+                (cell.granted, cell.is_contested) = (echo.granted, echo.is_contested);
+                let rovers = self.timetable.load().rovers;
+                for (named, reservation) in echo.admitted {
+                    if named == self.sign {
+                        cell.reservation = Some(reservation);
+                    } else if named.number(rovers) == self.sign.number(rovers) {
+                        self.heard_clone = Some(named);
+                    }
+                }
+            }
+            Stage::Spread => self.spread.overhear(offset, body.len(), bits)?,
+            Stage::Decision => self.is_decided = true,
+            Stage::Delivery => {
+                bits.take(DISTANCE + 1);
+                self.blob_buffer.read(None, true, bits)?;
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// The proposal or the report, once it is whole.
+    pub fn text(&self) -> Option<&Text> {
+        self.spread.text.as_ref()
+    }
+
+    /// Whether a quorum has voted for the proposal that it holds.
+    pub fn is_decided(&self) -> bool {
+        self.is_decided && self.spread.proposal().is_some()
+    }
+
+    /// Whether any listener has invited it to enter.
+    pub fn is_invited(&self) -> bool {
+        !self.cells.is_empty()
+    }
+
+    /// Whether a listener has admitted another start under its number.
+    pub fn has_heard_clone(&self) -> bool {
+        self.heard_clone.is_some()
+    }
+
+    /// The clone that may be near in the next run. After a restart, the other start was its own last.
+    pub(super) fn next_clone(&self) -> Option<Sign> {
+        let was_admitted = self.cells.values().any(|it| it.reservation.is_some());
+        (self.heard_clone.filter(|_| !self.is_barred))
+            .or(self.known_clone.filter(|_| !was_admitted))
+    }
+}
+
+/// All that bears on entries, proposals and votes.
+impl Hash for Rover {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.is_barred, self.name, &self.entry, self.known_clone).hash(state);
+        (self.cells.iter())
+            .for_each(|(listener, it)| (listener, it.name, it.reservation, it.granted).hash(state));
+        (self.spread.digest(), self.text().is_some(), self.is_decided).hash(state);
+    }
+}

@@ -1,0 +1,147 @@
+//! Every use of a key in a run: seals, draws and filler.
+//!
+//! A frame that could show where rovers are is sealed under the key of its square, and a cell's draws follow
+//! from that key too. So a stolen relay opens no such frame from beyond its own stretch.
+
+use alloc::borrow::Cow;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use crate::crypto::keys::{Key, erasing_stack};
+use crate::crypto::seal::fill;
+use crate::fence::Index;
+use crate::fence::access::{CellDraws, KeyedStream, StreamOwner};
+use crate::fence::timetable::CYCLE;
+use crate::fence::timetable::{Law, Layout, Round, Stage};
+use crate::{Draws, Fleet, Keys, Received, Seal, Slot, Square};
+
+#[derive(Clone)]
+pub(super) struct Voices {
+    fleet: Arc<Fleet>,
+    layout: Arc<Layout>,
+    keys: Keys,
+    common: Seal,
+    filler_key: Key,
+    /// Those that it may hear.
+    squares: Vec<(Square, Arc<(Seal, Draws)>)>,
+    /// Turns come round, so a frame is first tried with the square that opened one a [`CYCLE`] before.
+    likely: [u8; CYCLE],
+}
+
+/// What a frame is sealed for.
+#[derive(Clone, Copy)]
+pub(super) struct Address {
+    pub stage: (Stage, usize),
+    pub slot: Slot,
+    pub binding: u64,
+}
+
+impl Address {
+    /// Whether the frame is the same wherever the rovers are.
+    fn is_common(self) -> bool {
+        use Stage::*;
+        match self.stage {
+            // Later ones say how many reservations are taken.
+            (Invitations, nth) => nth == 0,
+            // Orders are not, so that no station agrees to call without the cell's draws.
+            (RollCall | Verdicts | Raises | Naming | Acknowledgements | Heartbeat, _) => true,
+            (Watch | Offers | Locks | Launch | Spread | Decision, _) => true,
+            _ => false,
+        }
+    }
+}
+
+impl Voices {
+    pub fn new(fleet: &Arc<Fleet>, keys: &Keys, station: Option<Index>) -> Option<Voices> {
+        let mut it = Voices {
+            fleet: fleet.clone(),
+            layout: fleet.fence()?.clone(),
+            keys: keys.clone(),
+            common: Seal::new(fleet, keys)?,
+            filler_key: keys.filler_key(),
+            squares: Vec::new(),
+            likely: [0; CYCLE],
+        };
+        station.inspect(|&own| it.add(Square::around(it.layout.fence(), own)));
+        Some(it)
+    }
+
+    /// Readies a rover for a block of `stage`. It has no fix, so it goes by the `listeners` that have invited it.
+    pub fn tune_in(&mut self, stage: Stage, mut listeners: impl Iterator<Item = Index>) {
+        let layout = self.layout.clone();
+        let (fence, square) = (layout.fence(), |it| Square::of(layout.fence(), it));
+        match (stage == Stage::Delivery).then(|| listeners.next()) {
+            None => self.add(listeners.map(square)),
+            Some(Some(near)) => self.add(Square::around(fence, near)),
+            Some(None) => self.add((0..fence.stations.len() as Index).map(square)),
+        }
+    }
+
+    fn add(&mut self, squares: impl IntoIterator<Item = Square>) {
+        for square in squares {
+            if self.squares.iter().all(|it| it.0 != square) {
+                self.squares.extend(erasing_stack(|| {
+                    let seal = Seal::of_square(&self.fleet, &self.keys, square)?;
+                    let draws = Draws::new(&self.keys.square_draws_key(square)?);
+                    Some((square, Arc::new((seal, draws))))
+                }));
+            }
+        }
+    }
+
+    fn near(&self, station: Index) -> Option<&(Seal, Draws)> {
+        let square = Square::of(self.layout.fence(), station);
+        Some(&self.squares.iter().find(|it| it.0 == square)?.1)
+    }
+
+    /// `near` is the fixed station that speaks, or the listener that a rover speaks to. A relay that lacks
+    /// its own square's key says nothing, and so invites nobody.
+    pub fn seal(&self, to: Address, near: Index, frame: &mut [u8]) -> Option<()> {
+        let own = &self.near(near)?.0;
+        let seal = if to.is_common() { &self.common } else { own };
+        seal.seal_bound(to.slot, to.binding, frame);
+        Some(())
+    }
+
+    pub fn open<'a>(&mut self, to: Address, frame: &'a dyn Received) -> Option<Cow<'a, [u8]>> {
+        let open = |seal: &Seal| seal.receive(to.slot, Some(to.binding), frame);
+        if to.is_common() {
+            return open(&self.common);
+        }
+        let (likely, squares) = (
+            &mut self.likely[to.slot as usize % CYCLE],
+            self.squares.len(),
+        );
+        let mut places = (usize::from(*likely)..squares).chain(0..(*likely).into());
+        let (place, body) = places.find_map(|it| Some((it, open(&self.squares[it].1.0)?)))?;
+        *likely = place as u8;
+        Some(body)
+    }
+
+    pub fn fill(&self, position: [u64; 3], frame: &mut [u8]) {
+        fill(&self.filler_key, position, frame);
+    }
+}
+
+impl CellDraws for Voices {
+    fn of(&self, listener: Index) -> Option<&Draws> {
+        Some(&self.near(listener)?.1)
+    }
+
+    fn round(&self, law: &Law, slot: Slot, listener: Index, salt: u64) -> Option<Round> {
+        let (seal, draws) = self.near(listener)?;
+        let draw = || {
+            law.round(&mut KeyedStream::new(
+                draws,
+                slot,
+                StreamOwner::Cell(listener),
+                salt,
+            ))
+        };
+        let (commons, cell) = (
+            self.fleet.commons.as_ref(),
+            (listener, salt, &seal.digest_key.0),
+        );
+        Some(commons.map_or_else(draw, |it| it.round(cell, slot, &draw)))
+    }
+}

@@ -1,0 +1,315 @@
+//! The one page that a run may add to the snapshot.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use super::claim::{Claim, Salt};
+use super::entry::{Standing, bid_field, clear};
+use super::handovers;
+use super::orders::{self, Letter};
+use super::rows::{Name, Row, RowSalt, rovers};
+use super::{Bundle, Digest, Entry, Head, MOST_ADOPTED, Page, Snapshot, count, is_current};
+use crate::basics::set::StationSet;
+use crate::wire::mix::mix;
+use crate::{FieldKind, Fleet, LEARNABLE_RUNS, Run, StationId};
+
+/// With no fence, a rover that has missed a run must fetch every row's name, so only so many keep the salt
+/// of an owner. One that is missing can cost an `unknown`.
+const MOST_GOSSIPED_SALTS: usize = 64;
+
+/// All that a run's result and the next snapshot follow from.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    /// With this run's rows, and with the states that the run starts from.
+    pub snapshot: Snapshot,
+    pub(super) follows: Option<Run>,
+    /// This run's claims that are granted and do not count, in ascending order of rover.
+    pub(super) claims: Vec<(StationId, Salt)>,
+    pub(super) letters: Vec<(StationId, Letter)>,
+    pub(super) relays_down: Vec<StationId>,
+}
+
+/// What a proposal is drafted from.
+#[derive(Clone, Copy)]
+pub(crate) struct Papers<'a> {
+    /// One for each rover that was heard, in ascending order of rover.
+    pub entries: &'a [(StationId, Entry)],
+    /// The newest snapshot that the drafter holds. An entry that names a newer one is left out.
+    pub base: &'a Snapshot,
+    /// The bundles that have arrived.
+    pub bundles: &'a [(StationId, Bundle)],
+    /// In ascending order.
+    pub relays_down: &'a [StationId],
+}
+
+/// Why there is no proposal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum WhyNot {
+    /// Too few rovers were heard, of this roster or of an old one that still counts.
+    NoQuorum,
+    /// Too few entries are left without those that name newer snapshots.
+    NeedsSnapshot,
+    /// Too few are left without the rovers that are behind. These are the first of those not heard.
+    Awaits(Vec<StationId>),
+    TooLong,
+}
+
+impl Proposal {
+    /// Lays the entries of `run` on their base.
+    pub fn draft(fleet: &Fleet, run: Run, papers: Papers<'_>) -> Result<Self, WhyNot> {
+        let mut proposal = Proposal::draft_granting(fleet, run, papers, usize::MAX)?;
+        (proposal.snapshot).forget_owners_salts(MOST_GOSSIPED_SALTS, papers.entries);
+        Ok(proposal)
+    }
+
+    /// The same on a fence, with every salt, and with all but so many `claims` put off.
+    pub(super) fn draft_granting(
+        fleet: &Fleet,
+        run: Run,
+        papers: Papers<'_>,
+        claims: usize,
+    ) -> Result<Self, WhyNot> {
+        if run >= u32::MAX.into() {
+            // A row holds the count of a run in 32 bits.
+            return Err(WhyNot::TooLong);
+        }
+        let (head, entries) = papers.base.next_head(fleet, run, papers.entries)?;
+        Ok(Proposal::lay(fleet, head, &entries, papers, claims))
+    }
+
+    pub(super) fn with_first_salts_of(&self, base: &Snapshot, bits: u32) -> Self {
+        let mut proposal = self.clone();
+        proposal.snapshot.rows.shorten_first_salts(&base.rows, bits);
+        proposal
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.snapshot.head.epoch()
+    }
+
+    pub fn page(&self) -> Page {
+        self.snapshot.page().expect("a proposal has a run")
+    }
+
+    /// Whether it follows `page`, or a run that is known to. Current epochs share one proposal a run.
+    pub fn builds_on(&self, fleet: &Fleet, page: Page) -> bool {
+        let is_current = |it: &Page| is_current(fleet, it.epoch);
+        match self
+            .snapshot
+            .adopted_runs
+            .iter()
+            .find(|it| it.run == page.run)
+        {
+            _ if page.run >= self.run() => false,
+            Some(listed) => *listed == page || is_current(listed) && is_current(&page),
+            None => self.follows == Some(page.run) && is_current(&page),
+        }
+    }
+
+    pub fn run(&self) -> Run {
+        self.snapshot.run().expect("a proposal has a run")
+    }
+
+    /// How many rovers it counts or grants a claim.
+    pub fn entrants(&self, fleet: &Fleet) -> usize {
+        let is_member = |&id: &StationId| self.snapshot.rows.run(id) == self.snapshot.run();
+        rovers(fleet).filter(is_member).count() + self.claims.len()
+    }
+
+    /// Whether it carries no order, though no receipts took their room.
+    pub fn leaves_orders_room(&self) -> bool {
+        let mut dispatches = self.snapshot.dispatches.iter();
+        self.letters.is_empty() && dispatches.all(|it| Some(it.run) != self.follows)
+    }
+
+    pub fn follows(&self) -> Option<Run> {
+        self.follows
+    }
+
+    pub fn relays_down(&self) -> &[StationId] {
+        &self.relays_down
+    }
+
+    /// The salt of the claim that it grants to rover `id`, and does not count.
+    pub fn claim(&self, id: StationId) -> Option<Salt> {
+        let place = self.claims.binary_search_by_key(&id, |it| it.0).ok()?;
+        Some(self.claims[place].1)
+    }
+
+    /// Whether the votes of `voters` decide it.
+    pub fn is_quorum(&self, fleet: &Fleet, voters: &StationSet) -> bool {
+        let voters = Vec::from_iter(voters.iter());
+        (self.snapshot.header())
+            .is_some_and(|it| it.is_quorum(fleet.link(), voters.iter().copied()))
+    }
+
+    /// What a vote names. It covers every row, state and letter.
+    pub fn digest(&self, fleet: &Fleet) -> Digest {
+        super::hash(&self.to_bytes(fleet))
+    }
+
+    fn lay(
+        fleet: &Fleet,
+        head: Head,
+        entries: &[(StationId, Entry)],
+        papers: Papers<'_>,
+        most_claims: usize,
+    ) -> Proposal {
+        let (base, mut claims) = (papers.base, Vec::new());
+        let mut rows = base.rows.clone();
+        for id in 0..fleet.class().stations as StationId {
+            let mut row = rows.get(id);
+            clear(&mut row.values, fleet.fields(), FieldKind::Memo);
+            rows.set(id, row);
+        }
+        // Claims that are put off take turns, or a rover that keeps restarting could hold up another.
+        let may_wait =
+            |(id, it): &&(_, Entry)| it.claim.is_some() && base.row(*id).name.run.is_some();
+        let mut put_off = Vec::from_iter(entries.iter().filter(may_wait).map(|it| it.0));
+        put_off.sort_by_key(|&id| mix(count(head.run()), id.into()));
+        put_off.drain(..most_claims.min(put_off.len()));
+        put_off.sort_unstable();
+        let mut handovers = base.handovers.clone();
+        for &(id, entry) in entries
+            .iter()
+            .filter(|it| put_off.binary_search(&it.0).is_err())
+        {
+            let mut row = rows.get(id);
+            let name = head.name_of(&entry, row);
+            if let Some(claim) = entry.claim {
+                handovers::note(
+                    &mut handovers,
+                    fleet,
+                    (id, row.name),
+                    (claim, name.is_some()),
+                );
+            }
+            match (name, entry.claim) {
+                (Some(name), _) => {
+                    (row.name, row.values, row.claimed) = (name, entry.laid_values(fleet), None);
+                    row.claim_salt = 0;
+                    row.is_early = entry.claim.map_or(row.is_early, |it| it.is_early);
+                }
+                (None, Some(claim)) => {
+                    claims.push((id, claim.salt));
+                    (row.claimed, row.claim_salt) = (head.run(), claim.salt);
+                }
+                (None, None) => continue,
+            }
+            rows.set(id, row);
+        }
+        handovers::trim(&mut handovers, fleet);
+        let state = |name| {
+            base.states
+                .get(name)
+                .filter(|_| head.season() == base.head.season())
+        };
+        let names = fleet.needs().states.iter();
+        let states = names.map(|name| (name.clone(), state(name).cloned().unwrap_or_default()));
+        let mut snapshot = Snapshot {
+            head,
+            rows,
+            states: states.collect(),
+            dispatches: base.dispatches.clone(),
+            adopted_runs: adopted_runs(fleet, base, head, entries),
+            handovers,
+        };
+        let standings = Vec::from_iter(entries.iter().map(|(id, it)| (*id, Standing::of(it))));
+        orders::confirm(fleet, (&mut snapshot, base.run()), &standings);
+        let letters = letters(fleet, &snapshot, papers);
+        Proposal {
+            snapshot,
+            follows: base.run(),
+            claims,
+            letters,
+            relays_down: papers.relays_down.to_vec(),
+        }
+    }
+}
+
+/// The term of a claim that counts in `run`. A start keeps the one that it has, and a first start has
+/// term 0, which takes in the inputs from before any run. A new term fences every earlier owner.
+fn term_of(claim: Claim, (run, commits): (Run, Run), row: Row) -> Run {
+    let has_written = claim.has_written(run, row.name) && row.claimed.is_none();
+    match has_written || claim.is_owner() && commits >= row.term() {
+        true => row.term(),
+        false => run + 1,
+    }
+}
+
+/// Those of a snapshot with `head` that follows `base`. The list ends with the run that last added to
+/// it, and stays until a much later one has committed, however long before that the others were.
+fn adopted_runs(
+    fleet: &Fleet,
+    base: &Snapshot,
+    head: Head,
+    entries: &[(StationId, Entry)],
+) -> Vec<Page> {
+    let mut runs = base.adopted_runs.clone();
+    let is_plain = base.head.is_committed(fleet, entries) && is_current(fleet, base.head.epoch());
+    if let Some(followed) = base.page().filter(|_| !is_plain) {
+        runs.extend([followed].into_iter().chain(head.page()));
+        runs.dedup();
+    } else if runs.last().map(|it| it.run + LEARNABLE_RUNS) < base.run() {
+        runs.clear();
+    }
+    runs.split_off(runs.len().saturating_sub(MOST_ADOPTED))
+}
+
+/// The letters of the bundles that fit, of those at hand whose senders are members, less any that
+/// have arrived.
+fn letters(fleet: &Fleet, snapshot: &Snapshot, papers: Papers<'_>) -> Vec<(StationId, Letter)> {
+    let (Some(run), Some(field)) = (snapshot.run(), bid_field(fleet)) else {
+        return Vec::new();
+    };
+    let bundle = |from, bid| {
+        let mut theirs = papers.bundles.iter().filter(|it| it.0 == from);
+        Some(&theirs.find(|it| it.1.has_bid(fleet, run, bid))?.1)
+    };
+    let mut bidders = papers.entries.to_vec();
+    bidders.retain(|&(from, entry)| {
+        snapshot.row(from).name.run == Some(run) && bundle(from, entry.values[field]).is_some()
+    });
+    let mut letters = Vec::new();
+    for (from, bid) in Bundle::wanted(fleet, &bidders) {
+        letters.extend(
+            bundle(from, bid)
+                .into_iter()
+                .flat_map(|it| it.new_letters(from, snapshot)),
+        );
+    }
+    letters
+}
+
+impl Head {
+    /// The name under which `entry` writes `row`, if it counts: its values must go on from the row's,
+    /// and be of this season.
+    fn name_of(&self, entry: &Entry, row: Row) -> Option<Name> {
+        let (run, commits) = (self.run()?, count(entry.committed));
+        let snapshot = entry.snapshot.map(|it| it.run);
+        let (counts, term) = match entry.claim {
+            None => (commits >= row.term(), row.term()),
+            Some(claim) => (
+                claim.goes_on_from((run, entry.committed), snapshot, row.name),
+                term_of(claim, (run, commits), row),
+            ),
+        };
+        let is_sound = entry.caveat.is_none() && commits >= count(self.season_from);
+        (counts && is_sound).then(|| Name {
+            epoch: self.epoch(),
+            term,
+            run: self.run(),
+            salt: entry
+                .claim
+                .map_or(row.owner_salt(), |it| RowSalt::of(it.salt)),
+        })
+    }
+
+    /// Whether an entry shows that the snapshot's run has committed.
+    fn is_committed(&self, fleet: &Fleet, entries: &[(StationId, Entry)]) -> bool {
+        let version = self.version(fleet);
+        let shows = |(_, it): &(_, Entry)| (it.snapshot, it.committed) == (version, self.run());
+        version.is_some() && entries.iter().any(shows)
+    }
+}

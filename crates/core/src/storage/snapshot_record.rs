@@ -1,0 +1,78 @@
+//! The snapshot on a station's disk. It is saved with its fields, which a new epoch may add to.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::snapshot::{Proposal, Snapshot};
+use crate::storage::store::{encode, load};
+use crate::{Field, Fleet, Record, Store, StoreError, Write};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Kept {
+    Snapshot(Snapshot),
+    /// As it is saved before the vote, so that no vote waits for the algorithm.
+    Proposal(Proposal),
+}
+
+impl Kept {
+    pub fn snapshot(&self) -> &Snapshot {
+        let (Kept::Snapshot(snapshot) | Kept::Proposal(Proposal { snapshot, .. })) = self;
+        snapshot
+    }
+}
+
+pub(crate) fn records(fleet: &Fleet, kept: &Kept) -> [(Record, Vec<u8>); 3] {
+    [
+        encode(Record::Snapshot, &(fleet.fields(), kept)),
+        encode(Record::Adopted, &kept.snapshot().adopted_runs),
+        encode(Record::Handovers, &kept.snapshot().handovers),
+    ]
+}
+
+/// What a rover saves as it first starts, so that a store with no snapshot is known to be a lost one.
+/// It is nothing if the store has a snapshot.
+pub fn first_write(fleet: &Fleet, store: &dyn Store) -> Result<Write, StoreError> {
+    let empty = || {
+        encode(
+            Record::Snapshot,
+            &(fleet.fields(), Kept::Snapshot(Snapshot::new(fleet))),
+        )
+    };
+    Ok(Vec::from_iter(
+        store.get(Record::Snapshot)?.is_none().then(empty),
+    ))
+}
+
+/// What [`Record::Snapshot`] holds, after the fields that it had.
+pub(crate) fn load_kept(store: &dyn Store) -> Result<Option<(Vec<Field>, Kept)>, StoreError> {
+    let mut saved = load::<(Vec<Field>, Kept)>(store, Record::Snapshot)?;
+    if let Some((fields, Kept::Snapshot(snapshot) | Kept::Proposal(Proposal { snapshot, .. }))) =
+        &mut saved
+    {
+        snapshot.complete_rows(fields.len());
+    }
+    Ok(saved)
+}
+
+pub(crate) fn load_snapshot(
+    fleet: &Fleet,
+    is_saved: bool,
+    store: &dyn Store,
+) -> Result<Snapshot, StoreError> {
+    if !is_saved {
+        return Ok(Snapshot::new(fleet));
+    }
+    let (fields, mut kept) = load_kept(store)?.ok_or(StoreError::Damaged(Record::Snapshot))?;
+    let (Kept::Snapshot(snapshot) | Kept::Proposal(Proposal { snapshot, .. })) = &mut kept;
+    snapshot.handovers = load(store, Record::Handovers)?.unwrap_or_default();
+    let mut snapshot = match kept {
+        Kept::Snapshot(snapshot) => snapshot.adopted(&fields, fleet),
+        Kept::Proposal(mut proposal) => {
+            proposal.snapshot = proposal.snapshot.adopted(&fields, fleet);
+            proposal.settle(fleet).0
+        }
+    };
+    snapshot.adopted_runs = load(store, Record::Adopted)?.unwrap_or_default();
+    Ok(snapshot)
+}

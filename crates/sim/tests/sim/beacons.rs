@@ -1,0 +1,95 @@
+//! One run's beacon brings the epoch in force to a station that was away.
+
+use quiet_mesh_core::{Class, Courier, Fountain, PhaseKind, Slot, StationId, Timing};
+use quiet_mesh_scenario::{RadioProfile, Scenario};
+use quiet_mesh_sim::on_frames;
+
+use crate::announcements::noise;
+use crate::fence::{canyon, fleet, play_until};
+use crate::floors::floors;
+
+/// The stations that have not gathered an announcement of `len` bytes from the others' beacons in so many runs.
+fn still_behind(scenario: &Scenario, len: usize, runs: usize) -> Vec<StationId> {
+    let (mut sim, bytes) = (fleet(scenario), noise(0, len));
+    let (timing, ids) = (
+        sim.fleet().timing().clone(),
+        Vec::from_iter(crate::fleets::rovers(&sim)),
+    );
+    let couriers = |serial| {
+        let current = || Fountain::new(serial, &bytes);
+        let courier = |&id| Courier::new(timing.clone(), id, 0, &[7; 32], serial, current());
+        Vec::from_iter(ids.iter().map(courier))
+    };
+    let ([mut behind, mut ahead], mut keys) = ([0, 1].map(couriers), sim[0].keys.clone());
+    for run in 0..runs {
+        keys.advance_to(run as u64);
+        // A rover listens only if nobody has invited it.
+        sim.medium().set_cuts(&[scenario.rovers()]);
+        play_until(&mut sim, PhaseKind::Beacon);
+        sim.medium().set_cuts(&[]);
+        sim.play_run(&mut on_frames(|it, frame| {
+            assert!(ahead[usize::from(it.speaker)].frame(&keys, it.slot, || true, frame));
+            for &id in it.listeners {
+                behind[usize::from(id)].overhear(frame);
+            }
+        }));
+    }
+    let lacks = |&id: &StationId| {
+        let pieces = behind[usize::from(id)].take_pieces(Slot::MAX);
+        pieces.and_then(|it| it.decode()).as_ref() != Some(&bytes)
+    };
+    ids.iter().copied().filter(lacks).collect()
+}
+
+/// The lengths are those after every station of the small fleet, and a hundred of the others, were replaced.
+#[test]
+fn one_beacon_carries_the_announcement_of_a_fleet_with_a_long_history() {
+    for (rovers, length_m, len) in [
+        (10, 400.0, 1_500),
+        (200, 7_500.0, 6_000),
+        (800, 30e3, 8_000),
+    ] {
+        let scenario = canyon(rovers, length_m, 1);
+        let behind = still_behind(&scenario, len, 1);
+        assert!(100 * behind.len() <= rovers, "of {rovers}: {behind:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "stragglers are left")]
+fn known_issue_it_carries_one_of_32_kib_too() {
+    let behind = still_behind(&canyon(200, 7_500.0, 1), 32 << 10, 1);
+    assert!(behind.len() <= 2, "{} stragglers are left", behind.len());
+}
+
+#[test]
+fn a_guard_that_hears_no_listener_catches_up() {
+    let scenario = floors(&[(0.0, 0.0), (8e3, 0.0)], "lr2021");
+    assert_eq!(still_behind(&scenario, 1_500, 1), [0; 0]);
+}
+
+/// A fleet of an earlier release has had no more, and its next epoch may be on the air from its deadline.
+#[test]
+fn a_beacon_of_over_one_short_frame_for_each_listener_takes_no_longer_than_a_save_and_no_period() {
+    let mut class = canyon(800, 30_000.0, 1).class;
+    for profile in RadioProfile::ALL {
+        class.radio = profile.radio;
+        let least_ns = {
+            let slots = class.fence.unwrap().shape.verdict_slots as u64;
+            let slot_ns = class.radio.slot_ns(class.radio.max_frame_len.min(128));
+            (slots + class.radio.turnaround_slots - 1) * slot_ns
+        };
+        for save_ms in 100..300 {
+            let timing = Timing::of(&Class {
+                period_s: 1,
+                save_ms,
+                ..class.clone()
+            });
+            let beacon = timing.phases().find(|it| it.kind == PhaseKind::Beacon);
+            let more_ns = beacon.unwrap().ns() - least_ns;
+            let run_ns = timing.ns_at(timing.slots_per_run) - more_ns;
+            assert!(more_ns <= timing.save_ns());
+            assert_eq!(timing.period_ns, run_ns.next_multiple_of(1_000_000_000));
+        }
+    }
+}
