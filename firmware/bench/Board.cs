@@ -7,6 +7,10 @@
 //   tear COUNT               The power fails in the middle of that change of the flash from now, and comes back.
 //   tear-erasure COUNT       The same, counting erasures alone.
 //   dump FILE, load FILE     Copy the flash out, or copy it in and restart.
+//   fix lost|found           The GPS receiver stops or starts its pulses and lines.
+//   hum GAP                  Stray edges reach the pulse's pin so far apart, or none if that is 0.
+//   reader gone|back         The host stops or starts taking bytes.
+//   halt                     The processor is stuck until a restart.
 //   wear                     Tell each page's erasures.
 using System;
 using System.IO;
@@ -61,6 +65,28 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         }
     }
 
+    // Renode's own would restart the machine behind the board's back.
+    public class Watchdog : IDoubleWordPeripheral, IKnownSize
+    {
+        const long Start = 0, Timeout = 0x504, Reload = 0x600;
+        readonly IMachine machine;
+        double? fedAt;
+        uint ticks;
+
+        public Watchdog(IMachine machine) => this.machine = machine;
+        double Now => machine.ClockSource.CurrentValue.TotalSeconds;
+        public bool HasExpired => Now - fedAt > ticks / 32768.0;
+        public long Size => 0x1000;
+        public void Reset() => fedAt = null;
+        public uint ReadDoubleWord(long at) => 0;
+
+        public void WriteDoubleWord(long at, uint value)
+        {
+            if (at == Timeout && fedAt == null) ticks = value;
+            if (at == Start || at == Reload && value == 0x6E524635 && fedAt != null) fedAt = Now;
+        }
+    }
+
     // On the bus it is the flash's controller.
     public class Board : IDoubleWordPeripheral, IKnownSize
     {
@@ -69,7 +95,8 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         const long Second = 1000000, SwitchedOnAt = -100 * Second;
         const long Ready = 0x400, Config = 0x504, ErasePage = 0x508;
         const uint Writing = 1, Erasing = 2;
-        const uint TimerBase = 0x40008000, PinEvent = 0x40006100;
+        const uint TimerBase = 0x4001A000, PinEvent = 0x40006100;
+        const long ByteSent = 0x11C;
         const long RadioState = 0x550, Listening = 2, Base0 = 0x51C, TxAddress = 0x52C;
 
         readonly IMachine machine;
@@ -80,18 +107,19 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
         readonly GPIOPort.NRF52840_GPIO gpio;
         readonly Timers.NRF52840_Timer timer;
         readonly Ppi ppi;
+        readonly Watchdog watchdog;
         readonly Random rng = new Random(1);
         readonly StringBuilder said = new StringBuilder();
         readonly int[] erasures = new int[Flash.Pages], writes = new int[Flash.Pages * Flash.PageLen / 4];
         uint mode;
-        long now = SwitchedOnAt, changesLeft = -1, erasuresLeft = -1;
-        bool isDead, hasFix = true;
+        long now = SwitchedOnAt, changesLeft = -1, erasuresLeft = -1, humGap;
+        bool isDead, isStuck, isReaderGone, hasFix = true;
 
         public Board(IMachine machine, Flash flash, CPU.CortexM cpu, Wireless.NRF52840_Radio radio,
-            UART.NRF52840_UART uart, GPIOPort.NRF52840_GPIO gpio, Timers.NRF52840_Timer timer, Ppi ppi)
+            UART.NRF52840_UART uart, GPIOPort.NRF52840_GPIO gpio, Timers.NRF52840_Timer timer, Ppi ppi, Watchdog watchdog)
         {
             (this.machine, this.flash, this.cpu, this.radio) = (machine, flash, cpu, radio);
-            (this.uart, this.gpio, this.timer, this.ppi) = (uart, gpio, timer, ppi);
+            (this.uart, this.gpio, this.timer, this.ppi, this.watchdog) = (uart, gpio, timer, ppi, watchdog);
             timer.EventTriggered += it => ppi.Raise(TimerBase + it);
             flash.Program = Program;
             radio.FrameSent += (_, packet) =>
@@ -156,7 +184,14 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
             machine.SystemBus.WriteBytes(junk, 0x20000000);
             cpu.VectorTableOffset = 0;
             said.Clear();
-            isDead = false;
+            cpu.IsHalted = isStuck = isDead = false;
+        }
+
+        void RaisePin()
+        {
+            ppi.Raise(PinEvent);
+            gpio.OnGPIO(3, false);
+            gpio.OnGPIO(3, true);
         }
 
         void Type(string line)
@@ -169,14 +204,17 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
             while (now < end)
             {
                 var step = Math.Min(end - now, Second - (now - SwitchedOnAt) % Second);
+                // The hum is out of step with the pulse.
+                var toHum = humGap > 0 ? humGap - (now - SwitchedOnAt + 777) % humGap : long.MaxValue;
+                step = Math.Min(step, toHum);
                 EmulationManager.Instance.CurrentEmulation.RunFor(TimeInterval.FromMicroseconds((ulong)step));
                 now += step;
-                if (isDead) Restart();
+                if (watchdog.HasExpired && !isStuck) Say("fault the watchdog was not fed");
+                if (isDead || watchdog.HasExpired) Restart();
+                else if (step == toHum) RaisePin();
                 else if (hasFix && now % Second == 0)
                 {
-                    ppi.Raise(PinEvent);
-                    gpio.OnGPIO(3, false);
-                    gpio.OnGPIO(3, true);
+                    RaisePin();
                     Type($"time {now / Second}");
                 }
             }
@@ -198,6 +236,13 @@ namespace Antmicro.Renode.Peripherals.QuietMesh
                 switch (words[0])
                 {
                     case "fix": hasFix = rest == "found"; break;
+                    case "hum": humGap = long.Parse(rest); break;
+                    case "halt": cpu.IsHalted = isStuck = true; break;
+                    case "reader":
+                        // Renode's line has no flow control. While CTS is high, the chip never says that a byte has gone.
+                        if (isReaderGone = rest == "gone")
+                            machine.SystemBus.SetHookAfterPeripheralRead<uint>(uart, (value, at) => at == ByteSent && isReaderGone ? 0 : value);
+                        break;
                     case "until": RunUntil(long.Parse(rest)); break;
                     case "wait": RunUntil(now + long.Parse(rest)); break;
                     case "air":

@@ -249,6 +249,38 @@ def wrong_time(survey: Survey) -> None:
     survey.board.tell("wait 4000000")
 
 
+def hum(survey: Survey) -> None:
+    """The pulse's wire picks up hum: during a run, and then while the receiver is off."""
+    board = survey.board
+    board.tell("hum 20000")
+    require(survey.play() or survey.play(), "the hum kept the firmware out")
+    board.tell("fix lost")
+    board.tell("wait 20000000")
+    board.tell("hum 0")
+    board.tell("fix found")
+    require(survey.play() or survey.play(), "the hum has changed the firmware's time")
+
+
+def no_reader(survey: Survey) -> None:
+    """A client writes a line, and stops reading."""
+    board, first = survey.board, survey.runs
+    board.tell("reader gone")
+    board.tell("type status")
+    survey.runs += 2
+    command("steer", "air", "hold", first + 1, "--wait")
+    board.tell("reader back")
+    told = board.tell("wait 3000000")
+    require(told and "node" in told, f"the waiting answer came as {told}")
+    results = [board.ask(f"result {run}")["committed"] for run in (first, first + 1)]
+    require(any(results), "the firmware waited for its client")
+
+
+def stuck(survey: Survey) -> None:
+    """The processor is stuck, until the watchdog restarts it."""
+    survey.board.tell("halt")
+    survey.board.tell("wait 65000000")
+
+
 def take_back(survey: Survey) -> None:
     """An epoch replaces the rover by mistake, and is taken back once it and three more have begun."""
 
@@ -282,7 +314,10 @@ def long_results(survey: Survey) -> None:
     survey.board.tell("wait 10000000")
 
 
-MISHAPS = {it.__name__: it for it in (backlog, no_time, wrong_time, take_back, long_results)}
+MISHAPS = {
+    it.__name__: it
+    for it in (backlog, no_time, wrong_time, hum, no_reader, stuck, take_back, long_results)
+}
 
 
 def suffer(survey: Survey, mishaps: list[str]) -> None:

@@ -10,6 +10,7 @@ mod memory;
 mod player;
 mod radio;
 mod serial;
+mod watchdog;
 
 use cortex_m::peripheral::{NVIC, SCB};
 use nrf_pac::{Interrupt, RNG, interrupt};
@@ -21,13 +22,14 @@ use self::player::Player;
 
 #[cortex_m_rt::entry]
 fn main() -> ! {
+    watchdog::start();
     memory::start();
     clock::start();
     serial::start();
     radio::start(random());
     for it in [
         Interrupt::RADIO,
-        Interrupt::TIMER0,
+        Interrupt::TIMER3,
         Interrupt::GPIOTE,
         Interrupt::UARTE0,
     ] {
@@ -41,20 +43,23 @@ fn main() -> ! {
     let rover = Rover::boot(memory::Flash, Catalog::default(), salt);
     let mut rover = rover.unwrap_or_else(|error| panic!("{error}"));
     let mut player = Player::new(rover.calendar());
+    let mut answer = serial::Answer::default();
     loop {
         let epoch = rover.epoch();
         player.retune(rover.calendar());
         while rover.epoch() == epoch {
-            if player.step(&mut rover) {
+            watchdog::feed();
+            if player.step(&mut rover) || player.is_between_runs() && answer.send_some() {
                 continue;
             }
-            match player.is_between_runs().then(serial::line).flatten() {
+            let is_free = player.is_between_runs() && answer.is_sent();
+            match is_free.then(serial::line).flatten() {
                 Some(Ok(line)) if line.trim() == "usage" => {
-                    serial::say(json!({ "memory": memory::usage(), "time": player.usage() }));
+                    answer.begin(json!({ "memory": memory::usage(), "time": player.usage() }));
                 }
-                Some(Ok(line)) => serial::say(rover.answer(&line)),
+                Some(Ok(line)) => answer.begin(rover.answer(&line)),
                 Some(Err(serial::NoRoom)) => {
-                    serial::say(r#"{"error":"too many lines were waiting: send this one again"}"#);
+                    answer.begin(r#"{"error":"too many lines were waiting: send this one again"}"#);
                 }
                 // It returns at once if an interrupt has come since the last time.
                 None => cortex_m::asm::wfe(),
@@ -77,17 +82,15 @@ fn random<const N: usize>() -> [u8; N] {
 }
 
 #[interrupt]
-fn TIMER0() {
-    for channel in [clock::ALARM, clock::EDGE] {
-        nrf_pac::TIMER0.events_compare(channel).write_value(0);
-    }
+fn TIMER3() {
+    clock::take_alarms();
     radio::with(|it| it.serve());
 }
 
-/// The pulse has cleared the timer, which may thus have skipped an edge.
+/// A pulse may have moved the next slot's edge.
 #[interrupt]
 fn GPIOTE() {
-    clock::since_pulse();
+    clock::take_edge();
     radio::with(|it| it.serve());
 }
 
@@ -98,13 +101,13 @@ fn RADIO() {
 
 #[interrupt]
 fn UARTE0() {
-    serial::receive();
+    serial::serve();
 }
 
 /// A restart is as safe as a loss of power.
 #[panic_handler]
 fn restart(panic: &core::panic::PanicInfo) -> ! {
-    serial::say(format_args!(
+    serial::say_last_words(format_args!(
         "panic: {}, at {:?}",
         panic.message(),
         panic.location()

@@ -8,8 +8,8 @@ use core::cell::RefCell;
 use core::ops::Range;
 
 use cortex_m::interrupt::{Mutex, free};
-use nrf_pac::radio::vals::{Crcstatus, Len, Mode, Ru, State};
-use nrf_pac::{PPI, RADIO, TIMER0};
+use nrf_pac::radio::vals::{Crcstatus, Len, Mode, Ru, State, Txpower};
+use nrf_pac::{PPI, RADIO};
 use quiet_mesh_core::SyncWords;
 use quiet_mesh_firmware::nrf52840::{PACKET_AFTER_US, PREFIX, US_A_BYTE};
 use rand_chacha::ChaCha8Rng;
@@ -64,6 +64,8 @@ pub fn start(seed: [u8; 32]) {
     RADIO.mode().write(|it| it.set_mode(Mode::Ble1mbit));
     RADIO.modecnf0().modify(|it| it.set_ru(Ru::Fast));
     RADIO.frequency().write(|it| it.set_frequency(78));
+    // The most that the chip has. It starts at 0 dBm, which reaches about half as far.
+    RADIO.txpower().write(|it| it.set_txpower(Txpower::Pos8dBm));
     RADIO.pcnf0().write(|it| it.set_lflen(8));
     RADIO.pcnf1().write(|it| {
         it.set_maxlen(u8::MAX);
@@ -155,7 +157,7 @@ impl Radio {
         cortex_m::asm::dmb();
         (RADIO.txaddress()).write(|it| it.set_txaddress(is_cover.into()));
         clock::set(clock::PACKET, edge + PACKET_AFTER_US);
-        let due = TIMER0.events_compare(clock::PACKET);
+        let due = clock::TIMER.events_compare(clock::PACKET);
         clock::connect(STARTER, due.as_ptr(), RADIO.tasks_start().as_ptr());
         self.rng.fill_bytes(&mut self.noise[..len]);
     }

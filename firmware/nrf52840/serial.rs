@@ -53,8 +53,17 @@ pub fn start() {
     UART0.tasks_starttx().write_value(1);
 }
 
+/// Serves the line's interrupt. That of a sent byte only wakes the main loop.
+pub fn serve() {
+    if UART0.events_rxdrdy().read() != 0 {
+        receive();
+    } else {
+        UART0.intenclr().write(|it| it.set_txdrdy(true));
+    }
+}
+
 /// The time is taken here, since it would be stale by when the rover got to it.
-pub fn receive() {
+fn receive() {
     UART0.events_rxdrdy().write_value(0);
     let byte = UART0.rxd().read().rxd();
     let line = free(|lock| {
@@ -92,18 +101,58 @@ pub fn line() -> Option<Result<String, NoRoom>> {
     })
 }
 
-pub fn say(line: impl fmt::Display) {
-    _ = fmt::write(&mut Serial, format_args!("{line}\n"));
+/// The line that is going out. The host may stop taking bytes for good, so nothing waits for it.
+#[derive(Default)]
+pub struct Answer {
+    unsent: VecDeque<u8>,
+    is_byte_out: bool,
 }
 
-struct Serial;
+impl Answer {
+    pub fn is_sent(&self) -> bool {
+        self.unsent.is_empty()
+    }
 
-impl fmt::Write for Serial {
+    pub fn begin(&mut self, line: impl fmt::Display) {
+        assert!(self.is_sent(), "one answer at a time");
+        self.unsent = alloc::format!("{line}\n").into_bytes().into();
+    }
+
+    /// Returns whether it has sent a byte. If not, an interrupt tells when it can.
+    pub fn send_some(&mut self) -> bool {
+        if self.is_byte_out && UART0.events_txdrdy().read() == 0 {
+            return false;
+        }
+        let Some(byte) = self.unsent.pop_front() else {
+            return false;
+        };
+        self.is_byte_out = true;
+        send(byte);
+        UART0.intenset().write(|it| it.set_txdrdy(true));
+        true
+    }
+}
+
+fn send(byte: u8) {
+    UART0.events_txdrdy().write_value(0);
+    UART0.txd().write(|it| it.set_txd(byte));
+}
+
+/// For a panic, when there may be no heap. It gives up on a host that does not read.
+pub fn say_last_words(line: impl fmt::Display) {
+    _ = fmt::write(&mut Impatient, format_args!("{line}\n"));
+}
+
+struct Impatient;
+
+impl fmt::Write for Impatient {
     fn write_str(&mut self, text: &str) -> fmt::Result {
+        // A byte takes 87 µs, and this is over a millisecond.
+        const POLLS: usize = 20_000;
         for byte in text.bytes() {
-            UART0.txd().write(|it| it.set_txd(byte));
-            while UART0.events_txdrdy().read() == 0 {}
-            UART0.events_txdrdy().write_value(0);
+            send(byte);
+            let is_taken = (0..POLLS).any(|_| UART0.events_txdrdy().read() != 0);
+            is_taken.then_some(()).ok_or(fmt::Error)?;
         }
         Ok(())
     }

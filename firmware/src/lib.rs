@@ -9,11 +9,13 @@ extern crate alloc;
 mod console;
 mod epochs;
 mod forgotten;
+mod pulse;
 mod rover;
 mod store;
 mod vault;
 
 pub use epochs::provision;
+pub use pulse::{PulseClock, Tick};
 pub use rover::Rover;
 pub use store::FlashStore;
 pub use vault::Vault;
