@@ -11,10 +11,10 @@ use ekv::flash::{Flash, PageID};
 use ekv::{Config, Database, ReadError};
 use embassy_futures::block_on;
 use embassy_sync::blocking_mutex::raw::NoopRawMutex;
-use quiet_mesh_core::{LEARNABLE_RUNS, Outcome, Record, Run, Store, StoreError, Write};
+use quiet_mesh_core::{Input, LEARNABLE_RUNS, Outcome, Record, Run, Store, StoreError, Write};
 use serde::{Deserialize, Serialize};
 
-use crate::forgotten::Blocks;
+use crate::forgotten::Place;
 use crate::{Nor, PAGE_LEN, STORE_PAGES};
 
 /// A kind and a number, as in [`Record::key`]. The core has no kind above 127.
@@ -29,7 +29,7 @@ const LATEST: Key = (129, 0);
 const KEPT: Key = (130, 0);
 
 /// The kind of the blocks of [`crate::forgotten`].
-pub(crate) const FORGOTTEN: u8 = 131;
+const FORGOTTEN: u8 = 131;
 
 /// A proof of the clock that is under way.
 pub(crate) const PROOF: Key = (132, 0);
@@ -65,6 +65,16 @@ impl Kept {
 pub struct FlashStore<F: Nor>(Box<Database<Pages<F>, NoopRawMutex>>);
 
 impl<F: Nor> FlashStore<F> {
+    /// Whether the log may once have held the key of `input`, and no longer does.
+    pub fn may_have_forgotten(&self, input: &Input) -> Result<bool, StoreError> {
+        let Some(hash) = input.key_hash() else {
+            return Ok(false);
+        };
+        let place = Place::of(hash);
+        let block = self.read((FORGOTTEN, place.block.into()))?;
+        Ok(block.is_some_and(|it| place.is_set(&it)) && self.get(Record::Key(hash))?.is_none())
+    }
+
     /// A fresh `seed` for each start spreads the wear.
     #[inline(never)]
     pub fn new(flash: F, seed: u32) -> Self {
@@ -134,7 +144,7 @@ impl<F: Nor> Store for FlashStore<F> {
 
     fn put(&mut self, write: &Write) -> Result<(), StoreError> {
         let (mut changes, mut kept) = (BTreeMap::new(), None);
-        let mut blocks = Blocks::new();
+        let mut blocks = BTreeMap::new();
         for (record, bytes) in write {
             changes.insert(record.key(), &bytes[..]);
             let is_abort = |it: Outcome| it.decision.is_none();
@@ -142,7 +152,11 @@ impl<F: Nor> Store for FlashStore<F> {
                 Record::Outcome(run) => (run, !record.decode(bytes).is_ok_and(is_abort)),
                 Record::Learned(run) => (run, true),
                 Record::Key(hash) if bytes.is_empty() => {
-                    self.note_forgotten(hash, &mut blocks)?;
+                    // The filter is saved with the key's erasure.
+                    let place = Place::of(hash);
+                    let key = (FORGOTTEN, place.block.into());
+                    let saved = self.read(key)?.unwrap_or_default();
+                    place.set(blocks.entry(key).or_insert(saved));
                     continue;
                 }
                 _ => continue,

@@ -42,14 +42,13 @@ pub use basics::time::{KEPT_RUNS, LEARNABLE_RUNS, Run, Slot, Time};
 pub use carrier::report::{RunReport, Stall};
 pub use chain::{Allowance, quorum_of};
 pub use crypto::broadcast::{Broadcast, Fork, KeyTree, LEAVES, Leaf, PathKeys};
-pub use crypto::keys::{
-    Keys, MAX_RUN_JUMP, RunTimes, erase_stack, erasing_stack, insecure_secret, operator_secret,
-};
+pub use crypto::keys::{Keys, MAX_RUN_JUMP, RunTimes, insecure_secret, operator_secret};
 pub use crypto::ratchet::Ratchet;
 pub use crypto::readers::Readers;
 pub use crypto::seal::Seal;
 pub use crypto::secrets::Secrets;
 pub use crypto::square::Square;
+pub use crypto::stack::{erase_stack, erasing_stack};
 pub use fence::access::upkeep::{DownRelay, Service, Stretch, Upkeep, WeakRelay};
 pub use fleet::calendar::Calendar;
 pub use fleet::charter::Charter;

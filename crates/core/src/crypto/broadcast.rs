@@ -16,8 +16,9 @@ use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::keys::{Key, without_traces};
+use super::keys::Key;
 use super::seal::Cipher;
+use super::stack::without_traces;
 use crate::TAG_LEN;
 
 /// A place in the tree. Each piece of hardware gets its own, and none is given twice.

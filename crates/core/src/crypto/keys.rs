@@ -5,7 +5,7 @@ use core::fmt;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use crate::basics::IS_SMALL;
+use super::stack::{erasing_stack, without_traces};
 use crate::{Fleet, Ratchet, Run, Square, StationId};
 
 /// The most runs that keys move forward at once: 19 years of 10-minute periods. A clock that
@@ -427,33 +427,6 @@ fn map_key(operator_secret: &[u8; 32]) -> Box<Key> {
         "quiet-mesh map key",
         operator_secret,
     )))
-}
-
-/// Runs a short piece of `work` on keys, and overwrites the stack that it used. What is left there
-/// does not stay there: it reaches the heap in the unused bytes of the next values to be moved.
-pub(crate) fn without_traces<T>(work: impl FnOnce() -> T) -> T {
-    let result = below(work);
-    zeroize::zeroize_stack::<{ 4 << 10 }>();
-    result
-}
-
-/// Runs longer `work` on keys, and then [erases](erase_stack) the stack that it used. An erasure
-/// further up may not reach so deep, and misses what has been inlined into its caller.
-pub fn erasing_stack<T>(work: impl FnOnce() -> T) -> T {
-    let result = below(work);
-    erase_stack();
-    result
-}
-
-#[inline(never)]
-fn below<T>(work: impl FnOnce() -> T) -> T {
-    work()
-}
-
-/// Overwrites the stack below the caller, where hashing and key expansion leave copies of keys.
-/// Each thread that has handled [`Keys`] calls it once they have moved on.
-pub fn erase_stack() {
-    zeroize::zeroize_stack::<{ if IS_SMALL { 6 << 10 } else { 64 << 10 } }>();
 }
 
 /// The stand-in's fleet secret. Anyone who knows the seed knows the keys.

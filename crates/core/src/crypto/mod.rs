@@ -12,3 +12,4 @@ pub(crate) mod rows;
 pub(crate) mod seal;
 pub(crate) mod secrets;
 pub(crate) mod square;
+pub(crate) mod stack;

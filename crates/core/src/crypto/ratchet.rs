@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
-use super::keys::without_traces;
+use super::stack::without_traces;
 
 const LEVELS: usize = 4;
 

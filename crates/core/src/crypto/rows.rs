@@ -6,9 +6,10 @@ use aes::Aes128Enc;
 use fpe::ff1::FF1;
 
 use super::erased::Erased;
-use super::keys::{Key, erasing_stack};
+use super::keys::Key;
 use super::numerals::Numerals;
 use super::seal::Cipher;
+use super::stack::erasing_stack;
 use crate::{Fleet, Keys, StationId, TAG_LEN};
 
 /// It lasts for an epoch, as an absent rover's row may.

@@ -3,8 +3,9 @@ use alloc::borrow::Cow;
 use aes_gcm_siv::aead::{AeadInPlace, KeyInit};
 use aes_gcm_siv::{AesGcmSiv, Nonce, Tag};
 
+use super::keys::Key;
+use super::stack::without_traces;
 use crate::crypto::erased::Erased;
-use crate::crypto::keys::{Key, without_traces};
 use crate::wire::FRAME_LAYOUT;
 use crate::{Fleet, Keys, Received, Slot, Square, TAG_LEN};
 

@@ -2,6 +2,7 @@
 
 use super::count;
 use super::rows::Name;
+pub(crate) use super::rows::next_salt;
 use crate::Run;
 pub(crate) use crate::fleet::lengths::room::Salt;
 use crate::wire::bits::{BitReader, BitWriter, number_len};
@@ -94,12 +95,6 @@ pub(crate) fn owned([commits, snapshots]: [Run; 2], end: Run, run: Run) -> u8 {
             _ => OWNED_LATELY - 1,
         },
     )
-}
-
-/// The salt that a start goes on with once its row may have more than receipts say: after a gap, or a resend.
-/// It still holds all that it held under `salt`. The top bits differ, since a row may have only those.
-pub(crate) fn next_salt(salt: Salt) -> Salt {
-    salt.wrapping_add(0x9e37)
 }
 
 impl Claim {

@@ -6,10 +6,10 @@ use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::claim::{Salt, next_salt};
 use super::count;
 use super::grid::Grid;
 use crate::algorithms::{Values, places, rearranged};
+use crate::fleet::lengths::room::Salt;
 use crate::{Field, Fleet, Role, Run, StationId};
 
 /// The first numbers of a row: its term, and the [`count`]s of its run and of its claim's.
@@ -32,6 +32,12 @@ pub struct Name {
     pub run: Option<Run>,
     /// Its writer's salt, unless the snapshot had no room for that.
     pub salt: RowSalt,
+}
+
+/// The salt that a start goes on with once its row may have more than receipts say: after a gap, or a resend.
+/// It still holds all that it held under `salt`. The top bits differ, since a row may have only those.
+pub(crate) fn next_salt(salt: Salt) -> Salt {
+    salt.wrapping_add(0x9e37)
 }
 
 /// A 1 and then the top bits of a claim's salt, which are all 16 unless a first proposal lacked the room.

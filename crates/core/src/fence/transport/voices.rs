@@ -7,8 +7,9 @@ use alloc::borrow::Cow;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use crate::crypto::keys::{Key, erasing_stack};
+use crate::crypto::keys::Key;
 use crate::crypto::seal::fill;
+use crate::crypto::stack::erasing_stack;
 use crate::fence::Index;
 use crate::fence::access::{CellDraws, KeyedStream, StreamOwner};
 use crate::fence::timetable::CYCLE;
