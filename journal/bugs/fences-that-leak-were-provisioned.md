@@ -12,7 +12,7 @@
 | `--bears 0.05`, before | 201 | 1.6 | 24 |
 | `--bears 0.05`, now | 216 | Under 0.001 | 1.0 |
 
-Pairs of deaf posts still do better on a sparse fence, and no guard mends the plain rule. So `provision` needs `--unfenced` for that rule, and for a `bears` below the radio's default. A fleet that has such a fence already is only warned, so that it can still shut out a thief.
+Pairs of deaf posts still do better on a sparse fence, and no guard mends the plain rule. So `provision` needs `--unfenced` for that rule, and for a `bears` below the radio's default. A fleet that has such a fence already is only warned, so that it can still shut out a thief. Since 0.15.0 [the relays are measured](../judging-a-fence-by-its-relays.md), and `bears` is not read.
 
 **Cost.** These guards are up to 15 relays on a sparse fence, and were none on the default ones that were tried.
 

@@ -1,5 +1,6 @@
 //! Fences that cannot hide: `plan` mends them, `provision` refuses them, and the stand-in plays them.
 
+use quiet_mesh_core::Role;
 use quiet_mesh_core::fence::decibels;
 
 use super::*;
@@ -32,8 +33,9 @@ fn stated_shadowing_gets_a_thicker_fence_and_a_thin_one_is_only_played() {
     assert_eq!(folder.load("thick").design().deaf_db, 8.0);
     printed(folder, "provision thick --out hidden");
     folder.refuses("provision thin --out fleet", "too thin for its ground");
+    folder.plan("thick --deaf-posts 3.25 --out thinned");
     folder.refuses(
-        "provision thin --after hidden --first-run 9 --out next",
+        "provision thinned --after hidden --first-run 9 --out next",
         "too thin",
     );
     printed(folder, "simulate thin --runs 1 --out played");
@@ -56,12 +58,7 @@ fn so_does_the_shadowing_that_soundings_show() {
 
 #[test]
 fn a_fleet_takes_a_flawed_fence_only_on_request_and_can_then_shut_out_a_thief() {
-    for options in [
-        "--rule plain",
-        "--bears 0.05",
-        "--k 2",
-        "--shadowing 0.15 --deaf-posts 4",
-    ] {
+    for options in ["--rule plain", "--k 2", "--shadowing 0.15 --deaf-posts 4"] {
         let folder = &Scratch::planned(&format!("--fence new {options}"));
         folder.refuses("provision planned --out fleet", "say --unfenced");
         printed(folder, "provision planned --unfenced --out fleet");
@@ -88,9 +85,63 @@ fn a_period_that_is_too_short_to_hide_an_order_s_sender_is_named() {
 fn one_flaw_that_a_fleet_has_lets_no_other_in() {
     let folder = &Scratch::planned("--fence new --k 2");
     printed(folder, "provision planned --unfenced --out fleet");
-    folder.plan("planned --fence new --bears 0.05 --k 2 --out sparse");
+    folder.plan("planned --rule plain --out plain");
     folder.refuses(
-        "provision sparse --after fleet --first-run 20 --out next",
-        "bear few relays down",
+        "provision plain --after fleet --first-run 20 --out next",
+        "the plain rule",
     );
+}
+
+const EXPOSED: &str = "too few covers";
+
+/// A canyon in `whole`, and the same with every `nth` guard retired in `bare`. Returns their ids.
+fn without_guards(folder: &Scratch, nth: usize) -> String {
+    folder.generate("canyon --stations 60 --winding --faults 0 --out whole");
+    let mut bare = folder.load("whole");
+    let guards = bare.fence().unwrap().stations.into_iter();
+    let guards = guards.filter(|it| it.colour.is_none());
+    let gone = Vec::from_iter(guards.step_by(nth).map(|it| it.id));
+    for &id in &gone {
+        let guard = &mut bare.stations[usize::from(id)];
+        (guard.role, guard.duty) = (Role::Retired, None);
+    }
+    bare.fit_fence().unwrap();
+    bare.save(folder.join("bare")).unwrap();
+    Vec::from_iter(gone.iter().map(u16::to_string)).join(",")
+}
+
+#[test]
+fn a_fence_that_lacks_guards_is_refused_until_plan_has_mended_it() {
+    for nth in [1, 2] {
+        let folder = &Scratch::new();
+        without_guards(folder, nth);
+        folder.refuses("provision bare --out fleet", EXPOSED);
+        assert!(folder.plan("bare --out mended")["fence"]["flaw"].is_null());
+        printed(folder, "provision mended --out fleet");
+        std::fs::remove_file(folder.join("bare/ground.csv")).unwrap();
+        folder.refuses("provision bare --out groundless", EXPOSED);
+    }
+}
+
+#[test]
+fn a_fence_with_fewer_relays_that_hides_as_well_is_taken() {
+    let folder = &Scratch::planned("--fence new --bears 0.05");
+    printed(folder, "provision planned --out fleet");
+}
+
+#[test]
+fn stolen_guards_are_shut_out_with_word_of_what_that_exposes() {
+    let folder = &Scratch::new();
+    let gone = without_guards(folder, 1);
+    printed(folder, "provision whole --out fleet");
+    let warns = |line: &str| {
+        let output = common::run(folder, &format!("provision {line} --first-run 9"));
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains(EXPOSED)
+    };
+    assert!(!warns("whole --after fleet --retire 3 --out rover"));
+    assert!(warns(&format!(
+        "whole --after rover --retire {gone} --out guards"
+    )));
+    assert!(warns("whole --after guards --out later"));
 }

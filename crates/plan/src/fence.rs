@@ -73,10 +73,7 @@ impl FenceSummary {
             survey_error_m: fence.design.survey_m,
             tolerance_m: scenario.tolerance_m(),
             is_sounded: scenario.soundings != Default::default(),
-            flaw: scenario
-                .flaws(&fence.design)
-                .first()
-                .map(|it| it.to_string()),
+            flaw: scenario.flaws(fence).first().map(|it| it.to_string()),
             walk_m: walk.array_windows().map(leg_m).sum(),
             served_share: has_floor
                 .then(|| (1.0 - unserved.area_m2() / scenario.floor_m2().max(1.0)).max(0.0)),

@@ -4,6 +4,7 @@ mod changes;
 mod errands;
 mod field;
 mod ground;
+mod hiding;
 mod issue;
 mod kept;
 mod outcome;

@@ -10,6 +10,7 @@ use quiet_mesh_station::{Folder, OperatorFolder, Roster, unspread_epochs};
 use serde_json::json;
 
 use super::changes::EpochDifference;
+use super::hiding::check_hiding;
 use super::issue::{Edit, Via};
 use super::kept::have_one_ground;
 use super::request::Request;
@@ -36,6 +37,7 @@ impl Outcome {
         let lost = lost_quorum(&via.folder, &via.status, roster).filter(|_| !self.is_repeat);
         let too_few = too_few_rovers(&via.folder, &via.status);
         for warning in (edit.warnings.iter().chain(&lost).chain(&too_few))
+            .chain(&check_hiding(&edit.scenario, roster, Some(last), None)?)
             .chain(&warnings(&edit.scenario, roster)?)
         {
             eprintln!("warning: {warning}");

@@ -5,7 +5,7 @@ use quiet_mesh_client::Status;
 use quiet_mesh_core::{Catalog, Fleet, Run, ScheduleKind, Site, StationId};
 use quiet_mesh_plan::RadioReach;
 use quiet_mesh_radio::Spot;
-use quiet_mesh_scenario::{Flaw, Scenario, Survey};
+use quiet_mesh_scenario::{Scenario, Survey};
 use quiet_mesh_station::{
     Folder, NewEpoch, OperatorFolder, Roster, RosterChanges, Secret, Sighting, WITH_OLD_FOLDERS,
     random_secret,
@@ -14,6 +14,7 @@ use quiet_mesh_testbed::roster_of;
 use serde_json::json;
 
 use super::changes::EpochDifference;
+use super::hiding::check_hiding;
 use super::kept::{self, have_one_ground};
 use super::via::{have_all_followed, sight};
 use super::warnings::{field_warnings, warnings};
@@ -113,7 +114,7 @@ impl Provision {
         let mut site = site_of(&scenario, last_site.as_ref())?;
         let mut roster = roster_of(&scenario)?;
         roster.first_run = self.first_run.unwrap_or(0);
-        self.check_fence(&scenario, &roster, last.as_ref())?;
+        self.check_is_fenced(&roster, last.as_ref())?;
         let (mut changes, mut difference) = Default::default();
         if let Some(folder @ OperatorFolder { roster: last, .. }) = &last {
             changes = self.changes(last, via)?;
@@ -153,9 +154,12 @@ impl Provision {
                 site.secret = *random_secret()?;
             }
         }
+        let before = last.as_ref().map(|it| &it.roster);
+        let may_refuse = (!self.unfenced).then_some(&*self.scenario);
+        let flaws = check_hiding(&scenario, &roster, before, may_refuse)?;
         let fleet = roster.fleet(catalog)?;
-        let unfit = field_warnings(&self.scenario, &roster, last.as_ref().map(|it| &it.roster));
-        for warning in [warnings(&scenario, &roster)?, unfit].concat() {
+        let unfit = field_warnings(&self.scenario, &roster, before);
+        for warning in [flaws, warnings(&scenario, &roster)?, unfit].concat() {
             eprintln!("warning: {warning}");
         }
         let (out, site) = (&self.out, site.as_ref());
@@ -238,12 +242,7 @@ impl Provision {
         Ok(survey.scenario)
     }
 
-    fn check_fence(
-        &self,
-        scenario: &Scenario,
-        roster: &Roster,
-        last: Option<&OperatorFolder>,
-    ) -> Result<()> {
+    fn check_is_fenced(&self, roster: &Roster, last: Option<&OperatorFolder>) -> Result<()> {
         if !is_fenced(roster) && last.is_none_or(|it| is_fenced(&it.roster)) {
             ensure!(
                 self.unfenced,
@@ -251,22 +250,6 @@ impl Provision {
                 self.scenario.display()
             );
             eprintln!("warning: {UNFENCED}");
-        }
-        for found in (roster.fence.iter()).flat_map(|it| scenario.flaws(&it.design)) {
-            // A fleet that has the flaw already must still be able to shut out a thief.
-            let is_old = last
-                .iter()
-                .flat_map(|it| flaws_of(it, scenario))
-                .any(|it| it.is_as_bad_as(found));
-            let path = self.scenario.display();
-            let cure = (found.cure()).map_or(String::new(), |options| {
-                format!("To mend it: quiet-mesh plan {path}{options} --out FOLDER\n")
-            });
-            ensure!(
-                self.unfenced || is_old,
-                "{found}\n{cure}To take it as it is, say --unfenced"
-            );
-            eprintln!("warning: {found}");
         }
         Ok(())
     }
@@ -458,15 +441,6 @@ pub(super) fn keep(scenario: &Scenario, unsurveyed: &[StationId], new: &NewEpoch
         }
     }
     Ok(())
-}
-
-/// The flaws of an epoch's fence, on the ground as `scenario` has it.
-fn flaws_of(epoch: &OperatorFolder, scenario: &Scenario) -> Vec<Flaw> {
-    let mut scenario = scenario.clone();
-    if let Ok(kept) = Survey::to_plan(&kept::path(epoch), None) {
-        scenario.relays.bears = kept.scenario.relays.bears;
-    }
-    (epoch.roster.fence.as_ref()).map_or_else(Vec::new, |it| scenario.flaws(&it.design))
 }
 
 fn is_fenced(roster: &Roster) -> bool {

@@ -105,7 +105,7 @@ impl Scenario {
         }
     }
 
-    pub(super) fn usual_bears(&self) -> f64 {
+    fn usual_bears(&self) -> f64 {
         // These would need over ten relays a kilometre to bear a bad batch.
         match self.is_slow() || self.relays.rule == Some(FenceRule::Plain) {
             true => 0.05,

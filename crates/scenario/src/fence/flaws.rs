@@ -2,9 +2,10 @@
 
 use std::fmt;
 
-use quiet_mesh_core::fence::{Design, decibels};
+use quiet_mesh_core::fence::{Design, Fence, decibels};
 
-use crate::{Channel, FenceRule, Scenario};
+use crate::placer::Terrain;
+use crate::{Channel, FenceRule, Located, Scenario};
 
 /// A post in a hollow is deafer to every cover. The margin for that is so many dB, which allow for relays
 /// that lose power, and so many deviations of the shadowing (`journal/bugs/posts-in-hollows-heard-rovers.md`).
@@ -19,8 +20,11 @@ pub const MOST_DEAF_DB: f64 = 21.25;
 /// A few soundings tell the shadowing roughly, so they prove only this share of what they show.
 const PROVEN: f64 = 0.85;
 
+/// The thin cells that a message names.
+const NAMED: usize = 3;
+
 /// Why posts can tell the meshes inside a fence apart.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Flaw {
     /// If its period is too short to share the blobs, it `grants` them.
     NoCovers {
@@ -36,17 +40,22 @@ pub enum Flaw {
     FewCovers {
         k: u8,
     },
-    /// It is laid to bear fewer relays down than the usual one.
-    Sparse,
+    /// Its relays leave too few covers over some cells, as in a [`Leak`](crate::placer::Leak).
+    Exposed {
+        hearing: f64,
+        times: f64,
+        limit: f64,
+        cells: Vec<Located>,
+    },
 }
 
 impl Flaw {
     /// Whether a fence that has this one gives nothing more away by having the `other`, on the same ground.
-    pub fn is_as_bad_as(self, other: Flaw) -> bool {
+    pub fn is_as_bad_as(&self, other: &Flaw) -> bool {
         match (self, other) {
             (Flaw::NoCovers { .. }, _) => true,
             (_, Flaw::NoCovers { .. }) => false,
-            (Flaw::PlainRule, _) | (Flaw::Sparse, Flaw::Sparse) => true,
+            (Flaw::PlainRule, _) | (Flaw::Exposed { .. }, Flaw::Exposed { .. }) => true,
             (Flaw::TooThin { deaf_db: own, .. }, Flaw::TooThin { deaf_db, .. }) => own <= deaf_db,
             (Flaw::FewCovers { k: own }, Flaw::FewCovers { k }) => own <= k,
             _ => false,
@@ -54,13 +63,12 @@ impl Flaw {
     }
 
     /// The options with which `plan` lays a fence that lacks it, if any do.
-    pub fn cure(self) -> Option<&'static str> {
+    pub fn cure(&self) -> Option<&'static str> {
         match self {
             Flaw::NoCovers { .. } => None,
             Flaw::PlainRule => Some(" --rule muffled"),
-            Flaw::TooThin { .. } => Some(""),
+            Flaw::TooThin { .. } | Flaw::Exposed { .. } => Some(""),
             Flaw::FewCovers { .. } => Some(" --k 3"),
-            Flaw::Sparse => Some(" --bears 0.14"),
         }
     }
 }
@@ -82,10 +90,20 @@ impl fmt::Display for Flaw {
                 "this fence has k = {k}, so posts hear rovers whenever more relays than that lose power round a \
                  cell, which adds up."
             ),
-            Flaw::Sparse => f.write_str(
-                "this fence is laid to bear few relays down, so it has no covers to spare. Posts that are a \
-                 little deaf hear rovers when relays lose power, which adds up.",
-            ),
+            Flaw::Exposed { hearing, times, limit, ref cells } => {
+                let posts = match hearing {
+                    1.0 => "ordinary posts".to_owned(),
+                    _ => format!("deaf posts, which hear {:.0}% less far than a rover,", 100.0 * (1.0 - hearing)),
+                };
+                let mut near = Vec::from_iter(cells.iter().take(NAMED).map(Located::to_string));
+                near.extend((cells.len() > NAMED).then(|| format!("{} more places", cells.len() - NAMED)));
+                write!(
+                    f,
+                    "this fence has too few covers, most of all near {}. If 5% of its relays lose power in each \
+                     run, {posts} can hear rovers {times:.2} times in 300 runs, and the limit is {limit:.2}.",
+                    near.join(" and ")
+                )
+            }
             Flaw::TooThin { deaf_db, shadowing } => write!(
                 f,
                 "this fence is too thin for its ground. It hides from posts that are {deaf_db} dB deafer than a \
@@ -105,8 +123,33 @@ fn margin_db(shadowing: f64) -> f64 {
 }
 
 impl Scenario {
-    /// All that keeps a fence of this design from hiding rovers on this ground, the worst first.
-    pub fn flaws(&self, design: &Design) -> Vec<Flaw> {
+    /// All that keeps a `fence` from hiding rovers on this ground, the worst first.
+    pub fn flaws(&self, fence: &Fence) -> Vec<Flaw> {
+        let mut flaws = self.design_flaws(&fence.design);
+        flaws.extend(self.exposure(fence));
+        flaws
+    }
+
+    /// The flaw that a fence has for where its relays stand, whatever it was laid for. With no floor,
+    /// it is measured on the one that the rovers suggest.
+    pub fn exposure(&self, fence: &Fence) -> Option<Flaw> {
+        let terrain = match self.has_floor() {
+            true => self.terrain(),
+            false => match self.proposed_ground() {
+                Some(ground) => Terrain::new(Some(&ground), &[], &[]),
+                None => Terrain::new(None, &[self.proposed_area()], &[]),
+            },
+        };
+        terrain.leak(fence).map(|leak| Flaw::Exposed {
+            hearing: leak.hearing,
+            times: leak.times,
+            limit: leak.limit,
+            cells: leak.cells.into_iter().map(|it| self.locate(it)).collect(),
+        })
+    }
+
+    /// The flaws of the rule that its stations play, which no placing mends.
+    fn design_flaws(&self, design: &Design) -> Vec<Flaw> {
         let (deaf_db, shown) = (design.deaf_db, self.sounded_shadowing());
         let [proven, shadowing] =
             [PROVEN * shown, shown].map(|it| it.max(self.impairments.shadowing));
@@ -122,11 +165,9 @@ impl Scenario {
             }],
             Design { muffle: 0, .. } => vec![Flaw::PlainRule],
             &Design { k, .. } => {
-                let is_sparse = self.relays.bears.is_some_and(|it| it < self.usual_bears());
                 let flaws = [
                     (deaf_db < margin_db(proven)).then_some(Flaw::TooThin { deaf_db, shadowing }),
                     (k < Design::default().k).then_some(Flaw::FewCovers { k }),
-                    is_sparse.then_some(Flaw::Sparse),
                 ];
                 flaws.into_iter().flatten().collect()
             }
@@ -136,7 +177,8 @@ impl Scenario {
     /// Asks for the margin that its ground needs, if it has less. The settings keep that, since the
     /// soundings that showed it go with each relay that is moved.
     pub fn allow_for_ground(&mut self) {
-        if let [Flaw::TooThin { shadowing, .. }, ..] = self.flaws(&self.wanted_design())[..] {
+        if let [Flaw::TooThin { shadowing, .. }, ..] = self.design_flaws(&self.wanted_design())[..]
+        {
             self.relays.deaf_db = Some(margin_db(shadowing).min(MOST_DEAF_DB));
         }
     }

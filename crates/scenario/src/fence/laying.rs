@@ -197,7 +197,8 @@ impl Scenario {
         (more.filter(|it| self.shortfall(it) < WORTHWHILE * shortfall)).unwrap_or(fence)
     }
 
-    /// The share of the floor that a fence loses, or 0 if that is near enough to its aim.
+    /// The share of the floor that a fence loses, or 0 if that is near enough to its aim. It counts twice
+    /// if the fence leaks, so that the guards which only stop that are worth adding.
     pub fn shortfall(&self, fence: &Fence) -> f64 {
         if parted(fence).is_some() || fence.validate().is_err() {
             return 1.0;
@@ -209,9 +210,10 @@ impl Scenario {
         let lost = 1.0 - terrain.try_fence(fence, &trial).joined_share;
         let has_gaps = terrain.unserved(fence).area_m2() > SLIVERS * self.range_m.powi(2);
         let is_frail = lost > SLACK * terrain.allowed_loss(&aim, self.range_m);
-        match has_gaps || is_frail || terrain.is_exposed(fence) {
-            true => lost.max(1e-6),
-            false => 0.0,
+        match (terrain.leak(fence), has_gaps || is_frail) {
+            (Some(_), _) => (2.0 * lost).clamp(2e-6, 1.0),
+            (None, true) => lost.max(1e-6),
+            (None, false) => 0.0,
         }
     }
 

@@ -54,7 +54,7 @@ impl Scenario {
         // A small floor has a stricter aim than the two that its relays were laid for, and may just miss it.
         let is_good = |it: &&Fence| {
             self.shortfall(it) <= SLACK * (1.0 - self.aim().served_share)
-                && !self.terrain().is_exposed(it)
+                && self.terrain().leak(it).is_none()
         };
         let kept = (choices.iter().find(is_as_good)).or_else(|| choices.last().filter(is_good));
         let kept = kept.unwrap_or(&fence);

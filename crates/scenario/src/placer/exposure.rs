@@ -1,20 +1,31 @@
 //! How often relays that lose power in mid-run would bare the best-placed posts, on flat ground.
 
 use geo::{Coord, Vector2DOps};
+use quiet_mesh_core::Place;
 use quiet_mesh_core::fence::{Fence, Index, Step};
 use rayon::prelude::*;
 
 use super::terrain::{Terrain, apart_m, within};
-use crate::geometry::coord;
+use crate::geometry::{coord, place};
 
 /// The brief's rival, and the share of the relays that fail in each run once all have answered.
 const POSTS: usize = 50;
 const RUNS: f64 = 300.0;
 const FAILING: f64 = 0.05;
 
+/// The two kinds of exposure, as indices.
+const BARED: usize = 0;
+const ALONE: usize = 1;
+
 /// The rule leaves deaf posts no cover to spare. For those that hear each share of a rover's range, so many
 /// failures are too few to bare one, and to leave it alone with rovers. Three strike together once in 8,000 runs.
 const SHIELDED: [(f64, [usize; 2]); 2] = [(0.9, [1, 3]), (0.8, [1, 2])];
+
+/// A crew's few metres may leave one cell thinner than that. A fence is exposed once it is worth so many.
+const THIN_CELLS: f64 = 1.6;
+
+/// The times in 300 runs that an ordinary post may be bared. More would tell two meshes apart in over 55% of seasons.
+const MOST_BARED: f64 = 0.1;
 
 /// In rovers' ranges: from one post that is tried to the next, and from one rover.
 const PITCH: f64 = 0.05;
@@ -29,21 +40,46 @@ pub struct Exposure {
     pub alone: f64,
 }
 
+/// Posts that lost power would show the rovers to too often.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Leak {
+    /// The share of a rover's range at which they hear one.
+    pub hearing: f64,
+    /// The times in 300 runs that they then would, and the most that is allowed.
+    pub times: f64,
+    pub limit: f64,
+    /// The listeners whose cells are thinnest.
+    pub cells: Vec<Place>,
+}
+
 impl Terrain {
     /// For posts that hear the share `hearing` of a rover's range.
     pub fn exposure(&self, fence: &Fence, hearing: f64) -> Exposure {
         let mut cells = self.thinnest(fence, hearing);
-        let [bared, alone] = [0, 1].map(|nth| {
-            cells.sort_by_key(|it| it.failures[nth]);
-            let chances = cells.iter().map(|it| FAILING.powi(it.failures[nth] as i32));
-            RUNS * chances.take(POSTS).sum::<f64>()
-        });
+        let [bared, alone] = [BARED, ALONE].map(|kind| times(&mut cells, kind));
         Exposure { bared, alone }
     }
 
-    /// Whether lost power would let posts tell two meshes apart in over 55% of seasons.
-    pub(crate) fn is_exposed(&self, fence: &Fence) -> bool {
-        is_shielded(fence) && self.exposure(fence, 1.0).bared > 0.1
+    /// What the fence's relays give away when some lose power, if that is too much. Rough ground has a
+    /// margin of its own, so the paths are the survey's.
+    pub fn leak(&self, fence: &Fence) -> Option<Leak> {
+        let flat = Fence::new(fence.design, fence.stations.clone());
+        let deaf = SHIELDED
+            .map(|(hearing, too_few)| (hearing, ALONE, THIN_CELLS * RUNS * chance(too_few[ALONE])));
+        let leak = |(hearing, kind, limit): (f64, usize, f64)| {
+            let mut cells = self.thinnest(&flat, hearing);
+            let times = times(&mut cells, kind);
+            let fewest = cells.first()?.failures[kind];
+            let thinnest = cells.iter().take_while(|it| it.failures[kind] == fewest);
+            (times > limit).then(|| Leak {
+                hearing,
+                times,
+                limit,
+                cells: thinnest.map(|it| place(it.listener)).collect(),
+            })
+        };
+        let posts = [(1.0, BARED, MOST_BARED)].into_iter().chain(deaf);
+        posts.filter(|_| is_shielded(fence)).find_map(leak)
     }
 
     /// A guard behind each post that would hear rovers once too few relays lose power.
@@ -51,7 +87,7 @@ impl Terrain {
         let (mut guards, range_m) = (Vec::new(), fence.design.range_m);
         for (hearing, too_few) in SHIELDED.into_iter().filter(|_| is_shielded(fence)) {
             let cells = self.thinnest(fence, hearing);
-            for (it, nth) in cells.iter().flat_map(|it| [(it, 0), (it, 1)]) {
+            for (it, nth) in cells.iter().flat_map(|it| [(it, BARED), (it, ALONE)]) {
                 let post = it.posts[nth];
                 let outward = (post - it.listener) / apart_m(post, it.listener).max(1.0);
                 let at = self.footing(post + outward * 0.6 * range_m);
@@ -105,6 +141,18 @@ impl Terrain {
         };
         near.into_par_iter().enumerate().filter_map(cell).collect()
     }
+}
+
+/// The chance that so many given relays fail in one run.
+fn chance(failures: usize) -> f64 {
+    FAILING.powi(failures as i32)
+}
+
+/// Sorts the `cells` by the failures of this `kind`, and gives the thinnest a post each.
+fn times(cells: &mut [Thinnest], kind: usize) -> f64 {
+    cells.sort_by_key(|it| it.failures[kind]);
+    let chances = cells.iter().map(|it| chance(it.failures[kind]));
+    RUNS * chances.take(POSTS).sum::<f64>()
 }
 
 /// Other designs have no more than three covers somewhere in every cell.

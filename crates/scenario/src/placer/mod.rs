@@ -34,7 +34,7 @@ use quiet_mesh_core::{MAX_STATIONS, Place};
 
 pub use self::aim::{Aim, Laid, TOLERANCE};
 pub(crate) use self::bridges::{JOINED, STRIDE};
-pub use self::exposure::Exposure;
+pub use self::exposure::{Exposure, Leak};
 pub use self::kit::{Kit, Part, Region};
 use self::search::Search;
 pub use self::terrain::Terrain;

@@ -247,7 +247,12 @@ impl<'a> Search<'a> {
             self.allow(MARGIN - 0.04 * f64::from(shortfalls.max(1)));
             self.improve(if is_hopeless { 6 } else { 2 }, 0.0);
         }
-        let (_, fence, mut verdict) = kept.expect("there was an attempt");
+        let (is_met, mut fence, mut verdict) = kept.expect("there was an attempt");
+        // Floor that cannot be served must not keep the rest from being hidden.
+        if !is_met && self.servable.leak(&fence).is_some() && self.shield() {
+            fence = self.fence();
+            verdict = self.verdict(&fence, 1);
+        }
         fence.validate()?;
         ensure!(
             verdict.served_share > 0.5,
