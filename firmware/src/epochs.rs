@@ -113,7 +113,7 @@ impl Identity {
     ) -> Option<()> {
         let mut recipient = self.held[0].recipient.clone();
         let announcement = unabridge(&heard, &self.held[0].papers(store).ok()?.common_text())?;
-        let (charter, enclosure) = Enclosure::read(recipient.verify(&announcement)?)?;
+        let (charter, enclosure, _) = Enclosure::read(recipient.verify(&announcement)?)?;
         let place = (self.held).binary_search_by_key(&charter.epoch, |it| it.link.number);
         // One whose terrain follows from an epoch that was missed is tried again.
         let places = match place {

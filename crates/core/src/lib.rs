@@ -18,6 +18,7 @@ mod algorithms;
 mod basics;
 mod carrier;
 pub mod chain;
+pub mod change;
 mod crypto;
 pub mod fence;
 mod fleet;
@@ -69,7 +70,7 @@ pub use node::status::{Event, NodeStatus};
 pub use node::work::{Work, Worked};
 pub use node::{Boot, Node};
 pub use rekey::announcement::{
-    ANNOUNCEMENT_LAYOUT, Enclosure, MAX_EPOCH, Outfit, Recipient, serial_of,
+    ANNOUNCEMENT_LAYOUT, Enclosure, MAX_EPOCH, Outfit, Recipient, Trailer, serial_of,
 };
 pub use rekey::terrain::{Terrain, TerrainPatch};
 pub use rekey::{Courier, Fountain, MAX_ANNOUNCEMENT_LEN, Pieces, Serial, abridge, unabridge};

@@ -1,15 +1,18 @@
-//! Checks and opens an announcement: its layout, a [`Charter`], an [`Enclosure`] and the operator's signature.
+//! Checks and opens an announcement: its layout, a [`Charter`], an [`Enclosure`], a [`Trailer`] and the operator's
+//! signature.
 
+use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
+use crate::change::Ancestors;
 use crate::{Charter, Keys, PathKeys, Secrets, Serial, StationId, Terrain, TerrainPatch};
 
 /// The version of an announcement's layout, which includes those of a class and a [`Terrain`].
-pub const ANNOUNCEMENT_LAYOUT: u8 = 6;
+pub const ANNOUNCEMENT_LAYOUT: u8 = 7;
 
 /// The bits of a [`Serial`] that hold the time at which its epoch was made. The rest hold its number.
 const ISSUED_BITS: u32 = 44;
@@ -20,6 +23,22 @@ pub const MAX_EPOCH: u32 = (Serial::MAX >> ISSUED_BITS) as u32;
 /// That of an `epoch` which was made at this time.
 pub fn serial_of(epoch: u32, issued_ms: u64) -> Serial {
     (Serial::from(epoch) << ISSUED_BITS) | (issued_ms % (1 << ISSUED_BITS))
+}
+
+pub(crate) fn number_of(serial: Serial) -> u32 {
+    (serial >> ISSUED_BITS) as u32
+}
+
+/// What later layouts have added to an announcement. Each field reads as its default from zeros, so an
+/// earlier layout is one that ends sooner.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Trailer {
+    /// The epochs that it descends from.
+    pub ancestors: Ancestors,
+    /// The ids that may have had another name, each with the epoch that gave it the present one.
+    pub renamed: BTreeMap<StationId, u32>,
+    /// If this is over 1, only the runs whose numbers it divides are played.
+    pub rest: u8,
 }
 
 /// An announced epoch's places and keys.
@@ -71,18 +90,11 @@ impl Charter {
 
 impl Enclosure {
     /// Parses the `signed` part of an announcement.
-    pub fn read(signed: &[u8]) -> Option<(Charter, Enclosure)> {
-        Self::read_with(signed).map(|(charter, enclosure, ())| (charter, enclosure))
-    }
-
-    /// The same, and the lists that follow. An earlier release's ends where up to five lists would be empty.
-    pub fn read_with<T: serde::de::DeserializeOwned>(
-        signed: &[u8],
-    ) -> Option<(Charter, Enclosure, T)> {
+    pub fn read(signed: &[u8]) -> Option<(Charter, Enclosure, Trailer)> {
         let [5..=ANNOUNCEMENT_LAYOUT, content @ ..] = signed else {
             return None;
         };
-        postcard::from_bytes(&[content, &[0; 5]].concat()).ok()
+        postcard::from_bytes(&[content, &[0; 32]].concat()).ok()
     }
 
     /// The announced terrain, if it follows from the `known` one.

@@ -5,14 +5,13 @@ use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{Signer, SigningKey};
 use quiet_mesh_core::{
     ANNOUNCEMENT_LAYOUT as LAYOUT, Charter, Enclosure, Fork, KeyTree, Keys, Leaf,
-    MAX_ANNOUNCEMENT_LEN, Recipient, Secrets, Terrain,
+    MAX_ANNOUNCEMENT_LEN, Recipient, Secrets, Terrain, Trailer,
 };
 use quiet_mesh_upgrade::convert_announcement;
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
 use super::Roster;
-use super::ancestry::Ancestry;
 
 /// The secret from which the operator's signature and every station's [`Recipient`] follow.
 pub(super) struct OperatorKey(pub Zeroizing<[u8; 32]>);
@@ -21,7 +20,6 @@ pub(super) struct Announcement {
     /// Less its fleet's id, its lineage and its terrain.
     roster: Roster,
     pub enclosure: Enclosure,
-    pub ancestry: Ancestry,
 }
 
 impl OperatorKey {
@@ -37,7 +35,7 @@ impl OperatorKey {
     /// The signed announcement of `roster`'s epoch, with a rover's `keys`.
     pub fn announce(
         &self,
-        (roster, ancestry): (&Roster, &Ancestry),
+        roster: &Roster,
         terrain: &Terrain,
         key_id: &str,
         (keys, ground_secret): (&Keys, Option<&[u8; 32]>),
@@ -50,12 +48,8 @@ impl OperatorKey {
             terrain_patch: roster.moved.as_ref().map(|moved| terrain.patch(moved)),
             secrets,
         };
-        let content = (roster.charter(), enclosure);
+        let content = (roster.charter(), enclosure, roster.trailer());
         let mut bytes = postcard::to_extend(&content, vec![LAYOUT])?;
-        // Earlier releases and the firmware read no further, so these need no new layout.
-        if *ancestry != Ancestry::default() || !roster.renamed.is_empty() {
-            bytes = postcard::to_extend(&(ancestry, &roster.renamed), bytes)?;
-        }
         bytes.extend(self.signing_key().sign(&bytes).to_bytes());
         ensure!(
             bytes.len() <= MAX_ANNOUNCEMENT_LEN,
@@ -99,7 +93,15 @@ impl Roster {
         }
     }
 
-    fn of_charter(it: Charter) -> Roster {
+    pub(super) fn trailer(&self) -> Trailer {
+        Trailer {
+            ancestors: self.ancestors.clone(),
+            renamed: self.renamed.clone(),
+            rest: self.rest,
+        }
+    }
+
+    fn of_charter(it: Charter, trailer: Trailer) -> Roster {
         let (roles, memberships): (Vec<_>, Vec<_>) = it.ids().cloned().unzip();
         let joined = (0..).zip(memberships.iter().map(|it| it.since));
         let gaps = (0..).zip(memberships.iter().map(|it| it.gap));
@@ -114,6 +116,9 @@ impl Roster {
             plain_fields: it.plain_fields,
             kept_fields: it.kept_fields,
             has_unknown_past: it.has_unknown_past,
+            ancestors: trailer.ancestors,
+            renamed: trailer.renamed,
+            rest: trailer.rest,
             joined: joined.filter(|it| it.1 > 0).collect(),
             gaps: gaps.filter(|it| !it.1.is_empty()).collect(),
             ..Roster::new(it.class, &roles, it.algorithms)
@@ -127,21 +132,13 @@ impl Announcement {
         let signed = recipient.verify(bytes).context(
             "it is damaged, or was not signed with the operator key of this station's epoch",
         )?;
-        if let Some((charter, enclosure, (ancestry, renamed))) = Enclosure::read_with(signed) {
-            let roster = Roster {
-                renamed,
-                ..Roster::of_charter(charter)
-            };
-            return Ok(Announcement {
-                roster,
-                enclosure,
-                ancestry,
-            });
+        if let Some((charter, enclosure, trailer)) = Enclosure::read(signed) {
+            let roster = Roster::of_charter(charter, trailer);
+            return Ok(Announcement { roster, enclosure });
         }
         let (roster, (key_id, terrain_id, terrain_patch, keys)) = convert_announcement(signed)?;
         Ok(Announcement {
             roster: Roster::deserialize(roster)?,
-            ancestry: Ancestry::default(),
             enclosure: Enclosure {
                 key_id,
                 terrain_id,
@@ -174,12 +171,12 @@ mod tests {
         let mut roster = Roster::new(Class::new(4, 3, 1, 2), &roles, vec!["census".into()]);
         (roster.epoch, roster.first_run, roster.class.input_bits) = (5, 6, 7);
         let bytes = OperatorKey([3; 32].into()).announce(
-            (&roster, &Ancestry::default()),
+            &roster,
             &roster.terrain(None),
             "id",
             (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (6, "12ab2d23d49c9781"));
+        assert_eq!((LAYOUT, &digest[..16]), (7, "76e7ff575b66134c"));
     }
 }

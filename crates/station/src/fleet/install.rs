@@ -8,7 +8,6 @@ use quiet_mesh_core::{
     taken_back_from,
 };
 
-use super::ancestry::{Ancestry, WITH_OLD_FOLDERS};
 use super::announcement::Announcement;
 use super::epochs::{self, Epochs};
 use super::erasure::MENDED;
@@ -18,6 +17,9 @@ use super::roster::FORMAT;
 use super::unsaved::{Files, write_folder};
 use super::{Identity, RadioClock, Recovery, Roster};
 use crate::{DiskStore, FileVolume, Folder};
+
+/// What an operator does whose folders lack an epoch.
+pub const WITH_OLD_FOLDERS: &str = "use the latest copy of the operator's folders. If that is lost, erase the epochs that this copy has made, and make one by hand with `provision --after`, and --via a running station";
 
 /// An epoch that the station would never play.
 #[derive(Debug, thiserror::Error)]
@@ -69,8 +71,7 @@ pub fn install_epoch(folder: &Folder, from: &Folder, catalog: &Catalog) -> Resul
         let is_played = |it: &&Roster| {
             it.epoch == epochs.in_force.fleet.epoch() || it.start().ns < roster.start().ns
         };
-        Ancestry::read_from(from.path())?
-            .check_has(epochs.rosters().filter(is_played))
+        check_knows(roster, epochs.rosters().filter(is_played))
             .with_context(|| format!("cannot install {}", from.path().display()))?;
         epochs.install(catalog, |path| new.copy_to(path))?;
     }
@@ -179,7 +180,7 @@ fn open_announcement(
         return Ok(installed);
     }
     epochs.check_is_wanted(&roster)?;
-    announced.ancestry.check_has(epochs.rosters().take(1))?;
+    check_knows(&roster, epochs.rosters().take(1))?;
     let shut_out = |roster: &Roster, reason: String| {
         if let Err(error) = epochs.keep_refused(bytes, roster) {
             log::warn!("a restart will forget that this station is shut out: {error}");
@@ -379,4 +380,19 @@ impl Identity {
 fn check_order(is_later: bool, new: &Roster, old: &Roster) -> Result<()> {
     ensure!(is_later, Unwanted(Installed::of(new), Installed::of(old)));
     Ok(())
+}
+
+/// Fails if `new` names another epoch under the number of one that a station has `held`.
+pub(super) fn check_knows<'a>(
+    new: &Roster,
+    mut held: impl Iterator<Item = &'a Roster>,
+) -> Result<()> {
+    (held.find(|it| new.ancestors.has_rival_of(it.serial()))).map_or(Ok(()), of_another_chain)
+}
+
+pub(super) fn of_another_chain(held: &Roster) -> Result<()> {
+    bail!(
+        "it was made from a copy of the operator's folders that lacks this station's epoch {}: {WITH_OLD_FOLDERS}",
+        held.epoch
+    )
 }

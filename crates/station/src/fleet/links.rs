@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use quiet_mesh_core::chain::{Chain, Change, Electorate, Holder, Start};
 use quiet_mesh_core::{LEAVES, MAX_EPOCH, Role, Timing, quorum_of};
 
-use super::ancestry::WITH_OLD_FOLDERS;
 use super::history::History;
+use super::install::WITH_OLD_FOLDERS;
 use super::prospects::Prospects;
 use super::{Roster, RosterChanges};
 
@@ -27,6 +27,9 @@ impl Roster {
         let in_tree = all().filter(|it| it.lineage == last.lineage);
         self.leaves_given = in_tree.fold(0, |most, it| most.max(it.unused_leaf()));
         self.epoch = all().fold(0, |most, it| most.max(it.epoch + 1));
+        let mut serials = Vec::from_iter(history.numbered_once().map(Roster::serial));
+        serials.sort_unstable();
+        self.ancestors = (serials.iter()).fold(Default::default(), |all, &it| all.and(it));
         self.has_unknown_past = all().any(|it| it.has_unknown_past);
         if history.gap(last).is_some() {
             self.epoch = self.epoch.max(last.epoch + EPOCHS_IN_A_GAP + 1);

@@ -1,6 +1,5 @@
 //! What a fleet is provisioned with, and how that lies in its stations' folders.
 
-mod ancestry;
 mod announcement;
 mod calendars;
 mod courier;
@@ -26,14 +25,14 @@ mod timeliness;
 mod turn;
 pub(crate) mod unsaved;
 
-pub use ancestry::WITH_OLD_FOLDERS;
 pub use epochs::{epoch_of, epochs_held, fleet_of, outfit_of, station_of, unspread_epochs};
 pub use erasure::{RadioClock, Recovery};
 pub use fresh_ratchet::ratchet_beside;
 pub(crate) use identity::{BY_HAND, Identity};
 pub use in_time::mark_next_epoch;
 pub use install::{
-    Installed, install_announcement, install_epoch, is_replaced_in, replace_lost_epochs,
+    Installed, WITH_OLD_FOLDERS, install_announcement, install_epoch, is_replaced_in,
+    replace_lost_epochs,
 };
 pub(crate) use install::{ShutOut, Unwanted, install_heard, signed_serial};
 pub(crate) use key_file::KeyFile;

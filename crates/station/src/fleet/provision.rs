@@ -11,7 +11,6 @@ use quiet_mesh_core::{
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
-use super::ancestry::Ancestry;
 use super::announcement::OperatorKey;
 use super::fresh_ratchet;
 use super::history::{Gap, History, Note};
@@ -174,9 +173,8 @@ fn announced(
         .roster
         .take_readers(&history, last, may_lag, changes.aired);
     let secrets = (&draft.keys, site.map(|site| &site.secret));
-    let ancestry = Ancestry::of(&history).to_announce(roster);
     let announcement =
-        (draft.operator).announce((&draft.roster, &ancestry), &terrain, &draft.key_id, secrets)?;
+        (draft.operator).announce(&draft.roster, &terrain, &draft.key_id, secrets)?;
     draft.shared.insert(ANNOUNCEMENT, announcement);
     Ok(draft)
 }
@@ -229,12 +227,10 @@ impl Draft {
         };
         let (new, last) = (NewEpoch::begin(out, roster)?, after.map(|it| it.0));
         let cannot_write = || format!("cannot write to {}", out.display());
-        let ancestry = match after {
+        match after {
             Some((last, changes)) => self.record(out, last, changes)?,
-            None => History::begin(&self.roster, out)
-                .map(|()| Ancestry::default())
-                .with_context(cannot_write)?,
-        };
+            None => History::begin(&self.roster, out).with_context(cannot_write)?,
+        }
         let write = || -> Result<()> {
             let for_stations = self.roster.for_stations();
             self.roster.write_names(out)?;
@@ -255,7 +251,6 @@ impl Draft {
                         self.roster.write_names(folder.path())?;
                     }
                 }
-                ancestry.write_to(folder.path())?;
                 if let Some(last) = last.filter(|it| !it.roster.has_operator_key_of(&self.roster)) {
                     last.leave_path_in(folder.path())?;
                 }
@@ -278,13 +273,8 @@ impl Draft {
         write().with_context(cannot_write).map(|()| new)
     }
 
-    /// Adds this epoch to the history, with what its making has shown. Returns those before it.
-    fn record(
-        &self,
-        out: &Path,
-        last: &OperatorFolder,
-        changes: &RosterChanges,
-    ) -> Result<Ancestry> {
+    /// Adds this epoch to the history, with what its making has shown.
+    fn record(&self, out: &Path, last: &OperatorFolder, changes: &RosterChanges) -> Result<()> {
         let mut history = History::around(last)?;
         let prospects = Prospects::new(&history, &last.roster, changes, self.roster.reached);
         let never_begun = Vec::from_iter(
@@ -297,8 +287,7 @@ impl Draft {
             before: self.roster.epoch,
         });
         history.notes.extend(stolen.chain(never_begun));
-        let ancestry = Ancestry::of(&history);
-        history.extend(last, &self.roster, out).map(|()| ancestry)
+        history.extend(last, &self.roster, out)
     }
 
     fn write_station(

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::{Context, Result};
 use quiet_mesh_core::chain::{Electorate, Epoch, Gap, Membership, Start};
+use quiet_mesh_core::change::Ancestors;
 use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
@@ -34,6 +35,12 @@ pub struct Roster {
     /// When the epoch was made, in ms since 1970, and always later than the one before it.
     #[serde(default)]
     pub(crate) issued_ms: u64,
+    /// The epochs that it descends from.
+    #[serde(default, skip_serializing_if = "Ancestors::is_empty")]
+    pub(crate) ancestors: Ancestors,
+    /// If this is over 1, only the runs whose numbers it divides are played.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rest: u8,
     /// The season, from 0.
     #[serde(default)]
     pub season: u32,
@@ -143,6 +150,8 @@ impl Roster {
             renamed: BTreeMap::new(),
             leaves: Vec::new(),
             issued_ms: 0,
+            ancestors: Ancestors::default(),
+            rest: 0,
             season: 0,
             shift_ns: 0,
             relays: with(Role::Relay).map(|(id, _)| id).collect(),
@@ -301,6 +310,11 @@ impl Roster {
 
     pub(super) fn serial(&self) -> Serial {
         serial_of(self.epoch, self.issued_ms)
+    }
+
+    /// The ancestors of a child of this epoch.
+    pub fn as_parent(&self) -> Ancestors {
+        self.ancestors.and(self.serial())
     }
 
     fn lay_out(&self, fence: &Fence, station: Option<StationId>) -> Result<Arc<Layout>> {

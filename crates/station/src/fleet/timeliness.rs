@@ -3,10 +3,9 @@
 use anyhow::{Result, bail, ensure};
 use quiet_mesh_core::{Catalog, Run};
 
-use super::ancestry::{Ancestry, of_another_chain};
 use super::courier::{CAUGHT_UP, UNECHOED, UNSPREAD};
 use super::epochs::{Epochs, current};
-use super::install::install_marked;
+use super::install::{check_knows, install_marked, of_another_chain};
 use super::{Installed, RadioClock, Recovery, Roster};
 use crate::Folder;
 
@@ -88,10 +87,10 @@ fn check_knows_every_epoch(folder: &Folder, bytes: &[u8], catalog: &Catalog) -> 
     let epochs = Epochs::lock(folder, catalog)?;
     let (signer, announced) = epochs.verify(bytes)?;
     let new = announced.roster(&signer.card.roster);
-    announced.ancestry.check_has(epochs.rosters())?;
+    check_knows(&new, epochs.rosters())?;
     // Release 0.3.0 gave a number again on purpose, and named no ancestry.
     let is_unknown = |it: &&Roster| {
-        announced.ancestry != Ancestry::default()
+        !new.ancestors.is_empty()
             && it.lineage == new.lineage
             && new.displaces(it)
             && it.serial() != new.serial()

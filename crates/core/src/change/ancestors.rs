@@ -1,0 +1,39 @@
+//! An epoch names those that it descends from. Two rivals may have one number, so a name has more than that.
+
+use alloc::vec::Vec;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Serial;
+use crate::rekey::announcement::number_of;
+
+/// An epoch names no more than this.
+const MOST: usize = 16;
+
+/// The number of each, and the low bits of when it was made. The parent is last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ancestors(Vec<(u32, [u8; 3])>);
+
+fn name(serial: Serial) -> (u32, [u8; 3]) {
+    let [a, b, c, ..] = serial.to_le_bytes();
+    (number_of(serial), [a, b, c])
+}
+
+impl Ancestors {
+    /// Those of a child of `parent`, which has these.
+    #[must_use]
+    pub fn and(&self, parent: Serial) -> Self {
+        let kept = &self.0[self.0.len().saturating_sub(MOST - 1)..];
+        Ancestors([kept, &[name(parent)]].concat())
+    }
+
+    /// Whether none is named, as by a first epoch, and by any of release 0.10.0 or before.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether they have another epoch under the number of this one.
+    pub fn has_rival_of(&self, serial: Serial) -> bool {
+        self.0.iter().any(|it| it.0 == number_of(serial)) && !self.0.contains(&name(serial))
+    }
+}

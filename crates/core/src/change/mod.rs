@@ -1,0 +1,5 @@
+//! Changes of the fleet.
+
+mod ancestors;
+
+pub use ancestors::Ancestors;
