@@ -9,12 +9,12 @@ use serde::de::DeserializeOwned;
 use crate::Run;
 
 /// The version that records are written with.
-pub const FORMAT_VERSION: u8 = 11;
+pub const FORMAT_VERSION: u8 = 12;
 
 /// An older store must be upgraded. Since this format, records have only gained fields at their ends, and
 /// one that lacks them reads as if they were [zeros](MISSING_FIELDS).
 const OLDEST_READ: u8 = 10;
-const MISSING_FIELDS: [u8; 16] = [0; 16];
+const MISSING_FIELDS: [u8; 64] = [0; 64];
 
 const CHECKSUM_LEN: usize = 8;
 

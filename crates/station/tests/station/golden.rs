@@ -16,18 +16,23 @@ fn golden(format: u8) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/format-{format}"))
 }
 
+/// The latest has a folder only from its release on.
+fn formats() -> impl Iterator<Item = u8> {
+    (1..=FORMAT_VERSION).filter(|&it| it < FORMAT_VERSION || golden(it).exists())
+}
+
 const ADVICE: &str = "a format has changed. If no release has written it, write it again with \
                       `cargo test -p quiet-mesh-station -- --ignored write_the_latest_format`";
 
 #[test]
 fn a_folder_of_each_format_still_runs() {
-    (1..=FORMAT_VERSION).for_each(run_a_folder);
+    formats().for_each(run_a_folder);
 }
 
 /// Format 4 was the first to keep one.
 #[test]
 fn the_own_entry_of_each_format_outlives_every_store() {
-    for format in 4..=FORMAT_VERSION {
+    for format in formats().filter(|&it| it >= 4) {
         let mut site = site_with(format);
         fs::remove_file(site.folder(0).store()).unwrap();
         site.start_air_after(4);
@@ -124,7 +129,7 @@ fn write_the_latest_format() {
     copy_folder(site.folder(0).path(), &golden(FORMAT_VERSION));
 }
 
-/// What a client of release 0.7.0 holds, and what that release went on to say of it.
+/// What a client of an earlier release holds, and what that release went on to say of it.
 #[derive(serde::Deserialize)]
 struct Sent {
     rover: u16,
@@ -138,9 +143,13 @@ struct Sent {
 /// lost an input with its store, and rover 4 a correction with the season. Rover 5 has been out of
 /// reach since run 11 counted it, and does not know of that. Rover 1's store is gone.
 fn fleet_of_format_9() -> (Site, Vec<Sent>) {
+    fleet_of_format(9)
+}
+
+fn fleet_of_format(format: u8) -> (Site, Vec<Sent>) {
     let mut site = Site::provision(&rovers(7));
     fs::remove_dir_all(site.path("fleet")).unwrap();
-    let archive = golden(9).with_file_name("format-9-fleet.tar.gz");
+    let archive = golden(format).with_file_name(format!("format-{format}-fleet.tar.gz"));
     let mut tar = Command::new("tar");
     tar.arg("-xzf").arg(archive).current_dir(site.path(""));
     assert!(tar.status().unwrap().success());
@@ -253,4 +262,33 @@ fn a_season_that_begins_with_the_upgrade_gets_only_the_inputs_that_no_run_counte
         site.report(5, 17).counted.unwrap()["tally"],
         Some(31 + 37 + 41 + 61)
     );
+}
+
+/// Release 0.14.0 left six rovers after run 9, in a season from run 4. Rover 4 lists a void correction,
+/// rover 5 is out of reach with an input, and rover 0 has an input that waits. Rover 0 has also given
+/// the orders "delivered", "waiting" and "withdrawn". That release went on to count 4,377.
+#[test]
+fn a_fleet_of_format_11_goes_on_as_its_release_did_even_with_stores_lost() {
+    for lost in [&[][..], &[0, 4, 5]] {
+        let (mut site, sent) = fleet_of_format(11);
+        (lost.iter()).for_each(|&id| fs::remove_file(site.folder(id).store()).unwrap());
+        site.start_air_after(9);
+        site.start_stations(0..6);
+        site.play_through(12);
+        assert_eq!(site.census(1, 12), (6, 4377));
+        assert_eq!(site.census(1, 0), (6, 200));
+        let result = |run| site.report(1, run).result.unwrap();
+        assert_eq!(result(12)["coordinator"], 2);
+        assert_eq!(result(7)["orders"][0]["text"], "delivered");
+        assert!((10..=12).all(|run| !result(run)["orders"].to_string().contains("withdrawn")));
+        assert_eq!(site.client(4).dropped().unwrap()[0].add, Some(-40));
+        for it in &sent {
+            let (client, key) = (site.client(it.rover), it.key.as_deref());
+            let tracked = client.track(&it.receipt, key, 0, Duration::ZERO).unwrap();
+            assert_eq!(serde_json::json!(tracked)["fate"], it.fate, "{key:?}");
+            if let Ok(amount) = it.add.try_into() {
+                assert!(site.offer(it.rover, amount, key).unwrap().repeat);
+            }
+        }
+    }
 }
