@@ -199,6 +199,18 @@ mod tests {
         }
     }
 
+    /// It connects at its first pulse, so it has two reports by the third.
+    #[test]
+    #[should_panic(expected = "do not yet keep step")]
+    fn known_issue_a_rover_that_wakes_3_s_before_a_run_has_the_time_by_then() {
+        let mut seconds = Seconds::default();
+        let named = (1..3).map(|count| {
+            seconds.note(&fix("a", count, 0));
+            seconds.name(count + 1)
+        });
+        assert_eq!(Vec::from_iter(named).pop(), Some(Ok(3)));
+    }
+
     #[test]
     fn a_dispute_stands_until_the_receivers_agree_or_one_has_long_been_gone() {
         let first_named = |rival_at: fn(u64) -> Option<u64>| {
