@@ -14,9 +14,10 @@ use super::http::Request;
 pub(super) const MAX_KEY_BYTES: usize = 256;
 
 /// Every method and path.
-pub(super) const ROUTES: [(&str, &str); 18] = [
+pub(super) const ROUTES: [(&str, &str); 19] = [
     ("POST", "/v1/inputs"),
     ("GET", "/v1/fate"),
+    ("GET", "/v1/keys"),
     ("GET", "/v1/dropped"),
     ("POST", "/v1/dropped"),
     ("POST", "/v1/orders"),
@@ -39,6 +40,7 @@ pub(super) const ROUTES: [(&str, &str); 18] = [
 pub(super) enum Call {
     Submit(Input),
     Fate(FateQuery),
+    Keys(KeysQuery),
     Dropped(PageQuery),
     Settle(Settlement),
     Order(NewOrder),
@@ -55,6 +57,16 @@ pub(super) enum Call {
     Reload,
     Metrics,
     OpenApi,
+}
+
+#[derive(Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct KeysQuery {
+    #[serde(default)]
+    pub run: Run,
+    #[serde(default)]
+    pub epoch: u32,
+    pub before: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,6 +142,7 @@ impl Call {
             "/v1/orders/{id}" => Ok(Call::OrderFate(order_id(last)?, wait()?)),
             "/v1/inputs" => plain(Call::Submit(input(request)?)),
             "/v1/fate" => query(request).map(Call::Fate),
+            "/v1/keys" => query(request).map(Call::Keys),
             "/v1/dropped" if request.method == "GET" => query(request).map(Call::Dropped),
             "/v1/dropped" => plain(Call::Settle(body(request, r#"{"dismiss": [7]}"#)?)),
             "/v1/runs" => query(request).map(Call::Page),

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use quiet_mesh_client::{
-    DroppedInput, DroppedPage, Row, Rows, RunPage, RunReport, RunStatus, Submission,
+    DroppedInput, DroppedPage, KeyPage, Row, Rows, RunPage, RunReport, RunStatus, Submission,
 };
 use quiet_mesh_core::{
     Decision, Dropped, Fate, FieldKind, Input, Inquiry, Numbering, Outcome, Receipt, Run, Screened,
-    Store, StoreError, Tracked,
+    Stamp, Store, StoreError, Tracked,
 };
 
 use crate::DiskStore;
@@ -21,6 +21,7 @@ const PAGE_BYTES: usize = 64 << 10;
 
 /// So many fit that too, with the longest keys.
 const DROPPED_PER_PAGE: usize = 128;
+const KEYS_PER_PAGE: u64 = 2048;
 
 pub(super) struct Records<'a> {
     shared: &'a Shared,
@@ -159,6 +160,19 @@ impl<'a> Records<'a> {
 
     pub fn track(&self, receipt: Receipt, key: Option<&str>) -> Result<Tracked, StoreError> {
         self.inquiry().track(receipt, key, self.store)
+    }
+
+    pub fn keys_since(
+        &self,
+        epoch: u32,
+        run: Run,
+        before: Option<u64>,
+    ) -> Result<KeyPage, StoreError> {
+        let since = Stamp { epoch, run };
+        let taken = self
+            .inquiry()
+            .keys_since(since, before, KEYS_PER_PAGE, self.store)?;
+        Ok(taken.into())
     }
 
     /// The dropped input that is listed under `id`.

@@ -113,6 +113,7 @@ fn every_kind_of_answer_fits_the_description() {
         api.ask(&site, 2, submit, unanswered, 409)["error"],
         "unsettled"
     );
+    api.ask(&site, 0, "GET /v1/keys?run=0&epoch=0&before=9", "", 200);
     api.ask(&site, 0, "GET /v1/dropped?from=0", "", 200);
     for (body, code) in [
         (r#"{"resend":0}"#, 200),

@@ -23,6 +23,7 @@ pub(crate) mod passed_over;
 pub(crate) mod receipt;
 pub(crate) mod records;
 pub(crate) mod resend;
+pub(crate) mod taken;
 
 use alloc::vec::Vec;
 

@@ -89,6 +89,10 @@ impl Handlers {
             }
             Call::Run(which, wait) => self.run(which, wait).await,
             Call::Fate(query) => self.fate(query).await,
+            Call::Keys(query) => {
+                let read = |it: &Records| it.keys_since(query.epoch, query.run, query.before);
+                Ok(Response::json(&self.read(read)?))
+            }
             Call::Dropped(query) => Ok(Response::json(&self.read(|it| it.dropped(query.from))?)),
             Call::Settle(settlement) => self.settle(settlement).await,
             Call::Order(order) => self.order(order).await,
