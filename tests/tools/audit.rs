@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use quiet_mesh_core::{Place, Timing};
-use quiet_mesh_scenario::Scenario;
+use quiet_mesh_core::{Place, Role, Timing};
+use quiet_mesh_scenario::{Scenario, Station};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -474,5 +474,51 @@ fn meshes_with_other_links_between_their_relays_get_no_pass() {
             "a {name} --train 100 --test 1500 --out {name}-audit"
         ));
         assert_eq!(kept, name == "rovers");
+    }
+}
+
+/// As after a `fleet add` and a `fleet move`: a rover's row follows the relays', and some are retired.
+#[test]
+fn a_changed_fleet_gets_a_verdict_and_a_plan() {
+    let folder = &Scratch::with(&["canyon --stations 16 --faults 0 --runs 2 --out new"]);
+    let mut changed = folder.load("new");
+    let added = changed.station(8).place;
+    let roles = [[Role::Retired; 3].as_slice(), &[Role::Rover; 2]].concat();
+    (changed.stations).extend(roles.into_iter().map(|it| Station::new(added, it)));
+    changed.stations[3].role = Role::Retired;
+    changed.inputs.clear();
+    changed.fit_fence().unwrap();
+    changed.save(folder.join("changed")).unwrap();
+    // Deaf posts lie under no cover, so the cells are played.
+    for line in [
+        "changed --meshes 2 --rivals 1 --out one",
+        "changed changed --posts holes --with reach=0.5 --out two",
+    ] {
+        let (report, _) = folder.report(&format!("{line} --train 5 --test 5"));
+        assert!(report["verdict"].is_string(), "{line}");
+    }
+    let plan = folder.plan("changed --runs 2 --down 0");
+    assert_eq!(plan["commits"]["committed"], 2, "{}", plan["commits"]);
+}
+
+#[test]
+fn a_pass_says_which_receivers_it_holds_against() {
+    let folder = &Scratch::with(&["canyon --stations 16 --faults 0 --out a"]);
+    for (nth, (with, words)) in [
+        (
+            "--seed 1",
+            "take a collision for silence, and hear 100% as far",
+        ),
+        (
+            "--with receiver=capture --with reach=2",
+            "strongest frame, and hear 200% as far",
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let said = printed(folder, &format!("audit a a {with} --out {nth}")).replace('\n', " ");
+        assert!(said.contains("PASS") && said.contains(words), "{said}");
+        assert!(folder.read(&format!("{nth}/audit.html")).contains(words));
     }
 }

@@ -51,6 +51,8 @@ pub struct Exposure {
     pub relays: usize,
     /// What was done to its runs.
     pub conditions: String,
+    /// The receivers that the verdict holds against.
+    pub receivers: String,
     pub limit: f64,
     #[serde(flatten)]
     pub effort: Effort,
@@ -210,6 +212,7 @@ impl Exposure {
             schedule: scenario.class.schedule,
             relays: relays(scenario),
             conditions: subject.describe(),
+            receivers: subject.receivers(),
             limit: LIMIT,
             effort: done,
             hotspots,

@@ -141,7 +141,8 @@ impl Comparison {
             conclusion += &format!(" The top clue is {feature}, at {place}.");
         }
         if self.verdict.keeps_promise() {
-            conclusion += " An audit of one mesh looks for better places.";
+            let receivers = &self.receivers;
+            conclusion += &format!(" {receivers} An audit of one mesh looks for better places.");
         }
         let leak = Some((&self.diagnosis, &paths[..]));
         Explanation::new(self.verdict, conclusion, leak, self.listings())
@@ -239,6 +240,9 @@ impl Exposure {
             conclusion += &format!(
                 " From {runs} runs, posts name a chokepoint on this ground {score} of the time, where chance is {chance}."
             );
+        }
+        if self.verdict.keeps_promise() {
+            conclusion += &format!(" {}", self.receivers);
         }
         if self.effort.stops_early {
             conclusion += " So few runs showed the leak that the audit stopped there. With --train 500 the \

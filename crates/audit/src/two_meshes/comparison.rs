@@ -30,6 +30,8 @@ pub struct Comparison {
     pub schedule: ScheduleKind,
     /// Whether the runs had real frames, and not only the schedule's transmissions.
     pub real_frames: bool,
+    /// The receivers that the verdict holds against, which are mesh A's.
+    pub receivers: String,
     pub limit: f64,
     /// The name of the classifier with the highest bound.
     pub best_classifier: &'static str,
@@ -194,6 +196,7 @@ impl<'a> Recordings<'a> {
             verdict,
             schedule,
             real_frames: self.has_real_frames(),
+            receivers: self.subjects[0].receivers(),
             limit: LIMIT,
             best_classifier: best.classifier,
             best: best.score,

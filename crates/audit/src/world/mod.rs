@@ -1,12 +1,14 @@
 //! What is audited: a mesh under some conditions, its rivals, and where the posts stand.
 
 mod arena;
+mod cell_run;
 mod cells;
 mod conditions;
 mod control;
 mod deployment;
 mod planting;
 mod population;
+mod probes;
 mod scouting;
 mod script;
 mod subject;
@@ -14,7 +16,8 @@ mod terrain;
 mod trial;
 
 pub use arena::Arena;
-pub(crate) use cells::{Beats, CellRun, Voice};
+pub(crate) use cell_run::{CellRun, Voice};
+pub(crate) use cells::Beats;
 pub use conditions::Conditions;
 pub(crate) use conditions::{Inputs, Receiver, Secret};
 pub(crate) use control::Control;

@@ -3,7 +3,7 @@
 use quiet_mesh_core::Place;
 use rand::prelude::*;
 
-use super::cells::prospects;
+use super::probes::prospects;
 use super::scouting::thin_places;
 use super::{Deployment, MAX_POSTS, Subject, best_places, draws};
 

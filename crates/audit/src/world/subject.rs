@@ -159,6 +159,28 @@ impl Subject {
         words
     }
 
+    /// The receivers that its posts have, and those that its runs say nothing of.
+    pub(crate) fn receivers(&self) -> String {
+        let percent = 100.0 * self.scenario.impairments.hearing();
+        let (kind, others) = match (self.conditions.receiver, self.powers_add()) {
+            (Receiver::Energy, true) => ("software radios, which measure power", ""),
+            (Receiver::Energy, false) => (
+                "receivers that detect energy but not its strength",
+                " Real ones measure that too.",
+            ),
+            (_, true) => (
+                "packet radios that decode the strongest frame",
+                " It says nothing of those that measure power (--with receiver=energy).",
+            ),
+            (_, false) => (
+                "packet radios that decode only a lone transmitter and take a collision for silence",
+                " No known radio is so simple: real ones decode the stronger of two frames (--with \
+                 receiver=capture), and can detect energy (receiver=energy).",
+            ),
+        };
+        format!("This holds against {kind}, and hear {percent:.0}% as far as a rover.{others}")
+    }
+
     /// The seed of a run's keys, and that of the draws which the keys decide slot by slot.
     pub(crate) fn key_seeds(&self, run: Run) -> [u64; 2] {
         ["keys", "slots"].map(|it| draws(it, &[self.seed, run]).random())

@@ -13,7 +13,7 @@ use super::outset::Outset;
 use super::{Cells, Lives};
 
 /// Those that are played in one run.
-pub(super) struct Fixed<'a> {
+pub(in crate::world) struct Fixed<'a> {
     cells: &'a Cells,
     outset: &'a Outset,
     /// By index.
@@ -22,7 +22,7 @@ pub(super) struct Fixed<'a> {
 }
 
 /// A run's draws. Most of a cell's cost is that all in it draw the same rounds, so the latest are kept.
-pub(super) struct Rounds {
+pub(in crate::world) struct Rounds {
     draws: Draws,
     colours: usize,
     /// By listener and round.

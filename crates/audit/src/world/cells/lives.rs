@@ -11,9 +11,9 @@ use crate::features::ALL_PARTS;
 /// For each phase and station, how long it lasts. That is 0 if it misses the roll call.
 pub(crate) struct Lives {
     /// The first slot in which its process is not running.
-    pub(super) running: Vec<Vec<Slot>>,
+    pub(in crate::world) running: Vec<Vec<Slot>>,
     /// The first in which its radio is silent.
-    pub(super) on_air: Vec<Vec<Slot>>,
+    pub(in crate::world) on_air: Vec<Vec<Slot>>,
     /// When some stations have no links with the rest.
     cuts: Vec<(Range<Slot>, Vec<StationId>)>,
 }
@@ -59,7 +59,12 @@ impl Lives {
     }
 
     /// Whether a frame that `from` sends in a slot is one of its own, and `to` can take it.
-    pub(super) fn passes(&self, phase: usize, slot: Slot, [from, to]: [StationId; 2]) -> bool {
+    pub(in crate::world) fn passes(
+        &self,
+        phase: usize,
+        slot: Slot,
+        [from, to]: [StationId; 2],
+    ) -> bool {
         let parts = |(span, side): &(Range<Slot>, Vec<StationId>)| {
             span.contains(&slot) && side.contains(&from) != side.contains(&to)
         };
@@ -69,7 +74,11 @@ impl Lives {
 
     /// If a station is ever silent in a cell: a bit for each part throughout which it is, and
     /// whether it fell silent after a roll call.
-    pub(super) fn silence(&self, cells: &Cells, station: StationId) -> Option<(u8, bool)> {
+    pub(in crate::world) fn silence(
+        &self,
+        cells: &Cells,
+        station: StationId,
+    ) -> Option<(u8, bool)> {
         let (mut heard, mut is_cut_short, mut is_sudden) = (0, false, false);
         for it in &cells.openings {
             let end = self.on_air[it.phase][usize::from(station)];
@@ -82,7 +91,7 @@ impl Lives {
     }
 
     /// Whether a station is on the air from start to end.
-    pub(super) fn never_fails(&self, station: StationId) -> bool {
+    pub(in crate::world) fn never_fails(&self, station: StationId) -> bool {
         (self.on_air.iter()).all(|it| it[usize::from(station)] == Slot::MAX)
     }
 }

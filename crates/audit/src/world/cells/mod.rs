@@ -7,9 +7,6 @@
 mod fixed;
 mod lives;
 mod outset;
-mod probes;
-mod rover_schedulers;
-mod run;
 mod season;
 
 use std::ops::Range;
@@ -22,9 +19,9 @@ use quiet_mesh_core::{Slot, StationId, Timing};
 use quiet_mesh_scenario::Scenario;
 
 use crate::features::{PARTS, Slots};
-use lives::Lives;
-pub(super) use probes::prospects;
-pub(crate) use run::{CellRun, Voice};
+pub(super) use fixed::Fixed;
+pub(super) use lives::Lives;
+pub(super) use outset::Outset;
 pub(super) use season::Season;
 
 /// A set of one colour's slots. The first part is the start of the contests, when most rovers
@@ -35,31 +32,31 @@ pub(crate) type Beats = Vec<Slots>;
 pub(crate) struct Cells {
     pub layout: Arc<Layout>,
     pub timing: Timing,
-    timetable: Arc<Timetable>,
+    pub timetable: Arc<Timetable>,
     /// Each station's index in the fence, if it has one.
-    indices: Vec<Option<Index>>,
+    pub indices: Vec<Option<Index>>,
     /// By index and colour, the listener in whose cell a station may call.
-    calls_for: Vec<Vec<Option<Index>>>,
+    pub calls_for: Vec<Vec<Option<Index>>>,
     /// By index, the stations that answer a listener.
-    rolls: Vec<Vec<Index>>,
+    pub rolls: Vec<Vec<Index>>,
     /// The roll call and the heartbeat. Each begins a **phase**, until whose end its promises hold.
-    roll_calls: Vec<Block>,
-    openings: Vec<Opening>,
+    pub roll_calls: Vec<Block>,
+    pub openings: Vec<Opening>,
     /// The length of any [`Beats`].
     pub words: usize,
 }
 
 /// A block in which cells are open. The colours take turns, so each **round** has a slot for each.
-struct Opening {
-    block: Block,
-    phase: usize,
-    part: usize,
+pub(crate) struct Opening {
+    pub block: Block,
+    pub phase: usize,
+    pub part: usize,
     /// The rounds of its part that come before it.
     first_round: usize,
 }
 
 impl Opening {
-    fn add(&self, rounds: Range<usize>, beats: &mut Beats) {
+    pub fn add(&self, rounds: Range<usize>, beats: &mut Beats) {
         let (mut round, end) = (
             self.first_round + rounds.start,
             self.first_round + rounds.end,
@@ -125,11 +122,11 @@ impl Cells {
         self.layout.shape().colours
     }
 
-    fn id(&self, index: Index) -> StationId {
+    pub fn id(&self, index: Index) -> StationId {
         self.layout.fence().stations[usize::from(index)].id
     }
 
-    fn index(&self, id: StationId) -> Option<Index> {
+    pub fn index(&self, id: StationId) -> Option<Index> {
         self.indices[usize::from(id)]
     }
 

@@ -5,7 +5,7 @@ use quiet_mesh_scenario::RadioPath;
 use super::Cells;
 
 /// The fence as one run begins. All is by index.
-pub(super) struct Outset {
+pub(in crate::world) struct Outset {
     pub link_estimates: Vec<LinkEstimates>,
     /// The paths to the fixed stations that hear each at full power.
     pub paths: Vec<Vec<RadioPath>>,

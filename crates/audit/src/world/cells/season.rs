@@ -93,7 +93,7 @@ impl Season {
         self.0.len() == 1
     }
 
-    pub(super) fn outset(&self, run: Run) -> &Outset {
+    pub(in crate::world) fn outset(&self, run: Run) -> &Outset {
         &self.0[run as usize % self.0.len()]
     }
 }

@@ -4,13 +4,13 @@
 //! real ones ever may: each seeks one in every cell that invites it, each votes, and the first has a
 //! blob.
 
-use quiet_mesh_core::StationId;
 use quiet_mesh_core::fence::Index;
 use quiet_mesh_core::fence::access::{Act, CellDraws, RoverScheduler, Turns};
 use quiet_mesh_core::fence::timetable::{Block, Stage};
+use quiet_mesh_core::{Role, StationId};
 use quiet_mesh_scenario::RadioPath;
 
-use super::Cells;
+use crate::world::cells::Cells;
 use crate::world::{Control, Subject};
 
 /// The numbers that rovers share under [`Control::FewLevels`].
@@ -34,8 +34,9 @@ impl<'a> Crowd<'a> {
     pub fn new(subject: &'a Subject, listener: Index, paths: Vec<RadioPath>) -> Self {
         let (cells, control) = (subject.cells(), subject.conditions.control);
         let rover_scheduler = |path: RadioPath| {
-            let before = cells.indices[..usize::from(path.station)].iter();
-            let mut number = before.filter(|it| it.is_none()).count() as u16;
+            // Stations number the rovers that are on the roster, so a retired id takes no number.
+            let before = subject.scenario.stations[..usize::from(path.station)].iter();
+            let mut number = before.filter(|it| it.role == Role::Rover).count() as u16;
             if control == Some(Control::FewLevels) {
                 number %= FEW_NUMBERS;
             }

@@ -1,6 +1,8 @@
 //! One run in the cells that some posts could hear. Most posts lie under a cover that never fails,
 //! so most runs need no cell to be played.
 
+mod rover_schedulers;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
@@ -11,10 +13,8 @@ use quiet_mesh_core::{FULL_RANGE, Run, Slot, StationId};
 use quiet_mesh_scenario::{Fault, Mesh, RadioPath};
 use rand::prelude::*;
 
-use super::fixed::Fixed;
-use super::outset::Outset;
-use super::rover_schedulers::Crowd;
-use super::{Beats, Cells, Lives, Opening};
+use self::rover_schedulers::Crowd;
+use super::cells::{Beats, Cells, Fixed, Lives, Opening, Outset};
 use crate::features::Failure;
 use crate::world::{Control, Subject};
 

@@ -48,7 +48,7 @@ struct Rehearsal<'a> {
 }
 
 /// Each cell's best places for a deployment, worth as much as they tell of one mesh and not the other.
-pub(in crate::world) fn prospects(
+pub(super) fn prospects(
     meshes: &[&Subject],
     spot: Deployment,
     rng: &mut SmallRng,
