@@ -386,3 +386,51 @@ fn a_survey_is_taken_to_be_as_rough_as_a_fix_unless_its_error_is_stated() {
     assert_eq!(error_m("planned", "--survey-error 0", "exact"), 0.0);
     assert_eq!(error_m("exact", "", "again"), 0.0);
 }
+
+#[test]
+fn a_receiver_s_own_ids_are_not_taken_for_the_relays() {
+    let folder = &Scratch::planned("");
+    let planned = folder.load("planned");
+    let relays = planned.ids_of(Role::Relay);
+    let sheet = |headings: &str, cells: &dyn Fn(usize) -> String, count: usize| {
+        let rows = relays.iter().take(count).enumerate().map(|(nth, &id)| {
+            let Place { x_m, y_m } = planned.station(id).place;
+            format!("{id},{},{y_m},{}\n", x_m + 1.0, cells(nth))
+        });
+        format!("Name,x_m,y_m,{headings}\n{}", String::from_iter(rows))
+    };
+    // The source of the corrections has the number of the last relay.
+    let (all, source) = (relays.len(), relays[relays.len() - 1]);
+    let sheets = [
+        sheet("Correction Age,Station ID", &|_| "3,133".into(), all),
+        sheet("Correction Age,Station ID", &|_| format!("3,{source}"), 1),
+        sheet("Station", &|it| ["", "0", "7"][it % 3].into(), all),
+        sheet("Rover ID", &|_| source.to_string(), all),
+        sheet("ID", &|it| (it + 1).to_string(), all),
+    ];
+    for (nth, sheet) in sheets.iter().enumerate() {
+        printed(folder, &format!("{} --out {nth}", folder.survey(sheet)));
+        let [built, meant] =
+            [&folder.load(&nth.to_string()), &planned].map(|it| it.station(relays[0]).place);
+        assert!((built.x_m - meant.x_m - 1.0).abs() < 0.01, "{sheet}");
+    }
+    let nameless = sheets[0].replace("Name", "notes");
+    folder.refuses(folder.survey(nameless), "the column `id` is missing");
+    let unknown = "Station ID,x_m,y_m\n900,0,0\n";
+    folder.refuses(folder.survey(unknown), "\"Station ID\" as `id`");
+}
+
+#[test]
+fn nor_for_the_rovers_unless_nothing_else_tells_a_track_s_rows_apart() {
+    let folder = &Scratch::new();
+    let rows = String::from_iter((0..6).map(|it| format!("R{it},133,{},0\n", 50 * it)));
+    let line = "plan rovers.csv --range 250 --fence none --runs 0 --out planned";
+    folder.write("rovers.csv", &format!("notes,Station ID,x_m,y_m\n{rows}"));
+    folder.refuses(line, "is a duplicate");
+    folder.write("rovers.csv", &format!("Name,Station ID,x_m,y_m\n{rows}"));
+    printed(folder, line);
+    assert_eq!(
+        folder.load("planned").station(5).name.as_deref(),
+        Some("R5")
+    );
+}

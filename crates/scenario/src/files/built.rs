@@ -10,7 +10,7 @@ use super::places::degrees::{FAR_M, has_degrees, x_and_y_are_degrees};
 use super::places::precision::{check_fixes, check_rounding};
 use super::roster::{DUTIES, DUTY};
 use super::table::columns::{ID, LAT, LON, NAME, X, Y};
-use super::table::{Column, Row, Schema};
+use super::table::{Column, Row, Schema, Table};
 use super::text::numbers::{label, unescaped};
 use super::text::{Source, fold, quote};
 use super::{Survey, formats};
@@ -53,6 +53,9 @@ impl Survey {
         }
         let planned = self.scenario.clone();
         let fence = planned.names(Station::is_in_fence);
+        if has_other_ids(&table, &fence) {
+            table.skip(ID, "the names are the relays', and these ids are not")?;
+        }
         let mut lines = HashMap::new();
         let mut ids = Vec::new();
         for row in table.rows() {
@@ -116,20 +119,7 @@ impl Survey {
 fn station(row: Row, fence: &Names) -> Result<Option<StationId>> {
     let called = [ID, NAME].into_iter().find(|&it| !row.text(it).is_empty());
     let called = called.ok_or_else(|| anyhow!("{row}: the row has neither an id nor a name"))?;
-    let meant = |column| {
-        let text = unescaped(row.text(column));
-        let find = |text: &str| find_station(text, fence.iter().copied());
-        let by_id = (column == ID).then(|| find(&format!("id:{}", label(text))).ok());
-        let found = match by_id.flatten().map_or_else(|| find(text), Ok) {
-            // A spreadsheet may have written 7 as 7.0.
-            Err(NotOneStation::Unknown(_)) => find(&label(text)),
-            found => found,
-        };
-        match found {
-            Err(NotOneStation::Unknown(_)) if is_new(text) => Ok(None),
-            found => found.map(Some),
-        }
-    };
+    let meant = |column| meant(row, column, fence);
     let [id, name] = [ID, NAME].map(|it| quote(row.text(it)));
     match (meant(called), meant(NAME)) {
         (Ok(by_id), Ok(by_name)) if by_id != by_name => bail!(
@@ -144,6 +134,30 @@ fn station(row: Row, fence: &Names) -> Result<Option<StationId>> {
         ),
         (Err(why), _) => Err(row.error(called, why)),
     }
+}
+
+/// The same by one `column` alone.
+fn meant(row: Row, column: Column, fence: &Names) -> Result<Option<StationId>, NotOneStation> {
+    let text = unescaped(row.text(column));
+    let find = |text: &str| find_station(text, fence.iter().copied());
+    let by_id = (column == ID).then(|| find(&format!("id:{}", label(text))).ok());
+    let found = match by_id.flatten().map_or_else(|| find(text), Ok) {
+        // A spreadsheet may have written 7 as 7.0.
+        Err(NotOneStation::Unknown(_)) => find(&label(text)),
+        found => found,
+    };
+    match found {
+        Err(NotOneStation::Unknown(_)) if is_new(text) => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+/// Whether the ids are a map program's own: each name is a relay's, no id agrees, and one is no relay's.
+fn has_other_ids(table: &Table, fence: &Names) -> bool {
+    let id = |row: Row| meant(row, ID, fence).ok();
+    let differs = |row| meant(row, NAME, fence).is_ok_and(|name| id(row) != Some(name));
+    let is_strange = |row: Row| !row.text(ID).is_empty() && id(row).is_none();
+    table.rows().all(differs) && table.rows().any(is_strange)
 }
 
 /// A receiver numbers waypoints that have one name.

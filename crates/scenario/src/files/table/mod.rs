@@ -2,6 +2,7 @@
 
 pub mod columns;
 mod commas;
+mod keys;
 pub mod notes;
 mod rows;
 
@@ -15,7 +16,10 @@ use crate::files::text::{Source, fold, is_among, quote, resembles, words};
 impl Table {
     /// Finds the columns, and refuses cells that could be taken for others.
     pub fn new(file: &Source, schema: Schema, cells: Cells) -> Result<Self> {
-        let table = Table::unchecked(file, schema, cells)?;
+        let mut table = Table::unchecked(file, schema, cells)?;
+        if schema.has_positions {
+            keys::skip_false_ones(&mut table)?;
+        }
         let is_marked = |row: &Row| row.cell(0).starts_with('#');
         let has_plain = table.rows().any(|it| !is_marked(&it));
         if let Some(Row { line, .. }) = table.rows().find(is_marked).filter(|_| has_plain) {

@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 
 use anyhow::{Error, Result, anyhow, bail};
 
-use super::columns::{Column, LAT, LON, NOTED_LAT, NOTED_LON, Schema};
+use super::columns::{Column, ID, LAT, LON, NAME, NOTED_LAT, NOTED_LON, Schema};
 use crate::files::text::numbers::{self, Mark};
 use crate::files::text::{Source, feet, fold, is_among, quote};
 
@@ -97,6 +97,17 @@ impl Table {
     pub fn reread(&mut self, found: Column, meant: Column) {
         self.indices.retain(|it| it.0 != meant);
         (self.indices.iter_mut().filter(|it| it.0 == found)).for_each(|it| it.0 = meant);
+    }
+
+    /// Takes the column that was found as `found` for notes, says `why`, and looks for another.
+    pub fn skip(&mut self, found: Column, why: &str) -> Result<()> {
+        let Some(at) = self.indices.iter().position(|it| it.0.name == found.name) else {
+            return Ok(());
+        };
+        let (column, index) = self.indices.remove(at);
+        let heading = std::mem::replace(&mut self.cells.headings[index], "notes".into());
+        (self.file).warn(format!("the column {} is not read: {why}", quote(&heading)));
+        self.locate(column)
     }
 
     fn reads(&self, index: usize) -> bool {
@@ -235,9 +246,14 @@ impl<'a> Row<'a> {
         })
     }
 
-    /// How a message about one cell starts.
+    /// How a message about one cell starts. It gives the heading that was taken for an id or a name.
     pub fn at(self, column: Column) -> String {
-        format!("{self}, `{}`", column.name)
+        let (table, name) = (self.table, column.name);
+        let is_guessed = [ID, NAME].contains(&column) && table.heading(column) != name;
+        match table.index(column).filter(|_| is_guessed) {
+            Some(at) => format!("{self}, {} as `{name}`", quote(&table.cells.headings[at])),
+            None => format!("{self}, `{name}`"),
+        }
     }
 
     pub fn error(self, column: Column, why: impl Display) -> Error {
