@@ -420,6 +420,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [New hardware whose epoch was put off dropped the inputs on its sound disk](bugs/a-postponed-replacement-dropped-its-inputs.md)
 - [A queued correction loses its cover](bugs/a-queued-correction-lost-its-cover.md)
 - [A receipt outgrew a request](bugs/a-receipt-outgrew-a-request.md)
+- [A receiver's `Station ID` was taken for a relay's](bugs/a-receiver-s-station-was-taken-for-the-id.md)
 - [An order with no key was still offered if its station died just after refusing it](bugs/a-refused-order-was-still-offered.md)
 - [A rover that the channel refused had no deadlines](bugs/a-refused-rover-had-no-deadlines.md)
 - [A station that the channel refused held the whole cluster](bugs/a-refused-station-held-the-cluster.md)
@@ -594,6 +595,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Old announcement keys stayed on the stack of a station that had started while shut out](bugs/announcement-keys-stayed-on-the-stack.md)
 - [A rover that had missed a run aborted the next while an announcement travelled](bugs/announcements-crowded-out-the-state.md)
 - [Orders that had arrived were called expired](bugs/arrived-orders-were-called-expired.md)
+- [`audit` panicked on a fleet that had changed](bugs/audit-numbered-retired-ids.md)
 - [Batteries misled the crew](bugs/batteries-misled-the-crew.md)
 - [A book of an epoch that had gone on by itself could stand for a later epoch's](bugs/books-compared-by-run-alone.md)
 - [A fence that was built in pieces got no report](bugs/broken-fence-no-report.md)
@@ -650,6 +652,7 @@ These were found in 0.3.0 or later. Each entry says whether its bug is still ope
 - [Late readings made a right clock seem to leap](bugs/late-readings-made-a-right-clock-leap.md)
 - [A station whose readings have all been late doubted the first timely one](bugs/late-readings-since-the-start.md)
 - [Stations that came back late from an old epoch multiplied the real clock's run](bugs/late-stations-multiplied-the-run.md)
+- [Less margin against deaf posts laid more relays](bugs/less-margin-laid-more-relays.md)
 - [The live page and the run reports said what was false](bugs/live-page-said-what-was-false.md)
 - [A rover that was long away never learned the oldest of many long results](bugs/long-results-were-forgotten-first.md)
 - [Longer phases outran the deadline that 0.5.0 had noted](bugs/longer-phases-outran-a-noted-deadline.md)

@@ -50,7 +50,7 @@ pub struct DesignChoices {
     /// The relays round a cell that may lose power in mid-run with its rovers still hidden [default: the scenario's, or 3 if muffled]
     #[arg(long, alias = "spares", value_name = "N", value_parser = clap::value_parser!(u8).range(..=3))]
     k: Option<u8>,
-    /// Hide from posts that are up to this much deafer than a rover [default: the scenario's, or 3.25 if muffled; more on rough ground]
+    /// Hide from posts that are up to this much deafer than a rover [default: the scenario's, or 3.25, the least if muffled; more on rough ground]
     #[arg(long, value_name = "DB", value_parser = decibels)]
     deaf_posts: Option<f64>,
     /// How far a relay is heard, if its radio and region allow [default: the scenario's, or six times the range]

@@ -145,3 +145,14 @@ fn stolen_guards_are_shut_out_with_word_of_what_that_exposes() {
     )));
     assert!(warns("whole --after guards --out later"));
 }
+
+#[test]
+fn less_margin_than_the_usual_lays_no_more_relays() {
+    let folder = &Scratch::with(&["canyon --stations 60 --winding --faults 0 --out usual"]);
+    let relays = |line: &str| number(&folder.plan(line)["fence"]["relays"]);
+    let usual = relays("usual");
+    for options in ["3", "3 --fence new", "0 --fence new"] {
+        let eased = relays(&format!("usual --deaf-posts {options}"));
+        assert!(eased <= usual, "{options}: {eased} against {usual}");
+    }
+}

@@ -2,11 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use quiet_mesh_core::StationId;
 use quiet_mesh_core::fence::range_ratio;
 use serde::{Deserialize, Serialize};
-
-use crate::{Scenario, Station};
 
 /// In reaches. The survey's error swamps a shorter path's shadow, and a longer one is often too faint to measure.
 const TELLING: std::ops::Range<f64> = 0.05..0.7;
@@ -25,6 +22,11 @@ impl Soundings {
         }
     }
 
+    /// Whether a relay was sounded.
+    pub(crate) fn has(&self, id: usize) -> bool {
+        self.0.contains_key(&id)
+    }
+
     /// Each path once, with its margin.
     pub(crate) fn paths(&self) -> impl Iterator<Item = ([usize; 2], f64)> {
         let rows = self.0.iter();
@@ -33,7 +35,7 @@ impl Soundings {
 
     /// The share of the reach that a path takes, if both ends were sounded. One not listed is too long.
     pub(crate) fn share(&self, [a, b]: [usize; 2]) -> Option<f64> {
-        let is_sounded = a != b && self.0.contains_key(&b);
+        let is_sounded = a != b && self.has(b);
         let row = self.0.get(&a).filter(|_| is_sounded)?;
         Some(row.get(&b).map_or(f64::INFINITY, |it| range_ratio(-it)))
     }
@@ -55,24 +57,5 @@ impl Soundings {
     pub(crate) fn forget(&mut self, id: usize) {
         self.0.values_mut().for_each(|row| _ = row.remove(&id));
         self.0.retain(|&it, row| it != id && !row.is_empty());
-    }
-}
-
-impl Scenario {
-    /// Forgets the paths of each sounded relay that `may_have_moved`, and is not where it stood `before`.
-    /// Returns their ids.
-    pub fn forget_moved_soundings(
-        &mut self,
-        before: &[Station],
-        may_have_moved: impl Fn(StationId) -> bool,
-    ) -> Vec<StationId> {
-        let is_stale = |&(id, was): &(StationId, &Station)| {
-            self.soundings.0.contains_key(&id.into())
-                && self.station(id).place.distance(was.place) > self.design().survey_m
-                && may_have_moved(id)
-        };
-        let stale = Vec::from_iter((0..).zip(before).filter(is_stale).map(|it| it.0));
-        (stale.iter()).for_each(|&id| self.soundings.forget(id.into()));
-        stale
     }
 }

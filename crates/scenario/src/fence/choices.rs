@@ -35,7 +35,7 @@ pub struct RelaySettings {
     pub rule: Option<FenceRule>,
     /// The relays that may lose power round an open cell, with its rovers still hidden.
     pub k: Option<u8>,
-    /// Rovers are hidden from posts that are this much deafer than they are.
+    /// Rovers are hidden from posts that are this much deafer than they are. The muffled rule never has less than its default.
     pub deaf_db: Option<f64>,
     /// The share of the relays that may be down, with nearly all of the floor still served.
     pub bears: Option<f64>,

@@ -39,11 +39,16 @@ impl Scenario {
         let (asked, muffled) = (self.relays, Design::default());
         let usual = match asked.rule.unwrap_or_default() {
             FenceRule::Muffled => {
+                // Every fence is judged against the usual deaf posts. With less margin, guards would
+                // have to do what the listeners do for nothing (`journal/bugs/less-margin-laid-more-relays.md`).
+                let deaf_db = asked.deaf_db.unwrap_or(0.0).max(muffled.deaf_db);
                 // Covers must go as much further past a listener as the posts are deafer.
-                let deafer_db = asked.deaf_db.map_or(0.0, |it| it - muffled.deaf_db);
-                let more = (deafer_db / muffled.step_db).ceil() as u8;
-                let muffle = muffled.muffle.saturating_add(more);
-                Design { muffle, ..muffled }
+                let more = ((deaf_db - muffled.deaf_db) / muffled.step_db).ceil() as u8;
+                Design {
+                    muffle: muffled.muffle.saturating_add(more),
+                    deaf_db,
+                    ..muffled
+                }
             }
             FenceRule::Plain => {
                 let plain = Design::reference(asked.k.unwrap_or(PLAIN_K));
@@ -51,6 +56,7 @@ impl Scenario {
                 let spare = u8::from(plain.k == PLAIN_K && asked.spare_caller != Some(false));
                 Design {
                     callers: plain.callers + spare,
+                    deaf_db: asked.deaf_db.unwrap_or(plain.deaf_db),
                     ..plain
                 }
             }
@@ -65,7 +71,6 @@ impl Scenario {
             survey_m: asked.survey_error_m.unwrap_or(scale * usual.survey_m),
             travel_m,
             k,
-            deaf_db: asked.deaf_db.unwrap_or(usual.deaf_db),
             deaf_k: muffled.deaf_k.min(k),
             ..usual
         };

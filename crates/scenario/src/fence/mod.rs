@@ -94,6 +94,23 @@ impl Scenario {
         })
     }
 
+    /// Forgets the paths of each sounded relay that `may_have_moved`, and is not where it stood `before`.
+    /// Returns their ids.
+    pub fn forget_moved_soundings(
+        &mut self,
+        before: &[Station],
+        may_have_moved: impl Fn(StationId) -> bool,
+    ) -> Vec<StationId> {
+        let is_stale = |&(id, was): &(StationId, &Station)| {
+            self.soundings.has(id.into())
+                && self.station(id).place.distance(was.place) > self.design().survey_m
+                && may_have_moved(id)
+        };
+        let stale = Vec::from_iter((0..).zip(before).filter(is_stale).map(|it| it.0));
+        (stale.iter()).for_each(|&id| self.soundings.forget(id.into()));
+        stale
+    }
+
     /// Each listener's own colour, or else the one that is least crowded there.
     fn colours(&self, listeners: &[&Station]) -> Vec<u8> {
         if let Some(stated) = listeners.iter().map(|it| it.colour).collect() {
