@@ -38,6 +38,7 @@ Older entries use older words, which the first of these lists.
 |---|---|---|
 | [The field's words](the-field-s-words.md) | The core's metaphors give way to the field's words, and the fence has one folder | Stands |
 | [The firmware's wires](the-firmware-s-wires.md) | No wire can stop the firmware, or make its time wrong | Stands |
+| [Running totals](running-totals.md) | A tally's writer sends its count, and the tally takes the greater | Stands |
 | [Tests that changed in 0.15.0](tests-that-changed-in-0.15.0.md) | Each test that was replaced or removed, and why | Record |
 | [A fence is judged by its relays](judging-a-fence-by-its-relays.md) | `provision`, `plan` and each change measure what lost power would expose | Stands |
 

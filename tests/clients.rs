@@ -211,3 +211,34 @@ fn an_old_result_reads_the_same_after_rovers_are_retired() {
     assert_eq!(json(dir, "status fleet/station-1")["rovers"], 3);
     assert_eq!(printed(dir, "result fleet/station-1 --run 1"), before);
 }
+
+#[test]
+fn a_total_that_is_repeated_through_a_lost_log_counts_once() {
+    let dir = &Scratch::new();
+    let mut processes = start_fleet(dir);
+    let submit = |options: &str| json(dir, &format!("submit fleet/station-0 --json {options}"));
+    assert_eq!(submit("--total 30")["fate"], "waiting");
+    play_through(dir, 0);
+    assert_eq!(submit("--total 45")["counted"], 30);
+    let mut waiter = Process::start(dir, "submit fleet/station-0 --total 45 --wait", "waiter");
+    await_log(dir, "waiter", "saved the total");
+    processes.remove(0);
+    quiet_mesh_station::Folder::new(dir.join("fleet/station-0"))
+        .wipe()
+        .unwrap();
+    let _station = Process::station(dir, 0);
+    wait_until(|| submit("--total 20")["tally"] == 45);
+    play_through(dir, 2);
+    assert!(waiter.0.wait().unwrap().success());
+    let late = submit("--total 20");
+    assert!(late["fate"] == "counted" && late["counted"] == 45 && late["run"] == 2);
+    for options in [
+        "--total 5 --add 5",
+        "--total 5 --key k",
+        "--add 5 --season 0",
+        "--total -5",
+    ] {
+        let output = shell(dir, &format!("submit fleet/station-0 {options}"));
+        assert_eq!(output.status.code(), Some(2), "{options}");
+    }
+}

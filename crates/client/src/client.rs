@@ -419,6 +419,21 @@ impl Client {
         self.request(&line, "", wait)
     }
 
+    pub(crate) fn post_waiting<T>(
+        &self,
+        target: &str,
+        body: &impl serde::Serialize,
+        wait: Duration,
+    ) -> Result<Pending<T>, Error> {
+        let wait = wait.min(Duration::from_secs(MAX_WAIT_S));
+        let line = format!("POST {target}wait={}", wait.as_secs_f64());
+        self.request(
+            &line,
+            &serde_json::to_string(body).expect("plain data"),
+            wait,
+        )
+    }
+
     fn request<T>(&self, line: &str, body: &str, wait: Duration) -> Result<Pending<T>, Error> {
         let left = |end: Instant| end.saturating_duration_since(Instant::now());
         let left = self.deadline.map_or(Duration::MAX, left);
@@ -434,7 +449,7 @@ fn now_by(status: &Status, was_sent: bool) -> Result<Stamp, Error> {
         error: "no-time-lock".to_owned(),
         message: Refusal::NoTimeLock.to_string(),
         retry: true,
-        receipt: None,
+        ..Problem::default()
     })?;
     let epoch = status.epoch;
     Ok(Stamp { epoch, run })
@@ -464,7 +479,7 @@ fn check_knows_every_key(submission: &Submission, status: &Status, why: &str) ->
              Set XDG_STATE_HOME to a folder that can be written, or give no key"
         ),
         retry,
-        receipt: None,
+        ..Problem::default()
     }))
 }
 

@@ -25,9 +25,15 @@ pub struct DroppedInput {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[serde(deserialize_with = "present")]
     pub set: Option<Option<u32>>,
+    /// The running total that it gave a tally.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub total: Option<u32>,
+    /// That total's season.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub season: Option<u32>,
     /// The run that dropped it.
     pub run: Run,
-    /// Whether it corrects a tally that is gone, or a later reading may have taken its place.
+    /// Whether it corrects or raises a tally that is gone, or a later reading may have taken its place.
     pub void: bool,
     /// What to ask for its fate with.
     pub receipt: Receipt,

@@ -5,7 +5,7 @@ use quiet_mesh_core::Receipt;
 use serde::{Deserialize, Serialize};
 
 /// The body of every response that is not a success.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Problem {
     /// A stable name for the cause, such as `no-time-lock` or `overflow`.
@@ -17,6 +17,12 @@ pub struct Problem {
     /// If an earlier sending of a refused input may count: what to ask for its fate with.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Box<Receipt>>,
+    /// If a total's season is over: the station's season.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub season: Option<u32>,
+    /// With that: the tally with which the total's season ended, if the station knows it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted: Option<u32>,
 }
 
 /// Why a request has no answer.

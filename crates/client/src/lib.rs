@@ -2,14 +2,15 @@
 //!
 //! ```no_run
 //! use std::time::Duration;
-//! use quiet_mesh_client::{Client, Delivery, Submission};
+//! use quiet_mesh_client::{Client, Total};
 //!
 //! let station = Client::new("fleet/station-3");
-//! let mut delivery = Delivery::new(Submission::add(5).key("sample-17"));
-//! station.deliver(&mut delivery, Duration::from_secs(3600))?;
-//! println!("{:?}", delivery.fate());
+//! let report = station.deliver_total(&Total::new(125), Duration::from_secs(3600))?;
+//! println!("{:?}", report.fate);
 //! # Ok::<(), quiet_mesh_client::Error>(())
 //! ```
+//!
+//! A [`Delivery`] does the same for a reading, or for an addition to a tally that several programs write.
 
 #![warn(missing_docs)]
 
@@ -25,6 +26,7 @@ mod orders;
 mod report;
 mod status;
 mod submission;
+mod total;
 mod transport;
 
 pub use client::Client;
@@ -36,7 +38,9 @@ pub use jiff::Timestamp;
 pub use keys::KeyPage;
 pub use last_seen::LastSeen;
 pub use orders::{CarriedOrder, NewOrder, OrderReport, OrderStatus};
-pub use quiet_mesh_core::{Ack, Decision, Fate, OrderId, Receipt, Resend, Run, StationId, Tracked};
+pub use quiet_mesh_core::{
+    Ack, Decision, Fate, OrderId, Receipt, Resend, Run, StationId, TotalFate, TotalReport, Tracked,
+};
 pub use report::{
     AbortReport, RecoveryReport, Row, Rows, RunHistory, RunPage, RunReport, RunStatus, Values,
 };
@@ -45,6 +49,7 @@ pub use status::{
     RunProgress, StationClock, Status,
 };
 pub use submission::Submission;
+pub use total::Total;
 pub use transport::Pending;
 
 /// The version of this client, and of the station that it was released with.

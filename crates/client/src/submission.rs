@@ -120,6 +120,8 @@ impl From<&Input> for Submission {
             Change::Subtract(amount) => Self::subtract(amount).field(&input.field),
             Change::Clear => Self::clear(&input.field),
             Change::Set(value) => Self::set(&input.field, value),
+            // It has a request of its own, and a station refuses a submission that changes nothing.
+            Change::Total { .. } => Self::default().field(&input.field),
         };
         Submission {
             key: input.key.clone(),

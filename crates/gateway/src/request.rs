@@ -521,7 +521,7 @@ fn no_clock() -> Problem {
         error: "no-time-lock".into(),
         message: Refusal::NoTimeLock.to_string(),
         retry: true,
-        receipt: None,
+        ..Problem::default()
     }
 }
 

@@ -134,6 +134,7 @@ impl Dropped {
             (true, ..) => Step::Dismissed,
             (_, false, _) => Step::Listed,
             (.., true) => Step::Resent,
+            _ if input.total.is_some() => Step::Resent,
             _ => match StoppedLog::was_counted_by_any(&input.receipt, logs)? {
                 Some(true) => Step::CountedElsewhere,
                 Some(false) => Step::Resent,
@@ -156,6 +157,9 @@ fn describe(
 ) -> String {
     let key = name(input);
     let change = match (input.add, input.set.flatten()) {
+        _ if let Some((total, season)) = input.total.zip(input.season) => {
+            format!("total {total} of season {season}")
+        }
         (Some(amount), _) => format!("{amount:+}"),
         (None, Some(value)) => format!("= {value}"),
         (None, None) => "cleared".to_owned(),

@@ -3,11 +3,15 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use quiet_mesh_client::{Ack, Client, Delivery, Error, Fate, Receipt, Run, StationId, Submission};
+use quiet_mesh_client::{
+    Ack, Client, Delivery, Error, Fate, Receipt, Run, StationId, Submission, Total, TotalFate,
+    TotalReport,
+};
 use serde::Serialize;
 
 use super::{
-    Limit, OFFER_S, connect_asking, key_option, last_one_counts, parse_key, remark, tell, verdict,
+    Limit, OFFER_S, connect_asking, connect_within, key_option, last_one_counts, parse_key, remark,
+    tell, verdict,
 };
 
 #[derive(Debug, clap::Args)]
@@ -15,10 +19,16 @@ use super::{
     after_help = "With --wait, the exit code is 1 unless a committed run has counted the input."
 )]
 #[command(mut_args = last_one_counts)]
-#[command(group = clap::ArgGroup::new("change").required(true).args(["add", "set", "clear"]))]
+#[command(group = clap::ArgGroup::new("change").required(true).args(["total", "add", "set", "clear"]))]
 pub struct Submit {
     /// The station's folder
     folder: PathBuf,
+    /// Raise a tally to all that its only writer has counted in the season. It is always safe to repeat
+    #[arg(long, value_name = "COUNT", allow_negative_numbers = true, conflicts_with_all = ["key", "receipt"])]
+    total: Option<u32>,
+    /// The season that the total is of [default: 0, the first]
+    #[arg(long, value_name = "N", conflicts_with_all = ["add", "set", "clear"])]
+    season: Option<u32>,
     /// Add to a tally. A negative amount corrects it
     #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
     add: Option<i64>,
@@ -66,6 +76,9 @@ impl Submit {
     pub(super) fn run(self) -> Result<ExitCode> {
         let limit = Limit::after(self.timeout);
         let offering = Limit::after(self.timeout.or((!self.wait).then_some(OFFER_S)));
+        if let Some(total) = self.total {
+            return self.send_total(total, offering, limit);
+        }
         let has_key = self.key.is_some();
         let submission = Submission {
             field: self.field,
@@ -116,6 +129,55 @@ impl Submit {
         });
         let is_counted = matches!(delivery.fate(), Some(Fate::Counted { .. }));
         Ok(verdict(is_counted || !self.wait && !delivery.is_over()))
+    }
+
+    fn send_total(self, total: u32, offering: Limit, limit: Limit) -> Result<ExitCode> {
+        let total = Total {
+            total,
+            season: self.season.unwrap_or(0),
+            field: self.field,
+        };
+        let (client, status) = connect_within(&self.folder, offering)?;
+        let send = |limit: Limit, wait: fn(Limit) -> Duration| {
+            let sent = limit.persist(|| client.send_total(&total, wait(limit)));
+            sent.map_err(|error| {
+                let is_refusal = matches!(&error, Error::Refused(it) if !it.retry);
+                anyhow::Error::from(error).context(match is_refusal {
+                    true => "refused",
+                    false => "not counted, but safe to repeat",
+                })
+            })
+        };
+        let mut report = send(offering, |_| Duration::ZERO)?;
+        if !self.json {
+            let (station, tally) = (status.station, report.tally);
+            tell(format!(
+                "station {station} saved the total, and holds a tally of {tally}"
+            ));
+        }
+        while self.wait && report.fate == TotalFate::Waiting && !limit.left().is_zero() {
+            report = send(limit, Limit::left)?;
+        }
+        tell(match (self.json, report) {
+            (true, _) => serde_json::to_string(&report)?,
+            (
+                _,
+                TotalReport {
+                    fate: TotalFate::Waiting,
+                    ..
+                },
+            ) => "no run has counted it yet. To follow it, repeat this with --wait".to_owned(),
+            (
+                _,
+                TotalReport {
+                    run: Some(run),
+                    counted,
+                    ..
+                },
+            ) => format!("run {run} counted {counted}"),
+            _ => "there is nothing to count".to_owned(),
+        });
+        Ok(verdict(!self.wait || report.fate == TotalFate::Counted))
     }
 }
 

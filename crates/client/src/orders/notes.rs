@@ -127,7 +127,7 @@ impl Client {
                               give a new order a new key"
                         .to_owned(),
                     retry: false,
-                    receipt: None,
+                    ..Problem::default()
                 })),
             };
         }

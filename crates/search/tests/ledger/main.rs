@@ -10,6 +10,7 @@ mod seasons;
 mod stores;
 mod sums;
 mod timing;
+mod totals;
 mod two_logs;
 mod unanswered;
 mod wrong_clocks;

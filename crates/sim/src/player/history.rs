@@ -109,6 +109,7 @@ impl History {
                 Change::Set(value) => OfferedChange::Set(value.into()),
                 Change::Subtract(amount) => OfferedChange::Subtract(amount.into()),
                 Change::Clear => OfferedChange::Clear,
+                Change::Total { .. } => unreachable!("no scenario gives a total"),
             },
         };
         state.event(None, event);

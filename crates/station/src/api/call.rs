@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quiet_mesh_client::{MAX_WAIT_S, NewOrder, Settlement, Submission};
+use quiet_mesh_client::{MAX_WAIT_S, NewOrder, Settlement, Submission, Total};
 use quiet_mesh_core::{Input, OrderId, Receipt, Run};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
@@ -14,7 +14,8 @@ use super::http::Request;
 pub(super) const MAX_KEY_BYTES: usize = 256;
 
 /// Every method and path.
-pub(super) const ROUTES: [(&str, &str); 19] = [
+pub(super) const ROUTES: [(&str, &str); 20] = [
+    ("POST", "/v1/total"),
     ("POST", "/v1/inputs"),
     ("GET", "/v1/fate"),
     ("GET", "/v1/keys"),
@@ -38,6 +39,7 @@ pub(super) const ROUTES: [(&str, &str); 19] = [
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Call {
+    Total(Total, Duration),
     Submit(Input),
     Fate(FateQuery),
     Keys(KeysQuery),
@@ -140,6 +142,7 @@ impl Call {
             }
             "/v1/events" => cursor(request).map(Call::Events),
             "/v1/orders/{id}" => Ok(Call::OrderFate(order_id(last)?, wait()?)),
+            "/v1/total" => Ok(Call::Total(body(request, r#"{"total": 125}"#)?, wait()?)),
             "/v1/inputs" => plain(Call::Submit(input(request)?)),
             "/v1/fate" => query(request).map(Call::Fate),
             "/v1/keys" => query(request).map(Call::Keys),

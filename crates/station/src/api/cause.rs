@@ -26,6 +26,7 @@ pub(super) enum Cause {
     Underflow,
     NotLost,
     Superseded,
+    SeasonClosed,
     TooLong,
     TooLate,
     StoreDamaged,
@@ -51,7 +52,7 @@ impl Cause {
             BadRequest => 400,
             NotFound | NoRunYet => 404,
             WrongMethod => 405,
-            NotARover | ShutOut | Unsettled | NoRoom | BadEpoch => 409,
+            NotARover | ShutOut | Unsettled | NoRoom | BadEpoch | SeasonClosed => 409,
             TooLarge => 413,
             KeyReused | UnknownField | WrongChange | Overflow | Underflow | NotLost | TooLong
             | TooLate | Superseded => 422,
@@ -65,7 +66,7 @@ impl Cause {
             error: self.to_string(),
             message: message.to_string(),
             retry: self.code() == 503,
-            receipt: None,
+            ..Problem::default()
         };
         Failure {
             code: self.code(),
@@ -83,7 +84,7 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let cause = match refusal {
             Refusal::NoTimeLock | Refusal::UnprovenField => Cause::NoTimeLock,
-            Refusal::Busy | Refusal::AwaitsInput => Cause::Busy,
+            Refusal::Busy | Refusal::AwaitsInput | Refusal::AwaitsSeason(_) => Cause::Busy,
             Refusal::NotSaved => Cause::NotSaved,
             Refusal::NotARover => Cause::NotARover,
             Refusal::Unsettled => Cause::Unsettled,
@@ -94,6 +95,15 @@ impl From<Refusal> for Failure {
             Refusal::WrongChange { .. } => Cause::WrongChange,
             Refusal::Overflow { .. } => Cause::Overflow,
             Refusal::Underflow { .. } => Cause::Underflow,
+            Refusal::TotalOfClosedSeason {
+                open_season,
+                counted,
+                ..
+            } => {
+                let mut failure = Cause::SeasonClosed.because(refusal);
+                (failure.problem.season, failure.problem.counted) = (Some(open_season), counted);
+                return failure;
+            }
         };
         cause.because(refusal)
     }

@@ -6,8 +6,8 @@ use quiet_mesh_client::{
     DroppedInput, DroppedPage, KeyPage, Row, Rows, RunPage, RunReport, RunStatus, Submission,
 };
 use quiet_mesh_core::{
-    Decision, Dropped, Fate, FieldKind, Input, Inquiry, Numbering, Outcome, Receipt, Run, Screened,
-    Stamp, Store, StoreError, Tracked,
+    Change, Decision, Dropped, Fate, FieldKind, Input, Inquiry, Numbering, Outcome, Receipt, Run,
+    Screened, Stamp, Store, StoreError, Tracked,
 };
 
 use crate::DiskStore;
@@ -187,12 +187,18 @@ impl<'a> Records<'a> {
         let next = dropped.drain(DROPPED_PER_PAGE.min(dropped.len())..).next();
         let inputs = dropped.into_iter().map(|it| {
             let Submission { add, set, .. } = (&Input::new(&it.field, it.change)).into();
+            let (total, season) = match it.change {
+                Change::Total { total, season } => (Some(total), Some(season)),
+                _ => (None, None),
+            };
             DroppedInput {
                 id: it.place,
                 key: it.key,
                 field: it.field,
                 add,
                 set,
+                total,
+                season,
                 run: it.run,
                 void: it.is_void,
                 receipt: it.receipt,
@@ -226,7 +232,7 @@ impl<'a> Records<'a> {
         Ok(false)
     }
 
-    fn inquiry(&self) -> Inquiry {
+    pub fn inquiry(&self) -> Inquiry {
         let state = self.shared.lock();
         state.node.inquiry(state.last_run)
     }

@@ -77,6 +77,11 @@ fn every_kind_of_answer_fits_the_description() {
     api.ask(&site, 0, submit, r#"{"add":"1"}"#, 400);
     api.ask(&site, 0, submit, r#"{"add":-6,"key":"b"}"#, 422);
     api.ask(&site, 0, submit, r#"{"field":"priority","set":null}"#, 200);
+    let total = "POST /v1/total?wait=0";
+    api.ask(&site, 3, total, r#"{"total":5}"#, 200);
+    api.ask(&site, 3, total, r#"{"total":-5}"#, 400);
+    api.ask(&site, 3, total, r#"{"total":5,"field":"priority"}"#, 422);
+    api.ask(&site, 3, total, r#"{"total":5,"season":1}"#, 503);
     api.ask(&site, 0, "GET /v1/roster", "", 200);
     api.ask(&site, 0, "GET /v1/runs/latest", "", 404);
     api.ask(&site, 0, "GET /v1/runs/next?wait=0.001", "", 200);

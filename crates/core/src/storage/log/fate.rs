@@ -7,8 +7,11 @@ use serde::{Deserialize, Serialize};
 use super::keeper::Keeper;
 use super::receipt::digest_of_body;
 use super::records::{Logged, State, hash_key};
+use super::total::TotalReport;
 use super::{Stamp, Writer};
-use crate::{Change, Decision, Input, Outcome, Receipt, Resend, Run, Screened, Store, StoreError};
+use crate::{
+    Change, Decision, Input, Outcome, Receipt, Refusal, Resend, Run, Screened, Store, StoreError,
+};
 
 /// What has become of an acknowledged input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,6 +168,13 @@ impl Inquiry {
             // A run does not say which machine took the input, or in which epoch.
             _ => self.when_member(receipt.last(), |run| Fate::Unknown { run }, store),
         }
+    }
+
+    /// How the tally `field` stands against a `total` of `season` that the station has taken.
+    pub fn total(&self, field: &str, season: u32, total: u32) -> Result<TotalReport, Refusal> {
+        let (log, change) = (&self.keeper.log, Change::Total { season, total });
+        let (field, _) = Input::new(field, change).resolve(&log.fields)?;
+        log.report_total(field, (season, total), self.open_run)
     }
 
     /// The fate of the input that has `receipt` and `key`.

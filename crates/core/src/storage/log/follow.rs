@@ -1,9 +1,11 @@
 //! All of recovery: after a commit, the log either has its row or it has a gap.
 
 use alloc::vec::Vec;
+use core::cmp::Ordering;
 use core::ops::Range;
 
 use super::records::{Given, Key, Logged, State};
+use super::total::ClosedSeason;
 use super::{Gap, Log, Stamp};
 use crate::algorithms::Values;
 use crate::snapshot::claim::Salt;
@@ -41,7 +43,11 @@ pub(crate) struct Followed {
 enum Verdict {
     Counted,
     Kept,
-    Dropped { is_void: bool },
+    Dropped {
+        is_void: bool,
+    },
+    /// A total that no season is left to count.
+    OutOfSeason,
 }
 
 impl Sight {
@@ -91,14 +97,24 @@ impl Log {
         let (name, mut followed) = (sight.row.name, Followed::default());
         let (is_own, is_new_season) = (self.has_row(sight), sight.season > self.season);
         let old_tallies = self.base;
-        let needs_replay = !is_own || is_new_season;
+        let may_pass_total = self.last_total_season > sight.season && name.run > self.row.run;
+        let needs_replay = !is_own || is_new_season || may_pass_total;
         let first = needs_replay.then(|| self.first_pending(edit)).transpose()?;
+        let (run, values) = match name.run > self.row.run {
+            true => (name.run, sight.row.values),
+            false => (self.row.run, self.base),
+        };
         if let Some(first) = first.filter(|_| is_own) {
-            let row = match name.run > self.row.run {
-                true => (name.run, sight.row.values),
-                false => (self.row.run, self.base),
-            };
-            self.trim_sums(first, row, edit)?;
+            self.trim_sums(first, (run, values), edit)?;
+        }
+        if is_new_season {
+            // After more seasons than one, nothing says which of them the row is of.
+            let is_last_row = run < sight.season_from && sight.season == self.season + 1;
+            self.closed = is_last_row.then_some(ClosedSeason {
+                season: self.season,
+                run,
+                values,
+            });
         }
         if !is_own {
             followed.gap = Some(self.open_gap(sight));
@@ -223,6 +239,25 @@ impl Log {
         }
     }
 
+    /// The same for a total of `season`. No gap drops one, since it cannot count twice. A log that
+    /// `is_new_to_season` has entered none of that season's.
+    fn judge_total(
+        &self,
+        season: u32,
+        is_new_to_season: bool,
+        gap: Option<Gap>,
+        input: (u64, &Logged),
+    ) -> Verdict {
+        let is_passed = matches!(self.judge(gap, input), Verdict::Counted);
+        match (season.cmp(&self.season), is_passed) {
+            (Ordering::Less, true) => Verdict::Counted,
+            (Ordering::Equal, true) if !is_new_to_season => Verdict::Counted,
+            // The second was taken in an epoch that the station has left again.
+            (Ordering::Less, false) | (Ordering::Greater, true) => Verdict::OutOfSeason,
+            _ => Verdict::Kept,
+        }
+    }
+
     /// Whether this log is a backup of the one that wrote the row of `gap`, with the input at `place`.
     pub(super) fn was_owners(&self, gap: Gap, (place, input): (u64, &Logged)) -> bool {
         (self.owned).is_some_and(|(term, len)| term == gap.row.term && place < len)
@@ -245,7 +280,8 @@ impl Log {
         followed: &mut Followed,
         edit: &mut Edit,
     ) -> Result<bool, StoreError> {
-        self.last_due = 0;
+        (self.last_due, self.last_total_season) = (0, 0);
+        let mut out_of_season = Vec::new();
         let (mut carried, mut dropped) = ([0; MAX_FIELDS], Vec::new());
         // A correction may bring a total back within its field, so only those that entries will have must fit.
         let (mut totals, mut earlier_totals) = (self.base.map(i64::from), self.base.map(i64::from));
@@ -257,9 +293,24 @@ impl Log {
             if gap.is_some() && input.since.run <= self.early_until {
                 input.since.run = input.earliest.take().unwrap_or(input.since.run);
             }
-            let mut verdict = self.judge(gap, (place, &input));
+            let mut verdict = match input.change {
+                Change::Total { season, .. } => {
+                    self.judge_total(season, closed.is_some(), gap, (place, &input))
+                }
+                _ => self.judge(gap, (place, &input)),
+            };
+            match (&verdict, input.change) {
+                (Verdict::OutOfSeason, _) => {
+                    out_of_season.push((place, input));
+                    continue;
+                }
+                (Verdict::Kept, Change::Total { season, .. }) => {
+                    self.last_total_season = self.last_total_season.max(season);
+                }
+                _ => {}
+            }
             if let (Verdict::Kept, Some(field)) = (&verdict, self.place_of(&input.field)) {
-                let total = changed(totals[field], input.change);
+                let total = input.change.apply(totals[field], self.season);
                 let is_correction = matches!(input.change, Change::Subtract(_));
                 // A log that takes a correction after that has not heard of the new season.
                 let is_carried = closed.is_some_and(|(run, tallies)| {
@@ -301,6 +352,7 @@ impl Log {
             edit.set(Record::Input(place), &input);
         }
         dropped.into_iter().for_each(|place| self.list(place, run));
+        followed.dropped += self.drop_totals(out_of_season, run, edit);
         if self.last_due <= run + 1 {
             earlier_totals = totals;
         }
@@ -392,14 +444,4 @@ fn widen(range: &mut Range<u64>, to: u64) {
 
 fn keep_last<T>(items: &mut Vec<T>, most: usize) {
     items.drain(..items.len().saturating_sub(most));
-}
-
-/// It may not fit a field.
-pub(crate) fn changed(total: i64, change: Change) -> i64 {
-    match change {
-        Change::Add(amount) => total + i64::from(amount),
-        Change::Subtract(amount) => total - i64::from(amount),
-        Change::Set(value) => value.into(),
-        Change::Clear => 0,
-    }
 }

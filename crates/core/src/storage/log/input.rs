@@ -18,13 +18,20 @@ pub enum Change {
     Subtract(u32),
     /// Puts a reading back to what it was before it was first set.
     Clear,
+    /// Raises a tally to `total`, unless it holds that much.
+    Total {
+        /// The only season that may count it.
+        season: u32,
+        /// All that the tally's writer has counted in that season.
+        total: u32,
+    },
 }
 
 impl Change {
     /// The kind of field that takes it.
     pub fn kind(self) -> FieldKind {
         match self {
-            Change::Add(_) | Change::Subtract(_) => FieldKind::Tally,
+            Change::Add(_) | Change::Subtract(_) | Change::Total { .. } => FieldKind::Tally,
             Change::Set(_) | Change::Clear => FieldKind::Reading,
         }
     }
@@ -34,7 +41,19 @@ impl Change {
         match self {
             Change::Add(amount) => Some(amount.into()),
             Change::Subtract(amount) => Some(-i64::from(amount)),
-            Change::Set(_) | Change::Clear => None,
+            Change::Set(_) | Change::Clear | Change::Total { .. } => None,
+        }
+    }
+
+    /// What it makes of a field's `value` in `season`. That may not fit the field.
+    pub(crate) fn apply(self, value: i64, season: u32) -> i64 {
+        match self {
+            Change::Add(amount) => value + i64::from(amount),
+            Change::Subtract(amount) => value - i64::from(amount),
+            Change::Set(new) => new.into(),
+            Change::Clear => 0,
+            Change::Total { season: own, total } if own == season => value.max(total.into()),
+            Change::Total { .. } => value,
         }
     }
 
@@ -211,6 +230,22 @@ pub enum Refusal {
         "no run is left of the season whose tally this corrects. To correct the new season's tally, use a new key once the station has committed a run of that"
     )]
     SeasonClosed,
+    /// A total came too late for its season.
+    #[error(
+        "this total is of season {season}, which is over{}. Count afresh from 0, and send that total with season {open_season}",
+        .counted.map_or(String::new(), |it| format!(" and has counted {it}"))
+    )]
+    TotalOfClosedSeason {
+        /// The total's season.
+        season: u32,
+        /// The station's.
+        open_season: u32,
+        /// The tally with which the total's season ended, if the station knows it.
+        counted: Option<u32>,
+    },
+    /// A total came before its season, or between two.
+    #[error("the station is in season {0}, and no run of that can count this total")]
+    AwaitsSeason(u32),
     /// The receipt was given for another key, field or amount.
     #[error("`receipt` is that of a different input")]
     OtherReceipt,
@@ -229,6 +264,7 @@ impl Refusal {
                 | Self::Busy
                 | Self::NotSaved
                 | Self::AwaitsInput
+                | Self::AwaitsSeason(_)
         )
     }
 }

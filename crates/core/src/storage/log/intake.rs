@@ -4,7 +4,6 @@ use alloc::string::String;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
-use super::follow::changed;
 use super::keeper::Keeper;
 use super::receipt::digest_of_number;
 use super::records::{Given, KEYS_KEPT, Key, Logged, MOST_INPUTS, Session, State};
@@ -233,6 +232,10 @@ impl Keeper {
         let (input, epoch) = (&screened.input, self.fleet.epoch());
         let (field, change) = input.resolve(&self.log.fields)?;
         let now = Stamp { epoch, run };
+        if let Change::Total { season, total } = change {
+            self.check_total(&screened, field, (season, total), run)?;
+            return Ok(self.take_total(field, (season, total), now, edit));
+        }
         let given = dropped.map(|it| it.given).into_iter().chain(input.given());
         let given = given.min_by_key(|it| it.run);
         let repeated = dropped.filter(|it| !it.is_void() && input.replaces.is_none());
@@ -302,7 +305,7 @@ impl Keeper {
         self.check_use(&screened, (field, given), run)?;
         let (total, log) = (self.log.totals[field], &mut self.log);
         let was_unanswered = (input.receipt.as_ref()).is_some_and(|it| it.number.is_none());
-        match changed(total.into(), change) {
+        match change.apply(total.into(), log.season) {
             // It fitted once, and its input's client may be away for any time.
             ..0 if dropped.is_some() || given.is_some() && !was_unanswered => {
                 return Err(Refusal::AwaitsInput);
@@ -361,6 +364,67 @@ impl Keeper {
         Ok(Ack::new(self.receipt(&logged, receipt), false))
     }
 
+    /// Refuses a `total` that no run of its `season` can count, if `run` is the next.
+    fn check_total(
+        &self,
+        screened: &Screened,
+        field: usize,
+        (season, total): (u32, u32),
+        run: Run,
+    ) -> Result<(), Refusal> {
+        let (log, open_season) = (&self.log, self.fleet.season().max(self.log.season));
+        let has_come = |from: Option<Run>| from.is_some_and(|it| it <= run);
+        let is_held = log.season == season && total <= log.totals[field];
+        if has_come(screened.shut_out_from) {
+            Err(Refusal::ShutOut)
+        } else if screened.is_field_unproven {
+            Err(Refusal::UnprovenField)
+        } else if total > log.fields[field].stored_max() {
+            Err(overflow(&log.fields[field]))
+        } else if season < open_season {
+            Err(log.refuse_total(season, open_season, field))
+        } else if season > open_season || has_come(screened.new_season_from) && !is_held {
+            Err(Refusal::AwaitsSeason(open_season))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Appends a total even if the tally holds as much, since a gap may drop the additions that make that up.
+    fn take_total(
+        &mut self,
+        field: usize,
+        (season, total): (u32, u32),
+        now: Stamp,
+        edit: &mut Edit,
+    ) -> Ack {
+        let (log, change) = (&mut self.log, Change::Total { season, total });
+        let tally = change.apply(log.totals[field].into(), log.season) as u32;
+        log.set_total(now.run.max(count(log.row.run)), field, tally);
+        log.last_total_season = log.last_total_season.max(season);
+        let number = InputNumber {
+            session: log.session.id,
+            serial: log.session.taken,
+        };
+        let logged = Logged {
+            number,
+            key: Key::None,
+            field: log.fields[field].name.clone(),
+            change,
+            since: now,
+            given: Given {
+                run: now.run,
+                number: Some(number),
+            },
+            told: log.last_due,
+            due: log.last_due,
+            state: State::Held,
+            earliest: None,
+        };
+        log.append(&logged, edit);
+        Ack::new(self.receipt(&logged, Receipt::default()), false)
+    }
+
     /// Whether other hardware may have written the row after run `lost`. A client that does not date a loss
     /// vouches that no other client has its key, but that hardware's operator may have sent it again.
     fn has_changed_hands(&self, lost: Run, dropped: Option<&Logged>) -> bool {
@@ -398,7 +462,7 @@ impl Keeper {
     /// Whether a reading or a correction that was first sent at `since` may be out of its place.
     fn may_be_overtaken(&self, since: Option<Stamp>, field: usize, change: Change) -> bool {
         let overtaken_in = match change {
-            Change::Add(_) => None,
+            Change::Add(_) | Change::Total { .. } => None,
             Change::Subtract(_) => self.log.season_from,
             Change::Set(_) | Change::Clear => self.log.readings[field].map(|it| it.run),
         };

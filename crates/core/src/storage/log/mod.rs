@@ -2,7 +2,7 @@
 //!
 //! The [`intake`] appends each [`input`] once. The [`keeper`] logs each entry before it is sent, and
 //! after each commit the log [`follow`]s the row. A [`fate`] is looked up in the log's [`records`], and
-//! failing that in the marks on the client's [`receipt`]. It is never guessed.
+//! failing that in the marks on the client's [`receipt`]. It is never guessed. A running [`total`] needs neither.
 //!
 //! 1. The entry of a run is the row's values, with the held inputs that are due after the row's run
 //!    and by that one. Those are *pending*. Every other held input is counted.
@@ -24,12 +24,14 @@ pub(crate) mod receipt;
 pub(crate) mod records;
 pub(crate) mod resend;
 pub(crate) mod taken;
+pub(crate) mod total;
 
 use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
 use self::records::{Given, Session};
+use self::total::ClosedSeason;
 use crate::algorithms::{Values, by_field, places, rearranged};
 use crate::snapshot::claim::Salt;
 use crate::snapshot::entry::clear;
@@ -155,6 +157,10 @@ pub struct Log {
     /// What it has added to each tally in a season of which it has yet to commit a run.
     #[serde(with = "by_field")]
     pub of_next_season: Values,
+    /// The season before its own, if it saw that one's last row.
+    pub closed: Option<ClosedSeason>,
+    /// No pending total is of a later season than this.
+    pub last_total_season: u32,
 }
 
 /// How one start signs its entries.
@@ -275,7 +281,10 @@ impl Log {
             &mut self.earlier_totals,
             &mut self.entry,
             &mut self.of_next_season,
-        ] {
+        ]
+        .into_iter()
+        .chain(self.closed.as_mut().map(|it| &mut it.values))
+        {
             *values = rearranged(values, &places);
             clear(values, fields, FieldKind::Memo);
         }

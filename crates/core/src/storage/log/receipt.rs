@@ -338,6 +338,7 @@ pub(crate) fn digest_of_body(field: &str, change: Change) -> u64 {
         Change::Set(value) => (1, value),
         Change::Subtract(amount) => (2, amount),
         Change::Clear => (3, 0),
+        Change::Total { total, .. } => (4, total),
     };
     mix(hash_key(field), kind << u32::BITS | u64::from(value)) % SPAN
 }

@@ -2,15 +2,33 @@
 
 use std::time::Duration;
 
-use quiet_mesh_client::Settlement;
-use quiet_mesh_core::{Fate, Input, Receipt, Refusal, Run, Screened, Stamp, Tracked};
+use quiet_mesh_client::{Settlement, Total};
+use quiet_mesh_core::{
+    Fate, Input, Receipt, Refusal, Run, Screened, Stamp, TotalFate, TotalReport, Tracked,
+};
 
 use super::{Answer, FATE_KEY, Handlers};
 use crate::api::call::FateQuery;
 use crate::api::cause::{Cause, Failure, bad_request};
 use crate::api::http::Response;
+use crate::api::records::Records;
 
 impl Handlers {
+    pub(super) async fn total(&self, total: Total, wait: Duration) -> Answer {
+        let (ticket, input) = (self.new_ticket()?, Input::from(&total));
+        self.check_store()?;
+        let screened = self.read(|records| records.screen(input.clone()))?;
+        self.offer(ticket, screened).await?;
+        let look = || {
+            let inquiry = Records::of(&self.shared).inquiry();
+            Ok(inquiry.total(&input.field, total.season, total.total)?)
+        };
+        let is_counted = |it: &TotalReport| it.fate == TotalFate::Counted;
+        Ok(Response::json(
+            &self.watch_fate(wait, look, is_counted).await?,
+        ))
+    }
+
     pub(super) async fn submit(&self, input: Input) -> Answer {
         let (ticket, has_key) = (self.new_ticket()?, input.key.is_some());
         self.check_store()?;
@@ -157,7 +175,7 @@ impl Handlers {
             match (look()?, shut_out) {
                 (fate, Some(why)) if !has_news(&fate) && !wait.is_zero() => {
                     Err(Cause::ShutOut.because(format!(
-                        "{why}. The input is not known to be counted: go on with its key and receipt \
+                        "{why}. The input is not known to be counted: go on, with any key and receipt, \
                          at the hardware that has this id, once any has"
                     )))
                 }

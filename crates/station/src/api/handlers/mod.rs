@@ -81,6 +81,7 @@ impl Handlers {
 
     pub async fn answer(&self, call: Call) -> Answer {
         match call {
+            Call::Total(total, wait) => self.total(total, wait).await,
             Call::Submit(input) => self.submit(input).await,
             Call::Reload => {
                 let ticket = self.new_ticket()?;

@@ -1,0 +1,129 @@
+//! Running totals. One says that a season's tally is at least so much, so it may come any number of times,
+//! in any order, to any log. It needs no key, no date and no receipt: the row's value tells its fate.
+
+use alloc::vec::Vec;
+use core::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+
+use super::Log;
+use super::input::{Change, Refusal};
+use super::records::{Logged, State};
+use crate::algorithms::{Values, by_field};
+use crate::storage::store::Edit;
+use crate::{Record, Run};
+
+/// What the runs of a season that is over have counted of one rover.
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub struct ClosedSeason {
+    /// Its number.
+    pub season: u32,
+    /// The last run that counted the rover.
+    pub run: Option<Run>,
+    /// The rover's values then.
+    #[serde(with = "by_field")]
+    pub values: Values,
+}
+
+/// Whether a committed run has counted a total.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum TotalFate {
+    /// The station knows of none that has. One disk may hold the only copy.
+    Waiting,
+    /// One has counted that much, or more.
+    Counted,
+}
+
+/// How a tally stands against a total that the station has taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TotalReport {
+    /// Whether `counted` has reached the total.
+    pub fate: TotalFate,
+    /// The tally that the station holds, which a greater total may have raised.
+    pub tally: u32,
+    /// How much of that the season's runs have counted, as far as the station knows.
+    pub counted: u32,
+    /// The last run that counted the rover, if `counted` is above 0.
+    pub run: Option<Run>,
+}
+
+impl Log {
+    /// What `season` counted in `field`, if it is over and the log saw its last row.
+    pub(super) fn closed_tally(&self, season: u32, field: usize) -> Option<(Option<Run>, u32)> {
+        let closed = self.closed.as_ref().filter(|it| it.season == season)?;
+        Some((closed.run, closed.values[field]))
+    }
+
+    /// The answer to a total of `season`, which is over since the fleet is in `open_season`.
+    pub(super) fn refuse_total(&self, season: u32, open_season: u32, field: usize) -> Refusal {
+        Refusal::TotalOfClosedSeason {
+            season,
+            open_season,
+            counted: self.closed_tally(season, field).map(|(_, tally)| tally),
+        }
+    }
+
+    /// How `field` stands against a `total` of `season`, by the runs before `open_run`.
+    pub(super) fn report_total(
+        &self,
+        field: usize,
+        (season, total): (u32, u32),
+        open_run: Run,
+    ) -> Result<TotalReport, Refusal> {
+        let (tally, (run, counted)) = match season.cmp(&self.season) {
+            Ordering::Greater => (total, (None, 0)),
+            Ordering::Equal => (self.totals[field], (self.row.run, self.base[field])),
+            Ordering::Less => match self.closed_tally(season, field) {
+                Some((run, counted)) if counted >= total => (counted, (run, counted)),
+                _ => return Err(self.refuse_total(season, self.season, field)),
+            },
+        };
+        let run = run.filter(|&it| it < open_run && counted > 0);
+        let counted = run.map_or(0, |_| counted);
+        let fate = match counted >= total {
+            true => TotalFate::Counted,
+            false => TotalFate::Waiting,
+        };
+        Ok(TotalReport {
+            fate,
+            tally,
+            counted,
+            run,
+        })
+    }
+
+    /// Drops the `totals`, each at its place, that the commit of `run` has left with no season to count them.
+    /// Returns how many it lists: the greatest of each tally, unless its season counted that much.
+    pub(super) fn drop_totals(
+        &mut self,
+        mut totals: Vec<(u64, Logged)>,
+        run: Run,
+        edit: &mut Edit,
+    ) -> u64 {
+        let parts = |it: &Logged| match (self.place_of(&it.field), it.change) {
+            (Some(field), Change::Total { season, total }) => Some((field, season, total)),
+            _ => None,
+        };
+        totals.sort_by_key(|(_, it)| core::cmp::Reverse(parts(it)));
+        let (mut listed, mut previous) = (Vec::new(), None);
+        for (place, mut input) in totals {
+            let (mut is_void, mut is_settled) = (false, true);
+            if let Some((field, season, total)) = parts(&input) {
+                let counted = self.closed_tally(season, field).map(|(_, tally)| tally);
+                let is_greatest = previous.replace((field, season)) != Some((field, season));
+                is_settled = !is_greatest || counted.unwrap_or(0) >= total;
+                is_void = !is_settled && counted.is_some();
+            }
+            input.state = State::Dropped {
+                run,
+                is_void,
+                is_settled,
+            };
+            edit.set(Record::Input(place), &input);
+            listed.extend((!is_settled).then_some(place));
+        }
+        listed.iter().for_each(|&place| self.list(place, run));
+        listed.len() as u64
+    }
+}

@@ -1,0 +1,33 @@
+# A tally's writer sends its running total
+
+## The problem
+
+An addition counts once only if something remembers its key. Five fates stayed `unknown` for that reason, and a bare key counted twice after a lost log.
+Receipts, dates, notes and the watermark take about 8,000 lines, and each round of tests found another history that they missed. The brief's rover has one tally, and as a rule one program that counts.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A total that replaces the tally, as a reading does | A late message would lower it. Ordering needs a sequence number, which goes with the log unless the row has it |
+| One count for the rover's whole life, less what closed seasons counted | The writer would need no seasons. But the offset must outlive both logs, so each row would grow by 32 bits on the air |
+| The client reads the tally and adds the difference | Two sendings that cross add it twice |
+| The greatest total in the log's head, with no record | Its place among corrections is lost in a replay, and a start that takes the other copy of the log drops it silently |
+| **The tally becomes the greater of the two, within a season that the sender names** | Chosen. The maximum is idempotent and commutes, and the row already has all that it needs |
+
+## What follows from it
+
+- **Its fate is a comparison.** A total is counted once the row has that much. So it has a request of its own, with no receipt. Under `POST /v1/inputs` it would have inherited `lost` and `unknown`.
+- **No gap drops it.** Replaced hardware that returns keeps its total, where it must drop and list an addition.
+- **The season defaults to 0, and never to the station's.** Otherwise a message from last season would count again in this one.
+- **A total of a closed season is always refused,** even one that the season counted. We first meant to answer `counted` there. A writer that resets its count and forgets `season` would then hear `counted` for days while nothing was.
+- **Nothing is carried into the next season.** An uncounted addition is carried. For a total, the carried rest would swallow the writer's first new totals. The station lists the greatest such total, and the refusal says what the season counted.
+- **While a season's last run is under way, a greater total gets `busy`.** The epoch may yet be cancelled, and a writer that had moved on to the next season would wait for good.
+
+## What it costs
+
+A total cannot lower a tally. A correction does, and a late repeat of the wrong total undoes that. Each sending is one record, as an addition is. Nothing on the air changes.
+
+## Tests
+
+`crates/search/tests/ledger/totals.rs` plays 60 seeded histories of 40 steps, with wipes, images, cuts, wrong clocks, seasons and late repeats. No run may count more than was sent in its season, or less than was told as counted.
