@@ -21,16 +21,23 @@ pub fn metered<T>(doing: &str, work: impl FnOnce(&ProgressBar) -> T) -> T {
         false => (Duration::from_millis(500), &|it| bar.set_message(it)),
     };
     let beat = || match bar.length().filter(|_| bar.position() > 0) {
-        Some(all) => show(format!(
-            "{doing}: {} of {all}, about {} left",
-            bar.position(),
-            HumanDuration(bar.eta())
-        )),
+        Some(all) => {
+            let left = time_left(bar.position(), all, bar.elapsed());
+            let left = left.map_or(String::new(), |it| {
+                format!(", about {} left", HumanDuration(it))
+            });
+            show(format!("{doing}: {} of {all}{left}", bar.position()))
+        }
         None => show(doing.to_owned()),
     };
     let result = beating(period, beat, || work(&bar));
     bar.finish_and_clear();
     result
+}
+
+/// By the mean pace so far. Steps are unlike and come in bursts, so the first fifth tells nothing.
+fn time_left(done: u64, all: u64, elapsed: Duration) -> Option<Duration> {
+    (5 * done >= all && done < all).then(|| elapsed.mul_f64((all - done) as f64 / done as f64))
 }
 
 /// Calls `beat` once a `period`, for as long as `work` takes.
@@ -44,6 +51,14 @@ fn beating<T>(period: Duration, beat: impl Fn() + Send, work: impl FnOnce() -> T
         });
         work()
     })
+}
+
+#[test]
+fn a_slow_start_gives_no_estimate() {
+    let minutes = |count: u64| Duration::from_secs(60 * count);
+    assert_eq!(time_left(1, 5_016, minutes(1)), None);
+    assert_eq!(time_left(25, 100, minutes(2)), Some(minutes(6)));
+    assert_eq!(time_left(100, 100, minutes(2)), None);
 }
 
 #[test]

@@ -261,11 +261,11 @@ fn a_crew_is_told_what_to_buy_and_where_that_is_legal() {
     };
     says(
         "--fence new",
-        "1500 m from an antenna 4.3 m up at 16.1 dBm, of which an amplifier gives 4.1 dB. That is legal in the United States but not in Europe",
+        "1500 m from an antenna 4.3 m up that radiates 16.1 dBm (e.i.r.p.), with an amplifier of 10.8 dB, within the limits of the United States but not of Europe",
     );
     says(
         "--region europe",
-        "974 m from an antenna 4.3 m up at 9.9 dBm, with no amplifier. That is legal in the United States and in Europe",
+        "974 m from an antenna 4.3 m up that radiates 9.9 dBm (e.i.r.p.), with an amplifier of 4.6 dB, within the limits of the United States and of Europe",
     );
 }
 

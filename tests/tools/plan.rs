@@ -202,7 +202,7 @@ fn a_rover_s_energy_allows_for_faults_that_the_scenario_does_not_list() {
 fn the_recommended_radio_is_the_cheapest_that_reaches_and_keeps_the_limits() {
     let folder = &Scratch::with(&["canyon --stations 60 --out canyon"]);
     let plan = |antenna_m| folder.plan(format!("canyon --region europe --antenna {antenna_m}"));
-    let plans = [2.0, 0.5, 0.2].map(plan);
+    let plans = [2.0, 0.5, 0.22].map(plan);
     let sent = |role: &str| number(&plans[1]["run"][role]["transmit_seconds"]);
     assert!(0.0 < sent("rover") && sent("rover") < sent("relay") / 4.0);
     let chosen = &folder.plan("canyon --region europe --radio lr2021")["run"];
@@ -248,7 +248,7 @@ fn a_radio_that_falls_short_of_the_range_does_not_fit() {
         let line = format!("provision at-{antenna_m} --out fleet-{antenna_m}");
         let output = common::run(folder, &line);
         assert!(output.status.success());
-        String::from_utf8_lossy(&output.stderr).contains("reaches 116 m")
+        String::from_utf8_lossy(&output.stderr).contains("reaches 101 m")
     };
     assert_eq!([0.5, 2.0].map(is_warned), [true, false]);
 }
@@ -270,4 +270,23 @@ fn where_powers_add_no_schedule_is_audited() {
         (items(&plan["fences"]).iter()).any(|it| !it["told_apart"].is_null())
     };
     assert_eq!(["collisions", "sinr"].map(is_audited), [true, false]);
+}
+
+#[test]
+fn a_parts_list_says_what_it_cannot_hide_and_whether_a_modem_keeps_up() {
+    let folder = &Scratch::planned("--radio sx1262-sf5");
+    let said = || {
+        let text = crate::printed(folder, "plan planned --runs 0");
+        Vec::from_iter(text.split_whitespace()).join(" ")
+    };
+    let quick = said();
+    assert!(quick.contains("No known packet radio hides the shape"));
+    assert!(quick.contains("A serial modem cannot keep"), "{quick}");
+    let advice = quick.split("`turnaround_slots = ").nth(1).unwrap();
+    let mut patient = folder.load("planned");
+    patient.class.radio.turnaround_slots = advice.split('`').next().unwrap().parse().unwrap();
+    patient.fit_fence().unwrap();
+    std::fs::remove_dir_all(folder.join("planned")).unwrap();
+    patient.save(folder.join("planned")).unwrap();
+    assert!(said().contains("A serial modem can keep"));
 }

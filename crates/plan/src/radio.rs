@@ -15,6 +15,7 @@ const HOUR_S: f64 = 3_600.0;
 /// A radio over flat, open ground, with no margin for fading.
 #[derive(Clone, Copy, Serialize)]
 pub struct RadioReach {
+    /// That of the weakest radio of its kind.
     pub reach_m: f64,
     /// The output that spans the fleet's range, which may be more than the radio has.
     pub needed_dbm: f64,
@@ -43,7 +44,7 @@ impl RadioReach {
         shortest_share: f64,
     ) -> Option<Self> {
         let sensitivity_dbm = profile.usable?.sensitivity_dbm;
-        let (band, budget_db) = (profile.band, profile.output_dbm - sensitivity_dbm);
+        let (band, budget_db) = (profile.band, profile.sure_dbm() - sensitivity_dbm);
         let reach_m = band.reach_m(budget_db, [antenna_m; 2]);
         let needed_dbm = sensitivity_dbm + band.loss_db(range_m, [antenna_m; 2]);
         let quietest_dbm = needed_dbm + decibels(shortest_share.max(profile.shortest_share()));
@@ -52,7 +53,7 @@ impl RadioReach {
             needed_dbm,
             // A frame passes through the sender's and the receiver's.
             attenuator_db: (profile.lowest_dbm - quietest_dbm).max(0.0) / 2.0,
-            is_enough: reach_m >= range_m,
+            is_enough: needed_dbm <= profile.sure_dbm() + 1e-9,
         })
     }
 }
@@ -121,9 +122,9 @@ mod tests {
     fn reach_follows_the_nearer_of_free_space_and_the_law() {
         let bare = RadioProfile::named("nrf54l15").unwrap();
         let reach = |antenna_m| RadioReach::of(bare, 250.0, antenna_m, 1.0).unwrap();
-        // 97 dB are 116 m between antennas at 0.5 m, and 693 m in free space.
-        assert_eq!(reach(0.5).reach_m.round(), 116.0);
-        assert_eq!(reach(30.0).reach_m.round(), 693.0);
+        // A weak one has 95 dB, which are 101 m between antennas at 0.5 m, and 550 m in free space.
+        assert_eq!(reach(0.5).reach_m.round(), 101.0);
+        assert_eq!(reach(30.0).reach_m.round(), 550.0);
         assert!(reach(0.5).needed_dbm.round() == 18.0 && !reach(0.5).is_enough);
     }
 

@@ -12,7 +12,7 @@ pub struct RadioProfile {
     /// Its timing and its longest frame. No other profile has the same.
     pub radio: RadioRate,
     pub band: Band,
-    /// Its greatest output.
+    /// Its greatest output, as stated.
     pub output_dbm: f64,
     pub lowest_dbm: f64,
     /// From one level of output to the next.
@@ -82,7 +82,7 @@ impl RadioProfile {
         Self::new("nrf54l15", rate(4_000_000, 75, 2, 255), Band::Mhz2400, [7.0, -10.0, 1.0]).usable(-90.0, true).drawing(3.0, [10.0, 3.4, 0.5, 0.003]),
         Self::new("nrf54l15-pa", rate(4_000_000, 90, 2, 255), Band::Mhz2400, [20.0, 3.0, 1.0]).usable(-90.0, true).drawing(3.0, [115.0, 5.0, 0.5, 0.003]),
         Self::new("nrf52840", rate(2_000_000, 90, 2, 255), Band::Mhz2400, [0.0, -20.0, 4.0]).drawing(3.0, [4.8, 4.6, 0.5, 0.0015]),
-        Self::new("lr2021", rate(1_950_000, 180, 2, 511), Band::Mhz2400, [12.0, -17.0, 0.5]).usable(-99.0, true).drawing(3.3, [22.5, 10.4, 1.8, 0.0014]),
+        Self::new("lr2021", rate(1_950_000, 180, 2, 511), Band::Mhz2400, [12.0, -17.0, 1.0]).uneven().usable(-99.0, true).drawing(3.3, [22.5, 10.4, 1.8, 0.0014]),
         Self::new("sx1280", rate(1_300_000, 100, 2, 127), Band::Mhz2400, [12.5, -18.0, 1.0]),
         Self::new("halow", rate(650_000, 400, 2, 1_500), Band::Mhz868, [14.0, 0.0, 1.0]),
         Self::new("sx1262-fsk", rate(300_000, 1_750, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).uneven().usable(-102.0, false).drawing(3.3, [45.0, 4.2, 1.6, 0.0006]),
@@ -90,6 +90,9 @@ impl RadioProfile {
         Self::new("sx1262-sf5", rate(62_500, 3_400, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).uneven().usable(-111.0, false).drawing(3.3, [45.0, 4.6, 1.6, 0.0006]),
         Self::new("lora", rate(5_470, 29_300, 1, 255), Band::Mhz868, [14.0, -9.0, 1.0]).drawing(3.3, [45.0, 4.6, 1.6, 0.0006]),
     ];
+
+    /// How far one radio's output may be from what is stated. It is the nRF54L15's, and assumed of the others.
+    pub const TOLERANCE_DB: f64 = 2.0;
 
     const fn new(
         name: &'static str,
@@ -132,6 +135,11 @@ impl RadioProfile {
             sleep_mw: volts * sleep,
         });
         self
+    }
+
+    /// The greatest output that every radio of its kind gives.
+    pub fn sure_dbm(&self) -> f64 {
+        self.output_dbm - Self::TOLERANCE_DB
     }
 
     /// The reach of its lowest power, as a share of the reach of its greatest.

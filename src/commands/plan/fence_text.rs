@@ -7,6 +7,9 @@ use quiet_mesh_scenario::{Channel, FenceDuty};
 use super::figures::{self, MAX_LISTED, duration, figure, list, name, percent};
 use crate::commands::terminal::counted;
 
+/// What gpsd states for each unit of HDOP, if the receiver has no corrections and states no error itself.
+const GPSD_ERROR_M: f64 = 19.0;
+
 pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     let Some(fence) = &report.fence else {
         let how = match report.ground {
@@ -59,6 +62,12 @@ pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     }));
     if report.shadowing > 0.0 && !fence.is_sounded {
         lines.push("The paths between these relays are the stand-in's guesses. Before you provision real ones, measure each path and put the margins in the folder's soundings.csv.".to_owned());
+    }
+    if !fence.design.powers_add {
+        let [good, poor] = [1.0, 3.0].map(|hdop| fence.survey_error_m + GPSD_ERROR_M * hdop);
+        lines.push(format!(
+            "By gpsd's estimate of its error, a relay's own fix shows only a move of over {good:.0} m at an HDOP of 1, and {poor:.0} m at 3. Survey any relay that may have been disturbed."
+        ));
     }
     if !fence.prices.is_empty() {
         let prices = (fence.prices.iter()).map(|it| format!("{} with {}", it.relays, it.choice));
@@ -129,7 +138,7 @@ pub(super) fn table(report: &PlanReport) -> String {
         let hides = match cost.schedule {
             _ if report.channel == Channel::Sinr => "no post",
             ScheduleKind::Cells if report.fence.iter().any(|it| it.flaw.is_some()) => "most posts",
-            ScheduleKind::Cells => "posts anywhere",
+            ScheduleKind::Cells => "ideal posts anywhere",
             ScheduleKind::Apertures => "posts on worked floor, in part",
             ScheduleKind::OneSpeaker => "posts that share no rover",
             ScheduleKind::Aloha => "no post",

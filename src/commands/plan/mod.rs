@@ -281,9 +281,9 @@ fn warn_of(scenario: &Scenario, given: &Scenario, own_span_db: Option<f64>) {
     let is_stated = scenario.has_fence() && scenario.relays.relay_range_m.is_some();
     let amplified = scenario.kit().filter(|it| it.amplifier_db > 0.0);
     if is_stated && let Some(kit) = amplified {
-        let (needed, own) = (kit.output_dbm, kit.radio.output_dbm);
+        let (needed, own) = (kit.output_dbm + kit.send_loss_db, kit.radio.sure_dbm());
         eprintln!(
-            "warning: that reach takes {needed:.1} dBm and the radio has {own}, so every relay needs an amplifier"
+            "warning: that reach takes {needed:.1} dBm with the losses, and a weak radio has {own}, so every relay needs an amplifier"
         );
     }
     if is_stated && reach_m < wanted_m {

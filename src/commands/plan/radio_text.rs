@@ -1,10 +1,16 @@
 //! What a report says of radios.
 
+use quiet_mesh_core::Timing;
 use quiet_mesh_plan::{DutyLimit, PlanReport, RadioOption, RunCost, SEASON_DAYS, StationCost};
+use quiet_mesh_radio::modem::{BAUD, shortfall};
 use quiet_mesh_scenario::RadioProfile;
 use quiet_mesh_scenario::placer::Region;
 
 use super::figures::{self, duration, figure};
+
+const NO_RADIO_HIDES: &str = "No known packet radio hides the shape. Covers need receivers that take \
+    a collision for silence, and on real ones powers add. For those, --channel sinr lays a fence that \
+    counts the rovers and does not hide them.";
 
 pub(super) fn lines(report: &PlanReport) -> Vec<String> {
     let own = &report.run;
@@ -59,21 +65,32 @@ pub(super) fn part_lines(report: &PlanReport) -> Vec<String> {
     };
     let amplifier = match kit.amplifier_db {
         0.0 => "with no amplifier".to_owned(),
-        db => format!("of which an amplifier gives {db:.1} dB"),
+        db => format!("with an amplifier of {db:.1} dB"),
     };
     let europe = match (run.keeps_limits(), report.region) {
-        (true, _) => "and in Europe",
+        (true, _) => "and of Europe",
         (false, None) if kit.output_dbm > Region::Europe.most_dbm(kit.radio.band) => {
-            "but not in Europe, where --region europe lays a fence for less power"
+            "but not of Europe, where --region europe lays a fence for less power"
         }
-        (false, _) => "but not in Europe",
+        (false, _) => "but not of Europe",
     };
     let mut lines = vec![format!(
-        "A relay reaches {:.0} m from an antenna {:.1} m up at {:.1} dBm, {amplifier}. That is legal in the United States {europe}. Buy:",
-        kit.design.reach_m, kit.mast_m, kit.output_dbm
+        "A relay reaches {:.0} m from an antenna {:.1} m up that radiates {:.1} dBm (e.i.r.p.), {amplifier}, within the limits of the United States {europe}. That allows for {:.1} dB of loss, cables aside, and a radio {} dB under its stated power. The fence takes:",
+        kit.design.reach_m,
+        kit.mast_m,
+        kit.output_dbm,
+        kit.send_loss_db,
+        RadioProfile::TOLERANCE_DB
     )];
     let parts = run.parts.iter();
     lines.extend(parts.map(|it| format!("{:>5} × {}", it.count, it.name)));
+    lines.push(NO_RADIO_HIDES.into());
+    lines.push(match shortfall(&Timing::of(&report.class), BAUD) {
+        None => "A serial modem can keep this class's pace (`station --modem`).".to_owned(),
+        Some(why) => format!(
+            "A serial modem cannot keep this class's pace, so the station needs a port to the radio's own processor. `station --modem` refuses it, since {why}."
+        ),
+    });
     lines
 }
 
@@ -119,12 +136,12 @@ fn reach(cost: &RunCost, report: &PlanReport) -> Option<String> {
     let uneven = if profile.has_even_steps {
         ""
     } else {
-        " on paper, which measure 0.6 to 2"
+        " on paper, which are uneven"
     };
     let assumed = (!profile.usable?.sensitivity_checked).then_some(" at an assumed sensitivity");
     let enough = (reach.reach_m < report.range_m).then_some("which is too little:");
     Some(format!(
-        "Between antennas {} m up it reaches {:.0} m{}, {} {} m takes {:.1} dBm. Its power has steps of {} dB{uneven}.{attenuators}",
+        "Between antennas {} m up a weak one reaches {:.0} m{}, {} {} m takes {:.1} dBm. Its power has steps of {} dB{uneven}.{attenuators}",
         report.antenna_m,
         reach.reach_m,
         assumed.unwrap_or_default(),

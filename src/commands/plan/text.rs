@@ -242,7 +242,7 @@ fn defence_line(report: &PlanReport) -> String {
     }
     if let Some(Design { k, deaf_db, .. }) = report.fence.as_ref().map(|it| it.design) {
         return format!(
-            "The fence, and which relays are down. Posts anywhere hear nothing of the rovers, while the survey keeps its bound and at most {k} relays round a cell lose power in mid-run. Pairs of posts that are over {deaf_db} dB deafer than a rover can hear rovers beside a listener (--deaf-posts). `quiet-mesh audit` measures all that."
+            "The fence, and which relays are down. If posts decode only a lone transmitter and take a collision for silence, as no known packet radio does, they hear nothing of the rovers anywhere. That also needs the survey to keep its bound, and at most {k} relays round a cell to lose power in mid-run. Pairs of posts that are over {deaf_db} dB deafer than a rover can hear rovers beside a listener (--deaf-posts). `quiet-mesh audit` measures all that."
         );
     }
     match report.class.schedule {

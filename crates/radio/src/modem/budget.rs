@@ -47,7 +47,7 @@ pub fn least_baud(timing: &Timing, turnaround: u64) -> Option<u64> {
 }
 
 /// Why a line of this rate cannot carry a fence, and what would.
-pub(super) fn shortfall(timing: &Timing, baud: u32) -> Option<String> {
+pub fn shortfall(timing: &Timing, baud: u32) -> Option<String> {
     let suffices = |&slots: &u64| least_baud(timing, slots).is_some_and(|it| it <= baud.into());
     let own = timing.turnaround_slots;
     if timing.timetable.is_none() || suffices(&own) {

@@ -16,7 +16,7 @@ use mio_serial::SerialStream;
 use quiet_mesh_core::{Run, StationId, Time};
 
 use self::backlog::Backlog;
-pub use self::budget::least_baud;
+pub use self::budget::{least_baud, shortfall};
 use self::gpsd::Gpsd;
 use self::line::{FromModem, ToModem};
 use crate::{Address, Driver, Fix, Host, LinkState, PublicFleet, Radio};
@@ -110,7 +110,7 @@ impl Driver for Modem {
         token: Token,
     ) -> io::Result<Box<dyn Radio>> {
         // A later epoch must not end a station that holds inputs.
-        let shortfall = budget::shortfall(&fleet.timing, self.baud);
+        let shortfall = shortfall(&fleet.timing, self.baud);
         if let (false, Some(reason)) = (std::mem::replace(&mut self.has_opened, true), &shortfall) {
             return Err(io::Error::other(reason.clone()));
         }
