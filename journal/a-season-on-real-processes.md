@@ -18,7 +18,7 @@ In its first 170 or so seeds, of which about one in four failed:
 | A rover that had missed a run was a member of the next, and could not commit it | `finds/season/returning-member-lacks-the-book` |
 | An input that was acknowledged after an old image had started was dropped | None. Three short scripts did not repeat it |
 
-[Four more](../finds/season/leads.md) are leads. Two finds were the season's own mistakes: its crew ignored the `rekey` that a theft asked for, and it expected an image from before a move to catch up by itself.
+[Four more](leads-of-the-independent-tests.md#season) are leads. Two finds were the season's own mistakes: its crew ignored the `rekey` that a theft asked for, and it expected an image from before a move to catch up by itself.
 On 0.10.0, seed 201 fails with a committed run undone and tallies lost, among other breaches.
 
 ## What it lets pass

@@ -64,9 +64,11 @@ impl Fleet {
 /// Interrupts `line` at each place in turn, in a copy of `model`, and has `check` see the outcome.
 fn interrupt_everywhere(model: &Fleet, line: &str, check: impl Fn(&Fleet) + Sync) {
     let saved = format!("{}/saved/.", model.dir().display());
-    let at_each_call = |fault| {
+    // Most calls are writes, so a thread for each fault would leave two to play nearly all.
+    let threads = std::thread::available_parallelism().map_or(1, |it| (it.get() / 8).clamp(1, 3));
+    let at_each_call = |fault, first: usize| {
         let mut faults = 0;
-        for nth in 1.. {
+        for nth in (first..).step_by(threads) {
             let mut fleet = Fleet::empty();
             fleet.copy(&saved, ".");
             if line.contains(VIA) {
@@ -85,7 +87,11 @@ fn interrupt_everywhere(model: &Fleet, line: &str, check: impl Fn(&Fleet) + Sync
         faults
     };
     let faults: usize = std::thread::scope(|scope| {
-        let plays = FAULTS.map(|it| scope.spawn(move || at_each_call(it)));
+        let shares = FAULTS
+            .iter()
+            .flat_map(|&it| (1..=threads).map(move |first| (it, first)));
+        let plays =
+            Vec::from_iter(shares.map(|(it, first)| scope.spawn(move || at_each_call(it, first))));
         plays.into_iter().map(|it| it.join().unwrap()).sum()
     });
     assert!(faults > 20, "only {faults} faults were injected");

@@ -92,6 +92,20 @@ fn one_flaw_that_a_fleet_has_lets_no_other_in() {
     );
 }
 
+#[test]
+fn plan_gives_a_plain_fleet_of_two_callers_a_third() {
+    let folder = &Scratch::planned("--fence new --rule plain");
+    let mut scenario = folder.load("planned");
+    let mut standing = scenario.design();
+    standing.callers = 2;
+    scenario.follow_design(&standing);
+    assert_eq!(scenario.design().callers, 3);
+    // The control: a scenario that states nothing keeps the fleet's two.
+    scenario.relays.spare_caller = None;
+    scenario.follow_design(&standing);
+    assert_eq!(scenario.design().callers, 2);
+}
+
 const EXPOSED: &str = "too few covers";
 
 /// A canyon in `whole`, and the same with every `nth` guard retired in `bare`. Returns their ids.

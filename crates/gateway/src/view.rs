@@ -288,3 +288,47 @@ pub(crate) fn watch(gateway: &Gateway) -> Result<()> {
         }
     }
 }
+
+#[cfg(test)]
+mod battery_tests {
+    use super::*;
+
+    /// A view whose station 0 has this role, and has told a level of 10% in run 0.
+    fn with_low(role: Role) -> View {
+        let (station, name, place) = (0, None, Place::default());
+        let mut view = View {
+            roster: vec![RosterEntry {
+                station,
+                name,
+                role,
+            }],
+            ..View::default()
+        };
+        view.take_batteries(vec![Battery {
+            station,
+            place,
+            percent: 10,
+            run: 0,
+        }]);
+        view
+    }
+
+    #[test]
+    fn a_parked_rover_with_a_low_battery_is_to_be_visited() {
+        assert_eq!(with_low(Role::Rover).visits()[0].battery, Some(10));
+    }
+
+    #[test]
+    fn a_spare_with_no_gauge_needs_no_visit_after_two_turns() {
+        let mut view = with_low(Role::Relay);
+        let visits = [8, 16].map(|run| {
+            let fence = json!({
+                "run": run, "relays": 1, "down": [], "cut_off": [], "unserved": [], "weak": []
+            });
+            view.fence = serde_json::from_value(fence).unwrap();
+            view.take_batteries(Vec::new());
+            view.visits().len()
+        });
+        assert_eq!(visits, [1, 0]);
+    }
+}

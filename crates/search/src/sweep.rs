@@ -27,10 +27,12 @@ pub struct Failure {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Calm {
     pub commits: Share,
-    /// Memberships of rovers that were not recovering, but for the next.
+    /// Memberships of rovers that were not recovering, less any that are excused.
     pub members: Share,
-    /// Those after three starts with no commit between. They are expected to fall short.
+    /// Those after three starts with no commit between. They are known to fall short.
     pub after_third_starts: Share,
+    /// Whether those are left out of `members`.
+    pub are_third_starts_excused: bool,
     /// Relays that results did not call down.
     pub relays: Share,
     /// The first few seeds in which any fell short.
@@ -83,13 +85,18 @@ impl Sweep {
             Ok(verdict) => {
                 let failures = verdict.failures();
                 let it = verdict.report.progress;
+                let excused = match trial.excuse_third_starts {
+                    true => it.after_third_starts,
+                    false => Share::default(),
+                };
                 let mut calm = Calm {
                     commits: it.commits,
                     members: Share {
-                        done: it.members.done - it.after_third_starts.done,
-                        owed: it.members.owed - it.after_third_starts.owed,
+                        done: it.members.done - excused.done,
+                        owed: it.members.owed - excused.owed,
                     },
                     after_third_starts: it.after_third_starts,
+                    are_third_starts_excused: trial.excuse_third_starts,
                     relays: it.relays_heard,
                     short_seeds: Vec::new(),
                 };
@@ -126,6 +133,7 @@ impl Sweep {
             total.commits += calm.commits;
             total.members += calm.members;
             total.after_third_starts += calm.after_third_starts;
+            total.are_third_starts_excused = calm.are_third_starts_excused;
             total.relays += calm.relays;
             total.short_seeds.extend(calm.short_seeds);
             total.short_seeds.truncate(MAX_SHORT_SEEDS);
@@ -147,7 +155,11 @@ impl fmt::Display for Sweep {
             writeln!(f, "after the faults, {design}: {shares}")?;
             if !calm.after_third_starts.reaches(MIN_PROGRESS) {
                 let share = calm.after_third_starts;
-                writeln!(f, "  KNOWN FAILURE: members after a third start: {share}")?;
+                let how = match calm.are_third_starts_excused {
+                    true => "which are excused",
+                    false => "a known issue that `--excuse-third-starts` leaves out",
+                };
+                writeln!(f, "  members after a third start: {share}, {how}")?;
             }
             if calm.relays.owed > 0 {
                 writeln!(f, "  relays heard of: {}", calm.relays)?;
@@ -162,6 +174,13 @@ impl fmt::Display for Sweep {
         }
         let (failed, seeds) = (self.failed, self.seeds);
         let verdict = if self.passed() { "PASS" } else { "FAIL" };
-        write!(f, "{verdict}: {failed} of {seeds} seeds failed")
+        write!(f, "{verdict}: {failed} of {seeds} seeds failed")?;
+        if !self.progress.values().all(Calm::suffices) {
+            write!(
+                f,
+                ", and the calm runs made under {MIN_PROGRESS}% of their progress"
+            )?;
+        }
+        Ok(())
     }
 }

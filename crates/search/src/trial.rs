@@ -48,6 +48,10 @@ pub struct Trial {
     /// After the faults, leave some stations deaf, mute or dead, and ask for progress all the same
     #[arg(long)]
     pub lasting: bool,
+    /// Owe no run to a rover that has started three times with no commit between, which is a known
+    /// issue
+    #[arg(long)]
+    pub excuse_third_starts: bool,
     /// Whether to keep every step in [`TrialReport::trace`]
     #[arg(skip)]
     pub trace: bool,
@@ -89,6 +93,7 @@ impl Trial {
         world.act(Action::AskFates);
         let delivered = world.finish_deliveries(MAX_CALM_RUNS);
         let has_sent_all = recovered && world.finish_orders(MAX_CALM_RUNS);
+        world.repeat_dropped_keys();
         let mut verdict = world.finish();
         let is_short = |run| verdict.report.progress.short_runs.contains(&run);
         if last_ailing.is_some_and(|run| is_short(run) && is_short(run - 1)) {

@@ -348,3 +348,18 @@ fn the_soundings_of_a_retired_relay_are_dropped() {
     assert_eq!(*read("1,2,30\n1,3,20\n3,2,10\n"), *read("1,2,30\n"));
     read("0,2,30\n").fails("between two stations of the fence");
 }
+
+#[test]
+fn a_relay_that_has_moved_loses_its_soundings() {
+    let fleet = "id,x_m,y_m,role,fence\n0,0,0,rover,\n1,50,0,relay,listener\n2,99,0,relay,guard\n3,9,9,relay,guard\n";
+    let settings = crate::SETTINGS.replace("stations = 3", "stations = 4");
+    let beside = [("stations.csv", fleet), ("scenario.toml", &settings)];
+    let read = |rows| read_beside(&beside, "soundings.csv", format!("a,b,margin_db\n{rows}"));
+    let mut scenario = (*read("1,2,30\n1,3,20\n3,2,10\n")).clone();
+    let before = scenario.stations.clone();
+    scenario.stations[2].place.x_m += 1.0;
+    scenario.stations[3].place.x_m += 60.0;
+    assert_eq!(scenario.forget_moved_soundings(&before, |_| false), [0; 0]);
+    assert_eq!(scenario.forget_moved_soundings(&before, |_| true), [3]);
+    assert_eq!(scenario.soundings, read("1,2,30\n").soundings);
+}

@@ -218,6 +218,21 @@ impl<D: Drive> World<D> {
         all.all(|(errand, story)| story.kind != MarkKind::Addition || has_ended(errand))
     }
 
+    /// Repeats, with no date, each key that the machine in service lists as dropped, and plays a run that
+    /// would count it. Random visits seldom meet one that another machine has had counted.
+    pub fn repeat_dropped_keys(&mut self) {
+        let dropped =
+            Vec::from_iter((0..self.marks()).filter(|&it| self.lists(0, it) == Some(true)));
+        for &mark in &dropped {
+            self.visit(mark, 0, Visit::Bare);
+            self.take_events();
+            self.witness.count("dropped keys repeated bare", true);
+        }
+        if !dropped.is_empty() {
+            self.play_run();
+        }
+    }
+
     /// What is wrong with the marks.
     pub(super) fn judge_marks(&self, seasons: &[Run]) -> Vec<String> {
         let judge = |station| MarkJudge {

@@ -1,7 +1,7 @@
 //! Every history of a few real nodes within stated bounds, checked with stateright.
 //!
-//! The quick cases run with the other tests. `.ci/steps/model-check` runs the deep ones, which take
-//! minutes on a small machine.
+//! The quick cases run with the other tests. Of the deep ones, which take minutes, CI plays those on
+//! the fence, and `.ci/deep model` plays all.
 
 mod air;
 mod bounds;
@@ -91,7 +91,7 @@ cases! {
 }
 
 cases! {
-    #[ignore = "run by .ci/steps/model-check"]
+    #[ignore = "deep: run by .ci/steps/model-check or .ci/deep"]
     deep_fence_with_a_cut_a_restart_and_acceptors_that_sleep: FENCE {
         restarts: 1, lapses: 1, is_coarse: true
     }
@@ -127,6 +127,6 @@ cases! {
 }
 
 cases! {
-    #[ignore = "takes over 20 minutes"]
+    #[ignore = "takes over 20 minutes: run by .ci/deep"]
     slow_fence_with_a_cut_and_a_restart_before_any_block: FENCE { restarts: 1 }
 }

@@ -36,13 +36,21 @@ impl Batteries {
     pub fn exchange(&mut self, state: &mut State) {
         state.node.set_battery(self.own);
         if let Some(report) = state.node.status().last_run {
-            let levels = report.batteries.into_iter();
-            (self.heard).extend(levels.map(|(id, percent)| (id, (percent, report.run))));
-            if let Some(down) = report.relays_down {
-                self.heard.retain(|id, it| {
-                    !Battery::was_due_again_in(it.1, report.run) || down.contains(id)
-                });
-            }
+            self.hear(report.run, report.batteries, report.relays_down.as_deref());
+        }
+    }
+
+    /// A relay that is up and has twice told no level has no gauge.
+    fn hear(
+        &mut self,
+        run: Run,
+        levels: impl IntoIterator<Item = (StationId, u8)>,
+        down: Option<&[StationId]>,
+    ) {
+        (self.heard).extend(levels.into_iter().map(|(id, percent)| (id, (percent, run))));
+        if let Some(down) = down {
+            (self.heard)
+                .retain(|id, it| !Battery::was_due_again_in(it.1, run) || down.contains(id));
         }
     }
 
@@ -94,6 +102,17 @@ fn percent(file: &Path) -> io::Result<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_level_is_forgotten_after_two_turns_with_none_unless_its_relay_is_down() {
+        let mut batteries = Batteries::default();
+        batteries.hear(0, [(7, 10), (8, 10)], Some(&[]));
+        let known = Vec::from_iter((1..=16).map(|run| {
+            batteries.hear(run, [], Some(&[8]));
+            Vec::from_iter(batteries.heard.keys().copied())
+        }));
+        assert_eq!(known[14..], [vec![7, 8], vec![8]]);
+    }
 
     #[test]
     fn a_bad_reading_is_a_fault_and_no_level() {
