@@ -40,6 +40,7 @@ Older entries use older words, which the first of these lists.
 | [Where the finds went](where-the-finds-went.md) | `finds/` goes, and each of its 216 cases is mapped to a test | Stands |
 | [Leads of the independent tests](leads-of-the-independent-tests.md) | What they suspected, and had no case for | Record |
 | [The firmware's wires](the-firmware-s-wires.md) | No wire can stop the firmware, or make its time wrong | Stands |
+| [Binding a folder to its machine](binding-a-folder-to-its-machine.md) | A folder starts only on the machine of its first start, until `bind` moves it | Stands |
 | [Running totals](running-totals.md) | A tally's writer sends its count, and the tally takes the greater | Stands |
 | [Tests that changed in 0.15.0](tests-that-changed-in-0.15.0.md) | Each test that was replaced or removed, and why | Record |
 | [A fence is judged by its relays](judging-a-fence-by-its-relays.md) | `provision`, `plan` and each change measure what lost power would expose | Stands |

@@ -11,7 +11,7 @@ use clap_complete::Shell;
 const GROUPS: [(&str, &str); 5] = [
     (
         "In the field, to set a fleet up",
-        "plan audit provision station fleet rekey",
+        "plan audit provision station fleet rekey bind",
     ),
     (
         "In the field, to use it",

@@ -77,6 +77,8 @@ enum Cli {
     Fleet(commands::fleet::Command),
     /// Run one station
     Station(commands::station::Station),
+    /// Bind a station's folder to this machine, after it has been moved here
+    Bind(commands::bind::Bind),
     #[command(flatten)]
     Client(commands::client::Command),
     /// Link a rover to base camp: MQTT, Prometheus metrics and a page for the crew
@@ -117,6 +119,7 @@ fn run(catalog: &Catalog) -> anyhow::Result<ExitCode> {
             command.run(catalog)
         }
         Cli::Station(command) => Ok(command.run(catalog)),
+        Cli::Bind(command) => command.run(),
         Cli::Client(command) => command.run(catalog),
         Cli::Gateway(options) => {
             // A station has tried its own folder, but not the one that its --api names.

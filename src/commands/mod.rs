@@ -2,6 +2,7 @@
 
 mod arguments;
 pub mod audit;
+pub mod bind;
 pub mod check;
 pub mod client;
 pub mod fleet;

@@ -194,7 +194,7 @@ impl Folder {
 
     /// A number that a copy of the folder does not have, unless the whole disk was copied: when its
     /// identity was made, or where the file system does not say, its inode.
-    pub(crate) fn home(&self) -> io::Result<u64> {
+    pub(crate) fn birth(&self) -> io::Result<u64> {
         let identity = fs::metadata(self.identity())?;
         let made = identity
             .created()

@@ -7,14 +7,17 @@
 #![warn(missing_docs)]
 
 mod api;
+mod binding;
 mod daemon;
 mod first_run;
 mod fleet;
 mod folder;
+mod machine;
 mod medium;
 mod store;
 
 pub use api::{StoppedLog, read_history};
+pub use binding::bind_to_this_machine;
 pub use daemon::{Daemon, Stopper};
 pub use first_run::first_run_of_fleet;
 pub use fleet::{

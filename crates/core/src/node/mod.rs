@@ -173,6 +173,18 @@ impl Node {
         self.account.move_into(home);
     }
 
+    /// Has it count toward no quorum until it has caught up, as a copy does. It keeps its orders.
+    pub fn leave_quorums(&mut self) {
+        if self.fleet.is_rover(self.id) {
+            self.account.leave_quorums();
+        }
+    }
+
+    /// How many runs there are up to that of the newest snapshot which it has saved.
+    pub fn snapshot_runs(&self) -> Run {
+        crate::snapshot::count(self.account.saver.lineage.newest_snapshot)
+    }
+
     /// Has a new rover enter as its row's owner, with no claim. It is for a simulation, which has no copies.
     #[doc(hidden)]
     pub fn skip_first_claim(&mut self) {

@@ -40,8 +40,10 @@ use quiet_mesh_core::{
 use quiet_mesh_radio::Driver;
 
 use crate::api::Server;
+use crate::binding::Binding;
 use crate::fleet::{Identity, KeyFile, Outlook, SEEDED, epochs};
 use crate::folder::{Lock, sync};
+use crate::machine::Machine;
 use crate::{DiskStore, FileVolume, Folder, Volume, first_run};
 use air::Air;
 use disk::Disk;
@@ -90,6 +92,8 @@ impl Daemon {
         let lock = folder.lock()?;
         folder.check_lasts()?;
         folder.make_private()?;
+        let machine = Machine::this()?;
+        let binding = Binding::check(folder, &machine)?;
         let identity = epochs::current(folder, catalog)?;
         sync_identity(folder, &identity)?;
         // Earlier releases made no such note. Without one, an export begins at its first record.
@@ -101,7 +105,11 @@ impl Daemon {
         let store = DiskStore::open_in(volume, folder, &identity);
         let store = store.map_err(|error| folder.unusable_store(error))?;
         let (Boot::First { salt } | Boot::Restart { salt }) = boot;
-        let (identity, node, key_file) = boot_node(folder, identity, catalog, boot, &store)?;
+        let (identity, mut node, key_file) = boot_node(folder, identity, catalog, boot, &store)?;
+        node.move_into((binding.home(folder)).context("cannot read the identity's folder")?);
+        if binding.note_start(folder, machine, node.snapshot_runs()) {
+            node.leave_quorums();
+        }
         let is_restart = matches!(boot, Boot::Restart { .. });
         let is_rover = identity.fleet.is_rover(identity.id());
         let is_new =
@@ -285,7 +293,6 @@ fn boot_node(
     store: &DiskStore,
 ) -> Result<(Arc<Identity>, Node, KeyFile)> {
     let (file, keys) = identity.open_keys()?;
-    let home = folder.home().context("cannot read the identity's folder")?;
     let node = Node::boot(identity.fleet.clone(), identity.id(), keys, boot, store);
     let has_written = |next: &Identity| match &node {
         Ok(node) => node.saved_at().and_then(Time::run) >= Some(next.first_run()),
@@ -298,7 +305,6 @@ fn boot_node(
         return boot_node(folder, next, catalog, boot, store);
     }
     let mut node = node.map_err(|error| folder.unusable_store(error))?;
-    node.move_into(home);
     node.recall_link_estimates(&fs::read(folder.link_estimates()).unwrap_or_default());
     Ok((Arc::new(identity), node, file))
 }

@@ -5,6 +5,7 @@ use anyhow::Result;
 use quiet_mesh_core::{Boot, Catalog, Node};
 
 use super::{Identity, Outlook, epochs};
+use crate::binding::Binding;
 use crate::{DiskStore, FileVolume, Folder};
 
 impl Identity {
@@ -26,7 +27,7 @@ pub fn mark_next_epoch(folder: &Folder, catalog: &Catalog) -> Result<()> {
     let store = DiskStore::open_in(FileVolume(folder.store()), folder, &own)?;
     let (keys, boot) = (own.open_keys()?.1, Boot::Restart { salt: 1 });
     let mut node = Node::boot(own.fleet.clone(), own.id(), keys, boot, &store)?;
-    node.move_into(folder.home()?);
+    node.move_into(Binding::load(folder)?.unwrap_or_default().home(folder)?);
     next.mark_in_time(own.fleet.epoch(), own.ends_in_time(next, &node));
     Ok(())
 }

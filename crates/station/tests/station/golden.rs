@@ -126,6 +126,7 @@ fn write_the_latest_format() {
     site.play_through(3);
     site.add(0, 7, "b");
     site.stop(0);
+    fs::remove_file(site.file(0, "identity/machine")).unwrap();
     copy_folder(site.folder(0).path(), &golden(FORMAT_VERSION));
 }
 

@@ -1,0 +1,133 @@
+//! Binds a folder to the machine of its first start, so that images of one disk cannot vote from two.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use quiet_mesh_core::Run;
+use serde::{Deserialize, Serialize};
+
+use crate::folder::{Folder, replace_file};
+use crate::machine::{Likeness, Machine, SERIAL_VARIABLE};
+
+/// The file `identity/machine`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Binding {
+    machine: Machine,
+    /// Drawn at each move to another machine, and 0 before the first.
+    move_id: u64,
+    /// If a boot has left in doubt which machine it is on: how many runs the station then had a snapshot of.
+    doubted_at: Option<Run>,
+}
+
+impl Binding {
+    /// That of `folder`, as a start on this `machine` finds it. One that has none is bound here.
+    pub fn check(folder: &Folder, machine: &Machine) -> Result<Self> {
+        let path = folder.path().display();
+        let advice = format!(
+            "If the station has moved here for good, stop it wherever else it may run, and run `quiet-mesh bind {path}`"
+        );
+        let binding = Self::load(folder)
+            .with_context(|| format!("cannot use {}. {advice}", file(folder).display()))?;
+        let binding = binding.unwrap_or_else(|| Binding {
+            machine: machine.clone(),
+            ..Binding::default()
+        });
+        ensure!(
+            machine.likeness(&binding.machine) != Likeness::Other,
+            "{path} is bound to another machine, and two that vote as one station can give a run two results. {advice}"
+        );
+        Ok(binding)
+    }
+
+    /// A number that no copy of `folder` has, unless that is an image which is put back on the same machine.
+    pub fn home(&self, folder: &Folder) -> io::Result<u64> {
+        Ok(folder.birth()? ^ self.move_id)
+    }
+
+    /// Notes this start on `machine`, by a station with a snapshot of so many `runs`. Returns whether it may be
+    /// an image on a second machine that has yet to catch up.
+    pub fn note_start(&self, folder: &Folder, machine: Machine, runs: Run) -> bool {
+        let doubted_at = match machine.likeness(&self.machine) {
+            Likeness::Unproven => {
+                log::warn!(
+                    "this machine has shown no serial, so the folder is taken for a copy until it has caught up. \
+                     {SERIAL_VARIABLE} can name one"
+                );
+                Some(runs)
+            }
+            _ => self.doubted_at.filter(|&it| runs <= it),
+        };
+        let binding = Binding {
+            machine: machine.merged_with(&self.machine),
+            move_id: self.move_id,
+            doubted_at,
+        };
+        // A station starts on a failing disk too. Its next start then comes to the same verdict.
+        if Self::load(folder).ok().flatten().as_ref() != Some(&binding) {
+            drop(binding.save(folder));
+        }
+        doubted_at.is_some()
+    }
+
+    pub fn load(folder: &Folder) -> io::Result<Option<Self>> {
+        match fs::read(file(folder)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            text => Ok(Some(serde_json::from_slice(&text?)?)),
+        }
+    }
+
+    fn save(&self, folder: &Folder) -> io::Result<()> {
+        replace_file(&file(folder), &serde_json::to_vec_pretty(self)?)
+    }
+}
+
+fn file(folder: &Folder) -> PathBuf {
+    folder.identity().join("machine")
+}
+
+/// Binds the stopped station in `folder` to this machine. The caller vouches that it will run on no other.
+/// Returns whether that is a move, after which a rover takes its folder for a copy until it has caught up.
+pub fn bind_to_this_machine(folder: &Folder) -> Result<bool> {
+    folder.check()?;
+    let (_lock, machine) = (folder.lock()?, Machine::this()?);
+    let kept = Binding::check(folder, &machine).ok();
+    let kept = kept.filter(|it| machine.likeness(&it.machine) == Likeness::Same);
+    let is_move = kept.is_none();
+    let binding = match kept {
+        Some(binding) => binding,
+        None => Binding {
+            machine,
+            move_id: getrandom::u64().context("the system gives no randomness")?,
+            doubted_at: None,
+        },
+    };
+    let written = binding.save(folder);
+    written.with_context(|| format!("cannot write {}", file(folder).display()))?;
+    Ok(is_move)
+}
+
+#[test]
+fn a_machine_with_no_serial_is_in_doubt_from_each_boot_until_its_snapshot_is_newer() {
+    use crate::machine::tests::{BOOT, machine};
+
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::new(dir.path());
+    fs::create_dir(folder.identity()).unwrap();
+    let starts = [
+        ("01", 0),
+        ("01", 5),
+        ("02", 5),
+        ("02", 5),
+        ("02", 0),
+        ("02", 6),
+        ("02", 0),
+    ];
+    let doubts = starts.map(|(boot, runs)| {
+        let machine = machine(&[(BOOT, boot)]);
+        let binding = Binding::check(&folder, &machine).unwrap();
+        binding.note_start(&folder, machine, runs)
+    });
+    assert_eq!(doubts, [false, false, true, true, true, false, false]);
+}
