@@ -39,6 +39,7 @@ Older entries use older words, which the first of these lists.
 | [The field's words](the-field-s-words.md) | The core's metaphors give way to the field's words, and the fence has one folder | Stands |
 | [Where the finds went](where-the-finds-went.md) | `finds/` goes, and each of its 216 cases is mapped to a test | Stands |
 | [Leads of the independent tests](leads-of-the-independent-tests.md) | What they suspected, and had no case for | Record |
+| [Frames as types](frames-as-types.md) | Each frame is a type, reading past its end is an error, and a relay is split by phase | Stands |
 | [The firmware's wires](the-firmware-s-wires.md) | No wire can stop the firmware, or make its time wrong | Stands |
 | [Binding a folder to its machine](binding-a-folder-to-its-machine.md) | A folder starts only on the machine of its first start, until `bind` moves it | Stands |
 | [Running totals](running-totals.md) | A tally's writer sends its count, and the tally takes the greater | Stands |

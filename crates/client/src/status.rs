@@ -1,5 +1,7 @@
 use jiff::Timestamp;
-use quiet_mesh_core::{FieldKind, Place, Resend, Role, Run, Slot, StationId, Time, Upkeep};
+use quiet_mesh_core::{
+    Discards, FieldKind, Place, Resend, Role, Run, Slot, StationId, Time, Upkeep,
+};
 use serde::{Deserialize, Serialize};
 
 /// A station's state. It names no neighbour and holds no secret.
@@ -67,6 +69,9 @@ pub struct Status {
     pub recovering: bool,
     /// Whether the last write failed, or the store can take no more.
     pub disk_failing: bool,
+    /// The frames that it has received and made no use of since its start, by cause.
+    #[serde(default)]
+    pub discarded_frames: Discards,
     /// The input with every acknowledged change. While recovering it may be behind.
     pub input: Vec<FieldValue>,
     /// How many [dropped inputs](crate::Client::dropped) wait for someone to settle them.

@@ -102,3 +102,4 @@ pub use storage::saver::{Prepared, Save};
 pub use storage::snapshot_record::first_write;
 pub use storage::store::{FORMAT_VERSION, MemoryStore, Record, Store, StoreError, Write};
 pub use wire::TAG_LEN;
+pub use wire::discard::{Discard, Discards};

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 /// The folders of one layer are joined by `+`.
-const FROM_THE_BOTTOM: &str = "basics wire algorithms chain fence/geometry fleet+fence/timetable crypto \
+const FROM_THE_BOTTOM: &str = "basics wire algorithms chain fence/geometry fence/frames fleet+fence/timetable crypto \
     schedule+fence/access rekey snapshot storage carrier fence/transport account node";
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
@@ -27,7 +27,9 @@ fn code(path: &Path) -> String {
 fn folder_of(path: &str) -> String {
     let mut names = words(path);
     match (names.next().unwrap(), names.next()) {
-        ("fence", Some(part @ ("access" | "timetable" | "transport"))) => format!("fence/{part}"),
+        ("fence", Some(part @ ("access" | "frames" | "timetable" | "transport"))) => {
+            format!("fence/{part}")
+        }
         ("fence", _) => "fence/geometry".to_owned(),
         (first, _) => first.to_owned(),
     }
@@ -65,7 +67,7 @@ fn upward(layers: &[&str]) -> Vec<String> {
 fn imports_run_downward() {
     let mut layers = Vec::from_iter(FROM_THE_BOTTOM.split_whitespace());
     assert_eq!(upward(&layers), [""; 0]);
-    layers.swap(0, 5);
+    layers.swap(0, 6);
     assert!(
         upward(&layers).contains(&"fleet imports Role".to_owned()),
         "the control"

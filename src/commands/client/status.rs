@@ -112,6 +112,17 @@ fn lines(
             format!("{} entries, {} votes", progress.entries, progress.votes),
         ));
     }
+    let discards = status
+        .discarded_frames
+        .by_cause()
+        .into_iter()
+        .filter(|&(_, count)| count > 0);
+    let discards = Vec::from_iter(
+        discards.map(|(cause, count)| format!("{count} {}", cause.replace('_', " "))),
+    );
+    if !discards.is_empty() {
+        lines.push(("frames", format!("discarded {}", discards.join(", "))));
+    }
     lines.extend(status.battery.map(|it| ("battery", format!("{it}%"))));
     lines.extend(fence.iter().flat_map(|it| fence::lines(it, batteries)));
     lines.extend(status.alarms.iter().map(|alarm| ("alarm", alarm.clone())));

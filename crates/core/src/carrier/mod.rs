@@ -93,7 +93,7 @@ pub(crate) trait Carrier: dyn_clone::DynClone + Send + Sync {
     /// Whether an entry under this station's id has come from someone else.
     fn has_foreign_own_entry(&self) -> bool;
 
-    fn hear(&mut self, slot: Slot, frame: &dyn Received);
+    fn hear(&mut self, slot: Slot, frame: &dyn Received) -> Result<(), crate::Discard>;
 
     /// Writes what the station says in `slot`. `salt` is its start's.
     fn frame(&self, slot: Slot, salt: u64, frame: &mut [u8]);

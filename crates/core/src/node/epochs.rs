@@ -130,6 +130,7 @@ impl Node {
             now: own_now,
             in_step,
             carrier,
+            discards: _,
             held_off_until,
             account: _,
             playing: _,
@@ -227,6 +228,7 @@ impl Node {
             salt: _,
             in_step: _,
             carrier: _,
+            discards: _,
             playing: _,
             skips: _,
             // It has the time of each run, and keeps those of a wrong clock.

@@ -67,6 +67,7 @@ pub struct Node {
     account: Account,
     /// None for a station that only sends filler.
     carrier: Option<Box<dyn Carrier>>,
+    discards: crate::Discards,
     /// The run that the carrier is in.
     playing: Option<Run>,
     /// When this start may go on the air, once it has read a clock.
@@ -128,6 +129,7 @@ impl Node {
         let mut node = Node {
             account: Account::load(fleet.clone(), id, salt, has_run, store)?,
             carrier: carrier_of(&fleet, id, salt),
+            discards: Default::default(),
             keys: keys.of_station(&fleet, id),
             fleet,
             id,
@@ -241,8 +243,10 @@ impl Node {
     /// [`hear`](Self::hear), for a frame that other stations of the process hear too.
     pub fn receive(&mut self, slot: Slot, frame: &dyn Received) {
         let is_listening = self.in_step && self.playing.is_some();
-        if let Some(carrier) = self.carrier.as_mut().filter(|_| is_listening) {
-            carrier.hear(slot, frame);
+        if let Some(carrier) = self.carrier.as_mut().filter(|_| is_listening)
+            && let Err(cause) = carrier.hear(slot, frame)
+        {
+            self.discards.count(cause);
         }
     }
 

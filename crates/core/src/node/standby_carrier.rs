@@ -80,6 +80,7 @@ impl StandbyCarrier {
 
     /// As [`Node::hear`].
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) {
-        self.carrier.hear(slot, &frame);
+        // Frames of the epoch in force do not open for it, so its discards say nothing.
+        _ = self.carrier.hear(slot, &frame);
     }
 }

@@ -69,6 +69,11 @@ pub struct NodeStatus {
 }
 
 impl Node {
+    /// The frames that the station has made no use of, by cause.
+    pub fn discards(&self) -> crate::Discards {
+        self.discards
+    }
+
     /// Whether a fixed station's paths to the listeners show that it has left its surveyed place.
     pub fn has_moved(&self) -> bool {
         (self.carrier.as_ref().and_then(|it| it.link_estimates())).is_some_and(|it| it.has_moved())

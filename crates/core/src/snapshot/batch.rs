@@ -196,3 +196,28 @@ fn a_batch_reads_back_and_its_length_shows_no_number_and_little_of_a_text() {
     });
     assert_eq!(alloc::collections::BTreeSet::from_iter(lens).len(), 1);
 }
+
+/// Builds that disagreed on the usual names would learn each other's results with the numbers swapped.
+#[test]
+fn a_batch_s_bytes() {
+    use serde_json::json;
+    let (class, roles) = (
+        crate::Class::new(200, 1, 4, 4),
+        vec![crate::Role::Rover; 200],
+    );
+    let fleet = Fleet::new(class, 0, roles, alloc::sync::Arc::new(crate::Census)).unwrap();
+    let usual = json!({
+        "coordinator": 1, "count": 2, "sum": 3, "season_sum": 4, "follows": 5, "relays_down": [6],
+        "station": 7, "value": -8, "mean": 0.9, "edges": 10, "counts": 11, "winner": null, "votes": true,
+        "id": 14, "from": 15, "to": 16, "text": "17", "given": 18, "last_run": 19, "census": { "other": 20 },
+    });
+    assert!(NAMES.split(' ').all(|it| usual.get(it).is_some()));
+    let mut batch = Batch::default();
+    for (run, excluded, result) in [
+        (300, vec![3, 150], usual),
+        (299, Vec::from_iter(0..100), json!(0)),
+    ] {
+        assert!(batch.add(&fleet, run, &Decision { excluded, result }, 1_000));
+    }
+    crate::crypto::golden::pin("batch", &batch.0);
+}

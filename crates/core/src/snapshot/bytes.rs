@@ -57,8 +57,8 @@ impl Snapshot {
         bytes.resize(start + most, 0);
         let mut bits = BitWriter::new(&mut bytes[start..]);
         columns.for_each(|it| column::write(&mut bits, &it));
-        let spare = bits.room() / 8;
-        bytes.truncate(bytes.len() - spare);
+        let len = bits.finish().expect("no column outgrows its bound");
+        bytes.truncate(start + len);
         bytes
     }
 
@@ -81,7 +81,7 @@ impl Snapshot {
         let mut bits = BitReader::new(rest);
         let all = Arc::make_mut(&mut rows.0);
         for column in 0..all.columns() {
-            let numbers = column::read(&mut bits, ids.len())?;
+            let numbers = column::read(&mut bits, ids.len()).ok()?;
             for (&id, number) in ids.iter().zip(numbers) {
                 all.set(id.into(), column, head.aged(column, number));
             }
@@ -126,7 +126,7 @@ impl Proposal {
         let (snapshot, (follows, letters), mut bits) = Snapshot::unpack(fleet, bytes)?;
         let run = Some(snapshot.run()?);
         let claimants = rovers(fleet).filter(|&id| snapshot.row(id).claimed == run);
-        let down = (0..).zip(column::read(&mut bits, fleet.class().stations)?);
+        let down = (0..).zip(column::read(&mut bits, fleet.class().stations).ok()?);
         Some(Proposal {
             claims: claimants
                 .map(|id| (id, snapshot.row(id).claim_salt))

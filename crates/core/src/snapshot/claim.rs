@@ -5,7 +5,7 @@ use super::rows::Name;
 pub(crate) use super::rows::next_salt;
 use crate::Run;
 pub(crate) use crate::fleet::lengths::room::Salt;
-use crate::wire::bits::{BitReader, BitWriter, number_len};
+use crate::wire::bits::{BitReader, BitWriter, Malformed, number_len};
 
 /// The width of each of a claim's counts of runs.
 const RUNS_BITS: u32 = 6;
@@ -163,30 +163,34 @@ impl Claim {
         earlier.rev().any(|it| it.take().is_some())
     }
 
-    fn of_numbers(salt: Salt, mut take: impl FnMut(u32) -> u64) -> Self {
-        let flags = take(FLAG_BITS);
-        let basis = (flags & 1 != 0).then(|| {
-            let [owned, claimed] = [(); 2].map(|()| take(RUNS_BITS) as u8);
-            let mut age = 1;
-            let earlier = AGE_BITS.map(|bits| {
-                age = (age > 0).then(|| take(bits))? as u8;
-                let salt = (age > 0).then(|| take(Salt::BITS))? as Salt;
-                Some(EarlierClaims { salt, age })
-            });
-            Basis {
+    fn of_numbers<E>(salt: Salt, mut take: impl FnMut(u32) -> Result<u64, E>) -> Result<Self, E> {
+        let flags = take(FLAG_BITS)?;
+        let mut basis = None;
+        if flags & 1 != 0 {
+            let (owned, claimed) = (take(RUNS_BITS)? as u8, take(RUNS_BITS)? as u8);
+            let mut earlier = [None; AGE_BITS.len()];
+            for (start, bits) in earlier.iter_mut().zip(AGE_BITS) {
+                let age = take(bits)? as u8;
+                if age == 0 {
+                    break;
+                }
+                let salt = take(Salt::BITS)? as Salt;
+                *start = Some(EarlierClaims { salt, age });
+            }
+            basis = Some(Basis {
                 is_owner: flags & 4 != 0,
                 owned,
                 claimed,
                 earlier,
-            }
-        });
-        Claim {
+            });
+        }
+        Ok(Claim {
             salt,
             is_newcomer: flags & 2 != 0,
             is_early: flags & 8 != 0,
             gives_way: flags & 5 == 4,
             basis,
-        }
+        })
     }
 
     pub fn is_owner(&self) -> bool {
@@ -209,8 +213,8 @@ impl Claim {
         });
     }
 
-    pub fn read(bits: &mut BitReader<'_>) -> Self {
-        let salt = bits.take(Salt::BITS) as Salt;
+    pub fn read(bits: &mut BitReader<'_>) -> Result<Self, Malformed> {
+        let salt = bits.take(Salt::BITS)? as Salt;
         Claim::of_numbers(salt, |width| match width {
             Salt::BITS => bits.take(width),
             _ => bits.take_number(width),
@@ -229,8 +233,9 @@ impl Claim {
         let take = |bits: u32| {
             let number = rest & ((1 << bits) - 1);
             rest >>= bits;
-            number as u64
+            Ok::<_, core::convert::Infallible>(number as u64)
         };
-        (word != 0).then(|| Claim::of_numbers((word >> 1) as Salt, take))
+        let Ok(claim) = (word != 0).then(|| Claim::of_numbers((word >> 1) as Salt, take))?;
+        Some(claim)
     }
 }

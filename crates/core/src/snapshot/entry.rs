@@ -4,7 +4,7 @@ use super::claim::{Basis, Claim, EarlierClaims};
 use super::{Version, count};
 use crate::algorithms::{BID_FIELD, Values};
 use crate::fleet::lengths::room::{COMMIT_LAG_BITS, entry_room};
-use crate::wire::bits::{BitReader, BitWriter, number_len};
+use crate::wire::bits::{BitReader, BitWriter, Malformed, number_len};
 use crate::{Field, FieldKind, Fleet, Run};
 
 /// The top bit of a short commit's lag says that the snapshot is not [current](Version::is_current).
@@ -57,7 +57,11 @@ impl Entry {
 
     /// That of a sealed entry, in any run.
     pub fn worth_of(row: &[u8]) -> Option<u8> {
-        Some(Entry::read(&[], Run::MAX, &mut BitReader::new(row))?.worth())
+        Some(
+            Entry::read(&[], Run::MAX, &mut BitReader::new(row))
+                .ok()?
+                .worth(),
+        )
     }
 
     /// How far the snapshot is behind `run`, and the commit behind the snapshot. Both are mostly 0.
@@ -175,17 +179,18 @@ impl Entry {
             .for_each(|(field, value)| bits.put_number(value.into(), field.bits));
     }
 
-    pub fn read(fields: &[Field], run: Run, bits: &mut BitReader<'_>) -> Option<Self> {
-        let mut lags = [u32::BITS, COMMIT_LAG_BITS].map(|width| bits.take_number(width) as u32);
-        if lags[1] % OUTDATED == LONG_AGO {
-            lags[1] = lags[1].max(bits.take_number(u32::BITS) as u32);
+    pub fn read(fields: &[Field], run: Run, bits: &mut BitReader<'_>) -> Result<Self, Malformed> {
+        let snapshot_lag = bits.take_number(u32::BITS)? as u32;
+        let mut commit_lag = bits.take_number(COMMIT_LAG_BITS)? as u32;
+        if commit_lag % OUTDATED == LONG_AGO {
+            commit_lag = commit_lag.max(bits.take_number(u32::BITS)? as u32);
         }
-        let claim = bits.take_flag().then(|| Claim::read(bits));
+        let claim = bits.take_optional(Claim::read)?;
         let mut values = Values::default();
         for (value, field) in values.iter_mut().zip(fields).filter(|_| has_values(claim)) {
-            *value = bits.take_number(field.bits) as u32;
+            *value = bits.take_number(field.bits)? as u32;
         }
-        Entry::of_lags(run, lags, claim, values).filter(|_| !bits.is_past_end())
+        Entry::of_lags(run, [snapshot_lag, commit_lag], claim, values).ok_or(Malformed::OutOfRange)
     }
 
     /// Leaves out what does not fit beside its claim, in a frame with this `room`: the memos, then earlier
@@ -298,7 +303,7 @@ fn an_entry_names_its_commit_however_far_that_is_behind_its_snapshot() {
         entry.write(&[], run, &mut BitWriter::new(&mut bytes));
         assert_eq!(
             Entry::read(&[], run, &mut BitReader::new(&bytes)),
-            Some(entry)
+            Ok(entry)
         );
     }
 }

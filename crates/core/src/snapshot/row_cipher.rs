@@ -17,6 +17,8 @@ use crate::fleet::lengths::sealed::{BUNDLE_STEP, RECEIPTS_STEP, STATE_HEAD_LEN};
 use crate::wire::bits::{BitReader, BitWriter};
 use crate::{FieldKind, Fleet, Keys, Run, StationId};
 
+const FIELDS_FIT: &str = "a fleet's class has room for its fields";
+
 /// It is the same at every rover of an epoch.
 #[derive(Clone)]
 pub(crate) struct RowCipher {
@@ -207,10 +209,11 @@ impl RowCipher {
 
     fn seal_values(&self, tweak: Tweak, values: Values) -> Values {
         let mut block = vec![0; self.fleet.class().sealed_lengths().values];
-        let bits = &mut BitWriter::new(&mut block);
+        let mut bits = BitWriter::new(&mut block);
         for (value, &width) in values.into_iter().zip(&self.widths) {
             bits.put(u64::from(value).min((1 << width) - 1), width);
         }
+        bits.finish().expect(FIELDS_FIT);
         words(&self.key.encipher(&tweak, &block))
     }
 
@@ -221,7 +224,8 @@ impl RowCipher {
         );
         let block = self.key.decipher(&tweak, &words.as_flattened()[..len]);
         let mut bits = BitReader::new(&block);
-        core::array::from_fn(|field| self.widths.get(field).map_or(0, |&it| bits.take(it) as u32))
+        let mut take = |&width| bits.take(width).expect(FIELDS_FIT) as u32;
+        core::array::from_fn(|field| self.widths.get(field).map_or(0, &mut take))
     }
 
     fn seal(&self, kind: Kind, value: &impl Serialize, padded: impl Fn(usize) -> usize) -> Vec<u8> {

@@ -75,7 +75,7 @@ impl Standing {
     }
 
     pub fn unpack(fleet: &Fleet, run: Run, bytes: &[u8]) -> Option<Vec<(StationId, Standing)>> {
-        let numbers = column::read(&mut BitReader::new(bytes), fleet.rovers())?;
+        let numbers = column::read(&mut BitReader::new(bytes), fleet.rovers()).ok()?;
         let standing = |(id, number): (StationId, u32)| {
             let number = Run::from(number.checked_sub(1)?);
             let committed = run.checked_sub(number >> 1).filter(|&it| it < run);
@@ -120,19 +120,23 @@ impl SealedEntry {
 
     pub fn from_bytes(sealed: &Fleet, run: Run, bytes: &[u8]) -> Option<Self> {
         let bits = &mut BitReader::new(bytes);
-        let mut entry = Entry::read(&[], run, bits)?;
+        let mut entry = Entry::read(&[], run, bits).ok()?;
         if has_values(entry.claim) {
-            let values = entry.values.iter_mut().zip(sealed.fields());
-            values.for_each(|(value, field)| *value = bits.take(field.bits) as u32);
+            for (value, field) in entry.values.iter_mut().zip(sealed.fields()) {
+                *value = bits.take(field.bits).ok()? as u32;
+            }
         }
-        // A row may end here, and a reader then gives zeros.
-        (!bits.is_past_end()).then_some(())?;
+        // A row leaves out a last number that is 0.
+        let mut last_number = |width: u32| match bits.remaining() {
+            ..8 => Some(0),
+            _ => bits.take(width).ok(),
+        };
         if let Some(Caveat::Behind(runs)) = &mut entry.caveat
             && !has_values(entry.claim)
         {
-            *runs = bits.take(u16::BITS) as u16;
+            *runs = last_number(u16::BITS)? as u16;
         }
-        let bid = bits.take(BID_BITS) as u32;
+        let bid = last_number(BID_BITS)? as u32;
         Some(SealedEntry { entry, bid })
     }
 }
@@ -167,15 +171,18 @@ pub(super) fn voters(fleet: &Fleet) -> impl Iterator<Item = StationId> {
 /// The bytes that `write` fills, of at `most` so many.
 fn written(most: usize, write: impl FnOnce(&mut BitWriter)) -> Vec<u8> {
     let mut bytes = vec![0; most];
-    let bits = &mut BitWriter::new(&mut bytes);
-    write(bits);
-    let len = most - bits.room() / 8;
+    let mut bits = BitWriter::new(&mut bytes);
+    write(&mut bits);
+    let len = bits.finish().expect("it has been cut to fit");
     bytes.truncate(len);
     bytes
 }
 
 /// A sealed block as the values of a row.
 pub(super) fn words(block: &[u8]) -> Values {
-    let mut bits = BitReader::new(block);
-    core::array::from_fn(|_| bits.take(u32::BITS) as u32)
+    let mut words = Values::default();
+    for (word, bytes) in words.iter_mut().zip(block.chunks(size_of::<u32>())) {
+        *word = (bytes.iter()).rfold(0, |word, &byte| word << 8 | u32::from(byte));
+    }
+    words
 }

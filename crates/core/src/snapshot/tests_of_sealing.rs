@@ -530,6 +530,6 @@ fn a_claim_of_two_earlier_starts_takes_the_longer_row_s_room() {
             &mut crate::wire::bits::BitWriter::new(&mut row),
         );
         let read = Entry::read(&[], 9, &mut crate::wire::bits::BitReader::new(&row));
-        assert_eq!(read == Some(entry), is_whole);
+        assert_eq!(read == Ok(entry), is_whole);
     }
 }

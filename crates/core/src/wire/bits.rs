@@ -13,7 +13,20 @@ fn mask(bits: u32) -> u64 {
     (1 << bits) - 1
 }
 
-/// Writes to zeroed bytes, and drops what does not fit.
+/// Why some bits are not what a reader was told to expect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Malformed {
+    /// A field goes past the end.
+    Truncated,
+    /// A field has a value that no writer gives it.
+    OutOfRange,
+}
+
+/// More was written than there was room for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Overflow;
+
+/// Writes to zeroed bytes. They mean nothing until [`finish`](Self::finish) has said that all fitted.
 pub(crate) struct BitWriter<'a> {
     bytes: &'a mut [u8],
     position: usize,
@@ -27,6 +40,12 @@ impl<'a> BitWriter<'a> {
 
     pub fn room(&self) -> usize {
         (8 * self.bytes.len()).saturating_sub(self.position)
+    }
+
+    /// The bytes that it has filled.
+    pub fn finish(self) -> Result<usize, Overflow> {
+        let len = self.position.div_ceil(8);
+        (len <= self.bytes.len()).then_some(len).ok_or(Overflow)
     }
 
     #[inline]
@@ -56,7 +75,9 @@ impl<'a> BitWriter<'a> {
     /// Writes `bytes` from the next whole byte on.
     pub fn put_bytes(&mut self, bytes: &[u8]) {
         let start = self.position.div_ceil(8);
-        self.bytes[start..][..bytes.len()].copy_from_slice(bytes);
+        if let Some(place) = self.bytes.get_mut(start..start + bytes.len()) {
+            place.copy_from_slice(bytes);
+        }
         self.position = 8 * (start + bytes.len());
     }
 
@@ -106,9 +127,10 @@ pub(crate) fn number_len(value: u64, bits: u32) -> u32 {
     }
 }
 
-/// Reads zeros past the end.
+/// Reading past the end is an error.
 pub(crate) struct BitReader<'a> {
     bytes: &'a [u8],
+    /// It never passes the end.
     position: usize,
 }
 
@@ -117,21 +139,30 @@ impl<'a> BitReader<'a> {
         BitReader { bytes, position: 0 }
     }
 
-    pub fn is_past_end(&self) -> bool {
-        self.position > 8 * self.bytes.len()
+    /// The bits that are left.
+    pub fn remaining(&self) -> usize {
+        8 * self.bytes.len() - self.position
     }
 
     #[inline]
-    pub fn take(&mut self, bits: u32) -> u64 {
+    pub fn take(&mut self, bits: u32) -> Result<u64, Malformed> {
         if bits > WIDEST {
-            self.take_narrow(32) | self.take_narrow(bits - 32) << 32
+            Ok(self.take_narrow(32)? | self.take_narrow(bits - 32)? << 32)
         } else {
             self.take_narrow(bits)
         }
     }
 
     #[inline]
-    fn take_narrow(&mut self, bits: u32) -> u64 {
+    fn take_narrow(&mut self, bits: u32) -> Result<u64, Malformed> {
+        let value = self.peek() & mask(bits);
+        self.skip(bits as usize)?;
+        Ok(value)
+    }
+
+    /// At least the next [`WIDEST`] bits, or all that are left.
+    #[inline]
+    fn peek(&self) -> u64 {
         let rest = self.bytes.get(self.position / 8..).unwrap_or_default();
         let word = match rest.first_chunk() {
             Some(&word) => u64::from_le_bytes(word),
@@ -139,70 +170,90 @@ impl<'a> BitReader<'a> {
                 .iter()
                 .rfold(0, |word, &byte| word << 8 | u64::from(byte)),
         };
-        let value = word >> (self.position % 8) & mask(bits);
-        self.position += bits as usize;
-        value
+        word >> (self.position % 8)
+    }
+
+    #[inline]
+    fn skip(&mut self, bits: usize) -> Result<(), Malformed> {
+        if bits > self.remaining() {
+            return Err(Malformed::Truncated);
+        }
+        self.position += bits;
+        Ok(())
     }
 
     /// Appends `len` bytes to `out`, from the next bit on.
     #[inline]
-    pub fn take_unaligned(&mut self, len: usize, out: &mut Vec<u8>) {
+    pub fn take_unaligned(&mut self, len: usize, out: &mut Vec<u8>) -> Result<(), Malformed> {
         let end = out.len() + len;
         while out.len() < end {
             let step = (end - out.len()).min(WIDEST as usize / 8);
-            out.extend(self.take_narrow(8 * step as u32).to_le_bytes());
+            out.extend(self.take_narrow(8 * step as u32)?.to_le_bytes());
             out.truncate(out.len() - (8 - step));
         }
+        Ok(())
     }
 
-    pub fn take_bytes(&mut self, len: usize) -> Option<&'a [u8]> {
+    /// Reads `len` bytes from the next whole byte on.
+    pub fn take_bytes(&mut self, len: usize) -> Result<&'a [u8], Malformed> {
         let start = self.position.div_ceil(8);
-        self.position = 8 * (start + len);
-        self.bytes.get(start..start + len)
+        self.skip(8 * (start + len) - self.position)?;
+        Ok(&self.bytes[start..start + len])
     }
 
     #[inline]
-    pub fn take_unary(&mut self) -> u64 {
+    pub fn take_unary(&mut self) -> Result<u64, Malformed> {
         let start = self.position;
         loop {
-            let zeros = self.take_narrow(WIDEST).trailing_zeros();
+            let zeros = self.peek().trailing_zeros();
             if zeros < WIDEST {
-                self.position -= (WIDEST - zeros) as usize - 1;
+                // A one was there, so this is within the bytes.
+                self.position += zeros as usize + 1;
+                return Ok((self.position - start - 1) as u64);
             }
-            if zeros < WIDEST || self.is_past_end() {
-                return (self.position - start - 1) as u64;
-            }
+            self.skip(WIDEST as usize)?;
         }
     }
 
     #[inline]
-    pub fn take_rice(&mut self, low: u32) -> u64 {
-        self.take_unary() << low | self.take_narrow(low)
+    pub fn take_rice(&mut self, low: u32) -> Result<u64, Malformed> {
+        Ok(self.take_unary()? << low | self.take_narrow(low)?)
     }
 
-    /// None if the value is wider than `most` bits.
+    /// The value may be at `most` so many bits wide.
     #[inline]
-    pub fn take_usual(&mut self, usual: u32, most: u32) -> Option<u32> {
-        let excess = self.take_unary() as u32;
-        let width = Some(usual + excess).filter(|&width| width <= most)?;
-        Some(match excess {
-            0 => self.take_narrow(width),
-            _ => 1 << (width - 1) | self.take_narrow(width - 1),
+    pub fn take_usual(&mut self, usual: u32, most: u32) -> Result<u32, Malformed> {
+        let excess = self.take_unary()? as u32;
+        let width = usual + excess;
+        if width > most {
+            return Err(Malformed::OutOfRange);
+        }
+        Ok(match excess {
+            0 => self.take_narrow(width)?,
+            _ => 1 << (width - 1) | self.take_narrow(width - 1)?,
         } as u32)
     }
 
     #[inline]
-    pub fn take_flag(&mut self) -> bool {
-        self.take(1) == 1
+    pub fn take_flag(&mut self) -> Result<bool, Malformed> {
+        Ok(self.take(1)? == 1)
     }
 
     #[inline]
-    pub fn take_number(&mut self, bits: u32) -> u64 {
-        if !self.take_flag() {
-            return 0;
+    pub fn take_number(&mut self, bits: u32) -> Result<u64, Malformed> {
+        if !self.take_flag()? {
+            return Ok(0);
         }
-        let rest = self.take(length_bits(bits)) as u32;
-        (1 << rest | self.take(rest)) & (u64::MAX >> (64 - bits))
+        let rest = self.take(length_bits(bits))? as u32;
+        Ok((1 << rest | self.take(rest)?) & (u64::MAX >> (64 - bits)))
+    }
+
+    /// What `read` gives, if the next bit says that it is there.
+    pub fn take_optional<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> Result<T, Malformed>,
+    ) -> Result<Option<T>, Malformed> {
+        self.take_flag()?.then(|| read(self)).transpose()
     }
 }
 
@@ -224,23 +275,61 @@ mod tests {
             writer.put_number(value, bits);
             writer.put_unary(draw % 130);
             assert_eq!(writer.position, len as usize);
+            assert_eq!(writer.finish(), Ok(len.div_ceil(8) as usize));
 
             let mut reader = BitReader::new(&bytes);
-            reader.take(lead);
+            reader.take(lead).unwrap();
             let read = [
                 reader.take(bits),
                 reader.take_number(bits),
                 reader.take_unary(),
             ];
-            assert_eq!(read, [value, value, draw % 130]);
-            assert!(!reader.is_past_end());
+            assert_eq!(read, [value, value, draw % 130].map(Ok));
         }
     }
 
     #[test]
-    fn a_unary_number_with_no_end_stops_past_the_frame() {
-        let mut reader = BitReader::new(&[0; 20]);
-        reader.take_unary();
-        assert!(reader.is_past_end());
+    fn every_read_past_the_end_is_an_error() {
+        type Read = fn(&mut BitReader) -> Result<(), Malformed>;
+        let reads: [Read; 9] = [
+            |it| it.take(10).map(drop),
+            |it| it.take(64).map(drop),
+            |it| it.take_bytes(2).map(drop),
+            |it| it.take_unaligned(2, &mut Vec::new()),
+            |it| it.take_rice(9).map(drop),
+            |it| it.take_usual(9, 32).map(drop),
+            |it| it.take_number(32).map(drop),
+            |it| it.take_optional(|it| it.take(9)).map(drop),
+            |it| it.take(9).and_then(|_| it.take_flag()).map(drop),
+        ];
+        for (nth, read) in reads.into_iter().enumerate() {
+            let after_7_bits = |bytes| {
+                let mut reader = BitReader::new(bytes);
+                reader.take(7).and_then(|_| read(&mut reader))
+            };
+            assert_eq!(after_7_bits(&[0xFF; 2]), Err(Malformed::Truncated), "{nth}");
+            assert_eq!(after_7_bits(&[0xFF; 9]), Ok(()), "{nth}");
+        }
+        let endless = BitReader::new(&[0; 20]).take_unary();
+        assert_eq!(endless, Err(Malformed::Truncated));
+    }
+
+    #[test]
+    fn every_write_past_the_end_is_an_error() {
+        let writes: [fn(&mut BitWriter); 4] = [
+            |it| it.put(0, 17),
+            |it| it.put_bytes(&[0; 3]),
+            |it| it.put_unary(16),
+            |it| it.put_number(1 << 12, 32),
+        ];
+        for write in writes {
+            let finished = [2, 3].map(|len| {
+                let mut bytes = vec![0; len];
+                let mut writer = BitWriter::new(&mut bytes);
+                write(&mut writer);
+                writer.finish()
+            });
+            assert_eq!(finished, [Err(Overflow), Ok(3)]);
+        }
     }
 }

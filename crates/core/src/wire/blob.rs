@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::bits::{BitReader, BitWriter};
+use super::bits::{BitReader, BitWriter, Malformed};
 use super::echelon::Equation;
 use super::mix::mix;
 
@@ -99,23 +99,23 @@ impl Share {
         bits.put(self.combination.pieces.into(), GENERATION as u32);
     }
 
-    pub fn read(bits: &mut BitReader, piece_len: usize) -> Option<Share> {
-        let mut share = Share::read_head(bits);
+    pub fn read(bits: &mut BitReader, piece_len: usize) -> Result<Share, Malformed> {
+        let mut share = Share::read_head(bits)?;
         share.combination.bytes = bits.take_bytes(piece_len)?.to_vec();
-        Some(share)
+        Ok(share)
     }
 
     /// A [bare](Self::bare) share.
-    pub fn read_head(bits: &mut BitReader) -> Share {
-        Share {
-            is_whole: bits.take_flag(),
-            count: bits.take(COUNT_BITS) as usize + 1,
-            generation: bits.take(GENERATION_BITS) as usize,
+    pub fn read_head(bits: &mut BitReader) -> Result<Share, Malformed> {
+        Ok(Share {
+            is_whole: bits.take_flag()?,
+            count: bits.take(COUNT_BITS)? as usize + 1,
+            generation: bits.take(GENERATION_BITS)? as usize,
             combination: Combination {
-                pieces: bits.take(GENERATION as u32) as u32,
+                pieces: bits.take(GENERATION as u32)? as u32,
                 bytes: Vec::new(),
             },
-        }
+        })
     }
 }
 

@@ -5,7 +5,7 @@
 
 use alloc::vec::Vec;
 
-use super::bits::{BitReader, BitWriter, number_len, width_of};
+use super::bits::{BitReader, BitWriter, Malformed, number_len, width_of};
 
 const WIDTH_BITS: u32 = 6;
 
@@ -41,21 +41,21 @@ pub(crate) fn write(bits: &mut BitWriter<'_>, numbers: &[u32]) {
     }
 }
 
-pub(crate) fn read(bits: &mut BitReader<'_>, len: usize) -> Option<Vec<u32>> {
-    let (is_sparse, is_fixed) = (bits.take_flag(), bits.take_flag());
-    let width = bits.take(WIDTH_BITS) as u32;
+pub(crate) fn read(bits: &mut BitReader<'_>, len: usize) -> Result<Vec<u32>, Malformed> {
+    let (is_sparse, is_fixed) = (bits.take_flag()?, bits.take_flag()?);
+    let width = bits.take(WIDTH_BITS)? as u32;
     let code = Code { is_fixed, width };
     if !is_sparse {
         return (0..len).map(|_| code.read(bits)).collect();
     }
-    let mut numbers = vec![bits.take_number(u32::BITS) as u32; len];
-    let (count, mut next) = (bits.take_number(u32::BITS) as usize, 0);
+    let mut numbers = vec![bits.take_number(u32::BITS)? as u32; len];
+    let (count, mut next) = (bits.take_number(u32::BITS)? as usize, 0);
     for _ in 0..count {
-        let place = next + bits.take_rice(gap_bits(len, count)) as usize;
-        *numbers.get_mut(place)? = code.read(bits)?;
+        let place = next + bits.take_rice(gap_bits(len, count))? as usize;
+        *numbers.get_mut(place).ok_or(Malformed::OutOfRange)? = code.read(bits)?;
         next = place + 1;
     }
-    Some(numbers)
+    Ok(numbers)
 }
 
 #[derive(Clone, Copy)]
@@ -91,12 +91,12 @@ impl Code {
         }
     }
 
-    fn read(self, bits: &mut BitReader<'_>) -> Option<u32> {
-        let number = match self.is_fixed {
-            true => (self.width <= u32::BITS).then(|| bits.take(self.width) as u32),
+    fn read(self, bits: &mut BitReader<'_>) -> Result<u32, Malformed> {
+        match self.is_fixed {
+            true if self.width > u32::BITS => Err(Malformed::OutOfRange),
+            true => Ok(bits.take(self.width)? as u32),
             false => bits.take_usual(self.width, u32::BITS),
-        };
-        number.filter(|_| !bits.is_past_end())
+        }
     }
 }
 
@@ -131,7 +131,7 @@ mod tests {
             let mut bytes = vec![0; max_len(numbers.len())];
             write(&mut BitWriter::new(&mut bytes), &numbers);
             let read = read(&mut BitReader::new(&bytes), numbers.len());
-            assert_eq!(read, Some(numbers), "seed {seed}");
+            assert_eq!(read, Ok(numbers), "seed {seed}");
         }
     }
 }

@@ -3,6 +3,7 @@
 pub(crate) mod bits;
 pub(crate) mod blob;
 pub(crate) mod column;
+pub(crate) mod discard;
 pub(crate) mod echelon;
 pub(crate) mod mix;
 pub(crate) mod pieces;

@@ -265,8 +265,8 @@ fn garbage_that_opens_never_stops_a_relay_or_a_rover() {
                     |_| (0..8).fold(0, |all, _| all << 1 | u8::from(rng.random_bool(density)));
                 let mut body = Vec::from_iter((0..block.body_len).map(byte));
                 body[0] = rng.random_range(0..ROVERS) as u8;
-                taken.extend(relay.hear(offset, &body).and(Some(block.stage)));
-                rover.hear(offset, &body);
+                taken.extend(relay.hear(offset, &body).ok().and(Some(block.stage)));
+                _ = rover.hear(&body);
                 relay.frame(offset, &mut body);
                 relay.note_sent(offset);
                 rover.frame(offset, &mut body);

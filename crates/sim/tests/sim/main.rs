@@ -6,6 +6,7 @@ mod beacons;
 mod census;
 mod changeovers;
 mod crowds;
+mod discards;
 mod fence;
 mod fenced_orders;
 mod fleets;

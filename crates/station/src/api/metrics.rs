@@ -1,4 +1,4 @@
-use prometheus::{Gauge, IntCounter, IntGauge, Opts, Registry, TextEncoder};
+use prometheus::{Gauge, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
 use quiet_mesh_client::{RadioState, Status};
 
 use super::journal::Journal;
@@ -53,6 +53,12 @@ pub(super) fn render(status: &Status, journal: &Journal, state: &State) -> Strin
             counter.inc_by(value);
             registry.register(Box::new(counter))?;
         }
+        let help = "Frames that were received and made no use of";
+        let discarded = IntCounterVec::new(named("frames_discarded_total", help), &["cause"])?;
+        for (cause, count) in status.discarded_frames.by_cause() {
+            discarded.with_label_values(&[cause]).inc_by(count);
+        }
+        registry.register(Box::new(discarded))?;
         TextEncoder.encode_to_string(&registry.gather())
     };
     encode().expect("valid and distinct names")

@@ -57,6 +57,7 @@ pub(super) fn of(state: &State) -> Status {
         }))
         .collect(),
         dropped: node.dropped,
+        discarded_frames: state.node.discards(),
         battery: None,
         progress: RunProgress {
             entries: node.entries,

@@ -154,5 +154,9 @@ fn every_kind_of_answer_fits_the_description() {
         &metrics,
         "quiet_mesh_runs_committed_total{station=\"0\"} 3\n",
     );
+    assert_says(
+        &metrics,
+        "quiet_mesh_frames_discarded_total{cause=\"truncated\",station=\"0\"} 0\n",
+    );
     assert!(metrics.contains("quiet_mesh_radio_attached{station=\"0\"} 0\n"));
 }

@@ -136,7 +136,7 @@ impl<'a> Fixed<'a> {
             {
                 body.fill(0);
                 if self.relay(from).frame(offset, &mut body).is_some() {
-                    self.relay(to).hear(offset, &body);
+                    _ = self.relay(to).hear(offset, &body);
                 }
             }
         }

@@ -131,10 +131,9 @@ impl Carrier for Gossiper {
         (self.round.as_ref()).is_some_and(Round::has_foreign_own_entry)
     }
 
-    fn hear(&mut self, slot: Slot, frame: &dyn Received) {
-        if let Some(round) = &mut self.round {
-            round.hear(slot, frame, &mut self.catch_up);
-        }
+    fn hear(&mut self, slot: Slot, frame: &dyn Received) -> Result<(), crate::Discard> {
+        let round = self.round.as_mut().ok_or(crate::Discard::OutOfBlock)?;
+        round.hear(slot, frame, &mut self.catch_up)
     }
 
     fn frame(&self, slot: Slot, salt: u64, frame: &mut [u8]) {

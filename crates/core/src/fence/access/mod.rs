@@ -7,15 +7,18 @@
 //! [`Law`] of a cell that has invited it says. See `journal/the-thin-carrier.md`.
 
 mod detour;
+#[cfg(test)]
+mod golden;
 mod random_stream;
 mod relay_scheduler;
 mod roll_call;
 mod rover_scheduler;
 pub(crate) mod upkeep;
 
+pub use super::frames::Reply;
 pub use random_stream::{CellDraws, KeyedStream, StreamOwner};
-pub use relay_scheduler::{CallRequest, RelayScheduler};
-pub use roll_call::{Reply, RollCall};
+pub use relay_scheduler::{Appointment, CallRequest, RelayScheduler};
+pub use roll_call::RollCall;
 pub use rover_scheduler::{RoverScheduler, Turns};
 
 /// What a radio does in one slot. A fixed station's power is a step, and a rover has only one.

@@ -7,8 +7,7 @@ use alloc::vec::Vec;
 use super::detour::detour;
 use super::{Act, CellDraws, RollCall};
 use crate::Slot;
-use crate::fence::timetable::{ACCEPTORS, Block, Layout, Stage, Timetable};
-use crate::fence::timetable::{CYCLE, POOLERS};
+use crate::fence::timetable::{ACCEPTORS, Block, CYCLE, Layout, POOLERS, RAISES, Stage, Timetable};
 use crate::fence::{Answer, Caller, Cell, Index, LinkEstimates, Opening, Step};
 
 /// A call request and its acknowledgement go so many steps over the answer's, which only just arrives.
@@ -25,6 +24,15 @@ pub struct CallRequest {
     pub nth: u8,
     /// How loudly it calls.
     pub call: Step,
+}
+
+/// Where an acceptor stands on its list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Appointment {
+    /// Among all.
+    pub place: usize,
+    /// Among those that are up.
+    pub place_among_live: usize,
 }
 
 /// What a fixed station has promised and been promised, in one run.
@@ -46,8 +54,7 @@ pub struct RelayScheduler {
     pledges: Pledges,
     /// Its turns in a cycle of the waves, as bits.
     turns: u64,
-    /// Its place among the acceptors, and among those that are up.
-    acceptor: Option<[usize; 2]>,
+    acceptor: Option<Appointment>,
     is_proposer: bool,
 }
 
@@ -112,7 +119,7 @@ impl RelayScheduler {
                 let raised = self.link_estimates.cover(layout.open(colour), asked);
                 *added = raised
                     .zip(*cover)
-                    .map_or(0, |(raised, cover)| raised.0 - cover.0);
+                    .map_or(0, |(Step(raised), Step(cover))| raised - cover);
             }
         }
         let deciding = match layout.shape().callers {
@@ -122,7 +129,7 @@ impl RelayScheduler {
         // It asks after the roll call, and for more after the heartbeat if covers have failed.
         if matches!(
             (block.stage, block.nth),
-            (Stage::Verdicts, _) | (Stage::Raises, 2)
+            (Stage::Verdicts, _) | (Stage::Raises, RAISES)
         ) {
             let is_up = |it| block.nth == 0 || self.pledges.added.contains_key(&it);
             if let Some((cell, deaf)) = self.cell(|it, answer| is_up(it).then_some(answer)) {
@@ -147,7 +154,7 @@ impl RelayScheduler {
         }
     }
 
-    /// Takes its `gauges` as its fix has left them, before it has planned the roll call that has begun.
+    /// Takes its `link_estimates` as its fix has left them, before it has planned the roll call that has begun.
     pub(crate) fn take_fix(&mut self, link_estimates: &LinkEstimates) {
         // Its covers follow from them too.
         *self = RelayScheduler {
@@ -170,7 +177,7 @@ impl RelayScheduler {
             .layout
             .roll(self.station)
             .iter()
-            .map(|it| it.0)
+            .map(|&(station, _)| station)
             .collect();
         let cell = (self.layout.fence()).cell_with_roll(
             roll,
@@ -179,7 +186,11 @@ impl RelayScheduler {
             answer,
         );
         let deaf = bits(cell.roll(), |it| self.roll_call.is_deaf(it));
-        let listeners = Vec::from_iter(self.layout.answers(self.station).map(|it| it.0));
+        let listeners = Vec::from_iter(
+            self.layout
+                .answers(self.station)
+                .map(|(listener, _)| listener),
+        );
         let own = (self.layout.fence(), self.station);
         match self.link_estimates.finds_ground_even(own, &listeners) {
             true => Some((cell.on_even_ground(), deaf)),
@@ -263,7 +274,7 @@ impl RelayScheduler {
     }
 
     /// Takes the outcome of the naming.
-    pub fn appoint(&mut self, acceptor: Option<[usize; 2]>) {
+    pub fn appoint(&mut self, acceptor: Option<Appointment>) {
         self.acceptor = acceptor;
     }
 
@@ -301,6 +312,9 @@ impl RelayScheduler {
             it.callers().iter().filter(has_acknowledged).count() >= it.fewest_callers.into()
         });
         let or_listen = |step: Option<Step>| step.map_or(Act::Listen, Act::Frame);
+        let as_acceptor = |has_turn: &dyn Fn(Appointment) -> bool| {
+            (self.acceptor).map_or(Act::Sleep, |it| or_listen(has_turn(it).then_some(top)))
+        };
         let in_heartbeat = |offset: usize| {
             let is_due = layout.heartbeat_slot(self.station) == offset % shape.heartbeat_slots;
             or_listen(is_due.then_some(top))
@@ -362,13 +376,8 @@ impl RelayScheduler {
                     (_, None) => self.covers[colour]
                         .map_or(Act::Sleep, |it| Act::Noise(Step(it.0 + self.added[colour]))),
                 },
-                Stage::Pool | Stage::Offers | Stage::Locks => {
-                    let has_turn = |[place, among_live]: [usize; 2]| match block.stage {
-                        Stage::Pool => among_live == offset % POOLERS,
-                        _ => place == offset % ACCEPTORS,
-                    };
-                    (self.acceptor).map_or(Act::Sleep, |it| or_listen(has_turn(it).then_some(top)))
-                }
+                Stage::Pool => as_acceptor(&|it| it.place_among_live == offset % POOLERS),
+                Stage::Offers | Stage::Locks => as_acceptor(&|it| it.place == offset % ACCEPTORS),
                 Stage::Launch => or_listen(self.is_proposer.then_some(top)),
                 Stage::Naming
                 | Stage::Reports

@@ -8,11 +8,9 @@ use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
+use crate::fence::frames::{PASSES, Reply};
 use crate::fence::timetable::Layout;
-use crate::fence::timetable::PASSES;
-use crate::fence::timetable::widths::{CHANGE, HEADROOM, STEP};
-use crate::fence::{Answer, Index, LinkEstimates, MOST_CHANGE, Step};
-use crate::wire::bits::{BitReader, BitWriter};
+use crate::fence::{Answer, Index, LinkEstimates};
 
 /// The passes of a roll call, in their order.
 const ANSWER: usize = 0;
@@ -28,9 +26,6 @@ const EARSHOT: f64 = 0.8;
 /// Fewer that fall silent in mid-run leave no gap, and have more likely lost a frame.
 const FEWEST_FLOODED: usize = 4;
 
-/// The most headroom that a reply can state. It stands for enough, since a raise is promised anew.
-const AMPLE: u8 = (1 << HEADROOM) - 1;
-
 /// One roll call at one station.
 #[derive(Clone)]
 pub struct RollCall {
@@ -38,8 +33,8 @@ pub struct RollCall {
     station: Index,
     /// Each frame that it sends, by slot.
     sends: BTreeMap<usize, Sending>,
-    /// The station and the pass that it waits for in each slot, if it is a listener.
-    awaits: BTreeMap<usize, (Index, usize)>,
+    /// What it waits for in each slot, if it is a listener.
+    awaits: BTreeMap<usize, Awaited>,
     /// A bit for each pass in which a station was heard.
     heard: BTreeMap<Index, u8>,
     replies: BTreeMap<Index, Reply>,
@@ -54,55 +49,16 @@ pub struct RollCall {
 }
 
 #[derive(Clone, Copy)]
+struct Awaited {
+    station: Index,
+    pass: usize,
+}
+
+#[derive(Clone, Copy)]
 struct Sending {
     listener: Index,
     pass: usize,
     reply: Reply,
-}
-
-/// What a frame of the roll call says.
-#[derive(Clone, Copy)]
-pub struct Reply {
-    /// Its own step.
-    pub sent_at: Step,
-    /// A station that has moved, or has no cover, promises nothing.
-    pub cover: Option<Step>,
-    /// The steps by which it would raise that.
-    pub headroom: u8,
-    /// It heard no verdict in its last run, so it may hear no order.
-    pub is_deaf: bool,
-    /// The steps by which its path to this listener has grown beyond its others.
-    pub change: Option<i16>,
-    /// It is not where it was surveyed.
-    pub has_moved: bool,
-}
-
-impl Reply {
-    pub(crate) fn write(&self, bits: &mut BitWriter) {
-        bits.put(self.sent_at.0.into(), STEP);
-        bits.put(self.cover.map_or(0, |it| u64::from(it.0) + 1), STEP + 1);
-        bits.put(self.headroom.min(AMPLE).into(), HEADROOM);
-        bits.put(
-            self.change.map_or(0, |it| it + MOST_CHANGE + 1) as u64,
-            CHANGE,
-        );
-        bits.put(self.is_deaf.into(), 1);
-        bits.put(self.has_moved.into(), 1);
-    }
-
-    pub(crate) fn read(bits: &mut BitReader) -> Reply {
-        Reply {
-            sent_at: Step(bits.take(STEP) as u8),
-            cover: bits.take(STEP + 1).checked_sub(1).map(|it| Step(it as u8)),
-            headroom: match bits.take(HEADROOM) as u8 {
-                AMPLE => u8::MAX,
-                steps => steps,
-            },
-            change: (bits.take(CHANGE).checked_sub(1)).map(|it| it as i16 - MOST_CHANGE),
-            is_deaf: bits.take_flag(),
-            has_moved: bits.take_flag(),
-        }
-    }
 }
 
 impl RollCall {
@@ -146,7 +102,10 @@ impl RollCall {
             ];
             // With no cover there is nothing to measure, and the roll call only shows who is up.
             let steps = steps.map(|it| full_power.or(it));
-            for (pass, sent_at) in (0..).zip(steps).filter_map(|it| Some((it.0, it.1?))) {
+            for (pass, sent_at) in (0..)
+                .zip(steps)
+                .filter_map(|(pass, step)| Some((pass, step?)))
+            {
                 let reply = Reply {
                     sent_at,
                     cover: answers.map(|[it, _]| it.cover),
@@ -154,7 +113,9 @@ impl RollCall {
                     headroom: answers.map_or(0, |[it, _]| it.headroom)
                         * u8::from(!link_estimates.is_deaf),
                     is_deaf: link_estimates.is_deaf,
-                    change: changes.iter().find(|it| it.0 == listener).map(|it| it.1),
+                    change: changes
+                        .iter()
+                        .find_map(|&(to, change)| (to == listener).then_some(change)),
                     has_moved: link_estimates.has_moved(),
                 };
                 it.sends.insert(
@@ -167,9 +128,9 @@ impl RollCall {
                 );
             }
         }
-        for &(other, slot) in layout.roll(station) {
+        for &(station, slot) in layout.roll(station) {
             it.awaits
-                .extend((0..PASSES).map(|pass| (offset(pass, slot), (other, pass))));
+                .extend((0..PASSES).map(|pass| (offset(pass, slot), Awaited { station, pass })));
         }
         it
     }
@@ -185,7 +146,8 @@ impl RollCall {
 
     /// Returns whether the frame was for this listener. One that is overheard promises nothing here.
     pub fn hear(&mut self, offset: usize, from: Index, reply: Reply) -> bool {
-        let Some(&(_, pass)) = self.awaits.get(&offset).filter(|it| it.0 == from) else {
+        let Some(&Awaited { pass, .. }) = self.awaits.get(&offset).filter(|it| it.station == from)
+        else {
             return false;
         };
         *self.heard.entry(from).or_default() |= 1 << pass;
@@ -216,7 +178,7 @@ impl RollCall {
     /// Notes what it has learned of itself, once the verdicts are over.
     pub fn conclude(&self, link_estimates: &mut LinkEstimates) {
         link_estimates.is_deaf = self.absences.is_empty();
-        let told = (self.replies.iter()).filter_map(|it| Some((*it.0, it.1.change?)));
+        let told = (self.replies.iter()).filter_map(|(&station, it)| Some((station, it.change?)));
         // A few paths that happen to agree do not clear it.
         let has_most = 2 * self.hearers.len() > self.layout.answers(self.station).count();
         if has_most || !link_estimates.has_moved() {
@@ -230,22 +192,21 @@ impl RollCall {
     /// it is then more likely deaf than alone.
     pub fn verdict(&self) -> Option<Vec<u8>> {
         let roll = self.layout.roll(self.station).iter();
-        let heard = roll.map(|it| self.heard.get(&it.0).copied().unwrap_or(0));
+        let heard = roll.map(|(station, _)| self.heard.get(station).copied().unwrap_or(0));
         (!self.heard.is_empty()).then(|| heard.collect())
     }
 
-    /// Takes the verdict of `listener`.
+    /// Takes the verdict of `listener`, with the `passes` in which it has heard each of its roll.
     pub fn hear_verdict(
         &mut self,
         listener: Index,
         is_as_stated: bool,
-        mut heard: impl FnMut() -> u8,
+        passes: &[u8],
         link_estimates: &mut LinkEstimates,
     ) {
         self.absences.insert(listener, 0);
         self.verdicts += 1;
-        for &(station, _) in self.layout.roll(listener) {
-            let heard = heard();
+        for (&(station, _), &heard) in self.layout.roll(listener).iter().zip(passes) {
             match self.absences.get_mut(&station) {
                 _ if heard != 0 => _ = self.absences.insert(station, 0),
                 _ if !self.layout.links(listener).contains(&station) => {}
@@ -308,8 +269,8 @@ impl RollCall {
         let mut down = Vec::from_iter(
             self.absences
                 .iter()
-                .filter(|it| *it.1 >= SURELY_DOWN)
-                .map(|it| *it.0),
+                .filter(|&(_, &absences)| absences >= SURELY_DOWN)
+                .map(|(&station, _)| station),
         );
         down.sort_by_key(|&it| self.layout.apart_m(it, self.station) as u64);
         down
@@ -339,8 +300,8 @@ impl RollCall {
     fn bequeathers(&self) -> impl Iterator<Item = Index> {
         let others = |is_up| {
             (self.absences.iter())
-                .filter(move |it| (*it.1 == 0) == is_up)
-                .map(|it| *it.0)
+                .filter(move |&(_, &absences)| (absences == 0) == is_up)
+                .map(|(&station, _)| station)
         };
         others(false).filter(move |&down| {
             let claim = |it| (self.layout.unlikeness_m(down, it) as u64, it);

@@ -55,11 +55,22 @@ pub struct RoverScheduler {
     ahead: Vec<(Lot, Vec<Choice>)>,
 }
 
-/// All that a rover's choices follow from: the block's index, the listener, its salt, and the rover's number.
-type Lot = (usize, Index, u64, u16);
+/// All that a rover's choices follow from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Lot {
+    block: usize,
+    listener: Index,
+    salt: u64,
+    /// The rover's, in the law.
+    number: u16,
+}
 
-/// Whether a round is the rovers', and what this one sends if it takes part.
-type Choice = (bool, Voice);
+#[derive(Clone, Copy)]
+struct Choice {
+    is_of_rovers: bool,
+    /// What this rover sends in the round, if it takes part.
+    voice: Voice,
+}
 
 impl RoverScheduler {
     /// For the rover with this `number` in the contests, on a fence of so many `colours`.
@@ -117,23 +128,29 @@ impl RoverScheduler {
             let ahead = self
                 .ahead
                 .iter()
-                .find(|it| it.0 == lot)
-                .map(|it| it.1.clone());
+                .find_map(|(drawn, choices)| (*drawn == lot).then(|| choices.clone()));
             let choices = ahead.or_else(|| self.choices(timetable, block, draws, colour, lot));
             let (offsets, mut turn) = ((colour..).step_by(self.colours), 0);
-            for (offset, (is_of_rovers, voice)) in offsets.zip(choices.unwrap_or_default()) {
+            for (
+                offset,
+                Choice {
+                    is_of_rovers,
+                    voice,
+                },
+            ) in offsets.zip(choices.unwrap_or_default())
+            {
                 let takes_part = match turns {
                     Turns::Admitted {
                         reservation,
                         reservations,
                     } => turn < LAPS * reservations && turn % reservations == reservation,
                     Turns::Shared { reservation } => turn % timetable.reservations() == reservation,
-                    _ => true,
+                    Turns::Contending | Turns::Granted => true,
                 };
                 plan[offset] = match voice {
                     Voice::Frame if takes_part => Act::Frame(()),
                     Voice::Noise if takes_part => Act::Noise(()),
-                    _ => Act::Sleep,
+                    Voice::Frame | Voice::Noise | Voice::Silent => Act::Sleep,
                 };
                 turn += usize::from(is_of_rovers);
             }
@@ -153,7 +170,12 @@ impl RoverScheduler {
 
     fn lot(&self, block: &Block, to: &Invitation, contends: bool) -> Lot {
         let number = if contends { self.number } else { 0 };
-        (block.index, to.listener, to.salt, number)
+        Lot {
+            block: block.index,
+            listener: to.listener,
+            salt: to.salt,
+            number,
+        }
     }
 
     /// None without the cell's key.
@@ -163,7 +185,12 @@ impl RoverScheduler {
         block: &Block,
         draws: &dyn CellDraws,
         colour: usize,
-        (_, listener, salt, number): Lot,
+        Lot {
+            listener,
+            salt,
+            number,
+            ..
+        }: Lot,
     ) -> Option<Vec<Choice>> {
         let (law, keyed) = (timetable.law(block), draws.of(listener)?);
         let choice = |offset| {
@@ -172,7 +199,11 @@ impl RoverScheduler {
             let own =
                 &mut KeyedStream::new(keyed, slot, StreamOwner::Rover(self.number), self.salt);
             let is_of_rovers = matches!(round, Round::Rovers { .. });
-            Some((is_of_rovers, law.voice(round, number.into(), own)))
+            let voice = law.voice(round, number.into(), own);
+            Some(Choice {
+                is_of_rovers,
+                voice,
+            })
         };
         ((colour..block.slots).step_by(self.colours).map(choice)).collect()
     }

@@ -3,7 +3,8 @@
 //! Each epoch makes the pieces of the last one useless, and one may begin with every run. So a station
 //! that was away must get a whole announcement from one run's beacon.
 
-use super::{Load, Shape};
+use super::load::Load;
+use super::shape::Shape;
 use crate::TAG_LEN;
 use crate::wire::pieces::announced_in;
 
@@ -25,28 +26,36 @@ const MOST_BYTES: usize = 8_192;
 /// A station at the end of a fence hears one slot in so many.
 const SLOTS_A_FRAME: usize = 3;
 
-/// The slots of a beacon, and the bytes of a frame before its tag.
-pub(super) type Size = (usize, usize);
+#[derive(Clone, Copy)]
+pub(super) struct Size {
+    pub slots: usize,
+    /// The bytes of a frame before its tag.
+    pub body_len: usize,
+}
 
 /// What every run has time for.
 pub(super) fn least(shape: Shape, load: Load) -> Size {
-    let len = LEAST_LEN.min(load.radio.max_frame_len - TAG_LEN);
-    (shape.verdict_slots, len)
+    Size {
+        slots: shape.verdict_slots,
+        body_len: LEAST_LEN.min(load.radio.max_frame_len - TAG_LEN),
+    }
 }
 
 /// Whole rounds of all fixed stations, that carry the fullest announcement or else all that `spare_ns` allow.
 pub(super) fn fullest(shape: Shape, load: Load, spare_ns: u64) -> Size {
     let (radio, least) = (load.radio, least(shape, load));
-    let ns = |(slots, len): Size| {
-        (slots as u64 + radio.turnaround_slots - 1) * radio.slot_ns(len + TAG_LEN)
+    let ns = |it: Size| {
+        (it.slots as u64 + radio.turnaround_slots - 1) * radio.slot_ns(it.body_len + TAG_LEN)
     };
     let bytes = OWN_BYTES + BYTES_A_ROVER * load.rovers + BYTES_A_RELAY * shape.stations;
     let wanted = SLOTS_A_FRAME * bytes.min(MOST_BYTES);
-    let lacked = |(slots, len): Size| wanted.saturating_sub(slots * announced_in(len + TAG_LEN));
+    let lacked = |it: Size| wanted.saturating_sub(it.slots * announced_in(it.body_len + TAG_LEN));
     let with_len = |len: usize| {
         let a_round = shape.heartbeat_slots * announced_in(len + TAG_LEN);
-        let sizes =
-            (1..=wanted.div_ceil(a_round.max(1))).map(|it| (it * shape.heartbeat_slots, len));
+        let sizes = (1..=wanted.div_ceil(a_round.max(1))).map(|it| Size {
+            slots: it * shape.heartbeat_slots,
+            body_len: len,
+        });
         sizes
             .take_while(|&it| ns(it) <= ns(least) + spare_ns)
             .last()

@@ -7,7 +7,7 @@ use core::cmp::Reverse;
 use fixedbitset::FixedBitSet;
 use once_cell::race::OnceBox;
 
-use super::Shape;
+use super::shape::Shape;
 use super::waves::Waves;
 use crate::Place;
 use crate::fence::{Fence, Index};
@@ -128,7 +128,7 @@ impl Layout {
         let paths_from = |station| {
             let mut paths =
                 Vec::from_iter((open.iter().flatten()).map(|&it| (fence.path_m(station, it), it)));
-            paths.sort_unstable_by_key(|it| it.0.to_bits());
+            paths.sort_unstable_by_key(|(path_m, _)| path_m.to_bits());
             paths
         };
         let paths = Vec::from_iter((0..places.len() as Index).map(paths_from));
@@ -153,7 +153,11 @@ impl Layout {
         let [verdict_slots, heartbeat_slots] = [&listeners, &all].map(|it| pack(it, clashes));
         let packing = match fence.design.powers_add {
             // One frame at full power answers every listener.
-            true => Vec::from_iter(pairs.iter().map(|it| heartbeat_slots[&it.0] as u16)),
+            true => Vec::from_iter(
+                pairs
+                    .iter()
+                    .map(|(station, _)| heartbeat_slots[station] as u16),
+            ),
             false => pack_answers(fence, &paths, &pairs),
         };
         for (&slot, &(station, listener)) in packing.iter().zip(&pairs) {
@@ -240,7 +244,7 @@ impl Layout {
 
     /// Whether a listener in its reach has `station` on its roll. None has a guard far between two floors.
     pub(crate) fn is_on_a_roll(&self, station: Index) -> bool {
-        (self.answers(station)).any(|it| self.links(station).contains(&it.0))
+        (self.answers(station)).any(|(listener, _)| self.links(station).contains(&listener))
     }
 
     /// The stations that answer `listener`.
@@ -283,7 +287,8 @@ fn pack_answers(fence: &Fence, paths: &[Vec<(f64, Index)>], pairs: &[(Index, Ind
     let reach_m = fence.design.reach_m;
     let mut due = Vec::from_iter(0..pairs.len());
     due.sort_by_cached_key(|&nth| {
-        let tenths = (10.0 * fence.path_m(pairs[nth].0, pairs[nth].1) / reach_m) as u64;
+        let (station, listener) = pairs[nth];
+        let tenths = (10.0 * fence.path_m(station, listener) / reach_m) as u64;
         (Reverse(tenths), mix(0, nth as u64))
     });
     // For each station: the slots in which it is reached, must hear, and speaks.
@@ -294,7 +299,7 @@ fn pack_answers(fence: &Fence, paths: &[Vec<(f64, Index)>], pairs: &[(Index, Ind
         let (station, listener) = pairs[nth];
         let loud_m = ANSWER_MARGIN * fence.path_m(station, listener);
         let paths = &paths[usize::from(station)];
-        let reached = &paths[..paths.partition_point(|it| it.0 <= loud_m)];
+        let reached = &paths[..paths.partition_point(|&(path_m, _)| path_m <= loud_m)];
         let mut taken = busy[usize::from(listener)].clone();
         taken.union_with(&speaks[usize::from(station)]);
         (reached.iter()).for_each(|&(_, it)| taken.union_with(&waits[usize::from(it)]));
@@ -331,8 +336,8 @@ fn pack_call_requests(
 fn pack(stations: &[Index], clashes: impl Fn(Index, Index) -> bool) -> BTreeMap<Index, usize> {
     let mut slots = BTreeMap::new();
     for &station in stations {
-        let near = slots.iter().filter(|it| clashes(*it.0, station));
-        let taken = Vec::from_iter(near.map(|it| *it.1));
+        let near = slots.iter().filter(|&(&other, _)| clashes(other, station));
+        let taken = Vec::from_iter(near.map(|(_, &slot)| slot));
         let slot = (0..).find(|it| !taken.contains(it));
         slots.insert(station, slot.expect("slots have no end"));
     }

@@ -4,13 +4,20 @@ mod beacon;
 mod blocks;
 mod law;
 mod layout;
+mod load;
+mod shape;
+mod sizing;
+mod stage;
 mod waves;
 
-pub use blocks::*;
-pub(crate) use blocks::{ANNOUNCEMENT_LEN, Budget, POOLERS, SHORT_STATE};
+pub use super::frames::ACCEPTORS;
+pub use blocks::Timetable;
 pub use law::*;
-pub use layout::*;
+pub use layout::Layout;
+pub(crate) use load::ANNOUNCEMENT_LEN;
+pub use load::Load;
+pub use shape::Shape;
+pub(crate) use sizing::{Budget, POOLERS, SHORT_STATE};
+pub(crate) use stage::{Binding, RAISES};
+pub use stage::{Block, Stage};
 pub(crate) use waves::CYCLE;
-
-/// The passes of a roll call.
-pub(crate) const PASSES: usize = 3;

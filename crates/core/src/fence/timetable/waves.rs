@@ -125,7 +125,8 @@ impl Waves {
                     gains[it] = Some(gains[it].is_none() && pieces[speaker] > pieces[it]);
                 }
             }
-            (pieces.iter_mut().zip(gains)).for_each(|it| *it.0 += usize::from(it.1 == Some(true)));
+            (pieces.iter_mut().zip(gains))
+                .for_each(|(held, gain)| *held += usize::from(gain == Some(true)));
         }
         let mut pieces = Vec::from_iter(
             (0..places.len())

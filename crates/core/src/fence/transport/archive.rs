@@ -7,10 +7,8 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
+use crate::fence::frames::Ask;
 use crate::snapshot::decision::PackedDecision;
-use crate::wire::bits::{BitReader, BitWriter, number_len, width_of};
 use crate::{KEPT_RUNS, LEARNABLE_RUNS, Numbering, Run, RunCount};
 
 /// An ask that so many runs leave unanswered gives way to any other, and is then made half as often.
@@ -19,16 +17,6 @@ const PATIENCE: u8 = 4;
 
 /// But it is made at least once in 2 to this power of runs.
 const MOST_DOUBLINGS: u8 = 4;
-
-/// So many runs in a row, of which the first has a number that is `age` below that of the one under way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Ask {
-    age: u16,
-    count: u8,
-    /// It is also for these, with a bit for each run from that first one back. Otherwise each run that has
-    /// aborted everywhere would hold up all before it.
-    earlier: u64,
-}
 
 #[derive(Clone, Default)]
 pub(super) struct Archive {
@@ -49,9 +37,6 @@ pub(super) struct Archive {
 }
 
 impl Ask {
-    /// With the rest, they fill the eight bytes that any gather has for a row.
-    const EARLIER_BITS: u32 = 40;
-
     /// Only a skip makes an age this great. What it has beyond is a count of runs, for those who know of that.
     const FAR: Run = 1 << (u16::BITS - 1);
 
@@ -75,57 +60,13 @@ impl Ask {
     pub fn stretches(self, now: Run, numbering: &Numbering) -> Vec<Range<Run>> {
         let mut stretches = Vec::from([self.runs(now, numbering)]);
         let earlier = (0..Self::EARLIER_BITS).zip((0..stretches[0].start).rev());
-        for (_, run) in earlier.filter(|it| self.earlier >> it.0 & 1 == 1) {
+        for (_, run) in earlier.filter(|(bit, _)| self.earlier >> bit & 1 == 1) {
             match stretches.last_mut().filter(|it| it.start == run + 1) {
                 Some(it) => it.start = run,
                 None => stretches.push(run..run + 1),
             }
         }
         stretches
-    }
-
-    /// It takes what an entry leaves of its frame, and waits if that is too little for its stretch.
-    pub fn write(self, bits: &mut BitWriter) {
-        let numbers = [(self.age.into(), u16::BITS), (self.count.into(), u8::BITS)];
-        let len: u32 = numbers.iter().map(|it| number_len(it.0, it.1)).sum();
-        if len as usize <= bits.room() {
-            numbers.iter().for_each(|it| bits.put_number(it.0, it.1));
-            let width = Self::EARLIER_BITS.min(bits.room() as u32);
-            bits.put(self.earlier % (1 << width), width);
-        }
-    }
-
-    pub fn read(bits: &mut BitReader) -> Option<Ask> {
-        let age = bits.take_number(u16::BITS) as u16;
-        let count = bits.take_number(u8::BITS) as u8;
-        let earlier = bits.take(Self::EARLIER_BITS);
-        (count > 0).then_some(Ask {
-            age,
-            count,
-            earlier,
-        })
-    }
-
-    /// Its stretch alone, for which an echo has room. The oldest is the greatest.
-    pub fn head(self) -> [u8; 3] {
-        let [high, low] = self.age.to_be_bytes();
-        [high, low, self.count]
-    }
-
-    pub fn to_bytes(self) -> Vec<u8> {
-        let len = width_of(self.earlier).div_ceil(8) as usize;
-        [&self.head(), &self.earlier.to_le_bytes()[..len]].concat()
-    }
-
-    pub fn from_bytes(bytes: &[u8]) -> Option<Ask> {
-        let (&[high, low, count], rest) = bytes.split_first_chunk()?;
-        let age = u16::from_be_bytes([high, low]);
-        let earlier = BitReader::new(rest).take(Self::EARLIER_BITS);
-        Some(Ask {
-            age,
-            count,
-            earlier,
-        })
     }
 }
 
@@ -189,7 +130,7 @@ impl Archive {
             .sought
             .range(first.saturating_sub(Ask::EARLIER_BITS.into())..first);
         let ask = Ask {
-            earlier: earlier.map(|it| 1 << (first - 1 - it.0)).sum(),
+            earlier: earlier.map(|(run, _)| 1 << (first - 1 - run)).sum(),
             age: Ask::age_of(first, self.now?, &self.numbering)?,
             count: (last + 1 - first).try_into().unwrap_or(u8::MAX),
         };
@@ -204,13 +145,14 @@ impl Archive {
         let (left_at, was_backlog) = self.last_turn?;
         (!was_backlog && left_at + 1 < self.now?).then_some(())?;
         let mut older = self.sought.range(..left_at);
-        older.rfind(|it| *it.1 < PATIENCE).map(|it| *it.0)
+        let (&run, _) = older.rfind(|&(_, &in_vain)| in_vain < PATIENCE)?;
+        Some(run)
     }
 
     /// A restart or a new epoch clears what it has asked for, and may come before its patience ends. So
     /// until then its stretches take turns by the run's number, unless the latest is fresh.
     fn end_in_turn(&self) -> Option<Run> {
-        let (now, latest) = (self.now?, *self.sought.last_key_value()?.0);
+        let (now, latest) = (self.now?, *self.sought.keys().next_back()?);
         (self.runs <= PATIENCE && latest + Run::from(PATIENCE) < now).then_some(())?;
         let may_split = self.sought.len() > u8::MAX.into();
         let is_end = |it: &Run| !self.seeks(it + 1) || may_split && it + 1 == self.epoch_from;

@@ -3,21 +3,15 @@
 
 use alloc::vec::Vec;
 
+use crate::fence::frames::BATTERY_TURNS as TURNS;
 use crate::fence::{Fence, Index};
 use crate::{Run, StationId};
-
-/// So many stations take turns in one place of the gather.
-const TURNS: usize = 8;
 
 const PERCENT_A_LEVEL: u8 = 5;
 
 /// It is 0 for none.
 pub(super) fn level(percent: Option<u8>) -> u8 {
     percent.map_or(0, |it| 1 + it.min(100) / PERCENT_A_LEVEL)
-}
-
-pub(super) fn places(stations: usize) -> usize {
-    stations.div_ceil(TURNS)
 }
 
 /// None unless it is the turn of `station`.

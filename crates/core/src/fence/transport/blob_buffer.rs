@@ -8,13 +8,9 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 use core::hash::{Hash, Hasher};
 
-use serde::Serialize;
-
-use crate::fence::timetable::Timetable;
-use crate::fence::timetable::widths::{KEY, KIND};
-use crate::fence::timetable::{Budget, SHORT_STATE};
-use crate::wire::bits::{BitReader, BitWriter};
-use crate::wire::blob::{Blob, Share};
+use crate::fence::frames::{BlobShare, Kind, Label};
+use crate::fence::timetable::{Budget, SHORT_STATE, Timetable};
+use crate::wire::blob::Blob;
 use crate::wire::mix::mix;
 
 /// A blob is kept for so many runs after it was last heard. It is sent on only in a run in which it is
@@ -23,23 +19,6 @@ const IDLE_RUNS: u8 = 4;
 
 /// One turn in so many may repeat a more urgent blob, in case a frame of it was lost.
 const REPEATS: u64 = 4;
-
-/// What a blob holds. The greatest is the most urgent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
-pub(super) enum Kind {
-    Results,
-    Orders,
-    State,
-    Announcement,
-    Snapshot,
-}
-
-/// Names a blob. Of one kind, the greatest key goes first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
-pub(super) struct Label {
-    pub kind: Kind,
-    pub key: u64,
-}
 
 /// Where a frame takes a sum.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,20 +45,13 @@ struct PendingBlob {
     is_own: bool,
     was_own: bool,
     /// Whether a delivery has had it from a relay that held it whole: in this run, and before.
-    delivered: [bool; 2],
+    is_delivered: bool,
+    was_delivered: bool,
 }
 
 impl Kind {
-    const ALL: [Kind; 5] = [
-        Kind::Results,
-        Kind::Orders,
-        Kind::State,
-        Kind::Announcement,
-        Kind::Snapshot,
-    ];
-
     /// Whether it is for every station. The others are for the acceptors.
-    fn is_delivered(self) -> bool {
+    fn is_for_all(self) -> bool {
         matches!(self, Kind::Results | Kind::Announcement)
     }
 
@@ -88,13 +60,8 @@ impl Kind {
         match self {
             Kind::Results => 1,
             Kind::Announcement => 8,
-            _ => 4,
+            Kind::Orders | Kind::State | Kind::Snapshot => 4,
         }
-    }
-
-    pub fn label(self, key: u64) -> Label {
-        let key = key % (1 << KEY);
-        Label { kind: self, key }
     }
 }
 
@@ -111,7 +78,7 @@ impl BlobBuffer {
         self.blobs.retain(|label, it| {
             it.idle_runs += 1;
             it.was_own = core::mem::take(&mut it.is_own);
-            it.delivered = [false, it.delivered.contains(&true)];
+            it.was_delivered |= core::mem::take(&mut it.is_delivered);
             (it.sent.iter_mut().filter(|it| it.is_whole())).for_each(|it| *it = Blob::default());
             label.kind != Kind::Orders && it.idle_runs <= IDLE_RUNS
         });
@@ -127,9 +94,9 @@ impl BlobBuffer {
 
     /// Those of its own that the fence may lack.
     pub fn lacked(&self) -> impl Iterator<Item = Label> {
-        let own = self.blobs.iter().filter(|it| it.1.is_own);
+        let own = self.blobs.iter().filter(|(_, it)| it.is_own);
         own.filter(|(label, it)| !it.is_known(label))
-            .map(|it| *it.0)
+            .map(|(&label, _)| label)
     }
 
     /// Whether it offered this blob in the last run too.
@@ -139,28 +106,31 @@ impl BlobBuffer {
 
     /// The key and the bytes of each whole blob of a `kind`, from the greatest.
     pub fn whole(&self, kind: Kind) -> impl Iterator<Item = (u64, Vec<u8>)> {
-        let blobs = self.live(Way::Around).filter(move |it| it.0.kind == kind);
+        let blobs = self
+            .live(Way::Around)
+            .filter(move |(label, _)| label.kind == kind);
         (blobs.rev()).filter_map(|(label, it)| Some((label.key, it.blob.unpack(label)?)))
     }
 
     /// Whether a relay has delivered the whole of its own blob of this `kind` in this run.
     pub fn has_delivered(&self, kind: Kind) -> bool {
-        (self.blobs.iter()).any(|(label, it)| label.kind == kind && it.is_own && it.delivered[0])
+        (self.blobs.iter()).any(|(label, it)| label.kind == kind && it.is_own && it.is_delivered)
     }
 
     /// Whether another relay has ever delivered the whole of this blob.
     pub fn was_delivered(&self, label: Label) -> bool {
-        (self.blobs.get(&label)).is_some_and(|it| it.delivered.contains(&true))
+        (self.blobs.get(&label)).is_some_and(|it| it.is_delivered || it.was_delivered)
     }
 
     /// Notes that the fence has had this blob, though it has heard no delivery since its start.
     pub fn note_delivered(&mut self, label: Label) {
-        (self.blobs.entry(label)).and_modify(|it| it.delivered[1] = true);
+        (self.blobs.entry(label)).and_modify(|it| it.was_delivered = true);
     }
 
     /// The greatest key of a `kind` of which it has any part.
     pub fn first(&self, kind: Kind) -> Option<u64> {
-        Some(self.live(Way::Around).rfind(|it| it.0.kind == kind)?.0.key)
+        let (label, _) = (self.live(Way::Around)).rfind(|(label, _)| label.kind == kind)?;
+        Some(label.key)
     }
 
     /// Whether it has anything for every station.
@@ -183,23 +153,21 @@ impl BlobBuffer {
         self.blobs.iter().filter(move |(label, it)| {
             it.idle_runs == 0
                 && it.blob.rank() > 0
-                && (way != Way::Outward || label.kind.is_delivered())
+                && (way != Way::Outward || label.kind.is_for_all())
         })
     }
 
     /// What the next frame that goes that `way` carries.
-    pub fn due(&self, way: Way, draw: u64) -> Option<(Label, Share)> {
+    pub fn due(&self, way: Way, draw: u64) -> Option<BlobShare> {
         self.due_without(None, way, draw)
     }
 
     /// The same if any kind is `left_out`.
-    pub fn due_without(
-        &self,
-        left_out: Option<Kind>,
-        way: Way,
-        draw: u64,
-    ) -> Option<(Label, Share)> {
-        let mut keen = Vec::from_iter(self.live(way).filter(|it| Some(it.0.kind) != left_out));
+    pub fn due_without(&self, left_out: Option<Kind>, way: Way, draw: u64) -> Option<BlobShare> {
+        let mut keen = Vec::from_iter(
+            self.live(way)
+                .filter(|(label, _)| Some(label.kind) != left_out),
+        );
         let has_snapshot = self.first(Kind::Snapshot).is_some();
         // An announcement that the fence has had is repeated for latecomers, by turns with results.
         keen.sort_by_key(|&(&label, it)| match it.is_known(&label) {
@@ -229,8 +197,9 @@ impl BlobBuffer {
             Some(first) => &keen[first..=first],
             None => &keen[..],
         };
-        let pieces = among.iter().map(|it| it.1.blob.rank() as u64).sum();
-        let mut each = (among.iter()).flat_map(|it| core::iter::repeat_n(it, it.1.blob.rank()));
+        let pieces = among.iter().map(|(_, it)| it.blob.rank() as u64).sum();
+        let mut each =
+            (among.iter()).flat_map(|pair @ (_, it)| core::iter::repeat_n(pair, it.blob.rank()));
         let (label, it) = each.nth(mix(draw, 2).checked_rem(pieces)? as usize)?;
         // What nobody has heard is news every way, and a far guard has no turn to waste.
         let way = if it.has_news(label, Way::Around) {
@@ -238,11 +207,15 @@ impl BlobBuffer {
         } else {
             way
         };
-        Some((**label, it.blob.share_beyond(&it.sent[way as usize], draw)?))
+        let share = it.blob.share_beyond(&it.sent[way as usize], draw)?;
+        Some(BlobShare {
+            label: **label,
+            share,
+        })
     }
 
     /// Notes that this station, or one further that `way`, has sent a sum.
-    pub fn note_sent(&mut self, way: Way, (label, share): &(Label, Share)) {
+    pub fn note_sent(&mut self, way: Way, BlobShare { label, share }: &BlobShare) {
         if let Some(it) = self.blobs.get_mut(label)
             && it.blob.pieces() == share.count
         {
@@ -251,44 +224,36 @@ impl BlobBuffer {
         }
     }
 
-    pub fn write((label, share): &(Label, Share), bits: &mut BitWriter) {
-        bits.put(label.kind as u64, KIND);
-        bits.put(label.key, KEY);
-        share.write(bits);
-    }
-
     /// Takes a sum. One from a relay has been `sent` some way past this station.
-    pub fn read(
+    pub fn hear(
         &mut self,
+        BlobShare { label, share }: BlobShare,
         sent: Option<Way>,
         is_delivery: bool,
-        bits: &mut BitReader,
-    ) -> Option<()> {
-        let label = Kind::ALL
-            .get(bits.take(KIND) as usize)?
-            .label(bits.take(KEY));
-        let share = Share::read(bits, self.budget.piece_len)?;
+    ) {
         let (it, bare) = (self.blobs.entry(label).or_default(), share.bare());
         let is_false = |it: &Blob| it.is_whole() && it.unpack::<Vec<u8>>(&label).is_none();
         if it.idle_runs > 0 && is_false(&it.blob) {
             *it = PendingBlob::default();
         }
         let is_new = core::mem::take(&mut it.idle_runs) > 0 || it.blob.rank() == 0;
-        it.delivered[0] |= is_delivery && share.is_whole;
+        it.is_delivered |= is_delivery && share.is_whole;
         if !it.blob.is_whole() {
             it.blob.add(share);
         }
         if is_new {
             self.make_room(label.kind);
         }
-        sent.inspect(|&way| self.note_sent(way, &(label, bare)));
-        Some(())
+        sent.inspect(|&way| self.note_sent(way, &BlobShare { label, share: bare }));
     }
 
     /// Drops the blobs of a `kind` that those before them leave no time for.
     fn make_room(&mut self, kind: Kind) {
         let mut pieces = 0;
-        let blobs = self.live(Way::Around).rev().filter(|it| it.0.kind == kind);
+        let blobs = self
+            .live(Way::Around)
+            .rev()
+            .filter(|(label, _)| label.kind == kind);
         let first_late = blobs.enumerate().find(|(nth, (_, it))| {
             pieces += it.blob.pieces();
             // An announcement has two runs, and must not lose what the first has brought.
@@ -306,7 +271,7 @@ impl BlobBuffer {
 
 impl PendingBlob {
     fn is_known(&self, label: &Label) -> bool {
-        label.kind == Kind::Announcement && self.delivered[1]
+        label.kind == Kind::Announcement && self.was_delivered
     }
 
     fn has_news(&self, label: &Label, way: Way) -> bool {
@@ -320,7 +285,7 @@ impl Hash for BlobBuffer {
     fn hash<H: Hasher>(&self, state: &mut H) {
         let blobs = self
             .live(Way::Around)
-            .filter(|it| !it.0.kind.is_delivered());
+            .filter(|(label, _)| !label.kind.is_for_all());
         for (label, it) in blobs {
             match it.blob.unpack::<Vec<u8>>(label) {
                 Some(bytes) => (label, bytes).hash(state),

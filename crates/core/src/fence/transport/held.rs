@@ -23,7 +23,7 @@ pub(super) struct HeldRows {
 #[derive(Clone, Copy)]
 pub(super) struct Held {
     start: u32,
-    pub len: u8,
+    len: u8,
     /// Whether it is from the relay's own cell.
     pub is_own: bool,
     /// Whether its station has said that it holds the root's announcement.
@@ -69,8 +69,13 @@ impl HeldRows {
         let key = |front: i32, number: usize, is_row: bool| {
             i64::from(front) << 32 | i64::from(!((number as u32) << 1 | u32::from(is_row)))
         };
-        let groups = self.bounds.iter().enumerate().filter(|it| *it.1 > beyond);
-        let mut heap = BinaryHeap::from_iter(groups.map(|it| key(*it.1, it.0 * GROUP, false)));
+        let groups = self
+            .bounds
+            .iter()
+            .enumerate()
+            .filter(|&(_, &bound)| bound > beyond);
+        let mut heap =
+            BinaryHeap::from_iter(groups.map(|(group, &bound)| key(bound, group * GROUP, false)));
         core::iter::from_fn(move || {
             loop {
                 let next = !heap.pop()? as u32 as usize;
@@ -80,8 +85,8 @@ impl HeldRows {
                 }
                 let rows = self.range(number..self.rows.len().min(number + GROUP));
                 heap.extend(
-                    rows.filter(|it| it.1.front > beyond && wanted(it.0, it.1))
-                        .map(|it| key(it.1.front, it.0, true)),
+                    rows.filter(|&(number, it)| it.front > beyond && wanted(number, it))
+                        .map(|(number, it)| key(it.front, number, true)),
                 );
             }
         })
@@ -90,7 +95,7 @@ impl HeldRows {
     /// Makes the bounds exact again.
     pub fn tighten(&mut self) {
         let groups = self.bounds.iter_mut().zip(self.rows.chunks(GROUP));
-        for (bound, rows) in groups.filter(|it| *it.0 > i32::MIN) {
+        for (bound, rows) in groups.filter(|(bound, _)| **bound > i32::MIN) {
             *bound =
                 (rows.iter().map(|it| it.map_or(i32::MIN, |it| it.front))).fold(i32::MIN, i32::max);
         }

@@ -5,17 +5,7 @@
 //! 2. An acceptor locks one draft, and a proposal is sent once most of the list has locked it.
 //! 3. An acceptor is one start of a station. So one that has forgotten its lock is no acceptor.
 
-use crate::fence::timetable::widths::{COUNT, WORD};
-use crate::wire::bits::{BitReader, BitWriter};
-
-/// An acceptor's draft. The greatest is the best.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Offer {
-    /// How well its proposer has heard the gather. No two acceptors' are equal, and no rover changes it.
-    pub merit: u16,
-    /// Its hash.
-    pub digest: u64,
-}
+use crate::fence::frames::{Locked, Offer};
 
 /// One acceptor's part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,8 +13,8 @@ pub struct Lock {
     place: u8,
     acceptors: u8,
     best: Option<Offer>,
-    /// The digest that it has locked, and a bit for each acceptor that is known to have locked that.
-    locked: Option<(u64, u16)>,
+    /// Its digest never changes.
+    locked: Option<Locked>,
 }
 
 impl Lock {
@@ -51,48 +41,30 @@ impl Lock {
 
     /// Locks the best draft that it knows of, unless it has locked one.
     pub fn lock(&mut self) {
-        self.locked = (self.locked).or(self.best.map(|it| (it.digest, 1 << self.place)));
+        self.locked = (self.locked).or(self.best.map(|it| self.alone_on(it.digest)));
     }
 
     /// What it says in the locks.
-    pub fn locked(&self) -> Option<(u64, u16)> {
+    pub fn locked(&self) -> Option<Locked> {
         self.locked
     }
 
     /// Takes what another acceptor says in the locks. One that has missed every offer joins in.
-    pub fn hear_locked(&mut self, (digest, lockers): (u64, u16)) {
-        let own = self.locked.get_or_insert((digest, 1 << self.place));
-        if own.0 == digest {
-            own.1 |= lockers;
+    pub fn hear_locked(&mut self, other: Locked) {
+        let own = self.locked.get_or_insert(self.alone_on(other.digest));
+        if own.digest == other.digest {
+            own.lockers |= other.lockers;
         }
     }
 
     /// The digest of the run's proposal, once it is known.
     pub fn chosen(&self) -> Option<u64> {
-        let (digest, lockers) = self.locked?;
+        let Locked { digest, lockers } = self.locked?;
         (2 * lockers.count_ones() > self.acceptors.into()).then_some(digest)
     }
 
-    pub(super) fn write_offer(&self, bits: &mut BitWriter) -> Option<()> {
-        let best = self.best?;
-        bits.put(best.merit.into(), COUNT);
-        bits.put(best.digest, WORD);
-        Some(())
-    }
-
-    pub(super) fn read_offer(&mut self, bits: &mut BitReader) {
-        let (merit, digest) = (bits.take(COUNT) as u16, bits.take(WORD));
-        self.offer(Offer { merit, digest });
-    }
-
-    pub(super) fn write_locked(&self, bits: &mut BitWriter) -> Option<()> {
-        let (digest, lockers) = self.locked?;
-        bits.put(digest, WORD);
-        bits.put(lockers.into(), COUNT);
-        Some(())
-    }
-
-    pub(super) fn read_locked(&mut self, bits: &mut BitReader) {
-        self.hear_locked((bits.take(WORD), bits.take(COUNT) as u16));
+    fn alone_on(&self, digest: u64) -> Locked {
+        let lockers = 1 << self.place;
+        Locked { digest, lockers }
     }
 }

@@ -4,10 +4,11 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use super::archive::{Archive, Ask};
-use super::blob_buffer::{BlobBuffer, Kind, Label};
+use super::archive::Archive;
+use super::blob_buffer::BlobBuffer;
 use super::relay_state::{key_of, rovers};
 use crate::algorithms::BID_BITS;
+use crate::fence::frames::{Ask, Kind, Label};
 use crate::fence::timetable::Timetable;
 use crate::snapshot::decision::PackedDecision;
 use crate::snapshot::{Batch, Bundle, Entry, RowCipher, Snapshot, hash};
@@ -176,7 +177,7 @@ impl Member {
         let load = self.timetable.load();
         // Of the rovers that would bring a snapshot or an announcement, one with orders brings those too.
         let order_bits = u32::from(load.bundle_len > 0);
-        let most = (1 << (load.entry_head()[1] - order_bits)) - 1;
+        let most = (1 << (self.timetable.format().urgency_bits() - order_bits)) - 1;
         let graded = |grade: u64| grade << order_bits | u64::from(self.bundle.is_some());
         let age = self.run.saturating_sub((label.key as u32).into());
         let wait = label.key >> (StationId::BITS + BID_BITS - u8::BITS);
@@ -190,7 +191,11 @@ impl Member {
             }
             Kind::Snapshot => graded(most - 1 - age.min(SNAPSHOT_GRADES - 1)),
             Kind::Announcement => graded(most - SNAPSHOT_GRADES - u64::from(!has_waited)),
-            _ if self.leaves_blobs_for_state(label.kind, wait) => 0,
+            Kind::Orders | Kind::Results | Kind::State
+                if self.leaves_blobs_for_state(label.kind, wait) =>
+            {
+                0
+            }
             Kind::Orders => (3 + wait).min(graded(most - SNAPSHOT_GRADES - 2)),
             // Nearly all who have anything else have the state too.
             Kind::Results => 2,
@@ -235,7 +240,7 @@ impl Member {
         let row_cipher = self.row_cipher.as_ref()?;
         for batch in blob_buffer
             .whole(Kind::Results)
-            .filter_map(|it| row_cipher.open_results(&it.1))
+            .filter_map(|(_, bytes)| row_cipher.open_results(&bytes))
         {
             for (run, decision) in batch.decisions(&self.fleet) {
                 if self.archive.seeks(run) {

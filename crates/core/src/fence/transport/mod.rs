@@ -4,9 +4,11 @@
 //! Entries and proposals are bytes to them, so a relay carries rows that it cannot read. Only the
 //! [`Drafter`] lays them on the snapshot.
 //!
-//! `station.rs` drives them for a node: it calls `begin` with each block, and then takes the `plan`. It
+//! `round.rs` drives them through one run: it calls `begin` with each block, and then takes the `plan`. It
 //! seals each `frame` for its slot and its `binding`, and lets them `hear` only what opens under that.
+//! `station.rs` keeps what lasts from run to run, and is what a node sees.
 
+mod announcements;
 mod archive;
 mod batteries;
 mod blob_buffer;
@@ -14,24 +16,22 @@ mod gather;
 mod held;
 mod lock;
 mod member;
-mod naming;
 mod overhearing;
+mod player;
 mod relay;
 mod relay_state;
-mod reservation_table;
+mod round;
 mod rover;
-mod sign;
 mod spread;
 mod station;
 mod voices;
 
+pub use super::frames::{Locked, Name, Offer, Sign};
 pub use gather::Gather;
-pub use lock::{Lock, Offer};
-pub use naming::Name;
+pub use lock::Lock;
 pub use overhearing::{Overheard, Overhearing};
 pub use relay::Relay;
 pub use rover::Rover;
-pub use sign::Sign;
 pub use spread::Text;
 pub(crate) use station::Fenced;
 

@@ -3,7 +3,6 @@
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
-use super::blob_buffer::BlobBuffer;
 use super::relay_state::{Preface, RelayState, rovers};
 use super::voices::{Address, Voices};
 use super::{Gather, Relay, Text};
@@ -35,8 +34,7 @@ impl Overhearing {
     pub fn new(fleet: &Arc<Fleet>, keys: &Keys) -> Option<Overhearing> {
         let mut relay_state = RelayState::new(fleet, fleet.fence()?.fence().stations.first()?.id)?;
         let mut relay = relay_state.start_run(keys.run(), 0, true)?;
-        relay.blob_buffer = BlobBuffer::new(fleet.timetable()?);
-        relay.hearsay.is_credulous = true;
+        relay.make_credulous();
         let mut voices = Voices::new(fleet, keys, None)?;
         voices.tune_in(Stage::Delivery, [].into_iter());
         let (fleet, row_cipher) = (fleet.clone(), RowCipher::new(fleet, keys));
@@ -51,19 +49,12 @@ impl Overhearing {
 
     /// Takes the next frame, in the order of their slots. Returns its block and its body, if it opens.
     pub fn hear(&mut self, slot: Slot, frame: &[u8]) -> Option<(Block, Vec<u8>)> {
-        let blocks = self.fleet.timetable()?.blocks();
-        let block = blocks[blocks.partition_point(|it| it.first_slot <= slot) - 1];
+        let block = self.fleet.timetable()?.block_at(slot);
         self.relay.begin(&block, &self.relay_state);
-        let (stage, binding) = ((block.stage, block.nth), self.relay.binding()?);
-        let body = self.voices.open(
-            Address {
-                stage,
-                slot,
-                binding,
-            },
-            &frame,
-        )?;
-        self.relay.hear((slot - block.first_slot) as usize, &body);
+        let address = Address::new(&block, slot, self.relay.binding()?);
+        let body = self.voices.open(address, &frame)?;
+        // A thief keeps the body even of a frame that a relay has no use for.
+        _ = self.relay.hear((slot - block.first_slot) as usize, &body);
         Some((block, body.into_owned()))
     }
 
@@ -83,7 +74,7 @@ impl Overhearing {
         let Text::Proposal(text) = self.relay.text()? else {
             return None;
         };
-        let (fleet, bytes) = (&self.fleet, Preface::split(text)?.1);
+        let (fleet, (_, bytes)) = (&self.fleet, Preface::split(text)?);
         let (snapshot, decision) = match &self.row_cipher {
             Some(row_cipher) => row_cipher
                 .open_proposal(bytes, &Snapshot::new(fleet))?

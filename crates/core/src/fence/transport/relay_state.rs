@@ -5,11 +5,11 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
-use super::archive::Ask;
-use super::blob_buffer::Kind;
+use super::relay::Carryover;
 use super::{Drafter, Gather, Relay, Text};
 use crate::basics::Fixed;
 use crate::basics::set::StationSet;
+use crate::fence::frames::{Ask, Kind};
 use crate::fence::timetable::Timetable;
 use crate::fence::{Index, LinkEstimates};
 use crate::snapshot::{Replica, Version};
@@ -84,7 +84,7 @@ impl RelayState {
         let (layout, timetable) = (self.fleet.fence()?.clone(), self.timetable.clone());
         let (own, mut link_estimates) = ((self.index, salt), self.link_estimates.clone());
         link_estimates.senior_in = (!under_way_at_boot).then_some(run + 1);
-        let mut relay = Relay::new(
+        let relay = Relay::new(
             layout,
             timetable,
             own,
@@ -92,15 +92,17 @@ impl RelayState {
             link_estimates,
             under_way_at_boot,
         );
-        (self.run, relay.holdings.snapshot) = (run, key_of(self.replica.version()));
-        (relay.was_heard_badly, relay.battery) =
-            (self.link_estimates.was_heard_badly, self.battery);
-        relay.is_senior = self.link_estimates.senior_in == Some(run);
-        Some(relay)
+        self.run = run;
+        Some(relay.with(Carryover {
+            snapshot: key_of(self.replica.version()),
+            is_senior: self.link_estimates.senior_in == Some(run),
+            was_heard_badly: self.link_estimates.was_heard_badly,
+            battery: self.battery,
+        }))
     }
 
     pub fn take_blobs(&mut self, relay: &Relay) {
-        let blob_buffer = &relay.blob_buffer;
+        let blob_buffer = relay.blob_buffer();
         self.announcement = relay.acceptors_holdings().unwrap_or_default().announcement;
         for (key, bytes) in blob_buffer.whole(Kind::Snapshot) {
             // No snapshot is of this run or a later one, but under a wrong clock.
@@ -111,21 +113,21 @@ impl RelayState {
         let version = self.replica.version();
         let state = blob_buffer
             .whole(Kind::State)
-            .find(|it| it.0 == key_of(version));
+            .find(|&(key, _)| key == key_of(version));
         if let Some((version, (_, bytes))) = version.zip(state) {
             self.replica.take_state(version, &bytes);
         }
         let bundles = blob_buffer.whole(Kind::Orders);
-        self.bundles = Vec::from_iter(bundles.map(|it| (it.0 as StationId, it.1)));
+        self.bundles = Vec::from_iter(bundles.map(|(key, bytes)| (key as StationId, bytes)));
         self.has_deliveries = blob_buffer.has_deliveries();
     }
 
     pub fn end_run(&mut self, relay: &Relay) {
         self.link_estimates = relay.link_estimates().clone();
-        self.link_estimates.was_heard_badly = relay.steadiness < 0;
+        self.link_estimates.was_heard_badly = relay.was_heard_badly();
         let proposal = match relay.text() {
-            Some(Text::Proposal(text)) => Preface::split(text).map(|it| it.1),
-            _ => None,
+            Some(Text::Proposal(text)) => Preface::split(text).map(|(_, proposal)| proposal),
+            Some(Text::Report(_)) | None => None,
         };
         self.take_blobs(relay);
         self.replica.follow(proposal, relay.is_decided());
@@ -146,8 +148,10 @@ impl Drafter for RelayState {
             .fence()
             .into_iter()
             .flat_map(|it| &it.fence().stations);
-        let down = stations.enumerate().filter(|it| !entries.has_station(it.0));
-        let mut down = Vec::from_iter(down.map(|it| it.1.id));
+        let down = stations
+            .enumerate()
+            .filter(|&(index, _)| !entries.has_station(index));
+        let mut down = Vec::from_iter(down.map(|(_, it)| it.id));
         down.sort_unstable();
         let mut holders = Vec::new();
         for number in entries.holders() {
@@ -163,7 +167,7 @@ impl Drafter for RelayState {
             has_deliveries: self.has_deliveries,
         };
         let preface = postcard::to_allocvec(&preface).expect("plain data");
-        let bundles = Vec::from_iter(self.bundles.iter().map(|it| (it.0, &*it.1)));
+        let bundles = Vec::from_iter(self.bundles.iter().map(|(alias, bytes)| (*alias, &**bytes)));
         let most = load.longest_proposal();
         let (stall, awaited) = match self.replica.draft(run, &rows, &bundles, &down, most) {
             Ok(proposal) => return Text::Proposal([preface, proposal].concat()),
@@ -185,7 +189,7 @@ impl Drafter for RelayState {
         let mut voters = StationSet::new(self.fleet.class().stations);
         self.by_alias(votes)
             .iter()
-            .for_each(|it| voters.insert(it.0));
-        Preface::split(text).is_some_and(|it| self.replica.is_quorum(it.1, &voters))
+            .for_each(|&(alias, _)| voters.insert(alias));
+        Preface::split(text).is_some_and(|(_, proposal)| self.replica.is_quorum(proposal, &voters))
     }
 }

@@ -5,18 +5,14 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 
-use super::archive::Ask;
-use super::blob_buffer::{BlobBuffer, Kind, Label, Way};
-use super::naming::Holdings;
-use super::reservation_table::Echo;
-use super::spread::Spread;
-use super::{Name, Sign, Text};
+use super::blob_buffer::{BlobBuffer, Way};
+use super::spread::{self, Text};
+use crate::Discard;
 use crate::fence::Index;
 use crate::fence::access::{Act, CellDraws, RoverScheduler, Turns};
-use crate::fence::timetable::widths::{DISTANCE, WORD};
-use crate::fence::timetable::{Block, Layout, Stage, Timetable};
-use crate::wire::bits::{BitReader, BitWriter};
-use crate::wire::blob::Share;
+use crate::fence::frames::{self, Ask, CellBlob, Holdings, Incoming, Kind, Name, Outgoing, Sign};
+use crate::fence::timetable::Stage::*;
+use crate::fence::timetable::{Binding, Block, Layout, Timetable};
 
 /// A listener is taken to be dead once two of its echoes in a row are missing. One alone might be lost.
 const MISSED_ECHOES: usize = 2;
@@ -47,14 +43,14 @@ pub struct Rover {
     pub(super) blob_buffer: BlobBuffer,
     pub(super) awaits_delivery: bool,
     /// What it sends in each of its turns of the blobs.
-    blobs: BTreeMap<usize, (Label, Share)>,
+    blobs: BTreeMap<usize, CellBlob>,
     /// The best of the run's first invitations. It cannot change once the rover may have spoken.
     name: Option<Name>,
     cells: BTreeMap<Index, Cell>,
     /// Another start under its number: one that an earlier run has admitted near it, and one that this has.
     pub(super) known_clone: Option<Sign>,
     heard_clone: Option<Sign>,
-    spread: Spread,
+    spread: spread::Spread,
     has_voted: bool,
     is_decided: bool,
 }
@@ -103,7 +99,7 @@ impl Rover {
             cells: BTreeMap::new(),
             known_clone: None,
             heard_clone: None,
-            spread: Spread::default(),
+            spread: spread::Spread::default(),
             has_voted: false,
             is_decided: false,
             layout,
@@ -135,18 +131,20 @@ impl Rover {
     pub fn plan(&self, draws: &dyn CellDraws) -> Vec<Act<()>> {
         let block = &self.block;
         let listens = match block.stage {
-            stage if stage.opens_cells() => {
+            Contest | Blobs | Poll => {
                 return (self.rover_scheduler).plan(&self.timetable, block, draws, |it, salt| {
                     self.turns(it, salt)
                 });
             }
-            Stage::Invitations | Stage::Echoes => true,
-            Stage::Spread => self.spread.proposal().is_none(),
-            Stage::Decision => self.spread.proposal().is_some(),
-            Stage::Delivery => self.awaits_delivery,
+            Invitations | Echoes => true,
+            Spread => self.spread.proposal().is_none(),
+            Decision => self.spread.proposal().is_some(),
+            Delivery => self.awaits_delivery,
             // No invitation opens for a rover that has missed an epoch.
-            Stage::Beacon => self.cells.is_empty(),
-            _ => false,
+            Beacon => self.cells.is_empty(),
+            Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
+            | Acknowledgements | Reports | Watch | Gather | Pool | Offers | Locks | Launch
+            | Heartbeat | Count => false,
         };
         debug_assert!(!listens || block.stage.is_for_rovers());
         vec![if listens { Act::Listen } else { Act::Sleep }; block.slots]
@@ -166,7 +164,7 @@ impl Rover {
     /// A listener may fail before it passes an entry on, so a rover contends while it hears none of its own.
     fn turns(&self, listener: Index, salt: u64) -> Option<Turns> {
         let cell = self.cells.get(&listener).filter(|it| it.salt == salt)?;
-        if self.block.stage == Stage::Poll {
+        if self.block.stage == Poll {
             let (reservation, reservations) = (cell.reservation?, cell.reservations);
             // With no vote it sends filler, or a post that hears it would know of an abort.
             return Some(Turns::Admitted {
@@ -175,7 +173,7 @@ impl Rover {
             });
         }
         let shares_blobs = self.timetable.load().shares_blobs;
-        if self.block.stage == Stage::Blobs {
+        if self.block.stage == Blobs {
             return match shares_blobs {
                 true => Some(Turns::Shared {
                     reservation: cell.reservation?,
@@ -202,13 +200,15 @@ impl Rover {
 
     /// What the block's frames are sealed for. With none, it opens nothing.
     pub fn binding(&self) -> Option<u64> {
-        match self.block.stage {
-            Stage::Contest | Stage::Echoes | Stage::Blobs => Some(self.name?.0),
-            Stage::Spread if self.spread.proposal().is_some() => None,
-            Stage::Decision if self.is_decided => None,
-            Stage::Poll | Stage::Decision => self.spread.digest(),
-            _ => Some(0),
+        let stage = self.block.stage;
+        let has_all = stage == Spread && self.spread.proposal().is_some()
+            || stage == Decision && self.is_decided;
+        match stage.binding() {
+            Binding::Nothing => Some(0),
+            Binding::Acceptors => self.name.map(|Name(it)| it),
+            Binding::Proposal => self.spread.digest(),
         }
+        .filter(|_| !has_all)
     }
 
     /// The listener that its frame at `offset` is for.
@@ -240,8 +240,7 @@ impl Rover {
 
     /// Whether the root has its announcement.
     pub(super) fn root_has_announcement(&self) -> bool {
-        let own = self.announcement;
-        (self.acceptors_holdings()).is_some_and(|it| own != 0 && it.announcement == own)
+        (self.acceptors_holdings()).is_some_and(|it| it.has_announcement(self.announcement))
     }
 
     /// Chooses what to send at `offset` in the blobs. It hears nothing between its turns.
@@ -249,7 +248,7 @@ impl Rover {
         let left_out = self.leaves_snapshot(offset, draw).then_some(Kind::Snapshot);
         if let Some(blob) = self.blob_buffer.due_without(left_out, Way::Around, draw) {
             self.blob_buffer.note_sent(Way::Around, &blob);
-            self.blobs.insert(offset, blob);
+            self.blobs.insert(offset, CellBlob { blob });
         }
     }
 
@@ -272,98 +271,121 @@ impl Rover {
 
     /// Writes what it says at `offset` in the block, or returns None for filler.
     pub fn frame(&self, offset: usize, body: &mut [u8]) -> Option<()> {
-        let bits = &mut BitWriter::new(body);
-        self.sign.write(bits);
+        let out = Outgoing {
+            format: self.timetable.format(),
+            sign: self.sign,
+            body,
+        };
         match self.block.stage {
-            Stage::Contest => {
-                let (entry, [len, urgency, flag]) =
-                    (self.entry.as_ref()?, self.timetable.load().entry_head());
-                bits.put(entry.len() as u64, len);
-                bits.put(self.urgency_at(self.listener_at(offset)?).into(), urgency);
-                let asked = self
-                    .cells
-                    .get(&self.listener_at(offset)?)?
-                    .holdings
-                    .announcement;
-                bits.put((asked != 0 && asked == self.announcement).into(), flag);
-                entry.iter().for_each(|&it| bits.put(it.into(), 8));
-                self.ask.iter().for_each(|it| it.write(bits));
-            }
-            Stage::Blobs => BlobBuffer::write(self.blobs.get(&offset)?, bits),
-            Stage::Poll if self.has_voted => {}
-            _ => return None,
+            Contest => out.emit(&self.entry_for(self.listener_at(offset)?)?),
+            Blobs => out.emit(self.blobs.get(&offset)?),
+            Poll => out.emit(&self.has_voted.then_some(frames::Vote)?),
+            Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
+            | Acknowledgements | Invitations | Echoes | Reports | Watch | Gather | Pool
+            | Offers | Locks | Launch | Spread | Heartbeat | Count | Decision | Delivery
+            | Beacon => None,
         }
-        Some(())
     }
 
-    /// Takes a frame that has opened at `offset` in the block.
-    pub fn hear(&mut self, offset: usize, body: &[u8]) -> Option<()> {
-        let (bits, block) = (&mut BitReader::new(body), self.block);
-        let (sign, stations) = (Sign::read(bits), self.layout.shape().stations);
-        let from = sign.number(stations)?;
-        match block.stage {
-            Stage::Invitations => {
-                let (salt, word) = (bits.take(WORD), bits.take(WORD));
-                self.rover_scheduler
-                    .invite(&block, self.layout.colour(from)?, from, salt);
-                if block.nth == 0 {
-                    let (name, reservation, echoed, reservations) = (Name(word), None, 0, 0);
-                    self.cells.insert(
-                        from,
-                        Cell {
-                            salt,
-                            name,
-                            holdings: Holdings::read(bits),
-                            has_room: false,
-                            granted: None,
-                            is_contested: false,
-                            reservation,
-                            echoed,
-                            reservations,
-                        },
-                    );
-                    self.name = Some(self.name.map_or(name, |it| it.min(name)));
-                } else {
-                    self.cells
-                        .get_mut(&from)
-                        .filter(|it| it.salt == salt)?
-                        .reservations = word as usize;
-                }
+    fn entry_for(&self, listener: Index) -> Option<frames::Entry> {
+        let holdings = self.cells.get(&listener)?.holdings;
+        Some(frames::Entry {
+            urgency: self.urgency_at(listener),
+            is_holder: holdings.has_announcement(self.announcement),
+            row: self.entry.clone()?,
+            ask: self.ask,
+        })
+    }
+
+    /// Takes a frame that has opened in the block.
+    pub fn hear(&mut self, body: &[u8]) -> Result<(), Discard> {
+        let frame = Incoming::new(self.timetable.format(), body)?;
+        let (sign, from) = (frame.sign, frame.station()?);
+        match self.block.stage {
+            Invitations if self.block.nth == 0 => self.hear_invitation(from, frame.parse()?)?,
+            Invitations => self.hear_poll_invitation(from, frame.parse()?)?,
+            Echoes => self.hear_echo(from, sign, frame.parse()?)?,
+            Spread => self.spread.overhear(frame.parse()?)?,
+            Decision => self.is_decided = true,
+            Delivery => {
+                let frames::Delivery { blob, .. } = frame.parse()?;
+                self.blob_buffer.hear(blob, None, true);
             }
-            Stage::Echoes => {
-                let cell = self.cells.get_mut(&from);
-                let cell = cell.filter(|it| Sign::new(from, stations, it.salt) == sign)?;
-                self.rover_scheduler
-                    .invite(&block, self.layout.colour(from)?, from, cell.salt);
-                self.asked = self
-                    .asked
-                    .max(*bits.take_bytes(self.asked.len())?.first_chunk()?);
-                let echo = Echo::read(self.timetable.reservations(), bits);
-                (cell.echoed, cell.has_room) = (block.nth, echo.has_room);
-                (cell.granted, cell.is_contested) = (echo.granted, echo.is_contested);
-                let rovers = self.timetable.load().rovers;
-                for (named, reservation) in echo.admitted {
-                    if named == self.sign {
-                        cell.reservation = Some(reservation);
-                    } else if named.number(rovers) == self.sign.number(rovers) {
-                        self.heard_clone = Some(named);
-                    }
-                }
+            Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
+            | Acknowledgements | Contest | Reports | Blobs | Watch | Gather | Pool | Offers
+            | Locks | Launch | Heartbeat | Poll | Count | Beacon => {
+                return Err(Discard::Unexpected);
             }
-            Stage::Spread => self.spread.overhear(offset, body.len(), bits)?,
-            Stage::Decision => self.is_decided = true,
-            Stage::Delivery => {
-                bits.take(DISTANCE + 1);
-                self.blob_buffer.read(None, true, bits)?;
-            }
-            _ => {}
         }
-        Some(())
+        Ok(())
+    }
+
+    /// Lets it speak in the cell of the start of `listener` that has this `salt`. A guard has none.
+    fn invite(&mut self, listener: Index, salt: u64) -> Result<(), Discard> {
+        let colour = self.layout.colour(listener).ok_or(Discard::OutOfRange)?;
+        (self.rover_scheduler).invite(&self.block, colour, listener, salt);
+        Ok(())
+    }
+
+    fn hear_invitation(
+        &mut self,
+        from: Index,
+        invitation: frames::Invitation,
+    ) -> Result<(), Discard> {
+        let frames::Invitation {
+            salt,
+            name,
+            holdings,
+        } = invitation;
+        self.invite(from, salt)?;
+        let cell = Cell {
+            salt,
+            name,
+            holdings,
+            has_room: false,
+            granted: None,
+            is_contested: false,
+            reservation: None,
+            echoed: 0,
+            reservations: 0,
+        };
+        self.cells.insert(from, cell);
+        self.name = Some(self.name.map_or(name, |it| it.min(name)));
+        Ok(())
+    }
+
+    fn hear_poll_invitation(
+        &mut self,
+        from: Index,
+        invitation: frames::PollInvitation,
+    ) -> Result<(), Discard> {
+        self.invite(from, invitation.salt)?;
+        let cell = (self.cells.get_mut(&from)).filter(|it| it.salt == invitation.salt);
+        cell.ok_or(Discard::Unrelated)?.reservations = invitation.reservations;
+        Ok(())
+    }
+
+    fn hear_echo(&mut self, from: Index, sign: Sign, echo: frames::Echo) -> Result<(), Discard> {
+        let format = self.timetable.format();
+        let is_inviter = |it: &&mut Cell| Sign::new(from, format.stations, it.salt) == sign;
+        let cell = (self.cells.get_mut(&from).filter(is_inviter)).ok_or(Discard::Unrelated)?;
+        self.asked = self.asked.max(echo.oldest_ask);
+        (cell.echoed, cell.has_room) = (self.block.nth, echo.has_room);
+        (cell.granted, cell.is_contested) = (echo.granted, echo.is_contested);
+        for frames::Admission { reservation, rover } in echo.admitted {
+            if rover == self.sign {
+                cell.reservation = Some(reservation);
+            } else if rover.number(format.rovers) == self.sign.number(format.rovers) {
+                self.heard_clone = Some(rover);
+            }
+        }
+        let salt = cell.salt;
+        self.invite(from, salt)
     }
 
     /// The proposal or the report, once it is whole.
     pub fn text(&self) -> Option<&Text> {
-        self.spread.text.as_ref()
+        self.spread.text()
     }
 
     /// Whether a quorum has voted for the proposal that it holds.

@@ -6,10 +6,10 @@ use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Discard;
 use crate::fence::Index;
-use crate::fence::timetable::widths::{DISTANCE, PIECE_HEAD, PROGRESS, WORD};
+use crate::fence::frames::{Piece, TextId};
 use crate::snapshot::hash;
-use crate::wire::bits::{BitReader, BitWriter};
 use crate::wire::blob::{Blob, GENERATION, Share};
 use crate::wire::mix::mix;
 
@@ -32,43 +32,59 @@ impl Text {
     }
 }
 
+/// The invariant: once it holds a whole proposal, it follows no other.
 #[derive(Clone, Default)]
 pub(super) struct Spread {
-    /// Whether the best text that it has met is a proposal, and its digest.
-    followed: Option<(bool, u64)>,
+    /// The best text that it has met.
+    followed: Option<TextId>,
     blob: Blob,
     /// What has been sent from as far out as this station, so that it need not be again.
     passed: Blob,
-    pub text: Option<Text>,
-    /// How far each neighbour had got, and when it said so.
-    progress: BTreeMap<Index, (usize, usize)>,
+    text: Option<Text>,
+    neighbours: BTreeMap<Index, Neighbour>,
+}
+
+/// How far it had got, and the slot of the block in which it said so.
+#[derive(Clone, Copy)]
+struct Neighbour {
+    progress: usize,
+    offset: usize,
 }
 
 impl Spread {
-    /// Starts with the station's own draft, in frames of `body_len` bytes.
-    pub fn propose(&mut self, text: Text, body_len: usize) {
-        let digest = text.digest();
-        if let Some(blob) = Blob::pack(&digest, &text, piece_len(body_len)) {
-            self.followed = Some((matches!(text, Text::Proposal(_)), digest));
+    /// Starts with the station's own draft.
+    pub fn launch(&mut self, text: Text, piece_len: usize) {
+        assert!(self.followed.is_none(), "no piece comes before the launch");
+        let (is_proposal, digest) = (matches!(text, Text::Proposal(_)), text.digest());
+        if let Some(blob) = Blob::pack(&digest, &text, piece_len) {
+            self.followed = Some(TextId {
+                is_proposal,
+                digest,
+            });
             (self.blob, self.text) = (blob, Some(text));
         }
     }
 
+    /// The proposal or the report, once it is whole.
+    pub fn text(&self) -> Option<&Text> {
+        self.text.as_ref()
+    }
+
     /// Takes no sum to have passed, since those that took it on may have died with it.
     pub fn recall(&mut self) {
-        self.progress.clear();
+        self.neighbours.clear();
         self.passed = Blob::default();
     }
 
     /// That of the proposal, as soon as one piece has come.
     pub fn digest(&self) -> Option<u64> {
-        Some(self.followed.filter(|it| it.0)?.1)
+        Some(self.followed.filter(|it| it.is_proposal)?.digest)
     }
 
     pub fn proposal(&self) -> Option<&[u8]> {
         match &self.text {
             Some(Text::Proposal(bytes)) => Some(bytes),
-            _ => None,
+            Some(Text::Report(_)) | None => None,
         }
     }
 
@@ -78,14 +94,9 @@ impl Spread {
         }
     }
 
-    pub fn write(
-        &self,
-        distance: u16,
-        offset: usize,
-        draw: u64,
-        bits: &mut BitWriter,
-    ) -> Option<()> {
-        self.write_share(distance, self.due(offset, draw)?, bits)
+    /// What it says at this `distance` from the root, in the spread.
+    pub fn sum(&self, distance: u16, offset: usize, draw: u64) -> Option<Piece> {
+        self.piece(distance, self.due(offset, draw)?)
     }
 
     /// A sum that has not passed yet, or else one from the first generation in which it can help a neighbour.
@@ -96,10 +107,12 @@ impl Spread {
         }
         let own = self.blob.progress();
         let fresh = self
-            .progress
+            .neighbours
             .values()
-            .filter(|it| it.1 + FRESH_SLOTS >= offset);
-        let behind = fresh.map(|it| it.0).filter(|&it| self.blob.is_ahead_of(it));
+            .filter(|it| it.offset + FRESH_SLOTS >= offset);
+        let behind = fresh
+            .map(|it| it.progress)
+            .filter(|&it| self.blob.is_ahead_of(it));
         let generation = match behind.min() {
             Some(slowest) => slowest / GENERATION,
             // Rovers cannot say what they lack.
@@ -109,63 +122,62 @@ impl Spread {
         self.blob.share(generation, draw)
     }
 
-    /// Writes the `nth` piece alone.
-    pub fn write_piece(&self, nth: usize, bits: &mut BitWriter) -> Option<()> {
-        self.write_share(
-            0,
-            self.blob.row(nth.checked_rem(self.blob.pieces())?)?,
-            bits,
-        )
+    /// The `nth` piece alone, for the launch.
+    pub fn plain_piece(&self, nth: usize) -> Option<Piece> {
+        self.piece(0, self.blob.row(nth.checked_rem(self.blob.pieces())?)?)
     }
 
-    fn write_share(&self, distance: u16, share: Share, bits: &mut BitWriter) -> Option<()> {
-        let (is_proposal, digest) = self.followed?;
-        bits.put(distance.into(), DISTANCE);
-        bits.put(is_proposal.into(), 1);
-        bits.put(digest, WORD);
-        bits.put(self.blob.progress() as u64, PROGRESS);
-        share.write(bits);
-        Some(())
+    fn piece(&self, distance: u16, share: Share) -> Option<Piece> {
+        Some(Piece {
+            distance,
+            text: self.followed?,
+            progress: self.blob.progress(),
+            share,
+        })
     }
 
-    /// [`read`](Self::read) for a rover, which passes nothing on and so has no use for pieces of a whole.
-    pub fn overhear(&mut self, offset: usize, body_len: usize, bits: &mut BitReader) -> Option<()> {
-        self.read(u16::MAX, 0, offset, body_len, bits)?;
-        self.text.is_some().then(|| self.blob = Blob::default())
+    /// [`hear`](Self::hear) for a rover, which passes nothing on and so has no use for pieces of a whole.
+    pub fn overhear(&mut self, piece: Piece) -> Result<(), Discard> {
+        self.follow(piece.text)?;
+        self.add(piece);
+        if self.text.is_some() {
+            self.blob = Blob::default();
+        }
+        Ok(())
     }
 
-    /// A station keeps the first proposal that it holds whole.
-    pub fn read(
+    pub fn hear(
         &mut self,
-        own_distance: u16,
+        piece: Piece,
         from: Index,
         offset: usize,
-        body_len: usize,
-        bits: &mut BitReader,
-    ) -> Option<()> {
-        let is_beyond = bits.take(DISTANCE) >= own_distance.into();
-        let met = (bits.take_flag(), bits.take(WORD));
+        own_distance: u16,
+    ) -> Result<(), Discard> {
+        self.follow(piece.text)?;
+        let progress = piece.progress;
+        self.neighbours.insert(from, Neighbour { progress, offset });
+        if piece.distance >= own_distance {
+            self.passed.add(piece.share.bare());
+        }
+        self.add(piece);
+        Ok(())
+    }
+
+    fn follow(&mut self, met: TextId) -> Result<(), Discard> {
         if Some(met) > self.followed && self.proposal().is_none() {
             *self = Spread::default();
         }
-        if *self.followed.get_or_insert(met) != met {
-            return None;
-        }
-        (self.progress).insert(from, (bits.take(PROGRESS) as usize, offset));
-        let share = Share::read(bits, piece_len(body_len))?;
-        if is_beyond {
-            self.passed.add(share.bare());
-        }
-        if self.text.is_none() && self.blob.add(share) && self.blob.is_whole() {
-            self.text = self.blob.unpack(&met.1);
+        (*self.followed.get_or_insert(met) == met)
+            .then_some(())
+            .ok_or(Discard::Unrelated)
+    }
+
+    fn add(&mut self, piece: Piece) {
+        if self.text.is_none() && self.blob.add(piece.share) && self.blob.is_whole() {
+            self.text = self.blob.unpack(&piece.text.digest);
             if self.text.is_none() {
                 self.blob.reject();
             }
         }
-        Some(())
     }
-}
-
-fn piece_len(body_len: usize) -> usize {
-    body_len - PIECE_HEAD.div_ceil(8) as usize
 }

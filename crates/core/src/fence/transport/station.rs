@@ -1,5 +1,4 @@
-//! The carrier of a fenced fleet. It plays a [`Relay`] or a [`Rover`] in each run. A parked rover
-//! plays a relay, which it gives its row and its vote.
+//! The carrier of a fenced fleet. It keeps what lasts from run to run, and plays a [`Round`] in each.
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -7,21 +6,25 @@ use alloc::vec::Vec;
 use core::hash::{Hash, Hasher};
 use core::ops::Range;
 
-use super::archive::Ask;
-use super::blob_buffer::{BlobBuffer, Kind, Label};
+use super::announcements::{Announcements, label_of, tag_of};
+use super::batteries;
+use super::blob_buffer::BlobBuffer;
 use super::member::Member;
+use super::player::Player;
 use super::relay_state::{Preface, RelayState, rovers};
-use super::voices::{Address, Voices};
-use super::{Relay, Rover, Sign, Text, batteries};
+use super::round::Round;
+use super::rover::Rover;
+use super::spread::Text;
+use super::voices::Voices;
 use crate::carrier::{Carrier, Progress};
-use crate::fence::access::Act;
-use crate::fence::timetable::{Block, Stage, Timetable};
+use crate::fence::frames::Sign;
+use crate::fence::timetable::{Stage, Timetable};
 use crate::fence::{Index, LinkEstimates};
 use crate::snapshot::decision::PackedDecision;
-use crate::snapshot::{Bundle, Entry, Proposal, Snapshot, hash};
+use crate::snapshot::{Bundle, Entry, Proposal, Snapshot};
 use crate::wire::mix::mix;
 use crate::{
-    Decision, Fleet, Keys, Plan, Received, Run, RunReport, Slot, Stall, StationId, TAG_LEN,
+    Decision, Discard, Fleet, Keys, Plan, Received, Run, RunReport, Slot, Stall, StationId,
 };
 
 #[derive(Clone)]
@@ -35,49 +38,10 @@ pub(crate) struct Fenced {
     /// Between runs. In one, the player has them.
     blob_buffer: BlobBuffer,
     known_clone: Option<Sign>,
-    /// Those that it passes on, and those that have arrived.
-    announced: Vec<(Label, Vec<u8>)>,
-    announcements: Vec<Vec<u8>>,
+    announcements: Announcements,
     round: Option<Box<Round>>,
     last_report: Option<RunReport>,
     last_preface: Preface,
-}
-
-#[derive(Clone, Hash)]
-#[expect(clippy::large_enum_variant, reason = "its round is boxed")]
-enum Player {
-    Relay(Relay),
-    Rover(Rover),
-}
-
-/// Does the same with either player.
-macro_rules! either {
-    ($player:expr, $it:ident => $work:expr) => {
-        match $player {
-            Player::Relay($it) => $work,
-            Player::Rover($it) => $work,
-        }
-    };
-}
-
-#[derive(Clone)]
-struct Round {
-    voices: Voices,
-    player: Player,
-    block: Block,
-    /// None for a relay in open cells, whose radio has it as a pledge already.
-    plan: Option<Plan>,
-    /// How many of the plan's frames the player has been told of.
-    noted: usize,
-    /// The one whose tag the player has.
-    announcement: Option<Label>,
-    may_enter: bool,
-    has_offered: bool,
-    has_heard: bool,
-    preface: Option<Preface>,
-    proposal: Option<Arc<Proposal>>,
-    report: RunReport,
-    progress: Progress,
 }
 
 impl Fenced {
@@ -93,8 +57,7 @@ impl Fenced {
             member: Member::new(fleet, id),
             blob_buffer: BlobBuffer::new(timetable),
             known_clone: None,
-            announced: Vec::new(),
-            announcements: Vec::new(),
+            announcements: Announcements::default(),
             round: None,
             last_report: None,
             last_preface: Preface::default(),
@@ -104,6 +67,10 @@ impl Fenced {
 
     fn player(&self) -> Option<&Player> {
         Some(&self.round.as_ref()?.player)
+    }
+
+    fn rover(&self) -> Option<&Rover> {
+        self.player()?.rover()
     }
 
     fn new_round(&mut self, keys: &Keys, under_way_at_boot: bool) -> Option<Round> {
@@ -127,177 +94,10 @@ impl Fenced {
             it.known_clone = self.known_clone;
         }
         self.blob_buffer.start_run();
-        either!(&mut player, it => it.blob_buffer = core::mem::take(&mut self.blob_buffer));
-        Some(Round {
-            voices,
-            player,
-            block: self.timetable.blocks()[0],
-            plan: Some(Plan::default()),
-            noted: 0,
-            announcement: None,
-            may_enter: !under_way_at_boot,
-            has_offered: false,
-            has_heard: false,
-            preface: None,
-            proposal: None,
-            report: RunReport {
-                run: keys.run(),
-                stall: Some(Stall::NoWordFromRoot),
-                rovers_heard: None,
-                rovers_needed: self.fleet.quorum(),
-                relays_down: None,
-                awaited: Vec::new(),
-                batteries: Vec::new(),
-            },
-            progress: Progress::default(),
-        })
-    }
-
-    /// Tells the player which announcement it holds. A driver may say so only once the run has begun.
-    fn tag_announcement(&mut self) -> Option<()> {
-        let roll_call = self.timetable.last(Stage::RollCall);
-        let round = (self.round.as_mut()).filter(|it| it.block.index <= roll_call)?;
-        let first = self.announced.first();
-        let tag = first.map_or(0, |it| tag_of(&it.1));
-        match &mut round.player {
-            Player::Relay(it) => it.holdings.announcement = tag,
-            Player::Rover(it) => it.announcement = tag,
-        }
-        round.announcement = first.map(|it| it.0);
-        Some(())
-    }
-
-    /// Hands the player its blobs, and a rover's entry once that is saved.
-    fn hand_in(&mut self) -> Option<()> {
-        let round = self.round.as_mut()?;
-        if !core::mem::replace(&mut round.has_offered, true) {
-            for (label, bytes) in &self.announced {
-                either!(&mut round.player, it => it.blob_buffer.offer(*label, bytes));
-            }
-            // A restart or a new epoch clears what was delivered, and all would then press to hand it in.
-            if let Some(label) = round.roots_announcement() {
-                either!(&mut round.player, it => it.blob_buffer.note_delivered(label));
-            }
-        }
-        let member = self.member.as_mut().filter(|_| round.may_enter)?;
-        let (row, ask) = (member.row.clone()?, member.archive.ask());
-        round.may_enter = false;
-        match &mut round.player {
-            Player::Relay(relay) => {
-                relay.enter(member.number, &row, ask);
-                member.offer(relay.acceptors_holdings()?.snapshot, &mut relay.blob_buffer)
-            }
-            Player::Rover(rover) => {
-                rover.enter(row);
-                member.offer(rover.acceptors_holdings()?.snapshot, &mut rover.blob_buffer);
-                rover.needs_state = member.needs_state_from_its_cells();
-                rover.may_leave_snapshot = member.may_leave_snapshot(&rover.blob_buffer);
-                let urgency = rover
-                    .blob_buffer
-                    .lacked()
-                    .map(|it| member.urgency(it, &rover.blob_buffer))
-                    .max();
-                (rover.urgency, rover.ask) = (urgency.unwrap_or(0), ask);
-                rover.is_pressed =
-                    (rover.blob_buffer.lacked()).any(|it| it.kind == Kind::Announcement);
-                Some(())
-            }
-        }
-    }
-
-    /// Takes the proposal or the report, once it is whole.
-    fn read_text(&mut self) -> Option<()> {
-        let round = &mut **self.round.as_mut().filter(|it| it.preface.is_none())?;
-        let text = either!(&round.player, it => it.text())?;
-        let (Text::Proposal(bytes) | Text::Report(bytes)) = text;
-        let (preface, bytes) = Preface::split(bytes)?;
-        let enciphered =
-            (self.member.as_ref()).and_then(|it| Some((it.row_cipher.as_ref()?, &it.snapshot)));
-        if let Text::Report(_) = text {
-            round.report = postcard::from_bytes(bytes).ok()?;
-            // A relay knows rovers only by their aliases.
-            let awaited = round.report.awaited.iter();
-            round.report.awaited = awaited
-                .filter_map(|&it| Some(enciphered?.0.id_of(it)))
-                .collect();
-            round.report.awaited.sort_unstable();
-        } else {
-            let proposal = enciphered
-                .and_then(|(row_cipher, snapshot)| row_cipher.open_proposal(bytes, snapshot));
-            let (entries, down) = match (&proposal, &self.relay_state) {
-                (Some(it), _) => Some((it.entrants(&self.fleet), it.relays_down().to_vec())),
-                (None, relay_state) => relay_state
-                    .as_ref()
-                    .and_then(|it| it.replica.summary(bytes)),
-            }
-            .unzip();
-            (round.proposal, round.progress.entries) =
-                (proposal.map(Arc::new), entries.unwrap_or(0));
-            round.report.stall =
-                Some(entries.map_or(Stall::FetchingSnapshot, |_| Stall::TooFewVotes));
-            (round.report.rovers_heard, round.report.relays_down) =
-                (Some(preface.rovers_heard), down);
-        }
-        let (fence, run) = (self.fleet.fence()?.fence(), round.report.run);
-        round.report.batteries = batteries::percents(fence, run, &preface.levels);
-        if let Player::Rover(rover) = &mut round.player {
-            rover.awaits_delivery = preface.has_deliveries;
-        }
-        round.preface = Some(preface);
-        Some(())
-    }
-}
-
-impl Round {
-    /// The station's own, if the root has it too.
-    fn roots_announcement(&self) -> Option<Label> {
-        (self.announcement).filter(|_| either!(&self.player, it => it.root_has_announcement()))
-    }
-
-    /// That of `slot` in the block under way. A slow radio's pause lets all its frames arrive in it.
-    fn offset(&self, slot: Slot) -> Option<usize> {
-        Some(slot.checked_sub(self.block.first_slot)? as usize).filter(|&it| it < self.block.slots)
-    }
-
-    fn address(&self, slot: Slot, frame: &[u8]) -> Option<Address> {
-        let binding = either!(&self.player, it => it.binding())?;
-        let stage = (self.block.stage, self.block.nth);
-        (frame.len() == self.block.body_len + TAG_LEN).then_some(Address {
-            stage,
-            slot,
-            binding,
-        })
-    }
-
-    /// Making a frame changes nothing, so this is where a relay learns what it has sent before `offset`.
-    /// Turns with nothing heard between them carried the same rows, so only the last counts.
-    fn note_turns_before(&mut self, offset: usize) {
-        let speak = self.plan.as_ref().map_or(&[][..], |it| &it.speak);
-        let past = speak.partition_point(|&it| (it as usize) < offset);
-        if let Player::Relay(relay) = &mut self.player
-            && past > self.noted
-        {
-            relay.note_sent(speak[past - 1] as usize);
-            self.noted = past;
-        }
-    }
-
-    fn hear(&mut self, slot: Slot, frame: &dyn Received, turnaround: u64) -> Option<()> {
-        let (offset, address) = (self.offset(slot)?, self.address(slot, frame.bytes())?);
-        self.note_turns_before(offset + turnaround as usize);
-        let body = self.voices.open(address, frame)?;
-        self.has_heard = true;
-        either!(&mut self.player, it => it.hear(offset, &body))
-    }
-
-    fn speak(&self, slot: Slot, frame: &mut [u8]) -> Option<()> {
-        let (offset, address) = (self.offset(slot)?, self.address(slot, frame)?);
-        either!(&self.player, it => it.frame(offset, &mut frame[..self.block.body_len]))?;
-        let near = match &self.player {
-            Player::Relay(it) => it.station(),
-            Player::Rover(it) => it.listener_at(offset)?,
-        };
-        self.voices.seal(address, near, frame)
+        *player.blob_buffer_mut() = core::mem::take(&mut self.blob_buffer);
+        let mut round = Round::new(&self.fleet, keys.run(), voices, player, under_way_at_boot)?;
+        round.tag_announcement(&self.announcements);
+        Some(round)
     }
 }
 
@@ -305,7 +105,6 @@ impl Carrier for Fenced {
     fn start_run(&mut self, keys: &Keys, under_way_at_boot: bool) {
         self.end_run();
         self.round = self.new_round(keys, under_way_at_boot).map(Box::new);
-        self.tag_announcement();
     }
 
     fn end_run(&mut self) {
@@ -319,15 +118,12 @@ impl Carrier for Fenced {
         if let Player::Rover(rover) = &round.player {
             self.known_clone = rover.next_clone();
         }
-        self.blob_buffer = either!(round.player, it => it.blob_buffer);
+        self.blob_buffer = core::mem::take(round.player.blob_buffer_mut());
         self.last_preface = round.preface.unwrap_or_default();
         if let Some(member) = &mut self.member {
             member.end_run(&self.blob_buffer, &self.last_preface.asks);
         }
-        let arrived = self.blob_buffer.whole(Kind::Announcement).map(|it| it.1);
-        self.announcements = arrived
-            .filter(|it| self.announced.iter().all(|own| own.1 != *it))
-            .collect();
+        self.announcements.end_run(&self.blob_buffer);
         if is_decided || !round.has_heard {
             round.report.stall = (!is_decided).then_some(Stall::NoRollCall);
         }
@@ -369,55 +165,19 @@ impl Carrier for Fenced {
     }
 
     fn advance(&mut self, slot: Slot) {
-        let blocks = self.timetable.blocks();
-        let block = blocks[blocks.partition_point(|it| it.first_slot <= slot) - 1];
-        let Some(round) = self
-            .round
-            .as_mut()
-            .filter(|it| it.block.index < block.index)
-        else {
+        let block = self.timetable.block_at(slot);
+        let Some(round) = (self.round.as_mut()).filter(|it| it.block.index < block.index) else {
             return;
         };
-        round.note_turns_before(usize::MAX);
+        round.end_block();
         if block.stage == Stage::Contest {
-            self.hand_in();
+            round.offer(&self.announcements);
+            self.member.as_mut().and_then(|it| round.hand_in(it));
         } else if block.index > self.timetable.last(Stage::Spread) {
-            self.read_text();
+            round.read_text(self.member.as_ref(), self.relay_state.as_ref());
         }
-        let round = &mut **self.round.as_mut().expect("it was there");
-        (round.block, round.noted) = (block, 0);
-        match (&mut round.player, &mut self.relay_state) {
-            (Player::Relay(relay), Some(relay_state)) => {
-                if block.stage == Stage::Offers {
-                    relay_state.take_blobs(relay);
-                }
-                relay.begin(&block, relay_state);
-                round.plan = (!block.stage.opens_cells())
-                    .then(|| Plan::of_relay(&relay.plan(&round.voices), &self.fleet));
-            }
-            (Player::Rover(rover), _) => {
-                rover.begin(&block);
-                if let (Stage::Blobs, Some(member), Some(ask)) =
-                    (block.stage, &mut self.member, Ask::from_bytes(&rover.asked))
-                {
-                    member.answer(ask, &mut rover.blob_buffer);
-                }
-                if block.stage != Stage::Delivery || rover.awaits_delivery {
-                    (round.voices).tune_in(block.stage, rover.listeners());
-                }
-                let acts = rover.plan(&round.voices);
-                // A rover sleeps through most blocks.
-                let sleeps = acts.iter().all(|it| matches!(it, Act::Sleep));
-                let plan = round
-                    .plan
-                    .insert(Plan::of_rover(if sleeps { &[] } else { &acts }));
-                let own = mix(self.salt ^ round.report.run, self.id.into());
-                for &it in plan.speak.iter().filter(|_| block.stage == Stage::Blobs) {
-                    rover.wrap_blob(it as usize, mix(own, it.into()));
-                }
-            }
-            (Player::Relay(_), None) => unreachable!("a relay comes from a relay state"),
-        }
+        let seed = mix(self.salt ^ round.report.run, self.id.into());
+        round.begin(block, self.member.as_mut(), self.relay_state.as_mut(), seed);
     }
 
     fn takes_own_entry(&self) -> bool {
@@ -436,9 +196,8 @@ impl Carrier for Fenced {
 
     /// An entry is an endorsement, unless no relay was there to hear it, or word came that it made no proposal.
     fn may_have_endorsed(&self) -> bool {
-        let is_open = |it: &Round| {
-            it.has_heard && !matches!(either!(&it.player, it => it.text()), Some(Text::Report(_)))
-        };
+        let is_open =
+            |it: &Round| it.has_heard && !matches!(it.player.text(), Some(Text::Report(_)));
         self.member.as_ref().is_some_and(|it| it.row.is_some())
             && self.round.as_deref().is_some_and(is_open)
     }
@@ -446,17 +205,13 @@ impl Carrier for Fenced {
     fn cast_vote(&mut self) {
         if let Some((round, member)) = self.round.as_mut().zip(self.member.as_ref()) {
             round.progress.voted = true;
-            match &mut round.player {
-                Player::Relay(relay) => relay.cast_vote(member.number),
-                Player::Rover(rover) => rover.cast_vote(),
-            }
+            round.player.cast_vote(member.number);
         }
     }
 
     fn is_decided(&self) -> bool {
         let is_read = self.member.is_none() || self.proposal().is_some();
-        is_read
-            && (self.round.as_ref()).is_some_and(|it| either!(&it.player, it => it.is_decided()))
+        is_read && (self.round.as_ref()).is_some_and(|it| it.player.is_decided())
     }
 
     fn decided_header(&self) -> Option<crate::chain::Header> {
@@ -464,13 +219,11 @@ impl Carrier for Fenced {
     }
 
     fn has_foreign_own_entry(&self) -> bool {
-        matches!(self.player(), Some(Player::Rover(it)) if it.has_heard_clone())
+        self.rover().is_some_and(Rover::has_heard_clone)
     }
 
-    fn hear(&mut self, slot: Slot, frame: &dyn Received) {
-        if let Some(round) = &mut self.round {
-            round.hear(slot, frame, self.fleet.class().radio.turnaround_slots);
-        }
+    fn hear(&mut self, slot: Slot, frame: &dyn Received) -> Result<(), Discard> {
+        (self.round.as_mut().ok_or(Discard::OutOfBlock)?).hear(slot, frame)
     }
 
     fn frame(&self, slot: Slot, salt: u64, frame: &mut [u8]) {
@@ -481,10 +234,7 @@ impl Carrier for Fenced {
     }
 
     fn opens(&self, slot: Slot) -> bool {
-        let round = self.round.as_ref().filter(|it| it.offset(slot).is_some());
-        round.is_some_and(|it| {
-            it.block.stage != Stage::Beacon && either!(&it.player, it => it.binding()).is_some()
-        })
+        self.round.as_ref().is_some_and(|it| it.opens(slot))
     }
 
     fn spares(&self, _: Slot) -> bool {
@@ -495,9 +245,9 @@ impl Carrier for Fenced {
         let progress = (self.round.as_ref()).map_or_else(Progress::default, |it| it.progress);
         let votes = match self.player() {
             Some(Player::Relay(it)) => it.votes().rows().len(),
-            _ => progress.voted.into(),
+            Some(Player::Rover(_)) | None => progress.voted.into(),
         };
-        let invited = matches!(self.player(), Some(Player::Rover(it)) if it.is_invited());
+        let invited = self.rover().is_some_and(Rover::is_invited);
         Progress {
             votes,
             invited,
@@ -506,18 +256,7 @@ impl Carrier for Fenced {
     }
 
     fn plan(&self, block: u64) -> Option<Plan> {
-        let (round, block) = (
-            self.round.as_ref()?,
-            self.timetable.blocks().get(block as usize)?,
-        );
-        match &round.player {
-            _ if *block == round.block && round.plan.is_some() => round.plan.clone(),
-            Player::Relay(it) if block.roll_call == round.block.roll_call => Some(Plan::of_relay(
-                &it.plan_ahead(block, &round.voices),
-                &self.fleet,
-            )),
-            _ => None,
-        }
+        (self.round.as_ref()?).plan(self.timetable.blocks().get(block as usize)?)
     }
 
     fn prepare(&mut self) {
@@ -539,13 +278,7 @@ impl Carrier for Fenced {
     }
 
     fn take_fix(&mut self, fix: crate::Place, error_m: f64) {
-        let round = (self.round.as_deref_mut()).filter(|it| it.block.stage == Stage::RollCall);
-        if let Some(round) = round
-            && let Player::Relay(relay) = &mut round.player
-            && relay.take_fix(fix, error_m)
-        {
-            round.plan = Some(Plan::of_relay(&relay.plan(&round.voices), &self.fleet));
-        }
+        (self.round.iter_mut()).for_each(|it| it.take_fix(fix, error_m));
     }
 
     fn set_battery(&mut self, percent: Option<u8>) {
@@ -553,16 +286,15 @@ impl Carrier for Fenced {
     }
 
     fn reservations(&self) -> Vec<(Index, u64, Option<usize>)> {
-        match self.player() {
-            Some(Player::Rover(it)) => it.reservations().collect(),
-            _ => Vec::new(),
-        }
+        self.rover()
+            .into_iter()
+            .flat_map(Rover::reservations)
+            .collect()
     }
 
     fn announce(&mut self, announcements: &[(crate::Serial, &[u8])]) {
-        let labelled = |&(serial, bytes): &(_, &[u8])| (label_of(serial, bytes), bytes.into());
-        self.announced = announcements.iter().map(labelled).collect();
-        self.tag_announcement();
+        self.announcements.announce(announcements);
+        (self.round.iter_mut()).for_each(|it| it.tag_announcement(&self.announcements));
     }
 
     fn was_delivered(&self, serial: crate::Serial, announcement: &[u8]) -> bool {
@@ -576,7 +308,7 @@ impl Carrier for Fenced {
     }
 
     fn take_announcements(&mut self) -> Vec<Vec<u8>> {
-        core::mem::take(&mut self.announcements)
+        core::mem::take(&mut self.announcements.arrived)
     }
 
     fn holders(&self, announcement: &[u8]) -> Vec<StationId> {
@@ -596,7 +328,10 @@ impl Carrier for Fenced {
             .flat_map(|it| &it.fence().stations);
         let all = rovers.chain((self.timetable.load().rovers..).zip(stations.map(|it| it.id)));
         let is_meant = preface.announcement == tag_of(announcement);
-        Vec::from_iter(all.filter(|it| is_meant && holds(it.0)).map(|it| it.1))
+        Vec::from_iter(
+            all.filter(|&(number, _)| is_meant && holds(number))
+                .map(|(_, id)| id),
+        )
     }
 
     fn last_report(&self) -> Option<&RunReport> {
@@ -608,14 +343,4 @@ impl Carrier for Fenced {
         let replica = self.relay_state.as_ref().map(|it| &it.replica);
         (own, replica, self.player(), self.progress().voted).hash(&mut state);
     }
-}
-
-/// A serial begins with 20 bits of its epoch's number. The earlier is due sooner.
-fn label_of(serial: crate::Serial, announcement: &[u8]) -> Label {
-    Kind::Announcement.label(!serial >> 44 << 20 | hash(&announcement) >> 44)
-}
-
-/// It is never 0.
-fn tag_of(announcement: &[u8]) -> u16 {
-    (hash(&announcement) as u16).max(1)
 }

@@ -12,8 +12,7 @@ use crate::crypto::seal::fill;
 use crate::crypto::stack::erasing_stack;
 use crate::fence::Index;
 use crate::fence::access::{CellDraws, KeyedStream, StreamOwner};
-use crate::fence::timetable::CYCLE;
-use crate::fence::timetable::{Law, Layout, Round, Stage};
+use crate::fence::timetable::{Block, CYCLE, Law, Layout, Round, Stage};
 use crate::{Draws, Fleet, Keys, Received, Seal, Slot, Square};
 
 #[derive(Clone)]
@@ -24,30 +23,30 @@ pub(super) struct Voices {
     common: Seal,
     filler_key: Key,
     /// Those that it may hear.
-    squares: Vec<(Square, Arc<(Seal, Draws)>)>,
+    squares: Vec<(Square, Arc<SquareKeys>)>,
     /// Turns come round, so a frame is first tried with the square that opened one a [`CYCLE`] before.
     likely: [u8; CYCLE],
+}
+
+struct SquareKeys {
+    seal: Seal,
+    draws: Draws,
 }
 
 /// What a frame is sealed for.
 #[derive(Clone, Copy)]
 pub(super) struct Address {
-    pub stage: (Stage, usize),
-    pub slot: Slot,
-    pub binding: u64,
+    slot: Slot,
+    binding: u64,
+    is_common: bool,
 }
 
 impl Address {
-    /// Whether the frame is the same wherever the rovers are.
-    fn is_common(self) -> bool {
-        use Stage::*;
-        match self.stage {
-            // Later ones say how many reservations are taken.
-            (Invitations, nth) => nth == 0,
-            // Orders are not, so that no station agrees to call without the cell's draws.
-            (RollCall | Verdicts | Raises | Naming | Acknowledgements | Heartbeat, _) => true,
-            (Watch | Offers | Locks | Launch | Spread | Decision, _) => true,
-            _ => false,
+    pub fn new(block: &Block, slot: Slot, binding: u64) -> Address {
+        Address {
+            slot,
+            binding,
+            is_common: block.is_common(),
         }
     }
 }
@@ -80,33 +79,34 @@ impl Voices {
 
     fn add(&mut self, squares: impl IntoIterator<Item = Square>) {
         for square in squares {
-            if self.squares.iter().all(|it| it.0 != square) {
+            if self.squares.iter().all(|(known, _)| *known != square) {
                 self.squares.extend(erasing_stack(|| {
                     let seal = Seal::of_square(&self.fleet, &self.keys, square)?;
                     let draws = Draws::new(&self.keys.square_draws_key(square)?);
-                    Some((square, Arc::new((seal, draws))))
+                    Some((square, Arc::new(SquareKeys { seal, draws })))
                 }));
             }
         }
     }
 
-    fn near(&self, station: Index) -> Option<&(Seal, Draws)> {
+    fn near(&self, station: Index) -> Option<&SquareKeys> {
         let square = Square::of(self.layout.fence(), station);
-        Some(&self.squares.iter().find(|it| it.0 == square)?.1)
+        let (_, keys) = self.squares.iter().find(|(known, _)| *known == square)?;
+        Some(keys)
     }
 
     /// `near` is the fixed station that speaks, or the listener that a rover speaks to. A relay that lacks
     /// its own square's key says nothing, and so invites nobody.
     pub fn seal(&self, to: Address, near: Index, frame: &mut [u8]) -> Option<()> {
-        let own = &self.near(near)?.0;
-        let seal = if to.is_common() { &self.common } else { own };
+        let own = &self.near(near)?.seal;
+        let seal = if to.is_common { &self.common } else { own };
         seal.seal_bound(to.slot, to.binding, frame);
         Some(())
     }
 
     pub fn open<'a>(&mut self, to: Address, frame: &'a dyn Received) -> Option<Cow<'a, [u8]>> {
         let open = |seal: &Seal| seal.receive(to.slot, Some(to.binding), frame);
-        if to.is_common() {
+        if to.is_common {
             return open(&self.common);
         }
         let (likely, squares) = (
@@ -114,7 +114,10 @@ impl Voices {
             self.squares.len(),
         );
         let mut places = (usize::from(*likely)..squares).chain(0..(*likely).into());
-        let (place, body) = places.find_map(|it| Some((it, open(&self.squares[it].1.0)?)))?;
+        let (place, body) = places.find_map(|place| {
+            let (_, keys) = &self.squares[place];
+            Some((place, open(&keys.seal)?))
+        })?;
         *likely = place as u8;
         Some(body)
     }
@@ -126,11 +129,11 @@ impl Voices {
 
 impl CellDraws for Voices {
     fn of(&self, listener: Index) -> Option<&Draws> {
-        Some(&self.near(listener)?.1)
+        Some(&self.near(listener)?.draws)
     }
 
     fn round(&self, law: &Law, slot: Slot, listener: Index, salt: u64) -> Option<Round> {
-        let (seal, draws) = self.near(listener)?;
+        let SquareKeys { seal, draws } = self.near(listener)?;
         let draw = || {
             law.round(&mut KeyedStream::new(
                 draws,

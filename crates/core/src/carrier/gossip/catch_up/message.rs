@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use crate::KEPT_RUNS;
 use crate::snapshot::Digest;
-use crate::wire::bits::{BitReader, BitWriter, width_of};
+use crate::wire::bits::{BitReader, BitWriter, Malformed, width_of};
 use crate::wire::blob::{MAX_PIECES, Share};
 use crate::{MAX_STATIONS, Run, StationId};
 
@@ -59,15 +59,14 @@ impl Topic {
         bits.put(kind | value << KIND_BITS, KIND_BITS + width);
     }
 
-    fn read(bits: &mut BitReader<'_>, now: Run) -> Option<Self> {
-        match bits.take(KIND_BITS) {
-            0 => now
-                .checked_sub(1 + bits.take(AGE_BITS))
-                .map(Topic::Decision),
-            1 => Some(Topic::Proposal(bits.take(TAG_BITS) as u16)),
-            2 => Some(Topic::Orders(bits.take(TAG_BITS) as StationId)),
+    fn read(bits: &mut BitReader<'_>, now: Run) -> Result<Self, Malformed> {
+        let topic = match bits.take(KIND_BITS)? {
+            0 => (now.checked_sub(1 + bits.take(AGE_BITS)?)).map(Topic::Decision),
+            1 => Some(Topic::Proposal(bits.take(TAG_BITS)? as u16)),
+            2 => Some(Topic::Orders(bits.take(TAG_BITS)? as StationId)),
             _ => None,
-        }
+        };
+        topic.ok_or(Malformed::OutOfRange)
     }
 }
 
@@ -107,19 +106,23 @@ impl Message {
         }
     }
 
-    pub(super) fn read(bits: &mut BitReader<'_>, run: Run, piece_len: usize) -> Option<Self> {
-        let ask = match bits.take(KIND_BITS) {
+    pub(super) fn read(
+        bits: &mut BitReader<'_>,
+        run: Run,
+        piece_len: usize,
+    ) -> Result<Self, Malformed> {
+        let ask = match bits.take(KIND_BITS)? {
             0 => Ask::Nothing,
-            1 => Ask::Decisions(bits.take(AGE_BITS) as usize, bits.take(ASKED_RUNS) as u32),
-            2 => Ask::Rest(Topic::read(bits, run)?, bits.take(INDEX_BITS) as usize),
-            _ => return None,
+            1 => Ask::Decisions(bits.take(AGE_BITS)? as usize, bits.take(ASKED_RUNS)? as u32),
+            2 => Ask::Rest(Topic::read(bits, run)?, bits.take(INDEX_BITS)? as usize),
+            _ => return Err(Malformed::OutOfRange),
         };
         let mut share = None;
-        if bits.take_flag() {
-            let (_, it) = share.insert((Topic::read(bits, run)?, Share::read_head(bits)));
-            bits.take_unaligned(piece_len, &mut it.combination.bytes);
+        if bits.take_flag()? {
+            let (_, it) = share.insert((Topic::read(bits, run)?, Share::read_head(bits)?));
+            bits.take_unaligned(piece_len, &mut it.combination.bytes)?;
         }
-        (!bits.is_past_end()).then_some(Message { run, ask, share })
+        Ok(Message { run, ask, share })
     }
 }
 
@@ -193,9 +196,9 @@ mod tests {
             writer.header(header);
             message.write(&mut writer.bits);
             let mut reader = FrameReader::new(&body, layout);
-            assert_eq!(reader.header(), (CallSign(7), header));
+            assert_eq!(reader.header(), Ok((CallSign(7), header)));
             let read = Message::read(&mut reader.bits, run, piece_len(frame_len));
-            assert_eq!(read, Some(message));
+            assert_eq!(read, Ok(message));
         }
     }
 }

@@ -237,7 +237,7 @@ impl CatchUp {
     /// Reads the message in a frame from `sender`.
     pub fn hear(&mut self, sender: CallSign, slot: Slot, bits: &mut BitReader<'_>) {
         let by_age = |run| self.recent.get((self.run - 1 - run) as usize).copied();
-        let message = Message::read(bits, self.run, self.piece_len);
+        let message = Message::read(bits, self.run, self.piece_len).ok();
         let Some(Message { ask, share, .. }) = message.and_then(|it| it.renumbered(by_age)) else {
             return;
         };

@@ -7,7 +7,7 @@ use super::{
 use crate::StationId;
 use crate::basics::set::StationSet;
 use crate::carrier::gossip::table::{Table, row::Row};
-use crate::wire::bits::{BitReader, BitWriter, width_of};
+use crate::wire::bits::{BitReader, BitWriter, Malformed, width_of};
 
 pub(crate) struct FrameWriter<'a> {
     pub bits: BitWriter<'a>,
@@ -131,87 +131,89 @@ impl<'a> FrameReader<'a> {
         }
     }
 
-    pub fn header(&mut self) -> (CallSign, Header) {
+    pub fn header(&mut self) -> Result<(CallSign, Header), Malformed> {
         Header::read(&mut self.bits, self.layout.id_bits)
     }
 
     /// What the frame has of a set.
-    pub fn set(&mut self) -> StationSet {
+    pub fn set(&mut self) -> Result<StationSet, Malformed> {
         let mut set = StationSet::new(self.layout.stations);
-        if self.bits.take_flag() {
-            let count = self.bits.take(self.layout.id_bits) as usize;
+        if self.bits.take_flag()? {
+            let count = self.bits.take(self.layout.id_bits)? as usize;
             self.list(count, |_, id| {
                 set.insert(id);
-                Some(())
-            });
-            return set;
+                Ok(())
+            })?;
+            return Ok(set);
         }
-        let parts = self.bits.take(self.layout.parts() as u32) as Parts;
+        let parts = self.bits.take(self.layout.parts() as u32)? as Parts;
         for (place, bits) in self.layout.bytes_of(parts) {
-            set.add_byte(place, self.bits.take(bits) as u8);
+            set.add_byte(place, self.bits.take(bits)? as u8);
         }
-        set
+        Ok(set)
     }
 
     /// Passes each plain entry to `take`.
     #[inline]
-    pub fn entries(&mut self, mut take: impl FnMut(StationId, &Row)) {
+    pub fn entries(&mut self, mut take: impl FnMut(StationId, &Row)) -> Result<(), Malformed> {
         let layout = self.layout;
-        let count = self.bits.take(layout.id_bits) as usize;
-        let rows = RowReader::new(&mut self.bits, layout.columns);
+        let count = self.bits.take(layout.id_bits)? as usize;
+        let rows = RowReader::new(&mut self.bits, layout.columns)?;
         self.list(count, |bits, id| {
-            let row = rows.read(bits, layout.column_bits())?;
-            (!bits.is_past_end()).then(|| take(id, &row))
-        });
+            (rows.read(bits, layout.column_bits())).map(|row| take(id, &row))
+        })
     }
 
-    /// Passes up to `count` ids to `take`, which reads whatever is behind each, until one is unsound.
+    /// Passes `count` ids to `take`, which reads whatever is behind each.
     #[inline]
     fn list(
         &mut self,
         count: usize,
-        mut take: impl FnMut(&mut BitReader<'_>, StationId) -> Option<()>,
-    ) {
+        mut take: impl FnMut(&mut BitReader<'_>, StationId) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
         let (gap_bits, mut next) = (self.layout.gap_bits(count), 0);
         for _ in 0..count {
-            let id = next + self.bits.take_rice(gap_bits);
+            let id = next + self.bits.take_rice(gap_bits)?;
             next = id + 1;
-            let is_sound = !self.bits.is_past_end() && id < self.layout.stations as u64;
-            if !is_sound || take(&mut self.bits, id as StationId).is_none() {
-                return;
+            if id >= self.layout.stations as u64 {
+                return Err(Malformed::OutOfRange);
             }
+            take(&mut self.bits, id as StationId)?;
         }
+        Ok(())
     }
 
-    fn widths(&mut self) -> Widths {
+    fn widths(&mut self) -> Result<Widths, Malformed> {
         let mut widths = Widths::default();
         for (width, &most) in widths.iter_mut().zip(self.layout.column_bits()) {
-            *width = most.min(self.bits.take_number(width_of(most.into())) as u32);
+            *width = most.min(self.bits.take_number(width_of(most.into()))? as u32);
         }
-        widths
+        Ok(widths)
     }
 
-    pub fn sample(&mut self, seed: u64) -> Option<Sample> {
+    pub fn sample(&mut self, seed: u64) -> Result<Sample, Malformed> {
         let mut sample = Sample::new(self.layout.stations);
-        let bytes = self.bits.take(self.layout.sample_len_bits) as usize;
+        let bytes = self.bits.take(self.layout.sample_len_bits)? as usize;
         for place in Sample::order(self.layout.stations, seed).take(bytes) {
-            sample.add(place, self.bits.take(8) as u8);
+            sample.add(place, self.bits.take(8)? as u8);
         }
-        (!self.bits.is_past_end()).then_some(sample)
+        Ok(sample)
     }
 
-    pub fn parities(&mut self) -> Option<Parities> {
-        let count = Some(self.bits.take(PARITY_COUNT_BITS) as u32).filter(|&count| count > 0)?;
-        let widths = self.widths();
-        let parities = Parities {
+    pub fn parities(&mut self) -> Result<Option<Parities>, Malformed> {
+        let count = self.bits.take(PARITY_COUNT_BITS)? as u32;
+        if count == 0 {
+            return Ok(None);
+        }
+        let widths = self.widths()?;
+        Ok(Some(Parities {
             count,
             widths,
-            check: self.bits.take(CHECK_BITS),
+            check: self.bits.take(CHECK_BITS)?,
             planes: (0..widths.iter().sum())
                 .map(|_| self.bits.take(count))
-                .collect(),
-        };
-        (!self.bits.is_past_end()).then_some(parities)
+                .collect::<Result<_, _>>()?,
+        }))
     }
 }
 
@@ -226,7 +228,7 @@ mod tests {
         let (mut body, layout) = (vec![0; body_len], Layout::new(stations, &[]));
         let order = || (0..layout.parts()).map(|part| (first + part) % layout.parts());
         FrameWriter::new(&mut body, layout, CallSign(7)).set(set, order);
-        FrameReader::new(&body, layout).set()
+        FrameReader::new(&body, layout).set().unwrap()
     }
 
     #[test]
@@ -244,7 +246,7 @@ mod tests {
                 writer.excerpt(&whole, [most, 10].map(first).into_iter());
                 writer.set(&whole, || 0..layout.parts());
                 let mut reader = FrameReader::new(&body, layout);
-                let [excerpt, rest] = [(); 2].map(|()| reader.set());
+                let [excerpt, rest] = [(); 2].map(|()| reader.set().unwrap());
                 let size = match is_needed {
                     true if most <= 40 || excerpt.len() == most => most,
                     true => 10,
@@ -278,8 +280,8 @@ mod tests {
             writer.excerpt(&voters, core::iter::empty());
             writer.set(&voters, || 0..1);
             let mut reader = FrameReader::new(&body, layout);
-            reader.header();
-            let told = reader.set().len() + reader.set().len();
+            reader.header().unwrap();
+            let told = reader.set().unwrap().len() + reader.set().unwrap().len();
             assert!(told >= layout.ids_of(0).len(), "{stations} stations");
         }
     }

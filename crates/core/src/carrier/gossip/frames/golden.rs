@@ -43,7 +43,7 @@ fn pin_frame(
     write(&mut writer);
     pin(name, &body);
     let mut reader = FrameReader::new(&body, layout);
-    assert_eq!(reader.header(), (sender, header));
+    assert_eq!(reader.header().unwrap(), (sender, header));
     read(&mut reader);
 }
 
@@ -105,7 +105,9 @@ fn plain_entries_and_a_sample() {
             write,
             |reader| {
                 let mut read = Vec::new();
-                reader.entries(|id, row| read.extend(table.holds(id, row).then_some(id)));
+                reader
+                    .entries(|id, row| read.extend(table.holds(id, row).then_some(id)))
+                    .unwrap();
                 assert_eq!(set_of(read), ids);
                 let sample = reader.sample(seed).unwrap();
                 let held = sample.asked.iter().filter(|&id| table.get(id).is_some());
@@ -132,9 +134,9 @@ fn parities() {
         Header::Entries(report(&table, None)),
         write,
         |reader| {
-            reader.entries(|_, _| panic!("there are none"));
-            assert_eq!(reader.sample(seed).as_ref(), Some(&sample));
-            assert_eq!(reader.parities().as_ref(), Some(&parities));
+            reader.entries(|_, _| panic!("there are none")).unwrap();
+            assert_eq!(reader.sample(seed).as_ref(), Ok(&sample));
+            assert_eq!(reader.parities().unwrap().as_ref(), Some(&parities));
         },
     );
 }
@@ -149,15 +151,17 @@ fn votes_and_absent_stations() {
         writer.set(&many, parts);
     };
     pin_frame("votes", Header::Votes(NOMINATION), write, |reader| {
-        assert_eq!(reader.set(), few);
-        assert_eq!(reader.set(), set_of(many.iter().filter(in_parts)));
+        assert_eq!(reader.set().unwrap(), few);
+        assert_eq!(reader.set().unwrap(), set_of(many.iter().filter(in_parts)));
     });
     let decided = Header::Absent(Nomination {
         held: false,
         ..Nomination::new(NOMINATION.name, Stage::Decided)
     });
     let write = |writer: &mut FrameWriter<'_>| writer.set(&few, parts);
-    pin_frame("absent", decided, write, |it| assert_eq!(it.set(), few));
+    pin_frame("absent", decided, write, |it| {
+        assert_eq!(it.set().unwrap(), few)
+    });
 }
 
 #[test]

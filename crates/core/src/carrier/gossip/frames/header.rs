@@ -1,7 +1,7 @@
 //! The start of every frame: its kind, its sender, and how the sender stands in the run.
 
 use crate::snapshot::Digest;
-use crate::wire::bits::{BitReader, BitWriter};
+use crate::wire::bits::{BitReader, BitWriter, Malformed};
 use crate::wire::mix::mix;
 use crate::{Run, Slot, StationId};
 
@@ -123,19 +123,19 @@ impl Header {
         }
     }
 
-    pub fn read(bits: &mut BitReader<'_>, id_bits: u32) -> (CallSign, Self) {
-        let kind = bits.take(KIND_BITS);
-        let sender = CallSign(bits.take(SIGN_BITS) as u32);
+    pub fn read(bits: &mut BitReader<'_>, id_bits: u32) -> Result<(CallSign, Self), Malformed> {
+        let kind = bits.take(KIND_BITS)?;
+        let sender = CallSign(bits.take(SIGN_BITS)? as u32);
         let header = match kind {
-            0 => Header::Entries(Report::read(bits, id_bits)),
-            1 => Header::Votes(Nomination::read(bits, id_bits)),
-            2 => Header::Absent(Nomination::read(bits, id_bits)),
-            _ => Header::CatchUp(match bits.take_flag() {
-                false => Progress::Undecided(Report::read(bits, id_bits)),
-                true => Progress::Decided(Name::read(bits, id_bits)),
+            0 => Header::Entries(Report::read(bits, id_bits)?),
+            1 => Header::Votes(Nomination::read(bits, id_bits)?),
+            2 => Header::Absent(Nomination::read(bits, id_bits)?),
+            _ => Header::CatchUp(match bits.take_flag()? {
+                false => Progress::Undecided(Report::read(bits, id_bits)?),
+                true => Progress::Decided(Name::read(bits, id_bits)?),
             }),
         };
-        (sender, header)
+        Ok((sender, header))
     }
 }
 
@@ -150,13 +150,13 @@ impl Report {
         }
     }
 
-    fn read(bits: &mut BitReader<'_>, id_bits: u32) -> Self {
-        Report {
-            settled: bits.take_flag(),
-            len: bits.take(id_bits) as usize,
-            hint: bits.take(HINT_BITS) as u32,
-            best: bits.take_flag().then(|| bits.take(RANK_BITS) as Rank),
-        }
+    fn read(bits: &mut BitReader<'_>, id_bits: u32) -> Result<Self, Malformed> {
+        Ok(Report {
+            settled: bits.take_flag()?,
+            len: bits.take(id_bits)? as usize,
+            hint: bits.take(HINT_BITS)? as u32,
+            best: bits.take_optional(|it| Ok(it.take(RANK_BITS)? as Rank))?,
+        })
     }
 }
 
@@ -167,11 +167,11 @@ impl Name {
         bits.put(self.table.1.into(), HINT_BITS);
     }
 
-    fn read(bits: &mut BitReader<'_>, id_bits: u32) -> Self {
-        Name {
-            digest: bits.take(Digest::BITS),
-            table: (bits.take(id_bits) as usize, bits.take(HINT_BITS) as u32),
-        }
+    fn read(bits: &mut BitReader<'_>, id_bits: u32) -> Result<Self, Malformed> {
+        Ok(Name {
+            digest: bits.take(Digest::BITS)?,
+            table: (bits.take(id_bits)? as usize, bits.take(HINT_BITS)? as u32),
+        })
     }
 }
 
@@ -198,16 +198,18 @@ impl Nomination {
         }
     }
 
-    fn read(bits: &mut BitReader<'_>, id_bits: u32) -> Self {
-        let name = Name::read(bits, id_bits);
+    fn read(bits: &mut BitReader<'_>, id_bits: u32) -> Result<Self, Malformed> {
+        let name = Name::read(bits, id_bits)?;
         let stages = [Stage::Proposed, Stage::Endorsed, Stage::Decided];
-        let stage = stages.get(bits.take_unary() as usize).unwrap_or(&stages[0]);
+        let stage = stages
+            .get(bits.take_unary()? as usize)
+            .unwrap_or(&stages[0]);
         let mut nomination = Nomination::new(name, *stage);
-        nomination.held = bits.take_flag();
+        nomination.held = bits.take_flag()?;
         if nomination.stage == Stage::Proposed {
-            nomination.support = bits.take(id_bits) as usize;
-            nomination.rank = bits.take(RANK_BITS) as Rank;
+            nomination.support = bits.take(id_bits)? as usize;
+            nomination.rank = bits.take(RANK_BITS)? as Rank;
         }
-        nomination
+        Ok(nomination)
     }
 }

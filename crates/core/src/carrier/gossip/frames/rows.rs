@@ -8,7 +8,7 @@
 
 use super::Widths;
 use crate::carrier::gossip::table::{Table, row::COLUMNS, row::Row};
-use crate::wire::bits::{BitReader, BitWriter, number_len, width_of};
+use crate::wire::bits::{BitReader, BitWriter, Malformed, number_len, width_of};
 
 /// Holds any width, plus one.
 const WIDTH_BITS: u32 = 6;
@@ -139,22 +139,24 @@ pub(crate) struct RowReader {
 }
 
 impl RowReader {
-    pub fn new(bits: &mut BitReader<'_>, columns: usize) -> Self {
-        let (mut first, mut common_mark) = (bits.take_number(WIDTH_BITS), 0);
+    pub fn new(bits: &mut BitReader<'_>, columns: usize) -> Result<Self, Malformed> {
+        let (mut first, mut common_mark) = (bits.take_number(WIDTH_BITS)?, 0);
         if first == HAS_COMMON_MARK {
-            common_mark = bits.take_number(u32::BITS) as u32;
-            first = bits.take_number(WIDTH_BITS);
+            common_mark = bits.take_number(u32::BITS)? as u32;
+            first = bits.take_number(WIDTH_BITS)?;
         }
         let width = |number: u64| (number as u32).checked_sub(1);
         let mut usual = [None; COLUMNS];
         usual[0] = width(first);
-        usual[1..columns].fill_with(|| width(bits.take_number(WIDTH_BITS)));
-        RowReader { common_mark, usual }
+        for usual in &mut usual[1..columns] {
+            *usual = width(bits.take_number(WIDTH_BITS)?);
+        }
+        Ok(RowReader { common_mark, usual })
     }
 
-    /// None if a value is wider than its column's `most` bits.
+    /// No value may be wider than its column's `most` bits.
     #[inline]
-    pub fn read(&self, bits: &mut BitReader<'_>, most: &[u32]) -> Option<Row> {
+    pub fn read(&self, bits: &mut BitReader<'_>, most: &[u32]) -> Result<Row, Malformed> {
         let mut row = Row::default();
         for ((value, usual), &most) in row.iter_mut().zip(self.usual).zip(most) {
             if let Some(usual) = usual {
@@ -162,7 +164,7 @@ impl RowReader {
             }
         }
         row[0] ^= self.common_mark;
-        Some(row)
+        Ok(row)
     }
 }
 
@@ -212,7 +214,7 @@ mod tests {
             assert_eq!(8 * 512 - writer.room(), code.bits());
 
             let mut bits = BitReader::new(&bytes);
-            let reader = RowReader::new(&mut bits, code.columns);
+            let reader = RowReader::new(&mut bits, code.columns).unwrap();
             for row in rows() {
                 let read = reader.read(&mut bits, &[32; COLUMNS]).unwrap();
                 assert_eq!(&read[..row.len()], row);

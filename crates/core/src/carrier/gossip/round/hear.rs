@@ -7,7 +7,8 @@ use crate::carrier::gossip::frames::{
 };
 use crate::carrier::gossip::table::row::Row;
 use crate::snapshot::Entry;
-use crate::{Received, Slot, StationId};
+use crate::wire::bits::Malformed;
+use crate::{Discard, Received, Slot, StationId};
 
 /// Once a station and all that it hears have decided, it opens one frame in this many. That is
 /// enough to notice a neighbour that restarts or asks about an earlier run.
@@ -31,29 +32,33 @@ impl Round {
         slot < self.rests_from || slot.is_multiple_of(RESTING_STRIDE)
     }
 
-    pub fn hear(&mut self, slot: Slot, frame: &dyn Received, catch_up: &mut CatchUp) {
+    pub fn hear(
+        &mut self,
+        slot: Slot,
+        frame: &dyn Received,
+        catch_up: &mut CatchUp,
+    ) -> Result<(), Discard> {
         let timing = self.fleet.timing();
-        if !self.opens(slot)
-            || frame.bytes().len() != timing.frame_len
-            || slot >= timing.cutoff_slot
-        {
-            return;
+        if !self.opens(slot) || slot >= timing.cutoff_slot {
+            return Ok(());
         }
-        if let Some(body) = self.seal.receive(slot, None, frame) {
-            self.read(slot, &body, catch_up);
+        if frame.bytes().len() != timing.frame_len {
+            return Err(Discard::WrongLength);
         }
+        let body = self.seal.receive(slot, None, frame);
+        Ok(self.read(slot, &body.ok_or(Discard::Unopened)?, catch_up)?)
     }
 
-    fn read(&mut self, slot: Slot, body: &[u8], catch_up: &mut CatchUp) {
+    fn read(&mut self, slot: Slot, body: &[u8], catch_up: &mut CatchUp) -> Result<(), Malformed> {
         let mut reader = FrameReader::new(body, self.layout);
-        let (sender, header) = reader.header();
+        let (sender, header) = reader.header()?;
         let is_idle_talk = match header {
             Header::Absent(it) => it.stage == Stage::Decided && self.has_table_of(it.name),
             Header::Entries(it) => it.settled && it.hint == hint(self.table.digest()),
             Header::Votes(_) | Header::CatchUp(_) => false,
         };
         if is_idle_talk && slot >= self.rests_from {
-            return;
+            return Ok(());
         }
         if !is_idle_talk || self.rests_from == Slot::MAX {
             self.rests_from = match self.is_decided() {
@@ -75,25 +80,27 @@ impl Round {
                         from_holder: report.settled
                             && target.is_some_and(|it| it.table == (report.len, report.hint)),
                     };
-                    self.read_entries(&mut reader, source, sender.frame_seed(self.run, slot));
+                    self.read_entries(&mut reader, source, sender.frame_seed(self.run, slot))?;
                 }
                 self.neighbours
                     .note_table(neighbour, (report.len, report.hint), &self.table);
             }
             Header::Votes(nomination) => {
+                let (latest, all) = (reader.set()?, reader.set()?);
                 self.weigh(nomination, slot, |ballot| {
                     if let Some(backers) = ballot.backers(nomination.stage) {
-                        *backers |= &reader.set();
-                        *backers |= &reader.set();
+                        *backers |= &latest;
+                        *backers |= &all;
                     }
                 });
                 self.note_nomination(neighbour, nomination);
             }
             Header::Absent(nomination) => {
                 let is_news = !self.has_table_of(nomination.name);
+                let absent = is_news.then(|| reader.set()).transpose()?;
                 self.weigh(nomination, slot, |ballot| {
-                    if is_news {
-                        ballot.note_absent(&reader.set(), slot);
+                    if let Some(absent) = &absent {
+                        ballot.note_absent(absent, slot);
                     }
                 });
                 self.note_nomination(neighbour, nomination);
@@ -113,6 +120,7 @@ impl Round {
                 catch_up.hear(sender, slot, &mut reader.bits);
             }
         }
+        Ok(())
     }
 
     /// Takes a nomination, and lets `change` add what is known of its voters or of what it lacks.
@@ -143,14 +151,17 @@ impl Round {
         }
     }
 
-    fn read_entries(&mut self, reader: &mut FrameReader<'_>, source: Source, seed: u64) {
-        reader.entries(|id, row| self.take(id, row, source));
-        let Some(sample) = reader.sample(seed) else {
-            return;
-        };
+    fn read_entries(
+        &mut self,
+        reader: &mut FrameReader<'_>,
+        source: Source,
+        seed: u64,
+    ) -> Result<(), Malformed> {
+        reader.entries(|id, row| self.take(id, row, source))?;
+        let sample = reader.sample(seed)?;
         if source.is_open && !sample.held.0.is_subset(&self.table.present().0) {
             let solved = reader
-                .parities()
+                .parities()?
                 .and_then(|it| it.solve(&self.table, &sample.held, seed));
             for (id, row) in solved.into_iter().flatten() {
                 self.take(id, &row, source);
@@ -161,6 +172,7 @@ impl Round {
         }
         self.neighbours
             .note_sample(source.neighbour, &sample, &self.table);
+        Ok(())
     }
 
     #[inline]

@@ -70,7 +70,11 @@ impl Round {
                 });
             }
         }
-        writer.bits.put(salt, u64::BITS);
+        let left_over = writer.bits.room().min(u64::BITS as usize);
+        writer.bits.put(salt, left_over as u32);
+        // Its hearers would drop a frame that is cut short, so nothing rests on this.
+        let fitted = writer.bits.finish();
+        debug_assert!(fitted.is_ok(), "each part takes only the room that is left");
         self.seal.seal(slot, frame);
     }
 

@@ -1,7 +1,6 @@
 //! Who has sent a frame.
 
-use crate::fence::timetable::widths::SIGN;
-use crate::wire::bits::{BitReader, BitWriter, width_of};
+use crate::wire::bits::{BitReader, BitWriter, Malformed, width_of};
 use crate::wire::mix::mix;
 
 /// Starts every frame: the sender's number, and in the bits that are left a hash of its start's salt.
@@ -10,23 +9,25 @@ use crate::wire::mix::mix;
 pub struct Sign(u32);
 
 impl Sign {
+    pub(super) const BITS: u32 = 24;
+
     /// That of one start of the station with this `number`, of so many.
     pub fn new(number: u16, count: usize, salt: u64) -> Sign {
         let salt = (mix(salt, 0) as u32) << width_of(count as u64);
-        Sign((salt | u32::from(number)) % (1 << SIGN))
+        Sign((salt | u32::from(number)) % (1 << Self::BITS))
     }
 
     /// None unless it is one of so many.
-    pub(super) fn number(self, count: usize) -> Option<u16> {
+    pub(crate) fn number(self, count: usize) -> Option<u16> {
         let number = self.0 % (1 << width_of(count as u64));
         ((number as usize) < count).then_some(number as u16)
     }
 
-    pub(super) fn write(self, bits: &mut BitWriter) {
-        bits.put(self.0.into(), SIGN);
+    pub(super) fn emit(self, bits: &mut BitWriter) {
+        bits.put(self.0.into(), Self::BITS);
     }
 
-    pub(super) fn read(bits: &mut BitReader) -> Sign {
-        Sign(bits.take(SIGN) as u32)
+    pub(super) fn parse(bits: &mut BitReader) -> Result<Sign, Malformed> {
+        Ok(Sign(bits.take(Self::BITS)? as u32))
     }
 }

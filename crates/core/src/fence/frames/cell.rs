@@ -1,0 +1,247 @@
+//! The frames between a listener, its callers and its rovers.
+
+use alloc::vec::Vec;
+
+use super::ask::Ask;
+use super::blob_share::BlobShare;
+use super::crossings::Gathered;
+use super::format::{Format, STEP, WORD};
+use super::frame::{Frame, emit_optional, frame_without_fields, parse_optional};
+use super::naming::{Holdings, Name};
+use super::sign::Sign;
+use crate::fence::{Index, Step};
+use crate::wire::bits::{BitReader, BitWriter, Malformed, width_of};
+
+/// The most rovers that one echo names.
+pub(crate) const ECHOED: usize = 5;
+
+/// A listener's frame in the call requests.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct CallRequests {
+    /// That of the listener's start, and so of the cell's draws.
+    pub salt: u64,
+    /// In the order of their places in the law, from 1.
+    pub calls: Vec<Call>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Call {
+    pub caller: Index,
+    pub step: Step,
+}
+
+impl Frame for CallRequests {
+    fn bits(format: &Format) -> u32 {
+        WORD + (format.callers as u32 - 1) * (Index::BITS + STEP)
+    }
+
+    fn emit(&self, _: &Format, bits: &mut BitWriter) {
+        bits.put(self.salt, WORD);
+        for call in &self.calls {
+            emit_optional(Some(call.caller.into()), Index::BITS, bits);
+            bits.put(call.step.0.into(), STEP);
+        }
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        let (salt, mut calls) = (bits.take(WORD)?, Vec::new());
+        while calls.len() + 1 < format.callers
+            && let Some(caller) = parse_optional(format.stations, Index::BITS, bits)?
+        {
+            let (caller, step) = (caller as Index, Step(bits.take(STEP)? as u8));
+            calls.push(Call { caller, step });
+        }
+        Ok(CallRequests { salt, calls })
+    }
+}
+
+frame_without_fields! {
+    /// A caller's promise to call for the listener whose slot it is.
+    Acknowledgement
+}
+
+/// A listener's invitation to the contests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Invitation {
+    /// That of the listener's start.
+    pub salt: u64,
+    /// That of the acceptors, and what they hold.
+    pub name: Name,
+    pub holdings: Holdings,
+}
+
+impl Frame for Invitation {
+    fn bits(_: &Format) -> u32 {
+        2 * WORD + Holdings::BITS
+    }
+
+    fn emit(&self, _: &Format, bits: &mut BitWriter) {
+        bits.put(self.salt, WORD);
+        bits.put(self.name.0, WORD);
+        self.holdings.emit(bits);
+    }
+
+    fn parse(_: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        Ok(Invitation {
+            salt: bits.take(WORD)?,
+            name: Name(bits.take(WORD)?),
+            holdings: Holdings::parse(bits)?,
+        })
+    }
+}
+
+/// Its invitation to the poll, which is padded to the length of the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct PollInvitation {
+    pub salt: u64,
+    /// Those that it has given, and that the poll goes round.
+    pub reservations: usize,
+}
+
+impl Frame for PollInvitation {
+    fn bits(format: &Format) -> u32 {
+        Invitation::bits(format)
+    }
+
+    fn emit(&self, _: &Format, bits: &mut BitWriter) {
+        bits.put(self.salt, WORD);
+        bits.put(self.reservations as u64, WORD);
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        let (salt, given) = (bits.take(WORD)?, bits.take(WORD)?);
+        if given > format.reservations as u64 {
+            return Err(Malformed::OutOfRange);
+        }
+        let reservations = given as usize;
+        Ok(PollInvitation { salt, reservations })
+    }
+}
+
+/// A rover's frame in a contest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Entry {
+    /// How much it wants the cell's blobs.
+    pub urgency: u8,
+    /// Whether it holds the root's announcement.
+    pub is_holder: bool,
+    pub row: Vec<u8>,
+    /// It is cut to what the row leaves of the frame, or left out.
+    pub ask: Option<Ask>,
+}
+
+impl Frame for Entry {
+    fn bits(format: &Format) -> u32 {
+        let longest = format.longest_row;
+        width_of(longest as u64) + format.urgency_bits() + 1 + 8 * longest as u32
+    }
+
+    fn emit(&self, format: &Format, bits: &mut BitWriter) {
+        bits.put(self.row.len() as u64, width_of(format.longest_row as u64));
+        bits.put(self.urgency.into(), format.urgency_bits());
+        bits.put(self.is_holder.into(), 1);
+        self.row.iter().for_each(|&it| bits.put(it.into(), 8));
+        self.ask.inspect(|it| it.emit(bits));
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        let len = bits.take(width_of(format.longest_row as u64))? as usize;
+        if len > format.longest_row {
+            return Err(Malformed::OutOfRange);
+        }
+        let (urgency, is_holder) = (bits.take(format.urgency_bits())? as u8, bits.take_flag()?);
+        let mut row = Vec::new();
+        bits.take_unaligned(len, &mut row)?;
+        Ok(Entry {
+            urgency,
+            is_holder,
+            row,
+            ask: Ask::parse(bits)?,
+        })
+    }
+}
+
+/// What a listener tells its cell after each contest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Echo {
+    /// The [head](Ask::head) of the oldest ask that it knows of, or zeros.
+    pub oldest_ask: [u8; 3],
+    /// Whether rovers that have a reservation elsewhere may seek one here too.
+    pub has_room: bool,
+    /// The reservation that has the blobs.
+    pub granted: Option<usize>,
+    /// Whether another reservation wanted them as much.
+    pub is_contested: bool,
+    /// At most [`ECHOED`].
+    pub admitted: Vec<Admission>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Admission {
+    /// All who come after the reservations are gone share the next number, which no poll has.
+    pub reservation: usize,
+    pub rover: Sign,
+}
+
+impl Frame for Echo {
+    fn bits(format: &Format) -> u32 {
+        let reservation = format.reservation_bits();
+        3 * u8::BITS + 1 + reservation + 1 + ECHOED as u32 * (reservation + Sign::BITS)
+    }
+
+    fn emit(&self, format: &Format, bits: &mut BitWriter) {
+        (self.oldest_ask.iter()).for_each(|&it| bits.put(it.into(), u8::BITS));
+        bits.put(self.has_room.into(), 1);
+        emit_optional(self.granted, format.reservation_bits(), bits);
+        bits.put(self.is_contested.into(), 1);
+        for admission in &self.admitted {
+            emit_optional(Some(admission.reservation), format.reservation_bits(), bits);
+            admission.rover.emit(bits);
+        }
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        let (reservations, width) = (format.reservations, format.reservation_bits());
+        let [a, b, c, ..] = bits.take(3 * u8::BITS)?.to_le_bytes();
+        let mut echo = Echo {
+            oldest_ask: [a, b, c],
+            has_room: bits.take_flag()?,
+            granted: parse_optional(reservations, width, bits)?,
+            is_contested: bits.take_flag()?,
+            admitted: Vec::new(),
+        };
+        while echo.admitted.len() < ECHOED
+            && let Some(reservation) = parse_optional(reservations + 1, width, bits)?
+        {
+            let rover = Sign::parse(bits)?;
+            echo.admitted.push(Admission { reservation, rover });
+        }
+        Ok(echo)
+    }
+}
+
+/// A rover's frame in the blobs, which is padded to the length of those that take its sum on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct CellBlob {
+    pub blob: BlobShare,
+}
+
+impl Frame for CellBlob {
+    fn bits(format: &Format) -> u32 {
+        Gathered::bits(format)
+    }
+
+    fn emit(&self, _: &Format, bits: &mut BitWriter) {
+        self.blob.emit(bits);
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        let blob = BlobShare::parse(format, bits)?;
+        Ok(CellBlob { blob })
+    }
+}
+
+frame_without_fields! {
+    /// A rover's word in the poll that it has saved the proposal that this is sealed for.
+    Vote
+}

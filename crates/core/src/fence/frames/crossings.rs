@@ -1,0 +1,220 @@
+//! The frames that carry a load along the fence. The timetable chooses their lengths.
+
+use super::blob_share::BlobShare;
+use super::format::{DISTANCE, Format, WORD};
+use super::frame::{Frame, frame_without_fields};
+use super::rows::{RowList, RowNumbers};
+use super::sign::Sign;
+use crate::wire::bits::{BitReader, BitWriter, Malformed};
+use crate::wire::blob::Share;
+
+/// A distance, and a bit that says whether a blob follows it, or rows.
+const HEAD: u32 = DISTANCE + 1;
+
+const PROGRESS: u32 = 13;
+
+/// The bits for rows in a [`Gathered`] or a [`Count`] of `body_len` bytes.
+pub(crate) fn row_room(body_len: usize) -> Option<usize> {
+    (8 * body_len).checked_sub((Sign::BITS + HEAD + RowList::HEAD) as usize)
+}
+
+/// The whole bytes that a body has after its sign and a `head`, if any.
+fn bytes_after(head: u32, body_len: usize) -> Option<usize> {
+    (body_len.checked_sub((Sign::BITS + head).div_ceil(8) as usize)).filter(|&it| it > 0)
+}
+
+fn emit_head(distance: u16, has_blob: bool, bits: &mut BitWriter) {
+    bits.put(distance.into(), DISTANCE);
+    bits.put(has_blob.into(), 1);
+}
+
+/// The distance, in a frame that has only one kind of cargo.
+fn parse_head(has_blob: bool, bits: &mut BitReader) -> Result<u16, Malformed> {
+    let distance = bits.take(DISTANCE)? as u16;
+    ((bits.take_flag()? == has_blob).then_some(distance)).ok_or(Malformed::OutOfRange)
+}
+
+/// A relay's frame in the reports, the gather and the pool.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Gathered {
+    /// How near the root it brings its cargo.
+    pub distance: u16,
+    pub cargo: Cargo,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Cargo {
+    Rows(RowList),
+    Blob(BlobShare),
+}
+
+impl Gathered {
+    /// The bytes of a blob's piece in a body of `body_len`.
+    pub fn piece_len(body_len: usize) -> Option<usize> {
+        bytes_after(HEAD + BlobShare::HEAD, body_len)
+    }
+}
+
+impl Frame for Gathered {
+    fn bits(format: &Format) -> u32 {
+        (HEAD + BlobShare::HEAD).next_multiple_of(8) + 8 * format.blob_piece_len as u32
+    }
+
+    fn emit(&self, format: &Format, bits: &mut BitWriter) {
+        emit_head(self.distance, matches!(self.cargo, Cargo::Blob(_)), bits);
+        match &self.cargo {
+            Cargo::Rows(rows) => rows.emit(RowNumbers::of_entries(format), bits),
+            Cargo::Blob(blob) => blob.emit(bits),
+        }
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        Ok(Gathered {
+            distance: bits.take(DISTANCE)? as u16,
+            cargo: match bits.take_flag()? {
+                false => Cargo::Rows(RowList::parse(RowNumbers::of_entries(format), bits)?),
+                true => Cargo::Blob(BlobShare::parse(format, bits)?),
+            },
+        })
+    }
+}
+
+/// An acceptor's frame in those rounds of the pool in which it asks. It shares their block with [`Gathered`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Lacked {
+    /// They have no bytes.
+    pub rows: RowList,
+}
+
+impl Lacked {
+    /// The bits for its rows.
+    pub fn row_room(format: &Format) -> usize {
+        Lacked::bits(format).saturating_sub(RowList::HEAD) as usize
+    }
+}
+
+impl Frame for Lacked {
+    fn bits(format: &Format) -> u32 {
+        Gathered::bits(format)
+    }
+
+    fn emit(&self, format: &Format, bits: &mut BitWriter) {
+        self.rows.emit(RowNumbers::of_entries(format), bits);
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        let rows = RowList::parse(RowNumbers::of_entries(format), bits)?;
+        Ok(Lacked { rows })
+    }
+}
+
+/// Names a proposal, or a report of why there is none. The greatest is followed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct TextId {
+    pub is_proposal: bool,
+    pub digest: u64,
+}
+
+/// A relay's frame in the launch and the spread.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Piece {
+    /// The sender's, from the root.
+    pub distance: u16,
+    pub text: TextId,
+    /// How much of the text the sender holds.
+    pub progress: usize,
+    pub share: Share,
+}
+
+impl Piece {
+    const HEAD: u32 = DISTANCE + 1 + WORD + PROGRESS + Share::HEAD;
+
+    /// The bytes of the text's piece in a body of `body_len`.
+    pub fn piece_len(body_len: usize) -> Option<usize> {
+        bytes_after(Piece::HEAD, body_len)
+    }
+}
+
+impl Frame for Piece {
+    fn bits(format: &Format) -> u32 {
+        Piece::HEAD.next_multiple_of(8) + 8 * format.text_piece_len as u32
+    }
+
+    fn emit(&self, _: &Format, bits: &mut BitWriter) {
+        bits.put(self.distance.into(), DISTANCE);
+        bits.put(self.text.is_proposal.into(), 1);
+        bits.put(self.text.digest, WORD);
+        bits.put(self.progress as u64, PROGRESS);
+        self.share.write(bits);
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        Ok(Piece {
+            distance: bits.take(DISTANCE)? as u16,
+            text: TextId {
+                is_proposal: bits.take_flag()?,
+                digest: bits.take(WORD)?,
+            },
+            progress: bits.take(PROGRESS)? as usize,
+            share: Share::read(bits, format.text_piece_len)?,
+        })
+    }
+}
+
+/// A relay's frame in the count.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Count {
+    /// How near the root it brings them.
+    pub distance: u16,
+    /// They have no bytes.
+    pub votes: RowList,
+}
+
+impl Frame for Count {
+    fn bits(format: &Format) -> u32 {
+        8 * format.count_len as u32 - Sign::BITS
+    }
+
+    fn emit(&self, format: &Format, bits: &mut BitWriter) {
+        emit_head(self.distance, false, bits);
+        self.votes.emit(RowNumbers::of_votes(format), bits);
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        Ok(Count {
+            distance: parse_head(false, bits)?,
+            votes: RowList::parse(RowNumbers::of_votes(format), bits)?,
+        })
+    }
+}
+
+frame_without_fields! {
+    /// Says that a quorum has voted for the proposal that it is sealed for.
+    Decision
+}
+
+/// A relay's frame in the delivery.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Delivery {
+    /// The sender's, from the root.
+    pub distance: u16,
+    pub blob: BlobShare,
+}
+
+impl Frame for Delivery {
+    fn bits(format: &Format) -> u32 {
+        Gathered::bits(format)
+    }
+
+    fn emit(&self, _: &Format, bits: &mut BitWriter) {
+        emit_head(self.distance, true, bits);
+        self.blob.emit(bits);
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        Ok(Delivery {
+            distance: parse_head(true, bits)?,
+            blob: BlobShare::parse(format, bits)?,
+        })
+    }
+}

@@ -1,0 +1,168 @@
+//! The frames in which fixed stations promise their covers.
+
+use alloc::vec::Vec;
+
+use super::format::{Format, HEARD, PASSES, STEP};
+use super::frame::{Frame, emit_optional, parse_optional};
+use crate::fence::{MOST_CHANGE, Step};
+use crate::wire::bits::{BitReader, BitWriter, Malformed};
+
+const HEADROOM: u32 = 5;
+const CHANGE: u32 = 4;
+const MARK: u32 = 7;
+const LEVEL: u32 = 5;
+
+/// The most headroom that a reply can state. It stands for enough, since a raise is promised anew.
+const AMPLE: u8 = (1 << HEADROOM) - 1;
+
+/// What a station tells one listener of its steps of power.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reply {
+    /// Its own step.
+    pub sent_at: Step,
+    /// A station that has moved, or has no cover, promises nothing.
+    pub cover: Option<Step>,
+    /// The steps by which it would raise that.
+    pub headroom: u8,
+    /// The steps by which its path to this listener has grown beyond its others.
+    pub change: Option<i16>,
+    /// It heard no verdict in its last run, so it may hear no call request.
+    pub is_deaf: bool,
+    /// It is not where it was surveyed.
+    pub has_moved: bool,
+}
+
+/// A station's frame in the roll call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RollAnswer {
+    pub reply: Reply,
+    /// The [mark](Self::mark) of its snapshot, or 0 if it will not need one.
+    pub snapshot_mark: u8,
+    /// Its battery's level, or 0 for none.
+    pub battery: u8,
+}
+
+impl RollAnswer {
+    /// Tells the snapshot with this key from the hundred before it. It is never 0.
+    pub fn mark(snapshot: u64) -> u8 {
+        (1 + snapshot.min(1) + snapshot % ((1 << MARK) - 2)) as u8
+    }
+}
+
+impl Frame for RollAnswer {
+    fn bits(_: &Format) -> u32 {
+        STEP + (STEP + 1) + HEADROOM + CHANGE + 2 + MARK + LEVEL
+    }
+
+    fn emit(&self, _: &Format, bits: &mut BitWriter) {
+        let reply = self.reply;
+        bits.put(reply.sent_at.0.into(), STEP);
+        emit_optional(reply.cover.map(|Step(it)| it.into()), STEP + 1, bits);
+        bits.put(reply.headroom.min(AMPLE).into(), HEADROOM);
+        emit_optional(
+            reply.change.map(|it| (it + MOST_CHANGE) as usize),
+            CHANGE,
+            bits,
+        );
+        bits.put(reply.is_deaf.into(), 1);
+        bits.put(reply.has_moved.into(), 1);
+        bits.put(self.snapshot_mark.into(), MARK);
+        bits.put(self.battery.into(), LEVEL);
+    }
+
+    fn parse(_: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        let reply = Reply {
+            sent_at: Step(bits.take(STEP)? as u8),
+            cover: parse_optional(1 << STEP, STEP + 1, bits)?.map(|it| Step(it as u8)),
+            headroom: match bits.take(HEADROOM)? as u8 {
+                AMPLE => u8::MAX,
+                steps => steps,
+            },
+            change: parse_optional(1 << CHANGE, CHANGE, bits)?.map(|it| it as i16 - MOST_CHANGE),
+            is_deaf: bits.take_flag()?,
+            has_moved: bits.take_flag()?,
+        };
+        Ok(RollAnswer {
+            reply,
+            snapshot_mark: bits.take(MARK)? as u8,
+            battery: bits.take(LEVEL)? as u8,
+        })
+    }
+}
+
+/// A listener's word on the roll call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Verdict {
+    /// The steps by which it asks for its covers to rise.
+    pub raise: u8,
+    /// Whether it asks the other listeners of its colour to ask for that too.
+    pub pleads: bool,
+    /// Whether its paths are as the survey states.
+    pub is_as_stated: bool,
+    /// Whether its fix has it away from its place.
+    pub is_away: bool,
+    /// For each station of its roll, a bit for each pass in which it heard that one.
+    pub passes: Vec<u8>,
+    pub heard: u64,
+}
+
+impl Frame for Verdict {
+    fn bits(format: &Format) -> u32 {
+        STEP + 3 + (format.roll * PASSES) as u32 + HEARD
+    }
+
+    fn emit(&self, _: &Format, bits: &mut BitWriter) {
+        bits.put(self.raise.into(), STEP);
+        bits.put(self.pleads.into(), 1);
+        bits.put(self.is_as_stated.into(), 1);
+        bits.put(self.is_away.into(), 1);
+        (self.passes.iter()).for_each(|&it| bits.put(it.into(), PASSES as u32));
+        bits.put(self.heard, HEARD);
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        Ok(Verdict {
+            raise: bits.take(STEP)? as u8,
+            pleads: bits.take_flag()?,
+            is_as_stated: bits.take_flag()?,
+            is_away: bits.take_flag()?,
+            passes: parse_each(format.roll, PASSES as u32, bits)?,
+            heard: bits.take(HEARD)?,
+        })
+    }
+}
+
+/// A station's frame in the heartbeat, and in the raises that follow that.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Raise {
+    /// The steps by which it asks for its covers to rise.
+    pub asked: u8,
+    /// By colour, the steps that it has added to its own covers.
+    pub added: Vec<u8>,
+}
+
+impl Frame for Raise {
+    fn bits(format: &Format) -> u32 {
+        (1 + format.colours as u32) * STEP
+    }
+
+    fn emit(&self, _: &Format, bits: &mut BitWriter) {
+        bits.put(self.asked.into(), STEP);
+        self.added.iter().for_each(|&it| bits.put(it.into(), STEP));
+    }
+
+    fn parse(format: &Format, bits: &mut BitReader) -> Result<Self, Malformed> {
+        Ok(Raise {
+            asked: bits.take(STEP)? as u8,
+            added: parse_each(format.colours, STEP, bits)?,
+        })
+    }
+}
+
+fn parse_each(count: usize, width: u32, bits: &mut BitReader) -> Result<Vec<u8>, Malformed> {
+    let mut numbers = vec![0; count];
+    for number in &mut numbers {
+        *number = bits.take(width)? as u8;
+    }
+    Ok(numbers)
+}

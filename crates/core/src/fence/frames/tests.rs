@@ -1,0 +1,756 @@
+//! Each frame's literal bytes, and what holds of every frame in every format.
+
+use core::fmt::Debug;
+
+use proptest::collection::{btree_map, vec};
+use proptest::option::of as maybe;
+use proptest::prelude::*;
+use proptest::test_runner::{Config, RngSeed, TestRunner};
+
+use super::*;
+use crate::fence::{Index, MOST_CHANGE, ROLL, Step};
+use crate::wire::bits::{BitReader, BitWriter, Malformed, Overflow};
+use crate::wire::blob::{Combination, GENERATION, MAX_PIECES, Share};
+
+/// That of the literal bytes.
+const FORMAT: Format = Format {
+    stations: 6,
+    rovers: 300,
+    colours: 3,
+    callers: 3,
+    reservations: 40,
+    roll: 4,
+    longest_row: 12,
+    has_orders: true,
+    blob_piece_len: 8,
+    text_piece_len: 4,
+    count_len: 18,
+};
+
+const SALT: u64 = 0x0123_4567_89AB_CDEF;
+const DIGEST: u64 = 0xFEDC_BA98_7654_3210;
+
+/// Fails unless `frame` has these bytes after its sign, both ways.
+#[track_caller]
+fn pin<F: Frame + Debug + PartialEq>(frame: F, hex: &str) {
+    let (format, sign, mut body) = (&FORMAT, station(5), vec![0xFF; F::body_len(&FORMAT)]);
+    Outgoing {
+        format,
+        sign,
+        body: &mut body,
+    }
+    .emit(&frame);
+    let advice = "a frame's bytes have changed, so FRAME_LAYOUT must too";
+    assert_eq!(const_hex::encode(&body), format!("ed547d{hex}"), "{advice}");
+    let incoming = Incoming::new(format, &body).unwrap();
+    assert_eq!((incoming.sign, incoming.parse()), (sign, Ok(frame)));
+}
+
+/// The fields of `frame`, in `len` bytes, and how many of those it has filled.
+fn emitted<F: Frame>(frame: &F, format: &Format, len: usize) -> Result<(Vec<u8>, usize), Overflow> {
+    let mut bytes = vec![0; len];
+    let mut bits = BitWriter::new(&mut bytes);
+    frame.emit(format, &mut bits);
+    bits.finish().map(|filled| (bytes, filled))
+}
+
+fn parsed<F: Frame>(format: &Format, bytes: &[u8]) -> Result<F, Malformed> {
+    F::parse(format, &mut BitReader::new(bytes))
+}
+
+fn for_all<S: Strategy>(cases: S, test: impl Fn(S::Value)) {
+    let config = Config {
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..Config::with_cases(400)
+    };
+    let passes = |case| {
+        test(case);
+        Ok(())
+    };
+    TestRunner::new(config).run(&cases, passes).unwrap();
+}
+
+/// Any of the `frames` fits its size and reads back. Cut short, it is never taken for another, unless it
+/// `has_tail` that may be cut. No bytes make its parser panic.
+fn check<F, S>(has_tail: bool, frames: impl Fn(Format) -> S)
+where
+    F: Frame + Clone + Debug + PartialEq,
+    S: Strategy<Value = F>,
+{
+    let cases = formats().prop_flat_map(|format| (Just(format), frames(format)));
+    for_all(cases, |(format, frame)| {
+        let len = F::bits(&format).div_ceil(8) as usize;
+        let (bytes, filled) = emitted(&frame, &format, len).expect("it fits its size");
+        assert_eq!(parsed(&format, &bytes), Ok(frame.clone()));
+        for cut in (0..filled).filter(|_| !has_tail) {
+            assert_eq!(
+                parsed::<F>(&format, &bytes[..cut]),
+                Err(Malformed::Truncated)
+            );
+            assert_eq!(emitted(&frame, &format, cut), Err(Overflow));
+        }
+    });
+    // Sparse bits make counts and numbers that are in range.
+    let byte = prop_oneof![any::<u8>(), Just(0), (0..8).prop_map(|it| 1u8 << it)];
+    for_all((formats(), vec(byte, 0..200)), |(format, bytes)| {
+        if let Ok(frame) = parsed::<F>(&format, &bytes) {
+            let (again, _) = emitted(&frame, &format, 1 << 16).unwrap();
+            assert_eq!(parsed(&format, &again), Ok(frame));
+        }
+    });
+}
+
+fn formats() -> impl Strategy<Value = Format> {
+    let fleet = (
+        1..2_000usize,
+        1..10_000usize,
+        1..31usize,
+        1..5usize,
+        1..200usize,
+    );
+    let lens = (
+        0..=ROLL,
+        9..=RowList::LONGEST_ROW,
+        any::<bool>(),
+        1..120usize,
+        15..120usize,
+    );
+    (fleet, lens).prop_map(|(fleet, lens)| {
+        let (stations, rovers, colours, callers, reservations) = fleet;
+        let (roll, longest_row, has_orders, piece_len, count_len) = lens;
+        Format {
+            stations,
+            rovers,
+            colours,
+            callers,
+            reservations,
+            roll,
+            longest_row,
+            has_orders,
+            blob_piece_len: piece_len,
+            text_piece_len: piece_len + 3,
+            count_len,
+        }
+    })
+}
+
+fn station(number: Index) -> Sign {
+    Sign::new(number, FORMAT.stations, SALT)
+}
+
+fn signs(count: usize) -> impl Strategy<Value = Sign> {
+    (0..count as u16, any::<u64>()).prop_map(move |(number, salt)| Sign::new(number, count, salt))
+}
+
+#[test]
+fn roll_answer() {
+    let reply = Reply {
+        sent_at: Step(0x51),
+        cover: Some(Step(0xC2)),
+        headroom: 9,
+        change: Some(-3),
+        is_deaf: true,
+        has_moved: false,
+    };
+    pin(
+        RollAnswer {
+            reply,
+            snapshot_mark: 77,
+            battery: 19,
+        },
+        "51c352d59c",
+    );
+    check(false, |_| {
+        let headroom = prop_oneof![0..31u8, Just(u8::MAX)];
+        let steps = (
+            any::<(u8, Option<u8>)>(),
+            headroom,
+            maybe(-MOST_CHANGE..=MOST_CHANGE),
+        );
+        (steps, any::<[bool; 2]>(), any::<u64>(), 0..=21u8).prop_map(
+            |(steps, [is_deaf, has_moved], key, battery)| {
+                let ((sent_at, cover), headroom, change) = steps;
+                let (sent_at, cover) = (Step(sent_at), cover.map(Step));
+                let reply = Reply {
+                    sent_at,
+                    cover,
+                    headroom,
+                    change,
+                    is_deaf,
+                    has_moved,
+                };
+                RollAnswer {
+                    reply,
+                    snapshot_mark: RollAnswer::mark(key),
+                    battery,
+                }
+            },
+        )
+    });
+}
+
+fn heard() -> impl Strategy<Value = Heard> {
+    (0..1u64 << 48).prop_map(|stations| Heard { stations })
+}
+
+#[test]
+fn verdict() {
+    let verdict = Verdict {
+        raise: 6,
+        pleads: true,
+        is_as_stated: false,
+        is_away: false,
+        passes: vec![7, 0, 1, 6],
+        heard: 0x8000_0000_1235,
+    };
+    pin(verdict.clone(), "0639e21a0900000040");
+    pin(
+        Verdict {
+            pleads: false,
+            is_away: true,
+            ..verdict
+        },
+        "063ce21a0900000040",
+    );
+    check(false, |format| {
+        let fields = (any::<(u8, [bool; 3])>(), vec(0..8u8, format.roll), heard());
+        fields.prop_map(
+            |((raise, [pleads, is_as_stated, is_away]), passes, heard)| Verdict {
+                raise,
+                pleads,
+                is_as_stated,
+                is_away,
+                passes,
+                heard: heard.stations,
+            },
+        )
+    });
+}
+
+fn raises(format: Format) -> impl Strategy<Value = Raise> {
+    (any::<u8>(), vec(any::<u8>(), format.colours))
+        .prop_map(|(asked, added)| Raise { asked, added })
+}
+
+fn downs(format: Format) -> impl Strategy<Value = Down> {
+    let stations = vec(0..format.stations as Index, 0..=Down::most(&format));
+    (heard(), stations).prop_map(|(heard, stations)| Down { heard, stations })
+}
+
+fn holdings() -> impl Strategy<Value = Holdings> {
+    (0..1u64 << 40, any::<u16>()).prop_map(|(snapshot, announcement)| Holdings {
+        snapshot,
+        announcement,
+    })
+}
+
+fn namings(format: Format) -> impl Strategy<Value = Naming> {
+    let list = (
+        any::<(u16, bool)>(),
+        holdings(),
+        vec(signs(format.stations), 1..=ACCEPTORS),
+    );
+    let list = list.prop_map(|((distance, is_weak), holdings, acceptors)| NamedList {
+        distance,
+        holdings,
+        is_weak,
+        acceptors,
+    });
+    (downs(format), maybe(list)).prop_map(|(down, list)| Naming { down, list })
+}
+
+const HOLDINGS: Holdings = Holdings {
+    snapshot: 0x01_0000_0029,
+    announcement: 0xBEEF,
+};
+
+#[test]
+fn raises_and_the_naming_and_the_watch() {
+    let (raise, heard) = (
+        Raise {
+            asked: 4,
+            added: vec![1, 0, 9],
+        },
+        Heard {
+            stations: 0x8000_0000_1235,
+        },
+    );
+    let down = Down {
+        heard,
+        stations: vec![4, 0],
+    };
+    let list = NamedList {
+        distance: 0x1234,
+        holdings: HOLDINGS,
+        is_weak: true,
+        acceptors: [2, 0, 3].map(station).into(),
+    };
+    let naming = Naming {
+        down: down.clone(),
+        list: Some(list),
+    };
+    pin(raise.clone(), "04010009");
+    pin(heard, "351200000080");
+    pin(down, "3512000000800d00");
+    pin(
+        naming.clone(),
+        "3512000000800d68245200000002de7d07d5a9fad0a9fad6a9fa0000000000000000000000000000\
+         0000000000000000000000",
+    );
+    pin(
+        RaiseAndNaming { raise, naming },
+        "040100093512000000800d68245200000002de7d07d5a9fad0a9fad6a9fa00000000000000000000\
+         000000000000000000000000000000",
+    );
+    check(false, raises);
+    check(false, |_| self::heard());
+    check(false, downs);
+    check(false, namings);
+    check(false, |format| {
+        (raises(format), namings(format))
+            .prop_map(|(raise, naming)| RaiseAndNaming { raise, naming })
+    });
+}
+
+/// A relay once read a list from the zeros past the end of such a frame.
+#[test]
+fn a_frame_of_the_watch_is_no_frame_of_the_naming() {
+    for_all(downs(FORMAT), |down| {
+        let (bytes, _) = emitted(&down, &FORMAT, Down::bits(&FORMAT).div_ceil(8) as usize).unwrap();
+        assert_eq!(parsed::<Naming>(&FORMAT, &bytes), Err(Malformed::Truncated));
+    });
+}
+
+#[test]
+fn call_requests_and_invitations() {
+    let call = |(caller, step)| Call {
+        caller,
+        step: Step(step),
+    };
+    pin(
+        CallRequests {
+            salt: SALT,
+            calls: vec![call((4, 0x61))],
+        },
+        "efcdab8967452301050061000000",
+    );
+    pin(
+        Invitation {
+            salt: SALT,
+            name: Name(DIGEST),
+            holdings: HOLDINGS,
+        },
+        "efcdab89674523011032547698badcfe2900000001efbe",
+    );
+    pin(
+        PollInvitation {
+            salt: SALT,
+            reservations: 37,
+        },
+        "efcdab8967452301250000000000000000000000000000",
+    );
+    check(false, |format| {
+        let calls = (0..format.stations as Index, any::<u8>()).prop_map(call);
+        // A shorter list ends with the padding, which is not written.
+        (any::<u64>(), vec(calls, format.callers - 1))
+            .prop_map(|(salt, calls)| CallRequests { salt, calls })
+    });
+    check(false, |_| {
+        (any::<[u64; 2]>(), holdings()).prop_map(|([salt, name], holdings)| Invitation {
+            salt,
+            name: Name(name),
+            holdings,
+        })
+    });
+    check(false, |format| {
+        (any::<u64>(), 0..=format.reservations)
+            .prop_map(|(salt, reservations)| PollInvitation { salt, reservations })
+    });
+}
+
+#[test]
+fn frames_that_are_only_a_sign() {
+    pin(Acknowledgement, "");
+    pin(Vote, "");
+    pin(Decision, "");
+    assert_eq!(
+        Incoming::new(&FORMAT, &[0; 2]).err(),
+        Some(Malformed::Truncated)
+    );
+}
+
+#[test]
+fn entry() {
+    let ask = Ask {
+        age: 300,
+        count: 5,
+        earlier: 0x80_0000_0021,
+    };
+    let entry = |len, ask| Entry {
+        urgency: 0xA5,
+        is_holder: true,
+        row: vec![0x3C; len],
+        ask,
+    };
+    pin(entry(3, Some(ask)), "539a878727b25421000000800000");
+    pin(entry(12, None), "5c9a878787878787878787878707");
+    // What does not fit of an ask is left out.
+    let [cut, left_out] = [8, 11].map(|len| {
+        let (bytes, _) = emitted(&entry(len, Some(ask)), &FORMAT, 14).unwrap();
+        parsed::<Entry>(&FORMAT, &bytes).unwrap().ask
+    });
+    assert_eq!(
+        [cut, left_out],
+        [
+            Some(Ask {
+                earlier: 0x21,
+                ..ask
+            }),
+            None
+        ]
+    );
+    check(true, |format| {
+        let ask = (any::<u16>(), 1..=u8::MAX, 0..1u64 << Ask::EARLIER_BITS);
+        let ask = ask.prop_map(|(age, count, earlier)| Ask {
+            age,
+            count,
+            earlier,
+        });
+        let urgency = 0..=((1 << format.urgency_bits()) - 1) as u8;
+        let fields = (
+            urgency,
+            any::<bool>(),
+            vec(any::<u8>(), 0..=format.longest_row),
+            maybe(ask),
+        );
+        fields.prop_map(move |(urgency, is_holder, row, ask)| {
+            let ask = ask.filter(|_| row.len() + 9 <= format.longest_row);
+            Entry {
+                urgency,
+                is_holder,
+                row,
+                ask,
+            }
+        })
+    });
+}
+
+#[test]
+fn echo() {
+    let admission = |(reservation, rover)| Admission { reservation, rover };
+    let rover = |number| Sign::new(number, FORMAT.rovers, SALT);
+    let admitted = [(0, rover(299)), (40, rover(7))].map(admission).into();
+    pin(
+        Echo {
+            oldest_ask: [1, 2, 3],
+            has_room: true,
+            granted: Some(9),
+            is_contested: false,
+            admitted,
+        },
+        "01020315c1ca4e557aa053050000000000000000000000",
+    );
+    // A list of fewer ends with the padding, which is not written.
+    check(true, |format| {
+        let admitted = (0..=format.reservations, signs(format.rovers)).prop_map(admission);
+        let fields = (
+            any::<([u8; 3], bool, bool)>(),
+            maybe(0..format.reservations),
+            vec(admitted, 0..=ECHOED),
+        );
+        fields.prop_map(
+            |((oldest_ask, has_room, is_contested), granted, admitted)| Echo {
+                oldest_ask,
+                has_room,
+                granted,
+                is_contested,
+                admitted,
+            },
+        )
+    });
+}
+
+#[test]
+fn offers_and_locks() {
+    pin(
+        Offer {
+            merit: 0x0142,
+            digest: DIGEST,
+        },
+        "42011032547698badcfe",
+    );
+    pin(
+        Locked {
+            digest: DIGEST,
+            lockers: 0x0405,
+        },
+        "1032547698badcfe0504",
+    );
+    check(false, |_| {
+        any::<(u16, u64)>().prop_map(|(merit, digest)| Offer { merit, digest })
+    });
+    check(false, |_| {
+        (any::<u64>(), 0..1u16 << ACCEPTORS)
+            .prop_map(|(digest, lockers)| Locked { digest, lockers })
+    });
+}
+
+fn share(bytes: &[u8]) -> Share {
+    let combination = Combination {
+        pieces: 0x89AB_CDEF,
+        bytes: bytes.into(),
+    };
+    Share {
+        count: 700,
+        is_whole: true,
+        generation: 5,
+        combination,
+    }
+}
+
+fn shares(piece_len: usize) -> impl Strategy<Value = Share> {
+    let fields = (
+        1..=MAX_PIECES,
+        0..MAX_PIECES / GENERATION,
+        any::<(bool, u32)>(),
+        vec(any::<u8>(), piece_len),
+    );
+    fields.prop_map(|(count, generation, (is_whole, pieces), bytes)| Share {
+        count,
+        is_whole,
+        generation,
+        combination: Combination { pieces, bytes },
+    })
+}
+
+fn blobs(format: Format) -> impl Strategy<Value = BlobShare> {
+    let fields = (
+        0..Kind::ALL.len(),
+        any::<u64>(),
+        shares(format.blob_piece_len),
+    );
+    fields.prop_map(|(kind, key, share)| BlobShare {
+        label: Kind::ALL[kind].label(key),
+        share,
+    })
+}
+
+#[test]
+fn blobs_and_pieces() {
+    let blob = |kind: Kind| BlobShare {
+        label: kind.label(0x12_3456_789A),
+        share: share(b"a piece!"),
+    };
+    let (distance, text) = (
+        0x0456,
+        TextId {
+            is_proposal: true,
+            digest: DIGEST,
+        },
+    );
+    pin(
+        CellBlob {
+            blob: blob(Kind::Orders),
+        },
+        "d1c4b3a291b82b85f7e6d54461207069656365210000",
+    );
+    pin(
+        CellBlob {
+            blob: blob(Kind::State),
+        },
+        "d2c4b3a291b82b85f7e6d54461207069656365210000",
+    );
+    pin(
+        Gathered {
+            distance,
+            cargo: Cargo::Blob(blob(Kind::Snapshot)),
+        },
+        "5604a98967452371570aefcdab896120706965636521",
+    );
+    pin(
+        Delivery {
+            distance,
+            blob: blob(Kind::Results),
+        },
+        "5604a18967452371570aefcdab896120706965636521",
+    );
+    pin(
+        Delivery {
+            distance,
+            blob: blob(Kind::Announcement),
+        },
+        "5604a78967452371570aefcdab896120706965636521",
+    );
+    pin(
+        Piece {
+            distance,
+            text,
+            progress: 0x1021,
+            share: share(b"text"),
+        },
+        "56042164a8ec3075b9fd43e05d29bc37af260274657874",
+    );
+    check(false, |format| {
+        blobs(format).prop_map(|blob| CellBlob { blob })
+    });
+    check(false, |format| {
+        (any::<u16>(), blobs(format)).prop_map(|(distance, blob)| Gathered {
+            distance,
+            cargo: Cargo::Blob(blob),
+        })
+    });
+    check(false, |format| {
+        (any::<u16>(), blobs(format)).prop_map(|(distance, blob)| Delivery { distance, blob })
+    });
+    check(false, |format| {
+        let fields = (
+            any::<(u16, bool, u64)>(),
+            0..=MAX_PIECES,
+            shares(format.text_piece_len),
+        );
+        fields.prop_map(|((distance, is_proposal, digest), progress, share)| Piece {
+            distance,
+            text: TextId {
+                is_proposal,
+                digest,
+            },
+            progress,
+            share,
+        })
+    });
+}
+
+/// Lists of as many rows, of up to `longest` bytes, as [`ListSize`] lets into this `room`.
+fn lists(numbers: RowNumbers, longest: usize, room: usize) -> impl Strategy<Value = RowList> {
+    let row = (prop::bool::weighted(0.05), vec(any::<u8>(), 0..=longest));
+    btree_map(0..numbers.end, row, 0..numbers.end.min(60)).prop_map(move |rows| {
+        let rows = rows.iter().map(|(&number, (is_holder, bytes))| Row {
+            number,
+            is_holder: *is_holder,
+            bytes: if number < numbers.first_station {
+                bytes
+            } else {
+                &[]
+            },
+        });
+        let mut size = ListSize::new(numbers);
+        rows.take_while(|&row| size.add(row) <= room).collect()
+    })
+}
+
+#[test]
+fn lists_of_rows() {
+    let list = |rows: &[(usize, bool, &[u8])]| {
+        RowList::from_iter(rows.iter().map(|&(number, is_holder, bytes)| Row {
+            number,
+            is_holder,
+            bytes,
+        }))
+    };
+    let (distance, last_station) = (0x0456, RowNumbers::of_entries(&FORMAT).end - 1);
+    let rows = list(&[
+        (17, false, b"ab"),
+        (19, true, b"cde"),
+        (last_station, false, b""),
+    ]);
+    let bare = list(&[(3, false, b""), (4, false, b""), (299, false, b"")]);
+    pin(
+        Gathered {
+            distance,
+            cargo: Cargo::Rows(rows),
+        },
+        "56040600046204000b102636788cac0cba0000000000",
+    );
+    pin(
+        Lacked { rows: bare.clone() },
+        "0300006000800502d004000000000000000000000000",
+    );
+    pin(
+        Count {
+            distance,
+            votes: bare,
+        },
+        "5604060000c000000b04a009000000",
+    );
+    check(false, |format| {
+        let rows = lists(
+            RowNumbers::of_entries(&format),
+            9,
+            row_room(Gathered::body_len(&format)).unwrap(),
+        );
+        (any::<u16>(), rows).prop_map(|(distance, rows)| Gathered {
+            distance,
+            cargo: Cargo::Rows(rows),
+        })
+    });
+    check(false, |format| {
+        lists(
+            RowNumbers::of_entries(&format),
+            0,
+            Lacked::row_room(&format),
+        )
+        .prop_map(|rows| Lacked { rows })
+    });
+    check(false, |format| {
+        let votes = lists(
+            RowNumbers::of_votes(&format),
+            0,
+            row_room(format.count_len).unwrap(),
+        );
+        (any::<u16>(), votes).prop_map(|(distance, votes)| Count { distance, votes })
+    });
+}
+
+/// Each would index a table of the hearer's.
+#[test]
+fn a_number_that_the_fleet_lacks_is_refused() {
+    fn refused<F: Frame + Debug + PartialEq>(frame: F) {
+        let (bytes, _) = emitted(&frame, &FORMAT, 100).unwrap();
+        assert_eq!(parsed::<F>(&FORMAT, &bytes), Err(Malformed::OutOfRange));
+    }
+    let down = |stations| Down {
+        heard: Heard { stations: 0 },
+        stations,
+    };
+    let naming = |acceptors| Naming {
+        down: down(vec![]),
+        list: Some(NamedList {
+            acceptors,
+            ..NamedList::default()
+        }),
+    };
+    refused(down(vec![6]));
+    refused(naming(vec![station(0), station(6)]));
+    refused(naming(vec![station(0); ACCEPTORS + 1]));
+    refused(CallRequests {
+        salt: 0,
+        calls: vec![Call {
+            caller: 6,
+            step: Step(0),
+        }],
+    });
+    refused(PollInvitation {
+        salt: 0,
+        reservations: 41,
+    });
+    refused(Entry {
+        urgency: 0,
+        is_holder: false,
+        row: vec![0; 13],
+        ask: None,
+    });
+    refused(Locked {
+        digest: 0,
+        lockers: 1 << ACCEPTORS,
+    });
+    let row = Row {
+        number: FORMAT.rovers,
+        is_holder: false,
+        bytes: &[],
+    };
+    refused(Count {
+        distance: 0,
+        votes: RowList::from_iter([row]),
+    });
+}

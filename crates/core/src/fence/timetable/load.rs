@@ -1,0 +1,67 @@
+//! What a run must have time for.
+
+use crate::{Class, RadioRate};
+
+/// An announcement of so many bytes goes from a relay to every station in one run, and from a rover in two.
+pub(crate) const ANNOUNCEMENT_LEN: usize = 1_500;
+
+/// A cell has time for so many, even if the class has smaller crowds: a cell is no rover's range.
+pub(super) const LEAST_CROWD: usize = 24;
+
+/// What a class says of all else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Load {
+    /// The rovers' numbers, retired ones too.
+    pub rovers: usize,
+    /// The most rovers on one spot that are all to be counted.
+    pub crowd: usize,
+    /// The bytes of the longest entry, and of the usual one.
+    pub longest_row: usize,
+    /// The gather has time for every rover's at this length.
+    pub usual_row: usize,
+    /// The bytes of the proposal that a spread has time for.
+    pub proposal_len: usize,
+    /// The bytes of one sender's orders, and of the states that rovers hand in.
+    pub bundle_len: usize,
+    /// The blobs have time for both in every run.
+    pub state_len: usize,
+    /// Whether every reservation has its own turns in the blobs, and sends in them whatever it has. With no
+    /// callers a post hears each rover, so a grant would show who has an order, or that a run was lost.
+    pub shares_blobs: bool,
+    /// Whether the gather, the spread and the count are each played again, after a watch. A flood that
+    /// breaks the first play has a detour in the second. None can part a fence so short that no two of its
+    /// stations share a slot of the heartbeat.
+    pub crosses_twice: bool,
+    /// Whether blobs that seldom meet have time side by side: a state and an announcement, or orders and the snapshot.
+    pub is_roomy: bool,
+    /// The radio.
+    pub radio: RadioRate,
+}
+
+impl Load {
+    /// That of `class`.
+    pub fn of(class: &Class) -> Load {
+        let lengths = class.sealed_lengths();
+        let (rovers, shape) = (class.rovers().max(1), class.fence.map(|it| it.shape));
+        // A fleet so large that it crowds every cell is not held to a smaller bound of its class.
+        let spread_out = shape.map_or(0, |it| 3 * rovers / it.stations.max(1));
+        Load {
+            rovers,
+            crowd: class.max_degree.max(spread_out).max(LEAST_CROWD),
+            longest_row: lengths.longest_row,
+            usual_row: lengths.usual_row,
+            proposal_len: lengths.proposal,
+            bundle_len: lengths.bundle,
+            state_len: lengths.state,
+            shares_blobs: shape.is_some_and(|it| it.callers == 1),
+            crosses_twice: shape.is_some_and(|it| it.heartbeat_slots < it.stations),
+            is_roomy: false,
+            radio: class.radio,
+        }
+    }
+
+    /// The longest proposal that the launch has time for. It gets through where the fence is whole.
+    pub fn longest_proposal(&self) -> usize {
+        self.proposal_len + (self.proposal_len / 2).max(self.proposal_len.min(ANNOUNCEMENT_LEN))
+    }
+}

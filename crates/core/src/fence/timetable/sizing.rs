@@ -1,0 +1,280 @@
+//! How many slots each phase needs, and how long its frames should be.
+
+use super::law::Law;
+use super::load::{ANNOUNCEMENT_LEN, LEAST_CROWD, Load};
+use super::shape::Shape;
+use super::waves::CYCLE;
+use crate::fence::frames::{Gathered, Piece, RowList, row_room};
+use crate::wire::blob::{GENERATION, MAX_PIECES, OVERHEAD};
+use crate::{TAG_LEN, quorum_of};
+
+/// The first of the acceptors pool their rows, so that they have one draft.
+pub(crate) const POOLERS: usize = 5;
+
+/// The rounds of a contest between two echoes.
+pub(super) const ROUNDS: usize = 16;
+
+/// A cell has time for a frame from each rover of a crowd, and a few more. Most camps share themselves
+/// between two cells or three, but a listener that is down may leave one to its neighbour.
+const SPARE_FRAMES: f64 = 4.0;
+
+/// The rovers of a crowd that speak at the ceiling. With fewer the callers take their rounds, and
+/// with more the law wastes rounds on collisions.
+const SPEAKERS: f64 = 3.0;
+
+/// A crossing has so many slots for each hop of a wave, for each frame of its load, and beyond those.
+/// With nothing lost a hop would take one, and a frame 2.4.
+pub(super) const SLOTS_A_HOP: usize = 2;
+const SLOTS_A_FRAME: f64 = 4.5;
+const SPARE_SLOTS: usize = 24;
+
+/// Rows fall due so slowly that a far one catches up, even if it has waited for a turn. At 2 slots a hop
+/// a stolen relay could tell it from a near one.
+pub(super) const DUE_SLOTS_A_HOP: f64 = 3.0;
+pub(super) const DUE_SLOTS_A_FRAME: usize = 3;
+
+/// With a longer turnaround, relays send much again before they can know that a neighbour has sent it.
+const QUICK_SLOTS: usize = 12;
+
+/// The root misses about one row in a hundred. The pool has five rounds for so many frames of them.
+const FRAMES_A_POOL: usize = 128;
+
+/// From one of a station's turns in the waves to its next.
+const SLOTS_A_TURN: usize = 32;
+
+/// The pieces of a short state, such as the receipts of a few orders.
+pub(crate) const SHORT_STATE: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Sizing {
+    pub shape: Shape,
+    pub load: Load,
+    /// Those of a cell.
+    pub reservations: usize,
+}
+
+/// The lengths of the blocks that carry blobs, for one length of frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Budget {
+    pub piece_len: usize,
+    /// The pieces that a gather and a delivery have time for.
+    pub inward: usize,
+    pub outward: usize,
+    /// Whether a long state has time beside an announcement, and a rover's own orders beside the snapshot.
+    pub has_time_for_state: bool,
+    pub has_time_for_orders: bool,
+    /// The frames that hold every rover's row.
+    pub(super) frames: usize,
+    /// The slots of each block, and those of the gather in which rows go first.
+    pub(super) blobs: usize,
+    pub(super) rows: usize,
+    pub(super) gather: usize,
+    pub(super) pool: usize,
+    pub(super) delivery: usize,
+}
+
+pub(super) struct SpreadSize {
+    pub piece_len: usize,
+    pub launch_slots: usize,
+    pub slots: usize,
+}
+
+pub(super) struct CountSize {
+    pub body_len: usize,
+    /// Those that all votes fill.
+    pub frames: usize,
+    pub slots: usize,
+}
+
+/// The spare turns of a cell with a full crowd. A fleet of a few camps may need every rover of one that
+/// has a single cell. Many camps average out, and most of them share themselves between two.
+fn margin(crowd: usize, rovers: usize, [least, most]: [f64; 2]) -> f64 {
+    let camps = rovers as f64 / crowd as f64;
+    SPARE_FRAMES + (7.0 - camps / 2.0).clamp(least, most) * libm::sqrt(crowd as f64)
+}
+
+impl Sizing {
+    pub fn new(shape: Shape, load: Load) -> Sizing {
+        Sizing {
+            shape,
+            load,
+            reservations: load.crowd.min(load.rovers),
+        }
+    }
+
+    /// Whether a few of any quorum's cells can be spared from bringing the snapshot.
+    pub fn has_many_cells(&self) -> bool {
+        self.load.rovers >= 8 * self.reservations
+    }
+
+    pub fn contests(&self) -> usize {
+        let frames = self.reservations.max(LEAST_CROWD);
+        let frames = frames as f64 + margin(frames, self.load.rovers, [0.55, 3.0]);
+        let slots_a_frame = (self.contest_for(self.reservations as f64 / 2.0)).slots_a_frame();
+        libm::ceil(frames * slots_a_frame / ROUNDS as f64) as usize
+    }
+
+    /// A large fleet has votes to spare.
+    pub fn vote_slots(&self) -> usize {
+        let spare = margin(self.reservations, self.load.rovers, [-2.0, 1.5]);
+        self.poll_slots(self.reservations as f64 + spare)
+    }
+
+    /// The raises have given it a start.
+    pub fn naming_slots(&self) -> usize {
+        self.flood() - SLOTS_A_TURN / 2
+    }
+
+    /// One word needs no detour, but only a cycle in which the guard beside a flood has a turn.
+    pub fn decision_slots(&self) -> usize {
+        self.flood() + CYCLE * usize::from(self.load.crosses_twice)
+    }
+
+    pub fn budget(&self) -> Option<Budget> {
+        let slots = |it: Budget| it.blobs + it.gather + it.pool + it.delivery;
+        self.budget_with(self.quickest(|len| self.budget_with(len).map(slots))?)
+    }
+
+    pub fn spread(&self) -> Option<SpreadSize> {
+        let slots = |it: SpreadSize| it.launch_slots + it.slots;
+        self.spread_with(self.quickest(|len| self.spread_with(len).map(slots))?)
+    }
+
+    pub fn count(&self) -> Option<CountSize> {
+        self.count_with(self.quickest(|len| Some(self.count_with(len)?.slots))?)
+    }
+
+    /// The slots in which one word finds a way round any hop that fails.
+    fn flood(&self) -> usize {
+        3 * self.shape.crossing / 2 + SLOTS_A_TURN
+    }
+
+    pub fn contest_for(&self, crowd: f64) -> Law {
+        let ceiling = (SPEAKERS / crowd).min(1.0);
+        Law::contest(self.load.rovers as u32, self.shape.callers as u32, ceiling)
+    }
+
+    /// The slots in which so many frames cross the fence.
+    fn crossing(&self, frames: usize) -> usize {
+        // On rough ground waves jam each other, and miss more hops.
+        let slots = 2.1 * CYCLE as f64 / self.shape.pace as f64;
+        let slots = slots.clamp(SLOTS_A_FRAME, 2.0 * SLOTS_A_FRAME);
+        SLOTS_A_HOP * self.shape.crossing + (slots * frames as f64) as usize + self.spare(frames)
+    }
+
+    /// The same toward the root. The last row must fall due there with time to spare.
+    fn inward(&self, frames: usize) -> usize {
+        let due = DUE_SLOTS_A_HOP as usize * self.shape.crossing + DUE_SLOTS_A_FRAME * frames;
+        self.shape.first_turns() + self.crossing(frames).max(due + self.spare(frames))
+    }
+
+    /// The slots that a crossing of so many frames has beyond its need.
+    fn spare(&self, frames: usize) -> usize {
+        let lag = (self.load.radio.turnaround_slots as usize).saturating_sub(QUICK_SLOTS);
+        SPARE_SLOTS + lag / 2 * frames
+    }
+
+    /// The slots in which each cell has so many turns on average.
+    fn poll_slots(&self, turns: f64) -> usize {
+        let rounds = turns * Law::poll(self.shape.callers as u32).slots_a_frame();
+        libm::ceil(rounds) as usize * self.shape.colours
+    }
+
+    /// The frames of `len` bytes that hold every rover's row, since all may be on one side of the root.
+    fn frames_of_rows(&self, len: usize, usual_row: usize, longest_row: usize) -> Option<usize> {
+        let room = row_room(len).filter(|&it| it >= RowList::least_room(longest_row))?;
+        let rows = Some(room / RowList::usual_bits(usual_row)).filter(|&it| it > 0)?;
+        Some(self.load.rovers.div_ceil(rows))
+    }
+
+    fn budget_with(&self, len: usize) -> Option<Budget> {
+        let (load, shape) = (self.load, self.shape);
+        let piece_len = Gathered::piece_len(len)?;
+        let pieces = |len: usize| len.min(1) * (len + OVERHEAD).div_ceil(piece_len);
+        let snapshot = Some(pieces(load.proposal_len)).filter(|it| 2 * it <= MAX_PIECES)?;
+        let (bundle, state) = (pieces(load.bundle_len), pieces(load.state_len));
+        let outward = pieces(ANNOUNCEMENT_LEN);
+        // Turns come by luck, and frames are lost.
+        let turns = |pieces: usize| 1.2 * pieces as f64 + 3.0 * libm::sqrt(pieces as f64);
+        // The cells of any quorum bring a whole snapshot.
+        let share = (self.reservations as f64 / quorum_of(load.rovers) as f64).min(1.0);
+        // A rover has two runs for an announcement. A large fleet has no air for one that a single cell hears.
+        let announcing = (0.6 * outward as f64).max(share * turns(outward) / 2.0);
+        let senders = if load.shares_blobs {
+            self.reservations
+        } else {
+            1
+        };
+        let has_time_for_state = load.is_roomy && state > SHORT_STATE;
+        // A cell that has time for the longest proposal has that already.
+        let has_time_for_orders = load.is_roomy && share < 1.0 && !self.has_many_cells();
+        let beside_state = usize::from(has_time_for_state);
+        let beside_snapshot = bundle * usize::from(has_time_for_orders);
+        let turns = (share * turns(snapshot) + 1.2 * beside_snapshot as f64)
+            .max(turns(bundle + state) + announcing * beside_state as f64)
+            .max(announcing)
+            * senders as f64;
+        let of_one_cell = (bundle + state + outward.div_ceil(2) * beside_state)
+            .max(outward.div_ceil(2))
+            .max((share * snapshot as f64) as usize + beside_snapshot);
+        let frames = self.frames_of_rows(len, load.usual_row, load.longest_row.max(8))?
+            + shape.stations / len;
+        // A snapshot also takes the turns that the rows leave over.
+        let inward = (outward.max(2 * bundle + state + outward * beside_state))
+            .max(snapshot.saturating_sub(frames / 4) + beside_snapshot);
+        // Each wave falls on another station, so a listener has few turns for what it alone holds.
+        let handing_on =
+            self.crossing(0) + shape.heartbeat_slots.min(SLOTS_A_TURN) * (of_one_cell + 2);
+        Some(Budget {
+            piece_len,
+            inward,
+            outward,
+            has_time_for_state,
+            has_time_for_orders,
+            frames,
+            blobs: self.poll_slots(turns),
+            rows: self.inward(frames),
+            gather: self
+                .inward(frames + inward)
+                .max(shape.first_turns() + handing_on),
+            pool: 5 * POOLERS * frames.div_ceil(FRAMES_A_POOL),
+            delivery: self.crossing(outward + 2),
+        })
+    }
+
+    fn spread_with(&self, len: usize) -> Option<SpreadSize> {
+        let piece_len = Piece::piece_len(len)?;
+        let pieces = |proposal_len: usize| {
+            Some((proposal_len + OVERHEAD).div_ceil(piece_len)).filter(|&it| it <= MAX_PIECES)
+        };
+        let usual = pieces(self.load.proposal_len)?;
+        // Each generation ends with a few sums that are no news to someone, and claims lengthen a proposal.
+        let crossing = self.crossing(usual + usual / 8 + 2 * usual.div_ceil(GENERATION));
+        // Past acceptors that have died only three stations may have heard the launch, and a short
+        // spread has no slack for that.
+        let least = self.crossing(0) + SLOTS_A_TURN / 4 * (usual + 2).min(12);
+        Some(SpreadSize {
+            piece_len,
+            launch_slots: pieces(self.load.longest_proposal())?,
+            slots: crossing.max(least),
+        })
+    }
+
+    fn count_with(&self, body_len: usize) -> Option<CountSize> {
+        let frames = self.frames_of_rows(body_len, 0, 0)?;
+        Some(CountSize {
+            body_len,
+            frames,
+            slots: self.inward(frames),
+        })
+    }
+
+    /// The length of a body whose `slots` take the least time. Long frames waste less on heads, and short
+    /// ones cross the fence sooner.
+    fn quickest(&self, slots: impl Fn(usize) -> Option<usize>) -> Option<usize> {
+        let radio = self.load.radio;
+        let lens = 1..=radio.max_frame_len.min(2_048).checked_sub(TAG_LEN)?;
+        let timed = |len| Some((slots(len)? as u64 * radio.slot_ns(len + TAG_LEN), len));
+        lens.filter_map(timed).min().map(|(_, len)| len)
+    }
+}

@@ -1,0 +1,165 @@
+//! A run's blocks, and what each is for.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Slot;
+
+/// The blocks of raises after the roll call, and again after the heartbeat.
+pub(crate) const RAISES: usize = 2;
+
+/// What a block is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stage {
+    /// The whole of a run without a fence.
+    Gossip,
+    /// Rovers save.
+    Silence,
+    /// Each fixed station promises its cover to each listener that has it on its roll.
+    RollCall,
+    /// Each listener says whom it has heard.
+    Verdicts,
+    /// Each station promises what it has added to its covers, for listeners that are short of them. Each
+    /// listener says which acceptors it would name.
+    Raises,
+    /// The list of the live listener nearest the centre, the root, travels to everyone.
+    Naming,
+    /// Each listener tells its callers to call.
+    #[serde(rename = "orders")]
+    CallRequests,
+    /// They acknowledge.
+    Acknowledgements,
+    /// Each listener that has opened invites the rovers.
+    Invitations,
+    /// Invited rovers offer their entries.
+    #[serde(rename = "entries")]
+    Contest,
+    /// Each listener names those that it has heard, and so gives them reservations.
+    Echoes,
+    /// Each listener tells its neighbours its new entries, in case it fails.
+    Reports,
+    /// Admitted rovers hand over what is too long for an entry.
+    #[serde(rename = "parcels")]
+    Blobs,
+    /// Fixed stations find out which of them have failed since the roll call, and tell each other.
+    Watch,
+    /// The entries travel to the acceptors.
+    Gather,
+    /// They tell each other which they lack, and hand those over.
+    Pool,
+    /// The acceptors find which of them has heard best, and so is the **proposer**.
+    Offers,
+    /// They lock its draft.
+    Locks,
+    /// Its proposer sends each piece once.
+    Launch,
+    /// The proposal travels to everyone.
+    Spread,
+    /// Each fixed station says that its promises still hold.
+    #[serde(rename = "muster")]
+    Heartbeat,
+    /// Each reservation is polled for its vote.
+    #[serde(rename = "votes")]
+    Poll,
+    /// The votes travel to the centre.
+    Count,
+    /// Word of a quorum travels to everyone.
+    Decision,
+    /// So do announcements and missed results.
+    Delivery,
+    /// Fixed stations repeat the current epoch for stations that were away.
+    #[serde(rename = "notice")]
+    Beacon,
+}
+
+impl Stage {
+    /// Whether rovers may transmit in it.
+    pub fn opens_cells(self) -> bool {
+        matches!(self, Stage::Contest | Stage::Blobs | Stage::Poll)
+    }
+
+    /// Whether rovers may listen in it.
+    pub fn is_for_rovers(self) -> bool {
+        use Stage::{Beacon, Decision, Delivery, Echoes, Invitations, Spread};
+        matches!(
+            self,
+            Invitations | Echoes | Spread | Decision | Delivery | Beacon
+        )
+    }
+
+    /// What its frames are sealed for, besides their slot.
+    pub(crate) fn binding(self) -> Binding {
+        use Stage::*;
+        match self {
+            Contest | Echoes | Reports | Blobs | Gather | Pool | Offers | Locks => {
+                Binding::Acceptors
+            }
+            Poll | Count | Decision => Binding::Proposal,
+            Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
+            | Acknowledgements | Invitations | Watch | Launch | Spread | Heartbeat | Delivery
+            | Beacon => Binding::Nothing,
+        }
+    }
+
+    pub(crate) fn is_inward(self) -> bool {
+        matches!(self, Stage::Reports | Stage::Gather | Stage::Count)
+    }
+}
+
+/// A frame opens only at a station that agrees with its sender on this.
+#[derive(Clone, Copy)]
+pub(crate) enum Binding {
+    Nothing,
+    /// The name of the list of acceptors.
+    Acceptors,
+    /// The proposal's digest.
+    Proposal,
+}
+
+/// Slots of one length, whose plans are all made before the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Block {
+    /// What it is for.
+    pub stage: Stage,
+    /// Its place in the run.
+    pub index: usize,
+    /// How many blocks of its stage come before it.
+    pub nth: usize,
+    /// The index of the latest roll call or heartbeat, whose promises hold in it.
+    pub roll_call: usize,
+    /// Its first slot.
+    pub first_slot: Slot,
+    /// Its slots. A slow radio's pause follows them.
+    pub slots: usize,
+    /// The bytes of a frame before its tag.
+    pub body_len: usize,
+    /// How long it takes, with that pause.
+    pub ns: u64,
+}
+
+impl Block {
+    /// Whether it is one of the raises that follow the roll call, and so begin the naming.
+    pub(crate) fn is_early_raise(&self) -> bool {
+        self.stage == Stage::Raises && self.nth < RAISES
+    }
+
+    /// Whether it is the first block of a watch, in which stations say whom they have heard.
+    pub(crate) fn begins_watch(&self) -> bool {
+        self.stage == Stage::Watch && self.nth.is_multiple_of(2)
+    }
+
+    /// Whether its frames are the same wherever the rovers are, and so may open at every station.
+    pub(crate) fn is_common(&self) -> bool {
+        use Stage::*;
+        match self.stage {
+            // Later ones say how many reservations are taken.
+            Invitations => self.nth == 0,
+            RollCall | Verdicts | Raises | Naming | Acknowledgements | Heartbeat | Watch
+            | Offers | Locks | Launch | Spread | Decision => true,
+            // So that no station agrees to call without the cell's draws.
+            CallRequests => false,
+            Gossip | Silence | Contest | Echoes | Reports | Blobs | Gather | Pool | Poll
+            | Count | Delivery | Beacon => false,
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What a station is in one run. A parked rover plays a relay, which it gives its row and its vote.
+
+use super::blob_buffer::BlobBuffer;
+use super::relay::Relay;
+use super::rover::Rover;
+use super::spread::Text;
+use crate::Discard;
+use crate::fence::Index;
+
+#[derive(Clone, Hash)]
+#[expect(clippy::large_enum_variant, reason = "its round is boxed")]
+pub(super) enum Player {
+    Relay(Relay),
+    Rover(Rover),
+}
+
+/// Does the same with either player.
+macro_rules! either {
+    ($player:expr, $it:ident => $work:expr) => {
+        match $player {
+            Player::Relay($it) => $work,
+            Player::Rover($it) => $work,
+        }
+    };
+}
+
+impl Player {
+    pub fn rover(&self) -> Option<&Rover> {
+        match self {
+            Player::Relay(_) => None,
+            Player::Rover(it) => Some(it),
+        }
+    }
+
+    pub fn blob_buffer_mut(&mut self) -> &mut BlobBuffer {
+        match self {
+            Player::Relay(it) => it.blob_buffer_mut(),
+            Player::Rover(it) => &mut it.blob_buffer,
+        }
+    }
+
+    pub fn tag_announcement(&mut self, tag: u16) {
+        match self {
+            Player::Relay(it) => it.tag_announcement(tag),
+            Player::Rover(it) => it.announcement = tag,
+        }
+    }
+
+    pub fn cast_vote(&mut self, number: u16) {
+        match self {
+            Player::Relay(it) => it.cast_vote(number),
+            Player::Rover(it) => it.cast_vote(),
+        }
+    }
+
+    pub fn hear(&mut self, offset: usize, body: &[u8]) -> Result<(), Discard> {
+        match self {
+            Player::Relay(it) => it.hear(offset, body),
+            Player::Rover(it) => it.hear(body),
+        }
+    }
+
+    /// The fixed station that speaks at `offset`, or the listener that a rover speaks to.
+    pub fn near(&self, offset: usize) -> Option<Index> {
+        match self {
+            Player::Relay(it) => Some(it.station()),
+            Player::Rover(it) => it.listener_at(offset),
+        }
+    }
+
+    pub fn frame(&self, offset: usize, body: &mut [u8]) -> Option<()> {
+        either!(self, it => it.frame(offset, body))
+    }
+
+    pub fn binding(&self) -> Option<u64> {
+        either!(self, it => it.binding())
+    }
+
+    pub fn text(&self) -> Option<&Text> {
+        either!(self, it => it.text())
+    }
+
+    pub fn is_decided(&self) -> bool {
+        either!(self, it => it.is_decided())
+    }
+
+    pub fn root_has_announcement(&self) -> bool {
+        either!(self, it => it.root_has_announcement())
+    }
+}

@@ -1,0 +1,89 @@
+//! A listener's cell: its callers, its invitations, and the reservations that its echoes give.
+
+use super::context::Context;
+use super::naming::AcceptorList;
+use super::reservation_table::ReservationTable;
+use crate::fence::Index;
+use crate::fence::access::{CallRequest, RelayScheduler};
+use crate::fence::frames::{Call, CallRequests, Echo, Invitation, PollInvitation, Sign};
+use crate::fence::timetable::Block;
+
+/// The last echoes say who has the blobs. One alone might be lost.
+const GRANTING_ECHOES: usize = 2;
+
+#[derive(Clone, Hash)]
+pub(super) struct Cell {
+    reservations: ReservationTable,
+}
+
+impl Cell {
+    pub fn new(context: &Context) -> Cell {
+        Cell {
+            reservations: ReservationTable::new(context.timetable.reservations()),
+        }
+    }
+
+    pub fn call_requests(context: &Context, scheduler: &RelayScheduler) -> Option<CallRequests> {
+        let calls = scheduler.opening()?.callers().iter().map(|it| Call {
+            caller: it.station,
+            step: it.call,
+        });
+        Some(CallRequests {
+            salt: context.salt,
+            calls: calls.collect(),
+        })
+    }
+
+    /// Takes those of another cell's `listener`.
+    pub fn hear_call_requests(
+        context: &Context,
+        listener: Index,
+        requests: CallRequests,
+        scheduler: &mut RelayScheduler,
+    ) {
+        for (nth, call) in (1..).zip(requests.calls) {
+            if call.caller == context.station {
+                scheduler.hear_call_request(CallRequest {
+                    listener,
+                    salt: requests.salt,
+                    nth,
+                    call: call.step,
+                });
+            }
+        }
+    }
+
+    pub fn invitation(context: &Context, acceptors: &AcceptorList) -> Invitation {
+        Invitation {
+            salt: context.salt,
+            name: acceptors.name,
+            holdings: acceptors.listed.holdings,
+        }
+    }
+
+    pub fn poll_invitation(&self, context: &Context) -> PollInvitation {
+        PollInvitation {
+            salt: context.salt,
+            reservations: self.reservations.given(),
+        }
+    }
+
+    pub fn admit(&mut self, rover: Sign, urgency: u8) {
+        self.reservations.hear(rover, urgency);
+    }
+
+    pub fn begin_echoes(&mut self, context: &Context, block: &Block) {
+        if block.nth + GRANTING_ECHOES >= context.timetable.contests() {
+            self.reservations.grant();
+        }
+    }
+
+    pub fn echo(&self, context: &Context, block: &Block, oldest_ask: [u8; 3]) -> Echo {
+        let has_room = (context.timetable).has_room(block.nth, self.reservations.given());
+        self.reservations.echo(oldest_ask, has_room)
+    }
+
+    pub fn note_echoed(&mut self) {
+        self.reservations.note_echoed();
+    }
+}

@@ -1,0 +1,50 @@
+//! What every part of a relay may read, and none may change.
+
+use alloc::sync::Arc;
+
+use crate::Run;
+use crate::fence::Index;
+use crate::fence::frames::{Format, Sign};
+use crate::fence::timetable::{Layout, Timetable};
+
+#[derive(Clone)]
+pub(super) struct Context {
+    pub layout: Arc<Layout>,
+    pub timetable: Arc<Timetable>,
+    pub station: Index,
+    /// That of this start.
+    pub salt: u64,
+    pub sign: Sign,
+    pub run: Run,
+    /// An earlier start may have locked a draft in this run.
+    pub is_barred: bool,
+    pub carryover: Carryover,
+}
+
+/// What a relay brings to a run from those before it.
+#[derive(Clone, Copy)]
+pub(crate) struct Carryover {
+    /// The key of its snapshot, or 0 for none.
+    pub snapshot: u64,
+    /// Whether it has played the last run from its start. If not it is seldom the proposer, so it needs no snapshot.
+    pub is_senior: bool,
+    /// Whether listeners heard its answers unsteadily in its last run.
+    pub was_heard_badly: bool,
+    pub battery: u8,
+}
+
+impl Carryover {
+    /// That of a relay which has played the last run well, and holds nothing.
+    pub const PLAIN: Carryover = Carryover {
+        snapshot: 0,
+        is_senior: true,
+        was_heard_badly: false,
+        battery: 0,
+    };
+}
+
+impl Context {
+    pub fn format(&self) -> &Format {
+        self.timetable.format()
+    }
+}

@@ -1,0 +1,128 @@
+//! Which links work both ways. A relay takes a name over no other, or its rovers would enter under a
+//! root that cannot hear them. Each watch finds this out afresh.
+
+use alloc::vec::Vec;
+
+use super::context::Context;
+use crate::Discard;
+use crate::fence::Index;
+use crate::fence::access::RollCall;
+use crate::fence::frames::{Down, Heard, Sign};
+use crate::fence::timetable::Layout;
+
+#[derive(Clone, Hash)]
+pub(super) struct Hearsay {
+    /// A bit for each station in its reach that it has heard.
+    heard: u64,
+    /// A thief takes a name from any frame.
+    pub is_credulous: bool,
+    /// Itself, and the stations that have heard it.
+    hearers: Vec<Index>,
+    /// Those that it has heard in the watch, and those that they had.
+    heard_of: Vec<Index>,
+    listeners: Vec<HeardListener>,
+}
+
+/// One whose verdict has arrived.
+#[derive(Clone, Copy, Hash)]
+pub(super) struct HeardListener {
+    pub station: Index,
+    pub sign: Sign,
+    /// Whom it had heard.
+    pub heard: u64,
+}
+
+impl Hearsay {
+    pub fn new(station: Index) -> Hearsay {
+        Hearsay {
+            heard: 0,
+            is_credulous: false,
+            hearers: vec![station],
+            heard_of: Vec::new(),
+            listeners: Vec::new(),
+        }
+    }
+
+    pub fn heard(&self) -> Heard {
+        Heard {
+            stations: self.heard,
+        }
+    }
+
+    pub fn down(&self, roll_call: &RollCall) -> Down {
+        Down {
+            heard: self.heard(),
+            stations: roll_call.down(),
+        }
+    }
+
+    pub fn listeners(&self) -> &[HeardListener] {
+        &self.listeners
+    }
+
+    pub fn has_hearers(&self) -> bool {
+        self.hearers.len() > 1
+    }
+
+    /// Notes that a frame has come `from` this station.
+    pub fn note(&mut self, context: &Context, from: Index) {
+        self.heard |= bit(&context.layout, context.station, from);
+    }
+
+    pub fn note_verdict(&mut self, listener: HeardListener, has_heard_this_one: bool) {
+        self.hearers
+            .extend(has_heard_this_one.then_some(listener.station));
+        self.listeners.push(listener);
+    }
+
+    pub fn hear_heard(&mut self, context: &Context, from: Index, heard: Heard) {
+        let is_heard = |&it: &Index| heard.stations & bit(&context.layout, from, it) != 0;
+        (self.hearers).extend(is_heard(&context.station).then_some(from));
+        let up = context.layout.links(from).iter().copied().filter(is_heard);
+        self.heard_of.extend(up.chain([from]));
+        self.heard_of.sort_unstable();
+        self.heard_of.dedup();
+    }
+
+    /// Takes the word of a station that its own frames have a way to.
+    pub fn hear_down(
+        &self,
+        context: &Context,
+        from: Index,
+        down: &Down,
+        roll_call: &mut RollCall,
+    ) -> Result<(), Discard> {
+        if !self.reaches(&context.layout, from, down.heard.stations) {
+            return Err(Discard::Unrelated);
+        }
+        down.stations.iter().for_each(|&it| roll_call.hear_down(it));
+        Ok(())
+    }
+
+    /// After the first block of a watch, takes those to be down of which there has been no word.
+    pub fn miss_the_flooded(&self, roll_call: &mut RollCall) {
+        roll_call.miss_the_flooded(&self.heard_of, self.heard.count_ones() as usize);
+    }
+
+    /// Whether it hears a listener that it or its hearers have answered in vain. That one's acceptors would jam its own.
+    pub fn is_exposed(&self, layout: &Layout) -> bool {
+        self.listeners.iter().any(|other| {
+            let links = layout.links(other.station);
+            let is_due = |(it, _): &(Index, u16)| self.hearers.contains(it) && links.contains(it);
+            layout.roll(other.station).iter().any(is_due)
+                && !self.reaches(layout, other.station, other.heard)
+        })
+    }
+
+    /// Whether its frames have a way to `other`, which has `heard` those stations.
+    fn reaches(&self, layout: &Layout, other: Index, heard: u64) -> bool {
+        let is_heard = |&it: &Index| it == other || heard & bit(layout, other, it) != 0;
+        self.is_credulous || self.hearers.iter().any(is_heard)
+    }
+}
+
+/// That of `speaker` in what `hearer` has heard. It is 0 if they are out of reach.
+fn bit(layout: &Layout, hearer: Index, speaker: Index) -> u64 {
+    let place = layout.links(hearer).iter().position(|&it| it == speaker);
+    place.map_or(0, Heard::bit)
+}

@@ -1,0 +1,534 @@
+//! One run at one fixed station. Each phase has a part that owns its state, and this file hands each
+//! block and each frame to its part.
+//!
+//! | Part | Blocks | Leaves to later parts |
+//! |---|---|---|
+//! | `roll` | The roll call, the verdicts and the raises | Who is up, and the list that it would name |
+//! | `hearsay` | Those, the naming and each watch | Who is down |
+//! | `naming` | The first raises and the naming | The run's one list of acceptors |
+//! | `cell` | The call requests, the invitations and the echoes | The reservations |
+//! | `gathering` | The contests, the blobs, the reports, the gather, the pool and the delivery | The entries and the blobs |
+//! | `acceptor` | The offers and the locks | The text to launch |
+//! | `spread` | The launch and the spread | The proposal |
+//! | `tally` | The poll, the count and the decision | Whether that is decided |
+//!
+//! The invariants, each asserted where it could break:
+//!
+//! 1. Blocks begin in their order, and each at most once.
+//! 2. Its list of acceptors is fixed before it takes or sends any entry.
+//! 3. A start that may not be the first of its run is no acceptor.
+//! 4. A proposal that it holds whole never changes.
+//! 5. It takes votes, and word of a quorum, only for a proposal that it follows.
+//!
+//! No frame can break one. A frame is parsed whole before any part sees it, and a bad one is a [`Discard`].
+//! Nothing from a rover's frame reaches the scheduler.
+
+mod acceptor;
+mod cell;
+mod context;
+mod gathering;
+mod hearsay;
+mod naming;
+mod reservation_table;
+mod roll;
+mod route;
+mod tally;
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::hash::{Hash, Hasher};
+
+use self::acceptor::Acceptor;
+use self::cell::Cell;
+pub(super) use self::context::Carryover;
+use self::context::Context;
+use self::gathering::{Gathering, asks};
+use self::hearsay::{HeardListener, Hearsay};
+use self::naming::{AcceptorList, BestList};
+use self::roll::Roll;
+use self::route::Route;
+use self::tally::{Knowledge, Tally};
+use super::blob_buffer::BlobBuffer;
+use super::spread::Text;
+use super::{Drafter, gather, spread};
+use crate::basics::Fixed;
+use crate::fence::access::{Act, CellDraws, RelayScheduler};
+use crate::fence::frames::{self, Ask, Holdings, Incoming, Outgoing, Sign};
+use crate::fence::timetable::Stage::*;
+use crate::fence::timetable::{Binding, Block, Layout, Timetable};
+use crate::fence::{Index, LinkEstimates, Step};
+use crate::{Discard, Place, Run};
+
+/// A listener or a guard.
+#[derive(Clone)]
+pub struct Relay {
+    _fixed: Fixed,
+    context: Context,
+    block: Block,
+    /// The tag of its announcement, or 0 for none.
+    announcement: u16,
+    scheduler: RelayScheduler,
+    roll: Roll,
+    hearsay: Hearsay,
+    naming: BestList,
+    cell: Cell,
+    gathering: Gathering,
+    acceptor: Option<Acceptor>,
+    spread: spread::Spread,
+    tally: Tally,
+}
+
+/// A relay's [`Route`]. A method would borrow its parts too.
+macro_rules! route {
+    ($relay:expr) => {
+        Route {
+            context: &$relay.context,
+            block: &$relay.block,
+            distance: $relay.naming.distance(),
+        }
+    };
+}
+
+impl Relay {
+    /// Begins a run, for the start of `station` that has this `salt`.
+    pub fn new(
+        layout: Arc<Layout>,
+        timetable: Arc<Timetable>,
+        (station, salt): (Index, u64),
+        run: Run,
+        link_estimates: LinkEstimates,
+        under_way_at_boot: bool,
+    ) -> Relay {
+        let context = Context {
+            sign: Sign::new(station, layout.shape().stations, salt),
+            is_barred: under_way_at_boot,
+            carryover: Carryover::PLAIN,
+            layout,
+            timetable,
+            station,
+            salt,
+            run,
+        };
+        Relay {
+            _fixed: Fixed::station(),
+            block: context.timetable.blocks()[0],
+            announcement: 0,
+            scheduler: RelayScheduler::new(
+                context.layout.clone(),
+                (station, salt),
+                link_estimates.clone(),
+            ),
+            roll: Roll::new(link_estimates),
+            hearsay: Hearsay::new(station),
+            naming: BestList::default(),
+            cell: Cell::new(&context),
+            gathering: Gathering::new(&context),
+            acceptor: None,
+            spread: spread::Spread::default(),
+            tally: Tally::new(&context),
+            context,
+        }
+    }
+
+    /// The same relay after the runs that have left it this.
+    pub(super) fn with(mut self, carryover: Carryover) -> Relay {
+        self.context.carryover = carryover;
+        self
+    }
+
+    /// A station that was paused may skip any blocks, but goes back to none.
+    pub fn begin(&mut self, block: &Block, drafter: &dyn Drafter) {
+        if block.index <= self.block.index {
+            return;
+        }
+        if self.block.stage == RollCall {
+            (self.roll.attendance().iter())
+                .for_each(|&it| self.gathering.add_attendee(&self.context, it));
+        }
+        self.block = *block;
+        self.scheduler.begin(block);
+        let (context, route) = (&self.context, route!(self));
+        if block.index > context.timetable.last(Naming) {
+            self.naming.close();
+        }
+        if block.stage != Watch && context.timetable.blocks()[block.index - 1].stage == Watch {
+            self.scheduler
+                .take_turns(self.naming.outcome().map(|it| it.root));
+            self.hearsay = Hearsay::new(context.station);
+        }
+        let is_again = block.nth > 0;
+        match block.stage {
+            Raises if !is_again => {
+                let (scheduler, hearsay) = (&self.scheduler, &self.hearsay);
+                let own = self
+                    .roll
+                    .conclude(context, scheduler, hearsay, self.announcement);
+                self.naming.consider(own);
+            }
+            Naming => self.scheduler.take_turns(None),
+            Invitations => {
+                self.hearsay = Hearsay::new(context.station);
+                (self.roll.unlisted(context))
+                    .inspect(|&it| self.gathering.add_attendee(context, it));
+                self.mark_own_row();
+            }
+            Echoes => self.cell.begin_echoes(context, block),
+            Watch if !block.begins_watch() => self
+                .hearsay
+                .miss_the_flooded(self.scheduler.roll_call_mut()),
+            Gather if is_again => self.gathering.recall(route),
+            Pool => {
+                let (down, heard) = (
+                    self.scheduler.roll_call().down(),
+                    self.gathering.frames_heard(),
+                );
+                self.acceptor = (self.naming.outcome())
+                    .and_then(|list| Acceptor::appoint(context, list, &down, heard));
+                self.scheduler
+                    .appoint(self.acceptor.as_ref().map(|it| it.appointment));
+            }
+            Offers => (self.acceptor.iter_mut())
+                .for_each(|it| it.offer(drafter.draft(self.gathering.entries()))),
+            Locks => self.acceptor.iter_mut().for_each(|it| it.lock.lock()),
+            Launch => self.launch(),
+            Spread if is_again => self.spread.recall(),
+            Count if is_again => self.tally.recall(route),
+            Decision => {
+                let is_quorum = |proposal| drafter.is_quorum(proposal, self.tally.votes());
+                let is_quorum = self.spread.proposal().is_some_and(is_quorum);
+                self.tally.conclude(route, is_quorum);
+            }
+            Gossip | Silence | RollCall | Verdicts | Raises | CallRequests | Acknowledgements
+            | Contest | Reports | Blobs | Watch | Gather | Spread | Heartbeat | Poll | Count
+            | Delivery | Beacon => {}
+        }
+    }
+
+    fn launch(&mut self) {
+        assert!(
+            self.acceptor.is_none() || !self.context.is_barred,
+            "an earlier start may have locked another draft"
+        );
+        if let Some(launch) = self.acceptor.as_mut().and_then(Acceptor::launch) {
+            if launch.is_proposer {
+                self.scheduler.make_proposer();
+            }
+            if let Some(text) = launch.text {
+                self.spread
+                    .launch(text, self.context.format().text_piece_len);
+            }
+        }
+    }
+
+    /// What the radio does in each slot of the block.
+    pub fn plan(&self, draws: &dyn CellDraws) -> Vec<Act<Step>> {
+        self.plan_ahead(&self.block, draws)
+    }
+
+    /// The same for a later block that rests on the same roll call, as things stand.
+    pub(super) fn plan_ahead(&self, block: &Block, draws: &dyn CellDraws) -> Vec<Act<Step>> {
+        self.scheduler.plan(&self.context.timetable, block, draws)
+    }
+
+    /// What the block's frames are sealed for. With none, it sends filler and opens nothing.
+    pub fn binding(&self) -> Option<u64> {
+        match self.block.stage.binding() {
+            Binding::Nothing => Some(0),
+            Binding::Acceptors => Some(self.naming.outcome()?.name.0),
+            Binding::Proposal => self.spread.digest(),
+        }
+    }
+
+    /// Writes what it says at `offset` in the block, or returns None for filler. It changes nothing.
+    pub fn frame(&self, offset: usize, body: &mut [u8]) -> Option<()> {
+        let (context, block, scheduler, route) =
+            (&self.context, &self.block, &self.scheduler, route!(self));
+        let out = Outgoing {
+            format: context.format(),
+            sign: context.sign,
+            body,
+        };
+        match block.stage {
+            RollCall => out.emit(&Roll::answer(context, scheduler, offset)?),
+            Verdicts => out.emit(&self.roll.verdict(scheduler, &self.hearsay)?),
+            Raises if block.is_early_raise() => out.emit(&frames::RaiseAndNaming {
+                raise: Roll::raise(scheduler),
+                naming: self.naming_frame(),
+            }),
+            Raises | Heartbeat => out.emit(&Roll::raise(scheduler)),
+            Naming => out.emit(&self.naming_frame()),
+            CallRequests => out.emit(&Cell::call_requests(context, scheduler)?),
+            Acknowledgements => out.emit(&frames::Acknowledgement),
+            Invitations if block.nth == 0 => {
+                out.emit(&Cell::invitation(context, self.naming.outcome()?))
+            }
+            Invitations => out.emit(&self.cell.poll_invitation(context)),
+            Echoes => out.emit(&self.cell.echo(context, block, self.gathering.oldest_ask())),
+            Watch if block.begins_watch() => out.emit(&self.hearsay.heard()),
+            Watch => out.emit(&self.hearsay.down(scheduler.roll_call())),
+            Pool if asks(block, offset) => out.emit(&self.gathering.lacked(context)),
+            Reports | Gather | Pool => out.emit(&self.gathering.frame(route, offset)),
+            Offers => out.emit(&self.acceptor.as_ref()?.lock.best()?),
+            Locks => out.emit(&self.acceptor.as_ref()?.lock.locked()?),
+            Launch => out.emit(&self.spread.plain_piece(offset)?),
+            Spread => out.emit(
+                &self
+                    .spread
+                    .sum(route.distance, offset, route.draw(offset))?,
+            ),
+            Count => out.emit(&self.tally.count(route, offset)),
+            Decision => out.emit(&self.tally.decision()?),
+            Delivery => out.emit(&self.gathering.delivery(route, offset)?),
+            // Its calls are filler, and the beacon has frames of its own.
+            Gossip | Silence | Contest | Blobs | Poll | Beacon => None,
+        }
+    }
+
+    fn naming_frame(&self) -> frames::Naming {
+        frames::Naming {
+            down: self.hearsay.down(self.scheduler.roll_call()),
+            list: self.naming.best().map(|it| it.listed.clone()),
+        }
+    }
+
+    /// Notes that a frame of its plan has gone out.
+    pub fn note_sent(&mut self, offset: usize) {
+        let route = route!(self);
+        match self.block.stage {
+            Echoes => self.cell.note_echoed(),
+            Pool if asks(&self.block, offset) => {}
+            Reports | Gather | Pool => self.gathering.note_sent(route, offset),
+            Spread => self.spread.note_sent(offset, route.draw(offset)),
+            Count => self.tally.note_sent(route, offset),
+            Delivery => self.gathering.note_delivered(route, offset),
+            Gossip | Silence | RollCall | Verdicts | Raises | Naming | CallRequests
+            | Acknowledgements | Invitations | Contest | Blobs | Watch | Offers | Locks
+            | Launch | Heartbeat | Poll | Decision | Beacon => {}
+        }
+    }
+
+    /// Takes a frame that has opened at `offset` in the block.
+    pub fn hear(&mut self, offset: usize, body: &[u8]) -> Result<(), Discard> {
+        if self.binding().is_none() {
+            return Err(Discard::Unexpected);
+        }
+        let held = self.spread.proposal().and(self.spread.digest());
+        let heard = self.dispatch(offset, body);
+        assert!(
+            held.is_none() || held == self.spread.digest(),
+            "a whole proposal stays"
+        );
+        heard
+    }
+
+    fn dispatch(&mut self, offset: usize, body: &[u8]) -> Result<(), Discard> {
+        let (context, block, route) = (&self.context, &self.block, route!(self));
+        let frame = Incoming::new(context.format(), body)?;
+        // Each is an error only in a block in which the frame must be from such a sender.
+        let (sign, station, rover) = (frame.sign, frame.station(), frame.rover());
+        match block.stage {
+            RollCall => {
+                let (from, answer): (_, frames::RollAnswer) = (station?, frame.parse()?);
+                self.hearsay.note(context, from);
+                if (self.scheduler.roll_call_mut()).hear(offset, from, answer.reply) {
+                    self.roll.hear_answer(context, from, sign, answer);
+                }
+            }
+            Verdicts => {
+                let (station, scheduler) = (station?, &mut self.scheduler);
+                let verdict: frames::Verdict =
+                    frame.parse_with_roll(context.layout.roll(station).len())?;
+                let listener = HeardListener {
+                    station,
+                    sign,
+                    heard: verdict.heard,
+                };
+                self.hearsay.note(context, station);
+                (self.roll).hear_verdict(context, listener, &verdict, scheduler, &mut self.hearsay);
+            }
+            Raises if block.is_early_raise() => {
+                let (from, frames::RaiseAndNaming { raise, naming }) = (station?, frame.parse()?);
+                self.roll.hear_raise(from, sign, raise, &mut self.scheduler);
+                // Its raise counts even over a link that works one way.
+                _ = self.hear_naming(from, naming);
+            }
+            Raises | Heartbeat => {
+                (self.roll).hear_raise(station?, sign, frame.parse()?, &mut self.scheduler)
+            }
+            Naming => self.hear_naming(station?, frame.parse()?)?,
+            CallRequests => {
+                Cell::hear_call_requests(context, station?, frame.parse()?, &mut self.scheduler)
+            }
+            Acknowledgements => self.scheduler.hear_acknowledgement(offset, station?),
+            Contest => {
+                let (rover, entry): (_, frames::Entry) = (rover?, frame.parse()?);
+                (self.gathering).add_entry(rover, &entry.row, entry.is_holder, entry.ask);
+                self.cell.admit(sign, entry.urgency);
+            }
+            Blobs => {
+                let frames::CellBlob { blob } = frame.parse()?;
+                self.gathering.blobs.hear(blob, None, false);
+            }
+            Watch if block.begins_watch() => {
+                let (from, heard) = (station?, frame.parse()?);
+                self.hearsay.note(context, from);
+                self.hearsay.hear_heard(context, from, heard);
+            }
+            Watch => {
+                let (from, down) = (station?, frame.parse()?);
+                self.hearsay.note(context, from);
+                (self.hearsay).hear_down(context, from, &down, self.scheduler.roll_call_mut())?;
+            }
+            Pool if asks(block, offset) => self.gathering.hear_lacked(frame.parse()?),
+            Reports | Gather | Pool => {
+                self.gathering.hear(route, frame.parse()?);
+                self.mark_own_row();
+            }
+            Offers | Locks => {
+                let lock = &mut self.acceptor.as_mut().ok_or(Discard::Unexpected)?.lock;
+                match block.stage == Offers {
+                    true => lock.offer(frame.parse()?),
+                    false => lock.hear_locked(frame.parse()?),
+                }
+            }
+            Launch | Spread => {
+                (self.spread).hear(frame.parse()?, station?, offset, route.distance)?
+            }
+            Poll => self.tally.add_vote(rover?),
+            Count => self.tally.hear_count(frame.parse()?),
+            Decision => self.tally.hear_decision(frame.parse()?),
+            Delivery => self.gathering.hear_delivery(route, frame.parse()?),
+            Gossip | Silence | Invitations | Echoes | Beacon => return Err(Discard::Unexpected),
+        }
+        Ok(())
+    }
+
+    fn hear_naming(&mut self, from: Index, frame: frames::Naming) -> Result<(), Discard> {
+        let (context, roll_call) = (&self.context, self.scheduler.roll_call_mut());
+        self.hearsay.note(context, from);
+        self.hearsay
+            .hear_down(context, from, &frame.down, roll_call)?;
+        (self.naming).consider(
+            frame
+                .list
+                .and_then(|it| AcceptorList::heard(context, from, it)),
+        );
+        Ok(())
+    }
+
+    fn mark_own_row(&mut self) {
+        if self.is_holder() {
+            self.gathering.mark_own_row(&self.context);
+        }
+    }
+
+    /// Whether it holds the root's announcement.
+    fn is_holder(&self) -> bool {
+        (self.acceptors_holdings()).is_some_and(|it| it.has_announcement(self.announcement))
+    }
+}
+
+/// What its station gives it, and takes from it.
+impl Relay {
+    /// Takes a fix as the roll call begins. Returns whether that needs another plan.
+    pub(super) fn take_fix(&mut self, fix: Place, error_m: f64) -> bool {
+        let is_news = self.roll.take_fix(&self.context, fix, error_m);
+        if is_news {
+            self.scheduler.take_fix(self.roll.link_estimates());
+        }
+        is_news
+    }
+
+    pub(super) fn tag_announcement(&mut self, tag: u16) {
+        self.announcement = tag;
+    }
+
+    /// Has it take a name from any frame, as a thief would.
+    pub(super) fn make_credulous(&mut self) {
+        self.hearsay.is_credulous = true;
+    }
+
+    /// Takes the entry of the rover that is parked as this station. The naming is over before a row
+    /// is sent, so it goes under one name.
+    pub(super) fn enter(&mut self, number: u16, row: &[u8], ask: Option<Ask>) {
+        self.gathering.add_entry(number, row, self.is_holder(), ask);
+    }
+
+    /// Takes that rover's vote.
+    pub(super) fn cast_vote(&mut self, number: u16) {
+        self.tally.add_vote(number);
+    }
+
+    /// The proposal or the report, once it is whole.
+    pub fn text(&self) -> Option<&Text> {
+        self.spread.text()
+    }
+
+    /// What it has measured. It begins the next run with these, and saves them as they change.
+    pub fn link_estimates(&self) -> &LinkEstimates {
+        self.roll.link_estimates()
+    }
+
+    pub(super) fn was_heard_badly(&self) -> bool {
+        self.roll.was_heard_badly()
+    }
+
+    /// The entries that it has heard of.
+    pub fn entries(&self) -> &gather::Gather {
+        self.gathering.entries()
+    }
+
+    /// The votes that it has heard of.
+    pub(super) fn votes(&self) -> &gather::Gather {
+        self.tally.votes()
+    }
+
+    pub(super) fn blob_buffer(&self) -> &BlobBuffer {
+        &self.gathering.blobs
+    }
+
+    pub(super) fn blob_buffer_mut(&mut self) -> &mut BlobBuffer {
+        &mut self.gathering.blobs
+    }
+
+    pub(super) fn station(&self) -> Index {
+        self.context.station
+    }
+
+    /// Whether a quorum has voted for the proposal that it holds.
+    pub(super) fn is_decided(&self) -> bool {
+        self.tally.knows() != Knowledge::Undecided && self.spread.proposal().is_some()
+    }
+
+    /// The snapshot that every acceptor holds, and the root's announcement.
+    pub(super) fn acceptors_holdings(&self) -> Option<Holdings> {
+        Some(self.naming.best()?.listed.holdings)
+    }
+
+    /// Whether the root is another station, and has its announcement.
+    pub(super) fn root_has_announcement(&self) -> bool {
+        self.is_holder() && self.naming.distance() > 0
+    }
+}
+
+/// All that bears on entries, proposals and votes.
+impl Hash for Relay {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.context.is_barred, self.naming.best().map(|it| it.name)).hash(state);
+        (self.roll.answers(), &self.hearsay).hash(state);
+        (self.scheduler.opening().is_some(), &self.cell).hash(state);
+        (self.entries().rows().chain(self.votes().rows())).for_each(|it| it.hash(state));
+        (self.gathering.frames_heard(), self.blob_buffer()).hash(state);
+        (self
+            .acceptor
+            .as_ref()
+            .map(|it| (it.lock, it.draft_digest())))
+        .hash(state);
+        (self.spread.digest(), self.text().is_some()).hash(state);
+        (
+            self.tally.knows(),
+            self.tally.is_where_votes_end(route!(self)),
+        )
+            .hash(state);
+    }
+}

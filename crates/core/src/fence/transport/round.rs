@@ -1,0 +1,303 @@
+//! One run at one station, as its radio sees it: a plan for each block, and sealed frames.
+
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+
+use super::announcements::{Announcements, tag_of};
+use super::batteries;
+use super::member::Member;
+use super::player::Player;
+use super::relay_state::{Preface, RelayState};
+use super::spread::Text;
+use super::voices::{Address, Voices};
+use crate::carrier::Progress;
+use crate::fence::access::Act;
+use crate::fence::frames::{Ask, Kind, Label};
+use crate::fence::timetable::{Block, Stage, Timetable};
+use crate::snapshot::Proposal;
+use crate::wire::mix::mix;
+use crate::{Discard, Fleet, Place, Plan, Received, Run, RunReport, Slot, Stall, TAG_LEN};
+
+#[derive(Clone)]
+pub(super) struct Round {
+    fleet: Arc<Fleet>,
+    timetable: Arc<Timetable>,
+    pub voices: Voices,
+    pub player: Player,
+    pub block: Block,
+    /// None for a relay in open cells, whose radio has it as a pledge already.
+    plan: Option<Plan>,
+    /// How many of the plan's frames the player has been told of.
+    noted: usize,
+    /// The one whose tag the player has.
+    announcement: Option<Label>,
+    pub may_enter: bool,
+    has_offered: bool,
+    pub has_heard: bool,
+    pub preface: Option<Preface>,
+    pub proposal: Option<Arc<Proposal>>,
+    pub report: RunReport,
+    pub progress: Progress,
+}
+
+impl Round {
+    pub fn new(
+        fleet: &Arc<Fleet>,
+        run: Run,
+        voices: Voices,
+        player: Player,
+        under_way_at_boot: bool,
+    ) -> Option<Round> {
+        let timetable = fleet.timetable()?.clone();
+        Some(Round {
+            fleet: fleet.clone(),
+            voices,
+            player,
+            block: timetable.blocks()[0],
+            timetable,
+            plan: Some(Plan::default()),
+            noted: 0,
+            announcement: None,
+            may_enter: !under_way_at_boot,
+            has_offered: false,
+            has_heard: false,
+            preface: None,
+            proposal: None,
+            report: RunReport {
+                run,
+                stall: Some(Stall::NoWordFromRoot),
+                rovers_heard: None,
+                rovers_needed: fleet.quorum(),
+                relays_down: None,
+                awaited: Vec::new(),
+                batteries: Vec::new(),
+            },
+            progress: Progress::default(),
+        })
+    }
+
+    /// Tells the player which announcement it holds. A driver may say so until the roll call ends.
+    pub fn tag_announcement(&mut self, announcements: &Announcements) {
+        if self.block.index <= self.timetable.last(Stage::RollCall) {
+            let first = announcements.outgoing.first();
+            (self.player).tag_announcement(first.map_or(0, |it| tag_of(&it.bytes)));
+            self.announcement = first.map(|it| it.label);
+        }
+    }
+
+    /// The station's own, if the root has it too.
+    pub fn roots_announcement(&self) -> Option<Label> {
+        (self.announcement).filter(|_| self.player.root_has_announcement())
+    }
+
+    /// Hands the player its announcements, once.
+    pub fn offer(&mut self, announcements: &Announcements) {
+        if core::mem::replace(&mut self.has_offered, true) {
+            return;
+        }
+        let (roots, blob_buffer) = (self.roots_announcement(), self.player.blob_buffer_mut());
+        (announcements.outgoing.iter()).for_each(|it| blob_buffer.offer(it.label, &it.bytes));
+        // A restart or a new epoch clears what was delivered, and all would then press to hand it in.
+        roots.inspect(|&label| blob_buffer.note_delivered(label));
+    }
+
+    /// Hands the player a rover's entry and blobs, once the entry is saved.
+    pub fn hand_in(&mut self, member: &mut Member) -> Option<()> {
+        let (row, ask) = (
+            member.row.clone().filter(|_| self.may_enter)?,
+            member.archive.ask(),
+        );
+        self.may_enter = false;
+        match &mut self.player {
+            Player::Relay(relay) => {
+                relay.enter(member.number, &row, ask);
+                member.offer(
+                    relay.acceptors_holdings()?.snapshot,
+                    relay.blob_buffer_mut(),
+                )
+            }
+            Player::Rover(rover) => {
+                rover.enter(row);
+                member.offer(rover.acceptors_holdings()?.snapshot, &mut rover.blob_buffer);
+                let blobs = &rover.blob_buffer;
+                rover.needs_state = member.needs_state_from_its_cells();
+                rover.may_leave_snapshot = member.may_leave_snapshot(blobs);
+                let urgency = blobs.lacked().map(|it| member.urgency(it, blobs)).max();
+                (rover.urgency, rover.ask) = (urgency.unwrap_or(0), ask);
+                rover.is_pressed = blobs.lacked().any(|it| it.kind == Kind::Announcement);
+                Some(())
+            }
+        }
+    }
+
+    /// Takes the proposal or the report, once it is whole.
+    pub fn read_text(
+        &mut self,
+        member: Option<&Member>,
+        relay_state: Option<&RelayState>,
+    ) -> Option<()> {
+        let text = self.player.text().filter(|_| self.preface.is_none())?;
+        let (Text::Proposal(bytes) | Text::Report(bytes)) = text;
+        let (preface, bytes) = Preface::split(bytes)?;
+        let row_cipher = member.and_then(|it| it.row_cipher.as_ref());
+        if let Text::Report(_) = text {
+            self.report = postcard::from_bytes(bytes).ok()?;
+            // A relay knows rovers only by their aliases.
+            let awaited = self.report.awaited.iter();
+            self.report.awaited = awaited
+                .filter_map(|&it| Some(row_cipher?.id_of(it)))
+                .collect();
+            self.report.awaited.sort_unstable();
+        } else {
+            let proposal = (row_cipher.zip(member))
+                .and_then(|(row_cipher, member)| row_cipher.open_proposal(bytes, &member.snapshot));
+            let (entries, down) = match &proposal {
+                Some(it) => Some((it.entrants(&self.fleet), it.relays_down().to_vec())),
+                None => relay_state.and_then(|it| it.replica.summary(bytes)),
+            }
+            .unzip();
+            self.proposal = proposal.map(Arc::new);
+            self.progress.entries = entries.unwrap_or(0);
+            self.report.stall =
+                Some(entries.map_or(Stall::FetchingSnapshot, |_| Stall::TooFewVotes));
+            self.report.rovers_heard = Some(preface.rovers_heard);
+            self.report.relays_down = down;
+        }
+        let (fence, run) = (self.fleet.fence()?.fence(), self.report.run);
+        self.report.batteries = batteries::percents(fence, run, &preface.levels);
+        if let Player::Rover(rover) = &mut self.player {
+            rover.awaits_delivery = preface.has_deliveries;
+        }
+        self.preface = Some(preface);
+        Some(())
+    }
+
+    /// Tells the player of all that it has sent in the block under way.
+    pub fn end_block(&mut self) {
+        self.note_turns_before(usize::MAX);
+    }
+
+    /// Begins a later `block`, and plans it. `seed` is the station's own, for its choices in this run.
+    pub fn begin(
+        &mut self,
+        block: Block,
+        member: Option<&mut Member>,
+        relay_state: Option<&mut RelayState>,
+        seed: u64,
+    ) {
+        (self.block, self.noted) = (block, 0);
+        match &mut self.player {
+            Player::Relay(relay) => {
+                let relay_state = relay_state.expect("a relay comes from a relay state");
+                if block.stage == Stage::Offers {
+                    relay_state.take_blobs(relay);
+                }
+                relay.begin(&block, relay_state);
+                self.plan = (!block.stage.opens_cells())
+                    .then(|| Plan::of_relay(&relay.plan(&self.voices), &self.fleet));
+            }
+            Player::Rover(rover) => {
+                rover.begin(&block);
+                if let (Stage::Blobs, Some(member), Some(ask)) =
+                    (block.stage, member, Ask::from_bytes(&rover.asked))
+                {
+                    member.answer(ask, &mut rover.blob_buffer);
+                }
+                if block.stage != Stage::Delivery || rover.awaits_delivery {
+                    self.voices.tune_in(block.stage, rover.listeners());
+                }
+                let acts = rover.plan(&self.voices);
+                // A rover sleeps through most blocks.
+                let sleeps = acts.iter().all(|it| matches!(it, Act::Sleep));
+                let plan = (self.plan).insert(Plan::of_rover(if sleeps { &[] } else { &acts }));
+                for &it in plan.speak.iter().filter(|_| block.stage == Stage::Blobs) {
+                    rover.wrap_blob(it as usize, mix(seed, it.into()));
+                }
+            }
+        }
+    }
+
+    /// That of the block under way, or of a later one that a fixed station pledges in it.
+    pub fn plan(&self, block: &Block) -> Option<Plan> {
+        if *block == self.block && self.plan.is_some() {
+            return self.plan.clone();
+        }
+        match &self.player {
+            Player::Relay(it) => (block.roll_call == self.block.roll_call)
+                .then(|| Plan::of_relay(&it.plan_ahead(block, &self.voices), &self.fleet)),
+            Player::Rover(_) => None,
+        }
+    }
+
+    pub fn take_fix(&mut self, fix: Place, error_m: f64) {
+        if let Player::Relay(relay) = &mut self.player
+            && self.block.stage == Stage::RollCall
+            && relay.take_fix(fix, error_m)
+        {
+            self.plan = Some(Plan::of_relay(&relay.plan(&self.voices), &self.fleet));
+        }
+    }
+
+    /// Whether it would look at a frame in `slot`.
+    pub fn opens(&self, slot: Slot) -> bool {
+        self.offset(slot).is_some() && self.binding().is_some()
+    }
+
+    pub fn hear(&mut self, slot: Slot, frame: &dyn Received) -> Result<(), Discard> {
+        let offset = self.offset(slot).ok_or(Discard::OutOfBlock)?;
+        let Some(binding) = self.binding() else {
+            return Ok(());
+        };
+        if !self.has_length(frame.bytes()) {
+            return Err(Discard::WrongLength);
+        }
+        self.note_turns_before(offset + self.fleet.class().radio.turnaround_slots as usize);
+        let address = Address::new(&self.block, slot, binding);
+        let Some(body) = self.voices.open(address, frame) else {
+            // In an open cell filler is no fault, and a count of it would show whether rovers are near.
+            return self
+                .block
+                .stage
+                .opens_cells()
+                .then_some(())
+                .ok_or(Discard::Unopened);
+        };
+        self.has_heard = true;
+        self.player.hear(offset, &body)
+    }
+
+    /// None for filler.
+    pub fn speak(&self, slot: Slot, frame: &mut [u8]) -> Option<()> {
+        let offset = self.offset(slot).filter(|_| self.has_length(frame))?;
+        let address = Address::new(&self.block, slot, self.binding()?);
+        (self.player).frame(offset, &mut frame[..self.block.body_len])?;
+        self.voices.seal(address, self.player.near(offset)?, frame)
+    }
+
+    /// That of `slot` in the block under way. A slow radio's pause lets all its frames arrive in it.
+    fn offset(&self, slot: Slot) -> Option<usize> {
+        Some(slot.checked_sub(self.block.first_slot)? as usize).filter(|&it| it < self.block.slots)
+    }
+
+    /// The beacon's frames are no player's.
+    fn binding(&self) -> Option<u64> {
+        (self.player.binding()).filter(|_| self.block.stage != Stage::Beacon)
+    }
+
+    fn has_length(&self, frame: &[u8]) -> bool {
+        frame.len() == self.block.body_len + TAG_LEN
+    }
+
+    /// Making a frame changes nothing, so this is where a relay learns what it has sent before `offset`.
+    /// Turns with nothing heard between them carried the same rows, so only the last counts.
+    fn note_turns_before(&mut self, offset: usize) {
+        let speak = self.plan.as_ref().map_or(&[][..], |it| &it.speak);
+        let past = speak.partition_point(|&it| (it as usize) < offset);
+        if let Player::Relay(relay) = &mut self.player
+            && past > self.noted
+        {
+            relay.note_sent(speak[past - 1] as usize);
+            self.noted = past;
+        }
+    }
+}
