@@ -26,6 +26,6 @@ One function, `Terrain::leak`, holds those limits and the old one. `provision` r
 
 **What is still read from the settings.** The plain rule, a `k` under 3 and a margin too small for rough ground. Those decide which cells the stations open once relays are down, so no measure of a whole fence on flat ground shows them: `--k 2` scores as well as the default.
 
-**Changes.** A thief must be shut out whatever that does to the fence, and nothing tells a theft from any other retirement. So an epoch that takes hardware away only warns, as does each `fleet` command. The warning names the thinnest cells.
+**Changes.** A thief must be shut out whatever that does to the fence, and nothing tells a theft from any other retirement. So an epoch that takes hardware away only warns, as does each `fleet` command. The warning names the thinnest cells. An epoch's scenario keeps a stolen relay's place for its spare, so `plan` and `audit` would have judged a fence that no longer stood. They now read the roster beside it.
 
 **What it leaves out.** Pairs of deaf posts, which `audit` measures.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use quiet_mesh_core::{Algorithm, Catalog};
 use quiet_mesh_scenario::{Scenario, Survey};
+use quiet_mesh_station::OperatorFolder;
 
 /// Prints a line on stdout. A reader that has gone, as `head` does, is no error.
 pub fn print(text: impl Display) -> io::Result<()> {
@@ -56,6 +57,32 @@ pub fn open_scenario(folder: &Path, catalog: &Catalog) -> Result<(Scenario, Arc<
     let mut scenario = warned(Survey::of_folder(folder, Some(catalog))?);
     let algorithm = scenario.algorithm(catalog)?;
     Ok((scenario, algorithm))
+}
+
+/// An epoch's scenario keeps a retired relay's place, for new hardware to take. If `folder` is one, this
+/// leaves out those that the epoch's roster has retired, and says whether there were any.
+pub fn drop_retired_relays(folder: &Path, scenario: &mut Scenario) -> bool {
+    let folder = folder.canonicalize().unwrap_or_default();
+    let epoch = (folder.parent()).filter(|_| folder.ends_with(OperatorFolder::SCENARIO));
+    let Some(Ok(epoch)) = epoch.map(OperatorFolder::open) else {
+        return false;
+    };
+    let gone = scenario.retire_from_fence(epoch.roster.retired.iter().copied());
+    if !gone.is_empty() {
+        eprintln!(
+            "warning: this epoch has retired relays {gone:?}, so the fence is taken without them"
+        );
+    }
+    !gone.is_empty()
+}
+
+/// A scenario with the fence that stands, to be audited.
+pub fn open_as_it_stands(folder: &Path, catalog: &Catalog) -> Result<Scenario> {
+    let mut scenario = open_scenario(folder, catalog)?.0;
+    if drop_retired_relays(folder, &mut scenario) {
+        scenario.fit_fence()?;
+    }
+    Ok(scenario)
 }
 
 #[test]

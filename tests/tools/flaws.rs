@@ -158,6 +158,16 @@ fn stolen_guards_are_shut_out_with_word_of_what_that_exposes() {
         "whole --after rover --retire {gone} --out guards"
     )));
     assert!(warns("whole --after guards --out later"));
+
+    let line = "audit later/scenario --rivals 1 --meshes 0 --train 2 --test 2 --out told --json";
+    let audit: Value = serde_json::from_slice(&common::run(folder, line).stdout).unwrap();
+    assert_eq!(
+        audit["relays"],
+        folder.load("bare").ids_of(Role::Relay).len()
+    );
+    let plan = folder.plan("later/scenario --out mended");
+    assert!(!items(&plan["crew"]["additions"]).is_empty());
+    assert!(!warns("mended --after later --out last"));
 }
 
 #[test]

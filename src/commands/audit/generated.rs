@@ -11,7 +11,7 @@ use quiet_mesh_scenario::{Impairments, Scenario, Shadows};
 use super::output::{recording, report};
 use super::{Playing, Runs, count};
 use crate::commands::arguments::{DesignChoices, FenceChoice, metres, schedule_parser, share};
-use crate::commands::terminal::open_scenario;
+use crate::commands::terminal::open_as_it_stands;
 
 /// The generated grounds that the meshes stand on, each in turn.
 const GROUNDS: u64 = 10;
@@ -136,7 +136,7 @@ impl Pooled {
 impl Canyons {
     fn templates(&self, most: usize, catalog: &Catalog) -> Result<Vec<Scenario>> {
         if let Some(path) = &self.on {
-            return Ok(vec![open_scenario(path, catalog)?.0]);
+            return Ok(vec![open_as_it_stands(path, catalog)?]);
         }
         let template = |ground: u64| {
             let ground_seed = self.playing.seed.wrapping_mul(GROUNDS).wrapping_add(ground);

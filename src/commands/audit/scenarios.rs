@@ -15,7 +15,7 @@ use super::output::{FEATURES, Output, recording};
 use super::{Playing, Runs, count};
 use crate::commands::arguments::{metres, schedule_parser};
 use crate::commands::meter::metered;
-use crate::commands::terminal::open_scenario;
+use crate::commands::terminal::{open_as_it_stands, open_scenario};
 
 /// The runs of each mesh after which an audit that chooses its own number gives up.
 const MOST_TESTS: usize = 16_000;
@@ -65,7 +65,7 @@ impl Meshes {
         let stops_early = runs.train.or(runs.test).or(self.meshes).is_none();
         let runs = runs.counts(self.other.is_some());
         let open = |path: &Path| {
-            let mut scenario = open_scenario(path, catalog)?.0;
+            let mut scenario = open_as_it_stands(path, catalog)?;
             scenario.class.schedule = self.schedule.unwrap_or(scenario.class.schedule);
             anyhow::Ok(scenario)
         };

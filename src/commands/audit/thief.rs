@@ -9,7 +9,7 @@ use quiet_mesh_core::{Catalog, StationId};
 use super::count;
 use super::output::report;
 use crate::commands::meter::metered;
-use crate::commands::terminal::{open_scenario, print};
+use crate::commands::terminal::{open_as_it_stands, print};
 
 #[derive(Debug, clap::Args)]
 pub struct Thief {
@@ -31,7 +31,7 @@ pub struct Thief {
 
 impl Thief {
     pub(super) fn run(self, catalog: &Catalog) -> Result<bool> {
-        let scenario = open_scenario(&self.scenario, catalog)?.0;
+        let scenario = open_as_it_stands(&self.scenario, catalog)?;
         let thefts = metered("Playing thefts", |_| {
             Thefts::of(&scenario, self.relay, self.thefts, self.seed, catalog)
         })?;

@@ -24,7 +24,7 @@ use serde_json::json;
 use self::fencing::{BrokenFence, Fencing, Wishes};
 use crate::commands::arguments::{metres, schedule_parser, share};
 use crate::commands::meter::metered;
-use crate::commands::terminal::{counted, print, warned};
+use crate::commands::terminal::{counted, drop_retired_relays, print, warned};
 
 /// The options of `plan`.
 #[derive(Debug, clap::Args)]
@@ -96,6 +96,7 @@ impl PlanOptions {
         (self.map.as_deref()).map_or(Ok(()), output::check_map_path)?;
         self.out.as_deref().map_or(Ok(()), output::check_folder)?;
         let mut survey = self.survey(catalog)?;
+        drop_retired_relays(&self.scenario, &mut survey.scenario);
         let (had_ground, has_old_fence) = (survey.scenario.ground.is_some(), survey.has_old_fence);
         let before = self.fencing.meant(&survey.scenario, &self.scenario);
         let unsurveyed = self.fencing.read_files(&mut survey, &self.scenario)?;

@@ -9,8 +9,8 @@ use anyhow::Result;
 use petgraph::algo::astar;
 use petgraph::graph::{NodeIndex, UnGraph};
 use petgraph::visit::EdgeRef;
-use quiet_mesh_core::StationId;
 use quiet_mesh_core::fence::{Fence, Station};
+use quiet_mesh_core::{Role, StationId};
 
 use super::FenceDuty;
 use crate::Scenario;
@@ -72,6 +72,23 @@ impl Scenario {
             }
         }
         self.fit_fence()
+    }
+
+    /// Retires those of `ids` that stand in the fence, and returns them.
+    pub fn retire_from_fence(
+        &mut self,
+        ids: impl IntoIterator<Item = StationId>,
+    ) -> Vec<StationId> {
+        let stands = |&id: &StationId| {
+            (self.stations.get(usize::from(id))).is_some_and(|it| it.is_in_fence())
+        };
+        let gone = Vec::from_iter(ids.into_iter().filter(stands));
+        for id in gone.iter().copied().map(usize::from) {
+            self.stations[id].role = Role::Retired;
+            self.stations[id].leave_fence();
+            self.soundings.forget(id);
+        }
+        gone
     }
 
     /// The share of the floor on which rovers are invited only if the relays `absent` are up.
