@@ -37,6 +37,7 @@ Older entries use older words, which the first of these lists.
 | Entry | Decides | State |
 |---|---|---|
 | [The field's words](the-field-s-words.md) | The core's metaphors give way to the field's words, and the fence has one folder | Stands |
+| [A CI that hides nothing](a-ci-that-hides-nothing.md) | nextest, one set of tools, depth for the fence, and planted bugs that are played | Stands |
 | [Where the finds went](where-the-finds-went.md) | `finds/` goes, and each of its 216 cases is mapped to a test | Stands |
 | [Leads of the independent tests](leads-of-the-independent-tests.md) | What they suspected, and had no case for | Record |
 | [Frames as types](frames-as-types.md) | Each frame is a type, reading past its end is an error, and a relay is split by phase | Stands |

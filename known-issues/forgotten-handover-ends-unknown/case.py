@@ -3,6 +3,7 @@
 The control replaces only the four others.
 """
 
+import signal
 import time
 
 from fleet import Fleet, case, need
@@ -20,6 +21,8 @@ def play(fleet: Fleet, control: bool) -> tuple[bool, str]:
     line = ["submit", first, "--add", 500, "--key", "sample", "--wait"]
     client = fleet.procs[-1] = fleet.spawn("client", line)
     fleet.until(lambda: "--receipt" in fleet.log("client"), "the input was not acknowledged")
+    # It would give up if it asked the returning hardware before that is let in.
+    client.send_signal(signal.SIGSTOP)
     fleet.stop(ROVER)
     if control:
         fleet.start(ROVER)
@@ -30,6 +33,7 @@ def play(fleet: Fleet, control: bool) -> tuple[bool, str]:
         fleet.stop(ROVER)
         fleet.replace(ROVER, by=first)
         go_on(3)
+    client.send_signal(signal.SIGCONT)
     for _ in range(40):
         if client.poll() is not None:
             break
