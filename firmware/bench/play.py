@@ -29,6 +29,8 @@ CLASS = {
 # A rover is left out of about one run in a hundred, and takes about ten to learn a missed epoch.
 MOST_RUNS = 30
 
+# After a start the board needs two pulses and a line, and it may miss the first pulse.
+START_US = 4_000_000
 KEPT_RESULTS = 33
 
 # So many short ones fill a run.
@@ -87,7 +89,7 @@ class Board:
         for _ in range(100):
             if asked_at != self.cuts:
                 if asked_at is not None:
-                    self.tell("wait 2000000")
+                    self.tell(f"wait {START_US}")
                 asked_at = self.cuts
                 self.tell(f"type {line}")
             if answer := self.tell("wait 200000"):
@@ -97,7 +99,7 @@ class Board:
 
     def restart(self, image: str) -> None:
         self.tell(f"load {Path(image).resolve()}")
-        self.tell("wait 2000000")
+        self.tell(f"wait {START_US}")
 
     def dump(self, image: str) -> str:
         self.tell(f"dump {Path(image).resolve()}")
