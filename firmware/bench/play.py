@@ -133,7 +133,8 @@ class Survey:
                 "result", folder, "--run", run, "--wait", "--json", "--timeout", 600, check=False
             )
         )
-        self.board.tell("wait 2000000")
+        # The power may fail as the outcome is saved.
+        self.board.tell(f"wait {2_000_000 + START_US}")
         own = self.board.ask(f"result {run}")["committed"]
         if told["status"] == "committed":
             fleets = {key: told[key] for key in ("excluded", "result")}
