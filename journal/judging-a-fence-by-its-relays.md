@@ -20,7 +20,7 @@ Fewer guards can score better, since the rule then keeps cells shut. That is los
 | The placer's old check: ordinary posts bared over 0.1 times | Blind to guards. With none, the fences above score under 0.02 |
 | Only posts at 0.9, over 0.02 | Takes the default with half of its guards gone, and refuses four of nine honest builds of `--reach 1000` |
 | The placer's own aim at both, with no slack | Refuses honest builds too. A few metres make one cell thinner by one cover, which is worth 0.04 or 0.75 |
-| **Both, with room for one such cell and not two: 0.06 and 1.2** | Takes all 207 builds of 23 muffled fences with `k` over 1 and their plans. Refuses every fence above with half of its guards gone, and all but the last with none |
+| **Both, with room for one such cell and not two: 0.06 and 1.2** | Takes 25 muffled fences with `k` over 1, and all 225 builds of them. Refuses every fence above with half of its guards gone, and all but the last with none |
 
 One function, `Terrain::leak`, holds those limits and the old one. `provision` refuses by it, and `plan` and `fleet move` add guards until it is content, so what one refuses the other mends. It takes 0.1 s for 279 relays.
 
