@@ -52,6 +52,8 @@ The new seeds found one shortfall at once. With `--own-entries --orders --cells`
 | Python outside four folders had no mypy, and the known issues' no ruff | One part has it all |
 | The chain's deep checks, two long tests and the benchmarks were run by nothing | `.ci/deep` has them. CI plays four of the five benchmarks at their smallest, and the API's |
 
+Playing the parts showed that this release's earlier changes had broken two. `clients` lacked the API page's new running total. The firmware's bench gave a board 2 s to get the time, and it now needs two pulses and a line.
+
 ## The planted bug that the search missed
 
 "A dropped key that is taken afresh" had survived 1,000 seeds, for two reasons.
