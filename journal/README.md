@@ -47,6 +47,7 @@ Older entries use older words, which the first of these lists.
 | [Tests that changed in 0.15.0](tests-that-changed-in-0.15.0.md) | Each test that was replaced or removed, and why | Record |
 | [A fence is judged by its relays](judging-a-fence-by-its-relays.md) | `provision`, `plan` and each change measure what lost power would expose | Stands |
 | [The parts list, against its sources](the-parts-list-against-its-sources.md) | Every relay hears low, and the planner allows for losses and weak radios | Stands |
+| [The operator keeps only a key](the-operator-keeps-only-a-key.md) | A command reads its parent from a station, and the key tree's record travels with the announcement | Stands |
 
 ## The thin fence
 

@@ -13,3 +13,12 @@ A test may change only if it was wrong or its feature has gone, and what replace
 | The 13 deep model checks of gossip | They run in `.ci/deep model`, and not in CI | The cases are unchanged, and CI keeps the four on the fence and all the quick ones |
 | The planted bug "a dropped key that is taken afresh" | It removes both guards | With one gone the other gives the same refusal |
 | `finds/` | Removed | [Each case is mapped to a test](where-the-finds-went.md). The sleeper on gpsd is now a unit test of the three reports, with no modem |
+| `tests/epochs`: all of `drafts` and `skips`, most of `periods`, and the tests of cancelling, take-backs, waiting epochs and changed periods in `taken_back` (now `forced`), `history` (now `succession`), `missed`, `stolen`, `repeats`, `field`, `fence`, `over_the_air`, `unasked`, `wrong_clock` and `upgrade`. The same in `tests/changes.rs`, `tests/provision.rs` and the station's `epochs`, and the firmware's `take_back` mishap | Removed | Their features are gone. `stolen`, `repeats`, `old_folders` and `routine` test the rules that replace them |
+| `mishaps`, `old_folders` | Rewritten for copies of any age | They try each shut-out folder's keys on each later announcement, where they used to read a refusal |
+| Tests that `rekey` refuses a first run as too soon | Removed, or take the run from `fleet retire` | Such an epoch now begins late |
+| `a_fleet_in_which_0_3_0_took_an_epoch_back_…`, `retiring_rovers_that_are_gone_ends_the_wait_…` | The first goes by hand, and the second is removed | Hardware that may have a twin is refused any announcement. A folder with no history no longer adds guessed votes, which only allowed for a roster that was taken back |
+| `rovers_are_added_and_the_ground_grows_…` | Its move may take five runs | **It is less strict.** The ledger takes it over 1,500 bytes. It still loses no run, and thefts are still held to three |
+| The tests of `dropped` in `forced` | The old hardware comes back by a second `--replace` | The same answers are asserted |
+| `a_fleet_with_most_rovers_gone_…`, `one_epoch_doubles_the_rovers_…`, and others that changed `period_s` on the side | They start with a period that holds the longer run, or change `save_ms` | The timetable still changes |
+| `tests/epochs/seasons` | Removed | `faults/season` now also plays epochs by hand, catch-ups and added algorithms. `fleet-of-0.14.0.sh` plays the upgrade |
+| The judge of `faults/season` | It has no rules for skipped numbers and remade epochs, and excuses no refusal for a waiting change | A skipped number now stops the play, and every change must end and begin |

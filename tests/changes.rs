@@ -189,38 +189,6 @@ fn a_rover_that_is_cut_off_over_a_change_of_timing_aborts_at_each_deadline() {
 }
 
 #[test]
-fn so_does_one_that_holds_an_epoch_which_was_taken_back() {
-    let field = Field::start();
-    let settings = field.dir.read("mesh/scenario.toml");
-    let announce = |period_s: u64, options: &str| {
-        let changed = settings.replace("period_s = 600", &format!("period_s = {period_s}"));
-        field.dir.write("mesh/scenario.toml", &changed);
-        printed(
-            &field.dir,
-            &format!(
-                "provision mesh --out {period_s} --over-the-air --via fleet/station-0 {options}"
-            ),
-        );
-        printed(
-            &field.dir,
-            &format!("rekey fleet/station-0 --from {period_s}"),
-        );
-    };
-    announce(1200, "--after fleet --first-run 500");
-    field.play_through(6);
-    assert_eq!(field.status(5)["next_epoch"]["first_run"], 500);
-    printed(&field.dir, "steer air cut 5");
-    announce(300, "--after 1200 --first-run 16");
-    for run in 7..22 {
-        field.play_through(run);
-        // Long enough for it to try its other epoch, if it were still to.
-        std::thread::sleep(std::time::Duration::from_millis(150));
-        assert_eq!(field.outcome(5, run)["status"], "aborted", "run {run}");
-    }
-    assert_eq!(field.radio(5), "refused");
-}
-
-#[test]
 fn so_does_one_that_has_seen_no_run() {
     let mut field = Field::before_run_0();
     printed(&field.dir, "steer air cut 5");
@@ -303,7 +271,7 @@ fn old_hardware_gets_its_endpoint_back_from_a_replacement_that_is_early() {
 }
 
 #[test]
-fn the_spare_of_an_epoch_that_was_taken_back_gets_no_endpoint() {
+fn the_spare_of_an_epoch_that_never_took_force_gets_no_endpoint() {
     let field = Field::start();
     let line = "provision mesh --after fleet --over-the-air --first-run 6 --out";
     printed(&field.dir, &format!("{line} swap --replace 3"));

@@ -135,92 +135,6 @@ fn a_fence_is_done_without_only_on_purpose() {
     printed(dir, &format!("{NEXT} --unfenced"));
 }
 
-/// The epochs in a station's folder, each with its first run.
-fn epochs_of(dir: &Scratch, station: &str) -> Vec<(u64, u64)> {
-    let read = |epoch| {
-        let card = fs::read(dir.join(format!("{station}/identity/epoch-{epoch}/station.json")));
-        let card: Value = serde_json::from_slice(&card.ok()?).unwrap();
-        Some((epoch, card["roster"]["first_run"].as_u64()?))
-    };
-    (0..10).filter_map(read).collect()
-}
-
-#[test]
-fn a_later_epoch_cancels_one_that_starts_no_sooner() {
-    let dir = &provisioned();
-    let make = |out: &str, options: &str| {
-        printed(dir, &format!("provision mesh --out {out} {options}"));
-    };
-    make("far", "--after fleet --first-run 50000 --over-the-air");
-    for id in 0..5 {
-        printed(dir, &format!("rekey fleet/station-{id} --from far"));
-    }
-    make("a", "--after far --first-run 500 --over-the-air");
-    printed(dir, "rekey fleet/station-0 --from a");
-    make("b", "--after a --first-run 501");
-    printed(dir, "rekey fleet/station-1 --from b");
-    let sibling = "--after fleet --first-run";
-    for way in ["", " --over-the-air"] {
-        dir.refuses(
-            &format!("provision mesh --out c {sibling} 9{way}"),
-            "/b first",
-        );
-    }
-    fs::copy(dir.join("far/announcement"), dir.join("kept")).unwrap();
-    (["far", "a", "b"].iter()).for_each(|it| fs::remove_dir_all(dir.join(it)).unwrap());
-    make("c", &format!("{sibling} 502"));
-    printed(dir, "rekey fleet/station-2 --from c");
-    fs::rename(dir.join("c/station-0"), dir.join("c-0")).unwrap();
-    fs::remove_dir_all(dir.join("c")).unwrap();
-    make("d", &format!("{sibling} 503 --over-the-air"));
-    printed(dir, "rekey fleet/station-3 --from d");
-    for id in 0..4 {
-        let station = format!("fleet/station-{id}");
-        let back = run(dir, &format!("rekey {station} --from kept"));
-        assert!(!back.status.success());
-        assert_eq!(epochs_of(dir, &station), [(0, 0), (2 + id, 500 + id)]);
-    }
-    printed(dir, "rekey fleet/station-0 --from c-0");
-    assert_eq!(
-        epochs_of(dir, "fleet/station-0"),
-        [(0, 0), (2, 500), (4, 502)]
-    );
-}
-
-#[test]
-fn an_announcement_with_no_time_to_spread_is_refused_unless_it_has_spread() {
-    let dir = &Scratch::new();
-    printed(dir, "generate ladder --stations 100 --out mesh");
-    printed(dir, "provision mesh --out fleet --unfenced");
-    let line = "provision mesh --over-the-air --out";
-    printed(dir, &format!("{line} soon --after fleet --first-run 2"));
-    printed(dir, &format!("{line} later --after soon --first-run 50"));
-    dir.refuses("rekey fleet/station-0 --from soon", "too soon");
-    assert_eq!(epochs_of(dir, "fleet/station-0"), [(0, 0)]);
-    printed(dir, "rekey fleet/station-0 --from later");
-    printed(dir, "rekey fleet/station-1 --from soon --catch-up");
-    printed(dir, "rekey fleet/station-1 --from later");
-    assert_eq!(epochs_of(dir, "fleet/station-1"), [(0, 0), (1, 2), (2, 50)]);
-}
-
-#[test]
-fn a_new_period_counts_from_the_start_of_its_first_run() {
-    let dir = &provisioned();
-    let starts_s = |out: &str, period_s: i64, run: i64| {
-        run * period_s + roster(dir, out).shift_ns / 1_000_000_000
-    };
-    write_mesh(dir, ROWS, "", "period_s = 60");
-    printed(dir, &format!("{NEXT} --over-the-air"));
-    assert_eq!(starts_s("next", 60, 5), 5 * 600);
-    write_mesh(dir, ROWS, "", "period_s = 900");
-    let line = "provision mesh --after next --first-run";
-    printed(dir, &format!("{line} 7 --out a"));
-    assert_eq!(starts_s("a", 900, 7), 5 * 600 + 2 * 60);
-    fs::remove_dir_all(dir.join("a")).unwrap();
-    printed(dir, &format!("{line} 4 --out b"));
-    assert_eq!(starts_s("b", 900, 4), 4 * 600);
-}
-
 #[test]
 fn runs_on_another_fence_never_overlap_those_of_a_station_that_missed_it() {
     let dir = &Scratch::new();
@@ -231,27 +145,33 @@ fn runs_on_another_fence_never_overlap_those_of_a_station_that_missed_it() {
         let (timing, shift_ns) = (Timing::of(&roster.class), roster.shift_ns);
         shift_ns..shift_ns + timing.ns_at(timing.slots_per_run) as i64
     };
-    let line = "provision mesh --first-run 9 --after";
-    printed(dir, &format!("{line} fleet --out same --retire 0"));
+    let line = "provision mesh --after";
+    printed(
+        dir,
+        &format!("{line} fleet --first-run 9 --out same --retire 0"),
+    );
     assert_eq!(air("same"), air("fleet"));
-    let retires = |relay: &u16| {
-        let line = format!("{line} same --out taken-back --retire {relay}");
-        run(dir, &line).status.success()
+    let retire_a_relay = |last: &str, first_run: u64, out: &str| {
+        let retires = |relay: &u16| {
+            let line =
+                format!("{line} {last} --first-run {first_run} --out {out} --retire {relay}");
+            !roster(dir, last).retired.contains(relay) && run(dir, &line).status.success()
+        };
+        (40..50).find(retires).unwrap();
+        assert_eq!(air(out).start, air(last).end);
     };
-    let spare = (40..50).find(retires).unwrap();
-    let taken_back = air("taken-back");
-    assert_eq!(taken_back.start, air("fleet").end);
-    fs::remove_dir_all(dir.join("taken-back")).unwrap();
-    printed(dir, &format!("{line} same --out instead"));
-    assert_eq!(air("instead"), air("fleet"));
-    printed(dir, &format!("{line} instead --out other --retire {spare}"));
-    assert_eq!(air("other").start, taken_back.end);
+    retire_a_relay("same", 10, "second");
+    retire_a_relay("second", 11, "third");
 
     let mut scenario = Scenario::load(dir.join("mesh")).unwrap();
-    scenario.class.period_s = 7;
+    (scenario.class.period_s, scenario.class.save_ms) = (1, 1);
+    scenario.class.radio.overhead_us *= 10;
     scenario.save(dir.join("quick")).unwrap();
-    let line = "provision quick --first-run 9 --after other --out shared";
-    dir.refuses(line, "common divisor");
+    printed(dir, "provision quick --out crowded");
+    scenario.class.save_ms = 2;
+    scenario.save(dir.join("quicker")).unwrap();
+    let line = "provision quicker --first-run 9 --after crowded --out shared";
+    dir.refuses(line, "has no room");
     printed(dir, &format!("{line} --share-air"));
 }
 
@@ -343,6 +263,7 @@ fn only_the_fleets_operator_key_makes_an_announcement() {
 
     let [rivals, own] = ["rival", "next"].map(|it| dir.join(it).join("operator-key"));
     fs::rename(rivals, own).unwrap();
+    fs::remove_file(dir.join("fleet/operator-key")).unwrap();
     let line = "provision mesh --out last --after next --first-run 9";
     dir.refuses(&format!("{line} --over-the-air"), "not the operator key");
     printed(dir, line);
@@ -427,8 +348,8 @@ fn a_radio_that_cannot_be_bought_and_a_fence_that_was_never_surveyed_are_named()
 }
 
 #[test]
-fn a_run_that_outgrows_its_period_is_told() {
+fn a_run_that_outgrows_the_period_is_refused() {
     let dir = &provisioned();
-    write_mesh(dir, ROWS, "", "period_s = 1\nsave_ms = 2000");
-    dir.says(NEXT, &["a run outgrows `period_s`"]);
+    write_mesh(dir, ROWS, "", "save_ms = 60000\nlaps = 1000000");
+    dir.refuses(NEXT, "keeps its period of 600 s");
 }

@@ -5,8 +5,9 @@ from collections.abc import Callable, Iterator
 
 from ..log import Line
 from .judge import judge
+from .judge.changes import was_hindered
 from .judge.progress import owed_in
-from .record import Record, id_of
+from .record import Record
 
 # What was falsified, the rule that must break, and the false record's lines.
 Falsification = tuple[str, str, list[Line]]
@@ -238,8 +239,9 @@ class Forger:
                 "write-once",
                 self.adding(bare | {"status": "aborted"}),
             )
-            skip = bare | {"type": "skipped", "runs": [run]}
-            yield "an outcome of a number that was skipped", "on-time", self.adding(skip)
+            if record.epochs.get(run):
+                rest = self.changing(lambda it: it["type"] == "changed", rest=run + 1)
+                yield "a run that is played in a rest", "on-time", rest
             yield "an outcome before its deadline", "on-time", self.replacing(it, at=run + 0.5)
             if not record.faults_of("station", it["station"], it["at"], it["at"]):
                 yield "a forgotten commit", "kept", self.adding(bare | {"status": "no-record"})
@@ -278,7 +280,7 @@ class Forger:
 
     def of_changes(self) -> Iterator[Falsification]:
         record = self.record
-        began = {it["change"]: it["began"] for it in record.changes if "remade_as" not in it}
+        began = {it["change"]: it["began"] for it in record.changes}
         last = next(
             it
             for it in reversed(record.of_type["report"])
@@ -294,8 +296,8 @@ class Forger:
                 self.adding(it | {"type": "unchanged", "errors": ""}),
             )
         for it in self.one("changed", lambda it: it["change"] in began):
-            faults = record.faults_of("station", id_of(it["via"]), it["at"], it["first_run"])
-            if not faults + record.faults_of("fleet", None, it["at"], it["first_run"]):
+            since = it.get("since", it["at"])
+            if not was_hindered(record, it["via"], since, it["first_run"]):
                 early = max(run for run in record.epochs if run < it["first_run"])
                 yield "a change that is put off", "in-force", self.replacing(it, first_run=early)
             if began[it["change"]] not in record.season_starts and it["kind"] != "season":
@@ -305,8 +307,8 @@ class Forger:
                     self.adding(it | {"kind": "season", "station": None}),
                 )
         for it in self.one("changed", lambda it: it["kind"] == "season" and it["change"] in began):
-            back = it | {"change": 0, "kind": "take-back", "of": it["change"]}
-            yield "a cancelled season that begins", "season", self.adding(back)
+            dropped = it | {"type": "dropped-change", "of": it["change"]}
+            yield "a dropped season that begins", "season", self.adding(dropped)
             yield (
                 "a season that begins early",
                 "season",

@@ -6,18 +6,39 @@ import random
 import re
 import shutil
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
 from ..log import Line
-from .record import DROPPED, REMADE
-from .site import Machine, Site
+from .site import LONGEST_WAIT_S, Machine, Site
 
 FLEET = Path("operator/fleet")
-CHANGES = ("add", "replace", "replace", "stolen", "stolen", "move", "season", "retire", "draft")
+BY_FLEET = ("add", "replace", "replace", "stolen", "stolen", "move", "season", "retire", "rename")
+# These need the fleet to themselves.
+ALONE = ("distant", "by-hand", "old-copy", "algorithm", "rest")
 MOST_ROVERS, MOST_RETIRED = 14, 2
-FLOOR_M = 200
-PERIODS_S = (300, 600, 1200)
+FLOOR_M, PERIOD_S = 200, 600
+DROPPED = re.compile(r"goes ahead of epoch (\d+)|has not been given \S*change-(\d+)")
+WAITING = re.compile(r"Waiting, since epoch (\d+)")
+
+
+@dataclass(eq=False)
+class Errand:
+    """A `fleet` command, from its first try until it has told of its change or been refused."""
+
+    change: Line
+    words: list[object]
+    via: Machine
+    task: asyncio.Task[None] | None = None
+    # The epoch that it last said it waits for.
+    awaited: int | None = None
+    has_spoken: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def hear(self, line: str) -> None:
+        if found := WAITING.match(line):
+            self.awaited = int(found[1])
+            self.has_spoken.set()
 
 
 class Crew:
@@ -26,114 +47,127 @@ class Crew:
         self.changes = 0
         # For each id that a change names, when its errands are done.
         self.busy_until: dict[int, float] = {}
-        # The change that waits for a distant run, and is to be taken back.
-        self.draft: Line | None = None
-        self.last_first_run = site.first_run
+        self.last_first_run, self.last_epoch = site.first_run, 0
         # The change that each epoch makes, and its new hardware.
         self.epochs: dict[int, tuple[Line, list[Machine]]] = {}
-        # What commands have told the crew, and it has yet to act on.
-        self.news: list[str] = []
-        self.cancelled: set[int] = set()
+        self.dropped: set[int] = set()
+        self.open: list[Errand] = []
+        # No change is made until this epoch has begun, since `FLEET` could not wait for it.
+        self.held_for = 0
+        # The latest folder with the operator key, and the latest with the scenario.
+        self.with_key = self.with_scenario = FLEET
 
     async def step(self) -> None:
+        await self.attend()
         draw = self.site.draw("crew")
-        if draw.random() < 0.18:
-            kinds = draw.choices(CHANGES, k=draw.choice((1, 1, 2)))
-            # `provision` is told which epoch to follow, so only `fleet` commands run side by side.
-            if not set(kinds) <= {"add", "replace", "stolen", "move"} or kinds == ["move"] * 2:
-                del kinds[1:]
+        if self.site.epoch < self.held_for or len(self.open) > 1:
+            return
+        if draw.random() < 0.15:
+            kinds = draw.choices(BY_FLEET, k=draw.choice((1, 1, 2)))
+            # Two of a kind that names no station would be a command and its repeat.
+            is_twice = [it.change["kind"] for it in self.open] + kinds
+            kinds = [it for it in kinds if it not in ("move", "season") or is_twice.count(it) == 1]
             draws = [self.site.draw(f"change {it}") for it in range(len(kinds))]
             await asyncio.gather(*map(self.change, kinds, draws))
-        elif draw.random() < 0.012:
-            await self.change("period", draw)
-        await self.give_up_dropped()
+        elif draw.random() < 0.12 and self.is_idle():
+            await self.change(draw.choice(ALONE), draw)
 
-    async def give_up_dropped(self) -> None:
-        """A theft drops a waiting change that would leave it no quorum."""
-        site, news, self.news = self.site, str(self.news), []
-        for old, again in sorted((int(it[0]), int(it[1])) for it in REMADE.findall(news)):
-            if old in self.epochs:
-                self.epochs[again] = self.epochs[old]
-        for epoch in self.epochs.keys() & map(int, DROPPED.findall(news)):
-            change, new = self.epochs.pop(epoch)
-            site.note("cancelled", of=change["change"])
-            self.cancelled.add(change["change"])
-            for machine in (it for it in new if it in site.machines):
-                await site.switch_off(machine)
-            if change.get("is_draft"):
-                self.draft = None
-            elif change["kind"] == "retire":
-                site.retired.discard(change["station"])
+    def is_idle(self) -> bool:
+        site = self.site
+        return not self.open and site.epoch >= self.last_epoch and site.at > self.last_first_run + 3
 
     def later(self, change: Line, at: float, errand: Callable[[], Awaitable[None]]) -> None:
-        async def unless_cancelled() -> None:
-            if change["change"] not in self.cancelled:
+        async def unless_dropped() -> None:
+            if change["change"] not in self.dropped:
                 await errand()
 
-        self.site.later(at, unless_cancelled)
+        self.site.later(at, unless_dropped)
 
     def is_free(self, station: int) -> bool:
-        return self.busy_until.get(station, 0) <= self.site.at
+        is_named = any(station in (it.change["station"], it.via.id) for it in self.open)
+        return self.busy_until.get(station, 0) <= self.site.at and not is_named
 
     def via(self, draw: random.Random) -> Machine | None:
-        last = self.site.last_run
+        last = self.site.last_played
         sound = [it for it in self.site.rovers() if not it.fault and it.last_commit == last]
-        leaving = self.draft and self.draft["station"]
-        free = [it for it in sound if self.is_free(it.id) and it.answers and it.id != leaving]
+        free = [it for it in sound if self.is_free(it.id) and it.answers]
         if via := draw.choice(free) if free else None:
-            # It alone has the change until it has passed it on.
-            self.busy_until[via.id] = via.carries_until = self.site.at + 3
+            self.rely_on(via)
         return via
+
+    def rely_on(self, via: Machine) -> None:
+        """It alone has a change until it has passed it on."""
+        self.busy_until[via.id] = via.carries_until = self.site.at + 3 * self.site.rest
 
     async def change(self, kind: str, draw: random.Random) -> None:
         site = self.site
         if not (via := self.via(draw)):
             return
-        kind = "stolen" if self.draft else kind
-        takes_relay = kind != "retire" and draw.random() < 0.25
+        takes_relay = kind not in ("retire", "distant") and draw.random() < 0.25
         free = [it for it in site.holders.values() if self.is_free(it.id) and it in site.machines]
         free = [it for it in free if it.is_rover != takes_relay and it.id not in site.keep_logs]
         gone = [it for it in free if it.id in site.retired]
-        present = [it for it in free if it not in gone]
+        leaving = sum(it.change["kind"] in ("stolen", "retire") for it in self.open)
+        present = [
+            it.id for it in free if it not in gone and len(site.retired) + leaving < MOST_RETIRED
+        ]
+        start = partial(self.start, via=via, draw=draw)
         match kind:
             case "add" if len(site.rovers()) < MOST_ROVERS:
                 file = Path(f"operator/rovers-{draw.getrandbits(32)}.csv")
                 file.write_text(
                     f"x_m,y_m\n{draw.uniform(10, FLOOR_M - 10):.1f},{draw.uniform(-30, 30):.1f}\n"
                 )
-                await self.fleet(kind, None, [str(file)], via, draw)
+                await start(kind, None, [kind, FLEET, file])
             case "replace" if free:
-                await self.replace(draw.choice(gone or free).id, via, draw)
-            case "stolen" | "retire" if present and len(site.retired) < MOST_RETIRED:
-                machine = draw.choice(present)
-                self.busy_until[machine.id] = site.at + 1
-                if kind == "stolen":
-                    await self.fleet(kind, machine.id, [f"id:{machine.id}"], via, draw)
-                else:
-                    await self.provision(kind, machine.id, draw.randrange(4, 7), via, draw)
+                station = draw.choice(gone or free).id
+                await start(kind, station, [kind, FLEET, f"id:{station}"])
+            case "stolen" | "retire" if present:
+                station = draw.choice(present)
+                await start(kind, station, [kind, FLEET, f"id:{station}"])
+            case "old-copy" if present:
+                station, copy = draw.choice(present), Path(f"safe/{self.changes}/fleet")
+                shutil.copytree(
+                    self.with_key, copy, ignore=shutil.ignore_patterns("epoch-*", "given.json")
+                )
+                await start("stolen", station, ["stolen", copy, f"id:{station}"], is_by_copy=True)
+            case "rename" if free:
+                name = f"name-{draw.getrandbits(16)}"
+                await start(kind, None, [kind, FLEET, f"id:{draw.choice(free).id}", name])
+            case "season":
+                await start(kind, None, [kind, FLEET])
             case "move" if site.is_fenced:
                 file = Path(f"operator/ground-{draw.getrandbits(32)}.csv")
                 end = FLOOR_M + draw.choice((0, 60, 120))
                 file.write_text(f"line,x_m,y_m,width_m\n0,0,0,100\n0,{end},0,100\n")
-                await self.fleet(kind, None, ["--ground", str(file)], via, draw)
-            case "season" | "period":
-                await self.provision(kind, None, draw.randrange(4, 7), via, draw)
-            case "draft" if rovers := [it.id for it in present if it.is_rover]:
-                station = draw.choice((None, draw.choice(rovers)))
-                kind = "season" if station is None else "retire"
-                self.draft = await self.provision(kind, station, 40, via, draw, is_draft=True)
-                site.later(site.at + draw.uniform(0.5, 5), self.take_back)
+                await start(kind, None, [kind, FLEET, "--ground", file])
+            case "algorithm" if '"min"' not in self.settings():
+                await start(kind, None, ["apply", FLEET, self.edited('"max"', '"max", "min"')])
+            case "rest":
+                rest = 1 if site.rest > 1 else 2
+                scenario = self.edited(r"period_s = \d+", f"period_s = {rest * PERIOD_S}")
+                await start(kind, None, ["apply", FLEET, scenario], rest=rest)
+            case "distant":
+                await self.plan_ahead(draw.choice((None, *present[:1])), via, draw)
+            case "by-hand" if not site.errands and not any(it.fault for it in site.machines):
+                await self.go_by_hand(via, draw)
 
-    async def replace(self, station: int, via: Machine, draw: random.Random) -> None:
-        self.busy_until[station] = self.site.at + 1
-        await self.fleet("replace", station, [f"id:{station}"], via, draw)
+    def settings(self) -> str:
+        return (self.with_scenario / "scenario/scenario.toml").read_text()
+
+    def edited(self, old: str, new: str) -> Path:
+        scenario = Path(f"scenario-{self.changes}")
+        shutil.copytree(self.with_scenario / "scenario", scenario)
+        (scenario / "scenario.toml").write_text(re.sub(old, new, self.settings()))
+        return scenario
 
     async def bring_back(self, stations: set[int]) -> None:
         """Gives new hardware to those of these ids that are retired, so that clients can ask it."""
         for station in sorted(stations & self.site.retired):
             draw = self.site.draw(f"bring back {station}")
-            if self.is_free(station) and not self.draft and (via := self.via(draw)):
-                await self.replace(station, via, draw)
+            is_due = self.is_free(station) and self.site.epoch >= self.held_for
+            if is_due and (via := self.via(draw)):
+                await self.start("replace", station, ["replace", FLEET, f"id:{station}"], via, draw)
 
     def begin(self, kind: str, station: int | None, via: Machine, **more: object) -> Line:
         self.changes += 1
@@ -141,96 +175,162 @@ class Crew:
         self.site.note("changing", **about, **more)
         return about | more
 
-    async def command(self, change: Line, words: list[object], draw: random.Random) -> Line | None:
+    async def start(
+        self,
+        kind: str,
+        station: int | None,
+        words: list[object],
+        via: Machine,
+        draw: random.Random,
+        **more: object,
+    ) -> None:
+        """Runs a `fleet` command until it has ended, or waits for another change."""
+        errand = Errand(self.begin(kind, station, via, **more), words, via)
+        self.open.append(errand)
+        await self.try_once(errand, draw)
+
+    async def try_once(self, errand: Errand, draw: random.Random) -> None:
+        async def run() -> None:
+            change, line = (
+                errand.change,
+                ["fleet", *errand.words, "--via", errand.via.station.folder],
+            )
+            told, errors = await self.command(change, line, draw, errand.hear)
+            if told:
+                await self.carry_out(change, told)
+            else:
+                self.site.note(
+                    "unchanged", **change, errors=errors, has_waited=bool(errand.awaited)
+                )
+            # What befell the station during a wait is no reason to give the change up.
+            if told or not errand.awaited:
+                self.open.remove(errand)
+
+        errand.awaited, errand.change["since"] = None, self.site.at
+        errand.task = asyncio.create_task(run())
+        await self.listen_to(errand)
+
+    async def listen_to(self, errand: Errand) -> None:
+        assert errand.task
+        speaks = asyncio.create_task(errand.has_spoken.wait())
+        done, _ = await asyncio.wait(
+            (errand.task, speaks), timeout=LONGEST_WAIT_S, return_when=asyncio.FIRST_COMPLETED
+        )
+        speaks.cancel()
+        errand.has_spoken.clear()
+        assert done, f"{errand.words} neither ends nor waits"
+        await asyncio.gather(*done)
+
+    async def attend(self) -> None:
+        """Lets each waiting command go on, if it can. One that has failed is repeated via another station."""
+        for errand in list(self.open):
+            while errand in self.open and errand.task and not errand.task.done():
+                self.rely_on(errand.via)
+                if not errand.via.answers or await self.next_epoch(errand.via) == errand.awaited:
+                    errand.change["since"] = self.site.at
+                    break
+                await self.listen_to(errand)
+            draw = self.site.draw(f"again {errand.change['change']}")
+            if errand in self.open and errand.task and errand.task.done():
+                await errand.task
+                if via := self.via(draw):
+                    errand.via, errand.change["via"] = via, via.name
+                    await self.try_once(errand, draw)
+
+    async def next_epoch(self, via: Machine) -> int | None:
+        waiting = (await via.station.insist("/v1/status"))["next_epoch"]
+        return int(waiting["epoch"]) if waiting else None
+
+    async def command(
+        self,
+        change: Line,
+        words: list[object],
+        draw: random.Random,
+        hear: Callable[[str], None] = lambda _: None,
+    ) -> tuple[Line | None, str]:
         """Runs a command to its end. Before that, it may be killed or meet a full disk."""
         site = self.site
         killed = ("timeout", "--signal=KILL", f"{0.002 * 100 ** draw.random():.4f}")
         full = ("prlimit", f"--fsize={draw.choice((0, 300, 1000, 2000))}")
         for prefix in [*draw.choices((killed, killed, full), k=draw.choice((0, 0, 1, 2))), ()]:
-            code, out, errors = await site.command(*words, "--json", prefix=prefix)
+            listener = hear if prefix != killed else None
+            code, out, errors = await site.command(*words, "--json", prefix=prefix, hear=listener)
             line = " ".join(map(str, [*prefix, *words]))
             site.note("command", change=change["change"], line=line, code=code, errors=errors)
-            if code == 0:
-                return dict(json.loads(out))
+            # One that was killed once it had told of its change has still made it.
+            if out.endswith("\n"):
+                return dict(json.loads(out)), errors
             if "--share-air" in errors and "--share-air" not in words:
-                return await self.command(change, [*words[:2], "--share-air", *words[2:]], draw)
+                return await self.command(change, [*words, "--share-air"], draw, hear)
             # `provision` refuses to repeat what it has finished.
-            if words[0] == "provision" and (whole := Path(f"{words[-1]}/roster.json")).exists():
-                return dict(json.loads(whole.read_text()))
-        site.note("unchanged", **change, errors=errors)
-        return None
-
-    async def fleet(
-        self, kind: str, station: int | None, words: list[str], via: Machine, draw: random.Random
-    ) -> None:
-        change = self.begin(kind, station, via)
-        line = ["fleet", kind, FLEET, *words, "--via", via.station.folder]
-        if told := await self.command(change, line, draw):
-            await self.carry_out(change, told)
-            for errand in told["crew"]:
-                if rekey := re.search("To hand it over: quiet-mesh (.*)", errand):
-                    await self.command(change, [*rekey[1].split()], draw)
+            if words[0] == "provision" and (whole := Path(f"{words[3]}/roster.json")).exists():
+                return dict(json.loads(whole.read_text())), errors
+        return None, errors
 
     async def provision(
-        self,
-        kind: str,
-        station: int | None,
-        runs_ahead: int,
-        via: Machine,
-        draw: random.Random,
-        **more: object,
-    ) -> Line | None:
-        change, after = self.begin(kind, station, via, **more), latest_epoch()
+        self, change: Line, options: list[object], via: Machine, draw: random.Random
+    ) -> tuple[Line | None, Path]:
         out = Path(f"operator/change-{change['change']}")
-        # A change waits its turn behind any that starts sooner.
-        first_run = max(self.site.next_run, self.last_first_run) + runs_ahead
-        first_run += 3 * (not self.site.is_fenced)
-        what = {"season": ["--new-season"], "retire": ["--retire", f"id:{station}"]}.get(kind, [])
-        scenario = after / "scenario"
-        if kind == "period":
-            scenario = shutil.copytree(scenario, Path(f"scenario-{change['change']}"))
-            settings, period = scenario / "scenario.toml", f"period_s = {draw.choice(PERIODS_S)}"
-            settings.write_text(re.sub(r"period_s = \d+", period, settings.read_text()))
-        words = ["provision", scenario, *what, "--after", after, "--over-the-air"]
-        words += ["--via", via.station.folder, "--first-run", first_run]
-        if await self.command(change, [*words, "--out", out], draw):
-            rekey = ["rekey", via.station.folder, "--from", out]
-            if told := await self.command(change, rekey, draw):
-                await self.carry_out(change, told | {"out": str(out)})
-                return change
-            shutil.rmtree(out)
-        return None
+        words = ["provision", self.with_scenario / "scenario", "--out", out, "--after", FLEET]
+        told, errors = await self.command(
+            change, [*words, "--via", via.station.folder, *options], draw
+        )
+        if not told:
+            self.site.note("unchanged", **change, errors=errors)
+        return told and told | {"out": str(out)}, out
 
-    async def take_back(self) -> None:
-        draw = self.site.draw("take back")
-        if self.draft and (via := self.via(draw)):
-            # A theft makes the draft again, so that is the latest epoch in any case.
-            if not self.draft.get("is_erased"):
-                shutil.rmtree(latest_epoch())
-                self.draft["is_erased"] = True
-            if await self.provision("take-back", None, 4, via, draw, of=self.draft["change"]):
-                self.draft = None
-        if self.draft:
-            self.site.later(self.site.at + 1, self.take_back)
+    async def plan_ahead(self, station: int | None, via: Machine, draw: random.Random) -> None:
+        """Hands over a change for a later run. Other changes wait for it, and a theft drops it."""
+        change = self.begin("season" if station is None else "retire", station, via)
+        what = ["--new-season"] if station is None else ["--retire", f"id:{station}"]
+        when = ["--over-the-air", "--first-run", self.site.next_run + 9 * self.site.rest]
+        told, out = await self.provision(change, [*what, *when], via, draw)
+        if told:
+            taken, errors = await self.command(
+                change, ["rekey", via.station.folder, "--from", out], draw
+            )
+            if taken:
+                await self.carry_out(change, told)
+            else:
+                self.site.note("unchanged", **change, errors=errors)
+                shutil.rmtree(out)
+
+    async def go_by_hand(self, via: Machine, draw: random.Random) -> None:
+        site, change = self.site, self.begin("by-hand", None, via)
+        told, out = await self.provision(change, ["--first-run", site.next_run + 2], via, draw)
+        if told:
+            for machine in site.machines:
+                if (own := out / f"station-{machine.id}").exists():
+                    taken, errors = await self.command(
+                        change, ["rekey", machine.station.folder, "--from", own], draw
+                    )
+                    assert taken, errors
+                    shutil.rmtree(own)
+            await self.carry_out(change, told)
+            # An image from before has the old operator key.
+            self.with_key, site.fence_from = out, told["first_run"] + 1
 
     async def carry_out(self, change: Line, told: Line) -> None:
         site, first_run, station = self.site, told["first_run"], change["station"]
         draw = site.draw(f"errands {change['kind']} {station}")
+        await self.give_up_dropped(str(told.get("crew")))
         new = [await site.unpack(Path(it)) for it in told.get("folders", [])]
-        hardware = {it.name: it.is_rover for it in new}
         site.note(
             "changed",
             **change,
             epoch=told["epoch"],
             first_run=first_run,
-            hardware=hardware,
+            hardware={it.name: it.is_rover for it in new},
             crew=told.get("crew"),
         )
         self.epochs.setdefault(told["epoch"], (change, new))
-        self.news += told.get("crew") or []
-        if change.get("is_draft"):
-            return
-        self.last_first_run = max(self.last_first_run, first_run)
+        self.last_first_run, self.last_epoch = first_run, told["epoch"]
+        if change.get("is_by_copy") or change["kind"] in ("by-hand", "rest"):
+            self.held_for = told["epoch"]
+        if not change.get("is_by_copy") and Path(told["out"], "scenario").exists():
+            self.with_scenario = Path(told["out"])
+        if "rest" in change:
+            site.rests[told["epoch"]] = change["rest"]
         if change["kind"] in ("stolen", "retire") and not new:
             # It stays on, as in a thief's hands.
             site.retired.add(station)
@@ -240,6 +340,10 @@ class Crew:
             self.later(change, first_run - lead, partial(site.switch_on, machine))
             self.later(change, first_run + max(lag, -lead), partial(site.hand_over, machine))
             self.busy_until[machine.id] = first_run + 3
+        if (announcement := Path(told["out"], "announcement")).exists():
+            self.later(
+                change, first_run + 1, partial(self.catch_up, change, told["epoch"], announcement)
+            )
         if change["kind"] == "move":
             site.fence_from = max(site.fence_from, first_run)
             roster = json.loads(Path(told["out"], "roster.json").read_text())
@@ -248,11 +352,28 @@ class Crew:
                     self.busy_until[freed] = float("inf")
                     self.later(change, first_run + 3, partial(self.collect, freed))
 
+    async def give_up_dropped(self, said: str) -> None:
+        site = self.site
+        for number, folder in DROPPED.findall(said):
+            for epoch, (change, new) in list(self.epochs.items()):
+                if str(epoch) == number or str(change["change"]) == folder:
+                    del self.epochs[epoch]
+                    site.rests.pop(epoch, None)
+                    site.note("dropped-change", of=change["change"])
+                    self.dropped.add(change["change"])
+                    for machine in (it for it in new if it in site.machines):
+                        await site.switch_off(machine)
+                    if change["kind"] == "retire":
+                        site.retired.discard(change["station"])
+
+    async def catch_up(self, change: Line, epoch: int, announcement: Path) -> None:
+        """Once the fleet is in an epoch, carries that to a station that may have missed it."""
+        draw = self.site.draw("catch up")
+        machine = draw.choice(list(self.site.holders.values()))
+        if self.site.epoch == epoch and not machine.fault and machine in self.site.machines:
+            words = ["rekey", machine.station.folder, "--from", announcement, "--catch-up"]
+            await self.command(change, words, draw)
+
     async def collect(self, relay: int) -> None:
         for machine in [it for it in self.site.machines if it.id == relay]:
             await self.site.switch_off(machine)
-
-
-def latest_epoch() -> Path:
-    rosters = [*Path("operator").glob("*/roster.json"), *FLEET.glob("epoch-*/roster.json")]
-    return max(rosters, key=lambda it: int(json.loads(it.read_text())["epoch"])).parent

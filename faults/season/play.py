@@ -114,6 +114,7 @@ class Season:
         site.note("calm")
         for run in range(MOST_CALM_RUNS):
             await self.do_errands()
+            await self.crew.attend()
             left = [it for it in requests.all.values() if not it.is_over]
             await self.crew.bring_back(
                 {it.station for it in left} | {it.body.get("to", -1) for it in left}
@@ -121,12 +122,13 @@ class Season:
             await asyncio.sleep(min(SLOWEST_PACE_S, (run / 12) ** 3))
             await self.end_run()
             is_quiet = not left and not site.errands and site.at > self.crew.last_first_run + 2
+            is_quiet = is_quiet and not self.crew.open and site.last_run == site.last_played
             if is_quiet or run == MOST_CALM_RUNS - 1:
                 site.note("closing")
                 await self.readers.read_last()
                 site.note("retained", topics=await requests.camp.retained())
                 if not judge(Record.read(Path())).breaches.keys() & UNFINISHED:
                     break
-        for it in requests.pursuits:
+        for it in [*requests.pursuits, *(it.task for it in self.crew.open if it.task)]:
             it.cancel()
         await close(requests.camp.client)

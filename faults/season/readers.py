@@ -9,7 +9,7 @@ from .site import Machine, Site
 
 # After each deadline, so many earlier runs are asked for again. At the end they all are.
 RUNS_REREAD = 12
-STATUS = ("epoch", "last_commit", "quorum", "silent", "radio", "dropped", "skipped", "alarms")
+STATUS = ("epoch", "last_commit", "quorum", "silent", "radio", "dropped", "alarms")
 
 
 class Readers:
@@ -31,6 +31,7 @@ class Readers:
             await self.read_runs(machine, first)
         status = await machine.station.insist("/v1/status")
         told = {it: status.get(it) for it in STATUS}
+        self.site.epoch = max(self.site.epoch, (status["last_commit"] or {"epoch": 0})["epoch"])
         self.site.note("status", machine=machine.name, station=machine.id, **told)
 
     async def read_runs(self, machine: Machine, first: int) -> None:

@@ -1,7 +1,6 @@
 """A season's record: what clients and the operator sent and were told, and the faults."""
 
 import math
-import re
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -19,8 +18,6 @@ LOG_LOSSES = ("wipe-all", "image")
 STORE_LOSSES = ("wipe", "restore", *LOG_LOSSES)
 # Each input of a burst adds 1 to this tally.
 BURST_FIELD = "burst_tally"
-REMADE = re.compile(r"cancels epoch (\d+), so it is made again.*? as epoch-(\d+) from run (\d+)")
-DROPPED = re.compile(r"cancels epoch (\d+), and its changes are dropped.*? may have the vote")
 
 
 @dataclass
@@ -68,9 +65,12 @@ class Record:
     def decisions(self) -> dict[int, Decision]:
         return dict(sorted({report["run"]: it for report, it in self.tellings()}.items()))
 
-    @cached_property
-    def skipped(self) -> set[int]:
-        return {run for it in self.of_type["skipped"] for run in it["runs"]}
+    def rests_in(self, run: int) -> bool:
+        """Whether the fleet leaves that run out, or a change of its rest may have begun by then."""
+        changes = [it for it in self.changes if "rest" in it and it["first_run"] <= run]
+        rests = [it["rest"] for it in changes if run < it["began"]]
+        rests += [it["rest"] for it in changes if run >= it["began"]][-1:]
+        return any(run % it for it in rests)
 
     @cached_property
     def commits(self) -> dict[int, set[str]]:
@@ -105,21 +105,15 @@ class Record:
 
     @cached_property
     def changes(self) -> list[Line]:
-        """Those that were not taken back, in order. `began` is the first commit that had each."""
-        told = sorted(map(dict, self.of_type["changed"]), key=lambda it: it["epoch"])
-        # A theft makes the waiting epochs again, and their runs may then have other numbers.
-        for theft in told:
-            for old, new, first_run in REMADE.findall(str(theft.get("crew"))):
-                for it in (it for it in told if it.get("remade_as", it["epoch"]) == int(old)):
-                    it.update(remade_as=int(new), first_run=int(first_run), via=theft["via"])
-        taken_back = {it.get("of") for it in (*told, *self.of_type["cancelled"])}
+        """Those that no other went ahead of, in order. `began` is the first commit that had each."""
+        told = sorted(self.of_type["changed"], key=lambda it: it["epoch"])
+        dropped = {it["of"] for it in self.of_type["dropped-change"]}
 
         def began(change: Line) -> float:
-            epoch = change.get("remade_as") or change["epoch"]
-            runs = (run for run, it in self.epochs.items() if it >= epoch)
+            runs = (run for run, it in self.epochs.items() if it >= change["epoch"])
             return min((it for it in runs if it >= change["first_run"]), default=math.inf)
 
-        return [it | {"began": began(it)} for it in told if it["change"] not in taken_back]
+        return [it | {"began": began(it)} for it in told if it["change"] not in dropped]
 
     def roster(self, run: float) -> dict[int, str]:
         """The machine of each rover, by what the operator was told."""

@@ -75,6 +75,8 @@ class Site:
         self.busy_rovers: list[int] = []
         self.retired: set[int] = set()
         self.season_from = self.fence_from = first_run
+        # The latest epoch that a station has been seen in, and the rest that epochs have set.
+        self.epoch, self.rests = 0, {0: 1}
         # The rovers that have a gateway.
         self.camps = (1, 2) if seed % 5 > 1 else (1,)
         # A key that every disk has lost is a new input. So where the clients' notes or the broker's
@@ -89,6 +91,14 @@ class Site:
     @property
     def next_run(self) -> int:
         return math.ceil(self.at)
+
+    @property
+    def rest(self) -> int:
+        return self.rests[max(it for it in self.rests if it <= self.epoch)]
+
+    @property
+    def last_played(self) -> int:
+        return self.last_run - self.last_run % self.rest
 
     def note(self, kind: str, /, **fields: object) -> Line:
         return self.log.add(kind, at=self.at, **fields)
@@ -163,18 +173,36 @@ class Site:
         while self.errands and self.errands[0][0] <= self.at:
             await self.errands.pop(0)[1]()
 
-    async def command(self, *words: object, prefix: tuple[str, ...] = ()) -> tuple[int, str, str]:
-        """The program's exit code, output and errors."""
+    async def command(
+        self,
+        *words: object,
+        prefix: tuple[str, ...] = (),
+        hear: Callable[[str], None] | None = None,
+    ) -> tuple[int, str, str]:
+        """The program's exit code, output and errors. Any listener can `hear` each error at once, and
+        must then see to the time itself."""
         pipe = asyncio.subprocess.PIPE
         process = await asyncio.create_subprocess_exec(
             *prefix, self.program, *map(str, words), stdout=pipe, stderr=pipe, restore_signals=False
         )
+
+        async def read_errors() -> str:
+            assert process.stderr
+            lines = []
+            async for line in process.stderr:
+                lines.append(line.decode())
+                if hear:
+                    hear(lines[-1])
+            return "".join(lines)
+
+        assert process.stdout
         try:
-            out, errors = await asyncio.wait_for(process.communicate(), LONGEST_WAIT_S)
+            both = asyncio.gather(process.stdout.read(), read_errors())
+            out, errors = await asyncio.wait_for(both, None if hear else LONGEST_WAIT_S)
+            return await process.wait(), out.decode(), errors
         finally:
             with suppress(ProcessLookupError):
                 process.kill()
-        return await process.wait(), out.decode(), errors.decode()
 
     async def await_radios(self) -> None:
         """A station takes far less than a run to start, however slow this machine is."""
@@ -196,11 +224,6 @@ class Site:
         wait = {"wait-until": {"time": moment, "timeout_ms": LONGEST_WAIT_S * 1000}}
         assert await asyncio.to_thread(self.channel.ask, wait) == "done", "the clock stands"
         self.at, self.last_run = at, self.last_run if at % 1 else run
-        # At a change of the period, a deadline becomes that of the last number to be skipped.
-        if (last := (await asyncio.to_thread(self.channel.sample))["run"]) > run:
-            self.at = last + 1.0
-            self.note("skipped", runs=list(range(int(at), last + 1)))
-            if at % 1:
-                await self.play_to(self.at + at % 1)
+        assert (await asyncio.to_thread(self.channel.sample))["run"] <= run, "a number is skipped"
         self.stepped.set()
         self.stepped.clear()

@@ -6,7 +6,6 @@ import json
 import math
 import os
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -284,26 +283,6 @@ def stuck(survey: Survey) -> None:
     survey.board.tell("wait 65000000")
 
 
-def take_back(survey: Survey) -> None:
-    """An epoch replaces the rover by mistake, and is taken back once it and three more have begun."""
-
-    def announce(last: str, out: str, *changes: object) -> None:
-        via = f"fleet/station-{survey.peer}"
-        when = ["--first-run", survey.runs + 3, "--over-the-air", "--via", via]
-        command("provision", "canyon", "--after", last, "--out", out, *when, *changes)
-        command("rekey", via, "--from", out)
-        for _ in range(4):
-            survey.play()
-
-    announce("fleet", "wrong-0", "--replace", survey.own)
-    for nth in range(3):
-        announce(f"wrong-{nth}", f"wrong-{nth + 1}")
-    require(survey.board.ask("status")["shut_out"], "the rover was not shut out")
-    for nth in range(4):
-        shutil.rmtree(f"wrong-{nth}")
-    announce("fleet", "right")
-
-
 def long_results(survey: Survey) -> None:
     """Every result that it keeps is full of orders. An epoch begins, and then the power fails."""
     peer = f"fleet/station-{survey.peer}"
@@ -319,7 +298,7 @@ def long_results(survey: Survey) -> None:
 
 MISHAPS = {
     it.__name__: it
-    for it in (backlog, no_time, wrong_time, hum, no_reader, stuck, take_back, long_results)
+    for it in (backlog, no_time, wrong_time, hum, no_reader, stuck, long_results)
 }
 
 

@@ -10,17 +10,12 @@ use crate::fleet::{Fleet, ROVERS};
 
 const FIRST_RUN: u64 = 16;
 
-/// Gives station `id` an epoch with these options, from the first run that `rekey` names. Returns that run.
-fn give_at_the_earliest(fleet: &Fleet, id: usize, options: &str) -> u64 {
-    fleet.make("soon", "fleet", 2, options);
-    let line = format!("rekey fleet/station-{id} --from soon");
-    let refusal = String::from_utf8(crate::common::run(fleet.dir(), &line).stderr).unwrap();
-    let named = (refusal.split("first-run of ").nth(1)).and_then(|it| it.split(' ').next());
-    let first_run = named.expect(&refusal).parse().unwrap();
-    fleet.erase("soon");
-    fleet.make("next", "fleet", first_run, options);
-    fleet.give([id], "next");
-    first_run
+/// Retires these `stations` via station `id`, and returns the first run that the command names.
+fn retire_at_the_earliest(fleet: &Fleet, id: usize, stations: &str) -> u64 {
+    let line = format!("fleet retire fleet {stations} --via fleet/station-{id}");
+    crate::common::json(fleet.dir(), &line)["first_run"]
+        .as_u64()
+        .unwrap()
 }
 
 #[test]
@@ -59,25 +54,6 @@ fn an_epoch_goes_from_one_rover_to_every_relay_and_reaches_those_that_were_away(
             );
         }
     }
-}
-
-#[test]
-fn an_announcement_that_cancels_another_leaves_its_rover_before_the_others_have_confirmed() {
-    let mut fleet = Fleet::unprovisioned_fence(&["census"]);
-    fleet.change_scenario(|it| {
-        let camp = it.stations[0].place;
-        (it.stations[..ROVERS].iter_mut()).for_each(|it| it.place = camp);
-    });
-    fleet.run("provision mesh --out fleet");
-    fleet.count_each();
-    fleet.make("wrong", "fleet", 500, "--over-the-air --new-season");
-    fleet.give([ROVERS], "wrong");
-    let has = |id, epoch: u32| fleet.status(id)["next_epoch"]["epoch"] == epoch;
-    let run = fleet.play_until(1..9, |_| has(ROVERS - 1, 1));
-    fleet.make("right", "wrong", 500, "--over-the-air");
-    fleet.give([0], "right");
-    fleet.play(run + 1..=run + 2);
-    assert!((ROVERS..fleet.stations.len()).any(|id| has(id, 2)));
 }
 
 #[test]
@@ -120,8 +96,7 @@ fn a_long_announcement_is_in_time_although_its_rover_has_long_orders_waiting() {
         fleet.run(&format!("order fleet/station-0 {}", hex::encode(bytes)));
     }
     let lost = Vec::from_iter(lost.iter().map(usize::to_string)).join(" ");
-    let options = format!("--over-the-air --retire {lost}");
-    let first_run = give_at_the_earliest(&fleet, 0, &options);
+    let first_run = retire_at_the_earliest(&fleet, 0, &lost);
     let has_it = |&id: &usize| !fleet.status(id)["next_epoch"].is_null();
     fleet.play_until(2..first_run - 1, |_| staying.iter().all(has_it));
 }
@@ -142,8 +117,8 @@ fn every_run_carries_an_order_while_an_announcement_spreads() {
 }
 
 #[test]
-fn one_epoch_doubles_the_rovers_and_changes_the_ground_and_the_period() {
-    let mut fleet = Fleet::counted_fence();
+fn one_epoch_doubles_the_rovers_and_changes_the_ground() {
+    let mut fleet = crate::field::in_the_field();
     let before = fleet.scenario().stations.len();
     fleet.change_scenario(|scenario| {
         let place = |id| Place {
@@ -152,12 +127,12 @@ fn one_epoch_doubles_the_rovers_and_changes_the_ground_and_the_period() {
         };
         let added = (0..ROVERS).map(|id| Station::new(place(id), Role::Rover));
         scenario.stations.extend(added);
-        (scenario.class.stations, scenario.class.period_s) = (before + ROVERS, 7);
+        scenario.class.stations = before + ROVERS;
         scenario.ground.as_mut().unwrap().lines[0][1].place.x_m = 1_100.0;
         scenario.extend_fence().unwrap();
     });
-    fleet.announce(FIRST_RUN, "--share-air");
-    fleet.play_until(1..FIRST_RUN - 1, |_| fleet.lacking() == json!([]));
+    fleet.announce(FIRST_RUN, "");
+    fleet.play_until(2..FIRST_RUN - 1, |_| fleet.lacking() == json!([]));
     fleet.play_through(FIRST_RUN - 1);
     let after = fleet.scenario().stations.len();
     assert!(after > before + ROVERS);
@@ -271,7 +246,7 @@ fn an_order_that_never_arrives_keeps_no_announcement_at_base_camp() {
 }
 
 #[test]
-fn the_first_run_that_rekey_names_is_in_time_on_a_thinned_fence_with_orders_waiting() {
+fn the_first_run_that_a_command_names_is_in_time_on_a_thinned_fence_with_orders_waiting() {
     let mut fleet = Fleet::empty();
     fleet.run("generate canyon --stations 100 --faults 0 --out mesh");
     fleet.change_scenario(|it| it.algorithms.push("orders".into()));
@@ -300,8 +275,7 @@ fn the_first_run_that_rekey_names_is_in_time_on_a_thinned_fence_with_orders_wait
     fleet.play(0..=1);
 
     let (west, east) = (nearest(0..100, -1e4), nearest(0..100, 1e4));
-    let options = format!("--over-the-air --retire {east}");
-    let first_run = give_at_the_earliest(&fleet, west, &options);
+    let first_run = retire_at_the_earliest(&fleet, west, &east.to_string());
     for (id, text) in (0..100).flat_map(|id| ["a", "b"].map(|it| (id, it.repeat(200)))) {
         let (to, last_run) = ((id + 12) % 100, first_run - 1);
         fleet.run(&format!(

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::common::process::Process;
 use crate::fleet::{Fleet, ROVERS};
-use crate::history::AIR;
+use crate::succession::AIR;
 
 pub const VIA: &str = "--via fleet/station-0";
 
@@ -114,48 +114,6 @@ fn a_theft_takes_three_runs_after_a_hundred_others_and_a_rover_that_missed_them_
 }
 
 #[test]
-fn a_theft_takes_three_runs_though_another_change_came_a_run_before() {
-    let mut fleet = in_the_field();
-    let replacement = fleet.change("replace fleet 5");
-    fleet.play_through(2);
-    let theft = fleet.change("stolen fleet 3");
-    assert_eq!(theft["first_run"], 5);
-    fleet.see_through(3, &replacement);
-    fleet.see_through(5, &theft);
-    fleet.play_through(6);
-    assert_eq!(fleet.result(5, 6)["sum"], 255 - 8);
-}
-
-#[test]
-fn a_theft_in_every_run_takes_three_runs_each_time_through_any_rover() {
-    let fleet = in_the_field();
-    for (run, count) in (2..).zip([8, 8, 7, 6, 5]) {
-        if run < 5 {
-            fleet.run(&format!(
-                "fleet stolen fleet {} --via fleet/station-{run}",
-                run + 3
-            ));
-        }
-        fleet.play_through(run);
-        assert_eq!(fleet.result(0, run)["count"], count);
-        (2..5).for_each(|id| fleet.await_epoch(id, 3.min(run as u32 - 2)));
-    }
-}
-
-#[test]
-fn a_theft_overtakes_a_long_move_which_then_follows_it() {
-    let mut fleet = in_the_field();
-    fleet.write("ground.csv", "x_m,y_m\n0,0\n7000,0\n");
-    let first_run = fleet.change("move fleet --ground ground.csv")["first_run"].take();
-    assert!(first_run.as_u64() > Some(4));
-    let run = fleet.see_through(2, &fleet.change("stolen fleet 3"));
-    assert_eq!(fleet.result(0, run)["sum"], 255 - 8);
-    assert_eq!(fleet.status(0)["next_epoch"]["epoch"], 3);
-    let [moved, again] = ["fleet/epoch-1", "fleet/epoch-3"].map(|it| fleet.roster(it));
-    assert_eq!((again.fence, again.retired), (moved.fence, vec![3]));
-}
-
-#[test]
 fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
     let mut fleet = in_the_field();
     let (dir, new) = (fleet.dir().to_owned(), fleet.stations.len());
@@ -172,12 +130,11 @@ fn rovers_are_added_and_the_ground_grows_with_no_run_lost() {
     assert_eq!(fleet.result(new, run + 2)["count"], ROVERS + 1);
 
     fs::write(dir.join("ground.csv"), "x_m,y_m\n0,0\n700,0\n1400,0\n").unwrap();
-    let change = fleet.change("move fleet --ground ground.csv");
-    let run = fleet.see_through(run + 3, &change);
+    let run = fleet.see_committed(run + 3, "move fleet --ground ground.csv");
     fleet.play_through(run + 2);
     assert_eq!(fleet.result(0, run + 2)["sum"], 1255);
 
-    let grown = dir.join(change["out"].as_str().unwrap()).join("scenario");
+    let grown = dir.join("fleet/epoch-2/scenario");
     let grown = quiet_mesh_scenario::Survey::of_folder(&grown, None).unwrap();
     let relay = grown.scenario.stations[new + 2].place;
     let survey = format!(
@@ -217,7 +174,8 @@ fn a_fleet_can_be_changed_after_its_floor_has_left_the_rovers_first_places() {
     let run = fleet.see_through(2, &fleet.change("move fleet --ground on.csv"));
     fleet.play_through(run + 1);
     fleet.change("move fleet --ground on.csv");
-    let theft = fleet.change("stolen fleet 3");
+    fleet.play(run + 2..=run + 3);
+    let theft = crate::common::json(fleet.dir(), "fleet stolen fleet 3 --via fleet/station-7");
     assert_eq!(theft["changes"]["retired"], json!([3]));
 
     // The scenario as 0.9.0 kept it, with the rovers where they began.
@@ -226,80 +184,8 @@ fn a_fleet_can_be_changed_after_its_floor_has_left_the_rovers_first_places() {
         let first = std::mem::replace(it, kept.unwrap());
         (0..ROVERS).for_each(|id| it.stations[id].place = first.stations[id].place);
     });
-    let next = "provision mesh --out next --first-run 50 --after";
-    fleet.refuses(&format!("{next} fleet"), "out of range of this floor");
-    fleet.run(&format!("{next} fleet/epoch-3"));
-}
-
-#[test]
-fn a_theft_does_not_bring_a_planned_season_forward() {
-    let mut fleet = in_the_field();
-    fleet.make("season", "fleet", 12, &format!("{AIR} --new-season"));
-    fleet.give([0], "season");
-    fleet.refuses(&format!("fleet replace fleet 3 {VIA}"), "waits for run 12");
-    let change = fleet.change("stolen fleet 3");
-    assert!(change["crew"].to_string().contains("epoch-3"), "{change}");
-    fleet.give([0], "fleet/epoch-3");
-    let run = fleet.see_through(2, &change);
-    fleet.play(run + 1..=13);
-    assert_eq!(fleet.result(0, 11)["sum"], 255 - 8);
-    let result = fleet.result(0, 13);
-    assert_eq!([&result["count"], &result["season_sum"]], [ROVERS - 1, 0]);
-}
-
-#[test]
-fn a_relay_that_is_stolen_while_a_season_waits_is_replaced_in_both_epochs() {
-    let mut fleet = in_the_field();
-    fleet.make("season", "fleet", 9, &format!("{AIR} --new-season"));
-    fleet.give([0], "season");
-    fleet.copy(&format!("fleet/station-{ROVERS}"), "loot");
-    let run = fleet.see_through(2, &fleet.change(&format!("stolen fleet {ROVERS}")));
-    fleet.play(run + 1..=10);
-    fleet.await_epoch(ROVERS, 3);
-    for run in [run, 10] {
-        assert_eq!(fleet.result(0, run)["relays_down"], json!([]));
-    }
-    fleet.refuses(
-        "rekey loot --from fleet/epoch-3/announcement --catch-up",
-        "retired or replaced",
-    );
-}
-
-#[test]
-fn two_changes_between_two_runs_take_effect_together() {
-    let mut fleet = in_the_field();
-    let mut replacement = fleet.change("replace fleet 5");
-    let mut theft = fleet.change("stolen fleet 3");
-    theft["folders"] = replacement["folders"].take();
-    let run = fleet.see_through(2, &theft);
-    fleet.play_through(run + 2);
-    assert_eq!(fleet.result(5, run + 2)["sum"], 255 - 8);
-}
-
-#[test]
-fn a_season_that_never_reached_the_fleet_is_not_started_by_a_theft() {
-    let mut fleet = in_the_field();
-    fleet.make("season", "fleet", 1, &format!("{AIR} --new-season"));
-    fleet.refuses("rekey fleet/station-0 --from season", "too soon");
-    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "erase that folder");
-    fleet.erase("season");
-    let change = fleet.change("stolen fleet 3");
-    assert_eq!(change["changes"]["taken_back"], json!([1]));
-    let run = fleet.see_through(2, &change);
-    assert_eq!(fleet.result(0, run)["season_sum"], 255);
-}
-
-#[test]
-fn a_theft_while_an_epoch_by_hand_waits_is_refused_with_advice_that_works() {
-    let fleet = in_the_field();
-    fleet.make("hand", "fleet", 40, "");
-    fleet.give(0..fleet.stations.len(), "hand");
-    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "--first-run of 4");
-    fleet.make("theft", "hand", 4, &format!("{AIR} --retire 3"));
-    assert_eq!(fleet.roster("theft").epoch, 2, "the refusal made no epoch");
-    fleet.give([0], "theft");
-    fleet.play(2..=5);
-    assert_eq!(fleet.result(0, 5)["sum"], 255 - 8);
+    fleet.refuses("provision mesh --out other", "out of range of this floor");
+    fleet.run("provision mesh --out next --first-run 50 --after fleet/epoch-3");
 }
 
 /// Station `via` is given the theft of rover 3, and is then cut off until after the first run of that epoch.
@@ -328,18 +214,6 @@ fn a_theft_takes_force_once_the_only_station_that_has_it_is_back() {
         }
         assert!(command.0.wait().unwrap().success());
     }
-}
-
-#[test]
-fn a_theft_takes_force_though_the_fleet_has_begun_the_epoch_that_it_was_to_cancel() {
-    let fleet = in_the_field();
-    fleet.change("stolen fleet 3");
-    fleet.run("fleet stolen fleet 4 --via fleet/station-5");
-    fleet.run("steer air cut 5");
-    fleet.play(2..=5);
-    assert_eq!(fleet.result(0, 5)["sum"], 255 - 8 - 32);
-    fleet.run("steer air heal");
-    fleet.play_until(6..20, |run| fleet.result(0, run)["sum"] == 255 - 8 - 16);
 }
 
 #[test]
@@ -377,37 +251,6 @@ fn known_issue_the_small_side_of_a_broken_fence_waits_with_its_change_for_the_re
 }
 
 #[test]
-fn hardware_that_waits_for_a_cancelled_epoch_does_not_begin_that() {
-    cancel_a_spare_s_epoch(true);
-}
-
-#[test]
-#[should_panic(expected = "two epochs share the air")]
-fn known_issue_hardware_that_has_left_with_a_cancelled_epoch_and_is_off_does_not_begin_that() {
-    cancel_a_spare_s_epoch(false);
-}
-
-fn cancel_a_spare_s_epoch(is_on_in_time: bool) {
-    let mut fleet = in_the_field();
-    fleet.change(&format!("replace fleet {ROVERS}"));
-    fleet.field_hardware(ROVERS, "fleet/epoch-1");
-    if is_on_in_time {
-        fleet.switch_on(ROVERS);
-    }
-    let theft = fleet.change("stolen fleet 3");
-    assert!(theft["crew"].to_string().contains("--catch-up"));
-    fleet.play(2..=3);
-    fleet.await_epoch(0, 2);
-    if !is_on_in_time {
-        fleet.start_station(ROVERS);
-    }
-    assert!(
-        fleet.status(ROVERS)["epoch"] == 2,
-        "two epochs share the air"
-    );
-}
-
-#[test]
 fn a_replacement_that_leaves_no_quorum_on_the_air_is_refused_and_a_theft_says_so() {
     let fleet = in_the_field();
     let warns = |change| {
@@ -423,7 +266,7 @@ fn a_replacement_that_leaves_no_quorum_on_the_air_is_refused_and_a_theft_says_so
         "will abort until 1 of",
     );
     assert_eq!(
-        ["replace fleet 7", "stolen fleet 4"].map(warns),
+        ["replace fleet 7 --dry-run", "stolen fleet 4"].map(warns),
         [false, true]
     );
 }
@@ -496,4 +339,21 @@ fn known_issue_with_no_fence_a_missed_epoch_reaches_a_long_row_within_five_runs(
     fleet.play(1..=2);
     assert!(fleet.result(0, 2)["count"].as_u64() >= Some(20));
     fleet.play_until(3..8, |run| fleet.result(0, run)["count"] == 32);
+}
+
+#[test]
+fn added_rovers_keep_free_ids_and_are_told_any_other() {
+    let fleet = in_the_field();
+    let free = fleet.stations.len();
+    fleet.write(
+        "new.csv",
+        &format!("id,name,x_m,y_m\n101,Ada,300,5\n{free},Bo,310,5\n"),
+    );
+    let output = crate::common::run(fleet.dir(), &format!("fleet add fleet new.csv {VIA}"));
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        said.contains(&format!("101 on line 2 is station {}", free + 1)),
+        "{said}"
+    );
+    assert_eq!(fleet.roster("fleet/epoch-1").name(free as u16), Some("Bo"));
 }

@@ -273,7 +273,7 @@ impl Fleet {
 
     /// Plays until `is_done` after one of `runs`, and returns that run.
     #[track_caller]
-    pub fn play_until(&self, mut runs: Range<u64>, is_done: impl Fn(u64) -> bool) -> u64 {
+    pub fn play_until(&self, mut runs: Range<u64>, mut is_done: impl FnMut(u64) -> bool) -> u64 {
         let done = runs.find(|&run| {
             self.play_through(run);
             is_done(run)

@@ -63,7 +63,7 @@ fn no_rover_s_retirement_by_its_role_changes_the_class() {
     for id in [3, added, added + 1] {
         fleet.change_scenario(|it| it.stations[id].role = quiet_mesh_core::Role::Retired);
         let out = format!("without-{id}");
-        fleet.make(&out, &after, id as u64, crate::history::AIR);
+        fleet.make(&out, &after, id as u64, crate::succession::AIR);
         assert_eq!(fleet.roster(&out).class, fleet.roster("fleet").class);
         after = out;
     }

@@ -4,7 +4,6 @@ use std::fs;
 use std::process::Command;
 
 use quiet_mesh_core::Catalog;
-use quiet_mesh_core::chain::is_wanted;
 use quiet_mesh_station::{Folder, OperatorFolder, Roster, epochs_held};
 
 use crate::common::run;
@@ -45,10 +44,7 @@ impl Fleet {
     /// The epochs that station 0 is to play.
     fn held(&self) -> Vec<Roster> {
         let folder = Folder::of(&self.dir().join("fleet"), 0);
-        let mut held = epochs_held(&folder, &Catalog::default()).unwrap();
-        let links = Vec::from_iter(held.iter().map(Roster::link));
-        held.retain(|it| is_wanted(&it.link(), &links, i128::MIN));
-        held
+        epochs_held(&folder, &Catalog::default()).unwrap()
     }
 
     fn epoch_folders(&self) -> Vec<String> {
@@ -118,52 +114,24 @@ fn a_repeat_finishes(model: &Fleet, change: &str, check: impl Fn(&[Roster]) + Sy
             (held[1].joined.iter()).map(|(id, it)| format!("fleet/epoch-{it}/station-{id}"));
         assert_eq!(told["folders"], serde_json::Value::from_iter(folders));
         check(&held[1..]);
-        // A move that has been told is repeated in order to go on with it.
-        if !change.starts_with("move") {
-            let folders = fleet.epoch_folders();
-            assert_eq!(fleet.change(change)["folders"], told["folders"]);
-            assert_eq!((fleet.held(), fleet.epoch_folders()), (held, folders));
-        }
-    });
-}
-
-fn with_a_waiting_season() -> Fleet {
-    model(|fleet| {
-        fleet.make(
-            "fleet/season",
-            "fleet",
-            50,
-            "--over-the-air --new-season --retire 7",
-        );
-        fleet.give([0], "fleet/season");
-    })
-}
-
-#[test]
-fn a_rover_s_theft_keeps_the_epoch_that_waits() {
-    a_repeat_finishes(&with_a_waiting_season(), "stolen fleet 3", |held| {
-        let plan = Vec::from_iter(
-            held.iter()
-                .map(|it| (it.first_run, it.season, &it.retired[..])),
-        );
-        assert_eq!(plan, [(2, 0, &[3][..]), (50, 1, &[3, 7])]);
+        let folders = fleet.epoch_folders();
+        assert_eq!(fleet.change(change)["folders"], told["folders"]);
+        assert_eq!((fleet.held(), fleet.epoch_folders()), (held, folders));
     });
 }
 
 #[test]
-fn a_relay_s_theft_gives_both_epochs_the_same_new_hardware() {
-    a_repeat_finishes(
-        &with_a_waiting_season(),
-        &format!("stolen fleet {ROVERS}"),
-        |held| {
-            let plan = Vec::from_iter(
-                held.iter()
-                    .map(|it| (it.first_run, it.season, it.joined.len())),
-            );
-            assert_eq!(plan, [(2, 0, 1), (50, 1, 1)]);
-            assert_eq!(held[0].joined, held[1].joined);
-        },
-    );
+fn a_relay_s_theft_makes_one_spare() {
+    a_repeat_finishes(&model(|_| ()), &format!("stolen fleet {ROVERS}"), |held| {
+        assert!(held.len() == 1 && held[0].joined.keys().eq([&(ROVERS as u16)]));
+    });
+}
+
+#[test]
+fn a_season_is_closed_once() {
+    a_repeat_finishes(&model(|_| ()), "season fleet", |held| {
+        assert!(held.len() == 1 && held[0].season == 1);
+    });
 }
 
 #[test]

@@ -3,13 +3,12 @@
 mod advice;
 #[path = "../common/mod.rs"]
 mod common;
-mod drafts;
 mod erasure;
 mod fence;
 mod field;
 mod fleet;
+mod forced;
 mod hiding;
-mod history;
 mod interrupted;
 mod lost_files;
 mod mishaps;
@@ -22,11 +21,10 @@ mod over_the_air;
 mod periods;
 mod repeats;
 mod restore;
-mod seasons;
-mod skips;
+mod routine;
 mod stolen;
 mod stragglers;
-mod taken_back;
+mod succession;
 mod theft;
 mod twins;
 mod unasked;

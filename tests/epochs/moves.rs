@@ -2,6 +2,7 @@
 
 use quiet_mesh_core::{Place, Role};
 use quiet_mesh_scenario::{Scenario, Survey};
+use quiet_mesh_testing::wait_until;
 use serde_json::{Value, json};
 
 use crate::fleet::{Fleet, ROVERS};
@@ -31,6 +32,15 @@ impl Fleet {
     fn move_to(&self, rows: &str) -> Value {
         self.dir.write("new.csv", &format!("x_m,y_m\n{rows}\n"));
         self.change("move fleet --ground new.csv")
+    }
+
+    /// Returns the crew's steps, once `built.csv` is in force.
+    fn take_survey(&self) -> String {
+        let change = self.change("move fleet --built built.csv");
+        let next_run = self.status(0)["last_run"].as_u64().unwrap() + 1;
+        self.play(next_run..=change["first_run"].as_u64().unwrap());
+        wait_until(|| self.status(0)["last_run"] == change["first_run"]);
+        change["crew"].to_string()
     }
 
     fn put_relays_up(&mut self, change: &Value) {
@@ -163,7 +173,7 @@ fn a_second_survey_still_asks_for_the_moves_of_the_first() {
             "built.csv",
             &format!("id,x_m,y_m\n{}", String::from_iter(rows)),
         );
-        fleet.change("move fleet --built built.csv")["crew"].to_string()
+        fleet.take_survey()
     };
     assert!(survey(4, 260.0).contains("Move 4"));
     let second = survey(1, 0.0);
@@ -184,7 +194,7 @@ fn surveys_add_up_and_the_crew_is_asked_for_each_relay_that_none_has_listed() {
             "built.csv",
             &format!("id,x_m,y_m\n{}", String::from_iter(rows)),
         );
-        fleet.change("move fleet --built built.csv")["crew"].to_string()
+        fleet.take_survey()
     };
     assert!(survey(3..relays.len()).contains("Survey 3 relays"));
     let last = format!(

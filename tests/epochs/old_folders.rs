@@ -1,134 +1,152 @@
-//! Backups of the operator's folders.
+//! Old copies of the operator's folder.
+
+use serde_json::json;
 
 use crate::field::{VIA, in_the_field};
-use crate::fleet::Fleet;
-use crate::history::AIR;
-
-const LACKS: &str = "lacks this station's epoch 1";
+use crate::fleet::{Fleet, ROVERS};
 
 impl Fleet {
-    /// Puts `fleet` back as it was provisioned, after its `epochs` were made.
-    pub fn lose(&self, epochs: &[&str]) {
-        epochs.iter().for_each(|it| self.erase(it));
-        self.write(
-            "fleet/history",
-            self.dir.read("fleet/history").lines().next().unwrap(),
-        );
-        self.write("fleet/history-link", "");
+    /// Copies the operator's part of `fleet` to a folder that has no other near it.
+    pub fn back_up(&self, to: &str) {
+        self.dir.write(&format!("{to}/.keep"), "");
+        for entry in self.dir().join("fleet").read_dir().unwrap() {
+            let name = entry.unwrap().file_name().into_string().unwrap();
+            if !name.starts_with("station-") {
+                self.copy(&format!("fleet/{name}"), to);
+            }
+        }
+    }
+
+    /// Plays from `next_run` until a change has committed, with its new hardware switched on.
+    pub fn see_committed(&mut self, next_run: u64, line: &str) -> u64 {
+        let change = self.change(line);
+        let first_run = change["first_run"].as_u64().unwrap();
+        for run in next_run..first_run - 1 {
+            self.play_through(run);
+            assert_eq!(self.result(0, run)["follows"], run - 1);
+        }
+        self.see_through(next_run.max(first_run - 1), &change)
     }
 }
 
 #[test]
-fn a_backup_beside_the_folder_is_neither_used_nor_changed() {
+fn a_backup_beside_the_folder_is_not_changed() {
     let fleet = in_the_field();
-    for file in ["roster.json", "fence.json", "history"] {
-        fleet.dir.write(
-            &format!("fleet.bak/{file}"),
-            &fleet.dir.read(&format!("fleet/{file}")),
+    fleet.back_up("fleet.bak");
+    fleet.change("stolen fleet 3");
+    assert!(fleet.has("fleet/epoch-1") && !fleet.has("fleet.bak/given.json"));
+}
+
+#[test]
+fn the_first_copy_reports_thefts_after_every_kind_of_change() {
+    let mut fleet = in_the_field();
+    fleet.back_up("safe/first");
+    let added = fleet.stations.len();
+    fleet.write("new.csv", "name,x_m,y_m\nAda,300,5\nBo,310,5\n");
+    fleet.write("ground.csv", "x_m,y_m\n0,0\n700,0\n1400,0\n");
+    fleet.copy("fleet/station-4", "worn");
+    let mut run = 1;
+    for line in [
+        "replace fleet 4",
+        "add fleet new.csv",
+        "move fleet --ground ground.csv",
+        "stolen fleet 3",
+    ] {
+        run = fleet.see_committed(run + 1, line);
+    }
+    let (relay, mut loot) = (added + 2, vec!["worn".to_owned()]);
+    for (id, name) in [
+        (added, "Ada".into()),
+        (4, "4".into()),
+        (relay, relay.to_string()),
+    ] {
+        let copy = format!("copy-{id}/fleet");
+        fleet.rename("safe/first", &copy);
+        fleet.dir.write("safe/.keep", "");
+        fleet.copy(&copy, "safe/first");
+        loot.push(format!("loot-{id}"));
+        fleet.copy(&format!("fleet/station-{id}"), &format!("loot-{id}"));
+        let theft = fleet.change(&format!("stolen {copy} {name}"));
+        let out = theft["out"].as_str().unwrap();
+        assert!(loot.iter().all(|it| !fleet.opens(it, out)));
+        run = fleet.see_through(run + 1, &theft);
+    }
+    fleet.play(run + 1..=run + 2);
+    let result = fleet.result(0, run + 2);
+    let told = json!([result["count"], result["sum"], result["relays_down"]]);
+    assert_eq!(told, json!([ROVERS - 1, 255 - 8 - 16, []]));
+
+    // Only a scenario has the floor.
+    fleet.write("more.csv", "x_m,y_m\n320,5\n");
+    fleet.refuses(
+        &format!("fleet add safe/first more.csv {VIA}"),
+        "--scenario",
+    );
+    fleet.see_committed(
+        run + 3,
+        "add safe/first more.csv --scenario fleet/epoch-3/scenario",
+    );
+}
+
+#[test]
+fn two_copies_add_rovers_in_turn() {
+    let mut fleet = in_the_field();
+    fleet.back_up("other/fleet");
+    let (added, mut run) = (fleet.stations.len() as u16, 1);
+    for (copy, name) in [("fleet", "Ada"), ("other/fleet", "Bo"), ("fleet", "Cy")] {
+        fleet.write("new.csv", &format!("name,x_m,y_m\n{name},300,5\n"));
+        run = fleet.see_committed(run + 1, &format!("add {copy} new.csv"));
+    }
+    let last = fleet.roster("fleet/epoch-3");
+    assert_eq!(
+        [0, 1, 2].map(|it| last.name(added + it).unwrap()),
+        ["Ada", "Bo", "Cy"]
+    );
+    fleet.play_until(run + 1..run + 4, |run| {
+        fleet.result(0, run)["count"] == ROVERS + 3
+    });
+}
+
+#[test]
+fn a_copy_from_before_an_epoch_by_hand_goes_on_by_hand() {
+    let mut fleet = in_the_field();
+    fleet.back_up("safe/fleet");
+    fleet.copy("fleet/station-4", "worn");
+    fleet.see_through(2, &fleet.change("replace fleet 4"));
+    fleet.make("lost", "fleet/epoch-1", 6, "--new-season --retire 3");
+    fleet.stations.remove(&3);
+    fleet.give(fleet.stations.keys().copied(), "lost");
+    fleet.play(5..=6);
+    fleet.run("submit fleet/station-1 --add 1000");
+    fleet.refuses(
+        &format!("fleet stolen safe/fleet 5 {VIA}"),
+        "a new operator key",
+    );
+    assert_eq!(fleet.make("safe/next", "safe/fleet", 8, VIA)["epoch"], 3);
+    assert!(!fleet.has("safe/next/station-3"));
+    fleet.refuses("rekey worn --from safe/next", "is replaced in that epoch");
+    fleet.give(fleet.stations.keys().copied(), "safe/next");
+    fleet.play(7..=8);
+    let run = fleet.see_through(9, &fleet.change("stolen safe/fleet 5"));
+    let result = fleet.result(0, run);
+    assert_eq!([&result["count"], &result["season_sum"]], [6, 1000]);
+}
+
+#[test]
+fn no_station_takes_an_epoch_that_an_old_copy_made_with_no_sight_of_the_fleet() {
+    let fleet = in_the_field();
+    fleet.back_up("safe/fleet");
+    fleet.change("stolen fleet 3");
+    fleet.play(2..=5);
+    fleet.make("safe/one", "safe/fleet", 20, "--over-the-air");
+    fleet.make("safe/two", "safe/one", 21, "--over-the-air");
+    fleet.make("safe/three", "safe/two", 22, "");
+    for from in ["one", "two", "three"] {
+        fleet.refuses(
+            &format!("rekey fleet/station-0 --from safe/{from}"),
+            "epoch",
         );
     }
-    let history = fleet.dir.read("fleet.bak/history");
-    fleet.change("stolen fleet 3");
-    assert_eq!(fleet.dir.read("fleet.bak/history"), history);
-}
-
-#[test]
-fn no_station_goes_from_one_chain_to_another() {
-    for last_run in [1, 5] {
-        let fleet = in_the_field();
-        fleet.change("stolen fleet 3");
-        fleet.play(2..=last_run);
-        fleet.lose(&["fleet/epoch-1"]);
-        fleet.refuses(&format!("fleet stolen fleet 4 {VIA}"), "do not know of");
-        fleet.make("one", "fleet", 20, AIR);
-        fleet.make("two", "one", 20, AIR);
-        fleet.make("three", "two", 20, "");
-        fleet.refuses("rekey fleet/station-0 --from one", "epoch 1");
-        fleet.refuses("rekey fleet/station-0 --from two/announcement", LACKS);
-        fleet.refuses("rekey fleet/station-0 --from three", LACKS);
-        fleet.refuses(&format!("fleet stolen fleet 4 {VIA}"), "do not know of");
-    }
-}
-
-#[test]
-fn an_operator_with_old_folders_goes_on_from_a_station_s_epoch() {
-    let mut fleet = in_the_field();
-    fleet.change("stolen fleet 3");
-    fleet.make("season", "fleet/epoch-1", 4, "--over-the-air --new-season");
-    fleet.give([0], "season");
-    fleet.play(2..=5);
-    fleet.run("submit fleet/station-1 --add 1000");
-    fleet.lose(&["fleet/epoch-1", "season"]);
-    fleet.make("astray", "fleet", 8, "");
-    fleet.refuses(
-        &format!("provision mesh --after astray --out next --first-run 8 {VIA}"),
-        "erase it first",
-    );
-    fleet.erase("astray");
-    assert_eq!(fleet.make("next", "fleet", 8, VIA)["epoch"], 3);
-    assert!(!fleet.has("next/station-3"));
-    fleet.stations.remove(&3);
-    fleet.give(fleet.stations.keys().copied(), "next");
-    fleet.play(6..=9);
-    assert_eq!(fleet.result(0, 9)["season_sum"], 1000);
-
-    fleet.see_through(10, &fleet.change("stolen fleet 4"));
-    fleet.make("season", "fleet/epoch-4", 15, "--over-the-air --new-season");
-    fleet.give([0], "season");
-    fleet.play(13..=16);
-    let result = fleet.result(0, 16);
-    assert_eq!([&result["count"], &result["season_sum"]], [6, 0]);
-}
-
-#[test]
-fn an_erased_restore_leaves_the_folders_as_old_as_they_were() {
-    let mut fleet = in_the_field();
-    fleet.see_through(2, &fleet.change("replace fleet 4"));
-    fleet.lose(&["fleet/epoch-1"]);
-    for given in [None, Some(0), Some(1)] {
-        fleet.make("next", "fleet", 700, VIA);
-        let next = fleet.roster("next");
-        assert!(next.retired.is_empty() && next.joined[&4] == 1);
-        fleet.give(given, "next");
-        fleet.erase("next");
-        for way in [AIR, &format!("{AIR} {VIA}"), "--json"] {
-            let line = format!("provision mesh --after fleet --out next --first-run 20 {way}");
-            fleet.refuses(&line, "by hand");
-        }
-        fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "make one by hand");
-    }
-    fleet.make("next", "fleet", 7, VIA);
-    fleet.give(fleet.stations.keys().copied(), "next");
-    fleet.play(5..=8);
-    assert_eq!(fleet.result(0, 8)["sum"], 255);
-}
-
-#[test]
-fn hardware_that_was_replaced_before_the_backup_gets_no_folder_of_the_restore() {
-    for thief in [3, 4] {
-        let mut fleet = in_the_field();
-        fleet.copy("fleet/station-4", "worn");
-        let run = fleet.see_through(2, &fleet.change("replace fleet 4"));
-        let history = fleet.dir.read("fleet/history");
-        let run = fleet.see_through(run + 1, &fleet.change(&format!("stolen fleet {thief}")));
-        fleet.erase("fleet/epoch-2");
-        for file in ["history", "history-link", "epoch-1/history"] {
-            fleet.write(&format!("fleet/{file}"), &history);
-        }
-        let back = if thief == 4 { "--reinstate 4" } else { "" };
-        fleet.make("next", "fleet/epoch-1", run + 3, &format!("{VIA} {back}"));
-        fleet.refuses("rekey worn --from next", "is replaced in that epoch");
-    }
-}
-
-#[test]
-fn folders_that_have_moved_together_find_each_other() {
-    let mut fleet = in_the_field();
-    fleet.make("season", "fleet", 4, AIR);
-    fleet.give([0], "season");
-    fleet.play(2..=4);
-    fleet.see_through(5, &fleet.change("stolen season 3"));
-    fleet.rename("season", "season-2");
-    let changes = fleet.change("stolen fleet 4")["changes"].take();
-    assert_eq!(changes["taken_back"], serde_json::json!([]));
+    fleet.change("stolen safe/fleet 4");
+    assert_eq!(fleet.roster("safe/fleet/epoch-4").retired, [3, 4]);
 }

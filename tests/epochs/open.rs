@@ -3,34 +3,9 @@
 use serde_json::json;
 
 use crate::erasure::keys_of;
-use crate::field::{VIA, in_the_field};
+use crate::field::in_the_field;
 use crate::fleet::{Fleet, ROVERS};
-use crate::history::AIR;
-
-#[test]
-#[should_panic(expected = "it begins the epoch alone")]
-fn known_issue_a_station_that_is_cut_off_with_a_longer_period_stays_with_its_fleet() {
-    let fleet = Fleet::huddled();
-    fleet.change_scenario(|it| it.class.period_s = 1200);
-    fleet.announce(5, "");
-    fleet.run("steer air cut 0");
-    fleet.play(1..=5);
-    assert_eq!(fleet.status(1)["epoch"], 0);
-    assert!(fleet.status(0)["epoch"] == 0, "it begins the epoch alone");
-}
-
-#[test]
-#[should_panic(expected = "it keeps old keys")]
-fn known_issue_on_the_virtual_clock_a_stray_that_missed_a_shorter_period_erases_its_keys() {
-    let fleet = Fleet::huddled();
-    fleet.run("steer air cut 1");
-    fleet.change_scenario(|it| it.class.period_s = 300);
-    fleet.announce(5, "");
-    fleet.play(1..=11);
-    fleet.client(1).reload().unwrap();
-    // The fleet's run 11 starts with the stray's run 8.
-    assert!(keys_of(&fleet, 1, 0).run() >= 8, "it keeps old keys");
-}
+use crate::succession::AIR;
 
 #[test]
 #[should_panic(expected = "it has no ratchet")]
@@ -55,25 +30,6 @@ fn known_issue_the_first_theft_after_an_upgrade_from_0_9_0_takes_three_runs() {
     let run = fleet.play_until(13..60, |_| fleet.status(0)["last_commit"]["epoch"] == 3);
     let theft = fleet.change("stolen fleet 5");
     assert!(theft["first_run"] == run + 3, "the theft is slow");
-}
-
-#[test]
-#[should_panic(expected = "the theft is refused")]
-fn known_issue_an_erased_doubling_blocks_no_theft() {
-    let fleet = Fleet::huddled();
-    fleet.change_scenario(|it| {
-        (0..2).for_each(|_| it.stations.extend_from_within(..ROVERS));
-        (it.class.stations, it.class.max_degree) = (3 * ROVERS, 24);
-    });
-    fleet.make("draft", "fleet", 3, AIR);
-    fleet.erase("draft");
-    let output = crate::common::run(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"));
-    let error = String::from_utf8(output.stderr).unwrap();
-    assert!(
-        output.status.success() || error.contains("quorum"),
-        "{error}"
-    );
-    assert!(output.status.success(), "the theft is refused");
 }
 
 #[test]
@@ -112,26 +68,4 @@ fn known_issue_an_image_from_before_a_move_catches_up_over_the_air() {
         is_out() || fleet.result(0, run)["count"] == json!(ROVERS - 1)
     });
     assert!(!is_out(), "the image stays out");
-}
-
-#[test]
-#[should_panic(expected = "the theft is slow")]
-fn known_issue_a_theft_that_overtakes_a_move_of_many_relays_takes_three_runs() {
-    let mut fleet = Fleet::empty();
-    let canyon = quiet_mesh_scenario::generate::fenced_canyon(ROVERS, 20_000.0, 1);
-    canyon.save(fleet.dir().join("mesh")).unwrap();
-    fleet.run("provision mesh --out fleet");
-    fleet.start_channel("virtual");
-    fleet.start_station(0);
-    let rows = (canyon.fence().unwrap().stations.into_iter())
-        .map(|it| format!("{},{},{}\n", it.id, it.place().x_m + 1.0, it.place().y_m));
-    fleet.write(
-        "built.csv",
-        &format!("id,x_m,y_m\n{}", String::from_iter(rows)),
-    );
-    fleet.change("move fleet --built built.csv");
-    assert!(
-        fleet.change("stolen fleet 3")["first_run"] == 2,
-        "the theft is slow"
-    );
 }

@@ -1,8 +1,6 @@
 use std::fs;
 
-use serde_json::json;
-
-use crate::common::{assert_refused, run};
+use crate::common::run;
 use crate::fleet::{Fleet, ROVERS, copy_folder};
 
 const CAPTURED: usize = 3;
@@ -110,50 +108,4 @@ fn an_announced_epoch_adds_an_algorithm_and_keeps_the_tallies() {
     assert_eq!(result["sum"], 25);
     assert_eq!(result["max"]["value"], 9);
     assert_eq!(fleet.result(0, 0)["sum"], 5);
-}
-
-#[test]
-fn two_epochs_in_a_row_shut_out_both_rovers_for_good() {
-    let mut fleet = Fleet::seeded("one-speaker");
-    fleet.start("virtual");
-    fleet.stations.remove(&AWAY);
-    // The first spreads with a mistyped run, and the second enters at the far end.
-    fleet.announce(50_000, &format!("--retire {CAPTURED}"));
-    let spread = fleet.play_until(0..20, |_| fleet.lacking() == json!([AWAY]));
-    fleet.start_station(AWAY);
-    let first_run = spread + 10;
-    let line = "provision mesh --out last --after next --over-the-air --retire 1 --first-run";
-    fleet.run(&format!("{line} {first_run}"));
-    fleet.give([7], "last");
-    fleet.play_until(spread + 1..first_run - 1, |_| {
-        fleet.status(0)["next_epoch"] == json!({"epoch": 2, "first_run": first_run, "lacking": []})
-    });
-    fleet.restart(1);
-    fleet.play_through(first_run - 1);
-    let staying = [0, 2, 4, 5, 6, 7];
-    staying.iter().for_each(|&id| fleet.await_epoch(id, 2));
-    fleet.play_through(first_run);
-    for id in staying {
-        assert_eq!(fleet.result(id, first_run)["count"], staying.len());
-    }
-    for id in [1, CAPTURED] {
-        assert!(fleet.result(id, first_run).is_null());
-        let line = format!("submit fleet/station-{id} --add 1");
-        assert_refused(fleet.dir(), &line, "retired or replaced");
-    }
-}
-
-#[test]
-fn a_rover_that_is_to_be_shut_out_calls_no_later_announcement_damaged() {
-    let fleet = crate::field::in_the_field();
-    fleet.make("without", "fleet", 500, "--over-the-air --retire 3");
-    fleet.give([0], "without");
-    fleet.play(2..=4);
-    fleet.make("later", "without", 600, "--over-the-air");
-    fleet.give([0], "later");
-    for run in 5..=10 {
-        fleet.play_through(run);
-        fleet.client(3).reload().unwrap();
-        assert!(!fleet.alarms(3).contains("damaged"));
-    }
 }

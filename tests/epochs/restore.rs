@@ -61,7 +61,7 @@ fn the_first_start_after_an_upgrade_puts_the_snapshot_beside_the_identity() {
 #[test]
 fn stores_that_are_lost_between_two_epochs_stop_no_run() {
     let mut fleet = Fleet::counted_fence();
-    fleet.make("next", "fleet", 5, crate::history::AIR);
+    fleet.make("next", "fleet", 5, crate::succession::AIR);
     fleet.give([0], "next");
     fleet.play(1..=4);
     fleet.await_all_in(1);

@@ -1,173 +1,160 @@
-//! A theft takes force whatever else waits, and no later command undoes it.
+//! One change at a time: a command waits for another, and no theft is lost to a rival.
 
 use std::thread;
 
 use quiet_mesh_testing::wait_until;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::common::process::Process;
 use crate::common::run;
 use crate::field::{VIA, in_the_field};
 use crate::fleet::{Fleet, ROVERS};
-use crate::history::AIR;
+use crate::succession::AIR;
 
-/// Release 0.10.0 wrote the same history, less its notes and parents.
-fn as_of_0_10_0(fleet: &Fleet, folders: &[&str]) {
-    let as_it_was = |line: &str| {
-        let mut record: serde_json::Map<_, _> = serde_json::from_str(line).ok()?;
-        record.remove("parent");
-        record
-            .contains_key("roster")
-            .then(|| format!("{}\n", json!(record)))
-    };
-    for file in folders
-        .iter()
-        .flat_map(|it| ["history", "history-link"].map(|name| format!("{it}/{name}")))
-    {
-        let text = fleet.dir.read(&file);
-        fleet.write(
-            &file,
-            &String::from_iter(text.lines().filter_map(as_it_was)),
-        );
+impl Fleet {
+    /// Plays from `next_run` until a command has ended. Returns what it told last, and the last run.
+    pub fn change_while_playing(&self, next_run: u64, line: &str) -> (Value, u64) {
+        let line = format!("fleet {line} {VIA} --json");
+        let mut command = Process::start(self.dir(), &line, "change.log");
+        wait_until(|| !self.dir.read("change.log").is_empty());
+        let run = self.play_until(next_run..next_run + 400, |_| {
+            self.await_sight_by(&mut command);
+            command.0.try_wait().unwrap().is_some()
+        });
+        let said = self.dir.read("change.log");
+        assert!(command.0.wait().unwrap().success(), "{said}");
+        let mut told = said.lines().rev().map(serde_json::from_str);
+        (told.find_map(Result::ok).unwrap(), run)
+    }
+
+    /// Gives a waiting `command` its turn, if station 0 has no change under way.
+    fn await_sight_by(&self, command: &mut Process) {
+        wait_until(|| {
+            let status = self.status(0);
+            let is_due =
+                status["next_epoch"].is_null() && status["last_commit"]["epoch"] == status["epoch"];
+            !is_due || command.0.try_wait().unwrap().is_some()
+        });
     }
 }
 
 #[test]
-fn a_retirement_that_0_10_0_planned_is_no_theft() {
-    let fleet = in_the_field();
-    fleet.make("fleet/epoch-1", "fleet", 500, "--over-the-air --retire 7");
-    fleet.give([0], "fleet/epoch-1");
-    as_of_0_10_0(&fleet, &["fleet", "fleet/epoch-1"]);
-    assert_eq!(
-        fleet.change("stolen fleet 3")["changes"]["retired"],
-        json!([3])
-    );
+fn a_theft_waits_for_the_change_under_way_and_keeps_it() {
+    let mut fleet = in_the_field();
+    let replacement = fleet.change("replace fleet 5");
+    let mut theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
+    wait_until(|| fleet.dir.read("log").contains("Waiting"));
+    assert!(!fleet.has("fleet/epoch-2"));
+    fleet.play(2..=3);
+    assert!(theft.0.wait().unwrap().success());
+    fleet.see_through(4, &replacement);
+    fleet.play(5..=7);
+    assert_eq!(fleet.roster("fleet/epoch-2").first_run, 6);
+    assert_eq!(fleet.result(5, 7)["sum"], 255 - 8);
 }
 
 #[test]
-fn a_theft_is_no_repeat_of_a_replacement() {
-    let fleet = in_the_field();
+fn a_theft_is_no_repeat_of_a_replacement_and_shuts_the_spare_out_too() {
     for id in [3, ROVERS] {
-        fleet.change(&format!("replace fleet {id}"));
-        assert_eq!(fleet.change(&format!("stolen fleet {id}"))["repeat"], false);
-    }
-}
-
-#[test]
-fn a_take_back_lets_no_stolen_hardware_in() {
-    for is_of_0_10_0 in [false, true] {
         let fleet = in_the_field();
-        fleet.change("replace fleet 4");
-        fleet.change("stolen fleet 3");
-        fleet.change(&format!("stolen fleet {ROVERS}"));
-        (1..=3).for_each(|it| fleet.erase(&format!("fleet/epoch-{it}")));
-        if is_of_0_10_0 {
-            as_of_0_10_0(&fleet, &["fleet"]);
-        }
-        let changes = fleet.make("back", "fleet", 4, AIR)["changes"].take();
-        let told = ["unretired", "retired", "replaced"].map(|it| &changes[it]);
-        assert_eq!(json!(told), json!([[4], [3], [ROVERS]]));
-        for id in [3, ROVERS] {
-            let line = format!("rekey fleet/station-{id} --from back/announcement --catch-up");
-            fleet.refuses(&line, "retired or replaced");
-        }
-        fleet.give([4], "back");
+        fleet.change(&format!("replace fleet {id}"));
+        let (theft, _) = fleet.change_while_playing(2, &format!("stolen fleet {id}"));
+        assert_eq!(theft["repeat"], false);
+        assert!(!fleet.opens(&format!("fleet/epoch-1/station-{id}"), "fleet/epoch-2"));
     }
 }
 
 #[test]
-fn the_theft_of_a_retired_rover_makes_no_epoch_and_is_recorded() {
+fn the_theft_of_a_retired_rover_makes_no_epoch() {
     let fleet = in_the_field();
     fleet.make("without", "fleet", 4, "--over-the-air --retire 3");
     fleet.give([0], "without");
     fleet.play(2..=5);
-    assert_eq!(fleet.change("stolen fleet 3 --wait")["epoch"], 1);
-    fleet.erase("without");
-    assert_eq!(fleet.make("back", "fleet", 9, AIR)["epoch"], 2);
-    assert_eq!(fleet.roster("back").retired, [3]);
-}
-
-#[test]
-fn a_relay_s_theft_is_a_repeat_only_until_its_new_folder_has_been_used() {
-    let mut fleet = in_the_field();
-    let (line, place) = (
-        format!("stolen fleet {ROVERS}"),
-        format!("fleet/station-{ROVERS}"),
+    let told = fleet.change("stolen fleet 3 --wait");
+    assert_eq!(
+        json!([told["epoch"], told["stage"]]),
+        json!([1, "in-force"])
     );
-    fleet.change(&line);
-    fleet.stations.remove(&ROVERS);
-    fleet.play(2..=5);
-    assert_eq!(fleet.change(&line)["epoch"], 1);
-    fleet.erase(&place);
-    fleet.copy(&format!("fleet/epoch-1/station-{ROVERS}"), &place);
-    fleet.start_station(ROVERS);
-    fleet.play_until(6..12, |run| {
-        fleet.result(0, run)["relays_down"] == json!([])
-    });
-    assert_eq!(fleet.change(&line)["epoch"], 2);
 }
 
 #[test]
 fn commands_that_overlap_keep_each_other_s_changes() {
     let fleet = in_the_field();
-    let steal = |id: u16| {
-        let output = run(fleet.dir(), &format!("fleet stolen fleet {id} {VIA}"));
-        let was_refused = String::from_utf8_lossy(&output.stderr).contains("another command");
-        assert!(output.status.success() || was_refused, "{output:?}");
-        output.status.success().then_some(id)
-    };
-    let done = thread::scope(|scope| {
-        [3, 4, 5]
-            .map(|id| scope.spawn(move || steal(id)))
-            .map(|it| it.join().unwrap())
+    let run = thread::scope(|scope| {
+        let steal = |id| fleet.change(&format!("stolen fleet {id}"));
+        let commands = [3, 4, 5].map(|id| scope.spawn(move || steal(id)));
+        fleet.play_until(2..40, |_| {
+            let have_ended = || commands.iter().all(|it| it.is_finished());
+            wait_until(|| have_ended() || !fleet.status(0)["next_epoch"].is_null());
+            fleet.status(0)["epoch"] == 3
+        })
     });
-    let done = Vec::from_iter(done.into_iter().flatten());
-    assert_eq!(
-        fleet.roster(&format!("fleet/epoch-{}", done.len())).retired,
-        done
-    );
+    fleet.play_through(run + 1);
+    assert_eq!(fleet.result(0, run + 1)["sum"], 255 - 8 - 16 - 32);
 }
 
 #[test]
-fn a_theft_during_a_round_by_hand_is_refused_with_advice_that_keeps_the_season() {
+fn a_change_that_another_station_was_given_is_not_undone_by_the_next() {
     let fleet = in_the_field();
-    fleet.make("hand", "fleet", 40, "--new-season --retire 7");
-    fleet.give((1..fleet.stations.len()).filter(|&it| it != 7), "hand");
-    fleet.refuses(
-        &format!("fleet stolen fleet 3 {VIA}"),
-        "--keep-season --retire",
-    );
-    fleet.give([0], "hand");
-    let line = "provision mesh --after hand --first-run 4 --over-the-air --retire 3 --out";
-    assert!(
-        fleet
-            .run(&format!("{line} rash"))
-            .contains("from run 40: changed: season 1 begins")
-    );
-    fleet.erase("rash");
-    let said = fleet.run(&format!("{line} theft --keep-season"));
-    assert!(said.contains("from run 40: retired: station 7") && !said.contains("season"));
-    fleet.give([0], "theft");
-    fleet.play(2..=5);
-    let result = fleet.result(0, 5);
-    assert_eq!([&result["sum"], &result["season_sum"]], [127 - 8, 255]);
+    fleet.run("fleet stolen fleet 3 --via fleet/station-7");
+    fleet.change_while_playing(2, "stolen fleet 4");
+    assert_eq!(fleet.roster("fleet/epoch-2").retired, [3, 4]);
 }
 
 #[test]
-fn a_theft_goes_ahead_of_an_epoch_that_cannot_follow_it_and_takes_none_of_its_fields() {
+fn a_theft_goes_ahead_of_a_distant_change_and_says_that_this_is_dropped() {
     let mut fleet = in_the_field();
-    fleet.change_scenario(|it| it.algorithms.push("max:ore".into()));
-    fleet.make("planned", "fleet", 500, "--over-the-air --retire 5,6,7");
-    fleet.give([0], "planned");
+    fleet.make("season", "fleet", 60, "--over-the-air --new-season");
+    fleet.give([0], "season");
+    fleet.refuses(&format!("fleet replace fleet 3 {VIA}"), "due with run 60");
     let theft = fleet.change("stolen fleet 3");
-    assert!(
-        theft["crew"]
-            .to_string()
-            .contains("its changes are dropped")
-    );
-    assert_eq!(fleet.roster("fleet/epoch-2").kept_fields, []);
+    assert!(theft["crew"].to_string().contains("is dropped"), "{theft}");
     let run = fleet.see_through(2, &theft);
-    assert_eq!(fleet.result(0, run)["sum"], 255 - 8);
+    assert_eq!(fleet.result(0, run)["season_sum"], 255);
+    assert!(fleet.status(0)["next_epoch"].is_null());
+}
+
+#[test]
+fn a_long_move_that_a_theft_goes_ahead_of_is_signed_again() {
+    let fleet = in_the_field();
+    fleet.write("ground.csv", "x_m,y_m\n0,0\n7000,0\n");
+    let line = format!("fleet move fleet --ground ground.csv {VIA} --wait");
+    let mut command = Process::start(fleet.dir(), &line, "log");
+    wait_until(|| fleet.dir.read("log").contains("is due with"));
+    let spare = format!("fleet/epoch-1/station-{}", fleet.stations.len());
+    fleet.copy(&spare, "void");
+    assert_eq!(fleet.change("stolen fleet 3")["first_run"], 4);
+    fleet.play(2..=4);
+    assert_eq!(fleet.result(0, 4)["sum"], 255 - 8);
+    wait_until(|| fleet.status(0)["next_epoch"]["epoch"] == 3);
+    fleet.play_until(5..40, |_| fleet.status(0)["last_commit"]["epoch"] == 3);
+    assert!(command.0.wait().unwrap().success());
+    let [first, again] = ["fleet/epoch-1", "fleet/epoch-3"].map(|it| fleet.roster(it));
+    assert_eq!((again.fence, again.retired), (first.fence, vec![3]));
+    assert!(!fleet.has(&spare) && !fleet.opens("void", "fleet/epoch-3"));
+}
+
+#[test]
+fn no_change_is_made_over_the_air_while_a_round_by_hand_waits() {
+    let fleet = in_the_field();
+    fleet.make("hand", "fleet", 6, "");
+    fleet.give(1..fleet.stations.len(), "hand");
+    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "goes by hand");
+    fleet.give([0], "hand");
+    fleet.play(2..=6);
+    assert_eq!(fleet.change("stolen fleet 3")["epoch"], 2);
+}
+
+#[test]
+fn a_theft_by_hand_brings_a_distant_round_forward() {
+    let fleet = in_the_field();
+    fleet.make("hand", "fleet", 500, "");
+    fleet.give(0..fleet.stations.len(), "hand");
+    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "provision --after");
+    fleet.make("sooner", "hand", 3, "--retire 3");
+    fleet.give((0..fleet.stations.len()).filter(|&it| it != 3), "sooner");
+    fleet.play(2..=4);
+    assert_eq!(fleet.result(0, 4)["sum"], 255 - 8);
 }
 
 #[test]
@@ -182,20 +169,6 @@ fn a_rover_that_is_cut_off_takes_no_change() {
 }
 
 #[test]
-fn the_wait_for_a_change_fails_if_that_is_taken_back() {
-    let fleet = in_the_field();
-    let line = format!("fleet replace fleet 3 {VIA} --wait");
-    let mut command = Process::start(fleet.dir(), &line, "change.log");
-    wait_until(|| fleet.dir.read("change.log").contains("takes effect"));
-    fleet.erase("fleet/epoch-1");
-    fleet.make("back", "fleet", 4, AIR);
-    fleet.give([0], "back");
-    fleet.play(2..=4);
-    assert_eq!(command.0.wait().unwrap().code(), Some(2));
-    assert!(fleet.dir.read("change.log").contains("taken back"));
-}
-
-#[test]
 fn a_rover_that_was_retired_by_its_role_is_replaced() {
     let mut fleet = in_the_field();
     fleet.change_scenario(|it| it.stations[3].role = quiet_mesh_core::Role::Retired);
@@ -206,155 +179,21 @@ fn a_rover_that_was_retired_by_its_role_is_replaced() {
 }
 
 #[test]
-fn a_rover_is_stolen_by_the_name_that_a_waiting_epoch_takes_from_it() {
+fn a_rover_is_stolen_by_the_name_that_the_change_under_way_gives_it() {
     let fleet = in_the_field();
-    for (name, out, after, first_run) in [
-        ("Ada", "named", "fleet", 4),
-        ("Eve", "renamed", "named", 500),
-    ] {
-        fleet.change_scenario(|it| it.stations[3].name = Some(name.into()));
-        fleet.make(out, after, first_run, "--over-the-air --replace id:3");
-        fleet.give([0], out);
-    }
-    fleet.play(2..=4);
-    assert_eq!(
-        fleet.change("stolen fleet Ada")["changes"]["retired"],
-        json!([3])
-    );
+    fleet.write("new.csv", "name,x_m,y_m\nAda,300,5\n");
+    fleet.change("add fleet new.csv");
+    let (theft, _) = fleet.change_while_playing(2, "stolen fleet Ada");
+    assert_eq!(theft["changes"]["retired"], json!([fleet.stations.len()]));
 }
 
 #[test]
-fn a_rover_that_missed_an_epoch_by_hand_being_brought_forward_catches_up() {
+fn a_theft_via_a_station_that_the_change_under_way_retires_changes_nothing() {
     let fleet = in_the_field();
-    fleet.make("hand", "fleet", 500, "");
-    fleet.give(0..fleet.stations.len(), "hand");
-    fleet.run("steer air cut 7");
-    fleet.make("sooner", "hand", 4, AIR);
-    fleet.give([0], "sooner");
-    fleet.play(2..=4);
-    fleet.run("steer air heal");
-    fleet.play_until(5..20, |run| fleet.result(0, run)["count"] == ROVERS);
-}
-
-#[test]
-fn so_does_one_that_was_switched_off() {
-    let mut fleet = Fleet::huddled();
-    fleet.make("hand", "fleet", 500, "");
-    fleet.give(0..ROVERS, "hand");
-    fleet.stations.remove(&7);
-    fleet.make("sooner", "hand", 6, AIR);
-    fleet.give([0], "sooner");
-    fleet.play(1..=7);
-    fleet.switch_on(7);
-    quiet_mesh_testing::wait_until(|| !fleet.status(7)["clock"].is_null());
-    fleet.play_until(8..14, |run| fleet.result(0, run)["count"] == ROVERS);
-}
-
-#[test]
-fn an_erased_epoch_by_hand_bars_a_theft_only_if_a_station_has_it() {
-    let fleet = in_the_field();
-    fleet.make("hand", "fleet", 40, "");
-    fleet.erase("hand");
-    fleet.change("stolen fleet 3");
-    fleet.make("hand", "fleet/epoch-2", 40, "");
-    fleet.give([ROVERS], "hand");
-    fleet.erase("hand");
-    fleet.refuses(
-        &format!("fleet stolen fleet 4 {VIA}"),
-        "Take it back by hand",
-    );
-}
-
-/// Rover 4 has a spare, and one is added, whose id is returned. Both are taken back from run 20.
-fn with_a_take_back_that_waits() -> (Fleet, usize) {
-    let mut fleet = in_the_field();
-    let added = fleet.stations.len();
-    fleet.write("new.csv", "x_m,y_m\n300,5\n");
-    fleet.see_through(2, &fleet.change("add fleet new.csv"));
-    fleet.see_through(5, &fleet.change("replace fleet 4"));
-    (1..=2).for_each(|it| fleet.erase(&format!("fleet/epoch-{it}")));
-    fleet.make("back", "fleet", 20, &format!("{AIR} {VIA}"));
-    fleet.give([0], "back");
-    fleet.play(8..=9);
-    (fleet, added)
-}
-
-#[test]
-fn a_theft_brings_no_take_back_forward() {
-    let (mut fleet, added) = with_a_take_back_that_waits();
-    let mut run = 9;
-    for (id, count) in [(3, ROVERS), (ROVERS, ROVERS), (added, ROVERS - 1)] {
-        let line = format!("stolen fleet {id}");
-        let theft = fleet.change(&line);
-        assert_eq!(fleet.change(&line)["repeat"], true);
-        run = fleet.see_through(run + 1, &theft);
-        assert_eq!(fleet.result(0, run)["count"], count, "{theft}");
-    }
-    fleet.play(run + 1..=21);
-    let result = fleet.result(0, 21);
-    assert_eq!(
-        json!([result["count"], result["relays_down"]]),
-        json!([ROVERS - 2, []])
-    );
-}
-
-#[test]
-fn with_no_duplicate_of_the_epoch_in_force_a_theft_names_the_way_on() {
-    let (fleet, _) = with_a_take_back_that_waits();
-    fleet.erase("fleet/duplicates");
-    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "--first-run of 12");
-    fleet.make("theft", "back", 12, "--over-the-air --retire 3");
-    fleet.give([0], "theft");
-    assert_eq!(fleet.change("stolen fleet 3")["repeat"], true);
-}
-
-#[test]
-fn a_season_that_has_begun_and_is_taken_back_bars_no_change() {
-    for (first_run, change) in [(500, "stolen fleet 3"), (8, "replace fleet 3")] {
-        let mut fleet = in_the_field();
-        fleet.make("season", "fleet", 4, "--over-the-air --new-season");
-        fleet.give([0], "season");
-        fleet.play(2..=5);
-        fleet.run("submit fleet/station-1 --add 1000");
-        fleet.erase("season");
-        fleet.make("back", "fleet", first_run, &format!("{AIR} {VIA}"));
-        fleet.give((first_run == 500).then_some(0), "back");
-        let run = fleet.see_through(6, &fleet.change(change));
-        assert_eq!(fleet.result(0, run)["season_sum"], 1000);
-    }
-}
-
-#[test]
-fn a_theft_via_a_station_that_a_waiting_epoch_retires_changes_nothing() {
-    let fleet = in_the_field();
-    fleet.make("planned", "fleet", 500, "--over-the-air --retire 0");
+    fleet.make("planned", "fleet", 500, &format!("{AIR} --retire 0"));
     fleet.give([1], "planned");
-    let history = fleet.dir.read("fleet/history");
-    fleet.refuses(&format!("fleet stolen fleet 3 {VIA}"), "--via another");
-    assert!(fleet.dir.read("fleet/history") == history);
-}
-
-#[test]
-fn so_it_does_if_the_stations_folders_had_been_taken_away() {
-    let fleet = in_the_field();
-    fleet.make("hand", "fleet", 40, "");
-    fleet.copy("hand/station-1", "stick");
-    fleet.erase("hand");
-    fleet.give([1], "stick");
-    fleet.refuses(
-        &format!("fleet stolen fleet 4 {VIA}"),
-        "Take it back by hand",
-    );
-}
-
-#[test]
-fn a_theft_after_an_erased_epoch_by_hand_waits_at_a_station_that_has_played_no_run() {
-    let mut fleet = Fleet::provision("one-speaker");
-    fleet.start("real");
-    fleet.make("hand", "fleet", 500, "");
-    fleet.erase("hand");
-    let mut theft = Process::start(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"), "log");
-    let waits = || fleet.dir.read("log").contains("Waiting for a run");
-    wait_until(|| waits() || theft.0.try_wait().unwrap().is_some_and(|it| it.success()));
-    assert!(waits(), "it only warns");
+    fleet.play_until(2..9, |_| fleet.alarms(0).contains("cannot join"));
+    let output = run(fleet.dir(), &format!("fleet stolen fleet 3 {VIA}"));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--via another"));
+    assert!(!fleet.has("fleet/epoch-2"));
 }

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::common::process::Process;
 use crate::fleet::{Fleet, ROVERS};
-use crate::history::AIR;
+use crate::succession::AIR;
 
 fn counted(prepare: impl FnOnce(&mut quiet_mesh_scenario::Scenario)) -> Fleet {
     let mut fleet = Fleet::unprovisioned_fence(&["census"]);

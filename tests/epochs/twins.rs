@@ -5,7 +5,7 @@ use quiet_mesh_scenario::Post;
 
 use crate::common::taps::{Recording, dense_posts, difference};
 use crate::fleet::{Fleet, ROVERS};
-use crate::history::AIR;
+use crate::succession::AIR;
 
 fn provisioned(prepare: impl FnOnce(&mut quiet_mesh_scenario::Scenario)) -> Fleet {
     let fleet = Fleet::unprovisioned_fence(&["census"]);

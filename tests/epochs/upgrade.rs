@@ -3,6 +3,7 @@
 use quiet_mesh_testing::wait_until;
 
 use crate::common::json;
+use crate::field::VIA;
 use crate::fleet::Fleet;
 
 /// As release 0.1.2 left it after two runs.
@@ -115,40 +116,56 @@ fn a_fenced_fleet_of_0_4_0_keeps_its_results_and_refuses_an_epoch_on_the_old_fen
     fleet.refuses("rekey fleet/station-0 --from next", "lay it again");
 }
 
-/// After run 9. Epoch 1 has retired rover 7. Every station holds epoch 2, which retires rover 6 from
-/// run 16. None was given `right`, which takes that back and replaces rover 5.
+/// `fleet-of-0.14.0.sh` played it through run 16. It has taken back a shorter period and an algorithm, replaced
+/// rover 4, doubled its period and erased a draft. Two inputs wait at rovers, and a third in a gateway.
 #[test]
-fn a_take_back_that_0_8_0_left_half_done_goes_on_and_loses_no_run() {
-    for is_made_again in [false, true] {
-        let mut fleet = Fleet::unpacked("fleet-of-0.8.0");
-        fleet.start_channel("virtual");
-        // The channel takes none until most have told it the time.
-        (0..8).for_each(|id| fleet.switch_on(id));
-        (0..7).for_each(|id| fleet.await_epoch(id, 1));
-        assert_eq!(fleet.result(3, 0)["sum"], 255);
-        assert!(fleet.alarms(6).contains("cannot join epoch 2"));
-        fleet.await_epoch(7, 0);
-        fleet.refuses("submit fleet/station-7 --add 1", "retired or replaced");
-        if is_made_again {
-            fleet.erase("right");
-            assert_eq!(
-                fleet.make("right", "first", 16, "--over-the-air --replace 5")["epoch"],
-                4
-            );
-        }
-        fleet.give([0], "right/announcement");
-        for run in 10..=24 {
-            if run == 18 {
-                fleet.make("next", "right", 24, "--over-the-air --via fleet/station-0");
-                fleet.give([0], "next");
-            }
-            fleet.play_through(run);
-            let result = fleet.result(6, run);
-            assert_eq!([&result["follows"], &result["season_sum"]], [run - 1, 255]);
-            // The folders are copies, which are no members of their first run.
-            assert!(run == 10 || result["sum"] == if run < 16 { 127 } else { 127 - 32 });
-        }
+fn a_fleet_of_0_14_0_goes_on_with_nothing_lost_and_its_oldest_copy_reports_a_theft() {
+    let mut fleet = Fleet::unpacked("fleet-of-0.14.0");
+    fleet.start_channel("virtual");
+    let all = 0..fleet.scenario().stations.len();
+    all.clone().for_each(|id| fleet.switch_on(id));
+    all.for_each(|id| fleet.await_epoch(id, 4));
+    assert_eq!(fleet.result(0, 16)["sum"], 255);
+    let run = fleet.play_until(17..22, |run| fleet.result(0, run)["sum"] == 21_255);
+
+    // Only the latest folder has the leaf of the hardware that joined over the air.
+    fleet.refuses(&format!("fleet stolen safe/fleet 3 {VIA}"), "stations [4]");
+    let run = fleet.see_through(run + 1, &fleet.change("replace fleet 5"));
+    let run = fleet.see_through(run + 1, &fleet.change("stolen safe/fleet 4"));
+    for void in ["never-used", "worn-4", "fleet/station-4"] {
+        assert!(!fleet.opens(void, "safe/fleet/epoch-7"), "{void}");
     }
+    let result = fleet.result(5, run);
+    assert_eq!(
+        [&result["sum"], &result["season_sum"]],
+        [21_255 - 16, 21_255]
+    );
+    let last = fleet.roster("safe/fleet/epoch-7");
+    assert_eq!((last.period_s(), last.kept_fields.len()), (1200, 1));
+}
+
+/// After run 9. Epoch 1 has retired rover 7, and every station holds epoch 2, which retires rover 6 from run 16.
+#[test]
+fn a_copy_that_lacks_the_last_epochs_of_0_8_0_reports_a_theft() {
+    let mut fleet = Fleet::unpacked("fleet-of-0.8.0");
+    fleet.erase("right");
+    fleet.start_channel("virtual");
+    // The channel takes none until most have told it the time.
+    (0..8).for_each(|id| fleet.switch_on(id));
+    (0..7).for_each(|id| fleet.await_epoch(id, 1));
+    assert_eq!(fleet.result(3, 0)["sum"], 255);
+    assert!(fleet.alarms(6).contains("cannot join epoch 2"));
+    fleet.await_epoch(7, 0);
+    fleet.refuses("submit fleet/station-7 --add 1", "retired or replaced");
+    fleet.play(10..=18);
+    let theft = fleet.change("stolen fleet 5");
+    for run in 19..=theft["first_run"].as_u64().unwrap() {
+        fleet.play_through(run);
+        let result = fleet.result(0, run);
+        assert_eq!([&result["follows"], &result["season_sum"]], [run - 1, 255]);
+    }
+    assert_eq!(fleet.status(0)["last_commit"]["epoch"], theft["epoch"]);
+    assert!((5..8).all(|id| !fleet.opens(&format!("fleet/station-{id}"), "fleet/epoch-4")));
 }
 
 /// After run 12. Rover 7 and relay 21 have been off since before a move and the theft of rover 3. The

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::common::process::Process;
 use crate::fleet::{Fleet, ROVERS};
-use crate::history::AIR;
+use crate::succession::AIR;
 
 const CATCH_UP: &str = "rekey fleet/station-3 --from next --catch-up";
 
@@ -43,7 +43,7 @@ impl Fleet {
 }
 
 #[test]
-fn an_earlier_take_back_does_not_let_a_rover_return_without_its_input_to_a_new_field() {
+fn an_earlier_rival_does_not_let_a_rover_return_without_its_input_to_a_new_field() {
     let mut fleet = Fleet::huddled();
     fleet.make("wrong", "fleet", 2, "");
     fleet.erase("wrong");
@@ -77,33 +77,12 @@ fn a_rover_that_began_two_epochs_too_soon_returns_to_the_first() {
     fleet.give(0..ROVERS, "first");
     fleet.stations.remove(&3);
     fleet.play(1..=3);
-    fleet.make("second", "first", 500, "--has-committed");
+    fleet.make("second", "first", 500, "");
     fleet.give(0..ROVERS, "second");
     fleet.mislead(2, |_| ());
     fleet.play(4..=9);
     let count = &fleet.result(0, 9)["count"];
     assert_eq!(count, ROVERS, "it stays in the later epoch");
-}
-
-#[test]
-fn a_rover_returns_to_the_middle_one_of_three_calendars_and_erases_the_first() {
-    for [first_s, second_s] in [[60, 6000], [6000, 60]] {
-        let mut fleet = Fleet::huddled();
-        fleet.stations.remove(&3);
-        fleet.change_scenario(|it| it.class.period_s = first_s);
-        fleet.make("first", "fleet", 4, "");
-        fleet.give(0..ROVERS, "first");
-        fleet.play_through(3);
-        fleet.await_epoch(0, 1);
-        fleet.play_through(5);
-        fleet.change_scenario(|it| it.class.period_s = second_s);
-        fleet.make("second", "first", 500, "--has-committed");
-        fleet.give(0..ROVERS, "second");
-        fleet.mislead(2, |_| ());
-        fleet.await_epoch(3, 1);
-        fleet.play_until(6..10, |run| fleet.result(0, run)["count"] == ROVERS);
-        wait_until(|| !fleet.has("fleet/station-3/identity/epoch-0"));
-    }
 }
 
 #[test]
@@ -175,23 +154,6 @@ fn a_clock_that_is_wrongly_behind_brings_no_old_key_back() {
     fleet.move_rover_to("air");
     fleet.run(CATCH_UP);
     assert!(crate::erasure::keys_of(&fleet, 3, 1).run() >= 10);
-}
-
-#[test]
-fn a_mended_rover_follows_an_epoch_that_starts_before_the_one_that_mended_it() {
-    let mut fleet = Fleet::huddled();
-    fleet.leave_misled(0, |fleet| fleet.erase_on_the_wrong_clock_until(903));
-    fleet.switch_on(3);
-    fleet.announce(60, "");
-    fleet.give([3], "next --catch-up");
-    wait_until(|| fleet.status(3)["epoch"] == 1);
-    fleet.make("sooner", "next", 6, AIR);
-    fleet.give([0], "sooner");
-    // It overhears that epoch before the crew comes.
-    fleet.play(1..=9);
-    fleet.give([3], "sooner --catch-up");
-    fleet.await_epoch(3, 2);
-    fleet.play_until(10..16, |run| fleet.result(0, run)["count"] == ROVERS);
 }
 
 #[test]

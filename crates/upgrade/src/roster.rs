@@ -18,6 +18,9 @@ pub(crate) const FULL_ROOM: &str = "full_room";
 const DROPPED: &str =
     "decoys earlier old_quorums supersedes_oldest taken_back has_taken_back old_calendar spent_air";
 
+const NOT_IN_A_LEDGER: &str =
+    "leaves replaced replaced_before_retiring just_moved reached guessed_votes is_unlinked";
+
 /// What an earlier release hid a fleet with, and this one does not have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -70,7 +73,7 @@ impl LostCover {
 /// A roster of any format, with today's keys.
 pub fn convert_roster(mut json: Value, catalog: &Catalog) -> Result<Value> {
     if json.get("floor").is_some() {
-        return Ok(json);
+        return with_ledger(json);
     }
     let mut old = Roster::deserialize(&json)?;
     let keys = json.as_object_mut().context("it is no roster")?;
@@ -79,13 +82,39 @@ pub fn convert_roster(mut json: Value, catalog: &Catalog) -> Result<Value> {
     old.relays.extend(&old.decoys);
     let class = old.class(catalog)?;
     json["floor"] = json!({ "epoch": old.epoch, "quorum": old.floor_quorum(class.stations) });
-    json["reached"] = old.old_quorums.first().map_or(old.epoch, |it| it.0).into();
-    json["is_unlinked"] = true.into();
     json["has_unknown_past"] = old.has_taken_back.into();
     json["lost_cover"] = json!(old.lost_cover());
     json["relays"] = old.relays.into();
     json["retired"] = old.retired.into();
     json["class"] = json!(class);
+    with_ledger(json)
+}
+
+/// Up to 0.14.0 the record of the key tree lay among a roster's own keys, beside notes for taking epochs back.
+fn with_ledger(mut json: Value) -> Result<Value> {
+    #[derive(Default, Deserialize)]
+    #[serde(default)]
+    struct Hardware {
+        leaves: Vec<u16>,
+        joined: BTreeMap<StationId, u32>,
+        replaced: Vec<StationId>,
+        replaced_before_retiring: BTreeMap<StationId, u32>,
+    }
+    if json.get("ledger").is_some() {
+        return Ok(json);
+    }
+    let old = Hardware::deserialize(&json)?;
+    let rows = old.leaves.chunk_by(|a, b| a + 1 == *b);
+    let mut replaced = old.replaced_before_retiring;
+    replaced.extend((old.replaced.iter()).filter_map(|id| Some((*id, *old.joined.get(id)?))));
+    let leaves = Vec::from_iter(rows.map(|it| (it[0], it.len())));
+    let mut ledger = json!({ "leaves": leaves, "replaced": replaced });
+    let keys = json.as_object_mut().context("it is no roster")?;
+    for key in ["leaves_given", "readers", "moved"] {
+        keys.remove(key).into_iter().for_each(|it| ledger[key] = it);
+    }
+    keys.retain(|key, _| NOT_IN_A_LEDGER.split(' ').all(|it| it != key));
+    json["ledger"] = ledger;
     Ok(json)
 }
 

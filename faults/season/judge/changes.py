@@ -1,12 +1,12 @@
 """Each change of the fleet does what its command said, when it said, and nothing else."""
 
+import math
 from itertools import pairwise
 
 from ...log import Line
 from ...verdict import Verdict
 from ..record import Record, epoch_of, id_of
 
-BY_PROVISION = ("season", "retire", "period", "take-back")
 SHUTS_OUT = ("stolen", "retire", "replace")
 
 
@@ -28,14 +28,21 @@ def judge_changes(record: Record, verdict: Verdict) -> None:
     for it in record.of_type["unchanged"]:
         verdict.figures["changes refused"] += 1
         verdict.require(may_refuse(record, it), "commands", it["station"], it["at"], it["errors"])
+    ended = {it["change"] for kind in ("changed", "unchanged") for it in record.of_type[kind]}
+    for it in record.of_type["changing"]:
+        verdict.require(it["change"] in ended, "caught-up", None, it["at"], f"still waits: {it}")
+    for it in record.changes:
+        verdict.require(it["began"] < math.inf, "caught-up", None, it["at"], f"never began: {it}")
     judge_last_state(record, verdict)
 
 
 def judge_start(record: Record, change: Line, verdict: Verdict) -> None:
     """It is late only if the station that was given it could not pass it on."""
     first_run, via = change["first_run"], id_of(change["via"])
+    # A command that waited has signed at some time since it was last seen to wait.
+    since = change.get("since", change["at"])
     late = [it for it in record.epochs if first_run <= it < change["began"]]
-    is_in_time = not late or was_hindered(record, change["via"], change["at"], first_run)
+    is_in_time = not late or was_hindered(record, change["via"], since, first_run)
     verdict.require(is_in_time, "in-force", via, first_run, f"late: {change}")
 
 
@@ -61,16 +68,19 @@ def may_refuse(record: Record, refusal: Line) -> bool:
     """The refusals of docs/fleet.md, each where the record shows its cause."""
     at, errors = refusal["at"], refusal["errors"]
     earlier = [it for it in record.of_type["changed"] if it["t"] < refusal["t"]]
+    if refusal.get("has_waited"):
+        # The crew repeats these via another station.
+        is_held = "clock is held" in errors
+        if is_held or was_hindered(record, refusal["via"], refusal["since"] - 1, at):
+            return True
     if "every run will abort" in errors:
         last = max(it for it in record.decisions if it + 1 <= at)
-        return refusal["kind"] == "replace" and bool(record.decisions[last].excluded)
+        return refusal["kind"] in ("replace", "retire") and bool(record.decisions[last].excluded)
     if "might never commit" in errors:
         # New voters take over in two commits.
         since = min([it for it in record.commits if it + 1 <= at][-3:])
         return sum(it["kind"] in SHUTS_OUT and it["first_run"] >= since for it in earlier) > 1
-    is_waiting = any(it["kind"] in BY_PROVISION and at < it["first_run"] for it in earlier)
-    must_wait = is_waiting and refusal["kind"] in ("add", "replace", "move")
-    return is_cut_off(record, refusal["via"], at) if "silent" in errors else must_wait
+    return "silent" in errors and is_cut_off(record, refusal["via"], at)
 
 
 def is_cut_off(record: Record, via: str, at: float) -> bool:

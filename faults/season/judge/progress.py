@@ -10,7 +10,7 @@ from ..record import STORE_LOSSES, Record, epoch_of, id_of
 def judge_progress(record: Record, verdict: Verdict) -> None:
     began, ended = record.settings["at"], record.of_type["closing"][-1]["at"]
     # The clock starts within the fleet's first run.
-    runs = (it for it in range(int(began) + 1, int(ended)) if it not in record.skipped)
+    runs = (it for it in range(int(began) + 1, int(ended)) if not record.rests_in(it))
     owed = [(run, it) for run in runs for it in owed_in(record, run)]
     verdict.figures["owed commits"] = len(owed)
     missed = []
@@ -22,7 +22,7 @@ def judge_progress(record: Record, verdict: Verdict) -> None:
     is_enough = 100 * (len(owed) - len(missed)) >= record.settings["min_progress"] * len(owed)
     for it in missed:
         verdict.require(is_enough, "progress", *it)
-    last = int(ended) - 1
+    last = max(it for it in range(int(began), int(ended)) if not record.rests_in(it))
     has_all = record.members.get(last) == record.roster(last).keys()
     verdict.require(has_all, "caught-up", None, last, "the last run lacks a rover")
 
@@ -69,7 +69,8 @@ def lacks_epoch(record: Record, fault: Line, run: int) -> bool:
     if not any(fault["at"] < it <= fault["until"] for it in starts):
         return False
     later = range(math.ceil(fault["until"]), run)
-    return not any(is_whole(record, fault.get("machine"), it) for it in later)
+    played = (it for it in later if not record.rests_in(it))
+    return not any(is_whole(record, fault.get("machine"), it) for it in played)
 
 
 def has_joined(record: Record, machine: str, run: int) -> bool:

@@ -21,6 +21,9 @@ def judge_runs(record: Record, verdict: Verdict) -> None:
         is_agreed = filled(it) == filled(record.rows[it["run"]])
         verdict.require(is_agreed, "agreement", it["station"], it["run"], "other rows")
     judge_outcomes(record, verdict)
+    for run, epoch in record.epochs.items():
+        rests = [it["rest"] for it in record.changes if "rest" in it and it["epoch"] <= epoch]
+        verdict.require(run % [1, *rests][-1] == 0, "on-time", None, run, "is played in a rest")
     for run, decision in record.decisions.items():
         last = max((it for it in record.commits if it < run), default=0)
         is_kept = (decision.result["follows"] or 0) >= last
@@ -38,21 +41,12 @@ def filled(rows: Line) -> list[Line]:
     return [it for it in rows["rows"] if any(it["counted"].values())]
 
 
-def knows_calendar(record: Record, report: Line) -> bool:
-    """Hardware that lacks the fleet's epoch goes on by the old period."""
-    now = [it for it in record.of_type["status"] if it["at"] == report["at"]]
-    own = (it["epoch"] for it in now if it["machine"] == report["machine"])
-    return next(own, None) == max((it["epoch"] for it in now), default=0)
-
-
 def judge_outcomes(record: Record, verdict: Verdict) -> None:
     first: dict[tuple[str, int], Line] = {}
     for it in record.of_type["report"]:
         station, run, status = it["station"], it["run"], it["status"]
         if status in ("committed", "aborted"):
             verdict.require(run + 1 <= it["at"], "on-time", station, run, "told before its end")
-            if run in record.skipped and knows_calendar(record, it):
-                verdict.require(False, "on-time", station, run, "is no run")
             first[it["machine"], run] = earlier = first.get((it["machine"], run), it)
             verdict.require(earlier["status"] == status, "write-once", station, run, status)
         elif (told := first.get((it["machine"], run))) and told["status"] == "committed":

@@ -11,10 +11,7 @@ pub struct EpochDifference {
     added: Vec<StationId>,
     reinstated: Vec<StationId>,
     replaced: Vec<StationId>,
-    /// The epochs whose folders are gone.
-    taken_back: Vec<u32>,
-    /// The stations that one of those had shut out.
-    unretired: Vec<StationId>,
+    renamed: Vec<StationId>,
     /// One sentence for each setting that has changed.
     pub settings: Vec<String>,
 }
@@ -29,6 +26,9 @@ impl EpochDifference {
                 (Some(false), true) => difference.reinstated.push(id),
                 (None, true) => difference.added.push(id),
                 _ if next.joined.get(&id) > last.joined.get(&id) => difference.replaced.push(id),
+                _ if next.name(id).is_some() && next.name(id) != last.name(id) => {
+                    difference.renamed.push(id)
+                }
                 _ => {}
             }
         }
@@ -58,12 +58,11 @@ impl EpochDifference {
         (difference.settings).extend((!moved.is_empty()).then(|| {
             format!("relays {moved:?} have other places, and each must stand at its new one")
         }));
-        let [was_s, is_s] = [last, next].map(|it| it.start().period_ns / 1_000_000_000);
-        if was_s != is_s && is_s != next.class.period_s {
-            (difference.settings).push(format!(
-                "a run outgrows `period_s`, so runs started every {was_s} s and start every {is_s} s"
-            ));
-        }
+        let [was_s, is_s] = [last, next].map(|it| it.period_s() * u64::from(it.rest.max(1)));
+        (difference.settings)
+            .extend((was_s != is_s).then(|| {
+                format!("a run was played every {was_s} s, and is played every {is_s} s")
+            }));
         let added = (next.algorithms.iter()).filter(|name| !last.algorithms.contains(name));
         (difference.settings).extend(added.map(|name| format!("algorithm {name:?} is new")));
         let kept = (next.kept_fields.iter()).filter(|it| !last.kept_fields.contains(it));
@@ -87,23 +86,6 @@ impl EpochDifference {
             .push("the ground, the fence or their settings".into());
     }
 
-    /// Notes that `next` takes the place of the `others`.
-    pub fn take_back(&mut self, others: &[Roster], next: &Roster) {
-        self.taken_back = others.iter().map(|it| it.epoch).collect();
-        let is_let_in = |&id: &StationId| {
-            others.iter().any(|it| {
-                let before = it.epoch - 1;
-                next.has_stayed_since(before, id) && !it.has_stayed_since(before, id)
-            })
-        };
-        self.unretired = next.ids().filter(is_let_in).collect();
-    }
-
-    /// An epoch that is taken back may have given folders out.
-    pub fn shuts_out_hardware(&self) -> bool {
-        !(self.retired.is_empty() && self.replaced.is_empty() && self.taken_back.is_empty())
-    }
-
     pub fn lines(&self, last: &Roster, next: &Roster) -> Vec<String> {
         let role = |id| match next.role(id) {
             Role::Relay => "relay",
@@ -119,14 +101,16 @@ impl EpochDifference {
             (ids.iter()).map(move |&id| format!("{verb}: {}, a {}", next.describe(id), role(id)))
         });
         let settings = self.settings.iter().map(|it| format!("changed: {it}"));
-        let taken_back = (self.taken_back.iter())
-            .map(|epoch| format!("taken back: epoch {epoch}, and any folder that it gave out"));
-        let unretired = (self.unretired.iter())
-            .map(|&id| format!("not shut out after all: {}", next.describe(id)));
-        let undone = taken_back.chain(unretired);
-        undone
-            .chain(retired)
+        let renamed = (self.renamed.iter()).map(|&id| {
+            format!(
+                "renamed: {} is now {}",
+                last.describe(id),
+                next.describe(id)
+            )
+        });
+        retired
             .chain(joined)
+            .chain(renamed)
             .chain(settings)
             .collect()
     }

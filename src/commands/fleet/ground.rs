@@ -7,9 +7,10 @@ use quiet_mesh_client::Client;
 use quiet_mesh_core::{Role, ScheduleKind, StationId, quorum_of};
 use quiet_mesh_plan::{CrewWork, ENOUGH_COUNTED, counted_share, grown_in_use};
 use quiet_mesh_scenario::{Scenario, Survey};
-use quiet_mesh_station::{Folder, Roster};
+use quiet_mesh_station::Roster;
 
 use super::errands::Errands;
+use super::via::Via;
 use crate::commands::arguments::metres;
 use crate::commands::plan::fence_text::crew_lines;
 
@@ -41,7 +42,7 @@ impl NewGround {
     /// Tells this move from any other.
     pub(super) fn asked(&self) -> Option<String> {
         let file = self.ground.as_ref().or(self.built.as_ref())?;
-        super::request::with_file(&format!("move {:?}", self.floor_width), file)
+        super::request::with_content(&format!("move {:?}", self.floor_width), file)
     }
 
     fn mark(&self) -> u32 {
@@ -49,13 +50,16 @@ impl NewGround {
         u32::from_le_bytes(hash.as_bytes().as_chunks().0[0])
     }
 
-    /// Changes the `survey` of the fleet whose roster is `last`, and returns the crew's steps.
+    /// Changes the `survey` of the fleet that `via` is in, and returns the crew's steps. The fleet's first folder
+    /// `home` keeps those that a later survey must know of, unless this `is_dry`.
     pub(super) fn lay_fence(
         &self,
         (survey, unsurveyed): (&mut Survey, &mut Vec<StationId>),
-        last: &Roster,
-        [home, via]: [&Path; 2],
+        via: &Via,
+        home: &Path,
+        is_dry: bool,
     ) -> Result<Vec<String>> {
+        let (last, client) = (&via.parent.roster, via.folder.client());
         let (mut crew, before) = (Vec::new(), survey.scenario.stations.clone());
         for &id in &last.retired {
             if let Some(it) =
@@ -68,31 +72,37 @@ impl NewGround {
             let first_surveyed = unsurveyed.clone();
             survey.take_built(path, None, unsurveyed)?;
             // A first survey may only find where a relay was sounded. The fleet then still counts on it.
-            let down = unheard_relays(last, &Folder::new(via).client())?;
+            let down = unheard_relays(last, &client)?;
             let may_have_moved = |id| !first_surveyed.contains(&id) || down.contains(&id);
             let unsounded = (survey.scenario).forget_moved_soundings(&before, may_have_moved);
             let errands = Errands::open(home)?;
             let mut work = CrewWork::to_mend(&errands.done(&before), &survey.scenario)?;
             work.unsurveyed.clone_from(unsurveyed);
-            errands.add(&work, &survey.scenario)?;
+            if !is_dry {
+                errands.add(&work, &survey.scenario)?;
+            }
             crew = crew_lines(&work);
             crew.extend((!unsounded.is_empty()).then(|| {
-                format!("Relays {unsounded:?} have moved since they were sounded. On rough ground, sound them again for `provision --after`.")
+                format!("Relays {unsounded:?} have moved since they were sounded. On rough ground, sound them again for `fleet apply`.")
             }));
         }
         if let Some(path) = &self.ground {
-            let (old, client) = (survey.scenario.clone(), Folder::new(via).client());
+            let old = survey.scenario.clone();
             let standing = old.stations.clone();
             survey.take_ground(path, self.floor_width)?;
             crew = step(
                 &mut survey.scenario,
                 old,
                 (self.mark(), self.arrived),
-                (
-                    &unheard_relays(last, &client)?,
-                    client.status()?.epoch >= last.epoch,
-                ),
+                &unheard_relays(last, &client)?,
             )?;
+            // While the old ground stays, so do the rovers' last known places. The repeat says who is left behind.
+            let stays = survey.scenario.relays.unfinished_move.is_some();
+            for (row, old) in survey.scenario.stations.iter_mut().zip(&standing) {
+                if stays && row.is_free_rover() {
+                    row.place = old.place;
+                }
+            }
             let work = CrewWork::between(&standing, &survey.scenario);
             unsurveyed.extend(work.additions.iter().filter_map(|it| it.id));
             unsurveyed.retain(|&id| survey.scenario.station(id).is_in_fence());
@@ -111,14 +121,10 @@ fn step(
     scenario: &mut Scenario,
     old: Scenario,
     (mark, has_arrived): (u32, bool),
-    (absent, has_begun): (&[StationId], bool),
+    absent: &[StationId],
 ) -> Result<Vec<String>> {
     let adds_floor = old.share_off_the_floor(scenario) > SLIVER;
     let is_repeat = scenario.relays.unfinished_move.take() == Some(mark) && !adds_floor;
-    if is_repeat && !has_begun {
-        *scenario = old;
-        return Ok(vec!["The old ground stays, since the last change has not begun. Once it has, and the rovers are on the new ground, repeat this command.".into()]);
-    }
     // Relays show whether a new fence is up, but nothing shows where rovers are.
     if is_repeat && !has_arrived && !scenario.has_fence() {
         *scenario = old;
@@ -193,15 +199,13 @@ fn free_relays(
 /// The fixed stations of `last` that a station has not heard of in its latest run.
 fn unheard_relays(last: &Roster, client: &Client) -> Result<Vec<StationId>> {
     let ids = Vec::from_iter((last.fence.iter().flat_map(|it| &it.stations)).map(|it| it.id));
-    let joined = |id: &StationId| last.joined.get(id).copied().unwrap_or(0);
-    let epoch = client.status()?.epoch;
-    let (mut unheard, known): (Vec<_>, Vec<_>) = ids.iter().partition(|id| joined(id) > epoch);
+    let mut unheard = Vec::new();
     // Its word may be of the fence before that epoch's.
-    match (client.fence()?).filter(|it| it.upkeep.relays >= known.len()) {
+    match (client.fence()?).filter(|it| it.upkeep.relays >= ids.len()) {
         Some(it) => {
             unheard.extend((it.upkeep.down.iter().map(|it| it.station)).chain(it.upkeep.cut_off))
         }
-        None => unheard.extend(known.into_iter().filter(|id| joined(id) > 0)),
+        None => unheard.extend(ids.into_iter().filter(|&id| last.joined_in(id) > 0)),
     }
     unheard.sort_unstable();
     unheard.dedup();

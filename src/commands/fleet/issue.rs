@@ -1,235 +1,317 @@
-//! How a `fleet` command times its epochs, writes them and hands them to a running station.
+//! How a `fleet` command finds its turn, signs its change and hands it to a running station.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use anyhow::{Context, Error, Result, ensure};
-use quiet_mesh_client::Status;
-use quiet_mesh_core::chain::{Chain, Epoch};
-use quiet_mesh_core::{Allowance, Catalog, NotOneStation, Run, Site};
-use quiet_mesh_scenario::Scenario;
+use anyhow::{Context, Result, bail, ensure};
+use quiet_mesh_core::{Allowance, Catalog, Run, StationId};
 use quiet_mesh_station::{
-    Folder, NewEpoch, OperatorFolder, Roster, RosterChanges, Secret, Sighting, WITH_OLD_FOLDERS,
-    check_time_to_spread, fleet_of, hand_announcement, install_announcement, random_secret,
-    trial_announcement,
+    Folder, NewEpoch, OperatorFolder, OperatorFolders, Roster, Secret, hand_announcement,
+    random_secret, trial_announcement,
 };
-use quiet_mesh_testbed::roster_of;
 
 use super::changes::EpochDifference;
-use super::provision::keep;
-use super::request::Request;
-use super::via::{next_run_of, sight};
+use super::edit::Edit;
+use super::field::Change;
+use super::hiding::check_hiding;
+use super::kept::{keep, keep_spots};
+use super::outcome::{Outcome, Stage};
+use super::repeats::{asked, earlier, is_done, pin};
+use super::request::{self, Request};
+use super::service::{LostService, less_the_retired};
+use super::via::{Via, lost_quorum, too_few_rovers};
+use super::waiting::{RUNS_AWAITED, await_commit, await_turn};
 
-/// A change as it applies to one epoch.
-pub(super) struct Edit<'a> {
-    pub last: &'a OperatorFolder,
-    pub scenario: Scenario,
-    /// The relays that no survey has listed at their places.
-    pub unsurveyed: Vec<quiet_mesh_core::StationId>,
-    pub site: Option<Site>,
-    pub changes: RosterChanges,
-    pub crew: Vec<String>,
-    pub warnings: Vec<String>,
+/// What one look at the station leads to.
+enum Step {
+    Tell(Box<Outcome>),
+    /// Another change comes first.
+    WaitFor(Box<Roster>),
 }
 
-/// The running station that a change is handed to, and the operator's folders.
-pub(super) struct Via<'a> {
-    pub folder: Folder,
-    pub status: Status,
-    pub seen: Sighting,
-    /// The fleet's first folder, which gets each new one.
-    pub home: &'a OperatorFolder,
-    /// From the oldest.
-    pub all: Vec<OperatorFolder>,
-    pub catalog: &'a Catalog,
-}
-
-impl<'a> Via<'a> {
-    /// Fails unless the station in `folder` can pass a change on to the fleet of `home`.
-    pub fn open(folder: &Path, home: &'a OperatorFolder, catalog: &'a Catalog) -> Result<Self> {
-        let folder = Folder::new(folder);
-        let (status, seen) = sight(&folder, home, catalog)?;
-        ensure!(
-            home.lacks(&seen.held)?.is_none(),
-            "that station has an epoch that these folders do not know of: {WITH_OLD_FOLDERS}"
-        );
-        let all = home.all(&seen.held)?;
-        ensure!(
-            !status.silent && (seen.is_with_fleet || status.last_run.is_none()),
-            "that station is silent or cut off, so the change would not reach the fleet: give --via one that took part in the last run"
-        );
-        Ok(Via {
-            folder,
-            status,
-            seen,
-            home,
-            all,
-            catalog,
-        })
-    }
-
-    pub fn latest(&self) -> &OperatorFolder {
-        self.all.last().unwrap_or(self.home)
-    }
-
-    /// The latest epoch that has this `station`, from the one in force on. A take-back may drop its row.
-    pub fn latest_with(&self, station: &str) -> &OperatorFolder {
-        let has_it = |it: &&OperatorFolder| {
-            let is_unknown = |it: Error| matches!(it.downcast(), Ok(NotOneStation::Unknown(_)));
-            it.roster.epoch >= self.status.epoch && !it.roster.find(station).is_err_and(is_unknown)
-        };
-        self.all.iter().rfind(has_it).unwrap_or(self.latest())
-    }
-
-    /// The latest epoch up to that `number` that the station holds.
-    pub fn last_held(&self, number: u32) -> &Roster {
-        let earlier = self.seen.held.iter().filter(|it| it.epoch <= number);
-        (earlier.max_by_key(|it| it.epoch)).unwrap_or(self.seen.in_force())
-    }
-
-    pub fn folder_of(&self, epoch: &Roster) -> Option<&OperatorFolder> {
-        self.all.iter().find(|it| it.roster.epoch == epoch.epoch)
-    }
-
-    /// Whether this station is on `roster`.
-    pub fn stays_in(&self, roster: &Roster) -> bool {
-        let Status { epoch, station, .. } = self.status;
-        roster.ids().contains(&station) && roster.has_stayed_since(epoch, station)
-    }
-
-    /// Whether the operator has given `epoch` to the fleet, so that it is no draft.
-    pub fn was_given_out(&self, epoch: &OperatorFolder) -> Result<bool> {
-        Ok(self.seen.holds(&epoch.roster)
-            || Request::of(&epoch.path()).is_some()
-            || epoch.was_handed_out(&epoch.roster)?)
-    }
-
-    /// The erased epochs by hand that may wait at other stations, which then refuse the key of `epoch`.
-    pub fn erased_rounds(&self, epoch: &Roster) -> Result<Vec<Roster>> {
-        let mut all = self.all[0].successors()?;
-        all.retain(|it| {
-            it.epoch > self.status.epoch
-                && !it.has_operator_key_of(epoch)
-                && !self.seen.has_missed(it)
-                && !self
-                    .all
-                    .iter()
-                    .any(|kept| kept.roster.epoch >= it.epoch && kept.announcement().is_none())
-        });
-        Ok(all)
-    }
-
-    /// The number that the station has for the period which starts at `ns`.
-    pub fn run_at(&self, ns: i128) -> Run {
-        self.seen.in_force().start().next_run(ns)
-    }
-
-    fn roster(&self, edit: &Edit, start_ns: i128) -> Result<Roster> {
-        let changes = RosterChanges {
-            start_ns: Some(start_ns),
-            ..edit.changes.clone()
-        };
-        (edit.last).followed_by(roster_of(&edit.scenario)?, &changes, self.catalog)
-    }
-
-    /// The roster of `edit`, at no particular time.
-    pub fn trial(&self, edit: &Edit) -> Result<Roster> {
-        let starts = [&edit.last.roster, self.seen.in_force()].map(Roster::start);
-        let last = std::cmp::max_by_key(starts[0], starts[1], |it| it.ns);
-        self.roster(edit, last.ns_of(last.run + 1))
-    }
-
-    /// When `edit` can have spread from here, with so many runs of `slack`, behind the `new` epochs.
-    pub fn earliest_ns(&self, edit: &Edit, new: &[NewEpoch], slack: Run) -> Result<i128> {
-        let trial = self.trial(edit)?;
-        ensure!(
-            self.stays_in(&trial),
-            "that station is to be shut out: give --via another"
-        );
-        let trial = trial_announcement(edit.last, &trial, edit.site.as_ref(), &edit.changes)?;
-        let (fleet, _) = fleet_of(&self.folder, self.catalog)?;
-        let needs = |during: &Epoch| {
-            let kept = self.all.iter().map(|it| (&it.roster, it.path()));
-            let mut known = kept.chain(new.iter().map(|it| (&it.roster, it.path().into())));
-            let known = known.find(|it| it.0.epoch == during.number);
-            let len = known.map_or(trial.len(), |(it, folder)| it.abridged_len(&folder, &trial));
-            let mut needs = Allowance::of(&fleet, len as u16);
-            (needs.runs, needs.alone) = (needs.runs + slack, needs.alone + slack);
-            needs
-        };
-        let (_, now) = sight(&self.folder, self.home, self.catalog)?;
-        let next_run_ns =
-            (now.next_run_ns).context("that station lacks the time: give --via another")?;
-        let made = (self.all.iter().map(|it| &it.roster)).chain(new.iter().map(|it| &it.roster));
-        let to_come = made.filter(|it| it.epoch > now.in_force().epoch && !now.has_missed(it));
-        let links = [now.in_force()].into_iter().chain(to_come);
-        Ok(Chain::new(links.map(Roster::link).collect()).earliest_start_ns(next_run_ns, needs))
-    }
-
-    /// Where a `fleet` command puts an `epoch`.
-    pub fn path_for(&self, epoch: &Roster) -> PathBuf {
-        self.home.path().join(format!("epoch-{}", epoch.epoch))
-    }
-
-    /// Writes the epoch of `edit`, which does not count yet.
-    pub fn write(&self, edit: &Edit, start_ns: i128) -> Result<NewEpoch> {
-        let (roster, mut site) = (self.roster(edit, start_ns)?, edit.site.clone());
-        let mut difference = EpochDifference::between(&edit.last.roster, &roster)?;
-        difference.take_back(&edit.last.successors()?, &roster);
-        if let Some(site) = site.as_mut().filter(|_| difference.shuts_out_hardware()) {
-            site.secret = *random_secret()?;
+pub(super) fn carry_out(mut change: Change, catalog: &Catalog) -> Result<()> {
+    let mut folders = OperatorFolders::around(&change.target().fleet)?;
+    loop {
+        let target = change.target();
+        let turn = (!target.dry_run).then(|| folders.take_turn()).transpose()?;
+        let mut via = Via::open(&target.via, &folders, catalog)?;
+        via.check_is_with_fleet()?;
+        if !target.dry_run {
+            finish_last(&mut via, &folders)?;
         }
-        let out = self.path_for(&roster);
-        let after = (edit.last, &edit.changes);
-        let new = NewEpoch::over_the_air(&out, after, &roster, site.as_ref(), Secret::Random)?;
-        if roster.fence != edit.last.roster.fence {
-            edit.scenario.save_for_crew(&out)?;
-        }
-        keep(&edit.scenario, &edit.unsurveyed, &new)?;
-        edit.last.duplicate(&new).map(|()| new)
-    }
-
-    pub fn check_is_in_time(&self, announcement: &[u8]) -> Result<()> {
-        let next_run = next_run_of(&self.folder);
-        check_time_to_spread(&self.folder, announcement, next_run, self.catalog)
-    }
-
-    /// Gives the station these `epochs`, the first last. So one that has the first has them all, and has
-    /// cancelled no epoch whose changes it still lacks.
-    pub fn hand_over(&self, epochs: &[&OperatorFolder]) -> Result<()> {
-        let (via, catalog) = (&self.folder, self.catalog);
-        let waiting = epochs
-            .iter()
-            .filter(|it| it.roster.epoch > self.status.epoch);
-        let hand_over = || {
-            for epoch in waiting.clone().rev() {
-                hand_announcement(via, &announcement(epoch)?, catalog)?;
-            }
-            via.client().reload()?;
-            (waiting.clone()).try_for_each(|it| via.take_names(&it.path(), catalog))
-        };
-        hand_over().context(
-            "the epoch is made, but may not have reached the fleet: repeat the command, --via this station or another",
-        )?;
-        // New hardware that has not left yet need not wait to hear it.
-        for epoch in waiting {
-            let bytes = announcement(epoch)?;
-            for home in (self.all.iter()).filter(|it| it.roster.epoch > self.status.epoch) {
-                let came_with_it = |it: &(_, &u32)| *it.1 == home.roster.epoch;
-                for (&id, _) in epoch.roster.joined.iter().filter(came_with_it) {
-                    drop(install_announcement(
-                        &Folder::of(&home.path(), id),
-                        &bytes,
-                        catalog,
-                    ));
+        let step = step(&mut change, &mut via, &folders)?;
+        drop(turn);
+        let target = change.target();
+        match step {
+            Step::WaitFor(other) => await_turn(&via, &other, target)?,
+            Step::Tell(outcome) => {
+                outcome.report(&change, &via)?;
+                if !target.wait || await_commit(&via, &outcome.roster)? {
+                    let folder = outcome.folder.filter(|_| !target.dry_run);
+                    return Ok(folder.iter().try_for_each(|it| request::note_told(it))?);
                 }
             }
         }
-        Ok(())
     }
 }
 
-pub(super) fn announcement(epoch: &OperatorFolder) -> Result<Vec<u8>> {
-    let file = epoch.announcement().context("its announcement is gone")?;
-    Ok(fs::read(file)?)
+/// Hands over the last change that these folders have made, if it can still take force and the station lacks
+/// it. Another station may have it, and a rival would undo what the operator was told of.
+fn finish_last(via: &mut Via, folders: &OperatorFolders) -> Result<()> {
+    let last = (folders.all().iter()).rfind(|it| Request::of(it.path()).is_some());
+    let Some(last) = last.filter(|it| it.roster.is_child_of(&via.parent.roster)) else {
+        return Ok(());
+    };
+    if via.pending.as_ref().map(Roster::serial) != Some(last.roster.serial()) {
+        via.check_stays_in(&last.roster)?;
+        // A rival that outranks it stays, and is waited for.
+        if let Err(error) = hand_over(last.path(), via) {
+            ensure!(via.pending.is_some(), error);
+            return Ok(());
+        }
+        via.pending = Some(last.roster.clone());
+    }
+    Ok(())
+}
+
+fn step(change: &mut Change, via: &mut Via, folders: &OperatorFolders) -> Result<Step> {
+    let (tell, wait) = (
+        |it| Ok(Step::Tell(Box::new(it))),
+        |it| Ok(Step::WaitFor(Box::new(it))),
+    );
+    if let Some(pending) = &via.pending {
+        via.check_stays_in(pending)?;
+    }
+    if !pin(change, via, folders)? {
+        return wait(via.pending.clone().expect("only that has the station"));
+    }
+    let earlier = earlier(change, via, folders)?;
+    let is_pending = |it: &&OperatorFolder| {
+        (via.pending.as_ref()).is_some_and(|pending| pending.serial() == it.roster.serial())
+    };
+    if let Some(made) = earlier.filter(is_pending) {
+        via.folder.take_names(made.path(), via.catalog)?;
+        return tell(Outcome::repeat(made, Stage::UnderWay));
+    }
+    let in_force = earlier.filter(|it| via.parent.roster.follows(&it.roster));
+    if is_done(change, in_force, via, folders)? {
+        let none = || Outcome::nothing_to_do(&via.parent.roster);
+        return tell(in_force.map_or_else(none, |it| Outcome::repeat(it, Stage::InForce)));
+    }
+    let (is_theft, is_dry) = (
+        matches!(change, Change::Stolen { .. }),
+        change.target().dry_run,
+    );
+    check_no_round_waits(via, folders)?;
+    let pending = via.pending.clone();
+    if let Some(pending) = pending.clone().filter(|_| !is_theft && !is_dry) {
+        return wait(pending);
+    }
+    pending.iter().for_each(|it| via.parent.outrank(it));
+    let mut draft = Draft::of(change, via, folders)?;
+    let mut notes = Vec::new();
+    if let Some(pending) = pending {
+        // Only a theft goes ahead of a change that would hold it up, and never ahead of another theft.
+        let last = &via.parent.roster;
+        let patience = via.runs(RUNS_AWAITED) * Run::from(pending.shuts_out_hardware_of(last));
+        let is_sooner = draft.roster.first_run + patience < pending.first_run;
+        let goes_ahead = is_theft && is_sooner && pending.has_operator_key_of(last);
+        let (epoch, first_run) = (pending.epoch, pending.first_run);
+        notes.push(match goes_ahead {
+            true => format!("This goes ahead of epoch {epoch}, which was due with run {first_run}. That is dropped, with any folders that it made: repeat its command once this is in force."),
+            false if is_dry => format!("It would wait for epoch {epoch}, which is due with run {first_run}, and whose changes are left out of this."),
+            false => return wait(pending),
+        });
+    }
+    notes.extend(passed_over(via, folders));
+    let lost = earlier.filter(|_| in_force.is_none() && !is_dry);
+    notes.extend(lost.map(void_folders).transpose()?.flatten());
+    draft.edit.crew.extend(notes);
+    tell(draft.sign(change, via)?)
+}
+
+/// A note, if `provision` has made a later epoch that the station lacks. Another station may have it.
+fn passed_over(via: &Via, folders: &OperatorFolders) -> Option<String> {
+    let last = folders
+        .all()
+        .last()
+        .filter(|it| Request::of(it.path()).is_none())?;
+    let is_held = via
+        .pending
+        .as_ref()
+        .is_some_and(|it| it.serial() == last.roster.serial());
+    (last.roster.is_child_of(&via.parent.roster) && !is_held).then(|| {
+        format!(
+            "That station has not been given {}, so this has none of its changes. Only one of the two can take force.",
+            last.path().display()
+        )
+    })
+}
+
+/// Stations that have had their visit take no change under the old operator key, and would undo it.
+fn check_no_round_waits(via: &Via, folders: &OperatorFolders) -> Result<()> {
+    let (last, next_run) = (&via.parent.roster, via.next_run()?);
+    let is_to_come = |it: &&OperatorFolder| {
+        let it = &it.roster;
+        !it.has_operator_key_of(last) && it.follows(last) && it.first_run >= next_run
+    };
+    match folders.all().iter().rfind(is_to_come) {
+        Some(round) => bail!(
+            "epoch {} goes by hand from run {}, and the stations that have it take no other change until then. Repeat this once it has begun, or make the change by hand too, with `provision --after {}`. If no station has it, erase that folder",
+            round.roster.epoch,
+            round.roster.first_run,
+            round.path().display()
+        ),
+        None => Ok(()),
+    }
+}
+
+/// A change on the epoch in force, for the earliest run. Nothing of it is written yet.
+struct Draft {
+    edit: Edit,
+    roster: Roster,
+    /// The runs that it needs to spread.
+    runs: Run,
+}
+
+impl Draft {
+    fn of(change: &Change, via: &Via, folders: &OperatorFolders) -> Result<Self> {
+        let (edit, parent) = (Edit::of(change, via, folders)?, &via.parent);
+        let mut roster = edit.roster(via.next_run()? + 1, via)?;
+        via.check_stays_in(&roster)?;
+        let whole = trial_announcement(parent, &roster, edit.site.as_ref(), &edit.changes)?;
+        let fleet = parent.roster.fleet(via.catalog)?;
+        let runs = Allowance::of(&fleet, parent.abridged_len(&whole) as u16).runs;
+        roster.first_run = via.next_run()? + runs;
+        Ok(Draft { edit, roster, runs })
+    }
+
+    /// Writes the epoch and hands it over, unless this is a dry run.
+    fn sign(self, change: &Change, via: &Via) -> Result<Outcome> {
+        let (
+            Draft {
+                edit,
+                mut roster,
+                runs,
+            },
+            parent,
+        ) = (self, &via.parent);
+        let request = describe(change, &edit, &roster, via)?;
+        if change.target().dry_run {
+            return Ok(Outcome::new(roster, None, request, Stage::Tried));
+        }
+        // A run may have started meanwhile.
+        roster.first_run = via.next_run()? + runs;
+        let mut site = edit.site.clone();
+        if let Some(site) = site
+            .as_mut()
+            .filter(|_| roster.shuts_out_hardware_of(&parent.roster))
+        {
+            site.secret = *random_secret()?;
+        }
+        let out = change
+            .target()
+            .fleet
+            .join(format!("epoch-{}", roster.epoch));
+        let after = (parent, &edit.changes);
+        let new = NewEpoch::over_the_air(&out, after, &roster, site.as_ref(), Secret::Random)?;
+        if let Some(kept) = &edit.after {
+            let scenario = &kept.survey.scenario;
+            keep_spots(scenario, &new)?;
+            if !kept.is_stale {
+                keep(scenario, &kept.unsurveyed, &new)?;
+            }
+            if !kept.is_stale && roster.fence != parent.roster.fence {
+                less_the_retired(scenario, &roster).save_for_crew(&out)?;
+            }
+        }
+        request.write_to(&out)?;
+        new.sync()?;
+        new.finish()?;
+        hand_over(&out, via).context(
+            "the change is signed, but may not have reached the fleet: repeat the command, --via this station or another",
+        )?;
+        Ok(Outcome::new(roster, Some(out), request, Stage::UnderWay))
+    }
+}
+
+/// Checks what `roster` does to the fleet, prints the warnings, and returns what else there is to tell.
+fn describe(change: &Change, edit: &Edit, roster: &Roster, via: &Via) -> Result<Request> {
+    let last = &via.parent.roster;
+    let lost = |roster| lost_quorum(&via.folder, &via.status, roster);
+    let loss = lost(roster);
+    if let (Change::Replace { .. } | Change::Retire { .. }, Some(loss)) = (change, &loss) {
+        ensure!(
+            lost(last).as_ref() == Some(loss),
+            "without that hardware, {loss}. Bring those on the air first. If it is stolen, say `fleet stolen`"
+        );
+    }
+    let mut warnings = edit.warnings.clone();
+    warnings.extend(loss.into_iter().chain(too_few_rovers(via)));
+    let mut difference = EpochDifference::between(last, roster)?;
+    if edit.site != via.parent.site || roster.fence != last.fence {
+        difference.note_new_ground();
+    }
+    let mut request = Request {
+        asked: asked(change, last)?,
+        changes: serde_json::to_value(&difference)?,
+        lines: difference.lines(last, roster),
+        crew: edit.crew.clone(),
+        ..Default::default()
+    };
+    if let Some(kept) = &edit.after {
+        let scenario = &kept.survey.scenario;
+        let is_fixed = |id: &StationId| scenario.station(*id).is_in_fence();
+        let place = |id| (id, scenario.locate(scenario.station(id).place).to_string());
+        request.places = (roster
+            .new_hardware()
+            .into_iter()
+            .filter(is_fixed)
+            .map(place))
+        .collect();
+        // A theft must go through, and a survey only says where the relays stand.
+        let may_refuse = match change {
+            Change::Apply { new, unfenced, .. } => (!unfenced).then_some(&**new),
+            _ => None,
+        };
+        if !kept.is_stale {
+            warnings.extend(check_hiding(scenario, roster, Some(last), may_refuse)?);
+            warnings.extend(less_the_retired(scenario, roster).class_warnings());
+        }
+        if let Some(was) = &edit.before {
+            let unserved = LostService::between((was, last), (scenario, roster));
+            request.lines.extend(unserved.lines(was, roster));
+            request.unserved = serde_json::to_value(unserved)?;
+        }
+    }
+    if edit.before.is_none() && roster.fence != last.fence {
+        warnings.push("these folders lack the fleet's present floor, so nothing shows who loses service. --scenario gives it".into());
+    }
+    warnings.iter().for_each(|it| eprintln!("warning: {it}"));
+    Ok(request)
+}
+
+/// Erases the stations' folders of an epoch that has `lost`, and says so if it had any.
+fn void_folders(lost: &OperatorFolder) -> Result<Option<String>> {
+    let new = lost.roster.new_hardware();
+    for folder in new.iter().map(|&id| Folder::of(lost.path(), id)) {
+        if folder.path().exists() && !folder.has_started() {
+            fs::remove_dir_all(folder.path())?;
+        }
+    }
+    Ok((!new.is_empty()).then(|| {
+        format!(
+            "Another change took force before epoch {}, so the folders that it made are void. Erase any that have gone to hardware, and use these.",
+            lost.roster.epoch
+        )
+    }))
+}
+
+/// Gives the station the epoch in the folder `made`.
+fn hand_over(made: &Path, via: &Via) -> Result<()> {
+    let file = made.join(OperatorFolder::ANNOUNCEMENT);
+    let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    hand_announcement(&via.folder, &bytes, via.catalog)?;
+    via.folder.client().reload()?;
+    via.folder.take_names(made, via.catalog)
 }

@@ -1,14 +1,97 @@
-//! The scenario that an epoch's folder keeps, from which `fleet` makes the next epoch.
+//! The scenario that an epoch's folder keeps, for what no station knows: the floor, and where the rovers were.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{Catalog, Role, Site};
-use quiet_mesh_scenario::{Scenario, Survey};
-use quiet_mesh_station::OperatorFolder;
+use anyhow::Result;
+use quiet_mesh_core::{Catalog, Role, ScheduleKind, Site, StationId};
+use quiet_mesh_radio::Spot;
+use quiet_mesh_scenario::{FenceDuty, Scenario, Station, Survey};
+use quiet_mesh_station::{
+    Folder, NewEpoch, OperatorFolder, OperatorFolders, Parent, random_secret,
+};
 
-use super::provision::site_of;
+use crate::commands::plan::output::{unsurveyed, write_unsurveyed};
+
+/// A fence has its stations' places to the metre.
+const SAME_M: f64 = 1.0;
+
+/// A scenario that has been brought up to date with an epoch.
+pub(super) struct Kept {
+    pub survey: Survey,
+    /// The relays that no survey has listed at their places.
+    pub unsurveyed: Vec<StationId>,
+    /// Whether the fence has moved since, so that the floor may have.
+    pub is_stale: bool,
+}
+
+impl Kept {
+    /// The latest scenario in the `folders` that `parent` descends from. If that is stale, a `given` one serves.
+    pub fn of(
+        parent: &Parent,
+        folders: &OperatorFolders,
+        given: Option<&Path>,
+        catalog: &Catalog,
+    ) -> Result<Option<Self>> {
+        let mut line = folders.line_of(&parent.roster);
+        let own = line.find_map(|it| Self::read(&path(it), parent, catalog).ok());
+        match given {
+            Some(path) if own.as_ref().is_none_or(|it| it.is_stale) => {
+                Self::read(path, parent, catalog).map(Some)
+            }
+            _ => Ok(own),
+        }
+    }
+
+    /// Takes from `parent` all that it states, so that neither an edit nor an old copy undoes a change.
+    fn read(path: &Path, parent: &Parent, catalog: &Catalog) -> Result<Self> {
+        let (mut survey, roster) = (Survey::of_fleet(path, catalog)?, &parent.roster);
+        survey.warnings.clear();
+        let scenario = &mut survey.scenario;
+        anyhow::ensure!(
+            scenario.stations.len() <= roster.ids().len(),
+            "{} has rows that the fleet lacks",
+            path.display()
+        );
+        let unsurveyed = unsurveyed(path, scenario);
+        let camp = scenario.free_rovers().first().map_or(0, |&it| it);
+        let unknown = Station::new(scenario.station(camp).place, Role::Retired);
+        scenario.stations.resize(roster.ids().len(), unknown);
+        let (fixed, mut is_stale) = (roster.fence.iter().flat_map(|it| &it.stations), false);
+        for (id, row) in (0..).zip(&mut scenario.stations) {
+            row.name = roster.name(id).map(str::to_owned);
+            // A retired relay keeps its place, for new hardware to take.
+            if roster.role(id) == Role::Retired {
+                continue;
+            }
+            let was_fixed = row.is_in_fence();
+            row.role = roster.role(id);
+            match fixed.clone().find(|it| it.id == id) {
+                Some(it) if !was_fixed || row.place.distance(it.place()) >= SAME_M => {
+                    let duty = it.colour.map_or(FenceDuty::Guard, |_| FenceDuty::Listener);
+                    (row.place, row.duty, row.colour) = (it.place(), Some(duty), it.colour);
+                    is_stale = true;
+                }
+                None if was_fixed => (row.duty, row.colour, is_stale) = (None, None, true),
+                _ => {}
+            }
+        }
+        (scenario.class, scenario.algorithms) = (roster.class.clone(), roster.algorithms.clone());
+        if roster.rest > 1 {
+            scenario.class.period_s = roster.period_s() * u64::from(roster.rest);
+        }
+        if let Some(site) = &parent.site {
+            scenario.ground = Some(site.ground.clone());
+        }
+        if let Some(fence) = &roster.fence {
+            scenario.follow_design(&fence.design);
+        }
+        Ok(Kept {
+            survey,
+            unsurveyed,
+            is_stale,
+        })
+    }
+}
 
 /// The scenario as the `epoch` was made from it, or else the operator's copy.
 pub(super) fn path(epoch: &OperatorFolder) -> PathBuf {
@@ -16,78 +99,56 @@ pub(super) fn path(epoch: &OperatorFolder) -> PathBuf {
     as_made.unwrap_or(epoch.path().join(OperatorFolder::SCENARIO))
 }
 
-/// The same, unless that is gone or has been edited. Only then does a `given` one serve.
-pub(super) fn unedited(
-    epoch: &OperatorFolder,
-    given: Option<&Path>,
-    catalog: &Catalog,
-) -> Result<PathBuf> {
-    let kept = path(epoch);
-    let is_sound = || {
-        kept.ends_with(OperatorFolder::AS_MADE)
-            || !is_newer_than(&kept, epoch)
-            || Survey::of_fleet(&kept, catalog).is_ok_and(|it| agrees(&it.scenario, epoch))
-    };
-    if kept.exists() && is_sound() {
-        return Ok(kept);
+/// Keeps an epoch's `scenario` in its folder, less its script.
+pub(super) fn keep(scenario: &Scenario, unsurveyed: &[StationId], new: &NewEpoch) -> Result<()> {
+    let mut scenario = scenario.clone();
+    (scenario.inputs, scenario.faults, scenario.moves) = Default::default();
+    for copy in [OperatorFolder::SCENARIO, OperatorFolder::AS_MADE] {
+        scenario.save(new.path().join(copy))?;
+        write_unsurveyed(&new.path().join(copy), unsurveyed)?;
     }
-    let fault = match kept.exists() {
-        true => format!(
-            "{} has been edited since its epoch was made",
-            kept.display()
-        ),
-        false => format!("{} has no copy of its scenario", epoch.path().display()),
-    };
-    (given.map(PathBuf::from))
-        .with_context(|| format!("{fault}: give that with --scenario, as it was then"))
-}
-
-/// Takes from the roster the settings that it has too, if the `scenario` is `from` the operator's copy and
-/// may have been edited. To refuse a difference would bar a theft wherever an upgrade has made one.
-pub(super) fn undo_edits(scenario: &mut Scenario, from: &Path, epoch: &OperatorFolder) {
-    if from == epoch.path().join(OperatorFolder::SCENARIO) && is_newer_than(from, epoch) {
-        let (class, signed) = (&mut scenario.class, &epoch.roster.class);
-        (class.radio, class.save_ms) = (signed.radio, signed.save_ms);
-        (class.order_bytes, class.laps) = (signed.order_bytes, signed.laps);
-    }
-}
-
-/// Fails if the `scenario` was given for another epoch than this `waiting` one, whose changes it would undo.
-pub(super) fn check_stands_for(
-    scenario: &Scenario,
-    waiting: &OperatorFolder,
-    catalog: &Catalog,
-) -> Result<()> {
-    ensure!(
-        unedited(waiting, None, catalog).is_ok() || agrees(scenario, waiting),
-        "{} has no sound copy of its scenario, and --scenario is another epoch's",
-        waiting.path().display()
-    );
     Ok(())
 }
 
-fn is_newer_than(scenario: &Path, epoch: &OperatorFolder) -> bool {
-    let written = |file: PathBuf| file.metadata().and_then(|it| it.modified()).ok();
-    let mut files = fs::read_dir(scenario).into_iter().flatten().flatten();
-    files.any(|it| written(it.path()) > written(epoch.path().join("roster.json")))
+/// Tells the stand-in where an epoch's new hardware is.
+pub(super) fn keep_spots(scenario: &Scenario, new: &NewEpoch) -> Result<()> {
+    let mesh = scenario.mesh();
+    for id in new.roster.new_hardware() {
+        let (place, range_m) = (mesh.stations[usize::from(id)], mesh.full_range_m(id.into()));
+        let folder = Folder::of(new.path(), id);
+        if folder.path().exists() {
+            folder.keep_spot(Spot { place, range_m })?;
+        }
+    }
+    Ok(())
 }
 
-/// It leaves out whatever an upgrade works out anew, which must not bar a theft.
-fn agrees(scenario: &Scenario, epoch: &OperatorFolder) -> bool {
-    let roster = &epoch.roster;
-    let mut fixed = roster.fence.iter().flat_map(|it| &it.stations);
-    let sites = site_of(scenario, None).and_then(|it| Ok([it, epoch.site()?]));
-    scenario.stations.len() == roster.ids().len()
-        && roster.ids().all(|id| {
-            scenario.station(id).role != Role::Retired || roster.role(id) == Role::Retired
-        })
-        && fixed.all(|it| scenario.station(it.id).place.distance(it.place()) < 1.0)
-        && scenario.algorithms == roster.algorithms
-        && scenario.class.period_s == roster.class.period_s
-        && sites.is_ok_and(|[own, signed]| have_one_ground(own.as_ref(), signed.as_ref()))
+/// The scenario's own ground secret is for the stand-in. A fleet keeps its secret until a rival
+/// may have it, since the posts could average many away.
+pub(super) fn site_of(scenario: &Scenario, last: Option<&Site>) -> Result<Option<Site>> {
+    let secret = last.map_or(*random_secret()?, |site| site.secret);
+    let site = (scenario.site()).filter(|_| scenario.class.schedule == ScheduleKind::Apertures);
+    Ok(site.map(|site| Site { secret, ..site }))
 }
 
-/// Only a fleet on apertures has a site.
-pub(super) fn have_one_ground(one: Option<&Site>, other: Option<&Site>) -> bool {
-    one.map(|it| &it.ground) == other.map(|it| &it.ground)
+/// Reads a scenario that the operator has named for the epoch after `parent`, whose own is among the `folders`.
+pub(super) fn read_new(
+    path: &Path,
+    after: Option<(&Parent, &OperatorFolders)>,
+    catalog: &Catalog,
+) -> Result<Survey> {
+    // The rovers have long left their first places, so only a new ground is checked against those.
+    let ground = |path: &Path| Some(Survey::to_plan(path, None).ok()?.scenario.ground);
+    let kept = after.and_then(|(parent, folders)| {
+        (folders.line_of(&parent.roster)).find_map(|it| ground(&self::path(it)))
+    });
+    let mut survey = match kept.is_some() && kept == ground(path) {
+        true => Survey::of_fleet(path, catalog)?,
+        false => Survey::of_folder(path, Some(catalog))?,
+    };
+    if let Some(fence) = after.and_then(|it| it.0.roster.fence.as_ref()) {
+        survey.scenario.follow_design(&fence.design);
+    }
+    survey.scenario.algorithm(catalog)?;
+    Ok(survey)
 }

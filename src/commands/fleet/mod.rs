@@ -1,6 +1,7 @@
 //! The commands that make a fleet's keys and carry them to its stations.
 
 mod changes;
+mod edit;
 mod errands;
 mod field;
 mod ground;
@@ -8,12 +9,14 @@ mod hiding;
 mod issue;
 mod kept;
 mod outcome;
-mod place;
 mod provision;
 mod rekey;
-mod repeat;
+mod repeats;
 mod request;
+mod service;
+mod status;
 mod via;
+mod waiting;
 mod warnings;
 
 use std::process::ExitCode;
@@ -36,7 +39,8 @@ impl Command {
     pub fn run(self, catalog: &Catalog) -> Result<ExitCode> {
         match self {
             Command::Provision(command) => command.run(catalog),
-            Command::Fleet(command) => command.run(catalog),
+            Command::Fleet(field::Change::Status { fleet }) => status::show(&fleet, catalog),
+            Command::Fleet(change) => issue::carry_out(change, catalog),
             Command::Rekey(command) => command.run(catalog),
         }
         .map(|()| ExitCode::SUCCESS)

@@ -1,160 +1,140 @@
-//! What a `fleet` command tells of its change, and how it waits for that.
+//! What a `fleet` command tells of its change. It says that a change is in force only once it has seen that.
 
 use std::path::PathBuf;
-use std::thread::sleep;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::{Run, StationId};
-use quiet_mesh_station::{Folder, OperatorFolder, Roster, unspread_epochs};
+use anyhow::Result;
+use quiet_mesh_core::StationId;
+use quiet_mesh_station::{Folder, OperatorFolder, Roster};
+use serde::Serialize;
 use serde_json::json;
 
-use super::changes::EpochDifference;
-use super::hiding::check_hiding;
-use super::issue::{Edit, Via};
-use super::kept::have_one_ground;
+use super::field::Change;
 use super::request::Request;
-use super::via::{lost_quorum, too_few_rovers};
-use super::warnings::warnings;
+use super::status::Absent;
+use super::via::Via;
 use crate::commands::terminal::print;
 
-/// `--wait` gives up so many runs after the first.
-const RUNS_AWAITED: Run = 6;
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) enum Stage {
+    /// A dry run has made nothing.
+    Tried,
+    /// The station has the change, and passes it on.
+    UnderWay,
+    /// The station plays it.
+    InForce,
+}
 
 pub(super) struct Outcome {
-    /// The epoch that first had the change, and has the folders of its new hardware.
-    pub made: OperatorFolder,
-    /// The epoch with which it takes effect.
-    pub given: Roster,
-    /// Whether an earlier command had made both.
-    pub is_repeat: bool,
+    /// The epoch that has the change.
+    pub roster: Roster,
+    /// Its folder, if these folders made it for the change.
+    pub folder: Option<PathBuf>,
+    pub request: Request,
+    stage: Stage,
+    /// Whether no epoch was needed, since an earlier one has the change.
+    is_repeat: bool,
 }
 
 impl Outcome {
-    /// The change is told against the `last` epoch that the station held.
-    pub fn report(&self, via: &Via, edit: &Edit, last: &Roster, as_json: bool) -> Result<()> {
-        let (roster, out) = (&self.given, self.made.path());
-        let lost = lost_quorum(&via.folder, &via.status, roster).filter(|_| !self.is_repeat);
-        let too_few = too_few_rovers(&via.folder, &via.status);
-        for warning in (edit.warnings.iter().chain(&lost).chain(&too_few))
-            .chain(&check_hiding(&edit.scenario, roster, Some(last), None)?)
-            .chain(&warnings(&edit.scenario, roster)?)
-        {
-            eprintln!("warning: {warning}");
+    pub fn new(roster: Roster, folder: Option<PathBuf>, request: Request, stage: Stage) -> Self {
+        Outcome {
+            roster,
+            folder,
+            request,
+            stage,
+            is_repeat: false,
         }
-        let (epoch, first_run) = (roster.epoch, roster.first_run);
-        let home = via.home.path();
-        let out = (out.strip_prefix(home.canonicalize()?)).map_or(out.clone(), |it| home.join(it));
-        let out = PathBuf::from_iter(out.components().filter(|it| it.as_os_str() != "."));
-        let new = self.made.roster.new_hardware().into_iter();
-        let new = Vec::from_iter(new.filter(|&id| Folder::of(&out, id).path().exists()));
-        let mut difference = EpochDifference::between(last, roster)?;
-        let mut taken_back = via.latest().successors()?;
-        taken_back.retain(|it| it.epoch < epoch);
-        difference.take_back(&taken_back, roster);
-        let held = via.folder_of(last).unwrap_or(edit.last).site()?;
-        if edit.site != edit.last.site()? || !have_one_ground(edit.site.as_ref(), held.as_ref()) {
-            difference.note_new_ground();
+    }
+
+    pub fn repeat(made: &OperatorFolder, stage: Stage) -> Self {
+        Outcome {
+            roster: made.roster.clone(),
+            folder: Some(made.path().into()),
+            request: Request::of(made.path()).unwrap_or_default(),
+            stage,
+            is_repeat: true,
         }
-        let folder = |id| Folder::of(&out, id).path().display().to_string();
-        let errand = |&id: &StationId| match &edit.scenario.stations[usize::from(id)] {
-            it if it.is_in_fence() => format!(
-                "Move {} to new hardware, and start that at {}.",
-                folder(id),
-                edit.scenario.locate(it.place)
-            ),
-            _ => format!("Move {} to new hardware, and start that.", folder(id)),
+    }
+
+    pub fn nothing_to_do(in_force: &Roster) -> Self {
+        Outcome {
+            is_repeat: true,
+            ..Outcome::new(in_force.clone(), None, Request::default(), Stage::InForce)
+        }
+    }
+
+    pub fn report(&self, change: &Change, via: &Via) -> Result<()> {
+        let (
+            Roster {
+                epoch, first_run, ..
+            },
+            request,
+        ) = (&self.roster, &self.request);
+        let folder = |id| Some((id, Folder::of(self.folder.as_ref()?, id)));
+        let new = self.roster.new_hardware().into_iter().filter_map(folder);
+        let new = Vec::from_iter(new.filter(|it| it.1.path().exists()));
+        let errand = |(id, folder): &(StationId, Folder)| {
+            let place = (request.places.get(id)).map_or(String::new(), |it| format!(" at {it}"));
+            format!(
+                "Move {} to new hardware, and start that{place}.",
+                folder.path().display()
+            )
         };
-        let crew = Vec::from_iter(new.iter().map(errand).chain(edit.crew.clone()));
-        let mut when = Vec::new();
-        if self.is_repeat {
-            when.push(format!(
-                "Epoch {} has this change already, so no other is made.",
-                self.made.roster.epoch
-            ));
-            when.extend((!new.is_empty()).then(|| {
-                "If a copy of its new folder is lost, erase that folder and repeat the command."
-                    .into()
-            }));
+        let crew = Vec::from_iter(new.iter().map(errand).chain(request.crew.clone()));
+        let closes = matches!(change, Change::Season { .. }) && self.stage != Stage::InForce;
+        let absent = closes.then(|| Absent::seen_by(via));
+        if change.target().json {
+            let folders = new.iter().map(|it| it.1.path().to_string_lossy());
+            return Ok(print(json!({
+                "epoch": epoch, "first_run": first_run, "stage": self.stage, "repeat": self.is_repeat,
+                "out": self.folder.as_ref().map(|it| it.to_string_lossy()),
+                "changes": request.changes, "unserved": request.unserved, "uncounted": absent.flatten(),
+                "folders": Vec::from_iter(folders), "crew": crew,
+            }))?);
         }
-        let last_run = via.status.last_run.unwrap_or(0);
-        let wait_ns = roster.start().ns - via.seen.in_force().start().ns_of(last_run);
-        when.push(match epoch > via.status.epoch {
-            true => format!(
-                "It takes effect with run {first_run}, as epoch {epoch}, within {} s. `quiet-mesh status` shows who has it.",
-                wait_ns.max(0) / 1_000_000_000
-            ),
-            false => format!("It is in force at that station, in epoch {epoch}."),
-        });
-        Ok(print(match as_json {
-            true => json!({
-                "epoch": epoch, "first_run": first_run, "out": out.to_string_lossy(), "changes": difference,
-                "folders": Vec::from_iter(new.iter().copied().map(folder)), "crew": crew, "repeat": self.is_repeat,
-            }).to_string(),
-            false => [difference.lines(last, roster), when, crew].concat().join("\n"),
-        })?)
-    }
-}
-
-/// Returns once a run has committed in one of the epochs that have the change, which may be made meanwhile.
-/// Stations that hold the `erased` epoch by hand refuse those.
-pub(super) fn await_commit(
-    via: &Via,
-    erased: Option<&Roster>,
-    with_change: impl Fn() -> Result<Vec<Roster>>,
-) -> Result<()> {
-    let (client, mut epochs, mut read_at) = (via.folder.client(), Vec::new(), None);
-    let by_hand = erased.map_or(String::new(), |Roster { epoch, .. }| {
-        eprintln!("Waiting for a run to commit with the change, since stations may hold the erased epoch {epoch}.");
-        format!(". If stations were given the erased epoch {epoch}, they refuse the change: make it by hand, with `provision --after`")
-    });
-    loop {
-        let status = client.status()?;
-        let now = (status.epoch, status.last_run);
-        if read_at.replace(now) != Some(now) {
-            epochs = with_change()?;
-        }
-        let has_change = |epoch| epochs.iter().any(|it| it.epoch == epoch);
-        if status.last_commit.is_some_and(|it| has_change(it.epoch)) && has_change(status.epoch) {
-            return await_remade(via, &epochs, status.last_run);
-        }
-        let awaited = epochs
-            .iter()
-            .find(|it| it.epoch >= status.epoch)
-            .with_context(|| {
-                format!(
-                    "epoch {} has begun without the change, so it has been taken back",
-                    status.epoch
-                )
-            })?;
-        let from = awaited.first_run.max(via.status.last_run.unwrap_or(0));
-        ensure!(
-            status.last_run < Some(from + RUNS_AWAITED),
-            "that station has seen no run commit in epoch {}. If it is cut off, the fleet has not heard of the change: repeat it --via another station{by_hand}",
-            awaited.epoch
+        let mut lines = request.lines.clone();
+        lines.extend(
+            absent
+                .into_iter()
+                .flat_map(|it| uncounted_lines(it, &via.parent.roster)),
         );
-        sleep(Duration::from_millis(200));
+        if self.is_repeat {
+            lines.push(format!(
+                "Epoch {epoch} has this change already, so no other is made."
+            ));
+        }
+        let wait_s = (first_run + 1).saturating_sub(via.next_run()?) * via.parent.roster.period_s();
+        lines.push(match self.stage {
+            Stage::Tried => format!("Nothing has been changed. This would be due with run {first_run}."),
+            Stage::InForce => "It is in force at that station.".into(),
+            Stage::UnderWay => format!(
+                "It is not in force yet. That station passes it on as epoch {epoch}, which is due with run {first_run}, in at most {wait_s} s if the fleet hears it. `quiet-mesh fleet status` shows when it has begun."
+            ),
+        });
+        if let (Change::Stolen { .. }, Stage::UnderWay, [(id, _)]) = (change, self.stage, &new[..])
+        {
+            lines.push(format!(
+                "It shuts out the hardware that is station {id} now. If its new folder is stolen too, say --joined {epoch}."
+            ));
+        }
+        Ok(print([lines, crew].concat().join("\n"))?)
     }
 }
 
-/// Returns once the fleet has each of these `epochs` that a theft has cancelled and made again. Until
-/// then it would be lost with the station. The theft committed by run `from`.
-fn await_remade(via: &Via, epochs: &[Roster], from: Option<Run>) -> Result<()> {
-    let is_remade =
-        |it: &&Roster| Request::of(&via.path_for(it)).is_some_and(|it| it.asked.is_none());
-    for remade in epochs.iter().filter(is_remade) {
-        loop {
-            let status = via.folder.client().status()?;
-            if !unspread_epochs(&via.folder, via.catalog)?.contains(&remade.epoch) {
-                break;
-            }
-            ensure!(
-                status.last_run < Some(from.unwrap_or(0) + RUNS_AWAITED),
-                "the change is in force, but that station alone has epoch {}, which was made again: repeat the command --via another station",
-                remade.epoch
-            );
-            sleep(Duration::from_millis(200));
+/// A season counts an input only in a run of its own, and the next takes what is left.
+fn uncounted_lines(absent: Option<Vec<Absent>>, roster: &Roster) -> Vec<String> {
+    let Some(absent) = absent else {
+        return vec!["That station cannot tell whose inputs are not yet counted. A rover that has committed a run can.".into()];
+    };
+    let fate = match absent.is_empty() {
+        true => "The last commit counted every rover.",
+        false => {
+            "What these rovers have taken since goes to the next season, unless a run counts them before it begins."
         }
-    }
-    Ok(())
+    };
+    let lines = absent
+        .iter()
+        .map(|it| format!("not counted: {}", it.describe(roster)));
+    lines.chain([fate.into()]).collect()
 }

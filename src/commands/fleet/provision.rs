@@ -1,30 +1,24 @@
+//! `provision`: a fleet's first epoch, or a later one that `rekey` installs.
+
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
-use quiet_mesh_client::Status;
-use quiet_mesh_core::{Catalog, Fleet, Run, ScheduleKind, Site, StationId};
-use quiet_mesh_plan::RadioReach;
-use quiet_mesh_radio::Spot;
-use quiet_mesh_scenario::{Scenario, Survey};
+use anyhow::{Result, bail, ensure};
+use quiet_mesh_core::{Catalog, Fleet, Run};
 use quiet_mesh_station::{
-    Folder, NewEpoch, OperatorFolder, Roster, RosterChanges, Secret, Sighting, WITH_OLD_FOLDERS,
-    random_secret,
+    NewEpoch, OperatorFolder, OperatorFolders, Parent, Roster, RosterChanges, Secret, random_secret,
 };
 use quiet_mesh_testbed::roster_of;
 use serde_json::json;
 
 use super::changes::EpochDifference;
-use super::hiding::check_hiding;
-use super::kept::{self, have_one_ground};
-use super::via::{have_all_followed, sight};
-use super::warnings::{field_warnings, warnings};
+use super::hiding::{check_hiding, check_is_fenced, is_fenced};
+use super::kept::{self, Kept, keep, keep_spots, site_of};
+use super::service::{LostService, less_the_retired};
+use super::via::{Via, have_all_followed};
+use super::warnings::{field_warnings, reach_warning};
 use crate::commands::meter::metered;
-use crate::commands::plan::output::{unsurveyed, write_unsurveyed};
+use crate::commands::plan::output::unsurveyed;
 use crate::commands::terminal::{counted, print};
-
-const UNFENCED: &str = "this fleet has no fence. A post then hears nothing where no rover is in \
-    range, so posts can tell which ground the rovers are on. Well-placed ones also find where the \
-    mesh is dense or narrow, and which rovers are down, and what they learn adds up over runs.";
 
 /// The snapshot counts runs in 32 bits. This leaves a fleet 68 years at one run a second.
 const LATEST_FIRST_RUN: Run = 1 << 31;
@@ -60,24 +54,15 @@ pub struct Provision {
     /// Start a new season: tallies and state start again, and the stations keep the old results
     #[arg(long, requires = "after")]
     new_season: bool,
-    /// Bring the epoch of --after forward without the new season that it starts
-    #[arg(long, requires = "after", conflicts_with = "new_season")]
-    keep_season: bool,
     /// Take a fleet that has no fence, or one that cannot hide: for the channel sinr, with the plain rule, or too thin
     #[arg(long)]
     unfenced: bool,
     /// Let a fleet with no fence change to a schedule that can hide it less well
     #[arg(long, requires = "after")]
     change_schedule: bool,
-    /// A running station's folder. Its last commit shows who has the vote, so that more can be changed
+    /// A running station's folder. The new epoch follows the one that it plays, however old --after is
     #[arg(long, requires = "after", value_name = "FOLDER")]
     via: Option<PathBuf>,
-    /// Take the fleet to have begun the epoch of --after. No result depends on it
-    #[arg(long, requires = "after", hide = true)]
-    has_committed: bool,
-    /// The same for an epoch that is taken back
-    #[arg(long, requires = "after", value_name = "EPOCH", hide = true)]
-    taken_back_has_begun: Option<u32>,
     /// Go on with no quorum of the old roster. Runs that only the others saved may be undone
     #[arg(long, requires = "after", conflicts_with = "over_the_air")]
     without_old_quorum: bool,
@@ -91,167 +76,144 @@ pub struct Provision {
 
 impl Provision {
     pub(super) fn run(self, catalog: &Catalog) -> Result<()> {
-        let last = self
+        let mut folders = self
             .after
             .as_deref()
-            .map(OperatorFolder::open)
+            .map(OperatorFolders::around)
             .transpose()?;
-        let _turn = last.as_ref().map(OperatorFolder::take_turn).transpose()?;
-        let sight = |(via, last): (_, &OperatorFolder)| sight(&Folder::new(via), last, catalog);
-        let via = self
-            .via
-            .as_ref()
-            .zip(last.as_ref())
-            .map(sight)
+        let _turn = folders
+            .as_mut()
+            .map(OperatorFolders::take_turn)
             .transpose()?;
-        let mut notes = Vec::new();
-        let last = match (last, &via) {
-            (Some(last), Some((_, seen))) => Some(self.catch_up(last, seen, &mut notes)?),
-            (last, _) => last,
+        let (parent, changes) = match self.after.as_deref().zip(folders.as_ref()) {
+            Some((after, folders)) => self
+                .parent(after, folders, catalog)
+                .map(|it| (Some(it.0), it.1))?,
+            None => Default::default(),
         };
-        let scenario = self.read_scenario(last.as_ref(), catalog)?;
-        let last_site = last.as_ref().map_or(Ok(None), OperatorFolder::site)?;
-        let mut site = site_of(&scenario, last_site.as_ref())?;
+        let (after, last) = (
+            parent.as_ref().zip(folders.as_ref()),
+            parent.as_ref().map(|it| &it.roster),
+        );
+        let survey = kept::read_new(&self.scenario, after, catalog)?;
+        let (scenario, mut warnings) = (survey.scenario, survey.warnings);
+        warnings.extend(reach_warning(&scenario));
+        warnings.drain(..).for_each(|it| eprintln!("warning: {it}"));
+        let mut site = site_of(&scenario, parent.as_ref().and_then(|it| it.site.as_ref()))?;
         let mut roster = roster_of(&scenario)?;
         roster.first_run = self.first_run.unwrap_or(0);
-        self.check_is_fenced(&roster, last.as_ref())?;
-        let (mut changes, mut difference) = Default::default();
-        if let Some(folder @ OperatorFolder { roster: last, .. }) = &last {
-            changes = self.changes(last, via)?;
-            changes.keep_season |= folder.is_adopted() && !self.new_season;
-            roster = folder.followed_by(roster, &changes, catalog)?;
+        warnings.extend(check_is_fenced(
+            &roster,
+            last,
+            &self.scenario,
+            self.unfenced,
+        )?);
+        let (mut difference, mut lines) = (EpochDifference::default(), Vec::new());
+        if let Some((parent, folders)) = after {
+            let last = &parent.roster;
+            roster = parent.followed_by(roster, &changes, catalog)?;
             difference = EpochDifference::between(last, &roster)?;
-            let successors = folder.successors()?;
-            if let Some(epoch) = self.taken_back_has_begun {
-                let is_taken_back = successors.iter().any(|it| it.epoch == epoch);
-                ensure!(
-                    is_taken_back,
-                    "--taken-back-has-begun: this epoch takes back no epoch {epoch}"
-                );
-            }
-            difference.take_back(&successors, &roster);
-            notes.extend(self.notes(successors.last().unwrap_or(last), &roster));
-            notes.extend(
-                changes
-                    .sighting
-                    .as_ref()
-                    .and_then(|it| time_at_station(it, &roster)),
-            );
-            notes.extend(folder.stolen()?.into_iter().map(|id| {
-                format!(
-                    "The hardware that was {} in epoch {} is stolen, and stays shut out.",
-                    last.describe(id),
-                    last.epoch
-                )
-            }));
-            let unheld = |it| season_that_is_not_held(it, last, &roster);
-            notes.extend(changes.sighting.as_ref().and_then(unheld));
-            notes.extend(brought_forward(folder, &roster, site.as_ref())?);
-            if site != last_site || roster.origin != last.origin || roster.fence != last.fence {
+            if site != parent.site || roster.origin != last.origin || roster.fence != last.fence {
                 difference.note_new_ground();
             }
-            if let Some(site) = site.as_mut().filter(|_| difference.shuts_out_hardware()) {
+            if let Some(site) = site.as_mut().filter(|_| roster.shuts_out_hardware_of(last)) {
                 site.secret = *random_secret()?;
             }
+            lines = difference.lines(last, &roster);
+            if let Some(was) = Kept::of(parent, folders, None, catalog)?.filter(|it| !it.is_stale) {
+                let was = &was.survey.scenario;
+                let unserved = LostService::between((was, last), (&scenario, &roster));
+                warnings.extend(unserved.lines(was, &roster));
+            }
         }
-        let before = last.as_ref().map(|it| &it.roster);
         let may_refuse = (!self.unfenced).then_some(&*self.scenario);
-        let flaws = check_hiding(&scenario, &roster, before, may_refuse)?;
+        warnings.extend(check_hiding(&scenario, &roster, last, may_refuse)?);
+        warnings.extend(less_the_retired(&scenario, &roster).class_warnings());
+        warnings.extend(field_warnings(&self.scenario, &roster, last));
         let fleet = roster.fleet(catalog)?;
-        let unfit = field_warnings(&self.scenario, &roster, before);
-        for warning in [flaws, warnings(&scenario, &roster)?, unfit].concat() {
-            eprintln!("warning: {warning}");
-        }
+        warnings.iter().for_each(|it| eprintln!("warning: {it}"));
         let (out, site) = (&self.out, site.as_ref());
         metered("Writing the folders", |_| {
-            let new = match last.as_ref().map(|it| (it, &changes)) {
-                Some(after) if self.over_the_air => {
-                    NewEpoch::over_the_air(out, after, &roster, site, Secret::Random)?
+            let new = match &parent {
+                Some(parent) if self.over_the_air => {
+                    NewEpoch::over_the_air(out, (parent, &changes), &roster, site, Secret::Random)?
                 }
-                after => NewEpoch::by_hand(out, after, &roster, site, Secret::Random)?,
+                parent => NewEpoch::by_hand(out, parent.as_ref(), &roster, site, Secret::Random)?,
             };
             keep(&scenario, &unsurveyed(&self.scenario, &scenario), &new)?;
-            last.iter().try_for_each(|it| it.duplicate(&new))?;
+            keep_spots(&scenario, &new)?;
             new.sync()?;
             new.finish()
         })?;
-        let new_hardware = self.over_the_air.then(|| roster.new_hardware());
-        let last = last.as_ref().map_or(&roster, |last| &last.roster);
-        let mut lines = difference.lines(last, &roster);
-        lines.extend(notes);
-        lines.extend(self.next_steps(last, &roster, new_hardware.as_deref()));
+        lines.extend(self.next_steps(last.unwrap_or(&roster), &roster));
         self.report(&roster, &fleet, &difference, &lines)
     }
 
-    /// Folders that lack an epoch of the fleet go on from the station's record of it.
-    fn catch_up(
+    /// The epoch to follow, and what to change of it. That is the one in the folder `after`, unless the station
+    /// of `--via` has gone further, or another way.
+    fn parent(
         &self,
-        last: OperatorFolder,
-        seen: &Sighting,
-        notes: &mut Vec<String>,
-    ) -> Result<OperatorFolder> {
-        let highest = seen.held.iter().max_by_key(|it| it.epoch);
-        let has_key =
-            |it: &Roster| it.epoch < last.roster.epoch || it.has_operator_key_of(&last.roster);
-        ensure!(
-            !self.over_the_air || highest.is_none_or(has_key),
-            "that station has had an epoch by hand since epoch {}, and takes no earlier operator key: go on from that epoch's folder, or take it back by hand",
-            last.roster.epoch
-        );
-        let Some(held) = last.lacks(&seen.held)? else {
-            return Ok(last);
+        after: &Path,
+        folders: &OperatorFolders,
+        catalog: &Catalog,
+    ) -> Result<(Parent, RosterChanges)> {
+        let named = OperatorFolder::open(after)?;
+        let via = self
+            .via
+            .as_deref()
+            .map(|it| Via::open(it, folders, catalog))
+            .transpose()?;
+        let status = via.as_ref().map(|it| it.status.clone());
+        let parent = match via {
+            Some(via) => {
+                let is_left_out = |it: &&Roster| !named.roster.follows(it);
+                if let Some(Roster { epoch, .. }) = via.pending.as_ref().filter(is_left_out) {
+                    bail!(
+                        "epoch {epoch} is under way at that station, and this would undo it: say --after its folder, or repeat this once it has begun"
+                    );
+                }
+                match named.roster.follows(&via.parent.roster) {
+                    true => folders.parent_in(&named)?,
+                    false => via.parent,
+                }
+            }
+            None => {
+                let is_later = |it: &&OperatorFolder| it.roster.serial() > named.roster.serial();
+                if let Some(later) = folders.all().iter().rfind(is_later) {
+                    bail!(
+                        "epoch {} follows this one already, so say --after {1}, or --via a running station. If no station has been given it, erase {1} first",
+                        later.roster.epoch,
+                        later.path().display()
+                    );
+                }
+                folders.parent_in(&named)?
+            }
         };
-        let epoch = held.epoch;
+        let last = &parent.roster;
+        // An epoch by hand takes the place of one that waits, so it can bring that forward.
+        let has_begun = status.as_ref().is_some_and(|it| it.epoch == last.epoch);
         ensure!(
-            !self.over_the_air,
-            "that station has epoch {epoch}, which these folders do not know of: {WITH_OLD_FOLDERS}"
+            self.first_run > Some(last.first_run) || !self.over_the_air && !has_begun,
+            "the first run must come after run {}, with which epoch {} begins",
+            last.first_run,
+            last.epoch
         );
-        notes.push(format!(
-            "These folders lack epoch {epoch}, so this one goes on from that station's record of it. It brings no season forward."
-        ));
-        Ok(last.adopt(held, &seen.held))
-    }
-
-    fn read_scenario(&self, last: Option<&OperatorFolder>, catalog: &Catalog) -> Result<Scenario> {
-        let ground = |path: &Path| Some(Survey::to_plan(path, None).ok()?.scenario.ground);
-        let kept = last.and_then(|it| ground(&kept::path(it)));
-        let mut survey = match kept.is_some() && kept == ground(&self.scenario) {
-            true => Survey::of_fleet(&self.scenario, catalog)?,
-            false => Survey::of_folder(&self.scenario, Some(catalog))?,
+        let ids =
+            |given: &[String]| -> Result<_> { given.iter().map(|it| last.find(it)).collect() };
+        let changes = RosterChanges {
+            retire: ids(&self.retire)?,
+            reinstate: ids(&self.reinstate)?,
+            replace: ids(&self.replace)?,
+            rename: Vec::new(),
+            change_schedule: self.change_schedule || self.unfenced && is_fenced(last),
+            without_old_quorum: self.without_old_quorum,
+            new_season: self.new_season,
+            share_air: self.share_air,
+            committed: status.as_ref().and_then(|it| it.last_commit),
+            aired: status.map_or(0, |it| it.epoch),
+            have_all_followed: (self.via.iter()).any(|via| have_all_followed(last, via)),
         };
-        if let Some(fence) = last.and_then(|it| it.roster.fence.as_ref()) {
-            survey.scenario.follow_design(&fence.design);
-        }
-        survey.scenario.algorithm(catalog)?;
-        let (range_m, reach) = (
-            survey.scenario.range_m,
-            RadioReach::of_fleet(&survey.scenario, 1.0),
-        );
-        survey
-            .warnings
-            .extend(reach.filter(|it| !it.is_enough).map(|it| {
-                format!(
-                    "over open ground this radio reaches {:.0} m, and the range is {range_m} m; \
-             `quiet-mesh plan` names one that does, and takes the antennas' height as --antenna",
-                    it.reach_m
-                )
-            }));
-        for warning in survey.warnings {
-            eprintln!("warning: {warning}");
-        }
-        Ok(survey.scenario)
-    }
-
-    fn check_is_fenced(&self, roster: &Roster, last: Option<&OperatorFolder>) -> Result<()> {
-        if !is_fenced(roster) && last.is_none_or(|it| is_fenced(&it.roster)) {
-            ensure!(
-                self.unfenced,
-                "{UNFENCED}\nTo get a fence: quiet-mesh plan {} --out FOLDER\nTo do without, say --unfenced",
-                self.scenario.display()
-            );
-            eprintln!("warning: {UNFENCED}");
-        }
-        Ok(())
+        Ok((parent, changes))
     }
 
     fn report(
@@ -278,58 +240,8 @@ impl Provision {
         Ok(lines.iter().try_for_each(print)?)
     }
 
-    fn changes(&self, last: &Roster, via: Option<(Status, Sighting)>) -> Result<RosterChanges> {
-        let ids =
-            |given: &[String]| -> Result<_> { given.iter().map(|it| last.find(it)).collect() };
-        Ok(RosterChanges {
-            retire: ids(&self.retire)?,
-            reinstate: ids(&self.reinstate)?,
-            replace: ids(&self.replace)?,
-            change_schedule: self.change_schedule || self.unfenced && is_fenced(last),
-            without_old_quorum: self.without_old_quorum,
-            new_season: self.new_season,
-            keep_season: self.keep_season,
-            share_air: self.share_air,
-            committed: via.as_ref().and_then(|it| it.0.last_commit),
-            sighting: via.map(|it| it.1),
-            reached: self
-                .taken_back_has_begun
-                .max(self.has_committed.then_some(last.epoch)),
-            have_all_followed: (self.via.iter()).any(|via| have_all_followed(last, via)),
-            ..Default::default()
-        })
-    }
-
-    /// What the operator might not expect of an epoch that follows the `latest`.
-    fn notes(&self, latest: &Roster, roster: &Roster) -> Vec<String> {
-        let (epoch, run, mut notes) = (latest.epoch, latest.first_run, Vec::new());
-        if epoch > roster.reached {
-            notes.push(match latest.start().ns < roster.start().ns {
-                true => format!("A station that has epoch {epoch} plays it from run {run} until this one begins. If it has not begun, --first-run {run} cancels it."),
-                false => format!("This cancels epoch {epoch} at every station that gets it before run {run}."),
-            });
-        }
-        if let Some(asked) = self.first_run.filter(|&it| it != roster.first_run) {
-            notes.push(format!(
-                "It begins at the time of run {asked}, with a number that no epoch can have used by then. With --via FOLDER it may skip fewer."
-            ));
-        }
-        if roster.guessed_votes > 0 {
-            notes.push(format!(
-                "The folders have no history, so the first run may need {} of the rovers that were there before. Retire any that are gone.",
-                roster.floor.quorum
-            ));
-        }
-        notes
-    }
-
-    /// `new_hardware` is none for an epoch that is carried by hand.
-    fn next_steps(
-        &self,
-        last: &Roster,
-        roster: &Roster,
-        new_hardware: Option<&[StationId]>,
-    ) -> Vec<String> {
+    fn next_steps(&self, last: &Roster, roster: &Roster) -> Vec<String> {
+        let new_hardware = self.over_the_air.then(|| roster.new_hardware());
         let (out, run) = (self.out.display(), roster.first_run);
         let mut steps = vec![match new_hardware {
             None if roster.epoch == 0 => format!("Move each {out}/station-ID to its station."),
@@ -351,17 +263,10 @@ impl Provision {
                 steps.push(format!("The timing or the fence changes, so a station that has not heard by run {run} must listen between runs. If its radio cannot, give it that command too, with --catch-up."));
             }
         }
-        let came_with_last = |id| {
-            roster.has_stayed_since(last.epoch, id)
-                && !roster.has_stayed_since(last.epoch.saturating_sub(1), id)
-        };
-        if self.over_the_air
-            && roster.start().ns <= last.start().ns
-            && roster.ids().any(came_with_last)
-        {
+        if roster.epoch > 0 && run <= last.first_run {
             steps.push(format!(
-                "Hardware that came with epoch {} hears nothing before run {}, so it needs that command too, with --catch-up.",
-                last.epoch, last.first_run
+                "This takes the place of epoch {}, and brings all its changes forward, any new season too.",
+                last.epoch
             ));
         }
         if self.without_old_quorum {
@@ -375,82 +280,4 @@ impl Provision {
         ));
         steps
     }
-}
-
-/// The changes of the `last` epoch that `roster` makes sooner than was planned.
-fn brought_forward(
-    last: &OperatorFolder,
-    roster: &Roster,
-    site: Option<&Site>,
-) -> Result<Vec<String>> {
-    let start_ns = roster.start().ns;
-    let before = last.ancestor_before(start_ns)?;
-    let Some(before) = before.filter(|_| start_ns < last.roster.start().ns) else {
-        return Ok(Vec::new());
-    };
-    let mut planned = last.roster.clone();
-    planned.season = planned.season.min(roster.season);
-    let mut difference = EpochDifference::between(&before, &planned)?;
-    if site.is_some() && have_one_ground(site, last.site()?.as_ref()) {
-        let all = last.all(&[])?;
-        let earlier = all.iter().find(|it| it.roster.epoch == before.epoch);
-        let earlier = earlier.map(OperatorFolder::site).transpose()?;
-        if earlier.is_some_and(|it| !have_one_ground(site, it.as_ref())) {
-            difference.note_new_ground();
-        }
-    }
-    let lines = difference.lines(&before, &planned);
-    let from = |line| format!("brought forward from run {}: {line}", planned.first_run);
-    Ok(lines.into_iter().map(from).collect())
-}
-
-/// A season of the `last` epoch that begins only because `roster` is made on top of that.
-fn season_that_is_not_held(seen: &Sighting, last: &Roster, roster: &Roster) -> Option<String> {
-    let Roster { epoch, season, .. } = *last;
-    (season == roster.season && seen.held.iter().all(|it| it.season < season)).then(|| {
-        format!("changed: season {season} begins, as it was to with epoch {epoch}, which that station has not got. To go on without it, say --keep-season")
-    })
-}
-
-/// When `roster` begins by the count of a station, if that has another number for the time.
-fn time_at_station(seen: &Sighting, roster: &Roster) -> Option<String> {
-    let (run, wait_ns) = (
-        seen.in_force().start().run_at(&roster.start()),
-        roster.start().ns - seen.next_run_ns?,
-    );
-    (run != roster.first_run).then(|| {
-        format!("By its present count, that station gets there with run {run}, {} s after its next run starts.", wait_ns / 1_000_000_000)
-    })
-}
-
-/// Keeps an epoch's `scenario` in its folder, less its script.
-pub(super) fn keep(scenario: &Scenario, unsurveyed: &[StationId], new: &NewEpoch) -> Result<()> {
-    let out = new.path();
-    let mut scenario = scenario.clone();
-    (scenario.inputs, scenario.faults, scenario.moves) = Default::default();
-    for copy in [OperatorFolder::SCENARIO, OperatorFolder::AS_MADE] {
-        scenario.save(out.join(copy))?;
-        write_unsurveyed(&out.join(copy), unsurveyed)?;
-    }
-    let mesh = scenario.mesh();
-    for id in new.roster.new_hardware() {
-        let (place, range_m) = (mesh.stations[usize::from(id)], mesh.full_range_m(id.into()));
-        let folder = Folder::of(out, id);
-        if folder.path().exists() {
-            folder.keep_spot(Spot { place, range_m })?;
-        }
-    }
-    Ok(())
-}
-
-fn is_fenced(roster: &Roster) -> bool {
-    roster.fence.is_some() || roster.lost_cover().is_some()
-}
-
-/// The scenario's own ground secret is for the stand-in. A fleet keeps its secret until a rival
-/// may have it, since the posts could average many away.
-pub(super) fn site_of(scenario: &Scenario, last: Option<&Site>) -> Result<Option<Site>> {
-    let secret = last.map_or(*random_secret()?, |site| site.secret);
-    let site = (scenario.site()).filter(|_| scenario.class.schedule == ScheduleKind::Apertures);
-    Ok(site.map(|site| Site { secret, ..site }))
 }

@@ -5,9 +5,9 @@ use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::Error;
 use quiet_mesh_core::Catalog;
 use quiet_mesh_station::{
-    Folder, Installed, OperatorFolder, RadioClock, Recovery, Spreading, catch_up,
-    check_time_to_spread, epoch_of, epochs_held, hand_announcement, install_epoch, is_replaced_in,
-    mark_next_epoch, ratchet_beside, replace_lost_epochs, station_of,
+    Folder, Installed, OperatorFolder, RadioClock, Recovery, Spreading, catch_up, epoch_of,
+    epochs_held, hand_announcement, install_epoch, mark_next_epoch, ratchet_beside,
+    replace_lost_epochs, station_of,
 };
 use serde_json::json;
 
@@ -63,13 +63,6 @@ impl Rekey {
             // A mark that is missing only makes runs wait.
             drop(mark_next_epoch(&folder, catalog));
         }
-        if let Some(epoch) = epochs_held(&folder, catalog)?
-            .iter()
-            .find(|it| it.epoch == next.epoch)
-        {
-            // The operator's folders may be read-only.
-            drop(OperatorFolder::note_handed_out(epoch, &from));
-        }
         tell_station(&folder, &next, was_in)?;
         let beside = from.parent().filter(|_| from.is_file());
         (folder.take_names(beside.unwrap_or(&from), catalog))
@@ -78,7 +71,7 @@ impl Rekey {
         Ok(match self.json {
             true => print(json!(next)),
             false => print(format!(
-                "epoch {epoch} is installed, and begins with run {first_run}. {advice}"
+                "epoch {epoch} is installed, and is due with run {first_run}. {advice}"
             )),
         }?)
     }
@@ -100,9 +93,11 @@ impl Rekey {
             };
             catch_up(folder, (&bytes, recovery), runs, catalog)
         } else {
-            check_time_to_spread(folder, &bytes, next_run, catalog)?;
+            let status = folder.client().status();
+            let is_silent = status.is_ok_and(|it| it.silent && it.last_run.is_some());
+            // Installing says what is wrong with a fleet that has lost its cover.
             ensure!(
-                !(folder.client().status()).is_ok_and(|it| it.silent && it.last_run.is_some()),
+                !is_silent || epochs_held(folder, catalog)?[0].lost_cover().is_some(),
                 "this station is silent, so the announcement may reach no other: give it to one that took part in the last run. If the other stations have this epoch already, say --catch-up"
             );
             hand_announcement(folder, &bytes, catalog).map(|it| (it, Spreading::PassedOn))
@@ -125,7 +120,8 @@ impl Rekey {
             bail!("{station} is retired in that epoch");
         }
         // The folder of a replaced id is the new hardware's alone.
-        let is_replaced = is_replaced_in(&epoch.roster, folder, catalog)?;
+        let joined = epochs_held(folder, catalog)?[0].joined_in(id);
+        let is_replaced = epoch.roster.has_replaced(id, joined);
         Ok(match epoch.announcement() {
             Some(announcement) if is_replaced || !own.path().exists() => announcement,
             None if is_replaced => bail!(

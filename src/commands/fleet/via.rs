@@ -5,10 +5,10 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quiet_mesh_client::{Client, FenceReport, RunReport, RunStatus, Status};
 use quiet_mesh_core::{Catalog, Role, Run, StationId};
-use quiet_mesh_station::{Folder, OperatorFolder, Roster, Sighting, epoch_of, epochs_held};
+use quiet_mesh_station::{Folder, OperatorFolders, Parent, Roster, epochs_held};
 use serde_json::json;
 
 /// A station that is up is in one of so many runs.
@@ -26,39 +26,81 @@ pub(super) fn next_run_of(folder: &Folder) -> Option<Run> {
     None
 }
 
-/// What the running station in `via` shows. It must be of the fleet of `home`.
-pub(super) fn sight(
-    via: &Folder,
-    home: &OperatorFolder,
-    catalog: &Catalog,
-) -> Result<(Status, Sighting)> {
-    loop {
-        let (held, next_run) = (epochs_held(via, catalog)?, next_run_of(via));
-        let status = via.client().status()?;
-        ensure!(
-            home.roster.fleet_id.as_ref() == Some(&status.fleet),
-            "--via names a station of another fleet"
-        );
-        // A run's number has a time only in its own epoch.
-        if epoch_of(via)? == held[0].epoch {
-            let last_run = last_played(&status, &held[0], home)?;
-            let seen = Sighting {
-                next_run_ns: next_run.map(|it| held[0].start().ns_of(it.max(held[0].first_run))),
-                is_with_fleet: is_with_fleet(&via.client(), &status, last_run),
-                held,
-            };
-            return Ok((status, seen));
-        }
-    }
+/// The running station that a change is read from and handed to.
+pub(super) struct Via<'a> {
+    pub folder: Folder,
+    pub status: Status,
+    /// The epoch that it plays.
+    pub parent: Parent,
+    /// The change that it holds, which has yet to begin.
+    pub pending: Option<Roster>,
+    /// Whether it heard most of its fleet in its last run. Only then does it speak for the others.
+    pub is_with_fleet: bool,
+    pub catalog: &'a Catalog,
 }
 
-/// The station's last run. Until the epoch `in_force` has had one, its status may give a skipped number.
-fn last_played(status: &Status, in_force: &Roster, home: &OperatorFolder) -> Result<Option<Run>> {
-    let left = (status.last_commit)
-        .filter(|it| it.epoch < in_force.epoch && status.last_run < Some(in_force.first_run));
-    let left = left.map_or(Ok(None), |it| home.start_of(it.epoch))?;
-    let end = left.map_or(Run::MAX, |it| it.next_run(in_force.start().ns));
-    Ok(status.last_run.map(|it| it.min(end.saturating_sub(1))))
+impl<'a> Via<'a> {
+    /// Fails unless the station in `folder` runs, and is of the fleet of these `folders`.
+    pub fn open(folder: &Path, folders: &OperatorFolders, catalog: &'a Catalog) -> Result<Self> {
+        let folder = Folder::new(folder);
+        let client = folder.client();
+        for _ in 0..100 {
+            let (status, mut held) = (client.status()?, epochs_held(&folder, catalog)?);
+            ensure!(
+                (folders.all().iter()).any(|it| it.roster.fleet_id.as_ref() == Some(&status.fleet)),
+                "--via names a station of another fleet"
+            );
+            let parent = folders.parent_at(&folder, catalog);
+            // It may be changing over, and erasing the epoch that was read.
+            if client.status()?.epoch != status.epoch || held[0].epoch != status.epoch {
+                sleep(Duration::from_millis(20));
+                continue;
+            }
+            let parent = parent?;
+            let rest = Run::from(parent.roster.rest.max(1));
+            let played = status.last_run.map(|it| it - it % rest);
+            return Ok(Via {
+                is_with_fleet: !status.silent && is_with_fleet(&client, &status, played),
+                pending: held.pop().filter(|it| it.epoch > parent.roster.epoch),
+                folder,
+                status,
+                parent,
+                catalog,
+            });
+        }
+        bail!(
+            "that station's folder does not have the epoch that it plays, as when its disk is full: give --via another"
+        )
+    }
+
+    pub fn check_is_with_fleet(&self) -> Result<()> {
+        ensure!(
+            self.is_with_fleet || !self.status.silent && self.status.last_run.is_none(),
+            "that station is silent or cut off, so the change would not reach the fleet: give --via one that took part in the last run"
+        );
+        Ok(())
+    }
+
+    pub fn check_stays_in(&self, later: &Roster) -> Result<()> {
+        let Status { epoch, station, .. } = self.status;
+        ensure!(
+            later.has(station) && later.has_stayed_since(epoch, station),
+            "that station is to be shut out: give --via another"
+        );
+        Ok(())
+    }
+
+    /// The next run to start.
+    pub fn next_run(&self) -> Result<Run> {
+        let next =
+            next_run_of(&self.folder).context("that station lacks the time: give --via another")?;
+        Ok(next.max(self.parent.roster.first_run))
+    }
+
+    /// The numbers that pass while the fleet plays so many runs.
+    pub fn runs(&self, played: Run) -> Run {
+        played * Run::from(self.parent.roster.rest.max(1))
+    }
 }
 
 /// Whether the station heard of most rovers or most relays in its `last_run`. A new fleet has had none.
@@ -128,7 +170,8 @@ pub(super) fn unseen_since(
 }
 
 /// Whether the station has the result of every run `from` that one on which has ended by its clock.
-pub(super) fn has_every_result(client: &Client, status: &Status, from: Run) -> bool {
+pub(super) fn has_every_result(client: &Client, via: &Via, from: Run) -> bool {
+    let status = &via.status;
     let Some(clock) = &status.clock else {
         return false;
     };
@@ -136,7 +179,7 @@ pub(super) fn has_every_result(client: &Client, status: &Status, from: Run) -> b
     let reports = client.runs(from).unwrap_or_default();
     let decided = reports.iter().filter(|it| it.decision().is_some());
     let decided = BTreeSet::from_iter(decided.map(|it| it.run));
-    (status.skipped.runs(from..end)).all(|it| decided.contains(&it))
+    (from..end).all(|it| it % via.runs(1) > 0 || decided.contains(&it))
 }
 
 /// A warning, if `next` keeps no quorum of the members of the last run that the rover `via` committed.
@@ -154,9 +197,9 @@ pub(super) fn lost_quorum(via: &Folder, status: &Status, next: &Roster) -> Optio
 }
 
 /// A warning, if the last run of the rover `via` had too few rovers.
-pub(super) fn too_few_rovers(via: &Folder, status: &Status) -> Option<String> {
-    let run = status.last_run?;
-    let abort = via.client().run(run).ok()?.abort?;
+pub(super) fn too_few_rovers(via: &Via) -> Option<String> {
+    let run = via.status.last_run.map(|it| it - it % via.runs(1))?;
+    let abort = via.folder.client().run(run).ok()?.abort?;
     let (heard, needed) = (abort.rovers_heard?, abort.rovers_needed);
     (heard < needed).then(|| {
         format!(

@@ -2,8 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
-use quiet_mesh_core::Role;
+use quiet_mesh_plan::RadioReach;
 use quiet_mesh_scenario::{RadioProfile, Scenario};
 use quiet_mesh_station::Roster;
 use serde_json::Value;
@@ -41,35 +40,11 @@ fn is_surveyed(folder: &Path) -> bool {
     })
 }
 
-/// `roster` is that of `scenario`, less any stations that an epoch has retired.
-pub(super) fn warnings(scenario: &Scenario, roster: &Roster) -> Result<Vec<String>> {
-    let (mut left, mut gone) = (scenario.clone(), Vec::new());
-    for &id in &roster.retired {
-        let station = &mut left.stations[usize::from(id)];
-        if station.role == Role::Relay || station.duty.is_some() {
-            gone.push(id);
-        }
-        (station.role, station.duty) = (Role::Retired, None);
-    }
-    let mut warnings = left.class_warnings();
-    if let Some((was, is)) = scenario
-        .fence()
-        .zip(left.fence())
-        .filter(|_| !gone.is_empty())
-    {
-        let [before, after] = [was, is].map(|it| scenario.terrain().unserved(&it));
-        let corners = Vec::from_iter(
-            after
-                .outlines()
-                .map(|it| scenario.locate(it[0]).to_string()),
-        );
-        warnings.extend((after.area_m2() > before.area_m2()).then(|| {
-            format!(
-                "without the retired relays, the fence no longer serves {:.0} m² of floor near {}, and rovers there stay silent. Mark them `retired` in stations.csv, for `plan` and `audit` to know",
-                after.area_m2().ceil(),
-                corners[..corners.len().min(5)].join(", ")
-            )
-        }));
-    }
-    Ok(warnings)
+pub(super) fn reach_warning(scenario: &Scenario) -> Option<String> {
+    let reach = RadioReach::of_fleet(scenario, 1.0).filter(|it| !it.is_enough)?;
+    Some(format!(
+        "over open ground this radio reaches {:.0} m, and the range is {} m; \
+         `quiet-mesh plan` names one that does, and takes the antennas' height as --antenna",
+        reach.reach_m, scenario.range_m
+    ))
 }

@@ -32,6 +32,12 @@ impl Ancestors {
         self.0.is_empty()
     }
 
+    /// Whether they reach back to the number of this epoch, and do not have it.
+    pub fn leave_out(&self, serial: Serial) -> bool {
+        self.0.first().is_some_and(|it| it.0 <= number_of(serial))
+            && !self.0.contains(&name(serial))
+    }
+
     /// Whether they have another epoch under the number of this one.
     pub fn has_rival_of(&self, serial: Serial) -> bool {
         self.0.iter().any(|it| it.0 == number_of(serial)) && !self.0.contains(&name(serial))

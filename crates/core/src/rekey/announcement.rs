@@ -39,6 +39,8 @@ pub struct Trailer {
     pub renamed: BTreeMap<StationId, u32>,
     /// If this is over 1, only the runs whose numbers it divides are played.
     pub rest: u8,
+    /// What the operator makes the next epoch from. A station only keeps it.
+    pub ledger: Vec<u8>,
 }
 
 /// An announced epoch's places and keys.

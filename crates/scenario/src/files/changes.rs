@@ -66,7 +66,7 @@ impl Survey {
         scenario.class.schedule = schedule;
         if ground::check_reach(&file, scenario).is_err() {
             scenario.spread_rovers();
-            file.warn("most rovers were last known out of range of this floor, so the epoch's scenario spreads them along it. If they are not going there, check its units and axes");
+            file.warn("most rovers were last known out of range of this floor, so the scenario spreads them along it once the old ground goes. If they are not going there, check its units and axes");
         }
         self.warnings.extend(file.take_warnings());
         Ok(())

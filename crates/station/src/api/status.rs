@@ -12,7 +12,7 @@ use crate::daemon::State;
 use crate::fleet::Identity;
 
 /// The station's status, less its battery and alarms.
-pub(super) fn of(state: &State) -> Status {
+pub(super) fn of(folder: &Folder, state: &State) -> Status {
     let (identity, node) = (&state.identity, state.node.status());
     let fleet = &identity.fleet;
     let filled = fleet.fields().iter().zip(node.input);
@@ -24,7 +24,7 @@ pub(super) fn of(state: &State) -> Status {
         next_run: node.time.map(|now| next_run(state, now.next_run())),
         fleet: identity.fleet_id().to_owned(),
         station: identity.id(),
-        name: identity.card.name.clone(),
+        name: folder.own_name(&identity.card),
         role: fleet.roles()[usize::from(identity.id())],
         silent: state.silence().is_some(),
         epoch: fleet.epoch(),

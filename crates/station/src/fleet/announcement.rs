@@ -12,6 +12,7 @@ use serde::Deserialize;
 use zeroize::Zeroizing;
 
 use super::Roster;
+use super::ledger::Ledger;
 
 /// The secret from which the operator's signature and every station's [`Recipient`] follow.
 pub(super) struct OperatorKey(pub Zeroizing<[u8; 32]>);
@@ -45,7 +46,11 @@ impl OperatorKey {
         let enclosure = Enclosure {
             key_id: key_id.into(),
             terrain_id: terrain.id(),
-            terrain_patch: roster.moved.as_ref().map(|moved| terrain.patch(moved)),
+            terrain_patch: roster
+                .ledger
+                .moved
+                .as_ref()
+                .map(|moved| terrain.patch(moved)),
             secrets,
         };
         let content = (roster.charter(), enclosure, roster.trailer());
@@ -98,6 +103,7 @@ impl Roster {
             ancestors: self.ancestors.clone(),
             renamed: self.renamed.clone(),
             rest: self.rest,
+            ledger: self.ledger.to_bytes(),
         }
     }
 
@@ -119,6 +125,7 @@ impl Roster {
             ancestors: trailer.ancestors,
             renamed: trailer.renamed,
             rest: trailer.rest,
+            ledger: Ledger::from_bytes(&trailer.ledger),
             joined: joined.filter(|it| it.1 > 0).collect(),
             gaps: gaps.filter(|it| !it.1.is_empty()).collect(),
             ..Roster::new(it.class, &roles, it.algorithms)
@@ -177,6 +184,6 @@ mod tests {
             (&Keys::new(&[1; 32], 5).unfenced(), Some(&[2; 32])),
         );
         let digest = blake3::hash(&bytes.unwrap()).to_hex();
-        assert_eq!((LAYOUT, &digest[..16]), (7, "76e7ff575b66134c"));
+        assert_eq!((LAYOUT, &digest[..16]), (7, "edf11ca86c1439c1"));
     }
 }

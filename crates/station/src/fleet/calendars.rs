@@ -1,11 +1,12 @@
 //! In which part of the period a new epoch's runs are on the air.
 
-use anyhow::{Context, Result, ensure};
-use quiet_mesh_core::chain::Start;
+use anyhow::{Result, ensure};
 use quiet_mesh_core::{Calendar, Timing};
 
-use super::Roster;
-use super::prospects::Prospects;
+use super::roster::Roster;
+
+/// Each timetable goes after the last, so older ones than these are met again only once the period is full.
+const CALENDARS_KEPT: usize = 4;
 
 impl Roster {
     /// Whether a station that has missed this epoch would play other slots than the rest.
@@ -14,85 +15,52 @@ impl Roster {
         air(self) != air(last) || self.fence != last.fence
     }
 
-    /// Has its periods count from `start`. It keeps in step with `last` if it can. Any of `all` the epochs
-    /// may be in force until then, and `before` is if every station was given it.
-    pub(super) fn keep_time(
-        &mut self,
-        start: Start,
-        (all, prospects): (&[(&Roster, Calendar)], &Prospects),
-        [last, before]: [&Roster; 2],
-        may_share_air: bool,
-    ) -> Result<()> {
-        let origin_ns = i64::try_from(start.ns_of(0)).context("the first run is centuries away")?;
-        let has_its_periods =
-            |it: Start| (it.ns_of(0), it.period_ns) == (start.ns_of(0), start.period_ns);
-        let may_be_in_force = |it: &&(&Roster, _)| {
-            it.0.epoch >= self.reached
-                && prospects
-                    .never_begun()
-                    .all(|never| never.epoch != it.0.epoch)
-        };
-        let unpassed = Vec::from_iter(all.iter().filter(may_be_in_force).copied());
-        self.shift_ns = last.shift_ns;
-        if !has_its_periods(last.start()) || self.is_out_of_step_with(last) {
-            self.shift_ns = origin_ns + before.offset_ns;
-            if self.fence.is_some() || last.fence.is_some() {
-                self.keep_clear([all, &unpassed], [last, before], may_share_air)?;
-            }
+    /// Has its periods start when those of `parent` do. Its runs stay in step with those, or else keep clear.
+    pub(super) fn keep_time(&mut self, parent: &Roster, may_share_air: bool) -> Result<()> {
+        self.shift_ns = parent.shift_ns;
+        let mut used = parent.ledger.calendars.clone();
+        // A station whose epoch has lost its cover never transmits, so it is in nobody's way.
+        let is_in_the_way = parent.lost_cover().is_none() && self.is_out_of_step_with(parent);
+        if is_in_the_way && (self.fence.is_some() || parent.fence.is_some()) {
+            used.push(parent.calendar());
+            self.keep_clear(&used, parent, may_share_air)?;
         }
-        // The first run waits for the run before, in whichever epoch that is played.
-        let own = self.calendar();
-        for (other, calendar) in &unpassed {
-            if other.start().ns < start.ns && has_its_periods(other.start()) {
-                self.shift_ns = self.shift_ns.max(own.in_turn_with(calendar).shift_ns);
-            }
-        }
-        self.offset_ns = self.shift_ns - origin_ns;
+        self.ledger.calendars = used.split_off(used.len().saturating_sub(CALENDARS_KEPT));
+        self.offset_ns = parent.offset_ns + self.shift_ns - parent.shift_ns;
+        assert_eq!(self.start().ns, parent.start().ns_of(self.first_run));
         Ok(())
     }
 
-    /// Puts the runs off to a part of the period that no earlier epoch has used.
+    /// Puts the runs off to a part of the period that is not `used`. If there is none, the oldest give way.
     fn keep_clear(
         &mut self,
-        [all, unpassed]: [&[(&Roster, Calendar)]; 2],
-        latest: [&Roster; 2],
+        used: &[Calendar],
+        parent: &Roster,
         may_share_air: bool,
     ) -> Result<()> {
         let calendar = self.calendar();
-        let [was, is] = [latest[0], self].map(|it| Timing::of(&it.class));
-        let latest = latest.map(|it| (it, it.calendar()));
-        // A station whose epoch has lost its cover never transmits, so it is in nobody's way.
-        let on_air = |epochs: &[(&Roster, Calendar)]| {
-            let heard = epochs.iter().filter(|it| it.0.lost_cover().is_none());
-            Vec::from_iter(heard.map(|it| it.1))
+        // Whether it spares each, from the latest, and where that puts it.
+        let place = |clear_of: fn(Calendar, &[Calendar]) -> Option<Calendar>| {
+            let (mut spared, mut shift_ns) = (Vec::new(), calendar.shift_ns);
+            let spares = |&other: &Calendar| {
+                let clear = clear_of(calendar, &[&spared[..], &[other]].concat());
+                spared.extend(clear.map(|_| other));
+                clear.inspect(|it| shift_ns = it.shift_ns).is_some()
+            };
+            (Vec::from_iter(used.iter().rev().map(spares)), shift_ns)
         };
-        let in_use = on_air(&[unpassed, &latest].concat());
-        let clear_of = match calendar.clear_of(&in_use) {
-            Some(_) => Calendar::clear_of,
-            None => Calendar::interleaved_with,
+        let [interleaved, apart] = [Calendar::interleaved_with, Calendar::clear_of].map(place);
+        let (spares, shift_ns) = if interleaved.0 > apart.0 {
+            interleaved
+        } else {
+            apart
         };
         ensure!(
-            may_share_air || clear_of(calendar, &on_air(&latest[..1])).is_some(),
-            "this epoch changes the fence or the timing, and its runs cannot keep clear of the last one's, so a station that misses it would show posts the rovers near it. The two periods, {} s and {} s, need a common divisor that holds the air time of both runs, and one of {:.1} s always does. Change `period_s`, or say --share-air and see that no station stays on the old epoch",
-            was.period_ns / 1_000_000_000,
-            is.period_ns / 1_000_000_000,
-            was.deadline_seconds() + is.deadline_seconds()
+            may_share_air || spares[0],
+            "this epoch changes the fence or the timing, and the period of {} s has no room for its runs beside the last one's, so a station that misses it would show posts the rovers near it. Say --share-air, and see that no station stays on the old epoch",
+            parent.period_s()
         );
-        ensure!(
-            may_share_air || clear_of(calendar, &in_use).is_some(),
-            "this epoch changes the fence or the timing, and its runs cannot keep clear of every epoch that may be in force, so a station that stays in one of them would show posts the rovers near it. Show which has committed with --via FOLDER, or say --share-air and see that every station gets this epoch"
-        );
-        // Once the period is full, the oldest give way.
-        let mut spared = Vec::new();
-        for other in all.iter().chain(&latest).map(|it| it.1).rev() {
-            let more = [&[other], &spared[..]].concat();
-            if let Some(clear) = (!spared.contains(&other))
-                .then(|| clear_of(calendar, &more))
-                .flatten()
-            {
-                (self.shift_ns, spared) = (clear.shift_ns, more);
-            }
-        }
+        self.shift_ns = shift_ns;
         Ok(())
     }
 }

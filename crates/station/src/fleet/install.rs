@@ -233,15 +233,6 @@ fn open_announcement(
     keep(&epochs, &card.roster, files).map(|()| installed)
 }
 
-/// Whether `roster` has given the id of the station in `folder` to other hardware.
-pub fn is_replaced_in(roster: &Roster, folder: &Folder, catalog: &Catalog) -> Result<bool> {
-    let epochs = Epochs::lock(folder, catalog)?;
-    let id = epochs.in_force.id();
-    let joined = (epochs.all().filter_map(|it| it.card.roster.joined.get(&id))).max();
-    let was_replaced = roster.replaced_before_retiring.get(&id) > joined;
-    Ok((roster.replaced.contains(&id) || was_replaced) && !epochs.stays_in(roster))
-}
-
 /// The serial of an announcement, if the operator of the `latest` epoch has signed it.
 pub(crate) fn signed_serial(bytes: &[u8], latest: &Identity) -> Option<Serial> {
     Some(latest.verify(bytes)?.roster(&latest.card.roster).serial())

@@ -6,17 +6,18 @@ mod courier;
 pub(crate) mod epochs;
 mod erasure;
 mod fresh_ratchet;
-mod history;
+mod given;
 mod identity;
 mod in_time;
 mod install;
 mod key_file;
+mod ledger;
 mod links;
 mod names;
+mod old_history;
 mod operator;
 mod outlook;
-mod places;
-mod prospects;
+mod parent;
 mod provision;
 mod roster;
 mod shares;
@@ -31,17 +32,16 @@ pub use fresh_ratchet::ratchet_beside;
 pub(crate) use identity::{BY_HAND, Identity};
 pub use in_time::mark_next_epoch;
 pub use install::{
-    Installed, WITH_OLD_FOLDERS, install_announcement, install_epoch, is_replaced_in,
-    replace_lost_epochs,
+    Installed, WITH_OLD_FOLDERS, install_announcement, install_epoch, replace_lost_epochs,
 };
 pub(crate) use install::{ShutOut, Unwanted, install_heard, signed_serial};
 pub(crate) use key_file::KeyFile;
 pub use operator::OperatorFolder;
 pub(crate) use outlook::{Offer, Outlook};
-pub use prospects::Sighting;
+pub use parent::{OperatorFolders, Parent};
 pub(crate) use provision::SEEDED;
 pub use provision::{Secret, announce, provision, random_secret, trial_announcement};
 pub use roster::Roster;
 pub use succession::RosterChanges;
-pub use timeliness::{Spreading, TooSoon, catch_up, check_time_to_spread, hand_announcement};
+pub use timeliness::{Spreading, catch_up, hand_announcement};
 pub use turn::{NewEpoch, Turn};

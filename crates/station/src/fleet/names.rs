@@ -9,6 +9,7 @@ use anyhow::Result;
 use quiet_mesh_core::{Catalog, Role, StationId};
 use serde::{Deserialize, Serialize};
 
+use super::identity::Card;
 use super::{Roster, epochs};
 use crate::folder::{NAMES_FILE, create_private_file, replace_file};
 use crate::{Folder, first_run};
@@ -52,6 +53,15 @@ impl Folder {
             .zip(names)
             .map(|(id, name)| name.filter(|_| holds(id))))
         .collect()
+    }
+
+    /// The name on a station's `card`, unless it has been renamed since it joined.
+    pub(crate) fn own_name(&self, card: &Card) -> Option<String> {
+        let (roster, id) = (&card.roster, card.station);
+        match roster.renamed.get(&id) > Some(&roster.joined_in(id)) {
+            true => self.names(roster).get(usize::from(id))?.clone(),
+            false => card.name.clone(),
+        }
     }
 
     /// Takes the note of the fleet's first run that the folder `from` has, and if this is a rover's, any

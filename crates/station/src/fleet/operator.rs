@@ -3,28 +3,22 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use quiet_mesh_core::{ScheduleKind, Site, StationId, abridge};
+use anyhow::{Context, Result, ensure};
+use quiet_mesh_core::{ScheduleKind, Site};
 use zeroize::Zeroizing;
 
-use super::Roster;
 use super::announcement::OperatorKey;
 use super::identity::{ANNOUNCEMENT, FENCE, SITE, id_of, parse_roster, parse_versioned};
+use super::roster::Roster;
 use crate::folder::ROSTER_FILE;
 
 pub(super) const OPERATOR_KEY: &str = "operator-key";
 
-/// The operator's record of one epoch, from which the next one is made.
+/// The operator's folder of one epoch.
 #[derive(Clone)]
 pub struct OperatorFolder {
-    pub(super) path: PathBuf,
-    /// Where its history and operator key are. Only a duplicate's are in another folder.
-    pub(super) home: PathBuf,
-    /// Whether it was picked from all the fleet's, so that it is no slip if a later one is still there.
-    pub(super) is_chosen: bool,
-    /// The epochs that a station holds, if the folders lack one. The roster is then that one.
-    pub(super) adopted: Vec<Roster>,
-    /// The epoch's roster.
+    path: PathBuf,
+    /// The epoch's roster. It has its fence only if the folder was [opened](Self::open).
     pub roster: Roster,
 }
 
@@ -35,6 +29,9 @@ impl OperatorFolder {
     /// A second copy, since the operator may edit that one for the next epoch. Up to 0.12.0 there was none.
     pub const AS_MADE: &str = ".as-made";
 
+    /// The file in it that has the announcement.
+    pub const ANNOUNCEMENT: &str = ANNOUNCEMENT;
+
     /// Whether `path` is such a folder.
     pub fn is_at(path: &Path) -> bool {
         path.join(ROSTER_FILE).exists()
@@ -42,61 +39,31 @@ impl OperatorFolder {
 
     /// Opens the folder at `path`, or the one that holds the roster's file at `path`.
     pub fn open(path: &Path) -> Result<Self> {
+        let mut folder = Self::glance(path)?;
+        if folder.roster.class.schedule == ScheduleKind::Cells {
+            let read = || {
+                let fence = fs::read(folder.path.join(FENCE))
+                    .context("its fence.json is missing. Every station's identity has a copy")?;
+                (folder.roster).fenced(serde_json::from_slice(&fence).context(FENCE)?)
+            };
+            folder.roster =
+                read().with_context(|| format!("cannot read the roster in {}", path.display()))?;
+        }
+        Ok(folder)
+    }
+
+    /// The same less the fence, which is slow to lay out.
+    pub(super) fn glance(path: &Path) -> Result<Self> {
         let file = match path.is_dir() {
             true => path.join(ROSTER_FILE),
             false => path.into(),
         };
-        let read = || -> Result<_> {
-            let mut roster = parse_roster(parse_versioned(&fs::read(&file)?)?)?;
-            if roster.class.schedule == ScheduleKind::Cells {
-                let fence = fs::read(file.with_file_name(FENCE))
-                    .context("its fence.json is missing. Every station's identity has a copy")?;
-                roster = roster.fenced(serde_json::from_slice(&fence).context(FENCE)?)?;
-            }
-            Ok(roster)
-        };
+        let read = || parse_roster(parse_versioned(&fs::read(&file)?)?);
         Ok(OperatorFolder {
             roster: read().with_context(|| format!("cannot read the roster {}", file.display()))?,
-            path: file.with_file_name(""),
-            home: Path::new(".").join(file.with_file_name("")),
-            is_chosen: false,
-            adopted: Vec::new(),
+            path: (file.parent().filter(|it| *it != Path::new("")))
+                .map_or(".".into(), PathBuf::from),
         })
-    }
-
-    /// Goes on from one of `all` that a station has `held`, which these folders lack. Its key tree is lost with
-    /// its folder, so the next epoch must go by hand.
-    pub fn adopt(self, held: &Roster, all: &[Roster]) -> Self {
-        let has_its_name = |id| held.renamed.get(&id) == self.roster.renamed.get(&id);
-        let name = |id| {
-            self.roster
-                .name(id)
-                .filter(|_| has_its_name(id))
-                .map(str::to_owned)
-        };
-        let own = &self.roster;
-        let is_replaced =
-            |id: &StationId| own.replaced.contains(id) || held.joined.get(id) > own.joined.get(id);
-        // A lost epoch may have replaced any id that it went on to retire.
-        let retired = (held.retired.iter()).filter(|id| !own.retired.contains(id));
-        let mut replaced_before_retiring = own.replaced_before_retiring.clone();
-        replaced_before_retiring.extend(retired.map(|&id| (id, held.epoch)));
-        let roster = Roster {
-            replaced: held.joined.keys().copied().filter(is_replaced).collect(),
-            replaced_before_retiring,
-            ..held.clone().named(held.ids().map(name))
-        };
-        OperatorFolder {
-            roster,
-            adopted: all.into(),
-            is_chosen: true,
-            ..self
-        }
-    }
-
-    /// Whether its roster is a station's.
-    pub fn is_adopted(&self) -> bool {
-        !self.adopted.is_empty()
     }
 
     /// The site of a fleet on apertures.
@@ -118,14 +85,14 @@ impl OperatorFolder {
     }
 
     /// Where it is.
-    pub fn path(&self) -> PathBuf {
-        Path::new(".").join(&self.path)
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub(super) fn key(&self) -> Result<OperatorKey> {
-        let file = self.home.join(OPERATOR_KEY);
+        let file = self.path.join(OPERATOR_KEY);
         // Copying may have opened the folder.
-        quiet_mesh_private::close(&self.home)?;
+        quiet_mesh_private::close(&self.path)?;
         let read = || -> Result<_> {
             let bytes = Zeroizing::new(fs::read(&file)?);
             let key = bytes[..].try_into().context("it is not 32 bytes long")?;
@@ -137,7 +104,7 @@ impl OperatorFolder {
                 file.display()
             )
         })?;
-        anyhow::ensure!(
+        ensure!(
             self.roster.operator_key_id == Some(id_of(&key.0)),
             "{} is not the operator key of the roster beside it",
             file.display()
@@ -147,12 +114,6 @@ impl OperatorFolder {
 }
 
 impl Roster {
-    /// The bytes that the air carries of a `whole` announcement, while this epoch, which has that `folder`, is in force.
-    pub fn abridged_len(&self, folder: &Path, whole: &[u8]) -> usize {
-        let own = fs::read(folder.join(ANNOUNCEMENT)).unwrap_or_default();
-        abridge(whole, &self.charter().common_text(&own)).len()
-    }
-
     /// Whether no epoch by hand lies between the two.
     pub fn has_operator_key_of(&self, other: &Roster) -> bool {
         self.lineage == other.lineage

@@ -1,6 +1,5 @@
 //! Makes an epoch's keys, and the folders and the announcement that carry them.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -13,13 +12,14 @@ use zeroize::Zeroizing;
 
 use super::announcement::OperatorKey;
 use super::fresh_ratchet;
-use super::history::{Gap, History, Note};
 use super::identity::{self, ANNOUNCEMENT, Card, Extras, OWNER, RECIPIENT};
 use super::key_file::secret_bytes;
-use super::operator::OPERATOR_KEY;
-use super::prospects::Prospects;
-use super::roster::FORMAT;
-use super::{NewEpoch, OperatorFolder, Roster, RosterChanges};
+use super::ledger::Ledger;
+use super::operator::{OPERATOR_KEY, OperatorFolder};
+use super::parent::{OperatorFolders, Parent};
+use super::roster::{FORMAT, Roster};
+use super::succession::RosterChanges;
+use super::turn::NewEpoch;
 use crate::folder::create_private_file;
 use crate::{Folder, first_run};
 
@@ -59,38 +59,33 @@ pub fn provision(out: &Path, roster: &Roster, site: Option<&Site>, secret: Secre
 }
 
 impl NewEpoch {
-    /// Begins what [`provision`] does. Any last epoch is [followed by](OperatorFolder::followed_by) `roster`.
+    /// Begins what [`provision`] does. Any `parent` is [followed by](Parent::followed_by) `roster`.
     pub fn by_hand(
         out: &Path,
-        after: Option<(&OperatorFolder, &RosterChanges)>,
+        parent: Option<&Parent>,
         roster: &Roster,
         site: Option<&Site>,
         secret: Secret,
     ) -> Result<Self> {
-        Draft::new(roster, site, secret)?.write(out, after, roster.ids().collect())
+        Draft::new(roster, site, secret)?.write(out, parent, roster.ids().collect())
     }
 
     /// Begins what [`announce`] does.
     pub fn over_the_air(
         out: &Path,
-        (last, changes): (&OperatorFolder, &RosterChanges),
+        (parent, changes): (&Parent, &RosterChanges),
         roster: &Roster,
         site: Option<&Site>,
         secret: Secret,
     ) -> Result<Self> {
-        let draft = announced(last, roster, site, secret, changes)?;
-        draft.write(out, Some((last, changes)), roster.new_hardware())
-    }
-
-    /// Its announcement.
-    pub fn announcement(&self) -> Result<Vec<u8>> {
-        Ok(std::fs::read(self.path().join(ANNOUNCEMENT))?)
+        let draft = announced(parent, roster, site, secret, changes)?;
+        draft.write(out, Some(parent), roster.new_hardware())
     }
 }
 
 /// Makes an epoch that goes over the air, in `out`: the [`OperatorFolder`] with its announcement,
 /// and folders for new hardware alone. That is the stations that are added, reinstated or
-/// replaced, and their ids are returned. `last` is [followed by](OperatorFolder::followed_by) `roster`.
+/// replaced, and their ids are returned. `roster` comes [after](Roster::after) that of `last`.
 pub fn announce(
     out: &Path,
     last: &OperatorFolder,
@@ -99,79 +94,60 @@ pub fn announce(
     secret: Secret,
     changes: &RosterChanges,
 ) -> Result<Vec<StationId>> {
-    NewEpoch::over_the_air(out, (last, changes), roster, site, secret)?.finish()?;
+    let parent = OperatorFolders::around(last.path())?.parent_in(last)?;
+    NewEpoch::over_the_air(out, (&parent, changes), roster, site, secret)?.finish()?;
     Ok(roster.new_hardware())
 }
 
 /// An announcement like the one that [`announce`] would make. It writes nothing.
 pub fn trial_announcement(
-    last: &OperatorFolder,
+    parent: &Parent,
     roster: &Roster,
     site: Option<&Site>,
     changes: &RosterChanges,
 ) -> Result<Vec<u8>> {
-    Ok(announced(last, roster, site, Secret::Random, changes)?.shared[ANNOUNCEMENT].clone())
+    Ok(announced(parent, roster, site, Secret::Random, changes)?.shared[ANNOUNCEMENT].clone())
 }
 
 fn announced(
-    last: &OperatorFolder,
+    parent: &Parent,
     roster: &Roster,
     site: Option<&Site>,
     secret: Secret,
     changes: &RosterChanges,
 ) -> Result<Draft> {
+    let last = &parent.roster;
     ensure!(
-        last.roster.lost_cover().is_none(),
+        last.lost_cover().is_none(),
         "this fleet's stations are silent, so they cannot pass an announcement on: carry this epoch by hand"
     );
     // An epoch by hand puts each station at its id, and a leaf beyond the tree has the keys of one within it.
     ensure!(
-        [&last.roster, roster]
+        [last, roster]
             .iter()
             .all(|it| it.class.stations <= usize::from(LEAVES)),
         "the key tree has room for {LEAVES} stations, and beyond that two would share a key: carry this epoch by hand"
     );
-    let history = History::around(last)?;
-    let planted = history.planted(&last.roster);
-    let came_by_air = |&id: &StationId| {
-        roster.has_stayed_since(last.roster.epoch, id) && !roster.has_stayed_since(planted, id)
-    };
-    let in_doubt = BTreeSet::from_iter(roster.ids().filter(came_by_air));
-    ensure!(
-        in_doubt.is_empty() || history.gap(&last.roster) != Some(Gap::Anywhere),
-        "an earlier release may have given the keys of stations {in_doubt:?} to other hardware too, in an epoch that was taken back: carry this epoch by hand, or --replace them. If none was taken back, put the folders of all earlier epochs beside this one"
-    );
     let mut draft = Draft::new(roster, site, secret)?;
-    (draft.operator, draft.roster.has_ratchet) = (last.key()?, last.roster.has_ratchet);
+    (draft.operator, draft.roster.has_ratchet) = (parent.key()?, last.has_ratchet);
     draft.keys = draft.keys.under(&draft.operator.0);
     let site = site.filter(|_| roster.class.schedule == ScheduleKind::Apertures);
-    let terrain = roster.terrain(site);
-    let last_terrain = last.roster.terrain(last.site()?.as_ref());
-    let last = &last.roster;
-    let may_lag = !changes.have_all_followed && changes.reached < Some(last.epoch);
+    let (terrain, last_terrain) = (roster.terrain(site), last.terrain(parent.site.as_ref()));
+    let (ledger, may_lag) = (&mut draft.roster.ledger, !changes.have_all_followed);
     let own = (terrain != last_terrain).then(|| terrain.moved_since(&last_terrain).collect());
-    let undone = history
-        .since(last)
-        .filter_map(|it| it.roster.own_moves().clone());
-    let just_moved = undone.chain(own).reduce(|a, b| &a | &b);
-    let earlier = last.moved.iter().filter(|_| may_lag);
-    draft.roster.moved = earlier.chain(&just_moved).cloned().reduce(|a, b| &a | &b);
-    draft.roster.just_moved = just_moved;
-    let is_new = |id: &StationId| roster.joined.get(id) == Some(&roster.epoch);
+    let earlier = last.ledger.moved.iter().filter(|_| may_lag);
+    ledger.moved = earlier.chain(&own).cloned().reduce(|a, b| &a | &b);
     // Whatever hardware had a leaf may be in a rival's hands, so no leaf is given twice.
-    draft.roster.leaves_given = roster.leaves_given;
-    let mut unused = roster.leaves_given..LEAVES;
-    let leaf = |id| match changes.kept_relay(last, id) {
-        Some(other) => Some(other.leaf(id)),
-        _ if last.has(id) && !is_new(&id) => Some(last.leaf(id)),
-        _ => unused.next(),
+    ledger.leaves_given = roster.ledger.leaves_given;
+    let mut unused = ledger.leaves_given..LEAVES;
+    let leaf = |id| match last.has(id) && roster.joined.get(&id) != Some(&roster.epoch) {
+        true => Some(last.leaf(id)),
+        false => unused.next(),
     };
-    let leaves: Option<_> = roster.ids().map(leaf).collect();
-    draft.roster.leaves = leaves.context("the key tree is full: carry this epoch by hand")?;
+    let leaves: Option<Vec<_>> = roster.ids().map(leaf).collect();
+    ledger.set_leaves(&leaves.context("the key tree is full: carry this epoch by hand")?);
     draft.roster.lineage.clone_from(&last.lineage);
-    draft
-        .roster
-        .take_readers(&history, last, may_lag, changes.aired);
+    draft.roster.take_readers(last, may_lag, changes.aired);
     let secrets = (&draft.keys, site.map(|site| &site.secret));
     let announcement =
         (draft.operator).announce(&draft.roster, &terrain, &draft.key_id, secrets)?;
@@ -196,9 +172,12 @@ impl Draft {
         let mut roster = roster.clone();
         roster.fleet_id.get_or_insert_with(|| key_id.clone());
         (roster.format, roster.lineage) = (FORMAT, Some(key_id.clone()));
-        (roster.leaves, roster.leaves_given, roster.moved) = Default::default();
-        (roster.just_moved, roster.readers, roster.has_ratchet) = (None, None, true);
-        roster.readers = Some(roster.readers());
+        roster.has_ratchet = true;
+        roster.ledger.take_tree(&Ledger::default());
+        roster.ledger.readers = Some(roster.readers());
+        if !roster.ledger.is_whole() {
+            roster.ledger.set_roles(&roster.roles());
+        }
         // A station follows the clock from the deadline before its first run, to take inputs.
         let keys = Keys::new(&secret, roster.first_run.saturating_sub(1));
         Ok(Draft {
@@ -218,26 +197,21 @@ impl Draft {
     fn write(
         &self,
         out: &Path,
-        after: Option<(&OperatorFolder, &RosterChanges)>,
+        parent: Option<&Parent>,
         stations: Vec<StationId>,
     ) -> Result<NewEpoch> {
         let roster = Roster {
             operator_key_id: Some(identity::id_of(&self.operator.0)),
             ..self.roster.clone()
         };
-        let (new, last) = (NewEpoch::begin(out, roster)?, after.map(|it| it.0));
+        let new = NewEpoch::begin(out, roster)?;
+        parent.iter().try_for_each(|it| it.note(&self.roster))?;
         let cannot_write = || format!("cannot write to {}", out.display());
-        match after {
-            Some((last, changes)) => self.record(out, last, changes)?,
-            None => History::begin(&self.roster, out).with_context(cannot_write)?,
-        }
         let write = || -> Result<()> {
             let for_stations = self.roster.for_stations();
             self.roster.write_names(out)?;
-            let began = last.map_or(
-                Some(self.roster.first_run).filter(|_| self.roster.epoch == 0),
-                |it| first_run::known(&it.path(), Some(&it.roster)),
-            );
+            let first = Some(self.roster.first_run).filter(|_| self.roster.epoch == 0);
+            let began = parent.map_or(first, |it| it.began);
             first_run::note_in_new(out, began)?;
             let (readers, tree) = (self.roster.readers(), self.operator.tree());
             let [rovers, relays] = [Role::Rover, Role::Relay].map(|it| readers.forks(&tree, it));
@@ -250,9 +224,6 @@ impl Draft {
                         self.write_station(&folder, id, &rovers, &for_stations)?;
                         self.roster.write_names(folder.path())?;
                     }
-                }
-                if let Some(last) = last.filter(|it| !it.roster.has_operator_key_of(&self.roster)) {
-                    last.leave_path_in(folder.path())?;
                 }
                 anyhow::Ok(first_run::note_in_new(folder.path(), began)?)
             })?;
@@ -271,23 +242,6 @@ impl Draft {
             Ok(())
         };
         write().with_context(cannot_write).map(|()| new)
-    }
-
-    /// Adds this epoch to the history, with what its making has shown.
-    fn record(&self, out: &Path, last: &OperatorFolder, changes: &RosterChanges) -> Result<()> {
-        let mut history = History::around(last)?;
-        let prospects = Prospects::new(&history, &last.roster, changes, self.roster.reached);
-        let never_begun = Vec::from_iter(
-            prospects
-                .never_begun()
-                .map(|it| Note::NeverBegun(it.rank())),
-        );
-        let stolen = changes.stolen.iter().map(|&id| Note::Stolen {
-            id,
-            before: self.roster.epoch,
-        });
-        history.notes.extend(stolen.chain(never_begun));
-        history.extend(last, &self.roster, out)
     }
 
     fn write_station(
@@ -345,7 +299,11 @@ fn a_roster_that_outgrows_the_key_tree_is_not_announced() {
     };
     let dir = tempfile::tempdir().unwrap();
     provision(dir.path(), &roster(4), None, Secret::Random).unwrap();
-    let mut last = OperatorFolder::open(dir.path()).unwrap();
+    let (folders, first) = (
+        OperatorFolders::around(dir.path()),
+        OperatorFolder::open(dir.path()),
+    );
+    let mut last = folders.unwrap().parent_in(&first.unwrap()).unwrap();
     for stations in [LEAVES, LEAVES + 1] {
         last.roster.class = roster(stations.into()).class;
         let next = Roster {

@@ -1,4 +1,4 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, Weak};
 
@@ -8,11 +8,13 @@ use quiet_mesh_core::change::Ancestors;
 use quiet_mesh_core::fence::Fence;
 use quiet_mesh_core::fence::timetable::Layout;
 use quiet_mesh_core::{
-    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Readers, Role, Run, RunTimes,
-    Serial, Site, StationId, Terrain, Timing, find_station, serial_of,
+    Algorithm, Calendar, Catalog, Class, Field, Fleet, Leaf, Origin, Role, Run, RunTimes, Serial,
+    Site, StationId, Terrain, Timing, find_station, serial_of,
 };
 use quiet_mesh_upgrade::LostCover;
 use serde::{Deserialize, Serialize};
+
+use super::ledger::Ledger;
 
 /// The version of a roster and of an identity's files. Format 1 had no announcement keys and no site, and
 /// format 2 no fence.
@@ -28,7 +30,7 @@ pub struct Roster {
     pub fleet_id: Option<String>,
     /// The key id of the last epoch that was carried by hand. Those announced since share it.
     pub(crate) lineage: Option<String>,
-    /// The epoch, from 0. No number is given twice.
+    /// The epoch, from 0. It is higher than its parent's. Only a rival may have the same.
     pub epoch: u32,
     /// The first run that this epoch plays.
     pub first_run: Run,
@@ -57,7 +59,7 @@ pub struct Roster {
     /// The fields that an algorithm added since would make optional. They stay as stores hold them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub plain_fields: Vec<String>,
-    /// The fields that only an epoch which was taken back has used. They keep their inputs.
+    /// The fields of an epoch that an earlier release took back. They keep their inputs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub kept_fields: Vec<Field>,
     /// The relays' ids, in ascending order.
@@ -69,7 +71,7 @@ pub struct Roster {
     /// The epoch in which each station's hardware joined, unless that was the first.
     #[serde(default)]
     pub joined: BTreeMap<StationId, u32>,
-    /// The epochs for which a rover was shut out, if it has been let in again.
+    /// The epochs for which a rover was shut out, if an earlier release let it in again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) gaps: BTreeMap<StationId, Gap>,
     /// The oldest rovers that can still have the vote.
@@ -79,12 +81,6 @@ pub struct Roster {
     pub(crate) has_unknown_past: bool,
     /// The ids that no station holds any more, in ascending order.
     pub retired: Vec<StationId>,
-    /// The ids whose hardware took the place of other hardware, in this epoch or an earlier one.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub replaced: Vec<StationId>,
-    /// Those that have been retired since, each with the epoch in which that hardware had joined.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(crate) replaced_before_retiring: BTreeMap<StationId, u32>,
     /// Where the ground's x = 0, y = 0 is, for stations that take fixes in degrees.
     pub origin: Option<Origin>,
     /// The stations' names by id, or none at all.
@@ -93,30 +89,9 @@ pub struct Roster {
     /// The ids that may have had another name, each with the epoch that gave it the present one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) renamed: BTreeMap<StationId, u32>,
-    /// The stations' places in the key tree by id, or none while each is at its id.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(crate) leaves: Vec<Leaf>,
-    /// No leaf below this one is given again, whether or not a station has it.
+    /// What the next epoch is made from.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub(crate) leaves_given: Leaf,
-    /// If a station may lack this terrain, the ids whose places in the fence it may lack.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) moved: Option<BTreeSet<StationId>>,
-    /// The same for a station that is in the epoch before, or in one that this takes back.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) just_moved: Option<BTreeSet<StationId>>,
-    /// The record of its key tree. Without one, the next announcement renews every fork and grant.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) readers: Option<Readers>,
-    /// The operator takes the fleet to have left every epoch before this one. No result depends on that.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub reached: u32,
-    /// The votes of the floor's quorum that only allow for epochs which are on no record.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub guessed_votes: u16,
-    /// Whether it was made outside the chain, so that its floor stands for every roster before it.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub(crate) is_unlinked: bool,
+    pub(crate) ledger: Ledger,
     /// Tells the operator key from any other, and gives nothing of it away.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) operator_key_id: Option<String>,
@@ -143,12 +118,10 @@ impl Roster {
             plain_fields: Vec::new(),
             kept_fields: Vec::new(),
             retired: with(Role::Retired).map(|(id, _)| id).collect(),
-            replaced: Vec::new(),
-            replaced_before_retiring: BTreeMap::new(),
             origin: None,
             names: Vec::new(),
             renamed: BTreeMap::new(),
-            leaves: Vec::new(),
+            ledger: Ledger::default(),
             issued_ms: 0,
             ancestors: Ancestors::default(),
             rest: 0,
@@ -161,13 +134,6 @@ impl Roster {
             floor: Epoch::first(0, roles, 0).floor,
             offset_ns: 0,
             has_unknown_past: false,
-            leaves_given: 0,
-            moved: None,
-            just_moved: None,
-            readers: None,
-            reached: 0,
-            guessed_votes: 0,
-            is_unlinked: false,
             operator_key_id: None,
             has_ratchet: false,
             lost_cover: None,
@@ -263,7 +229,7 @@ impl Roster {
 
     pub(super) fn membership(&self, id: StationId) -> Membership {
         Membership {
-            since: self.joined.get(&id).copied().unwrap_or(0),
+            since: self.joined_in(id),
             gap: self.gaps.get(&id).copied().unwrap_or_default(),
         }
     }
@@ -293,7 +259,35 @@ impl Roster {
         new.map(|it| *it.0).collect()
     }
 
-    pub(super) fn has(&self, id: StationId) -> bool {
+    /// Whether this is that epoch, or descends from it as far as its ancestors show.
+    pub fn follows(&self, other: &Roster) -> bool {
+        self.serial() == other.serial()
+            || other.epoch < self.epoch && !self.ancestors.leave_out(other.serial())
+    }
+
+    /// Whether it was made on that very epoch.
+    pub fn is_child_of(&self, other: &Roster) -> bool {
+        self.ancestors == other.as_parent()
+    }
+
+    /// The epoch that gave `id` its hardware. It is 0 for an id that is retired.
+    pub fn joined_in(&self, id: StationId) -> u32 {
+        self.joined.get(&id).copied().unwrap_or(0)
+    }
+
+    /// Whether any hardware of an `earlier` epoch has no keys in this one.
+    pub fn shuts_out_hardware_of(&self, earlier: &Roster) -> bool {
+        let has_keys = |it: &Roster, id| it.has_stayed_since(earlier.epoch, id);
+        (earlier.ids()).any(|id| has_keys(earlier, id) && !has_keys(self, id))
+    }
+
+    /// Whether the hardware that got `id` in epoch `joined` has had to give it to other hardware.
+    pub fn has_replaced(&self, id: StationId, joined: u32) -> bool {
+        self.ledger.replaced.get(&id) > Some(&joined)
+    }
+
+    /// Whether that id is on it, retired or not.
+    pub fn has(&self, id: StationId) -> bool {
         self.ids().contains(&id)
     }
 
@@ -308,7 +302,8 @@ impl Roster {
         }
     }
 
-    pub(super) fn serial(&self) -> Serial {
+    /// Tells it from any other epoch of its fleet. A later one's is higher.
+    pub fn serial(&self) -> Serial {
         serial_of(self.epoch, self.issued_ms)
     }
 
@@ -347,28 +342,21 @@ impl Roster {
     pub(super) fn for_stations(&self) -> Self {
         Roster {
             names: Vec::new(),
-            leaves: Vec::new(),
-            leaves_given: 0,
-            replaced: Vec::new(),
-            replaced_before_retiring: BTreeMap::new(),
-            moved: None,
-            just_moved: None,
-            readers: None,
-            reached: 0,
-            guessed_votes: 0,
             operator_key_id: None,
             ..self.clone()
         }
     }
 
     pub(super) fn leaf(&self, id: StationId) -> Leaf {
-        self.leaves.get(usize::from(id)).copied().unwrap_or(id)
+        self.ledger.leaf(id)
     }
 
     /// Leaves are given in order, and this is the next.
     pub(super) fn unused_leaf(&self) -> Leaf {
         let after = |id| self.leaf(id) + 1;
-        self.ids().map(after).fold(self.leaves_given, Leaf::max)
+        self.ids()
+            .map(after)
+            .fold(self.ledger.leaves_given, Leaf::max)
     }
 }
 

@@ -1,16 +1,14 @@
 //! How one epoch's roster may follow another's.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Context, Result, bail, ensure};
-use quiet_mesh_core::chain::{Header, TooFewLeft};
+use quiet_mesh_core::chain::Header;
 use quiet_mesh_core::{
     Catalog, FenceShape, Field, FieldKind, Role, ScheduleKind, StationId, dropped_field,
 };
 
-use super::history::{Gap, History};
-use super::prospects::{Prospects, Sighting};
-use super::{OperatorFolder, Roster};
+use super::given::Given;
+use super::ledger::Ledger;
+use super::roster::Roster;
 
 /// What the operator says of the next epoch, beyond what its scenario does.
 #[derive(Clone, Debug, Default)]
@@ -21,21 +19,12 @@ pub struct RosterChanges {
     pub reinstate: Vec<StationId>,
     /// Stations whose id and tally pass to new hardware, perhaps under a new name.
     pub replace: Vec<StationId>,
-    /// The stations whose hardware no later epoch may let in again. Each is retired or replaced too.
-    pub stolen: Vec<StationId>,
-    /// An epoch that comes first. The places that it has given to new relays stay with those.
-    pub keep_relays_of: Option<Roster>,
-    /// When its first period starts. Without that, its first run says.
-    pub start_ns: Option<i128>,
-    /// What a running station shows.
-    pub sighting: Option<Sighting>,
+    /// Stations that may have another name, on the same hardware.
+    pub rename: Vec<StationId>,
     /// Whether the fleet may change to a schedule that can hide it less well.
     pub change_schedule: bool,
     /// That of any run which a station of the fleet has committed. A later one lets more be changed.
     pub committed: Option<Header>,
-    /// An epoch that the fleet is said to have begun. If it has not, it may have to wait, but no result
-    /// depends on that.
-    pub reached: Option<u32>,
     /// An epoch that a station has begun, so that a thief may have recorded its announcement.
     pub aired: u32,
     /// Whether every station has been seen in the last epoch, so that none needs its moves repeated.
@@ -44,81 +33,25 @@ pub struct RosterChanges {
     pub without_old_quorum: bool,
     /// Whether tallies and state start again.
     pub new_season: bool,
-    /// Whether the season stays, though an epoch that this one brings forward would end it.
-    pub keep_season: bool,
-    /// Whether the epoch's runs may overlap the last one's, where the periods leave no room. A
+    /// Whether the epoch's runs may overlap the last one's, where the period leaves no room. A
     /// station that misses the epoch then exposes the cells near it.
     pub share_air: bool,
-}
-
-impl RosterChanges {
-    /// The same, and any hardware of `last` that is on record as stolen is shut out of `next`.
-    fn with_thefts(&self, history: &History, last: &Roster, next: &Roster) -> Self {
-        let mut changes = self.clone();
-        let stays = |id: &StationId| {
-            ![&last.retired, &next.retired, &self.retire, &self.replace]
-                .iter()
-                .any(|it| it.contains(id))
-                && self.kept_relay(last, *id).is_none()
-        };
-        for id in history.stolen_from(last).into_iter().filter(stays) {
-            match last.role(id) {
-                Role::Relay => changes.replace.push(id),
-                _ => changes.retire.push(id),
-            }
-        }
-        changes
-    }
-
-    /// The epoch whose hardware relay `id` is to have, if that is later than the one of `last`.
-    pub(super) fn kept_relay(&self, last: &Roster, id: StationId) -> Option<&Roster> {
-        (self.keep_relays_of.as_ref()).filter(|it| {
-            it.role(id) == Role::Relay
-                && last.role(id) == Role::Relay
-                && it.joined.get(&id) > last.joined.get(&id)
-        })
-    }
-}
-
-impl OperatorFolder {
-    /// Makes `next` the chain's next epoch. It has this one's hardware, and so takes back any that came between.
-    pub fn followed_by(
-        &self,
-        mut next: Roster,
-        changes: &RosterChanges,
-        catalog: &Catalog,
-    ) -> Result<Roster> {
-        let history = History::around(self)?;
-        let rovers = next.class.rovers();
-        next.count_retired_relays(&history, &self.roster);
-        if next.class.rovers() != rovers {
-            next.class.fit(&*next.algorithm(catalog)?);
-        }
-        next.keep_fields(&history, &self.roster, catalog)?;
-        let changes = &changes.with_thefts(&history, &self.roster, &next);
-        let next = next.after_all(&history, &self.roster, changes);
-        // A folder that a first step would need must not be erased.
-        if !next.as_ref().is_err_and(|it| it.is::<TooFewLeft>()) {
-            history.check_is_latest(self)?;
-        }
-        next
-    }
 }
 
 impl Roster {
     /// Makes this roster the epoch after `last`. Keys and tallies go by id, so ids keep their
     /// meaning: a roster only grows, and a retired station stays so until it is reinstated.
     ///
-    /// This knows of no other epoch. [`OperatorFolder::followed_by`] does.
+    /// This knows of no rival of the new epoch. [`Parent::followed_by`](crate::Parent::followed_by) does.
     pub fn after(self, last: &Roster, changes: &RosterChanges) -> Result<Self> {
-        self.after_all(&History::default(), last, changes)
+        self.after_all(last, changes, &Given::default())
     }
 
     pub(super) fn after_all(
         mut self,
-        history: &History,
         last: &Roster,
         changes: &RosterChanges,
+        given: &Given,
     ) -> Result<Self> {
         self.check_class(last, changes)?;
         let changes = &self.staff_fence(last, changes)?;
@@ -142,7 +75,7 @@ impl Roster {
             self.class.fence = None;
             self = (self.fenced(fence)).context("the fence does not hold without the retired")?;
             self = self.on_fence_of(last).unwrap_or(self);
-            self.count_retired_relays(history, last);
+            self.count_retired_relays(last);
         }
         for &id in &changes.replace {
             let is_retired = [last.role(id), self.role(id)].contains(&Role::Retired);
@@ -150,51 +83,42 @@ impl Roster {
             ensure!(!is_retired, "{station} cannot be both retired and replaced");
         }
         for id in last.ids() {
-            self.check_role(history, last, id)?;
+            self.check_role(last, id)?;
             self.check_name(last, id, changes)?;
         }
         self.fleet_id.clone_from(&last.fleet_id);
         for roster in [last, &self] {
             roster.class.validate().context("the class is not valid")?;
         }
-        (self.is_unlinked, self.lost_cover) = (false, None);
-        self.take_numbers(history, last, changes)?;
-        self.note_new_hardware(last, changes);
-        self.note_new_names(history, last);
-        let prospects = &Prospects::new(history, last, changes, self.reached);
-        let start_ns = changes
-            .start_ns
-            .map_or_else(|| prospects.time_of(self.first_run, changes), Ok)?;
-        let (mut all, before) = (history.through(last), prospects.before(start_ns));
-        all.retain(|it| history.was_finished(it.0));
-        if changes.keep_season {
-            self.season = before.season;
+        (self.ledger, self.lost_cover) = (Ledger::default(), None);
+        self.take_number(last, given)?;
+        self.ledger.leaves_given = given.unused_leaf(last);
+        let begun = changes.committed.map_or(0, |it| it.season);
+        self.season = match changes.new_season {
+            true => last.season.max(begun).max(given.season) + 1,
+            false => last.season,
+        };
+        self.note_hardware(last, changes);
+        self.note_new_names(last, changes, given);
+        self.keep_period(last)?;
+        match changes.without_old_quorum {
+            true => self.floor = self.link().electorate(),
+            false => self.keep_voters(last, changes.committed)?,
         }
-        let begun = changes.reached.max(changes.committed.map(|it| it.epoch));
-        if let Some((begun, _)) = all
-            .iter()
-            .rfind(|it| Some(it.0.epoch) == begun && !history.was_never_begun(it.0))
-        {
-            ensure!(
-                start_ns > begun.start().ns,
-                "the first run must come after run {}, with which epoch {} began",
-                begun.first_run,
-                begun.epoch
-            );
-        }
-        let start = self.take_link(start_ns, (history, prospects), [last, before], changes)?;
-        self.keep_time(start, (&all, prospects), [last, before], changes.share_air)?;
-        assert!(
-            self.start().ns == start_ns,
-            "an epoch starts when it was asked to"
-        );
+        self.keep_time(last, changes.share_air)?;
         Ok(self)
     }
 
+    /// What `id` is, or was until it retired. None if it has never been on the air.
+    pub fn former_role(&self, id: StationId) -> Option<Role> {
+        let roles = [self.has(id).then(|| self.role(id)), self.ledger.role(id)];
+        roles.into_iter().flatten().find(|&it| it != Role::Retired)
+    }
+
     /// A scenario does not say which retired ids were rovers. They keep their room, so that no run changes.
-    fn count_retired_relays(&mut self, history: &History, last: &Roster) {
+    pub(super) fn count_retired_relays(&mut self, last: &Roster) {
         let as_was = |id| match self.role(id) {
-            Role::Retired if history.role_until(last, id) == Some(Role::Rover) => Role::Rover,
+            Role::Retired if last.former_role(id) == Some(Role::Rover) => Role::Rover,
             role => role,
         };
         let relays = FenceShape::retired_among(&Vec::from_iter(self.ids().map(as_was)));
@@ -214,26 +138,12 @@ impl Roster {
         (kept.class.invited_seconds()? <= last.class.invited_seconds()?).then_some(kept)
     }
 
-    /// Keeps every input field as the stations' stores may hold it, or fails. A station may have
-    /// begun an epoch that is taken back, so its fields count too.
-    pub(super) fn keep_fields(
-        &mut self,
-        history: &History,
-        last: &Roster,
-        catalog: &Catalog,
-    ) -> Result<()> {
-        let mut held = Vec::<Field>::new();
-        // One that still waits is cancelled before it begins, and is made again with its fields.
-        let kept = history.kept(last);
-        let taken_back =
-            (history.since(last).map(|it| &it.roster)).filter(|it| !kept.contains(&it.rank()));
-        for other in taken_back.chain([last]) {
-            let algorithm = other.algorithm(catalog).with_context(|| {
-                format!("this program cannot tell the fields of epoch {}, which may hold inputs: make this epoch with the one that made that", other.epoch)
-            })?;
-            held.retain(|it| algorithm.fields().iter().all(|later| later.name != it.name));
-            held.extend(algorithm.fields());
-        }
+    /// Keeps every input field as the stations' stores may hold it, or fails.
+    pub(super) fn keep_fields(&mut self, last: &Roster, catalog: &Catalog) -> Result<()> {
+        let algorithm = last.algorithm(catalog).with_context(|| {
+            format!("this program cannot tell the fields of epoch {}, which may hold inputs: make this epoch with the one that made that", last.epoch)
+        })?;
+        let mut held = algorithm.fields();
         held.retain(|it| it.kind != FieldKind::Memo);
         let asked = catalog.resolve(&self.algorithms)?.fields();
         let asked = |held: &Field| asked.iter().find(|it| it.name == held.name);
@@ -253,7 +163,7 @@ impl Roster {
         Ok(())
     }
 
-    fn note_new_hardware(&mut self, last: &Roster, changes: &RosterChanges) {
+    fn note_hardware(&mut self, last: &Roster, changes: &RosterChanges) {
         let joined = |id| {
             let had_keys = last.ids().contains(&id) && last.role(id) != Role::Retired;
             match had_keys && !changes.replace.contains(&id) {
@@ -263,32 +173,23 @@ impl Roster {
         };
         let active = self.ids().filter(|&id| self.role(id) != Role::Retired);
         self.joined = active.filter_map(joined).collect();
-        for &id in &self.relays {
-            self.joined.extend(
-                changes
-                    .kept_relay(last, id)
-                    .map(|it| (id, it.membership(id).since)),
-            );
-        }
-        let (retired, earlier): (Vec<_>, Vec<_>) =
-            (last.replaced.iter()).partition(|&&id| self.role(id) == Role::Retired);
-        let retired = (retired.iter()).filter_map(|id| Some((*id, *last.joined.get(id)?)));
-        self.replaced_before_retiring = last.replaced_before_retiring.clone();
-        self.replaced_before_retiring.extend(retired);
-        let replaced = BTreeSet::from_iter(earlier.iter().chain(&changes.replace).copied());
-        self.replaced = replaced.into_iter().collect();
+        self.gaps = last.gaps.clone();
+        (self.gaps).retain(|&id, _| self.joined.get(&id) != Some(&self.epoch));
+        let replaced = changes.replace.iter().map(|&id| (id, self.epoch));
+        self.ledger.replaced = (last.ledger.replaced.clone().into_iter().chain(replaced)).collect();
+        let role = |id| (last.former_role(id)).unwrap_or(self.role(id));
+        let roles = Vec::from_iter(self.ids().map(role));
+        self.ledger.set_roles(&roles);
     }
 
-    fn note_new_names(&mut self, history: &History, last: &Roster) {
-        let rows_given = history
-            .rosters()
-            .filter(|it| history.was_finished(it))
-            .map(|it| it.ids().end)
-            .max()
-            .unwrap_or(0);
+    fn note_new_names(&mut self, last: &Roster, changes: &RosterChanges, given: &Given) {
         let had_another = |&id: &StationId| match last.has(id) {
-            true => last.name(id).is_some() && last.name(id) != self.name(id),
-            false => id < rows_given,
+            true => {
+                changes.rename.contains(&id)
+                    || last.name(id).is_some() && last.name(id) != self.name(id)
+            }
+            // An epoch that never took force may have named it.
+            false => id < given.ids,
         };
         let renamed = self.ids().filter(had_another).map(|id| (id, self.epoch));
         self.renamed = last.renamed.clone().into_iter().chain(renamed).collect();
@@ -301,7 +202,7 @@ impl Roster {
             "the scenario has {has} stations, but epoch {epoch} had {had}: keep every row, and retire those that are gone"
         );
         ensure!(
-            self.first_run > 0 || changes.start_ns.is_some(),
+            self.first_run > 0,
             "the first run must come after run 0, with which the fleet began"
         );
         if let Some(name) = (last.algorithms.iter()).find(|it| !self.algorithms.contains(it)) {
@@ -321,18 +222,15 @@ impl Roster {
     }
 
     /// A relay has no row in the snapshot, so a rover's id would lose its tally as one.
-    fn check_role(&self, history: &History, last: &Roster, id: StationId) -> Result<()> {
+    fn check_role(&self, last: &Roster, id: StationId) -> Result<()> {
         let (station, is) = (last.describe(id), self.role(id));
-        match history.role_until(last, id) {
+        match last.former_role(id) {
             Some(was) if is != Role::Retired && is != was => {
                 let [was, is] = [was, is].map(|role| format!("{role:?}").to_lowercase());
                 bail!(
                     "{station} was a {was} and is now a {is}: keep the rows in their order, and add new ones last, after any relays"
                 )
             }
-            None if is == Role::Relay && history.gap(last) == Some(Gap::Anywhere) => bail!(
-                "{station} may have been a rover, and would lose its tally: put the folders of the earlier epochs beside this one, or give the relay a new row"
-            ),
             _ => Ok(()),
         }
     }
@@ -348,10 +246,40 @@ impl Roster {
             );
         }
         ensure!(
-            changes.replace.contains(&id) || changes.reinstate.contains(&id),
-            "{station} is now {}: put its name back, or say --replace id:{id} if other hardware takes its place",
+            [&changes.replace, &changes.reinstate, &changes.rename]
+                .iter()
+                .any(|it| it.contains(&id)),
+            "{station} is now {}: put its name back, change it with `fleet rename`, or say --replace id:{id} if other hardware takes its place",
             self.describe(id)
         );
         Ok(())
+    }
+
+    /// The `changes` that fill every place of this fence, less those that they retire themselves.
+    ///
+    /// `plan` reads only the scenario, which may still list stations that `last` has retired. The fence
+    /// that the fleet already plays does without them, but a new one has been checked only as a whole.
+    fn staff_fence(&self, last: &Roster, changes: &RosterChanges) -> Result<RosterChanges> {
+        let [places, played] =
+            [self, last].map(|it| it.fence.as_ref().map_or(&[][..], |it| &it.stations));
+        let is_vacant = |id: &StationId| {
+            last.role(*id) == Role::Retired
+                && !changes.reinstate.contains(id)
+                && !changes.retire.contains(id)
+        };
+        let mut vacant = Vec::from_iter(places.iter().map(|it| it.id).filter(is_vacant));
+        let mut changes = changes.clone();
+        if last.lost_cover().is_some() {
+            // The crew puts up every relay anew. Lost hardware gets no key from an epoch that goes by hand.
+            (changes.reinstate).extend(vacant.extract_if(.., |id| self.role(*id) == Role::Relay));
+        }
+        let is_as_played =
+            (places.iter()).all(|it| last.role(it.id) == Role::Retired || played.contains(it));
+        let vacant = Vec::from_iter(vacant.iter().map(|id| format!("id:{id}"))).join(",");
+        ensure!(
+            vacant.is_empty() || is_as_played,
+            "the fence has changed, and counts on stations that are retired. Say --reinstate {vacant} if hardware stands in their places, or mark them `retired` in stations.csv and run `plan` again"
+        );
+        Ok(changes)
     }
 }

@@ -1,6 +1,6 @@
 //! Whether an epoch that is given to one station can reach the others before its first run.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use quiet_mesh_core::{Catalog, Run};
 
 use super::courier::{CAUGHT_UP, UNECHOED, UNSPREAD};
@@ -18,68 +18,6 @@ pub enum Spreading {
     Withheld,
     /// It does the one or the other, once it has the time.
     Undecided,
-}
-
-/// A first run that leaves an announcement too little time to spread.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "run {first_run} is too soon: this station's next run is {next_run}, and the announcement needs {} to reach every other. Make an epoch --after it, with --via this station and a --first-run of {earliest} or later. {UNLESS}",
-    .earliest - .next_run
-)]
-pub struct TooSoon {
-    first_run: Run,
-    next_run: Run,
-    earliest: Run,
-}
-
-const UNLESS: &str = "If the other stations have this epoch already, say --catch-up";
-
-/// Fails unless an announcement that enters the mesh at this station can reach every other in time.
-/// Those that it misses would be a fleet of their own. `next_run` is the next to start, if the
-/// station has the time.
-pub fn check_time_to_spread(
-    folder: &Folder,
-    bytes: &[u8],
-    next_run: Option<Run>,
-    catalog: &Catalog,
-) -> Result<()> {
-    let epochs = Epochs::lock(folder, catalog)?;
-    let (in_force, announced) = (&epochs.in_force, epochs.verify(bytes)?.1);
-    let new = announced.roster(&in_force.card.roster);
-    if epochs.holds(&announced.enclosure.key_id) || epochs.check_is_wanted(&new).is_err() {
-        return Ok(());
-    }
-    let has_started = in_force.is_entered();
-    let before_start = (!has_started).then(|| in_force.first_run());
-    let Some(next_run) = next_run.or(before_start) else {
-        bail!(
-            "this station is stopped or lacks the time, so it cannot tell whether run {} is too soon: give it the announcement once it takes part in runs. {UNLESS}",
-            new.first_run
-        );
-    };
-    let (runs, start) = (in_force.allowance(bytes)?.runs, in_force.fleet.link().start);
-    // It waits its turn behind any that starts sooner, and is abridged by that once it has begun.
-    let (mut turn, mut earliest, first_run) = (next_run, next_run + runs, new.first_run);
-    for sooner in (epochs.waiting.iter()).filter(|it| it.fleet.link().start.ns < new.start().ns) {
-        let (begins, other) = (in_force.run_at_start_of(sooner), sooner.announcement()?);
-        if !other.is_empty() {
-            turn = (turn + in_force.allowance(&other)?.runs).min(begins.max(turn));
-        }
-        let behind = sooner.allowance(bytes)?;
-        earliest = (begins + behind.alone).max(next_run + behind.runs);
-        if turn < begins {
-            earliest = earliest.min(turn + runs);
-        }
-    }
-    ensure!(
-        start.run_at(&new.start()) >= earliest || turn > next_run && first_run >= earliest,
-        TooSoon {
-            first_run,
-            next_run,
-            earliest
-        }
-    );
-    Ok(())
 }
 
 /// An announcement that was made in ignorance of a waiting epoch would undo that, though it be a theft.

@@ -9,13 +9,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::history::{History, Note};
-use super::{OperatorFolder, Roster};
+use super::operator::OperatorFolder;
+use super::roster::Roster;
 use crate::folder::{ROSTER_FILE, create_private_file, create_private_folder, sync};
 use crate::{Folder, sync_tree};
 
 /// The roster of a folder that is not whole. It is the folder's first file, and gets its name last.
-pub(super) const UNFINISHED: &str = "roster.unfinished";
+const UNFINISHED: &str = "roster.unfinished";
 
 /// How long a command waits for another.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -40,7 +40,7 @@ impl Drop for Turn {
 
 impl Turn {
     /// All take the `folders` in the same order, so no two wait for each other.
-    fn in_folders<'a>(folders: impl IntoIterator<Item = &'a Path>) -> Result<Self> {
+    pub(super) fn in_folders<'a>(folders: impl IntoIterator<Item = &'a Path>) -> Result<Self> {
         let (mut turn, until) = (Turn(Vec::new()), Instant::now() + PATIENCE);
         for folder in folders {
             let handle = File::open(folder)?;
@@ -62,28 +62,19 @@ impl Turn {
     }
 }
 
+/// Erases `place`, if it is an epoch of that fleet which was never finished. It must be this command's turn.
+pub(super) fn erase_unfinished(place: &Path, fleet_id: Option<&String>) -> Result<()> {
+    let text = fs::read(place.join(UNFINISHED)).unwrap_or_default();
+    let roster: serde_json::Value = serde_json::from_slice(&text).unwrap_or_default();
+    if fleet_id.is_some_and(|id| roster["fleet_id"] == **id) {
+        clear(place).with_context(|| format!("cannot erase {}", place.display()))?;
+        // It may be a mount.
+        drop(fs::remove_dir(place));
+    }
+    Ok(())
+}
+
 impl OperatorFolder {
-    /// Waits for any other command on this fleet, and erases what an interrupted one has left.
-    pub fn take_turn(&self) -> Result<Turn> {
-        let turn = Turn::in_folders(History::around(self)?.oldest_folders())?;
-        self.erase_unfinished().map(|()| turn)
-    }
-
-    /// Erases the epochs that were never finished. It must be this command's turn.
-    pub fn erase_unfinished(&self) -> Result<()> {
-        let mut history = History::around(self)?;
-        if !history.unfinished.is_empty() {
-            (history.notes).extend(history.unfinished.values().copied().map(Note::Unfinished));
-            history.save(self, u32::MAX)?;
-        }
-        for place in history.unfinished.keys() {
-            clear(place).with_context(|| format!("cannot erase {}", place.display()))?;
-            // It may be a mount.
-            drop(fs::remove_dir(place));
-        }
-        Ok(())
-    }
-
     /// Fails if `path` is, or is in, a folder whose making was interrupted.
     pub fn check_is_finished(path: &Path) -> Result<()> {
         let path = fs::canonicalize(path).unwrap_or_default();

@@ -18,6 +18,7 @@ pub fn provision_next(
 ) -> PathBuf {
     let mut next = rovers(stations);
     next.class.save_ms = site.roster.class.save_ms;
+    next.class.period_s = site.roster.class.period_s;
     (next.first_run, next.algorithms) = (first_run, site.roster.algorithms.clone());
     let changes = RosterChanges {
         retire: retire.into(),
@@ -62,7 +63,10 @@ pub fn announce_season(site: &Site, mut next: Roster, first_run: Run) {
 
 /// A fleet that has counted `1 << id` for each rover in run 0.
 fn counted_site(count: StationId) -> Site {
-    let mut site = Site::start(&rovers(count.into()));
+    let mut roster = rovers(count.into());
+    // It leaves room for the longer run of a larger fleet.
+    roster.class.period_s = 10;
+    let mut site = Site::start(&roster);
     (0..count).for_each(|id| assert_eq!(site.add(id, 1 << id, "a"), 0));
     site.play_through(0);
     site
@@ -272,23 +276,4 @@ fn shorter_runs_and_a_reinstated_rover_cost_one_run_and_no_tally() {
     await_epoch(&mut site, 2);
     site.play_through(4);
     assert_eq!(site.census(3, 4), (4, 9));
-}
-
-#[test]
-fn hardware_that_waits_for_a_superseded_epoch_joins_the_later_one() {
-    let mut site = Site::start(&rovers(5));
-    site.add(0, 1, "a");
-    site.play_through(0);
-    let far = provision_next(&mut site, 5, 50_000, &[]);
-    site.stop(4);
-    fs::remove_dir_all(site.folder(4).path()).unwrap();
-    copy_folder(Folder::of(&far, 4).path(), site.folder(4).path());
-    let running = Running::start(site.open(&site.folder(4)).unwrap());
-    site.stations.insert(4, running);
-    install(&site, 0, Folder::of(&far, 0)).unwrap();
-    announce(&mut site, 2);
-    site.play_through(1);
-    await_epoch(&mut site, 2);
-    site.play_through(3);
-    assert_eq!(site.census(4, 3), (5, 1));
 }

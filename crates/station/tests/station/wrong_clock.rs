@@ -254,11 +254,7 @@ fn is_back_and_changes_over(mut site: Site, sum: u64) {
 
 #[test]
 fn an_epoch_that_a_wrong_reading_has_begun_waits_again() {
-    let changes: [fn(&mut Roster); 3] = [
-        |_| {},
-        |it| it.class.period_s = 7,
-        |it| it.algorithms.push("max".into()),
-    ];
+    let changes: [fn(&mut Roster); 2] = [|_| {}, |it| it.algorithms.push("max".into())];
     for change in changes {
         let site = site_before_an_epoch(change);
         mislead(&site, 899, 900);

@@ -309,7 +309,7 @@ impl Handlers {
 
     /// No client is told of an alarm that the log and the streams do not get.
     fn status(&self) -> Status {
-        let mut status = status::of(&self.shared.lock());
+        let mut status = status::of(&self.folder, &self.shared.lock());
         status.disk_failing |= self.shared.store.condemned().is_some();
         status.alarms = alarms::of(&self.shared);
         {

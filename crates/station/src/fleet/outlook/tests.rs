@@ -26,7 +26,7 @@ fn make_epochs(dir: &Path) {
         )
     };
     provision(&dir.join("0"), &roster(0), None, Secret::Random).unwrap();
-    for (epoch, after, run) in [(1, "0", 10), (2, "1", 20), (3, "2", 30), (4, "2", 20)] {
+    for (epoch, after, run) in [(1, "0", 10), (2, "1", 20), (3, "2", 30), (4, "1", 20)] {
         let changes = RosterChanges {
             retire: Vec::from_iter((epoch == 3).then_some(RETIRED)),
             ..Default::default()
@@ -35,7 +35,12 @@ fn make_epochs(dir: &Path) {
             OperatorFolder::open(&dir.join(after)).unwrap(),
             dir.join(epoch.to_string()),
         );
-        let next = last.followed_by(roster(run), &changes, &Catalog::default());
+        let parent = crate::OperatorFolders::around(last.path())
+            .unwrap()
+            .parent_in(&last);
+        let next = parent
+            .unwrap()
+            .followed_by(roster(run), &changes, &Catalog::default());
         announce(&out, &last, &next.unwrap(), None, Secret::Random, &changes).unwrap();
         if epoch == 3 {
             fs::remove_file(out.join("roster.json")).unwrap();

@@ -1,11 +1,12 @@
-//! Fleets of which some stations miss the news of an epoch, or of its being taken back.
+//! Epochs that `provision --after` makes and `rekey` gives to some of the stations.
 
 use quiet_mesh_client::{Fate, Submission};
+use quiet_mesh_station::{OperatorFolder, RosterChanges, Secret, announce};
 use serde_json::{Value, json};
 
 use crate::common::run;
 use crate::fleet::{Fleet, ROVERS};
-use crate::history::AIR;
+use crate::succession::AIR;
 
 impl Fleet {
     fn takes_inputs(&self, id: usize) -> bool {
@@ -14,58 +15,11 @@ impl Fleet {
     }
 }
 
-#[test]
-fn rovers_that_begin_an_epoch_that_was_taken_back_are_the_only_ones_to_commit() {
-    let mut fleet = Fleet::huddled();
-    // Its five rovers have a quorum of four, and the fleet's eight one of five.
-    fleet.make("wrong", "fleet", 10, "--over-the-air --retire 0 1 2");
-    fleet.give(3..ROVERS, "wrong");
-    fleet.run("steer air cut 0 1 2");
-    fleet.erase("wrong");
-    fleet.make("right", "fleet", 10, AIR);
-    fleet.give(0..3, "right");
-    fleet.play(1..=12);
-    assert_eq!(fleet.result(7, 12)["count"], 5);
-    fleet.run("submit fleet/station-7 --add 1000");
-    fleet.play(13..=13);
-    // With two of them, the others have a quorum of their own roster, but too few of that one.
-    fleet.run("steer air cut 0 1 2 3 4");
-    let joined = fleet.play_until(14..54, |_| {
-        [3, 4].iter().all(|&id| fleet.status(id)["epoch"] == 2)
-    });
-    fleet.play(joined + 1..=joined + 3);
-    assert_eq!(fleet.result(0, joined + 3), Value::Null);
-    fleet.run("steer air heal");
-    fleet.restart(7);
-    fleet.play_until(joined + 4..joined + 44, |run| {
-        fleet.result(0, run)["sum"] == 1255
-    });
-}
-
-#[test]
-fn taking_back_an_epoch_with_many_new_rovers_costs_no_run() {
-    let fleet = Fleet::huddled();
-    let scenario = fleet.scenario();
-    fleet.change_scenario(|it| {
-        it.stations = [&it.stations[..]; 3].concat();
-        it.class.stations *= 3;
-    });
-    fleet.make("wrong", "fleet", 10, AIR);
-    fleet.give([0], "wrong");
-    fleet.erase("wrong");
-    fleet.change_scenario(|it| *it = scenario);
-    fleet.make("right", "fleet", 10, AIR);
-    fleet.give([0], "right");
-    fleet.play(1..=10);
-    assert_eq!(fleet.result(0, 10)["sum"], 255);
-}
-
 /// The added rovers are switched on before the first step is made, while it waits, or never.
 #[test]
 fn a_doubling_is_undone_in_two_steps_that_lose_no_run() {
     for on_before in [1, 4, u64::MAX] {
         let mut fleet = Fleet::huddled();
-        fleet.copy("mesh", "small");
         fleet.change_scenario(|it| {
             it.stations = [&it.stations[..]; 2].concat();
             (it.class.stations, it.class.max_degree) = (2 * ROVERS, 2 * ROVERS);
@@ -82,10 +36,8 @@ fn a_doubling_is_undone_in_two_steps_that_lose_no_run() {
                 fleet.await_epoch(id, 1 + u32::from(run >= 9) + u32::from(run >= 16))
             });
             if run == 4 {
-                fleet.refuses(
-                    "provision small --out right --after fleet --first-run 9",
-                    "keep 1 more",
-                );
+                let line = "provision mesh --out all --after wrong --first-run 9 --retire";
+                fleet.refuses(&format!("{line} 8,9,10,11,12,13,14,15"), "keep 1 more");
                 fleet.make(
                     "most",
                     "wrong",
@@ -106,140 +58,16 @@ fn a_doubling_is_undone_in_two_steps_that_lose_no_run() {
 }
 
 #[test]
-fn a_rover_that_was_away_leaves_an_epoch_that_was_taken_back_and_its_field() {
-    let mut fleet = Fleet::huddled();
-    fleet.change_scenario(|it| it.algorithms.push("max".into()));
-    fleet.make("wrong", "fleet", 10, AIR);
-    fleet.stations.remove(&7);
-    fleet.give([7], "wrong --catch-up");
-    fleet.erase("wrong");
-    fleet.change_scenario(|it| it.algorithms.truncate(1));
-    fleet.make("right", "fleet", 10, AIR);
-    fleet.give([0], "right");
-    fleet.play(1..=11);
-    fleet.start_station(7);
-    quiet_mesh_testing::wait_until(|| fleet.status(7)["epoch"] == 1);
-    fleet.give([7], "right --catch-up");
-    fleet.await_epoch(7, 2);
-    fleet.restart(7);
-    fleet.play_until(12..20, |run| fleet.result(0, run)["sum"] == 255);
-}
-
-#[test]
-fn an_input_to_a_field_that_only_a_taken_back_epoch_had_is_kept() {
-    let mut fleet = Fleet::huddled();
-    let with = |fleet: &Fleet, algorithms: &[&str]| {
-        let algorithms = algorithms.iter().map(ToString::to_string).collect();
-        fleet.change_scenario(|it| it.algorithms = algorithms);
-    };
-    with(&fleet, &["census", "max:ore_tally"]);
-    fleet.make("wrong", "fleet", 10, AIR);
-    fleet.give([0], "wrong");
-    fleet.play(1..=10);
-    fleet.run("submit fleet/station-2 --field ore_tally --add 70");
-    fleet.erase("wrong");
-    with(&fleet, &["census"]);
-    fleet.make("right", "fleet", 20, AIR);
-    fleet.give([0], "right");
-    fleet.play(11..=19);
-    fleet.restart(2);
-    fleet.play(20..=22);
-    let result = fleet.result(0, 22);
-    assert_eq!(
-        json!([result["sum"], result["max:ore_tally"]]),
-        json!([255, null])
-    );
-
-    with(&fleet, &["census", "max:ore_tally"]);
-    fleet.make("again", "right", 32, AIR);
-    fleet.give([0], "again");
-    fleet.play(23..=32);
-    assert_eq!(fleet.result(0, 32)["max:ore_tally"]["value"], 70);
-}
-
-#[test]
-fn the_tally_of_a_rover_that_only_a_taken_back_epoch_had_is_kept() {
-    for mut fleet in [Fleet::provision("one-speaker"), Fleet::fenced(&["census"])] {
-        fleet.count_each();
-        let (scenario, new) = (fleet.scenario(), fleet.scenario().stations.len());
-        fleet.change_scenario(|it| {
-            it.stations.push(it.stations[7].clone());
-            it.class.stations += 1;
-        });
-        fleet.make("wrong", "fleet", 1, "--share-air");
-        fleet.give(0..new, "wrong");
-        fleet.field_hardware(new, "wrong");
-        fleet.stations.clear();
-        fleet.start("virtual");
-        fleet.play(1..=1);
-        fleet.run(&format!("submit fleet/station-{new} --add 1000"));
-        let run = fleet.play_until(2..20, |run| fleet.result(0, run)["sum"] == 1255);
-
-        fleet.erase("wrong");
-        fleet.change_scenario(|it| *it = scenario);
-        fleet.make("right", "fleet", run + 1, "--share-air");
-        fleet.give(0..new, "right");
-        fleet.stations.clear();
-        fleet.start("virtual");
-        let run = fleet.play_until(run + 1..run + 20, |run| fleet.result(0, run)["sum"] == 255);
-        assert_eq!(fleet.result(0, run)["season_sum"], 1255);
-    }
-}
-
-#[test]
-fn a_rover_plays_on_with_an_order_to_one_that_only_a_taken_back_epoch_had() {
-    let mut fleet = Fleet::unprovisioned_huddle();
-    fleet.change_scenario(|it| it.algorithms = vec!["census".into(), "orders:40".into()]);
-    fleet.run("provision mesh --out fleet --unfenced");
-    fleet.count_each();
-    let scenario = fleet.scenario();
-    fleet.change_scenario(|it| {
-        it.stations.push(it.stations[7].clone());
-        it.class.stations += 1;
-    });
-    let begin = |fleet: &mut Fleet, out: &str, epoch, first_run| {
-        fleet.make(out, "fleet", first_run, "");
-        fleet.give(0..ROVERS, out);
-        fleet.start_channel("virtual");
-        (0..ROVERS).for_each(|id| fleet.await_epoch(id, epoch));
-    };
-    begin(&mut fleet, "wrong", 1, 1);
-    fleet.run(&format!("order fleet/station-3 hello --to {ROVERS}"));
-    let has_order = |run| fleet.result(3, run)["orders"][0]["text"] == "hello";
-    let run = fleet.play_until(1..9, has_order);
-
-    fleet.erase("wrong");
-    fleet.change_scenario(|it| *it = scenario);
-    begin(&mut fleet, "right", 2, run + 1);
-    fleet.play(run + 1..=run + 4);
-    assert_eq!(fleet.result(0, run + 4)["sum"], 255);
-}
-
-#[test]
-fn a_new_season_begins_though_an_earlier_one_that_was_taken_back_did() {
-    let fleet = Fleet::huddled();
-    fleet.make("wrong", "fleet", 10, "--over-the-air --new-season");
-    fleet.give([0], "wrong");
-    fleet.play(1..=11);
-    fleet.run("submit fleet/station-1 --add 1000");
-    fleet.erase("wrong");
-    fleet.make("right", "fleet", 21, "--over-the-air --new-season");
-    fleet.give([0], "right");
-    fleet.play(12..=22);
-    assert_eq!(fleet.result(0, 20)["season_sum"], 1000);
-    assert_eq!(fleet.result(0, 22)["season_sum"], 0);
-}
-
-#[test]
 fn a_rover_that_a_later_epoch_retires_stays_with_the_fleet_until_then_and_no_longer() {
     let mut fleet = Fleet::huddled();
     fleet.make("first", "fleet", 12, AIR);
     fleet.give([0, 4], "first");
-    fleet.make("second", "first", 16, "--over-the-air --retire 4");
+    fleet.play(1..=12);
+    fleet.make("second", "first", 18, "--over-the-air --retire 4");
     fleet.give([0], "second");
-    fleet.play(1..=15);
-    assert_eq!(fleet.result(4, 15)["count"], ROVERS);
-    fleet.play(16..=17);
+    fleet.play(13..=17);
+    assert_eq!(fleet.result(4, 17)["count"], ROVERS);
+    fleet.play(18..=19);
     assert!(!fleet.takes_inputs(4));
     fleet.restart(4);
     assert!(!fleet.takes_inputs(4) && fleet.takes_inputs(5));
@@ -248,49 +76,6 @@ fn a_rover_that_a_later_epoch_retires_stays_with_the_fleet_until_then_and_no_lon
     fleet.refuses("rekey fleet/station-4 --from third/announcement", "retired");
     fleet.restart(4);
     assert!(!fleet.takes_inputs(4));
-}
-
-#[test]
-fn an_epoch_over_the_air_is_taken_back_while_one_by_hand_waits() {
-    let fleet = Fleet::provision("one-speaker");
-    fleet.make("hand", "fleet", 40, "");
-    fleet.give([0], "hand");
-    for (out, first_run) in [("typo", 3000), ("right", 30)] {
-        fleet.make(out, "hand", first_run, AIR);
-        fleet.give([0], out);
-        fleet.erase(out);
-    }
-}
-
-#[test]
-fn a_later_epoch_leaves_a_stopped_station_the_one_that_the_fleet_has_begun() {
-    let mut fleet = Fleet::huddled();
-    fleet.make("first", "fleet", 10, AIR);
-    fleet.give([0, 6, 7], "first");
-    for id in [6, 7] {
-        fleet.stations.remove(&id);
-    }
-    fleet.play(1..=11);
-    fleet.make("second", "first", 500, "");
-    fleet.give([6], "second");
-    fleet.erase("second");
-    fleet.make("third", "first", 500, "");
-    fleet.give([7], "third");
-    for id in [6, 7] {
-        fleet.start_station(id);
-    }
-    fleet.play_until(12..16, |run| fleet.result(0, run)["sum"] == 255);
-    assert_eq!(fleet.status(7)["next_epoch"]["first_run"], 500);
-}
-
-#[test]
-fn a_stopped_station_cannot_tell_that_an_announcement_is_in_time() {
-    let mut fleet = Fleet::huddled();
-    fleet.stations.remove(&0);
-    fleet.play(1..=20);
-    fleet.make("next", "fleet", 22, AIR);
-    fleet.refuses("rekey fleet/station-0 --from next", "cannot tell");
-    fleet.refuses("rekey fleet/station-1 --from next", "too soon");
 }
 
 #[test]
@@ -318,7 +103,27 @@ fn a_station_that_knows_that_it_has_missed_a_ground_is_silent_until_it_has_it() 
     let ground = "line,x_m,y_m,width_m\n0,0,0,50\n0,660,0,50\n";
     std::fs::write(fleet.dir().join("mesh/ground.csv"), ground).unwrap();
     fleet.make("missed", "fleet", 1, AIR);
-    fleet.make("later", "missed", 2, "--over-the-air --has-committed");
+    // Every station seems to have followed, so the later epoch leaves the ground out.
+    let missed = OperatorFolder::open(&fleet.dir().join("missed")).unwrap();
+    let changes = RosterChanges {
+        have_all_followed: true,
+        ..Default::default()
+    };
+    let (mut later, site) = (missed.roster.clone(), missed.site().unwrap());
+    later.first_run = 2;
+    let (later, out) = (
+        later.after(&missed.roster, &changes).unwrap(),
+        fleet.dir().join("later"),
+    );
+    announce(
+        &out,
+        &missed,
+        &later,
+        site.as_ref(),
+        Secret::Random,
+        &changes,
+    )
+    .unwrap();
     fleet.stations.retain(|&id, _| id == 0);
     fleet.refuses("rekey fleet/station-0 --from later --catch-up", "missed");
     fleet.play(0..=2);
@@ -358,7 +163,8 @@ fn an_epoch_that_is_forced_on_one_relay_does_not_cut_the_fence() {
         let line = format!("rekey fleet/station-{id} --from now --catch-up");
         fleet.refuses(&line, "do not have this epoch");
     }
-    fleet.make("soon", "now", 3, AIR);
+    fleet.erase("now");
+    fleet.make("soon", "fleet", 3, AIR);
     let line = format!("rekey fleet/station-{ROVERS} --from soon --catch-up");
     assert!(fleet.run(&line).contains("keeps it to itself"));
     fleet.play(2..=20);
@@ -390,24 +196,6 @@ fn an_epoch_that_is_forced_on_nearly_all_reaches_the_rest_once_it_has_committed(
     let told = fleet.stations.keys().copied().filter(|&id| id != 4);
     fleet.give(told, "soon --catch-up");
     fleet.play_until(1..40, |_| fleet.status(4)["epoch"] == 1);
-}
-
-#[test]
-fn a_rover_that_was_silenced_by_an_epoch_that_was_taken_back_hears_of_that() {
-    for mut fleet in [Fleet::provision("one-speaker"), Fleet::fenced(&["census"])] {
-        fleet.count_each();
-        fleet.make("wrong", "fleet", 2, "--over-the-air --retire 7");
-        fleet.run("steer air cut 7");
-        let line = "rekey fleet/station-7 --from wrong/announcement --catch-up";
-        fleet.refuses(line, "retired or replaced");
-        fleet.erase("wrong");
-        fleet.make("right", "fleet", 10, AIR);
-        fleet.give([0], "right");
-        fleet.play(1..=11);
-        assert_eq!(fleet.result(0, 11)["count"], ROVERS - 1);
-        fleet.run("steer air heal");
-        fleet.play_until(12..60, |run| fleet.result(0, run)["count"] == ROVERS);
-    }
 }
 
 #[test]
@@ -494,23 +282,13 @@ fn an_abort_tells_how_many_rovers_an_earlier_roster_needs() {
 }
 
 #[test]
-fn a_rover_that_is_reinstated_on_its_own_hardware_takes_an_epoch_that_supersedes_that_one() {
-    let fleet = Fleet::provision("one-speaker");
-    fleet.make("without", "fleet", 10, "--over-the-air --retire 3");
-    fleet.make("slip", "without", 2000, "--over-the-air --reinstate 3");
-    fleet.give([3], "slip");
-    fleet.make("right", "slip", 20, AIR);
-    fleet.give([3], "right --catch-up");
-}
-
-#[test]
 fn a_station_that_was_off_for_two_epochs_by_hand_joins_the_second() {
     let mut fleet = Fleet::huddled();
     fleet.make("first", "fleet", 2, "");
     fleet.give(0..ROVERS, "first");
     fleet.stations.remove(&7);
     fleet.play(1..=2);
-    fleet.make("second", "first", 4, "--has-committed");
+    fleet.make("second", "first", 4, "");
     fleet.give(0..ROVERS, "second");
     fleet.play(3..=4);
     fleet.start_station(7);
@@ -519,76 +297,18 @@ fn a_station_that_was_off_for_two_epochs_by_hand_joins_the_second() {
 }
 
 #[test]
-fn retiring_rovers_that_are_gone_ends_the_wait_for_a_roster_that_0_3_0_may_have_forgotten() {
-    let mut fleet = Fleet::empty();
-    fleet.run("generate basin --stations 10 --faults 0 --out mesh");
-    fleet.run("provision mesh --out fleet --unfenced");
-    fleet.make("old", "fleet", 1, "");
-    fleet.give(0..10, "old");
-    fleet.start("virtual");
-    fleet.play(0..=0);
-    let run = fleet.play_until(1..12, |run| fleet.result(0, run)["count"] == 10);
-    // That release left no history, and its operator has kept the latest folder alone.
-    for file in ["fleet/roster.json", "old/history", "old/history-link"] {
-        std::fs::remove_file(fleet.dir().join(file)).unwrap();
-    }
-    fleet.stations.retain(|&id, _| id < 6);
-    let line = "provision mesh --out first --after old --has-committed --first-run";
-    let said = fleet.run(&format!("{line} {}", run + 1));
-    assert!(said.contains("may need 7 of"), "{said}");
-    fleet.give(0..6, "first");
-    fleet.play(run + 1..=run + 2);
-    assert_eq!(fleet.result(0, run + 2), Value::Null);
-    fleet.make("second", "first", run + 3, "--retire 6 7 8 9");
-    fleet.give(0..6, "second");
-    fleet.play_until(run + 3..run + 15, |run| fleet.result(0, run)["count"] == 6);
-}
-
-#[test]
-fn an_epoch_without_the_old_quorum_is_cancelled_like_any_other() {
-    for (first_run, next) in [(4, 2), (400, 1)] {
-        let mut fleet = Fleet::provision("one-speaker");
-        let rash = "--retire 3,4,5,6,7 --without-old-quorum";
-        fleet.make("rash", "fleet", 4, rash);
-        fleet.make("later", "rash", first_run, "");
-        fleet.make("last", "later", 500, AIR);
-        fleet.start_channel("virtual");
-        fleet.start_station(0);
-        for from in ["rash", "later", "last"] {
-            fleet.give([0], &format!("{from} --catch-up"));
-        }
-        assert_eq!(fleet.status(0)["next_epoch"]["epoch"], next);
-    }
-}
-
-#[test]
-fn a_stopped_station_keeps_every_epoch_that_may_have_begun() {
-    let mut fleet = Fleet::huddled();
-    fleet.stations.remove(&7);
-    fleet.make("first", "fleet", 10, "");
-    fleet.give([7], "first");
-    fleet.make("second", "first", 20, "");
-    fleet.make("third", "second", 20, "");
-    fleet.give([7], "second");
-    fleet.give([7], "third");
-    let identity = fleet.dir().join("fleet/station-7/identity");
-    let is_held = |epoch| identity.join(format!("epoch-{epoch}")).exists();
-    assert_eq!([1, 2, 3].map(is_held), [true, false, true]);
-}
-
-#[test]
-fn on_apertures_less_time_than_rekey_allows_is_enough_for_a_forced_epoch() {
+fn on_apertures_two_runs_are_enough_for_a_forced_epoch() {
     let mut fleet = Fleet::provision("apertures");
     fleet.count_each();
     fleet.make("soon", "fleet", 3, AIR);
-    fleet.refuses("rekey fleet/station-0 --from soon", "too soon");
     fleet.give([0], "soon --catch-up");
     fleet.play(1..=3);
     assert!((0..ROVERS).all(|id| fleet.status(id)["epoch"] == 1));
 }
 
-/// Rover 3 takes 500 out of reach, and is replaced through run `last`. Returns the first run with it back.
-fn take_a_replacement_back(last: u64, [before, meanwhile]: [fn(&Fleet); 2]) -> (Fleet, u64) {
+/// Rover 3 takes 500 out of reach, and is replaced through run `last`. Then its hardware is given the id
+/// again. Returns the first run with it back.
+fn give_an_id_back(last: u64, [before, meanwhile]: [fn(&Fleet); 2]) -> (Fleet, u64) {
     let mut fleet = Fleet::huddled();
     fleet.run("steer air cut 3");
     let client = fleet.client(3);
@@ -615,13 +335,12 @@ fn take_a_replacement_back(last: u64, [before, meanwhile]: [fn(&Fleet); 2]) -> (
     assert!(alarms.contains("or this is new hardware"), "{alarms}");
 
     fleet.stations.remove(&3);
-    fleet.erase("wrong");
     fleet.rename("fleet/station-3", "replacement");
     fleet.rename("original", "fleet/station-3");
-    fleet.make("right", "fleet", 14, AIR);
+    fleet.make("right", "wrong", 14, "--over-the-air --replace 3");
     fleet.give([0], "right");
     fleet.play(last + 1..=13);
-    fleet.give([3], "right --catch-up");
+    fleet.give([3], "right/station-3");
     fleet.start_station(3);
     let run = fleet.play_until(14..20, |run| fleet.result(0, run)["count"] == ROVERS);
     (fleet, run)
@@ -629,14 +348,14 @@ fn take_a_replacement_back(last: u64, [before, meanwhile]: [fn(&Fleet); 2]) -> (
 
 #[test]
 fn a_rover_whose_replacement_was_never_counted_keeps_its_uncounted_input() {
-    let (fleet, run) = take_a_replacement_back(6, [|_| (); 2]);
+    let (fleet, run) = give_an_id_back(6, [|_| (); 2]);
     let sum = &fleet.result(0, run)["sum"];
     assert_eq!(sum, 755, "the original's input is dropped");
 }
 
 #[test]
 fn a_rover_whose_replacement_was_counted_has_its_uncounted_input_sent_again() {
-    let (fleet, run) = take_a_replacement_back(9, [|_| (); 2]);
+    let (fleet, run) = give_an_id_back(9, [|_| (); 2]);
     assert_eq!(fleet.result(0, run)["sum"], 255);
     let alarms = fleet.alarms(3);
     assert!(alarms.contains("has dropped 1 of") && !alarms.contains("wiped"));
@@ -667,7 +386,7 @@ fn a_dropped_correction_that_nothing_covers_holds_up_no_later_input() {
         fleet.run("submit fleet/station-3 --add 1 --key later");
     };
     let meanwhile = |fleet: &Fleet| correct(fleet, "fix-again");
-    let (fleet, _) = take_a_replacement_back(9, [before, meanwhile]);
+    let (fleet, _) = give_an_id_back(9, [before, meanwhile]);
     let output = run(
         fleet.dir(),
         "dropped fleet/station-3 --json --resend --other replacement",
@@ -688,7 +407,7 @@ fn one_command_sends_dropped_inputs_again_so_that_each_counts_once() {
         fleet.copy("fleet/station-3", "early-copy");
         fleet.run("submit fleet/station-3 --add 1000 --key resent");
     };
-    let (mut fleet, joined) = take_a_replacement_back(9, [before, meanwhile]);
+    let (mut fleet, joined) = give_an_id_back(9, [before, meanwhile]);
     fleet.restart(3);
     let dropped = |options: &str| {
         let output = run(

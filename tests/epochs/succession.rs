@@ -1,10 +1,11 @@
-//! What the operator's folders remember of epochs that were taken back, and what stations make of
-//! epochs that come in any order.
+//! What `provision --after` remembers of epochs that never took force, and what it refuses.
 
 use std::fs;
-use std::os::unix::fs::{MetadataExt, chown, symlink};
+use std::os::unix::fs::{MetadataExt, chown};
 
-use serde_json::{Value, json};
+use quiet_mesh_core::Enclosure;
+use quiet_mesh_station::{Folder, outfit_of};
+use serde_json::Value;
 
 use crate::common::{json, run};
 use crate::fleet::Fleet;
@@ -14,6 +15,15 @@ impl Fleet {
     #[track_caller]
     pub fn make(&self, out: &str, after: &str, first_run: u64, options: &str) -> Value {
         json(self.dir(), &line(out, after, first_run, options))
+    }
+
+    /// Whether the keys in a station's `folder` open the announcement of `epoch`, whatever a station would refuse.
+    pub fn opens(&self, folder: &str, epoch: &str) -> bool {
+        let outfit = outfit_of(&Folder::new(self.dir().join(folder)), &Default::default());
+        let mut recipient = outfit.unwrap().0.recipient;
+        let bytes = fs::read(self.dir().join(epoch).join("announcement")).unwrap();
+        let (charter, enclosure, _) = Enclosure::read(recipient.verify(&bytes).unwrap()).unwrap();
+        recipient.open(charter.epoch, &enclosure, &[]).is_some()
     }
 }
 
@@ -25,7 +35,7 @@ fn line(out: &str, after: &str, first_run: u64, options: &str) -> String {
 pub const AIR: &str = "--over-the-air";
 
 #[test]
-fn hardware_of_an_epoch_that_was_taken_back_opens_no_later_one() {
+fn hardware_of_an_epoch_that_never_took_force_opens_no_later_one() {
     let fleet = Fleet::provision("one-speaker");
     fleet.make("wrong", "fleet", 50, "--over-the-air --replace 3 4");
     fleet.rename("wrong/station-3", "lost-3");
@@ -33,45 +43,17 @@ fn hardware_of_an_epoch_that_was_taken_back_opens_no_later_one() {
     fleet.erase("wrong");
     let said = fleet.make("right", "fleet", 50, "--over-the-air --replace 3");
     assert_eq!(said["epoch"], 2);
-    assert_eq!(said["changes"]["taken_back"], json!([1]));
-    assert_eq!(said["changes"]["unretired"], json!([4]));
-    fleet.make("next", "right", 90, "--over-the-air --has-committed");
+    fleet.make("next", "right", 90, "--over-the-air");
     for lost in ["lost-3", "lost-4"] {
-        let line = format!("rekey {lost} --from next/announcement");
-        fleet.refuses(&line, "retired or replaced");
+        assert!(!fleet.opens(lost, "next"), "{lost}");
     }
     for kept in ["right/station-3", "fleet/station-4"] {
-        fleet.run(&format!("rekey {kept} --from next/announcement"));
+        assert!(fleet.opens(kept, "next"), "{kept}");
     }
 }
 
 #[test]
-fn two_epochs_that_are_taken_back_are_remembered_wherever_the_first_folder_has_gone() {
-    let fleet = Fleet::fenced(&["census"]);
-    let mut starts = Vec::new();
-    let mut make = |out: &str, after: &str, save_ms: u64| {
-        fleet.change_scenario(|it| (it.class.period_s, it.class.save_ms) = (600, save_ms));
-        let share = if after == "fleet" { "--share-air" } else { "" };
-        let options = format!("--over-the-air --new-season --has-committed {share}");
-        fleet.make(out, after, save_ms, &options);
-        starts.push(fleet.roster(out).shift_ns.rem_euclid(600_000_000_000));
-        (fleet.roster(out).epoch, fleet.roster(out).season)
-    };
-    make("base", "fleet", 100);
-    make("first", "base", 200);
-    fleet.rename("base", "archive/2027/base");
-    make("second", "first", 300);
-    for it in ["first", "second"] {
-        fleet.erase(it);
-    }
-    assert_eq!(make("right", "archive/2027/base", 400), (4, 4));
-    starts.sort_unstable();
-    starts.dedup();
-    assert_eq!(starts.len(), 4, "each has its own part of the period");
-}
-
-#[test]
-fn an_epoch_whose_folder_is_still_there_is_not_taken_back_by_a_slip() {
+fn an_epoch_whose_folder_is_still_there_is_not_passed_over_by_a_slip() {
     let fleet = Fleet::provision("one-speaker");
     fleet.rename("fleet", "keys/fleet");
     fleet.make("keys/e1", "keys/fleet", 50, "--retire 3");
@@ -86,13 +68,10 @@ fn an_epoch_whose_folder_is_still_there_is_not_taken_back_by_a_slip() {
 #[test]
 fn no_epoch_is_made_that_cannot_be_recorded() {
     let fleet = Fleet::provision("one-speaker");
-    let history = fleet.dir().join("fleet/history");
-    fs::remove_file(&history).unwrap();
-    symlink("gone/history", &history).unwrap();
+    fleet.dir.write("fleet/given.json/in-the-way", "");
     fleet.refuses(&line("next", "fleet", 50, AIR), "must be writable");
     assert!(!fleet.has("next/announcement"));
-    fleet.copy("fleet", "unwritable-copy");
-    fs::remove_file(&history).unwrap();
+    fleet.erase("fleet/given.json");
     fleet.make("next", "fleet", 50, AIR);
 }
 
@@ -100,7 +79,7 @@ fn no_epoch_is_made_that_cannot_be_recorded() {
 fn a_retired_id_keeps_its_role() {
     let fleet = Fleet::fenced(&["census"]);
     fleet.make("without", "fleet", 50, "--retire 3");
-    fleet.make("later", "without", 60, "--has-committed");
+    fleet.make("later", "without", 60, "");
     for it in ["fleet", "without"] {
         fleet.erase(it);
     }
@@ -117,8 +96,10 @@ fn a_first_run_that_the_snapshot_could_not_count_far_from_is_refused() {
 #[test]
 fn a_fence_that_will_not_serve_or_hide_is_not_provisioned_in_silence() {
     let fleet = Fleet::fenced(&["census"]);
-    let warnings = |out, after, options: &str| {
-        let output = run(fleet.dir(), &line(out, after, 50, options));
+    let mut first_run = 49;
+    let mut warnings = |out, after, options: &str| {
+        first_run += 1;
+        let output = run(fleet.dir(), &line(out, after, first_run, options));
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stderr).unwrap()
     };
@@ -128,7 +109,7 @@ fn a_fence_that_will_not_serve_or_hide_is_not_provisioned_in_silence() {
     let western = stations.filter(|(_, it)| it.place.x_m < 130.0);
     let western = Vec::from_iter(western.map(|it| it.0.to_string())).join(",");
     let said = warnings("thin", "same", &format!("--share-air --retire {western}"));
-    assert!(said.contains("no longer serves"), "{said}");
+    assert!(said.contains("m² of the present floor"), "{said}");
     assert!(said.contains("station 0 is where the fence serves no rover"));
     fleet.change_scenario(|it| it.impairments.shadowing = 0.05);
     assert!(warnings("rough", "thin", "--share-air").contains("shadowing of 0.05"));
@@ -161,33 +142,12 @@ fn fleet_of_0_3_0() -> Fleet {
 #[test]
 fn a_fleet_in_which_0_3_0_took_an_epoch_back_is_safe_from_its_next_one() {
     let fleet = fleet_of_0_3_0();
-    for announcement in ["taken-back", "right/announcement"] {
-        fleet.run(&format!("rekey fleet/station-0 --from {announcement}"));
-    }
-    fleet.refuses(&line("next", "right", 60, AIR), "keys of stations {3}");
-    fleet.make(
-        "next",
-        "right",
-        60,
-        "--over-the-air --replace 3 --new-season",
-    );
+    fleet.give([0], "right/announcement");
+    fleet.refuses(&line("next", "right", 60, AIR), "by hand");
+    fleet.make("next", "right", 60, "--new-season");
     let roster = fleet.roster("next");
     assert!(roster.epoch > 2 && roster.season > 1);
-    for lost in ["twin-of-3", "lost-4"] {
-        let line = format!("rekey {lost} --from next/announcement");
-        fleet.refuses(&line, "retired or replaced");
-    }
     fleet.give([0], "next");
-}
-
-#[test]
-fn an_epoch_that_0_3_0_made_and_that_is_taken_back_now_gives_up_its_number() {
-    let fleet = fleet_of_0_3_0();
-    fleet.refuses(&line("next", "fleet", 60, AIR), "follows this one already");
-    fleet.erase("right");
-    assert!(fleet.make("next", "fleet", 60, AIR)["epoch"].as_u64() > Some(2));
-    let line = "rekey twin-of-3 --from next/announcement";
-    fleet.refuses(line, "retired or replaced");
 }
 
 #[test]
@@ -195,7 +155,7 @@ fn a_season_that_0_3_0_may_have_begun_is_not_given_again_by_a_later_epoch() {
     let fleet = fleet_of_0_3_0();
     fleet.erase("right");
     fleet.make("next", "fleet", 60, AIR);
-    let options = "--over-the-air --has-committed --new-season";
+    let options = "--over-the-air --new-season";
     fleet.make("later", "next", 70, options);
     let season = fleet.roster("later").season;
     assert!(season > 1, "season {season} was taken back");
@@ -212,8 +172,7 @@ fn an_epoch_that_0_2_0_made_and_took_back_gives_up_its_number_and_its_keys() {
     let gone = fleet.dir().join("right");
     fs::write(fleet.dir().join("fleet/successor"), gone.to_str().unwrap()).unwrap();
     assert!(fleet.make("next", "fleet", 60, AIR)["epoch"].as_u64() > Some(2));
-    let line = "rekey twin-of-3 --from next/announcement";
-    fleet.refuses(line, "retired or replaced");
+    assert!(!fleet.opens("twin-of-3", "next") && fleet.opens("fleet/station-0", "next"));
 }
 
 #[test]
@@ -223,13 +182,13 @@ fn hardware_that_is_replaced_does_not_get_the_new_hardware_s_folder() {
     fleet.refuses("rekey fleet/station-3 --from air", "retired or replaced");
     fleet.make("hand", "air", 60, "--replace 4");
     fleet.refuses("rekey fleet/station-4 --from hand", "for the new hardware");
-    fleet.make("sooner", "hand", 55, "");
+    fleet.make("later", "hand", 65, "");
     for id in [3, 4] {
-        let line = format!("rekey fleet/station-{id} --from sooner");
+        let line = format!("rekey fleet/station-{id} --from later");
         fleet.refuses(&line, "for the new hardware");
     }
     for new in ["air/station-3", "hand/station-4"] {
-        fleet.run(&format!("rekey {new} --from sooner"));
+        fleet.run(&format!("rekey {new} --from later"));
     }
 }
 
@@ -266,8 +225,8 @@ fn replaced_hardware_gets_no_folder_once_its_id_is_retired_and_reinstated() {
     let fleet = Fleet::provision("one-speaker");
     fleet.make("first", "fleet", 6, "--replace 3");
     fleet.rename("first/station-3", "second-machine");
-    fleet.make("second", "first", 12, "--retire 3 --has-committed");
-    fleet.make("third", "second", 18, "--reinstate 3 --has-committed");
+    fleet.make("second", "first", 12, "--retire 3");
+    fleet.make("third", "second", 18, "--reinstate 3");
     fleet.refuses("rekey fleet/station-3 --from third", "is replaced");
     fleet.run("rekey second-machine --from third");
 }

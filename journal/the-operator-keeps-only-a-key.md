@@ -1,0 +1,54 @@
+# The operator keeps only a key
+
+**The problem.** Up to 0.14.0 the operator's folders were a database of every epoch ever made. Any of them might wait, cancel another, be erased or be taken back, so each command had to guess which the fleet would play.
+A backup that lacked one epoch could not report a theft, and the cure was a visit to every station. About 12 of 28 failed seasons concerned changes, and a theft behind a longer period exited 0 and never took force.
+
+**The decision.** A command reads its parent from the station of `--via`, and makes one child of it. What the next epoch needs beyond the roster is the **ledger**: the key tree's leaves, leases and grants, each id's former role, the rosters that may have the vote, and the last four timetables.
+It is signed with the announcement, and every station keeps it. The station's side is in its own entry.
+
+## Where the ledger lives
+
+| Option | Result |
+|---|---|
+| In the operator's folders, as before | An old copy gives a leaf twice, or makes forks that no station can climb |
+| Derived from the roster | The roster has only each id's present hardware. The leaves of replaced hardware, and when each fork changed, are not in it |
+| Written to the station of `--via` alone | That station may be the one that is lost, and nothing vouches for the file |
+| Renew every fork at each change | Needs only the leaves, but a fork is 22 bytes and there is one for each station. A theft among 800 would take some 25 runs to spread (arithmetic). It is kept for one case: a copy that lacks an epoch of an earlier release |
+| **In the announcement** | Chosen. It is abridged like the rest, so only its difference travels |
+
+| Whole announcement, 14 rovers and 15 relays | 0.14.0 | With the ledger |
+|---|---|---|
+| A rover's theft | 528 bytes | 567 |
+| Then a move that adds 21 relays | 1,436 | 1,600 |
+
+So a move near a multiple of 1,500 bytes now takes two more runs. One test met that.
+
+## What the folder still notes
+
+`given.json` has the highest number and leaf that the folder has given out. An epoch that loses, or is erased, may have given a folder to hardware, and without the note the next would give the same leaf to other hardware.
+The note is not needed to make a change. **Two copies cannot see each other's losers:** if both make new hardware on one parent, the loser's folder has the winner's leaf until the crew erases it, as the repeat tells them to.
+
+## A theft reads no scenario
+
+`stolen`, `replace`, `retire`, `rename` and `season` change the parent's roster directly. Before, each rebuilt the roster from the kept scenario, which took checks of file times, and advice for each way in which that could be stale or edited.
+`add` and `move` need the floor, which no station has. They take the latest scenario that the parent descends from, and overwrite in it all that the parent states. If a relay has moved since, the floor may have too, and they ask for `--scenario`.
+
+## Waiting
+
+| Option | Result |
+|---|---|
+| Every command returns only after a commit | Half an hour at the usual period, and for ever on a stand-in whose clock the same shell steps. It stays `--wait` |
+| A second change is merged into the one under way | That cancels the first, and voids the folders that it gave out |
+| **Wait for the other, then sign** | Chosen. A theft goes ahead only of a change that would begin later than it can |
+
+A command first hands over its folder's last change if the station lacks it. Otherwise two commands at two stations, seconds apart, would be rivals, and one that had exited 0 would lose.
+
+## A theft names hardware
+
+`stolen 8` twice may be a repeat, or the theft of the spare that the first made. The folders and stations are the same in both cases, so the words must differ. A theft now means the hardware that has the id in force, or that any other change under way brings, and `--joined` names it outright.
+Once the first is in force, the same words shut the spare out. That errs toward a needless spare. The old rule asked whether the spare had been seen in a run, and erred toward leaving a thief in.
+
+## Wrong guesses
+
+- That the period is `period_s`. It is the least multiple of that which holds a run, so a fleet with `period_s = 1` changed its period whenever its run crossed a second. The period that is kept is the real one, and such a fleet cannot grow past it.
+- That one clear part of the period is enough. Sparing only the parent put the third timetable on the first, where interleaving would have spared both.

@@ -1,0 +1,157 @@
+//! `fleet status`: the fleet as one running station sees it.
+
+use anyhow::Result;
+use quiet_mesh_client::RunReport;
+use quiet_mesh_core::{Catalog, Role, Run, StationId};
+use quiet_mesh_station::{OperatorFolder, OperatorFolders, Roster};
+use serde::Serialize;
+use serde_json::json;
+
+use super::changes::EpochDifference;
+use super::field::Target;
+use super::request::Request;
+use super::via::Via;
+use super::waiting::await_turn;
+use crate::commands::terminal::{counted, print};
+
+/// How far back a rover's last count is looked for: a week, at the usual period.
+const RUNS_SEARCHED: Run = 1_000;
+
+/// A rover that the last commit left out.
+#[derive(Serialize)]
+pub(super) struct Absent {
+    station: StationId,
+    name: Option<String>,
+    /// The last run that had it, if the station recalls one.
+    last_counted: Option<Run>,
+}
+
+impl Absent {
+    /// None unless the station is a rover that has seen a run commit.
+    pub fn seen_by(via: &Via) -> Option<Vec<Self>> {
+        let (roster, last) = (&via.parent.roster, via.status.last_commit?.run);
+        let client = (via.status.role == Role::Rover).then(|| via.folder.client())?;
+        let runs = client.runs(last.saturating_sub(RUNS_SEARCHED)).ok()?;
+        let (excluded, _) = runs.iter().rev().find_map(RunReport::decision)?;
+        // A run from before an id had its hardware neither excludes nor counts it.
+        let joined_by = |id| {
+            (roster.joined_in(id) > 0).then(|| {
+                let first = runs
+                    .iter()
+                    .find(|it| it.decision().is_some_and(|it| it.0.contains(&id)));
+                first.map(|it| it.run)
+            })
+        };
+        let absent = |&id: &StationId| {
+            let had_it = |it: &&RunReport| it.decision().is_some_and(|it| !it.0.contains(&id));
+            let last_counted = runs.iter().rfind(had_it).map(|it| it.run);
+            Absent {
+                station: id,
+                name: roster.name(id).map(str::to_owned),
+                last_counted: last_counted
+                    .filter(|&run| joined_by(id).is_none_or(|it| it < Some(run))),
+            }
+        };
+        let is_rover = |id: &&StationId| roster.has(**id) && roster.role(**id) == Role::Rover;
+        Some(excluded.iter().filter(is_rover).map(absent).collect())
+    }
+
+    pub fn describe(&self, roster: &Roster) -> String {
+        let rover = roster.describe(self.station);
+        match self.last_counted {
+            Some(run) => format!("{rover}, since run {run}"),
+            None => rover,
+        }
+    }
+}
+
+pub(super) fn show(target: &Target, catalog: &Catalog) -> Result<()> {
+    let folders = OperatorFolders::around(&target.fleet)?;
+    let mut via = Via::open(&target.via, &folders, catalog)?;
+    while let Some(pending) = via.pending.as_ref().filter(|_| target.wait) {
+        await_turn(&via, pending, target)?;
+        via = Via::open(&target.via, &folders, catalog)?;
+    }
+    let (roster, status) = (&via.parent.roster, &via.status);
+    let lacking = status.next_epoch.as_ref().and_then(|it| it.lacking.clone());
+    let pending = via.pending.as_ref().map(|it| {
+        let named = it
+            .clone()
+            .named(it.ids().map(|id| roster.name(id).map(str::to_owned)));
+        EpochDifference::between(roster, &named).map(|difference| (named, difference))
+    });
+    let (pending, absent) = (pending.transpose()?, Absent::seen_by(&via));
+    let is_held = |it: &&OperatorFolder| {
+        (via.pending.iter().chain([roster])).any(|held| held.follows(&it.roster))
+    };
+    let own = folders
+        .all()
+        .iter()
+        .rfind(|it| Request::of(it.path()).is_some());
+    let unheld = own.filter(|it| !is_held(it)).map(|it| it.roster.epoch);
+    let (relays, retired) = (roster.relays.len(), roster.retired.len());
+    let upkeep = via.folder.client().fence()?.map(|it| it.upkeep);
+    let down =
+        upkeep.map(|it| Vec::from_iter(it.down.iter().map(|it| it.station).chain(it.cut_off)));
+    let every_s = roster.period_s() * via.runs(1);
+    if target.json {
+        let under_way = pending.map(|(it, changes)| {
+            json!({ "epoch": it.epoch, "first_run": it.first_run, "changes": changes, "lacking": lacking })
+        });
+        return Ok(print(json!({
+            "epoch": roster.epoch, "season": status.season, "every_s": every_s,
+            "rovers": status.rovers, "relays": relays, "retired": roster.retired, "quorum": status.quorum,
+            "last_run": status.last_run, "last_commit": status.last_commit, "with_fleet": via.is_with_fleet,
+            "under_way": under_way, "not_taken": unheld, "uncounted": absent, "relays_down": down,
+        }))?);
+    }
+    let mut lines = vec![format!(
+        "epoch {}, season {}: {}, {}, {retired} retired; a quorum is {}; a run every {every_s} s",
+        roster.epoch,
+        status.season,
+        counted(status.rovers, "rover"),
+        counted(relays, "relay"),
+        status.quorum
+    )];
+    lines.push(match status.last_commit {
+        Some(it) => format!("last commit: run {}, in epoch {}", it.run, it.epoch),
+        None => "last commit: none since that station started".into(),
+    });
+    lines.extend((!via.is_with_fleet).then(|| {
+        "That station is silent or cut off, so the fleet may have gone on without it.".into()
+    }));
+    lines.extend(
+        absent
+            .iter()
+            .flatten()
+            .map(|it| format!("not counted: {}", it.describe(roster))),
+    );
+    lines.extend(
+        down.iter()
+            .flatten()
+            .map(|&id| format!("not heard: {}", roster.describe(id))),
+    );
+    match &pending {
+        Some((next, difference)) => {
+            lines.push(format!(
+                "under way: epoch {}, due with run {}",
+                next.epoch, next.first_run
+            ));
+            lines.extend(
+                difference
+                    .lines(roster, next)
+                    .iter()
+                    .map(|it| format!("  {it}")),
+            );
+            let lacking = lacking.filter(|it| !it.is_empty());
+            lines.extend(lacking.map(|it| format!("  not known to have it: {it:?}")));
+        }
+        None => lines.push("No change is under way at that station.".into()),
+    }
+    lines.extend(unheld.map(|epoch| {
+        format!(
+            "That station lacks epoch {epoch}, which these folders made last: repeat its command."
+        )
+    }));
+    Ok(print(lines.join("\n"))?)
+}
